@@ -334,3 +334,24 @@ In the rest, a test asserted what nothing made certain:
 | The leader is the same when three followers have been frozen | with a view change in between, the 5,000 transfers went to another | The other four confirm the leader after the freeze |
 | A validator looks at an invalid transfer at once | after a stall of 450 ms on a crowded machine it says `NotReady` | That answer alone is waited out |
 | 12,000 fares lead to four snapshots | usually to 15; to 3 with 1.5 s added to each | Fares go on until the warning comes |
+
+## The review of commit 14deb05
+
+An independent review broke the promises within the limit of two faults, although 40,000 simulator seeds and the
+independent check had passed. Each bug was first seen to fail, and is now a test.
+
+### Consensus and catching up
+
+### Clocks
+
+### The archive, and retired shards
+
+### Reads after moves
+
+### Epochs that pile up
+
+### Commands, payees and contacts
+
+### Rescues, and crashes between writes
+
+### What the stricter simulator found
