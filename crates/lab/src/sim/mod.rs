@@ -19,6 +19,7 @@ mod network;
 mod operators;
 mod recovery;
 mod riders;
+mod service;
 mod storage;
 #[cfg(test)]
 mod tests;

@@ -85,14 +85,15 @@ pub enum Class {
     CatchUp,
     Relay,
     Receipt,
+    Reading,
 }
 
 impl Class {
-    pub const ALL: [Self; 15] = {
+    pub const ALL: [Self; 16] = {
         use Class::*;
         [
             Proposal, EpochEnd, Vote, Open, Commit, Lock, Finality, Suspicion, Report, NewView, RollCall, Forward,
-            CatchUp, Relay, Receipt,
+            CatchUp, Relay, Receipt, Reading,
         ]
     };
 }
@@ -105,6 +106,7 @@ impl Packet {
             Self::Peer { message: PeerMessage::CatchUp(_), .. } => return Some(Class::CatchUp),
             Self::Peer { message: PeerMessage::Relay(_), .. } => return Some(Class::Relay),
             Self::Reply(_, Reply::Settled { .. }) => return Some(Class::Receipt),
+            Self::Reply(_, Reply::Reading { .. }) => return Some(Class::Reading),
             _ => return None,
         };
         Some(match agreement {

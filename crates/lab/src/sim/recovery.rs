@@ -1,10 +1,11 @@
 //! Liveness. After the storm comes a lull, in which the network and the clocks are good but up to two validators of a
 //! shard go on lying or stay down: every rider must be answered, and every credit must land and be acknowledged. Then comes the calm, in
 //! which all are honest and running: every shard must return to certificates of all seven. In both, all that
-//! governance has decided must be carried out.
+//! governance has decided must be carried out, and each ends with a trial of `service`.
 
 use super::machine::{Machine, Role};
 use super::mix::ms;
+use super::service::Service;
 use super::world::World;
 use protocol::wire::Standing;
 use protocol::{Height, Moment, ShardId, Time};
@@ -78,17 +79,32 @@ impl World {
         let waited = self.now().since(outset.0);
         self.longest_recovery = self.longest_recovery.max(waited);
         match self.lacking(&outset) {
-            None if self.phase == Phase::Lull => self.begin_calm(),
-            None => self.close(),
-            Some(lack) if waited > LONGEST_RECOVERY => {
-                self.machines.iter().for_each(|machine| self.trace.status(self.now(), machine));
-                let state = &self.checks.truth.governance;
-                let under_way = (state.moves(), state.seatings(), state.rescues());
-                self.trace.fault(self.now(), format_args!("under way: {under_way:?}"));
-                self.checks.fail("recovery", format!("{waited:?} into the {:?}, {lack}", self.phase));
+            None => {
+                self.service = Service::default();
+                self.await_service(outset.0);
             }
+            Some(lack) if waited > LONGEST_RECOVERY => self.give_up("recovery", waited, lack),
             Some(_) => self.agenda.after(LOOK_EVERY, |world| world.await_recovery(outset)),
         }
+    }
+
+    /// It comes last, so that its fares cannot be what gets a shard going again. The phase's time limit covers it too.
+    fn await_service(&mut self, began: Moment) {
+        let waited = self.now().since(began);
+        match self.try_service() {
+            None if self.phase == Phase::Lull => self.begin_calm(),
+            None => self.close(),
+            Some(lack) if waited > LONGEST_RECOVERY => self.give_up("service", waited, lack),
+            Some(_) => self.agenda.after(LOOK_EVERY / 4, move |world| world.await_service(began)),
+        }
+    }
+
+    fn give_up(&mut self, invariant: &'static str, waited: Duration, lack: String) {
+        self.machines.iter().for_each(|machine| self.trace.status(self.now(), machine));
+        let state = &self.checks.truth.governance;
+        let under_way = (state.moves(), state.seatings(), state.rescues());
+        self.trace.fault(self.now(), format_args!("under way: {under_way:?}"));
+        self.checks.fail(invariant, format!("{waited:?} into the {:?}, {lack}", self.phase));
     }
 
     fn lacking(&self, Outset(_, heights): &Outset) -> Option<String> {

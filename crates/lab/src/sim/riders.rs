@@ -127,6 +127,7 @@ impl World {
         let errand = self.riders.errands[&number].clone();
         self.trace.answer(self.now(), Party::Gate(gate), &errand, &done);
         self.checks.observe(Seen::Answered(number, &errand, &done));
+        self.service.hear(number, &done);
         let token = &mut self.riders.tokens[errand.rider];
         match (done, errand.wish) {
             (Done::Read(Ok(read)), _) => token.merge(&read.token),

@@ -13,6 +13,7 @@ use super::network::{Network, Packet, Party};
 use super::operators::Operators;
 use super::recovery::Phase;
 use super::riders::Riders;
+use super::service::Service;
 use super::trace::{Detail, Trace};
 use fastrand::Rng;
 use protocol::{Directory, Moment, PublicKey, ShardId, Time};
@@ -42,6 +43,7 @@ pub struct World {
     pub operators: Operators,
     pub storm: Storm,
     pub phase: Phase,
+    pub service: Service,
     pub longest_recovery: Duration,
     pub checks: Checks,
     pub trace: Trace,
@@ -63,6 +65,7 @@ impl World {
             operators: Operators::default(),
             storm: Storm::default(),
             phase: Phase::Storm,
+            service: Service::default(),
             longest_recovery: Duration::ZERO,
             checks: Checks::new(&cast, &machines, verifier.clone()),
             trace: Trace::new(detail, &mix, &machines),

@@ -130,6 +130,39 @@ fn one_validator_that_never_votes_again_is_caught() {
     });
 }
 
+/// Breaks something as soon as the first trial of `service` has begun, when all earlier riders have had their answers.
+fn in_the_trial(world: &mut World, harm: fn(&mut World)) {
+    let is_fare = |errand: &Errand| matches!(&errand.wish, Wish::Pay(it) if it.transfer.amount == Amount(1));
+    if world.now() > world.riders.last_tap && world.riders.errands.values().any(is_fare) {
+        harm(world);
+    } else {
+        world.agenda.after(Duration::from_micros(500), move |world| in_the_trial(world, harm));
+    }
+}
+
+#[track_caller]
+fn service_lacks(what: &str, harm: fn(&mut World)) {
+    let run = play(&fair_weather(2, ms(300)), 1, |world| in_the_trial(world, harm)).next().unwrap();
+    let violation = run.violation.unwrap();
+    assert!(violation.invariant == "service" && violation.detail.contains(what), "{violation}");
+}
+
+#[test]
+fn a_shard_that_makes_blocks_and_refuses_every_fare_is_caught() {
+    service_lacks("shard 1 has paid no fresh fare", |world| {
+        let members: Vec<_> = world.members(ShardId(1)).map(|machine| machine.who.machine).collect();
+        members.into_iter().for_each(|machine| world.give(machine, Input::DiskLow(true)));
+    });
+}
+
+#[test]
+fn a_shard_that_pays_fares_and_shows_no_balance_is_caught() {
+    service_lacks("'s read of ", |world| {
+        let members = Parties::machines(world.members(ShardId(1)).map(|machine| machine.who.machine));
+        world.cut(members, Parties::ALL, Some(Class::Reading));
+    });
+}
+
 #[test]
 fn a_command_that_the_operators_did_not_sign_is_caught() {
     is_caught_by("commands", governed(1, 0, ms(1000)), |world| {
