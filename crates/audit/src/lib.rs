@@ -86,7 +86,8 @@ async fn audit_shards(
     progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<Report, Unavailable> {
     let shards: BTreeSet<ShardId> = directory.shards().collect();
-    let (retired, versions): (Vec<_>, Vec<_>) = directory.notices.retired.iter().copied().unzip();
+    let (retired, versions): (Vec<_>, Vec<_>) =
+        directory.notices.retired.iter().map(|it| (it.shard, it.version)).unzip();
     let settled_in = versions.into_iter().max().unwrap_or_default();
     // Links first, so that the requests leave together and the cuts are close in time.
     for_each(source, genesis, &shards, |source, _, shard| async move { source.seats(shard).await }).join_all().await;

@@ -1,7 +1,7 @@
 //! What governance's orders have left a shard to remember, or to confirm.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Bucket, Directory, Route};
+use protocol::{Bucket, Directory, HistoryRoot, Route};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -12,6 +12,10 @@ pub(crate) struct Duties {
     pub flush: Option<(u64, Vec<u64>)>,
     /// G3: the members have changed, and the next block is to tell governance.
     pub confirm_committee: bool,
+    /// G2: this block has handed a bucket over or forwarded a credit, and the next is to note that in `passed_on_until`.
+    pub is_passing_on: bool,
+    /// G2: the history up to the last such block. A shard that holds no bucket has touched no money since.
+    pub passed_on_until: HistoryRoot,
 }
 
 impl Duties {

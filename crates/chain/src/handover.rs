@@ -18,6 +18,7 @@ impl Execution<'_> {
             accounts.extend(balances);
             buckets.push((bucket, owners));
         }
+        Arc::make_mut(&mut self.state.duties).is_passing_on = true;
         let memory = self.remembered(run);
         let accounts = accounts.chunks(Parcel::MOST_ACCOUNTS).map(|some| Parcel::Accounts(some.to_vec()));
         let memory = memory.chunks(Parcel::MOST_SETTLEMENTS).map(|some| Parcel::Memory(some.to_vec()));

@@ -6,7 +6,7 @@
 use crate::execution::Execution;
 use crate::machine::Machine;
 use ledger::Account;
-use protocol::{Change, Committee, Confirmation, Order, ShardId, StreamEntry};
+use protocol::{Change, Committee, Confirmation, Height, HistoryRoot, Order, ShardId, StreamEntry};
 use std::sync::Arc;
 
 impl Execution<'_> {
@@ -18,6 +18,13 @@ impl Execution<'_> {
         if self.state.duties.confirm_committee {
             Arc::make_mut(&mut self.state.duties).confirm_committee = false;
             self.confirm_committee();
+        }
+        // A block cannot hold its own hash, so its child takes note of it.
+        if self.state.duties.is_passing_on {
+            let history = &self.state.history;
+            let passed_on_until = HistoryRoot { height: Height(history.len() - 1), root: history.root() };
+            let duties = Arc::make_mut(&mut self.state.duties);
+            (duties.is_passing_on, duties.passed_on_until) = (false, passed_on_until);
         }
     }
 
@@ -43,7 +50,9 @@ impl Execution<'_> {
         match entry {
             StreamEntry::Credit(credit) => {
                 let (machine, mut outbox) = self.state.machine_and_outbox();
-                machine.credit(&Account::new(credit.payee), *credit, &mut outbox);
+                if machine.credit(&Account::new(credit.payee), *credit, &mut outbox).position.is_some() {
+                    Arc::make_mut(&mut self.state.duties).is_passing_on = true;
+                }
             }
             StreamEntry::Parcel(parcel) => self.take_in(parcel),
             StreamEntry::Change(change) => self.follow(change),
@@ -92,7 +101,7 @@ impl Execution<'_> {
         if let Some((round, lengths)) = &self.state.duties.flush
             && self.state.streams.peers().zip(lengths).all(|(peer, &length)| peer.acknowledged.entries >= length)
         {
-            self.confirm(Confirmation::Flushed { round: *round });
+            self.confirm(Confirmation::Flushed { round: *round, history: self.state.duties.passed_on_until });
             Arc::make_mut(&mut self.state.duties).flush = None;
         }
         if let Machine::Governance(governance) = &mut self.state.machine {

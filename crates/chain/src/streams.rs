@@ -4,7 +4,9 @@
 use crate::Rejected;
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::merkle::{Frontier, Log, Proof};
-use protocol::{Committee, Directory, Epoch, Hash, Invalid, Link, ShardId, Slice, StreamCounts, StreamEntry};
+use protocol::{
+    Committee, Directory, Epoch, Hash, Invalid, Link, Retirement, ShardId, Slice, StreamCounts, StreamEntry,
+};
 use std::sync::Arc;
 
 /// X4: with this many entries of a stream unacknowledged, transfers that would lengthen it are refused.
@@ -101,14 +103,14 @@ impl Streams {
             }
             changed.push(shard);
         }
-        for &(shard, _) in &directory.notices.retired {
+        for &Retirement { shard, .. } in &directory.notices.retired {
             // It took in all the money before it retired, and will acknowledge nothing more.
             if self.peers[shard.slot()].backlog() > 0 {
                 let peer = self.peer_mut(shard);
                 peer.acknowledged.entries = peer.link.counts.sent;
             }
         }
-        changed.extend(directory.notices.retired.iter().map(|&(shard, _)| shard));
+        changed.extend(directory.notices.retired.iter().map(|retirement| retirement.shard));
         changed
     }
 

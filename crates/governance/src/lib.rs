@@ -112,7 +112,7 @@ impl Governance {
         match confirmation {
             Confirmation::Holds(buckets) => self.on_holds(shard, buckets),
             Confirmation::Sits(committee) => self.on_sits(committee),
-            Confirmation::Flushed { round } => self.on_flushed(shard, *round),
+            Confirmation::Flushed { round, history } => self.on_flushed(shard, *round, *history),
         }
     }
 

@@ -4,7 +4,9 @@ use crate::planner::Planner;
 use crate::policy::STALLS_TOO_MANY;
 use crate::{Act, Cause, Governance, Verdict};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Change, Charter, Committee, Member, Order, SEATS, Scope, Seat, ShardId, StreamEntry, Time};
+use protocol::{
+    Change, Charter, Committee, HistoryRoot, Member, Order, SEATS, Scope, Seat, ShardId, StreamEntry, Time,
+};
 use std::fmt;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,6 +50,8 @@ pub(crate) struct Shard {
     pub seated_at: Option<Time>,
     /// When it last gained or lost a bucket.
     pub moved_at: Time,
+    /// What its latest flush said of its history.
+    pub history: HistoryRoot,
 }
 
 impl Shard {
@@ -62,6 +66,7 @@ impl Shard {
             stalls,
             seated_at: None,
             moved_at: time,
+            history: HistoryRoot::default(),
         }
     }
 }
@@ -143,7 +148,7 @@ impl Governance {
         self.rescues.retain(|rescue| rescue.shard != shard);
         self.dismiss_followers(shard, &[]);
         self.shard_mut(shard).role = Role::Retired;
-        self.change(Change::Retire(shard));
+        self.change(Change::Retire(shard, self.shard(shard).history));
     }
 
     pub(crate) fn advance_shards(&mut self) {
@@ -199,7 +204,8 @@ impl Governance {
         self.settling = Settling { round, rounds: self.settling.rounds + 1, awaited };
     }
 
-    pub(crate) fn on_flushed(&mut self, shard: ShardId, round: u64) {
+    pub(crate) fn on_flushed(&mut self, shard: ShardId, round: u64, history: HistoryRoot) {
+        self.shard_mut(shard).history = history;
         if round == self.settling.round {
             self.settling.awaited.retain(|&other| other != shard);
         }

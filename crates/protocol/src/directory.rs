@@ -1,7 +1,10 @@
 //! G1: who owns each bucket, who sits in each shard, and who may connect.
 
 use crate::merkle::Frontier;
-use crate::{Address, Charter, Committee, Domain, Hash, Member, Placement, PublicKey, Route, Run, Seat, ShardId};
+use crate::{
+    Address, Charter, Committee, Domain, Hash, HistoryRoot, Member, Placement, PublicKey, Retirement, Route, Run, Seat,
+    ShardId,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -32,9 +35,7 @@ pub struct Notices {
     pub leaving: Vec<Member>,
     /// G4: the shards that have no quorum.
     pub stalled: Vec<ShardId>,
-    /// Q3: each with the version that retired it. In a shard that holds that version, every credit that was ever
-    /// routed to the retired one has landed: its generations are settled.
-    pub retired: Vec<(ShardId, u64)>,
+    pub retired: Vec<Retirement>,
     pub halts: Vec<Halt>,
     pub charters: Vec<Charter>,
 }
@@ -68,7 +69,7 @@ pub enum Change {
     AccessKeys(Vec<PublicKey>),
     Stalled(ShardId, bool),
     Halt(Halt),
-    Retire(ShardId),
+    Retire(ShardId, HistoryRoot),
 }
 
 impl Directory {
@@ -128,12 +129,16 @@ impl Directory {
     }
 
     pub fn is_retired(&self, shard: ShardId) -> bool {
-        self.retired_in(shard).is_some()
+        self.retirement(shard).is_some()
+    }
+
+    pub fn retirement(&self, shard: ShardId) -> Option<&Retirement> {
+        self.notices.retired.iter().find(|retirement| retirement.shard == shard)
     }
 
     /// The version that retired it.
     pub fn retired_in(&self, shard: ShardId) -> Option<u64> {
-        self.notices.retired.iter().find(|(retired, _)| *retired == shard).map(|&(_, version)| version)
+        self.retirement(shard).map(|retirement| retirement.version)
     }
 
     /// Only for changes that governance has made, in its order.
@@ -168,9 +173,9 @@ impl Directory {
                 notices.halts.retain(|earlier| earlier.shard != halt.shard);
                 notices.halts.push(halt.clone());
             }
-            Change::Retire(shard) => {
+            Change::Retire(shard, history) => {
                 notices.stalled.retain(|other| other != shard);
-                notices.retired.push((*shard, self.version));
+                notices.retired.push(Retirement { shard: *shard, version: self.version, history: *history });
                 notices.leaving.extend(self.committees[shard.slot()].members.iter().cloned());
             }
         }

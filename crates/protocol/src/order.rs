@@ -2,7 +2,8 @@
 //! takes effect exactly once, and waits for a shard that has stalled.
 
 use crate::{
-    Address, Amount, Bucket, Committee, Generation, Member, PublicKey, Run, SEATS, Seat, Settlement, ShardId, Time,
+    Address, Amount, Bucket, Committee, Generation, HistoryRoot, Member, PublicKey, Run, SEATS, Seat, Settlement,
+    ShardId, Time,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -24,9 +25,9 @@ pub enum Confirmation {
     Holds(Vec<(Bucket, Generation)>),
     /// S8: a block of this committee is final, so those who have left are no longer needed.
     Sits(Box<Committee>),
-    Flushed {
-        round: u64,
-    },
+    /// G2: all that it had sent when the flush was ordered is acknowledged. `history` ends with the last block that
+    /// handed a bucket over or forwarded a credit, and goes into the notice if the shard retires.
+    Flushed { round: u64, history: HistoryRoot },
 }
 
 /// G2: a part of a handover. Anyone can grind keys into one bucket, so a handover may be of any size; a parcel is not.

@@ -2,7 +2,7 @@
 
 import { type Address, bucketOf } from "./account.js";
 import { shardName } from "./certificate.js";
-import { routeOf } from "./directory.js";
+import { retirementOf, routeOf } from "./directory.js";
 import { ensure, Unknown } from "./errors.js";
 import type { Gateway } from "./gateway.js";
 import { balanceIn, type Reading } from "./reading.js";
@@ -86,7 +86,7 @@ export class BalanceRead {
     let visited = false;
     for (const owner of owners.slice(this.#ownersPassed, -1)) {
       if (this.#token.awaitsCredits(owner)) {
-        const retiredIn = this.trust.directory.retired.find(([shard]) => shard === owner)?.[1];
+        const retiredIn = retirementOf(this.trust.directory, owner)?.version;
         if (retiredIn === undefined) {
           await this.#visit(owner, gateway);
           visited = true;

@@ -88,7 +88,8 @@ test("a credit on its way through an old owner is waited for", async () => {
 });
 
 test("a retired owner is not visited, and the answer must be from after it retired", async () => {
-  const retired = movedTo(0, { version: 9n, retired: [[1, 9n]] });
+  const history = { height: 70n, root: "b0".repeat(32) };
+  const retired = movedTo(0, { version: 9n, retired: [{ shard: 1, version: 9n, history }] });
   const gateway = (directory: Directory) => (call: Call) =>
     call.path === "/v1/directory" ? listed(retired) : shown({ shard: 0, directory, account: holding(250n, 1, 0) });
   assert.equal(await read(afterFare(), gateway(retired)), 250n);

@@ -97,5 +97,5 @@ test("fares and balances stay exact while a seat changes hands, a shard is found
   const { reading } = await new Client(client.genesis, options).balance(merchant, PATIENT);
   assert.equal(reading.account?.owners[0], 0);
   assert.notEqual(reading.at.header.shard, 0);
-  assert.equal((await client.directory(PATIENT)).retired[0]?.[0], 0);
+  assert.equal((await client.directory(PATIENT)).retired[0]?.shard, 0);
 });

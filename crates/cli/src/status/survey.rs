@@ -177,7 +177,7 @@ impl Overview {
             orders: orders::pending(state),
             spares: state.spares().len(),
             standbys: directory.standbys.iter().map(standby).collect(),
-            retired: directory.notices.retired.iter().map(|&(shard, _)| shard).collect(),
+            retired: directory.notices.retired.iter().map(|retirement| retirement.shard).collect(),
         }
     }
 }

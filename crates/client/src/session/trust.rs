@@ -7,7 +7,7 @@ use crate::{OpId, Unknown};
 use protocol::wire::{Reply, Request};
 use protocol::{
     AlreadyChecked, Anchor, Committees, Directory, Epoch, FinalHeader, Introduction, Invalid, Moment, Now, Reading,
-    Seat, ShardId, Verified, Verifier, codec,
+    Retirement, Seat, ShardId, Verified, Verifier, codec,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -192,7 +192,7 @@ impl Session {
         }
         self.shards.extend(directory.committees.iter().skip(self.shards.len()).cloned().map(Shard::new));
         let before = std::mem::replace(&mut self.directory, directory.clone());
-        for &(shard, _) in &directory.notices.retired {
+        for &Retirement { shard, .. } in &directory.notices.retired {
             if std::mem::take(&mut self.shards[shard.slot()].in_use) {
                 let links = self.senders.extract_if(.., |_, sender| sender.shard == shard);
                 self.outputs.extend(links.map(|(key, _)| Output::Disconnect(key)));

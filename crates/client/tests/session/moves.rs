@@ -50,7 +50,7 @@ fn a_retired_owner_is_skipped_only_for_an_answer_that_knows_of_its_retirement() 
     let (mut stage, account, mut token) = (Stage::new(), account_in(B), ReadToken::default());
     let moved = directory_moving(account, C, 2);
     let mut retired = moved.clone();
-    retired.apply(&Change::Retire(B));
+    retired.apply(&Change::Retire(B, HistoryRoot::default()));
 
     let paid = stage.pay(&fare(0));
     stage.sent();

@@ -83,7 +83,7 @@ pub fn directories() -> Vec<Value> {
         Change::Charter(charter(PEER, 2, Some(40))),
         Change::Stalled(SHARD, true),
         Change::Halt(Halt { number: 8, shard: SHARD, survivors: committee(SHARD, 0).keys()[..3].into() }),
-        Change::Retire(ShardId(2)),
+        Change::Retire(ShardId(2), HistoryRoot { height: Height(70), root: Hash([0xb0; 32]) }),
     ];
     changes.iter().for_each(|change| directory.apply(change));
     let proof = hex(&reading(header(GOVERNANCE, 0, 5), &[], None, &directory));

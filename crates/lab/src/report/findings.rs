@@ -289,7 +289,7 @@ impl GovernanceFindings {
         let directory = state.directory();
         self.buckets_moved = state.totals().buckets_moved;
         self.placement = Some(directory.placement.clone());
-        self.retired = directory.notices.retired.iter().map(|&(shard, _)| shard).collect();
+        self.retired = directory.notices.retired.iter().map(|retirement| retirement.shard).collect();
     }
 }
 
