@@ -150,8 +150,7 @@ begins with that ledger whole: 4 of 14 plays of the range had differed, and then
 
 **A rescue could wait for ever in a shard's first seconds.** Seed 14658 found it, of 1500..31500 at `524a0e4`. A final certificate
 waits up to 2 s for a sync to share. Power cuts made all four survivors forget every one, so they could prove no state to the
-standbys. The first is now written at once (`the_first_final_certificate_outlasts_a_power_cut_that_follows_at_once`, which fails
-without that). The seed passes, but is now another run, with no rescue. If no survivor ever synced one, a rescue still cannot end.
+standbys. Writing the first one at once only made the window smaller. It is [closed now](#rescues-and-crashes-between-writes).
 
 ## Stories of governance
 
@@ -353,5 +352,12 @@ independent check had passed. Each bug was first seen to fail, and is now a test
 ### Commands, payees and contacts
 
 ### Rescues, and crashes between writes
+
+**A rescue could never end if no survivor held a final certificate.** A standby gets its state from a snapshot, and a
+snapshot needed a final header to vouch for it. So a shard that was struck in its first moments stayed down for good, with
+all its accounts. Now a chain without a final block has a snapshot of height 0, which is checked against the genesis
+([rescue-from-genesis.md](rescue-from-genesis.md)). The stories are in `sim/tests/rescues.rs`. *Why it was missed:* the
+simulator called its disaster off unless a survivor was above height 1, with the comment "a rescue needs a final block".
+The harness had been fitted to the limit. One seed in 30,000 got round that by power cuts. The exception is gone.
 
 ### What the stricter simulator found

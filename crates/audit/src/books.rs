@@ -23,7 +23,7 @@ impl Ends {
     pub fn of(restore: &Restore) -> Result<Self, BadSnapshot> {
         let streams = restore.streams().ok_or(BadSnapshot::Incomplete)?;
         let links = streams.map(|(link, kept)| (link.peer, (link.clone(), kept.map(|entry| entry.value()).collect())));
-        let header = restore.header();
+        let header = restore.header().ok_or(BadSnapshot::Incomplete)?;
         Ok(Self { shard: header.shard, height: header.height, time: header.time, links: links.collect() })
     }
 

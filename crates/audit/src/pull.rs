@@ -35,6 +35,8 @@ enum Failure {
     Old(u64),
     #[error("it has not heard yet that another shard has retired")]
     Uninformed,
+    #[error("it has no final block yet")]
+    NoFinalBlock,
 }
 
 #[derive(Clone, Copy)]
@@ -96,9 +98,10 @@ async fn from_any<T: Send + 'static>(
         };
         asked += 1;
         let pulled = timeout(patience, attempt).await.unwrap_or(Err(Failure::Silent(Unknown::TimedOut)));
-        // One that refuses is there, and may be busy, or in a new shard that has no final block yet.
+        // One that refuses is there, and may be busy. A new shard may have no final block yet.
         // Governance's news may take seconds to reach a shard, if either changes its leader just then.
-        let is_early = matches!(pulled, Err(Failure::Silent(Unknown::Refused(_)) | Failure::Uninformed));
+        let is_early =
+            matches!(pulled, Err(Failure::Silent(Unknown::Refused(_)) | Failure::NoFinalBlock | Failure::Uninformed));
         let may_pass = is_early && started.elapsed() < patience;
         match pulled {
             Ok(pulled) => return Ok(pulled),
@@ -119,11 +122,12 @@ async fn from_one(
     let (asked_at, genesis) = (source.now(), genesis.clone());
     let head = source.part(shard, seat, PartId { height: Height(0), index: 0 }).await?;
     let mut restore = compute(move || Restore::begin(genesis, shard, &head, &Zip215)).await?;
-    let age = asked_at.since(restore.header().time);
+    let header = restore.header().ok_or(Failure::NoFinalBlock)?;
+    let age = asked_at.since(header.time);
     if age > MAX_AGE {
         return Err(Failure::Old(age.as_secs()));
     }
-    if matches!(extent, Extent::Whole(least) if restore.header().directory_version < least) {
+    if matches!(extent, Extent::Whole(least) if header.directory_version < least) {
         return Err(Failure::Uninformed);
     }
     while let Some(index) = restore.next_part() {

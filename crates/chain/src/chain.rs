@@ -85,7 +85,7 @@ impl Chain {
         Self::at_genesis(Lineage::founded(warrant), genesis, None)
     }
 
-    fn at_genesis(lineage: Lineage, genesis: Arc<Genesis>, machine: Option<Machine>) -> Self {
+    pub(crate) fn at_genesis(lineage: Lineage, genesis: Arc<Genesis>, machine: Option<Machine>) -> Self {
         let directory = match &machine {
             Some(Machine::Governance(governance)) => governance.directory().clone(),
             _ => Arc::new(genesis.directory.clone()),

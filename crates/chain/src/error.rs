@@ -83,7 +83,7 @@ pub enum BadSnapshot {
     Malformed(#[from] Malformed),
     #[error("the snapshot's block is not shown to be final in this shard: {0}")]
     NotFinal(#[from] Invalid),
-    #[error("the snapshot differs from what its block certifies, in its {0}")]
+    #[error("the snapshot differs from what its block certifies or the genesis fixes, in its {0}")]
     Mismatch(&'static str),
     #[error("the snapshot's accounts are wrong: {0}")]
     Accounts(#[from] BadPiece),

@@ -75,9 +75,12 @@ impl BlockTree {
         std::mem::take(&mut self.finalized)
     }
 
-    /// Goes on from a snapshot that is ahead of us.
+    /// Goes on from a snapshot that is ahead of us, or from any if we have no state.
     pub fn install(&mut self, chain: Chain) {
-        assert!(chain.tip().id().height > self.tip().height, "a final block is never given up");
+        assert!(
+            !self.chain.has_state() || chain.tip().id().height > self.tip().height,
+            "a final block is never given up"
+        );
         self.chain = chain;
     }
 

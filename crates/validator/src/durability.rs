@@ -20,8 +20,6 @@ const SNAPSHOT_RETRY: Duration = Duration::from_secs(5);
 pub struct Durability {
     unwritten: Vec<LogRecord>,
     write_due: Moment,
-    /// Whether the log has yet to be given its first final certificate.
-    at_genesis: bool,
     written: Option<VotingState>,
     issued: WriteId,
     synced: WriteId,
@@ -45,12 +43,11 @@ struct Snapshots {
 
 impl Durability {
     /// `stagger` spreads the first snapshots of validators that start together, and so all their later ones.
-    pub fn new(chain: &Chain, snapshot_every_bytes: u64, logged_bytes: u64, stagger: u8) -> Self {
+    pub fn new(snapshot_every_bytes: u64, logged_bytes: u64, stagger: u8) -> Self {
         let first = snapshot_every_bytes / 2 + snapshot_every_bytes / 256 * u64::from(stagger);
         Self {
             unwritten: Vec::new(),
             write_due: Moment::NEVER,
-            at_genesis: chain.final_header().is_none(),
             written: None,
             issued: WriteId(0),
             synced: WriteId(0),
@@ -81,10 +78,7 @@ impl Durability {
         self.unwritten.extend(blocks.take_unwritten().map(|stored| stored.to_record()));
         let mut bytes: usize = self.unwritten.iter().map(|record| record.bytes.len()).sum();
         if bytes > 0 {
-            // G5: a survivor that has forgotten every final certificate has no state that it can prove to a standby.
-            let is_first_final = self.at_genesis && blocks.chain().final_header().is_some();
-            self.at_genesis &= !is_first_final;
-            self.write_due = self.write_due.min(if is_first_final { now } else { now + LONGEST_UNWRITTEN });
+            self.write_due = self.write_due.min(now + LONGEST_UNWRITTEN);
         }
         let needed = forced || !waiting.is_empty() || now >= self.write_due || bytes > MOST_UNWRITTEN_BYTES;
         if needed && (bytes > 0 || self.written.as_ref() != Some(voting)) {

@@ -212,7 +212,7 @@ fn record_gap(
 
 /// Made before the transaction begins, which other shards may be waiting for. The genesis needs none.
 fn checkpoint_rows(chain: &Chain) -> Vec<Vec<Value>> {
-    let Some(snapshot) = chain.snapshot() else { return Vec::new() };
+    let Some(snapshot) = chain.final_header().and(chain.snapshot()) else { return Vec::new() };
     let row = |index| Some(values![chain.shard(), index, snapshot.height(), snapshot.part(index)?]);
     (0..).map_while(row).collect()
 }

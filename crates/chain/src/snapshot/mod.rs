@@ -3,6 +3,9 @@
 //! Part 0 is the [`Head`]: a final header, the committees that lead to it, and the small state. The other parts hold
 //! [`Item`]s: the streams, then the machine, then the memory. Each item is proven by those before it. Only part 0 holds
 //! certificates, so all validators make the same later parts for one height.
+//!
+//! A chain that has no final block yet has a snapshot too, of height 0. It needs no certificate, because the genesis
+//! fixes its roots. The standbys of a rescue start from it when no survivor holds a final certificate (G5).
 
 mod restore;
 
@@ -21,7 +24,8 @@ use ledger::{Cutting, Outline, Piece};
 use protocol::codec::{VERSION, encode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
 use protocol::{
-    Committee, Directory, Epoch, FinalHeader, Header, Height, Introduction, Link, Record, StateRoots, StreamEntry,
+    Committee, Directory, Epoch, FinalHeader, Header, Height, Introduction, Link, Record, ShardId, StateRoots,
+    StreamEntry,
 };
 use std::fmt;
 use std::ops::Range;
@@ -36,7 +40,7 @@ struct Head {
     /// How many there are, this one included.
     parts: u32,
     introductions: Vec<Introduction>,
-    tip: FinalHeader,
+    tip: Tip,
     roots: StateRoots,
     directory: Arc<Directory>,
     first_remembered: Height,
@@ -44,6 +48,34 @@ struct Head {
     duties: Arc<Duties>,
     /// By slot.
     peers: Vec<(Link, Arc<Committee>, Acknowledged)>,
+}
+
+/// The block whose state a snapshot holds.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+enum Tip {
+    /// Height 0, which has no header.
+    Genesis(ShardId),
+    Final(Box<FinalHeader>),
+}
+
+impl Tip {
+    fn header(&self) -> Option<&Header> {
+        match self {
+            Self::Genesis(_) => None,
+            Self::Final(certified) => Some(&certified.header),
+        }
+    }
+
+    fn shard(&self) -> ShardId {
+        match self {
+            Self::Genesis(shard) => *shard,
+            Self::Final(certified) => certified.header.shard,
+        }
+    }
+
+    fn height(&self) -> Height {
+        self.header().map_or(Height(0), |header| header.height)
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -63,7 +95,7 @@ enum Item {
     Accounts(Piece),
     /// The tip first and then each one's parent, so that every header is proven by the one before.
     Block(Box<Header>, Vec<Record>),
-    /// The blocks before the first that is remembered.
+    /// The blocks before the first that is remembered. The snapshot of height 0 has neither these nor blocks.
     History(Frontier),
 }
 
@@ -107,7 +139,7 @@ pub struct Snapshot(Arc<Taken>);
 struct Taken {
     state: State,
     roots: StateRoots,
-    certified: FinalHeader,
+    tip: Tip,
     introductions: Vec<Introduction>,
     streams: Vec<TakenStream>,
     /// Newest first.
@@ -124,8 +156,11 @@ struct TakenStream {
 }
 
 impl Chain {
-    /// Of the tip. None at the genesis.
+    /// Of the tip. None if the chain has no state.
     pub fn snapshot(&self) -> Option<Snapshot> {
+        if !self.has_state {
+            return None;
+        }
         let streams = self.backlogs.iter().map(|backlog| {
             let runs = std::iter::successors(Some(backlog.run_from(backlog.kept().start)), |last| {
                 Some(backlog.run_from(last.end))
@@ -139,7 +174,7 @@ impl Chain {
         Some(Snapshot(Arc::new(Taken {
             state: State { machine, ..self.tip.state.clone() },
             roots: self.roots(),
-            certified: self.final_header.clone()?,
+            tip: self.final_header.clone().map(Box::new).map_or(Tip::Genesis(self.shard()), Tip::Final),
             introductions: self.lineage.since(Epoch(0)).to_vec(),
             streams: streams.collect(),
             blocks: self.memory.newest_first().cloned().collect(),
@@ -151,7 +186,7 @@ impl Chain {
 
 impl Snapshot {
     pub fn height(&self) -> Height {
-        self.0.certified.header.height
+        self.0.tip.height()
     }
 
     pub fn parts(&self) -> u32 {
@@ -171,7 +206,7 @@ impl Snapshot {
             version: VERSION,
             parts: self.parts(),
             introductions: self.0.introductions.clone(),
-            tip: self.0.certified.clone(),
+            tip: self.0.tip.clone(),
             roots: roots.clone(),
             directory: state.directory.clone(),
             first_remembered: state.first_remembered,
@@ -217,7 +252,7 @@ impl Taken {
             }
         }
         sources.extend(self.blocks.iter().cloned().map(Source::Block));
-        sources.push(Source::Ready(Item::History(self.history.clone())));
+        sources.extend(self.tip.header().map(|_| Source::Ready(Item::History(self.history.clone()))));
         sources
     }
 }

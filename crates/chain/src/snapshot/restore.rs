@@ -1,7 +1,7 @@
 //! Rebuilds a chain from a stranger's snapshot. Nothing is kept until a certified root vouches for it, so a liar can
 //! neither plant state nor fill our memory.
 
-use super::{Head, Item, Part};
+use super::{Head, Item, Part, Tip};
 use crate::backlog::Backlog;
 use crate::error::certified;
 use crate::machine::Machine;
@@ -10,12 +10,12 @@ use crate::state::{State, bookkeeping};
 use crate::streams::{Peer, Streams};
 use crate::{BadSnapshot, Chain, Executed};
 use governance::Governance;
-use ledger::Import;
+use ledger::{Import, Version};
 use protocol::codec::{VERSION, decode};
 use protocol::merkle::{Frontier, Proof};
 use protocol::{
-    Committees, Epoch, Genesis, Hash, Header, Height, Introduction, Invalid, Lineage, Link, Record, ShardId,
-    StreamCounts, StreamEntry, Verifier,
+    Committees, Epoch, FinalHeader, Genesis, Hash, Header, Height, Introduction, Invalid, Lineage, Link, Record,
+    ShardId, StateRoots, StreamCounts, StreamEntry, Verifier,
 };
 use std::collections::BTreeMap;
 use std::fmt;
@@ -54,23 +54,26 @@ impl Restore {
             committees.admit(introduction, verifier)?;
         }
         let lineage = committees.lineage(shard).ok_or(Invalid::UnknownCommittee(shard, Epoch(0)))?.clone();
-        lineage.verify(head.tip.clone(), verifier)?;
-        head.verify(&lineage)?;
+        match &head.tip {
+            Tip::Genesis(_) => head.verify_at_genesis(&genesis, &lineage)?,
+            Tip::Final(tip) => head.verify_at(&*lineage.verify(FinalHeader::clone(tip), verifier)?, &lineage)?,
+        }
         let (streams, blocks) = (Vec::new(), Vec::new());
         Ok(Self { genesis, lineage, head, next: Some(1), streams, machine: Arriving::Nothing, blocks, forgotten: None })
     }
 
     /// The shard that a snapshot claims to be of: a standby's configuration does not say.
     pub fn shard_of(part_0: &[u8]) -> Result<ShardId, BadSnapshot> {
-        Ok(Head::decode(part_0)?.tip.header.shard)
+        Ok(Head::decode(part_0)?.tip.shard())
     }
 
     pub fn height(&self) -> Height {
-        self.head.tip.header.height
+        self.head.tip.height()
     }
 
-    pub fn header(&self) -> &Header {
-        &self.head.tip.header
+    /// None at height 0.
+    pub fn header(&self) -> Option<&Header> {
+        self.head.tip.header()
     }
 
     pub fn parts(&self) -> u32 {
@@ -79,9 +82,8 @@ impl Restore {
 
     /// X6: each link with the kept entries of its stream, which are its last. None until all of them have come.
     pub fn streams(&self) -> Option<impl Iterator<Item = (&Link, impl Iterator<Item = &StreamEntry>)>> {
-        let links = self.head.peers.iter().map(|(link, ..)| link);
         let kept = self.streams.iter().map(|(_, backlog)| backlog.entries().run(backlog.kept()));
-        (self.next.is_some() && self.has_streams()).then(|| links.zip(kept))
+        (self.next.is_some() && self.has_streams()).then(|| self.head.links().zip(kept))
     }
 
     fn has_streams(&self) -> bool {
@@ -167,7 +169,8 @@ impl Restore {
     }
 
     fn add_block(&mut self, header: Header, records: Vec<Record>) -> Result<(), BadSnapshot> {
-        let expected = self.oldest_header().map_or(self.head.tip.certificate.block(), Header::parent_id);
+        let tip = self.header().ok_or(BadSnapshot::OutOfOrder)?;
+        let expected = self.oldest_header().map_or_else(|| tip.id(), Header::parent_id);
         certified(header.id() == expected && expected.height >= self.head.first_remembered, "memory")?;
         let minutes = Minutes::new(records, |records| Header { records, ..header.clone() });
         certified(minutes.header == header, "memory")?;
@@ -189,7 +192,7 @@ impl Restore {
             Arriving::Ledger(import) => import.is_complete(),
             Arriving::Governance(_) => true,
         };
-        self.has_streams() && has_machine && self.forgotten.is_some()
+        self.has_streams() && has_machine && (self.forgotten.is_some() || self.header().is_none())
     }
 
     pub fn finish(self) -> Result<Chain, BadSnapshot> {
@@ -201,6 +204,9 @@ impl Restore {
             Arriving::Nothing => None,
             Arriving::Ledger(import) => import.finish().map(|ledger| Machine::Ledger(ledger.into())),
             Arriving::Governance(governance) => Some(Machine::Governance(governance)),
+        };
+        let Tip::Final(tip) = head.tip else {
+            return Ok(Chain::at_genesis(lineage, genesis, Some(machine.ok_or(BadSnapshot::Incomplete)?)));
         };
         let (machine, mut history) = machine.zip(forgotten).ok_or(BadSnapshot::Incomplete)?;
 
@@ -227,7 +233,7 @@ impl Restore {
         let roots = state.seal();
         assert_eq!(roots, head.roots, "a state made of verified parts has the certified roots");
 
-        let (header, minutes) = (&head.tip.header, memory.newest_first().next().cloned());
+        let (header, minutes) = (&tip.header, memory.newest_first().next().cloned());
         let (id, time) = (header.id(), header.time);
         Ok(Chain {
             genesis_hash: genesis.origin(header.shard).hash,
@@ -243,7 +249,7 @@ impl Restore {
                 sent: vec![],
                 branch: vec![],
             }),
-            final_header: Some(head.tip),
+            final_header: Some(*tip),
             lineage,
             warrants: Vec::new(),
             memory,
@@ -260,20 +266,44 @@ impl Head {
     }
 
     /// Ties all of it, but for the number of parts, to its final header.
-    fn verify(&self, lineage: &Lineage) -> Result<(), BadSnapshot> {
-        let header = &self.tip.header;
+    fn verify_at(&self, tip: &FinalHeader, lineage: &Lineage) -> Result<(), BadSnapshot> {
+        let header = &tip.header;
         let ends_at_tip = match lineage.since(header.epoch) {
             [] => header.successor.is_none(),
-            [Introduction::Succession(succession)] => succession.end == self.tip,
+            [Introduction::Succession(succession)] => succession.end == *tip,
             _ => false,
         };
         certified(ends_at_tip && lineage.since(Epoch(0)).len() == self.introductions.len(), "successions")?;
         certified(self.roots.hash() == header.state, "roots")?;
-        certified(self.directory.hash() == self.roots.directory, "directory")?;
+        certified(self.links().map(Link::hash).collect::<Frontier>().root() == header.links, "links")?;
+        self.verify_against_roots()
+    }
 
-        let links = || self.peers.iter().map(|(link, ..)| link);
-        certified(links().map(Link::hash).collect::<Frontier>().root() == header.links, "links")?;
-        let counts: Vec<_> = links().map(|link| link.counts).collect();
+    /// The same at height 0. There the genesis fixes the state, and the warrant of an added shard fixes its committee.
+    fn verify_at_genesis(&self, genesis: &Arc<Genesis>, lineage: &Lineage) -> Result<(), BadSnapshot> {
+        let (shard, introductions) = (lineage.latest().shard(), lineage.since(Epoch(0)));
+        certified(self.tip.shard() == shard, "shard")?;
+        let is_first_committee = introductions.iter().all(|introduction| introduction.origin().is_none());
+        certified(is_first_committee && introductions.len() == self.introductions.len(), "successions")?;
+
+        let machine = match (shard, genesis.openings.get(usize::from(shard.0))) {
+            (ShardId::GOVERNANCE, _) => Governance::from_genesis(genesis).root(),
+            (_, Some(opening)) => opening.root,
+            (_, None) => Version::default().seal(),
+        };
+        let stateless = Chain::at_genesis(lineage.clone(), genesis.clone(), None);
+        certified(self.roots == StateRoots { machine, ..stateless.roots() }, "roots")?;
+        certified(self.links().eq(stateless.links()), "links")?;
+        self.verify_against_roots()
+    }
+
+    fn links(&self) -> impl Iterator<Item = &Link> {
+        self.peers.iter().map(|(link, ..)| link)
+    }
+
+    fn verify_against_roots(&self) -> Result<(), BadSnapshot> {
+        certified(self.directory.hash() == self.roots.directory, "directory")?;
+        let counts: Vec<_> = self.links().map(|link| link.counts).collect();
         certified(StreamCounts::hash_table(&counts) == self.roots.counts, "links")?;
         let books: Vec<_> = self.peers.iter().map(|(_, committee, acked)| (committee.hash(), *acked)).collect();
         certified(

@@ -48,7 +48,6 @@ fn a_snapshot_keeps_its_state_while_the_chain_moves_on() {
 #[test]
 fn governance_is_restored_at_the_end_of_an_epoch() {
     let mut governance = open(ShardId::GOVERNANCE);
-    assert!(governance.snapshot().is_none());
     governance.commit([rejoin(&governance, 0)]);
     let copy = restore(ShardId::GOVERNANCE, &parts(&governance)).unwrap();
     assert!(copy.tip().ends_epoch() && copy.origin() == copy.tip().id());
@@ -130,4 +129,36 @@ fn governances_snapshot_is_refused_with_any_bit_changed() {
     let mut governance = open(ShardId::GOVERNANCE);
     governance.commit([rejoin(&governance, 0)]);
     assert_every_change_is_refused(&governance, |_, _, _| false);
+}
+
+/// G5: what the standbys of a rescue start from, if no survivor holds a final certificate.
+#[test]
+fn a_chain_without_a_final_block_is_restored_and_goes_on_the_same() {
+    for shard in [A, ShardId::GOVERNANCE] {
+        let chain = open(shard);
+        let copy = restore(shard, &parts(&chain)).unwrap();
+        assert_eq!((copy.tip().id(), copy.final_header()), (genesis().origin(shard), None));
+        assert_eq!(copy.child(copy.tip(), START, []).id(), chain.child(chain.tip(), START, []).id());
+        assert!(Chain::stateless(genesis(), shard).snapshot().is_none());
+    }
+}
+
+#[test]
+fn a_snapshot_of_height_0_is_refused_with_any_bit_changed() {
+    let is_outline = |part, at, to_end| part == 1 && at > 300 && to_end > 1200;
+    assert_every_change_is_refused(&open(A), |part, at, to_end| is_outline(part, at, to_end) && at % 997 != 0);
+    assert_every_change_is_refused(&open(ShardId::GOVERNANCE), |_, _, _| false);
+}
+
+/// No certificate vouches for it, so a liar can make one whose parts all agree with each other.
+#[test]
+fn a_snapshot_of_height_0_with_other_balances_than_the_genesis_fixes_is_refused() {
+    let mut forged = Genesis::clone(&genesis());
+    let balances = [(address((A, 0)), Amount(1 << 40))];
+    let (file, opening) = ledger::opening::write(&forged.directory.placement, A, &balances).unwrap();
+    forged.openings[usize::from(A.0)] = opening;
+    let forged = Chain::from_genesis(Arc::new(forged), A, &file).unwrap();
+
+    assert!(matches!(restore(A, &parts(&forged)), Err(BadSnapshot::Mismatch("roots"))));
+    assert!(matches!(restore(B, &parts(&open(A))), Err(BadSnapshot::Mismatch("shard"))));
 }

@@ -323,7 +323,7 @@ impl CatchUp {
                 return Ok(None);
             }
         };
-        if restore.height() <= blocks.tip().height {
+        if blocks.chain().has_state() && restore.height() <= blocks.tip().height {
             self.give_up_snapshot(now);
             return Ok(None);
         }

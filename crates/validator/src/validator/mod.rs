@@ -173,7 +173,7 @@ impl Validator {
             reporter: Reporter::new(millis(config.report_interval_ms), entropy[1], now.moment),
             bulletins: Bulletins::default(),
             lookout: Lookout::new(now.moment),
-            durability: Durability::new(chain, config.snapshot_every_bytes, logged_bytes, entropy[0]),
+            durability: Durability::new(config.snapshot_every_bytes, logged_bytes, entropy[0]),
             retention: Retention::new(&config.archives),
             desk: Desk::new(config.payer_rate),
             proposer: Proposer::new(config),

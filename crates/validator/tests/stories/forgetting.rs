@@ -82,17 +82,3 @@ fn after_a_rejoin_the_same_disk_is_trusted_again() {
 
     assert_eq!((shard.status(3).standing, shard.status(3).leadership.epoch), (Standing::Active, epoch));
 }
-
-/// G5: without one, it could prove no state to the standbys of a rescue.
-#[test]
-fn the_first_final_certificate_outlasts_a_power_cut_that_follows_at_once() {
-    let mut shard = Shard::with_two_liars();
-    let first = shard.propose(0, &shard.origin(), [fare(0, 600)], [2, 3, 4]);
-    shard.show(Vote, 0, &first, [2, 3, 4]);
-    shard.show(Commit, 0, &first, [2]);
-
-    shard.separate();
-    shard.restart(2, shard.disk(2));
-
-    assert_eq!(shard.status(2).final_height, first.id().height);
-}

@@ -6,7 +6,7 @@ use crate::sim::machine::{Fate, Machine};
 use crate::sim::mix::{ms, pick};
 use crate::sim::network::{Class, Effect, Obstacle, Parties};
 use crate::sim::world::World;
-use protocol::{BACKING, Height, Receipt, ShardId, Strength};
+use protocol::{BACKING, Height, PublicKey, Receipt, ShardId, Strength};
 
 /// For how long it waits for a receipt that only its client has seen.
 const SUSPENSE: std::time::Duration = ms(300);
@@ -60,12 +60,18 @@ impl World {
         // Those who know most go first.
         survivors.sort_by_key(|machine| height(machine));
         survivors.truncate(pick(&mut rng, &[3, 4]));
-        // A rescue needs a final block.
-        if survivors.len() < BACKING || survivors.iter().all(|machine| height(machine) <= Some(Height(1))) {
+        if survivors.len() < BACKING {
             return;
         }
         let hid_a_fare = survivors.iter().all(|machine| height(machine).is_some() && height(machine) < fast_receipt);
-        let survivors: Vec<_> = survivors.iter().map(|machine| machine.who.key).collect();
+        let survivors = survivors.iter().map(|machine| machine.who.key).collect();
+        self.destroy_all_but(shard, survivors, hid_a_fare);
+    }
+
+    /// The operators then set about the rescue.
+    pub fn destroy_all_but(&mut self, shard: ShardId, survivors: Vec<PublicKey>, hid_a_fare: bool) {
+        let state = self.checks.truth.governance.clone();
+        let committee = &state.directory().committees[shard.slot()];
         let belongs = |Machine { who, .. }: &&Machine| {
             who.shard == shard
                 || committee.seat_of(&who.key).is_some()

@@ -1,6 +1,7 @@
 mod bugs;
 mod governance;
 mod planted;
+mod rescues;
 mod story;
 
 use super::mix::{FIRST_SEED_WITH_CROWDS, Mix};

@@ -1,0 +1,88 @@
+//! G5: a shard that is struck in its first moments, when no survivor holds a final certificate. Its standbys start
+//! from the snapshot of height 0.
+
+use super::story::{governed, play};
+use crate::sim::checks::Seen;
+use crate::sim::mix::{Mix, ms};
+use crate::sim::network::{Class, Parties};
+use crate::sim::world::World;
+use crate::sim::{Detail, Mark};
+use governance::Role;
+use protocol::{Action, Height, PublicKey, ShardId};
+
+const A: ShardId = ShardId(0);
+const ADDED: ShardId = ShardId(1);
+
+impl World {
+    /// Those of the shard's validators that hold no final certificate.
+    fn still_at_genesis(&self, shard: ShardId) -> Vec<PublicKey> {
+        let running = self.members(shard).filter_map(|machine| Some((machine.who.key, machine.validator()?)));
+        running.filter(|(_, validator)| validator.chain().final_header().is_none()).map(|(key, _)| key).collect()
+    }
+
+    /// Once `is_time`, destroys all of the shard but three validators that hold no final certificate.
+    pub(super) fn strike_at_genesis(&mut self, shard: ShardId, is_time: fn(&Self) -> bool) {
+        if !is_time(self) {
+            return self.agenda.after(ms(1), move |world| world.strike_at_genesis(shard, is_time));
+        }
+        let survivors = self.still_at_genesis(shard)[..3].to_vec();
+        self.checks.observe(Seen::Struck(shard));
+        self.destroy_all_but(shard, survivors, false);
+    }
+
+    /// Until the lull, only the leader among these machines learns what becomes final, and it is not deposed for that.
+    pub(super) fn hide_finality(&mut self, machines: impl IntoIterator<Item = usize>) {
+        let machines = Parties::machines(machines);
+        for class in [Class::Lock, Class::Finality, Class::CatchUp, Class::Suspicion] {
+            self.cut(machines, machines, Some(class));
+        }
+    }
+}
+
+#[track_caller]
+fn is_rescued(mix: Mix, arrange: impl Fn(&mut World)) {
+    for run in play(&mix, 2, arrange) {
+        assert_eq!(run.violation, None);
+        assert!(run.marks.contains(&Mark::Rescued));
+    }
+}
+
+#[test]
+fn a_shard_that_never_made_a_block_is_rescued() {
+    is_rescued(governed(1, 4, ms(500)), |world| {
+        world.agenda.after(ms(0), |world| world.strike_at_genesis(A, |_| true));
+    });
+}
+
+#[test]
+fn a_rescue_keeps_the_first_fares_although_no_survivor_saw_a_block_become_final() {
+    is_rescued(governed(1, 4, ms(500)), |world| {
+        world.hide_finality((0..7).map(|seat| world.seat(seat)).collect::<Vec<_>>());
+        world.agenda.after(ms(0), |world| {
+            world.strike_at_genesis(A, |world| world.checks.truth.books.fates().len() > 0);
+        });
+    });
+}
+
+#[test]
+fn an_added_shard_is_rescued_although_no_survivor_saw_a_block_become_final() {
+    is_rescued(governed(1, 7, ms(4000)), |world| {
+        world.hide_finality(14..21);
+        world.in_turn(1, |_, _| Action::AddShard { standbys: Vec::new() });
+        world.strike_at_genesis(ADDED, |world| {
+            let truth = &world.checks.truth;
+            truth.height(ADDED) > Height(0) && truth.governance.role(ADDED).is_some_and(|role| role != Role::Founding)
+        });
+    });
+}
+
+/// Seeds draw their disasters for the middle of the storm. These have all their other faults and liars too.
+#[test]
+fn governed_seeds_pass_with_a_disaster_in_their_first_moments() {
+    let governed = (0..).filter(|&seed| Mix::chance_of_government(seed).is_some());
+    for seed in governed.take(30) {
+        let mut mix = Mix::draw(seed);
+        mix.government.disaster = Some(ms(seed % 20));
+        assert_eq!(World::new(mix, Detail::Silent).play().violation, None, "seed {seed}");
+    }
+}
