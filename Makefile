@@ -37,7 +37,6 @@ lint: components
 model: target/model/installed
 	target/model/bin/python model/quorums.py $(BOUNDS)
 	target/model/bin/python model/epochs.py $(BOUNDS)
-	target/model/bin/python model/shares.py $(BOUNDS)
 
 target/model/installed: model/requirements.txt
 	python3 -m venv target/model

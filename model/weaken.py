@@ -22,7 +22,7 @@ FOLLOW = "crates/consensus/src/replica/follow.rs"
 VIEW_CHANGE = "crates/consensus/src/replica/view_change.rs"
 PRESENCE = "crates/consensus/src/replica/presence.rs"
 TREE = "crates/validator/src/block_tree.rs"
-POOL = "crates/validator/src/pool/mod.rs"
+REPLICA = "crates/consensus/src/replica/mod.rs"
 REPLAY = "crates/validator/src/replay.rs"
 
 FAST = "(Kind::Vote, SEATS) => Some(Strength::Fast)"
@@ -65,17 +65,15 @@ WEAKENINGS = {
     "an epoch's first lock keeps its old view": [(REPORT, "None => ((View(0), origin),", "None => ((claim.lock_view, origin),")],
 }
 
-# S9.
+# Rules that the model does not have. Their stories look for a vote, a commit or a halt, and not for a fork.
 WEAKENINGS |= {
-    "a lock is taken on a vote's share of checks": [(FOLLOW, "Share::to_commit(seat, proposer)", "Share::to_vote(seat, proposer)")],
-    "a view is opened without checking": [(VIEW_CHANGE, "|_| Share::ALL", "|_| Share::default()")],
-    "votes check nothing": [(FOLLOW, "blocks.execute(&block, share, &batch)", "blocks.execute(&block, Share::default(), &batch)")],
-    "a block already held gets a vote unchecked": [(TREE, " && self.sound_up_to(id, |_| share, verifier) == id", "")],
-    "a lock's ancestors are not checked": [(TREE, "self.branch(block).cloned()", "self.branch(block).take(1).cloned()")],
-    "an epoch may end above an unchecked block": [(TREE, "if !block.is_routine() && ", "if false && ")],
-    "abandoned transfers are taken on trust": [
-        (POOL, "self.entry(id, transfer, now).taken = false;", "let it = self.entry(id, transfer, now); (it.taken, it.verified) = (false, true);")
+    "votes check no signature": [(TREE, "execute(parent, block.clone(), verifier)", "execute(parent, block.clone(), &AlreadyChecked)")],
+    "a restart forgets the snapshot's view": [
+        (REPLICA, "replica.follow_tip(blocks, now);", ""),
+        (FOLLOW, "<= blocks.tip().height && block != blocks.tip()", "<= blocks.tip().height && false"),
+        (FOLLOW, "if block == blocks.tip() {", "if block.height <= blocks.tip().height {"),
     ],
+    "a snapshot drops the blocks above it": [(TREE, "self.chain.jump_to(chain);", "self.chain = chain;")],
 }
 
 

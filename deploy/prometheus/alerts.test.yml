@@ -225,7 +225,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, shard: "1" }
             exp_annotations:
-              summary: A validator of shard 1 has signed two blocks
+              summary: A validator of shard 1 has signed two blocks, or proposed a forgery
               runbook: docs/runbooks.md#a-validator-lies-or-its-key-is-stolen
 
   - interval: 1m

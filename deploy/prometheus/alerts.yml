@@ -121,7 +121,7 @@ groups:
         expr: max by (shard) (increase(ridgeline_liars_caught_total[1h])) > 0
         labels: { severity: page }
         annotations:
-          summary: "A validator of shard {{ $labels.shard }} has signed two blocks"
+          summary: "A validator of shard {{ $labels.shard }} has signed two blocks, or proposed a forgery"
           runbook: docs/runbooks.md#a-validator-lies-or-its-key-is-stolen
       # X4: transfers to a shard are refused once 524,288 wait for it.
       - alert: BacklogHigh

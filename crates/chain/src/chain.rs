@@ -11,9 +11,9 @@ use ledger::{Account, Ledger, Version, opening};
 use protocol::merkle::Frontier;
 use protocol::wire::Refusal;
 use protocol::{
-    Address, AlreadyChecked, Amount, BlockId, Bucket, Certificate, Committee, Directory, Epoch, FinalHeader, Genesis,
-    Hash, Height, Introduction, Lineage, Link, Route, ShardId, StreamCounts, Succession, Time, Transfer, TransferId,
-    Verified, Warrant,
+    Address, AlreadyChecked, Amount, Block, BlockId, Bucket, Certificate, Committee, Directory, Epoch, FinalHeader,
+    Genesis, Hash, Height, Introduction, Lineage, Link, Route, ShardId, StreamCounts, Succession, Time, Transfer,
+    TransferId, Verified, Warrant,
 };
 use std::collections::BTreeMap;
 use std::fmt;
@@ -118,6 +118,7 @@ impl Chain {
                 id,
                 time,
                 block: None,
+                log_bytes: 0,
                 minutes: None,
                 state,
                 roots: Some(roots),
@@ -135,6 +136,25 @@ impl Chain {
             Some([]) => self.tip.clone(),
             Some(_) => self.above.entry(executed.id.hash).or_insert_with(|| Arc::new(executed)).clone(),
         }
+    }
+
+    /// Goes on from a later snapshot, and keeps the blocks above it that descend from it. A validator may have voted for
+    /// those or locked them, and the next view may have to start on one (S5).
+    pub fn jump_to(&mut self, later: Self) {
+        assert!(!self.has_state || later.tip.id.height > self.tip.id.height, "a final block is never given up");
+        let earlier = std::mem::replace(self, later);
+        earlier.warrants.into_iter().for_each(|warrant| self.expect(warrant));
+        let mut held: Vec<_> = earlier.above.values().filter_map(|executed| executed.block()).collect();
+        held.sort_by_key(|block| block.header.height);
+        for block in held {
+            self.insert_checked(block.clone());
+        }
+    }
+
+    /// Executes and inserts a block whose signatures were checked before. Says whether it follows from one that is held.
+    pub fn insert_checked(&mut self, block: Arc<Block>) -> bool {
+        let executed = self.get(&block.header.parent).map(|parent| self.execute(parent, block, &AlreadyChecked));
+        executed.and_then(Result::ok).map(|executed| self.insert(executed)).is_some()
     }
 
     /// Makes the certificate's block the tip. Panics unless it and its ancestors are inserted. A certificate of a block

@@ -3,7 +3,7 @@
 use crate::execution::{Execution, fits};
 use crate::{BadBlock, Chain, Effect, Executed};
 use protocol::codec::encoded_len;
-use protocol::{Block, Check, Header, Verifier};
+use protocol::{Block, Entry, Header, Verifier};
 use std::sync::Arc;
 
 impl Chain {
@@ -45,7 +45,7 @@ impl Chain {
             return Err(BadBlock::BadSignature);
         }
         execution.take_all(&body.entries, vetted)?;
-        // S9: the verifier may have left a forged slice to others.
+        // Only a sending shard with more liars than it tolerates can bring this about.
         if execution.has_overflowed() {
             return Err(BadBlock::Overflow);
         }
@@ -53,13 +53,20 @@ impl Chain {
         let effects = execution.effects.take().unwrap_or_default();
         let (header, executed) = execution.finish(body.proposer, claimed.body);
         compare(claimed, header)?;
-        Ok((Executed { block: Some(block), ..executed }, effects))
+        Ok((executed.with_block(block), effects))
     }
 
-    /// The batch that [`Chain::execute`] gave its verifier for a block that is now above the tip.
-    pub fn signatures(&self, block: &Block) -> Result<Vec<Check>, BadBlock> {
-        let parent = self.get(&block.header.parent).ok_or(BadBlock::Detached)?;
-        Ok(Execution::begin(self, parent, block.header.time)?.vet(&block.body)?.1)
+    /// L3: whether a signature in the block is false, so that no honest leader can have proposed it. The keys that sign
+    /// a slice depend on the state before the block. If that is not held, only the payers' signatures are judged.
+    pub fn holds_forgery(&self, Block { header, body }: &Block, verifier: &dyn Verifier) -> bool {
+        let all = || Some(Execution::begin(self, self.get(&header.parent)?, header.time).ok()?.vet(body).ok()?.1);
+        let payers = body.entries.iter().filter_map(|entry| match entry {
+            Entry::Transfer(signed) => Some(signed.check()),
+            _ => None,
+        });
+        fits(body.entries.len(), encoded_len(body))
+            && body.hash() == header.body
+            && !verifier.all_valid(&all().unwrap_or_else(|| payers.collect()))
     }
 }
 

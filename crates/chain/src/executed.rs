@@ -5,7 +5,7 @@ use crate::memory::Minutes;
 use crate::state::State;
 use protocol::{
     Block, BlockId, Committee, Height, Seat, Settlement, ShardId, StateRoots, StreamCounts, StreamEntry, Time,
-    TransferId,
+    TransferId, codec,
 };
 use std::collections::BTreeSet;
 use std::fmt;
@@ -16,6 +16,8 @@ pub struct Executed {
     pub(crate) id: BlockId,
     pub(crate) time: Time,
     pub(crate) block: Option<Arc<Block>>,
+    /// Of its block and all before it, back to the genesis or snapshot that this process began with.
+    pub(crate) log_bytes: usize,
     /// None for the genesis.
     pub(crate) minutes: Option<Arc<Minutes>>,
     pub(crate) state: State,
@@ -40,6 +42,15 @@ impl Trace {
 }
 
 impl Executed {
+    pub(crate) fn with_block(self, block: Arc<Block>) -> Self {
+        Self { log_bytes: self.log_bytes + codec::encoded_len(&block), block: Some(block), ..self }
+    }
+
+    /// The encoded size of the blocks after `ancestor`, up to and including this one.
+    pub fn bytes_since(&self, ancestor: &Self) -> usize {
+        self.log_bytes - ancestor.log_bytes
+    }
+
     pub fn id(&self) -> BlockId {
         self.id
     }

@@ -89,6 +89,7 @@ impl<'e> Signatures<'e> {
 pub(crate) struct Execution<'a> {
     pub chain: &'a Chain,
     parent: BlockId,
+    parent_log_bytes: usize,
     pub time: Time,
     /// The ancestors that are not final, oldest first.
     pub branch: Vec<Arc<Trace>>,
@@ -121,6 +122,7 @@ impl<'a> Execution<'a> {
         let mut execution = Self {
             chain,
             parent: parent.id,
+            parent_log_bytes: parent.log_bytes,
             time,
             branch: branch.to_vec(),
             state: parent.state.clone(),
@@ -269,10 +271,10 @@ impl<'a> Execution<'a> {
     }
 
     pub fn into_executed(self, minutes: Minutes, roots: Option<StateRoots>) -> Executed {
-        let Self { time, mut branch, mut state, transfers, .. } = self;
+        let Self { time, parent_log_bytes: log_bytes, mut branch, mut state, transfers, .. } = self;
         let (id, minutes, sent) = (minutes.header.id(), Arc::new(minutes), state.streams.take_sent());
         state.history.push(id.hash);
         branch.push(Arc::new(Trace { minutes: minutes.clone(), transfers }));
-        Executed { id, time, block: None, minutes: Some(minutes), state, roots, sent, branch }
+        Executed { id, time, block: None, log_bytes, minutes: Some(minutes), state, roots, sent, branch }
     }
 }

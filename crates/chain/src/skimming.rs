@@ -4,13 +4,13 @@
 use crate::execution::{Checked, Execution};
 use crate::memory::Minutes;
 use crate::{BadBlock, Chain, Executed};
-use protocol::{AlreadyChecked, Block, Entry, Header, StateRoots, Transfer};
+use protocol::{AlreadyChecked, Block, Entry, Header, ShardId, StateRoots, StreamEntry, Transfer};
 use std::sync::Arc;
 
 impl Chain {
     /// As [`Chain::execute`], for a block whose header and body the caller has traced to an honest vote.
     pub fn skim(&self, parent: &Executed, block: Arc<Block>) -> Result<Executed, BadBlock> {
-        if !block.is_routine() || block.header.successor.is_some() {
+        if !only_moves_money(&block) {
             return self.execute(parent, block, &AlreadyChecked);
         }
         let Block { header, body } = &*block;
@@ -23,7 +23,7 @@ impl Chain {
         if minutes.header != *header {
             return Err(BadBlock::Header("records"));
         }
-        Ok(Executed { block: Some(block), ..execution.into_executed(minutes, None) })
+        Ok(execution.into_executed(minutes, None).with_block(block))
     }
 
     /// Does the hashing that skimming has left.
@@ -43,10 +43,23 @@ impl Chain {
     }
 }
 
+fn only_moves_money(Block { header, body }: &Block) -> bool {
+    let is_payment = |entry: &Entry| match entry {
+        Entry::Transfer(_) => true,
+        Entry::Slice(slice) => {
+            slice.sender() != ShardId::GOVERNANCE
+                && slice.successions.is_empty()
+                && slice.entries.iter().all(|entry| matches!(entry, StreamEntry::Credit(_)))
+        }
+        _ => false,
+    };
+    header.shard != ShardId::GOVERNANCE && header.successor.is_none() && body.entries.iter().all(is_payment)
+}
+
 fn taken_on_trust(entry: &Entry) -> Checked<'_, &Transfer> {
     match entry {
         Entry::Transfer(signed) => Checked::Transfer(signed.transfer.id(), &signed.transfer),
         Entry::Slice(slice) => Checked::Slice(slice),
-        _ => unreachable!("a routine block only moves money"),
+        _ => unreachable!("a block that is skimmed only moves money"),
     }
 }

@@ -18,7 +18,7 @@ pub use replica::{Replica, Timing};
 pub use start::choose_start;
 pub use voting::{Mark, Marks, VotingState};
 
-use protocol::{Block, BlockId, Certificate, Committee, Epoch, Hash, Height, Seat, Share, Time, Verified, Verifier};
+use protocol::{Block, BlockId, Certificate, Committee, Epoch, Hash, Height, Seat, Time, Verified, Verifier};
 use std::sync::Arc;
 
 /// The shard's blocks, as agreement needs them. One that is held is executed, and is on disk by the next sync (S7).
@@ -46,17 +46,19 @@ pub trait Blocks {
     /// The time of a held block that may have children in this epoch.
     fn parent_time(&self, block: BlockId) -> Option<Time>;
 
+    /// L1: whether the blocks that are not final, up to a held `parent`, are small enough for one more to follow.
+    fn has_room_after(&self, parent: BlockId) -> bool;
+
     /// Whether it holds `block` and all before it; if not, it sets about fetching them. An honest validator must have
-    /// voted for the block. None of its signatures is checked.
+    /// voted for the block, and so has checked its signatures.
     fn obtain(&mut self, block: BlockId) -> bool;
 
-    /// Executes a child of a held block, and holds it if it gives the roots in its header and that share of its
-    /// signatures is good.
-    fn execute(&mut self, block: &Arc<Block>, share: Share, verifier: &dyn Verifier) -> bool;
+    /// S1: executes a child of a held block, and holds it if all its signatures are good and it gives the roots in its
+    /// header.
+    fn execute(&mut self, block: &Arc<Block>, verifier: &dyn Verifier) -> bool;
 
-    /// S9: checks a held block and its ancestors above the tip, each by the share that goes with its proposer. Gives
-    /// that block, or else the parent of the first with a forgery.
-    fn sound_up_to(&mut self, block: BlockId, share: impl Fn(Seat) -> Share, verifier: &dyn Verifier) -> BlockId;
+    /// L3: whether a signature in any block, held or not, is certainly false.
+    fn holds_forgery(&self, block: &Block, verifier: &dyn Verifier) -> bool;
 
     /// Makes a held block above the tip final, with its ancestors.
     fn finalize(&mut self, certificate: &Verified<Certificate>);

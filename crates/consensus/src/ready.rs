@@ -1,7 +1,7 @@
 //! What a replica asks of its validator.
 
 use protocol::wire::{Agreement, Leadership, Standing};
-use protocol::{Equivocation, PublicKey, Verified};
+use protocol::{Equivocation, Height, PublicKey, Seat, Verified};
 use std::fmt;
 
 #[derive(Debug, Default)]
@@ -29,6 +29,8 @@ pub enum Note {
     EnteredView(Leadership),
     BeganEpoch(Leadership),
     Caught(Box<Verified<Equivocation>>),
+    /// That seat proposed a block with a forged signature, for that height.
+    CaughtForging(Seat, Height),
 }
 
 /// L3: why a validator wishes to leave its view.

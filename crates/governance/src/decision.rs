@@ -41,6 +41,11 @@ pub enum Cause {
         absent_ms: Witnesses,
     },
     Lied(Box<Caught>),
+    /// Each witness has checked a proposal of that validator's, and found a forged signature in its block.
+    Forged {
+        validator: PublicKey,
+        witnesses: Vec<PublicKey>,
+    },
     NeverCaughtUp {
         standby: PublicKey,
     },
@@ -119,6 +124,7 @@ impl Cause {
             Self::Resumed { .. } => "resumed",
             Self::Dead { .. } => "dead",
             Self::Lied(_) => "lied",
+            Self::Forged { .. } => "forged",
             Self::NeverCaughtUp { .. } => "never-caught-up",
             Self::Slow { .. } => "slow",
             Self::StaysStalled { .. } => "stays-stalled",
@@ -144,6 +150,9 @@ impl fmt::Display for Cause {
                 let statement = caught.ballots[0].statement;
                 let (epoch, view, height) = (statement.epoch, statement.view, statement.block.height);
                 write!(f, "{:?} signed two blocks for height {height} in view {view} of epoch {epoch}", caught.liar)
+            }
+            Self::Forged { validator, witnesses } => {
+                write!(f, "{validator:?} proposed a forged signature, say {witnesses:?}")
             }
             Self::NeverCaughtUp { standby } => write!(f, "the standby {standby:?} has not caught up in time"),
             Self::Slow { shard, delay_ms } => write!(f, "{shard:?} stays slow ({})", figures(delay_ms, "ms")),

@@ -126,6 +126,12 @@ impl Governance {
         self.observations(shard).flat_map(|(_, observed)| &observed.caught)
     }
 
+    /// Those who have seen a member propose a forged signature, if there are three.
+    pub(crate) fn forgery_witnesses(&self, shard: ShardId, member: &PublicKey) -> Option<Vec<PublicKey>> {
+        let witnesses = self.observations(shard).filter(|(_, observed)| observed.forgers.contains(member));
+        Some(witnesses.map(|(key, _)| key).collect::<Vec<_>>()).filter(|keys| keys.len() >= BACKING)
+    }
+
     pub(crate) fn delays(&self, shard: ShardId) -> Witnesses {
         self.witnesses(shard, |observed| Some(observed.delay_ms))
     }

@@ -5,7 +5,7 @@
 use crate::health::believed;
 use crate::planner::Planner;
 use crate::{Act, Cause, Governance, Role, Verdict};
-use protocol::{Observations, ShardId};
+use protocol::{Observations, PublicKey, ShardId};
 
 pub type Ruling = Option<(Cause, Vec<Act>)>;
 type Rule = fn(&Governance, ShardId) -> Ruling;
@@ -60,12 +60,15 @@ fn replace_a_seat(state: &Governance, shard: ShardId) -> Ruling {
     let dead = absences.filter(|(_, absent_ms)| believed(absent_ms) >= policy.dead_after_ms.max(1));
     let (validator, cause) = match dead.max_by_key(|(_, absent_ms)| absent_ms.len()) {
         Some((validator, absent_ms)) => (validator, Cause::Dead { validator, absent_ms }),
-        None => {
-            let caught = state.caught(shard).find(|caught| committee.seat_of(&caught.liar).is_some())?;
-            (caught.liar, Cause::Lied(Box::new(caught.clone())))
-        }
+        None => committee.keys().into_iter().find_map(|member| Some((member, misconduct(state, shard, member)?)))?,
     };
     Some((cause, state.plan_replacement(&validator, None).ok()?.acts))
+}
+
+fn misconduct(state: &Governance, shard: ShardId, validator: PublicKey) -> Option<Cause> {
+    let equivocated = state.caught(shard).find(|caught| caught.liar == validator);
+    let forged = || Some(Cause::Forged { validator, witnesses: state.forgery_witnesses(shard, &validator)? });
+    equivocated.map(|caught| Cause::Lied(Box::new(caught.clone()))).or_else(forged)
 }
 
 /// At most a quarter of the shards rest at once: trouble that is wider than that is not cured by moving load.

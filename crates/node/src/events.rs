@@ -11,6 +11,7 @@ pub(crate) fn log(what: &Event) {
         Event::Agreement(Note::EnteredView(new)) => ("entered-view", Some(new), None),
         Event::Agreement(Note::BeganEpoch(new)) => ("began-epoch", Some(new), None),
         Event::Agreement(Note::Caught(proof)) => ("caught-liar", None, Some(proof.ballots[0].statement.block.height)),
+        Event::Agreement(Note::CaughtForging(_, height)) => ("caught-liar", None, Some(*height)),
         Event::FetchingSnapshot { height, .. } => ("fetching-snapshot", None, Some(*height)),
         Event::BadSnapshot { .. } => ("bad-snapshot", None, None),
         Event::InstalledSnapshot(height) => ("installed-snapshot", None, Some(*height)),

@@ -81,6 +81,7 @@ pub fn all_well(shard: ShardId) -> Observations {
         delay_ms: 0,
         absent_ms: Vec::new(),
         caught: Vec::new(),
+        forgers: Vec::new(),
         accounts: 0,
         transfers_per_s: 0,
         hot: Vec::new(),

@@ -43,6 +43,9 @@ pub struct Observations {
     /// Who is silent or takes no part, and for how long.
     pub absent_ms: Vec<(PublicKey, u32)>,
     pub caught: Vec<Caught>,
+    /// The members of whom it has seen a signed proposal with a forged signature in its block. That proof is too large
+    /// to send along, so governance needs three witnesses.
+    pub forgers: Vec<PublicKey>,
     pub accounts: u64,
     pub transfers_per_s: u32,
     /// The buckets whose payers make the most of those, if they stand out.
@@ -102,8 +105,8 @@ impl SignedHealth {
         let Self { health, signature } = self;
         require(codec::encoded_len(health) <= MAX_HEALTH_BYTES, Invalid::TooLong)?;
         let mut checks = vec![Check { key: health.validator, digest: health.digest(network), signature: *signature }];
-        if let Some(Observations { shard, caught, hot, .. }) = health.observations() {
-            require(caught.len() <= FAULTS && hot.len() <= HOT_BUCKETS, Invalid::TooLong)?;
+        if let Some(Observations { shard, caught, forgers, hot, .. }) = health.observations() {
+            require(caught.len().max(forgers.len()) <= FAULTS && hot.len() <= HOT_BUCKETS, Invalid::TooLong)?;
             for Caught { liar, ballots } in caught {
                 require(ballots[0].statement.contradicts(&ballots[1].statement), Invalid::NoConflict)?;
                 checks.extend(ballots.map(|ballot| ballot.check(&Scope { network, shard: *shard }, *liar)));

@@ -4,26 +4,25 @@
 use crate::replay::Stored;
 use chain::{Chain, Executed, Finalized};
 use consensus::Blocks;
-use protocol::wire::FinalRun;
+use protocol::wire::{FinalRun, MAX_RUN_BLOCKS, MAX_RUN_BYTES};
 use protocol::{
-    AlreadyChecked, Block, BlockId, Certificate, Check, Committee, Epoch, Genesis, Hash, Height, MAX_BLOCK_BYTES, Seat,
-    Share, Time, Verified, Verifier, WINDOW, Warrant, codec,
+    AlreadyChecked, Block, BlockId, Certificate, Committee, Epoch, Genesis, Hash, Height, MAX_BLOCK_BYTES, Seat, Time,
+    Verified, Verifier, WINDOW, Warrant, codec,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 const MOST_PROPOSED: usize = 4 * WINDOW;
 const MOST_FETCHED: usize = 16 * WINDOW;
-/// Each block that is not final lists all such blocks below it, so a run takes memory by the square of its length.
-pub const LONGEST_RUN: usize = 4096;
+/// L1: no block is proposed or voted for on top of this many bytes that are not final. That leaves room below
+/// [`MAX_RUN_BYTES`] for the block itself, and for the first blocks of several rescues in a row (G5).
+const MAX_UNFINAL_BYTES: usize = 3 * MAX_BLOCK_BYTES;
 
 pub struct BlockTree {
     chain: Chain,
     /// What the leader has sent. It saves fetching a block that we did not vote for.
     proposed: BTreeMap<BlockId, Arc<Block>>,
     fetched: BTreeMap<BlockId, Arc<Block>>,
-    /// S9: how much of each held block's signatures we have checked since we started.
-    checked: BTreeMap<BlockId, Share>,
     wanted: Option<BlockId>,
     paused: bool,
     unwritten: Vec<Stored>,
@@ -32,8 +31,8 @@ pub struct BlockTree {
 
 impl BlockTree {
     pub fn new(chain: Chain) -> Self {
-        let (proposed, fetched, checked, unwritten, finalized) = Default::default();
-        Self { chain, proposed, fetched, checked, wanted: None, paused: false, unwritten, finalized }
+        let (proposed, fetched, unwritten, finalized) = Default::default();
+        Self { chain, proposed, fetched, wanted: None, paused: false, unwritten, finalized }
     }
 
     /// Of a new shard, for one of its founders.
@@ -77,15 +76,10 @@ impl BlockTree {
 
     /// Goes on from a snapshot that is ahead of us, or from any if we have no state.
     pub fn install(&mut self, chain: Chain) {
-        assert!(
-            !self.chain.has_state() || chain.tip().id().height > self.tip().height,
-            "a final block is never given up"
-        );
-        self.chain = chain;
+        self.chain.jump_to(chain);
     }
 
-    pub fn hold(&mut self, executed: Executed, checked: Share) -> Arc<Block> {
-        self.checked.insert(executed.id(), checked);
+    pub fn hold(&mut self, executed: Executed) -> Arc<Block> {
         let block = executed.block().expect("only the base has no block").clone();
         self.unwritten.push(Stored::Block(block.clone()));
         self.chain.insert(executed);
@@ -131,7 +125,8 @@ impl BlockTree {
             (block.header.parent_id() == parent && block.body.hash() == block.header.body).then(|| block.header.id())
         };
         let signers = self.signers(run.certificate.statement.epoch);
-        let genuine = (1..=LONGEST_RUN).contains(&blocks.len())
+        let genuine = (1..=MAX_RUN_BLOCKS).contains(&blocks.len())
+            && blocks.iter().map(codec::encoded_len).sum::<usize>() <= MAX_RUN_BYTES
             && blocks.iter().try_fold(tip, follows) == Some(run.certificate.block())
             && run.certificate.is_final()
             && run.certificate.checks(signers).is_ok_and(|checks| verifier.all_valid(&checks));
@@ -153,11 +148,36 @@ impl BlockTree {
         others.find(|committee| committee.epoch == epoch).unwrap_or(self.committee())
     }
 
+    /// Holds a block that has an honest vote, and its ancestors, if all of them are at hand. Fails with the newest that
+    /// is lacking, or with none if fetching by hash would not help.
+    pub fn hold_at_hand(&mut self, block: BlockId) -> Result<(), Option<BlockId>> {
+        if self.paused || !self.chain.has_state() {
+            return Err(None);
+        }
+        let (mut missing, mut at) = (Vec::new(), block);
+        let base = loop {
+            match self.chain.get(&at.hash) {
+                Some(held) => break held,
+                None if at.height <= self.tip().height => return Err(None),
+                None => missing.push(self.at_hand(at).ok_or(Some(at))?.clone()),
+            }
+            at = missing[missing.len() - 1].header.parent_id();
+        };
+        // The voter had a final certificate nearer to the block than this. We must get that one first (L4).
+        let bytes = base.bytes_since(self.chain.tip()) + missing.iter().map(codec::encoded_len).sum::<usize>();
+        let count = block.height.0.saturating_sub(self.tip().height.0);
+        if !missing.is_empty() && (bytes > MAX_RUN_BYTES || count > MAX_RUN_BLOCKS as u64) {
+            return Err(None);
+        }
+        missing.iter().rev().for_each(|block| self.hold_vouched(block));
+        Ok(())
+    }
+
     fn hold_vouched(&mut self, block: &Arc<Block>) {
         if self.chain.get(&block.header.hash()).is_none() {
             let parent = self.chain.get(&block.header.parent).expect("blocks are held from the tip up");
             match self.chain.skim(parent, block.clone()) {
-                Ok(executed) => drop(self.hold(executed, Share::default())),
+                Ok(executed) => drop(self.hold(executed)),
                 Err(why) => panic!("block {} has an honest vote, but is bad here: {why}", block.header.height),
             }
         }
@@ -213,52 +233,29 @@ impl Blocks for BlockTree {
         (!parent.ends_epoch() || block == self.origin()).then(|| parent.time())
     }
 
+    fn has_room_after(&self, parent: BlockId) -> bool {
+        // G5: a rescue's start becomes final only with its first child.
+        let is_small = |parent: &Arc<Executed>| parent.bytes_since(self.chain.tip()) < MAX_UNFINAL_BYTES;
+        self.chain.get(&parent.hash).is_some_and(is_small) || parent == self.origin()
+    }
+
     fn obtain(&mut self, block: BlockId) -> bool {
-        if self.paused || !self.chain.has_state() {
-            return false;
-        }
-        let (mut missing, mut at) = (Vec::new(), block);
-        while self.chain.get(&at.hash).is_none() {
-            if at.height <= self.tip().height {
-                return false;
-            }
-            let Some(found) = self.at_hand(at) else {
-                self.wanted.get_or_insert(at);
-                return false;
-            };
-            at = found.header.parent_id();
-            missing.push(found.clone());
-        }
-        missing.iter().rev().for_each(|block| self.hold_vouched(block));
-        true
+        let held = self.hold_at_hand(block);
+        self.wanted = self.wanted.or(held.err().flatten());
+        held.is_ok()
     }
 
-    fn execute(&mut self, block: &Arc<Block>, share: Share, verifier: &dyn Verifier) -> bool {
-        let (id, parent) = (block.header.id(), block.header.parent_id());
-        if let Some(held) = self.chain.get(&id.hash) {
-            return held.block() == Some(block) && self.sound_up_to(id, |_| share, verifier) == id;
+    fn execute(&mut self, block: &Arc<Block>, verifier: &dyn Verifier) -> bool {
+        // A block is held only once we or an honest voter have checked it.
+        if let Some(held) = self.chain.get(&block.header.hash()) {
+            return held.block() == Some(block);
         }
-        let share = if block.is_routine() { share } else { Share::ALL };
-        if !block.is_routine() && self.sound_up_to(parent, |_| Share::ALL, verifier) != parent {
-            return false;
-        }
-        let parent = self.chain.get(&parent.hash).expect("the parent was obtained");
-        let executed = self.chain.execute(parent, block.clone(), &Sharing { share, verifier });
-        executed.map(|executed| self.hold(executed, share)).is_ok()
+        let parent = self.chain.get(&block.header.parent).expect("the parent was obtained");
+        self.chain.execute(parent, block.clone(), verifier).map(|executed| self.hold(executed)).is_ok()
     }
 
-    fn sound_up_to(&mut self, block: BlockId, share: impl Fn(Seat) -> Share, verifier: &dyn Verifier) -> BlockId {
-        let branch: Vec<_> = self.branch(block).cloned().collect();
-        for block in branch.iter().rev() {
-            let checked = self.checked.entry(block.header.id()).or_default();
-            let rest = share(block.body.proposer).without(*checked);
-            let holds = |checks: Vec<Check>| verifier.all_valid(&rest.pick(&checks));
-            if rest != Share::default() && !self.chain.signatures(block).is_ok_and(holds) {
-                return block.header.parent_id();
-            }
-            *checked = checked.with(rest);
-        }
-        block
+    fn holds_forgery(&self, block: &Block, verifier: &dyn Verifier) -> bool {
+        self.chain.holds_forgery(block, verifier)
     }
 
     fn finalize(&mut self, certificate: &Verified<Certificate>) {
@@ -266,20 +263,7 @@ impl Blocks for BlockTree {
         let tip = self.tip().height;
         self.proposed.retain(|block, _| block.height > tip);
         self.fetched.retain(|block, _| block.height > tip);
-        self.checked.retain(|block, _| block.height > tip);
         self.unwritten.push(Stored::Final(Certificate::clone(certificate)));
         self.finalized.push((finalized, Certificate::clone(certificate)));
-    }
-}
-
-/// S9: checks only our share of a block's batch.
-struct Sharing<'a> {
-    share: Share,
-    verifier: &'a dyn Verifier,
-}
-
-impl Verifier for Sharing<'_> {
-    fn all_valid(&self, checks: &[Check]) -> bool {
-        self.verifier.all_valid(&self.share.pick(checks))
     }
 }

@@ -37,6 +37,7 @@ impl Event {
             Self::Agreement(
                 Note::Standing(Standing::Recovering | Standing::Halted)
                     | Note::Caught(_)
+                    | Note::CaughtForging(..)
                     | Note::Suspected(_, Reason::Lied)
             ) | Self::BadSnapshot { .. }
                 | Self::DiskLow(true)
@@ -69,6 +70,9 @@ impl fmt::Display for Event {
             Self::Agreement(Note::Caught(proof)) => {
                 let height = proof.ballots[0].statement.block.height;
                 write!(f, "seat {} signed two blocks for height {height}", proof.seat)
+            }
+            Self::Agreement(Note::CaughtForging(seat, height)) => {
+                write!(f, "seat {seat} proposed a block with a forged signature for height {height}")
             }
             Self::FetchingSnapshot { from, height, parts } => {
                 write!(f, "fetching the snapshot of height {height}, in {parts} parts, from {from:?}")

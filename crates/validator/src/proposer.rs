@@ -7,7 +7,7 @@ use crate::outbox::Outbox;
 use crate::pacer::Pacer;
 use crate::relay::Relay;
 use consensus::Replica;
-use protocol::{AlreadyChecked, Entry, Moment, Now, Rejoin, SEATS, Share, Verifier};
+use protocol::{AlreadyChecked, Entry, Moment, Now, Rejoin, SEATS, Verifier};
 use std::time::Duration;
 
 /// G2: how far a block's time is put ahead of our clock for a handover from a shard whose clock is ahead.
@@ -83,7 +83,7 @@ impl Proposer {
 
         if !draft.is_empty() || now.moment >= replica.idle_block_due() {
             let executed = draft.finish();
-            let block = blocks.hold(executed, Share::ALL);
+            let block = blocks.hold(executed);
             self.pacer.proposed(block.header.height, block.body.entries.len(), now.moment);
             replica.propose(block, now.moment);
         }

@@ -39,7 +39,7 @@ impl Rationed {
             Agreement::ViewProof(_) => Some(Self::ViewProof),
             Agreement::Report(_) => Some(Self::Report),
             Agreement::NewView(_) => Some(Self::NewView),
-            Agreement::Equivocation(_) => Some(Self::Equivocation),
+            Agreement::Equivocation(_) | Agreement::Forgery(_) => Some(Self::Equivocation),
             Agreement::Heartbeat(_) => Some(Self::Heartbeat),
             Agreement::RollCall { .. } | Agreement::RollAnswer(_) => Some(Self::RollCall),
             _ => None,

@@ -110,10 +110,7 @@ impl Replay {
                 }
             }
             Ok(Stored::Block(block)) => {
-                if let Some(parent) = chain.get(&block.header.parent)
-                    && let Ok(executed) = chain.execute(parent, block.clone(), &AlreadyChecked)
-                {
-                    chain.insert(executed);
+                if chain.insert_checked(block.clone()) {
                     self.bytes_since_base += bytes.len() as u64;
                 } else if block.header.height > chain.tip().id().height {
                     self.orphans.drain(..(self.orphans.len() + 1).saturating_sub(MOST_ORPHANS));

@@ -243,6 +243,7 @@ impl Restore {
                 id,
                 time,
                 block: None,
+                log_bytes: 0,
                 minutes,
                 state,
                 roots: Some(roots),

@@ -1,4 +1,4 @@
-//! S9: a follower executes a routine block before anyone may have found the forgery in it. That must do no harm.
+//! Forged slices: each is proof against the leader who proposes it, and harmless even if its certificate were true.
 
 use crate::network::*;
 use protocol::fixtures::START;
@@ -21,7 +21,7 @@ fn forged_slice(credits: &[(Wallet, u64)], change: impl FnOnce(&mut Link)) -> En
     entry(&slice)
 }
 
-/// What a follower whose share has no forgery makes of these entries, in a block whose header is an empty one's.
+/// What a follower would make of these entries if the sending shard had really signed them.
 fn verdict(b: &Chain, entries: impl IntoIterator<Item = Entry>) -> BadBlock {
     b.execute(b.tip(), stuffed(&b.child(b.tip(), START, []), entries), &AlreadyChecked).unwrap_err()
 }
@@ -45,23 +45,23 @@ fn a_forged_slice_cannot_acknowledge_what_was_never_sent() {
 }
 
 #[test]
-fn forged_money_can_be_spent_and_sent_on_and_leaves_no_trace_when_its_branch_is_dropped() {
-    let (mut b, mut untouched) = (open(B), open(B));
-    let boast = |link: &mut Link| (link.peer_epoch, link.sent_value) = (Epoch(u64::MAX), u128::MAX);
-    let slice = forged_slice(&[((B, 4), u64::MAX), ((A, 0), u64::MAX), ((A, 0), u64::MAX)], boast);
-    let mut parent = b.tip().clone();
-    for entry in [slice, pay((B, 4), (B, 4), 900, 0), pay((B, 4), (A, 1), 900, 0), pay((B, 0), (B, 1), 900, 0)] {
-        let mut draft = b.draft(&parent, START, Seat::new(3));
+fn only_a_false_signature_under_the_proposed_header_is_a_forgery() {
+    let b = open(B);
+    let block_of = |parent, entry| {
+        let mut draft = b.draft(parent, START, Seat::new(3));
         draft.add(entry, &AlreadyChecked).unwrap();
-        let forged = block(&draft.finish());
-        assert!(forged.is_routine());
-        parent = b.insert(b.execute(&parent, forged.clone(), &AlreadyChecked).unwrap());
-        assert_eq!(Zip215.all_valid(&b.signatures(&forged).unwrap()), forged.header.height > Height(1));
-    }
-    assert_eq!(parent.counts(A), StreamCounts { sent: 3, received: 3 });
+        block(&draft.finish())
+    };
+    let (fare, slice) = (pay((B, 0), (B, 1), 900, 0), forged_slice(&[((B, 4), 900)], |_| ()));
+    let mut theft = fare.clone();
+    let Entry::Transfer(signed) = &mut theft else { unreachable!() };
+    signed.signature.0[0] ^= 1;
 
-    for chain in [&mut b, &mut untouched] {
-        chain.commit([pay((B, 0), (A, 1), 5, 1)]);
-    }
-    assert_eq!(parts(&b), parts(&untouched));
+    let verdicts = |parent| [&fare, &theft, &slice].map(|it| b.holds_forgery(&block_of(parent, it.clone()), &Zip215));
+    assert_eq!(verdicts(b.tip()), [false, true, true]);
+    let not_held = std::sync::Arc::new(b.draft(b.tip(), START, Seat::new(3)).finish());
+    assert_eq!(verdicts(&not_held), [false, true, false], "a slice is judged only on the state before it");
+
+    let framed = Block { body: block_of(b.tip(), theft).body.clone(), header: block_of(b.tip(), fare).header.clone() };
+    assert!(!b.holds_forgery(&framed, &Zip215));
 }

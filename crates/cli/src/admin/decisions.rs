@@ -67,6 +67,7 @@ fn evidence(cause: &Cause) -> Value {
             let Caught { liar, ballots } = &**caught;
             json!({ "validator": liar, "ballots": ballots.map(|ballot| hex::encode(codec::encode(&ballot))) })
         }
+        Cause::Forged { validator, witnesses } => json!({ "validator": validator, "witnesses": witnesses }),
         Cause::NeverCaughtUp { standby } => json!({ "standby": standby }),
         Cause::Slow { shard, delay_ms } => json!({ "shard": shard, "delay_ms": delay_ms }),
         Cause::StaysStalled { shard, since } => json!({ "shard": shard, "since": date(*since) }),

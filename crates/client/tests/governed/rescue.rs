@@ -3,10 +3,9 @@
 use crate::gate::{MERCHANTS, RIDERS, address, patient};
 use crate::network::{A, B, Disk, Network, Setting, millis, secs, standby};
 use governance::Refused;
-use protocol::wire::{Agreement, CatchUp, PeerMessage, Proposal, Standing};
-use protocol::{Action, AlreadyChecked, Entry, Epoch, Kind, PublicKey, Seat, Statement, Strength, View, fixtures};
+use protocol::wire::{Agreement, CatchUp, PeerMessage, Standing};
+use protocol::{Action, Epoch, PublicKey, Seat, Strength};
 use ridgeline_client::SavedReceipt;
-use validator::Input;
 
 fn rider_of_a(network: &Network) -> u64 {
     RIDERS.clone().find(|&rider| network.genesis.directory.shard_of(&address(rider)) == A).unwrap()
@@ -195,49 +194,6 @@ fn a_rescue_whose_newcomers_are_destroyed_too_is_done_again_with_new_standbys() 
     network.audit();
     network.replace_session(patient());
     network.audit();
-}
-
-/// S9: no opening round follows a rescue, so nothing but the survivors' own checks keeps a forgery out of its start.
-#[test]
-fn a_forgery_that_all_survivors_voted_for_or_locked_is_not_rescued() {
-    for is_locked in [false, true] {
-        let mut network = Network::start(Setting::paused(2, 4));
-        let (committee, leader, liar) = (network.committee(A), network.leader(A), Seat::new(0));
-        assert_eq!(committee.key(liar), leader);
-        network.meddle(move |from, _, _| from != leader);
-        network.wait(millis(10));
-
-        // Seats 3 and 6 check the first signature before they vote, and all but 2 and 5 before they lock.
-        let survivors = [2, 4, 5].map(|seat| committee.key(Seat::new(seat)));
-        let voting = |network: &Network, key| network.validator(key).unwrap().replica().voting().clone();
-        let (victim, chain) = (rider_of_a(&network), network.validator(survivors[0]).unwrap().chain());
-        let (before, parent) = (chain.balance(&address(victim)), voting(&network, survivors[0]).head());
-        let theft = network.sign(victim, MERCHANTS.start).transfer.sign(&fixtures::wallet(MERCHANTS.start));
-        let mut draft = chain.draft(chain.get(&parent.hash).unwrap(), network.now().time, liar);
-        draft.add(Entry::Transfer(theft), &AlreadyChecked).unwrap();
-        let block = draft.finish().block().unwrap().clone();
-
-        let vote = Statement { kind: Kind::Vote, epoch: Epoch(0), view: View(0), block: block.header.id() };
-        let ballot =
-            Statement { kind: Kind::Propose, ..vote }.sign(&committee.scope, &fixtures::validator_key(A, liar));
-        let lock = is_locked.then(|| Agreement::Certificate(fixtures::certify(A, vote, [0, 1, 2, 4, 5])));
-        for message in [Agreement::Proposal(Proposal { ballot, block })].into_iter().chain(lock) {
-            for key in survivors {
-                network.give(key, Input::Message(leader, PeerMessage::Agreement(message.clone())), millis(1));
-            }
-            network.wait(millis(5));
-        }
-        assert!(survivors.iter().all(|&key| voting(&network, key).head() == vote.block));
-        assert_eq!(voting(&network, survivors[0]).lock_block() == vote.block, is_locked);
-
-        let decision = rescue(&mut network, &survivors);
-        network.see_through(decision);
-
-        let chain = network.foremost(A).chain();
-        assert_eq!((chain.origin(), chain.balance(&address(victim))), (parent, before), "a forgery is final");
-        network.open_gates();
-        network.audit();
-    }
 }
 
 /// It fetches the final blocks from the others. Those above them, it may be the only one to have.

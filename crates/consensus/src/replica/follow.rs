@@ -1,11 +1,11 @@
 //! What every validator does in an open view, the leader included: vote (S1), lock (S2) and finalize (S3).
 
 use super::Replica;
-use crate::{Blocks, Note, Reason};
-use protocol::wire::{Agreement, Proposal};
+use crate::{Blocks, Reason};
+use protocol::wire::Proposal;
 use protocol::{
-    Ballot, BlockId, Certificate, Check, Equivocation, Height, Kind, Moment, Now, Seat, Share, Statement, Time,
-    Verified, Verifier, WINDOW,
+    AlreadyChecked, Ballot, BlockId, Certificate, Check, Equivocation, Height, Kind, Moment, Now, Seat, Statement,
+    Time, Verified, Verifier, WINDOW,
 };
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,8 +15,6 @@ use std::time::Duration;
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
 /// How far above the tip we vote. A leader that hands out locks and withholds commits gets no further.
 pub(super) const MOST_UNFINAL: u64 = 3 * WINDOW as u64;
-/// A second round is expected for this many blocks after one.
-const LOCK_EXPECTED_FOR: u64 = 2;
 const MOST_WAITING: usize = 4 * WINDOW;
 const PROPOSALS_REMEMBERED: usize = 128;
 
@@ -28,8 +26,6 @@ pub(super) struct Follow {
     promised: BTreeMap<Height, Ballot>,
     /// The one of those that our heartbeats show to the others.
     pub shown: Option<Ballot>,
-    /// The last height for which the second round ran.
-    locked_at: Option<Height>,
 }
 
 impl Follow {
@@ -60,8 +56,8 @@ impl Replica {
         while let Some(parent) = self.voting.next_parent() {
             let height = parent.height.next();
             self.follow.waiting.retain(|&waiting, _| waiting >= height);
-            let too_far = height.0 > settled(blocks).0 + MOST_UNFINAL;
-            if too_far || !self.follow.waiting.contains_key(&height) || !blocks.obtain(parent) {
+            let is_due = height.0 <= settled(blocks).0 + MOST_UNFINAL && self.follow.waiting.contains_key(&height);
+            if !(is_due && blocks.obtain(parent) && blocks.has_room_after(parent)) {
                 return;
             }
             let Proposal { ballot, block } = self.follow.waiting.remove(&height).expect("it was just found");
@@ -75,11 +71,9 @@ impl Replica {
             let leader = self.leader();
             let batch = Along::new(&*self.verifier, ballot.check(&self.committee.scope, self.committee.key(leader)));
             let well_formed = header.id() == ballot.statement.block && block.body.proposer == leader;
-            let seat = self.seat.expect("only a seated validator is active");
-            // S9: what a second round will want checked costs less in this batch than in one of its own.
-            let expects_lock = height.0 <= self.follow.locked_at.map_or(0, |locked| locked.0 + LOCK_EXPECTED_FOR);
-            let share = if expects_lock { Share::to_commit(seat, leader) } else { Share::to_vote(seat, leader) };
-            if !(well_formed && blocks.execute(&block, share, &batch) && batch.finish()) {
+            if !(well_formed && blocks.execute(&block, &batch) && batch.finish()) {
+                let us = self.seat.expect("only a seated validator is active");
+                self.on_forgery(us, Proposal { ballot, block }, blocks);
                 return self.convict_leader();
             }
             let vote = self.voting.vote(ballot.statement.block, parent);
@@ -104,14 +98,18 @@ impl Replica {
         }
     }
 
-    /// The chain has jumped to a snapshot, perhaps over whole epochs.
-    pub fn on_snapshot(&mut self, blocks: &impl Blocks, now: Moment) {
+    /// S2: the chain may be ahead of the voting state, perhaps by whole epochs: it has jumped to a snapshot, or has
+    /// restarted from one that reached the disk first. Its certificate brings us to its view, and becomes our lock.
+    pub fn follow_tip(&mut self, blocks: &impl Blocks, now: Moment) {
         self.follow_epoch(blocks, now);
         self.known_final = self.known_final.max(blocks.tip().height);
-        blocks
-            .tip_certificate()
-            .into_iter()
-            .for_each(|certificate| self.on_certificate(certificate.clone(), blocks, now));
+        if let Some(certificate) = blocks.tip_certificate().filter(|it| self.voting.would_take(&it.statement))
+            && let Ok(certificate) = certificate.clone().verify(&self.committee, &AlreadyChecked)
+        {
+            self.witness.saw_certificate(&certificate);
+            self.enter_view(certificate.clone().into(), now);
+            self.voting.take_lock(&certificate, |height| blocks.ancestor(blocks.tip(), height));
+        }
     }
 
     pub(super) fn learn(&mut self, certificate: Verified<Certificate>, now: Moment) {
@@ -139,12 +137,12 @@ impl Replica {
                 return;
             }
             let certificate = entry.remove();
-            if !self.may_commit_to(&certificate, blocks) {
-                self.convict_leader();
+            // S2: the tip's own certificate outranks any lock below it, and we commit to no rival of a final block.
+            if block.height <= blocks.tip().height && block != blocks.tip() {
                 continue;
             }
             let taken = self.voting.take_lock(&certificate, |height| blocks.ancestor(block, height));
-            if block.height <= blocks.tip().height {
+            if block == blocks.tip() {
                 continue;
             }
             if certificate.is_final() {
@@ -157,7 +155,6 @@ impl Replica {
             } else if taken && self.is_active() && block.height > self.known_final {
                 let commit = self.voting.commit();
                 self.cast(commit);
-                self.follow.locked_at = Some(block.height);
                 self.watchdog.expect_progress(now);
             }
         }
@@ -170,14 +167,6 @@ impl Replica {
         if let Some(Statement { view, block, .. }) = newest.map(|certificate| certificate.statement) {
             self.pending.retain(|&(height, _), other| height >= block.height || other.statement.view > view);
         }
-    }
-
-    /// S9: five votes do not show that a block's signatures are good, so its lock is taken only after checking more.
-    fn may_commit_to(&self, lock: &Certificate, blocks: &mut impl Blocks) -> bool {
-        let is_proven =
-            lock.is_final() || lock.statement.kind == Kind::Open || !self.voting.would_take(&lock.statement);
-        let share = |proposer| self.seat.map_or(Share::ALL, |seat| Share::to_commit(seat, proposer));
-        is_proven || blocks.sound_up_to(lock.block(), share, &*self.verifier) == lock.block()
     }
 
     fn convict_leader(&mut self) {
@@ -201,21 +190,10 @@ impl Replica {
         if let Some(&ours) = self.follow.promised.get(&certified.block.height)
             && self.is_current(certified)
             && ours.statement.block != certified.block
-            && self.caught[self.leader().index()].is_none()
+            && !self.evidence.convicts(self.leader())
         {
             self.follow.shown = Some(ours);
             self.presence.greet(now);
-        }
-    }
-
-    pub(super) fn on_equivocation(&mut self, proof: Equivocation) {
-        let seat = proof.seat;
-        if self.caught[seat.index()].is_none()
-            && let Ok(proof) = proof.verify(&self.committee, &*self.verifier)
-        {
-            self.send(self.others(), Agreement::Equivocation(Equivocation::clone(&proof)));
-            self.ready.notes.push(Note::Caught(Box::new(proof.clone())));
-            self.caught[seat.index()] = Some(proof);
         }
     }
 }

@@ -7,7 +7,7 @@ use crate::watchdog::IDLE_BLOCK_INTERVAL;
 use crate::{Blocks, VotingState};
 use protocol::wire::{Agreement, Proposal};
 use protocol::{
-    Ballot, Block, BlockId, Certificate, Height, Kind, Moment, QUORUM, SEATS, Seat, Statement, Verified, WINDOW,
+    Ballot, Block, BlockId, Certificate, Height, Kind, Moment, QUORUM, SEATS, Seat, Statement, Verified, WINDOW, codec,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +15,8 @@ use std::time::Duration;
 
 /// Followers need a final certificate only often enough to keep their window open, and each costs them seven checks.
 const MOST_UNANNOUNCED: u64 = WINDOW as u64 - 2;
+/// With blocks this large, followers would run out of room above their final block before their window is full.
+const LARGE_BLOCK_BYTES: usize = 512 << 10;
 const LONGEST_UNANNOUNCED: Duration = Duration::from_millis(130);
 const RIDE_ALONG: Duration = Duration::from_millis(40);
 const SHORTEST_LOCK_HOLD: Duration = Duration::from_millis(2);
@@ -68,7 +70,8 @@ impl Replica {
     pub fn next_parent(&self, blocks: &impl Blocks) -> Option<BlockId> {
         let may_lead = self.is_leader() && self.is_active() && !self.lead.stepped_down;
         let parent = self.voting.next_parent().filter(|_| may_lead)?;
-        (parent.height.0 < settled(blocks).0 + MOST_UNFINAL && blocks.parent_time(parent).is_some()).then_some(parent)
+        let is_near = parent.height.0 < settled(blocks).0 + MOST_UNFINAL;
+        (is_near && blocks.parent_time(parent).is_some() && blocks.has_room_after(parent)).then_some(parent)
     }
 
     /// L1: when a block is due even if it is empty. A new view shows at once that it works.
@@ -82,7 +85,8 @@ impl Replica {
         let ballot = Statement { kind: Kind::Propose, ..vote }.sign(&self.committee.scope, &self.key);
         let proposal = Proposal { ballot, block };
         let far_behind = vote.block.height.0 > self.lead.announced.0 + MOST_UNANNOUNCED;
-        if far_behind || self.announcement_due() <= now + RIDE_ALONG {
+        let is_large = codec::encoded_len(&proposal.block) > LARGE_BLOCK_BYTES;
+        if far_behind || is_large || self.announcement_due() <= now + RIDE_ALONG {
             self.announce_final();
             self.presence.greet_now_and_then(now);
         }

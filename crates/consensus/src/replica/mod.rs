@@ -1,5 +1,6 @@
 //! One validator's part in agreement. `handle` only takes note of a message; `advance` does all that has become possible.
 
+mod evidence;
 mod follow;
 mod lead;
 mod presence;
@@ -8,13 +9,13 @@ mod view_change;
 use crate::restart::Witness;
 use crate::watchdog::Watchdog;
 use crate::{Blocks, Note, Outgoing, Peers, Ready, Reason, VotingState};
+use evidence::Evidence;
 use follow::Follow;
 use lead::Lead;
 use presence::Presence;
 use protocol::wire::{Agreement, Leadership, Standing};
 use protocol::{
-    Certificate, Committee, Equivocation, Height, Moment, Now, PublicKey, SEATS, Seat, SecretKey, Statement, Verified,
-    Verifier, View,
+    Certificate, Committee, Height, Moment, Now, PublicKey, Seat, SecretKey, Statement, Verified, Verifier, View,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -42,8 +43,7 @@ pub struct Replica {
     pending: BTreeMap<(Height, bool), Verified<Certificate>>,
     /// The highest block that we know to be final, held or not.
     known_final: Height,
-    /// Who has been caught lying in this epoch.
-    caught: [Option<Verified<Equivocation>>; SEATS],
+    evidence: Evidence,
     peers: Peers,
     witness: Witness,
     watchdog: Watchdog,
@@ -70,12 +70,12 @@ impl Replica {
         let committee = blocks.committee().clone();
         let mut witness = Witness::default();
         voting.lock().into_iter().chain(blocks.tip_certificate()).for_each(|seen| witness.saw_certificate(seen));
-        Self {
+        let mut replica = Self {
             seat: committee.seat_of(&key.public()),
             presence: Presence::new(&voting, entropy, now),
             pending: BTreeMap::new(),
             known_final: blocks.tip().height,
-            caught: Default::default(),
+            evidence: Evidence::default(),
             peers: Peers::new(now),
             watchdog: Watchdog::new(timing.leader_timeout, now),
             congestion: Duration::ZERO,
@@ -89,7 +89,9 @@ impl Replica {
             committee,
             voting,
             witness,
-        }
+        };
+        replica.follow_tip(blocks, now);
+        replica
     }
 
     pub fn handle(&mut self, from: PublicKey, message: Agreement, blocks: &mut impl Blocks, now: Now) {
@@ -111,6 +113,7 @@ impl Replica {
             Agreement::Report(report) => self.on_report(from, report, blocks),
             Agreement::NewView(reports) => self.on_new_view(from, *reports, blocks),
             Agreement::Equivocation(proof) => self.on_equivocation(proof),
+            Agreement::Forgery(proposal) => self.on_forgery(from, proposal, blocks),
             Agreement::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat, blocks, now.moment),
             Agreement::RollCall { nonce } => self.on_roll_call(from, nonce, blocks),
             Agreement::RollAnswer(answer) => self.on_roll_answer(from, answer, blocks, now.moment),
@@ -160,7 +163,7 @@ impl Replica {
             }
             self.committee = next.clone();
             self.seat = next.seat_of(&self.key.public());
-            self.caught = Default::default();
+            self.evidence = Evidence::default();
             self.pending.clear();
         }
         if next.epoch > self.voting.epoch() {
@@ -187,7 +190,7 @@ impl Replica {
     fn has_deposed_next_leader(&self, blocks: &impl Blocks) -> bool {
         let (leader, view) = (blocks.committee().first_leader, self.voting.view());
         let end = blocks.tip_certificate().map(|end| end.statement).filter(|end| end.epoch == self.voting.epoch());
-        let was_given_up = self.change.conviction.is_some() || self.caught[leader.index()].is_some();
+        let was_given_up = self.change.conviction.is_some() || self.evidence.convicts(leader);
         end.is_some_and(|end| {
             let was_succeeded = end.view > View(0) && self.committee.leader(end.view) != leader;
             was_succeeded || view > end.view || view == end.view && was_given_up
@@ -234,10 +237,6 @@ impl Replica {
 
     pub fn peers(&self) -> &Peers {
         &self.peers
-    }
-
-    pub fn caught(&self) -> impl Iterator<Item = &Verified<Equivocation>> {
-        self.caught.iter().flatten()
     }
 
     pub fn leadership(&self) -> Leadership {

@@ -5,7 +5,7 @@ use crate::tally::Tally;
 use crate::{Blocks, Note, Reason, choose_start};
 use protocol::wire::Agreement;
 use protocol::{
-    AlreadyChecked, BACKING, BlockId, Kind, Moment, QUORUM, Report, SEATS, Seat, Share, Signature, Statement, Suspect,
+    AlreadyChecked, BACKING, BlockId, Kind, Moment, QUORUM, Report, SEATS, Seat, Signature, Statement, Suspect,
     Verified, ViewProof,
 };
 
@@ -59,7 +59,7 @@ impl Replica {
         let overdue = self.watchdog.verdict(leading, now);
         // Just after our own start, a leader that is missing may only be starting too.
         let judge_presence = !leading && now >= self.presence.active_since + self.timing.leader_timeout;
-        let evident = if self.caught[leader.index()].is_some() {
+        let evident = if self.evidence.convicts(leader) {
             Some(Reason::Lied)
         } else if leading {
             self.lead.stepped_down.then_some(Reason::SteppedDown)
@@ -154,14 +154,9 @@ impl Replica {
             && (repeat || !self.change.opened)
             && blocks.obtain(start)
         {
-            // S9: no block with a forgery can have been final, and everyone finds the same first one.
-            let sound = blocks.sound_up_to(start, |_| Share::ALL, &*self.verifier);
-            if sound != start && self.is_leader() {
-                self.await_opens(sound);
-            }
-            let open = self.voting.open(sound);
+            let open = self.voting.open(start);
             self.cast(open);
-            (self.change.start, self.change.opened) = (Some(sound), true);
+            self.change.opened = true;
         }
     }
 
@@ -192,18 +187,14 @@ impl Replica {
         if self.change.new_view.is_none() {
             let start = choose_start(&reports);
             self.change.start = Some(start);
-            self.await_opens(start);
+            let (epoch, view) = (self.voting.epoch(), self.voting.view());
+            self.lead.opens = Some(Tally::new(Statement { kind: Kind::Open, epoch, view, block: start }));
         } else if !repeat {
             return;
         }
         let reports = self.change.new_view.get_or_insert_with(|| Box::new(reports.map(Verified::into_inner)));
         let message = Agreement::NewView(reports.clone());
         self.send(self.others(), message);
-    }
-
-    fn await_opens(&mut self, block: BlockId) {
-        let (epoch, view) = (self.voting.epoch(), self.voting.view());
-        self.lead.opens = Some(Tally::new(Statement { kind: Kind::Open, epoch, view, block }));
     }
 
     pub(super) fn on_new_view(&mut self, from: Seat, reports: [Report; QUORUM], blocks: &impl Blocks) {

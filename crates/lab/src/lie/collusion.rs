@@ -12,7 +12,7 @@ impl Tactic for Collusion {
     fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
         let Input::Message(from, PeerMessage::Agreement(message)) = &input else { return Some(input) };
         let wanted = match message {
-            Agreement::Equivocation(proof) if stage.is_ours(&stage.committee().key(proof.seat)) => return None,
+            _ if accuses_us(message, stage) => return None,
             _ if !stage.is_ours(from) => None,
             Agreement::Proposal(proposal) => Some(Statement { kind: Kind::Vote, ..proposal.ballot.statement }),
             Agreement::Certificate(lock) if !lock.is_final() => {
@@ -32,7 +32,7 @@ impl Tactic for Collusion {
         let we_lead = stage.is_ours(&stage.leader());
         match message {
             Agreement::Suspect(_) if we_lead => return None,
-            Agreement::Equivocation(proof) if stage.is_ours(&stage.committee().key(proof.seat)) => return None,
+            _ if accuses_us(message, stage) => return None,
             Agreement::Heartbeat(heartbeat) if we_lead => heartbeat.proposal = None,
             // A proposal is not synced, so it must not count against the asker's disk (R1).
             Agreement::RollAnswer(answer) => {
@@ -43,6 +43,15 @@ impl Tactic for Collusion {
         }
         Some(output)
     }
+}
+
+fn accuses_us(message: &Agreement, stage: &Stage) -> bool {
+    let accused = match message {
+        Agreement::Equivocation(proof) => proof.seat,
+        Agreement::Forgery(proposal) => stage.committee().leader(proposal.ballot.statement.view),
+        _ => return false,
+    };
+    stage.is_ours(&stage.committee().key(accused))
 }
 
 /// The `Open` that these reports call for.

@@ -5,7 +5,7 @@ use super::rounds::Rounds;
 use super::{Stage, Tactic, forgery};
 use chain::Executed;
 use protocol::wire::{Agreement, Leadership, PeerMessage, Proposal};
-use protocol::{AlreadyChecked, BlockId, Entry, Kind, Moment, PublicKey, SEATS, Statement};
+use protocol::{AlreadyChecked, BlockId, Kind, Moment, PublicKey, Statement};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use validator::{Input, Output};
@@ -14,8 +14,6 @@ const MOST_REMEMBERED: usize = 64;
 
 #[derive(Default)]
 pub struct Equivocate {
-    /// Whether the rival branch is for everyone, and has forged signatures under correct roots (S9).
-    forges: bool,
     view: Option<Leadership>,
     /// The honest members who get the rival branch in this view.
     misled: Vec<PublicKey>,
@@ -42,7 +40,7 @@ impl Tactic for Equivocate {
             let misled = to.iter().filter(|key| self.misled.contains(key) || stage.is_ours(key));
             stage.tell(misled.copied().collect(), Agreement::Proposal(rival.clone()));
             // Now and then everyone gets both, in case someone will vote twice.
-            if !self.forges && stage.one_in(12) {
+            if stage.one_in(12) {
                 stage.tell(to.clone(), Agreement::Proposal(std::mem::replace(proposal, rival)));
             } else {
                 to.retain(|key| !self.misled.contains(key));
@@ -59,13 +57,9 @@ impl Tactic for Equivocate {
 }
 
 impl Equivocate {
-    pub fn with_forgeries() -> Self {
-        Self { forges: true, ..Self::default() }
-    }
-
     fn follow_view(&mut self, stage: &mut Stage) {
         if self.view.replace(stage.leadership()) != self.view {
-            let count = if self.forges { SEATS } else { stage.rng.usize(1..=4) };
+            let count = stage.rng.usize(1..=4);
             (self.misled, self.rival) = (stage.some_honest(count), None);
             self.rivals.clear();
         }
@@ -77,12 +71,7 @@ impl Equivocate {
             return Some(again.clone());
         }
         let (header, left_out) = (&honest.block.header, usize::from(stage.one_in(3)));
-        let mut entries: Vec<_> = honest.block.body.entries.iter().rev().skip(left_out).cloned().collect();
-        if let Some(at) = stage.rng.choice(0..entries.len()).filter(|_| self.forges && stage.rng.bool())
-            && let Entry::Transfer(signed) = &mut entries[at]
-        {
-            signed.signature.0[7] ^= 1;
-        }
+        let entries = honest.block.body.entries.iter().rev().skip(left_out).cloned();
         let chain = stage.chain();
         // Executing the honest block on it shows whether the rival branch can still have children.
         let goes_on = |rival: &&Executed| {

@@ -10,6 +10,7 @@ mod collusion;
 mod equivocate;
 mod false_start;
 mod forge_credit;
+mod forge_payment;
 mod forgery;
 mod rounds;
 mod slander;
@@ -51,14 +52,13 @@ fn tactics(lie: Lie) -> Vec<Box<dyn Tactic>> {
         Lie::Censor => Box::<censor::Censor>::default(),
         Lie::BadState => Box::new(bad_state::BadState),
         Lie::ForgeCredit => Box::<forge_credit::ForgeCredit>::default(),
+        Lie::ForgePayment => Box::<forge_payment::ForgePayment>::default(),
         Lie::Slander => Box::new(slander::Slander),
         Lie::StaleRead => Box::<stale_read::StaleRead>::default(),
     };
     match lie {
-        Lie::Equivocate | Lie::Withhold => vec![own, Box::<FalseStart>::default(), Box::new(Collusion)],
-        Lie::ForgeCredit => {
-            let leads_forgeries = Box::new(equivocate::Equivocate::with_forgeries());
-            vec![own, leads_forgeries, Box::<FalseStart>::default(), Box::new(Collusion)]
+        Lie::Equivocate | Lie::Withhold | Lie::ForgeCredit | Lie::ForgePayment => {
+            vec![own, Box::<FalseStart>::default(), Box::new(Collusion)]
         }
         _ => vec![own, Box::new(Collusion)],
     }

@@ -36,8 +36,8 @@ pub enum Mark {
     HonestVotesSplit,
     /// Honest validators opened one view on two different starts
     HonestOpensSplit,
-    /// An honest validator committed to a block with a forgery that was not in its share (S9)
-    CommittedToForgery,
+    /// A leader was proven to have proposed a forged signature
+    ForgerCaught,
     /// A leader was proven to have equivocated
     EquivocatorCaught,
     /// A leader was suspected of leaving an entry out
@@ -205,6 +205,7 @@ impl Marks {
     fn event(&mut self, who: &Who, event: &Event) {
         let mark = match event {
             Event::Agreement(Note::EnteredView(_)) => Mark::ViewChange,
+            Event::Agreement(Note::CaughtForging(..)) => Mark::ForgerCaught,
             Event::Agreement(Note::Caught(_)) => Mark::EquivocatorCaught,
             Event::Agreement(Note::Suspected(_, Reason::Censors)) => Mark::CensorSuspected,
             Event::InstalledSnapshot(_) => Mark::SnapshotInstalled,
@@ -233,8 +234,6 @@ impl Marks {
                 let first = *self.ballots.entry((who.shard, it.epoch, it.view, it.kind, height)).or_insert(it.block);
                 let mark = if it.kind == Kind::Open { Mark::HonestOpensSplit } else { Mark::HonestVotesSplit };
                 self.mark(mark, first != it.block);
-                let block = truth.block(&it.block.hash).filter(|_| it.kind == Kind::Commit);
-                self.mark(Mark::CommittedToForgery, block.is_some_and(|block| truth.books.holds_forgery(block)));
             }
             PeerMessage::Forward(entries) if matches!(entries[..], [Entry::Rejoin(_)]) => {
                 let watched = &self.machines[&who.machine];

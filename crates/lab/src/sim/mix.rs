@@ -106,8 +106,11 @@ impl Mix {
         let faults = FAULTS.iter().flat_map(copies).chain(FAULTS.iter().filter(strands)).collect();
         // Slander is no attack on agreement.
         let lies: Vec<_> = Lie::value_variants().iter().copied().filter(|&lie| lie != Lie::Slander).collect();
-        let favoured: &[Lie] =
-            if forgetful { &[Lie::BadState] } else { &[Lie::Equivocate, Lie::Withhold, Lie::ForgeCredit] };
+        let favoured: &[Lie] = if forgetful {
+            &[Lie::BadState]
+        } else {
+            &[Lie::Equivocate, Lie::Withhold, Lie::ForgeCredit, Lie::ForgePayment]
+        };
         let drawn = if rng.bool() { lies.clone() } else { [pick(rng, &lies), pick(rng, favoured)].repeat(2) };
         Self {
             seed,

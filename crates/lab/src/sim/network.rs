@@ -117,7 +117,9 @@ impl Packet {
             Agreement::Ballot(_) => Class::Vote,
             Agreement::Certificate(certificate) if certificate.is_final() => Class::Finality,
             Agreement::Certificate(_) => Class::Lock,
-            Agreement::Suspect(_) | Agreement::ViewProof(_) | Agreement::Equivocation(_) => Class::Suspicion,
+            Agreement::Suspect(_) | Agreement::ViewProof(_) | Agreement::Equivocation(_) | Agreement::Forgery(_) => {
+                Class::Suspicion
+            }
             Agreement::Report(_) => Class::Report,
             Agreement::NewView(_) => Class::NewView,
             Agreement::RollCall { .. } | Agreement::RollAnswer(_) => Class::RollCall,

@@ -160,6 +160,7 @@ fn agreement(message: &Agreement) -> String {
         Agreement::ViewProof(proof) => format!("ViewProof v{}", proof.view()),
         Agreement::Report(it) => format!("Report e{} v{} {}", it.claim.epoch, it.claim.view, report(it)),
         Agreement::NewView(all) => format!("NewView v{} {}", all[0].claim.view, all.each_ref().map(report).join("; ")),
+        Agreement::Forgery(proposal) => format!("Forgery in {:?}", proposal.ballot.statement),
         Agreement::Equivocation(proof) => format!("Equivocation of seat {}", proof.seat),
         Agreement::Heartbeat(it) => {
             format!("Heartbeat e{} v{} final {} active {}", it.epoch, it.view, it.final_height, it.active)

@@ -114,6 +114,7 @@ pub enum Lie {
     Censor,
     BadState,
     ForgeCredit,
+    ForgePayment,
     StaleRead,
     Slander,
 }

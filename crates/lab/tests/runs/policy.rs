@@ -31,6 +31,22 @@ fn a_dead_validator_and_a_proven_equivocator_are_replaced_and_all_seven_sign_aga
 }
 
 #[test]
+fn a_leader_that_forges_a_payment_steals_nothing_and_is_replaced() {
+    let faults = "
+        500,lie,0,leader,forge-payment
+        500,await,0,,whole
+        1500,stop,all,,";
+    let options = format!("--shards 1 {LOAD} --standbys 1 --policy dead_after_ms=60000 {NEVER_SLOW} {NEVER_STALLED}");
+
+    let report = Rig::new().pass(&options, faults);
+
+    assert_all_paid(&report);
+    assert_eq!(decisions(&report, "forged").len(), 1);
+    let replaced = format!("shard-0-seat-{}", report["governance"]["seatings"][0]["seat"]);
+    assert_eq!(report["faults"][0]["validators"], json!([replaced]));
+}
+
+#[test]
 fn a_shard_with_three_slow_validators_loses_its_load_and_gets_it_back_when_it_is_well() {
     let faults = "
         500,delay,0,0+1+2,300

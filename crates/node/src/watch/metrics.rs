@@ -63,7 +63,7 @@ impl Vitals {
         sheet.counter("ridgeline_view_changes_total", "Views entered", view_changes as f64);
         sheet.counter(
             "ridgeline_liars_caught_total",
-            "Proofs that a seat signed two blocks",
+            "Proofs that a seat signed two blocks, or proposed a forged signature",
             self.counters.liars as f64,
         );
     }

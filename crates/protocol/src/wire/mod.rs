@@ -19,6 +19,12 @@ pub const MAX_FRAME_BYTES: usize = 16 << 20;
 /// The largest frame that a validator takes from a client.
 pub const MAX_REQUEST_BYTES: usize = 32 << 10;
 
+/// L4: the most that a [`FinalRun`] holds. No validator holds more than this above its final block, so every log has
+/// final certificates at most this far apart, and can be served in runs that fit a frame.
+pub const MAX_RUN_BLOCKS: usize = 1024;
+/// Of the encoded blocks.
+pub const MAX_RUN_BYTES: usize = MAX_FRAME_BYTES - (1 << 20);
+
 /// Consecutive final blocks within one epoch, and the final certificate of the last.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FinalRun {

@@ -38,6 +38,8 @@ pub enum Agreement {
         nonce: [u8; 16],
     },
     RollAnswer(RollAnswer),
+    /// L3: a proposal whose block holds a forged signature. It is proof against the leader who signed it.
+    Forgery(Proposal),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

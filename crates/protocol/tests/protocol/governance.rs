@@ -46,6 +46,7 @@ pub fn health() -> SignedHealth {
         delay_ms: 2,
         absent_ms: vec![(peer, 3)],
         caught: Vec::new(),
+        forgers: Vec::new(),
         accounts: 4,
         transfers_per_s: 5,
         hot: vec![(Bucket::new(6), 7)],

@@ -8,6 +8,5 @@ mod governance;
 mod merkle;
 mod proofs;
 mod samples;
-mod shares;
 mod signatures;
 mod vectors;

@@ -13,6 +13,7 @@ use protocol::wire::{self, FinalRun, PartId, PeerMessage, SnapshotPart};
 use protocol::{
     Block, BlockId, Committee, FAULTS, Height, Moment, Now, PublicKey, SEATS, Seat, Verifier, WINDOW, codec,
 };
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use straggling::Straggling;
@@ -21,6 +22,11 @@ use straggling::Straggling;
 const LONGEST_BRANCH: u64 = 4 * WINDOW as u64;
 /// A peer's word that it is ahead counts only if the leader has not brought us there within this time.
 const HEARSAY_DELAY: Duration = Duration::from_millis(150);
+/// A working shard makes a block every second (L1). Only when agreement has brought us none for longer than that is the
+/// word of fewer than three peers believed.
+const STUCK_AFTER: Duration = Duration::from_millis(1250);
+/// A run is taken only from a peer that owes an answer to one of this many latest questions.
+const MAX_UNANSWERED: usize = 2 * SEATS;
 const BULK_PATIENCE: Duration = Duration::from_millis(750);
 const UNREACHABLE_PAUSE: Duration = Duration::from_millis(50);
 const PARTS_IN_FLIGHT: u32 = 4;
@@ -36,7 +42,13 @@ pub struct CatchUp {
     branch: Errand,
     wanted: Option<BlockId>,
     runs: Errand,
-    /// A height that some peer claims to have, and from when on to believe it.
+    /// Whom we have asked for a run, once for each question. A slow peer may answer after we have turned to the next.
+    unanswered: VecDeque<PublicKey>,
+    /// The highest block that we have held as final or fetched in a run.
+    reached: Height,
+    /// When agreement last brought us beyond that by itself.
+    agreed_at: Moment,
+    /// A height that peers claim to have, and from when on to believe it.
     hearsay: Option<(Height, Moment)>,
     /// Until when we believe each peer that it no longer has the blocks above our tip.
     gone_until: [Moment; SEATS],
@@ -157,8 +169,7 @@ impl CatchUp {
             self.deadline = self.branch.due;
         }
 
-        let claimed = Seat::all().map(|seat| replica.peers().final_height(seat)).max().filter(|&height| height > tip);
-        self.hearsay = self.hearsay.filter(|&(height, _)| height > tip).or(claimed.map(|it| (it, now + HEARSAY_DELAY)));
+        self.weigh_claims(replica, tip, now);
         // Someone without a seat, or in an epoch that is over, is sent nothing unasked.
         let is_outsider = replica.seat().is_none() || contacts.committee.epoch > replica.committee().epoch;
         let certain = blocks.wanted() != self.wanted || replica.known_final().0 > tip.0 + LONGEST_BRANCH || is_outsider;
@@ -175,6 +186,20 @@ impl CatchUp {
         };
         let due = if now >= from { self.ask_for_bulk((replica, contacts), blocks, now, out) } else { from };
         self.deadline = self.deadline.min(due);
+    }
+
+    /// Of three peers that claim a height, one is honest. A claim of fewer may be a boast, so it counts only while we
+    /// have nothing better to go by.
+    fn weigh_claims(&mut self, replica: &Replica, tip: Height, now: Moment) {
+        if tip > self.reached {
+            (self.reached, self.agreed_at) = (tip, now);
+        }
+        let peers = replica.peers();
+        let is_stuck = !replica.is_active() || now.since(self.agreed_at) > STUCK_AFTER;
+        let believed = Seat::all().filter(|&seat| is_stuck && !peers.is_quiet(seat, now));
+        let claimed = believed.map(|seat| peers.final_height(seat)).fold(peers.backed_height(), Height::max);
+        let standing = self.hearsay.filter(|&(height, _)| tip < height && height <= claimed);
+        self.hearsay = standing.or((claimed > tip).then_some((claimed, now + HEARSAY_DELAY)));
     }
 
     /// Asks for final blocks, or for a snapshot if they are gone, and says when to come back.
@@ -200,6 +225,8 @@ impl CatchUp {
         if !blocks_are_gone && blocks.chain().has_state() {
             if let Some(peer) = self.runs.next_ahead(peers, tip, now) {
                 ask(peer, wire::CatchUp::WantFinal { from: tip.next() }, out);
+                self.unanswered.truncate(MAX_UNANSWERED - 1);
+                self.unanswered.push_front(peer);
             }
             return self.runs.due;
         }
@@ -238,8 +265,13 @@ impl CatchUp {
         verifier: &dyn Verifier,
         clocks: Now,
     ) -> bool {
+        let Some(question) = self.unanswered.iter().position(|&asked| asked == from) else { return false };
+        self.unanswered.remove(question);
         let (tip, now) = (blocks.chain().tip().clone(), clocks.moment);
         let adopted = blocks.chain().has_state() && !blocks.is_paused() && blocks.adopt(run, verifier);
+        if adopted {
+            self.reached = self.reached.max(run.certificate.block().height);
+        }
         if let Some(last) = run.blocks.last().filter(|_| adopted && self.runs.asked == Some(from)) {
             self.gone_until[self.runs.seat.index()] = now;
             let news = run.blocks.iter().filter(|block| block.header.height > tip.id().height);

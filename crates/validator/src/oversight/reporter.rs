@@ -36,6 +36,7 @@ pub struct Reporter {
     absent_since: BTreeMap<PublicKey, Moment>,
     /// Kept beyond their epoch, for as long as the liar sits.
     caught: Vec<Caught>,
+    forgers: Vec<PublicKey>,
 
     look_due: Moment,
     report_due: Moment,
@@ -66,7 +67,9 @@ impl Gist {
         let (ready_standby, beating, accusations) = match &health.condition {
             Condition::Spare => (Some(false), false, 0),
             Condition::Following { caught_up } => (caught_up.then_some(true), false, 0),
-            Condition::Seated(it) => (None, it.stalled_ms.is_none(), it.caught.len() + it.silent_ms.len()),
+            Condition::Seated(it) => {
+                (None, it.stalled_ms.is_none(), it.caught.len() + it.forgers.len() + it.silent_ms.len())
+            }
         };
         Self { ready_standby, beating, accusations, testifies: health.testimony.is_some() }
     }
@@ -82,6 +85,7 @@ impl Reporter {
             load: Load::default(),
             absent_since: BTreeMap::new(),
             caught: Vec::new(),
+            forgers: Vec::new(),
             look_due: now,
             report_due: now + interval + interval * u32::from(stagger) / 256,
             told: Gist::default(),
@@ -135,10 +139,16 @@ impl Reporter {
         self.absent_since = absent.map(|key| (key, self.absent_since.get(&key).copied().unwrap_or(now))).collect();
 
         self.caught.retain(|caught| committee.seat_of(&caught.liar).is_some());
-        for proof in replica.caught() {
+        for proof in replica.equivocations() {
             let liar = committee.key(proof.seat);
             if self.caught.len() < FAULTS && self.caught.iter().all(|caught| caught.liar != liar) {
                 self.caught.push(Caught { liar, ballots: proof.ballots });
+            }
+        }
+        self.forgers.retain(|forger| committee.seat_of(forger).is_some());
+        for forger in replica.forgers().map(|seat| committee.key(seat)) {
+            if self.forgers.len() < FAULTS && !self.forgers.contains(&forger) {
+                self.forgers.push(forger);
             }
         }
         let absence = |(&key, &since): (&PublicKey, &Moment)| {
@@ -161,6 +171,7 @@ impl Reporter {
             delay_ms: peers.round_trip().max(sync_time).as_millis().try_into().unwrap_or(u32::MAX),
             absent_ms: self.absent_since.iter().map(absence).collect(),
             caught: self.caught.clone(),
+            forgers: self.forgers.clone(),
             // Counting them walks every bucket, so it waits until a report goes out.
             accounts: 0,
             transfers_per_s: self.load.transfers_per_s,

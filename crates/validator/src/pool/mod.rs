@@ -182,7 +182,7 @@ impl Pool {
         }
     }
 
-    /// L5: a transfer that is in no block any more. It may be why its block was abandoned, so it is not taken on trust.
+    /// L5: a transfer that is in no block any more.
     pub fn give_back(&mut self, id: TransferId, transfer: SignedTransfer, now: Moment) {
         self.entry(id, transfer, now).taken = false;
         self.ready.push(Source::Returned, id, now);

@@ -1,16 +1,14 @@
 //! Final blocks for those who ask: the latest from memory, and older ones from the log on disk.
 
-use crate::block_tree::LONGEST_RUN;
 use crate::replay::Stored;
-use protocol::wire::FinalRun;
+use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
 use protocol::{Block, BlockId, Certificate, Height, codec};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 const LEAST_RECENT_BLOCKS: usize = 16;
-/// A run ends at the first certificate beyond either of these.
+/// A run is no longer than this, unless its first certificate is further on.
 pub const RUN_BYTES: usize = 256 << 10;
-const RUN_BLOCKS: usize = LONGEST_RUN / 4;
 
 #[derive(Default)]
 pub struct Recent {
@@ -54,23 +52,42 @@ impl Recent {
     }
 
     pub fn run(&self, from: Height) -> Option<FinalRun> {
-        let (mut blocks, mut bytes) = (Vec::new(), 0);
-        let mut kept = self.blocks.range(self.index_of(from)?..).peekable();
-        while let Some(Kept { block, bytes: size, certificate }) = kept.next() {
-            blocks.push(block.clone());
-            bytes += size;
-            let is_long = bytes >= RUN_BYTES || blocks.len() >= RUN_BLOCKS;
-            let enough = is_long || block.header.successor.is_some() || kept.peek().is_none();
-            if let Some(certificate) = certificate.as_ref().filter(|_| enough) {
-                return Some(FinalRun { blocks, certificate: certificate.clone() });
-            }
-        }
-        None
+        let kept = self.blocks.range(self.index_of(from)?..);
+        cut_run(kept.map(|kept| (&kept.block, kept.bytes, kept.certificate.as_ref())))
     }
 }
 
-/// The longest run from `from` on, within one epoch, that these records of the log make up.
-pub fn run_in_records(records: &[Vec<u8>], from: Height) -> Option<FinalRun> {
+/// The first run of these consecutive final blocks, each with its size and any certificate of its own. The receiver
+/// logs only the run's last certificate, so a run passes over one only while it is short. Otherwise the gaps between
+/// certificates would widen from each log to the next, until a run no longer fitted a frame.
+fn cut_run<'a>(blocks: impl Iterator<Item = (&'a Arc<Block>, usize, Option<&'a Certificate>)>) -> Option<FinalRun> {
+    let (mut run, mut bytes, mut end) = (Vec::new(), 0, None);
+    for (block, size, certificate) in blocks {
+        bytes += size;
+        if end.is_some() && (bytes > RUN_BYTES || run.len() >= MAX_RUN_BLOCKS) {
+            break;
+        }
+        run.push(block.clone());
+        end = certificate.map(|certificate| (run.len(), certificate)).or(end);
+        if certificate.is_some() && block.header.successor.is_some() {
+            break;
+        }
+    }
+    let (length, certificate) = end?;
+    run.truncate(length);
+    Some(FinalRun { blocks: run, certificate: certificate.clone() })
+}
+
+/// Why some records of the log make up no run.
+pub enum NoRun {
+    /// They end before the first final certificate.
+    EndsTooSoon,
+    /// They lack a block that their first final certificate covers.
+    Gone,
+}
+
+/// The first run from `from` on, in the log's records of that height and above.
+pub fn run_in_records(records: &[Vec<u8>], from: Height) -> Result<FinalRun, NoRun> {
     let (mut blocks, mut certificates) = (BTreeMap::new(), Vec::new());
     for stored in records.iter().filter_map(|bytes| codec::decode(bytes).ok()) {
         match stored {
@@ -79,20 +96,16 @@ pub fn run_in_records(records: &[Vec<u8>], from: Height) -> Option<FinalRun> {
             Stored::Born | Stored::Voting(_) | Stored::Warrant(_) => {}
         }
     }
-    let (mut run, mut certified) = (Vec::<Arc<Block>>::new(), None);
-    for certificate in certificates {
-        let next = run.last().map_or(from, |last| last.header.height.next());
+    let (mut final_blocks, mut next) = (Vec::new(), from);
+    for certificate in &certificates {
         let ancestry =
             std::iter::successors(blocks.get(&certificate.block()), |block| blocks.get(&block.header.parent_id()));
-        let mut more: Vec<_> = ancestry.take_while(|block| block.header.height >= next).cloned().collect();
-        if more.last().is_some_and(|lowest| lowest.header.height == next) {
-            more.reverse();
-            run.append(&mut more);
-            certified = Some(certificate);
-        }
-        if run.len() >= RUN_BLOCKS || run.last().is_some_and(|last| last.header.successor.is_some()) {
-            break;
+        let newest_first: Vec<_> = ancestry.take_while(|block| block.header.height >= next).collect();
+        if newest_first.last().is_some_and(|lowest| lowest.header.height == next) {
+            next = certificate.block().height.next();
+            let sized = |(at, block)| (block, codec::encoded_len(block), (at == 0).then_some(certificate));
+            final_blocks.extend(newest_first.into_iter().enumerate().rev().map(sized));
         }
     }
-    Some(FinalRun { blocks: run, certificate: certified? })
+    cut_run(final_blocks.into_iter()).ok_or(if certificates.is_empty() { NoRun::EndsTooSoon } else { NoRun::Gone })
 }

@@ -9,9 +9,9 @@ use crate::outbox::Outbox;
 use crate::{ClientId, Output, ReadId};
 use chain::{Chain, Finalized};
 use consensus::Blocks;
-use history::{RUN_BYTES, Recent};
-use protocol::wire::{CatchUp, FinalRun, PartId, PeerMessage, Refusal, Reply, SnapshotPart};
-use protocol::{BlockId, Certificate, Height, MAX_BLOCK_BYTES, Moment, PublicKey, codec};
+use history::{NoRun, RUN_BYTES, Recent};
+use protocol::wire::{CatchUp, FinalRun, MAX_FRAME_BYTES, PartId, PeerMessage, Refusal, Reply, SnapshotPart};
+use protocol::{BlockId, Certificate, Height, Moment, PublicKey, codec};
 use shelf::Shelf;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -23,7 +23,8 @@ const BURST: Duration = Duration::from_millis(2);
 const MOST_JOBS: usize = 256;
 const MOST_JOBS_OF_ONE: usize = 16;
 const MOST_LOG_READS: usize = 4;
-const LONGEST_READ_BYTES: usize = 2 * MAX_BLOCK_BYTES;
+/// Room for the longest run, and for the abandoned blocks that dozens of failed views may have left in between.
+const LONGEST_READ_BYTES: usize = 16 * MAX_FRAME_BYTES;
 const BRANCH_BYTES: usize = 1 << 20;
 /// Taking a snapshot and cutting it into parts costs about as much as sending this.
 const NEW_SNAPSHOT_BYTES: usize = 2 << 20;
@@ -152,13 +153,12 @@ impl Server {
         let Some(reading @ Reading { asker, from, max_bytes }) = self.reading.remove(&id) else { return };
         let was_cut_short = records.iter().map(Vec::len).sum::<usize>() >= max_bytes;
         match history::run_in_records(records, from) {
-            Some(run) => drop(asker.give_run(run, out)),
-            // The blocks are large, and their first certificate is further on.
-            None if was_cut_short && max_bytes < LONGEST_READ_BYTES => {
+            Ok(run) => drop(asker.give_run(run, out)),
+            Err(NoRun::EndsTooSoon) if was_cut_short && max_bytes < LONGEST_READ_BYTES => {
                 self.rested_at += PAUSE_PER_BYTE * (4 * max_bytes) as u32;
                 self.read_log(Reading { max_bytes: 4 * max_bytes, ..reading }, out);
             }
-            None => asker.refuse(Refusal::Gone, out),
+            Err(_) => asker.refuse(Refusal::Gone, out),
         }
     }
 
@@ -246,12 +246,12 @@ mod tests {
             match out.take().pop() {
                 Some(Output::ReadLog { id, max_bytes, .. }) => {
                     sizes.push(max_bytes);
-                    server.on_log_read(id, &[vec![0xff; max_bytes]], &mut out);
+                    server.on_log_read(id, &[vec![0; max_bytes]], &mut out);
                 }
                 other => break other,
             }
         };
-        assert_eq!(sizes, [RUN_BYTES, 4 * RUN_BYTES, LONGEST_READ_BYTES]);
+        assert_eq!(sizes, [1, 4, 16, 64, 256, 1024].map(|times| times * RUN_BYTES));
         assert!(matches!(answer, Some(Output::Reply(_, Reply::Refused { why: Refusal::Gone, .. }))));
     }
 }

@@ -195,7 +195,7 @@ impl Validator {
         self.blocks.install(chain);
         let height = self.blocks.tip().height;
         self.durability.jumped_to(height);
-        self.replica.on_snapshot(&self.blocks, now);
+        self.replica.follow_tip(&self.blocks, now);
         self.heed_directory();
         self.out.event(Event::InstalledSnapshot(height));
     }

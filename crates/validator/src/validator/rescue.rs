@@ -2,15 +2,14 @@
 
 use super::Validator;
 use consensus::Blocks;
-use protocol::{Share, Testimony};
+use protocol::Testimony;
 
 impl Validator {
-    /// What is on our disk, once that says that we have halted (S7). No opening round follows a rescue, so a block
-    /// with a forgery is left out here (S9).
-    pub(super) fn testimony(&mut self) -> Option<Testimony> {
+    /// What is on our disk, once that says that we have halted (S7).
+    pub(super) fn testimony(&self) -> Option<Testimony> {
         let voting = self.durability.synced_voting()?;
         let (halt, lock) = (voting.halted()?, voting.lock_block());
-        let head = self.blocks.sound_up_to(voting.head(), |_| Share::ALL, &*self.verifier);
+        let head = voting.head();
         let chain = self.blocks.chain();
         let committee = chain.committee();
         // If another block is final at a height that we list, what we list above it is gone, and cannot be the start.
@@ -25,17 +24,23 @@ impl Validator {
             epoch: committee.epoch,
             members: committee.keys(),
             lock_view: voting.lock_view(),
-            lock: lock.min(head),
-            tail: voting.tail()[..head.height.0.saturating_sub(lock.height.0) as usize].to_vec(),
+            lock,
+            tail: voting.tail().to_vec(),
             ending: successor.map(|next| (head, next.keys())),
         })
     }
 
-    /// A survivor testifies only to blocks that it holds, and those of its last votes may have gone with its state.
+    /// The blocks of our last votes are lost with a damaged snapshot. The log still has them, and they are executed again
+    /// as soon as their parent is back. A survivor, which testifies only to blocks that it holds, fetches them too.
     pub(super) fn obtain_head(&mut self) {
         let voting = self.replica.voting();
-        if voting.halted().is_some() && !voting.is_recovering() && voting.epoch() == self.blocks.committee().epoch {
+        if voting.is_recovering() || voting.epoch() != self.blocks.committee().epoch {
+            return;
+        }
+        if voting.halted().is_some() {
             self.blocks.obtain(voting.head());
+        } else {
+            self.blocks.hold_at_hand(voting.head()).ok();
         }
     }
 

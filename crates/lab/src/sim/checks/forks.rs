@@ -55,7 +55,7 @@ impl Forks {
             let added =
                 truth.extension(decided, statement.block).map_err(|why| format!("{shard:?}, {statement:?}: {why}"))?;
             let forged = added.iter().find(|(_, block)| truth.books.holds_forgery(block));
-            ensure(forged.is_none(), || format!("{shard:?}, {statement:?}: a forged transfer could be final (S9)"))?;
+            ensure(forged.is_none(), || format!("{shard:?}, {statement:?}: a forged transfer could be final"))?;
             decided.extend(added.into_iter().map(|(hash, _)| hash));
         }
         Ok(())

@@ -38,6 +38,7 @@ impl Checker for Slander {
                     is_traitor(validator) || has_suffered && backs(absent_ms, policy.dead_after_ms)
                 }
                 Cause::Lied(caught) => is_traitor(&caught.liar) || self.rolled_back.contains(&caught.liar),
+                Cause::Forged { validator, .. } => is_traitor(validator),
                 Cause::Stalled { ms, .. } => backs(ms, policy.stalled_after_ms),
                 Cause::Slow { shard, delay_ms } => self.has_suffered(*shard, truth) && backs(delay_ms, policy.slow_ms),
                 Cause::StaysStalled { shard, .. } | Cause::KeepsStalling { shard, .. } => may_seem_sick(*shard),

@@ -1,0 +1,61 @@
+//! L3: proof that a member is Byzantine. Whoever has checked a proof passes it on once, so that every honest member
+//! gives that leader up at once, and reports it to governance (G4).
+
+use super::Replica;
+use crate::{Blocks, Note};
+use protocol::wire::{Agreement, Proposal};
+use protocol::{Equivocation, Kind, SEATS, Seat, Verified};
+use std::collections::BTreeSet;
+
+/// What has been proven in this epoch.
+#[derive(Default)]
+pub(super) struct Evidence {
+    equivocations: [Option<Verified<Equivocation>>; SEATS],
+    forgers: BTreeSet<Seat>,
+    /// Who has accused whom of a forgery. Judging that takes a whole block's signatures, so each pair is heard once.
+    accusations: BTreeSet<(Seat, Seat)>,
+}
+
+impl Evidence {
+    pub fn convicts(&self, seat: Seat) -> bool {
+        self.equivocations[seat.index()].is_some() || self.forgers.contains(&seat)
+    }
+}
+
+impl Replica {
+    pub(super) fn on_equivocation(&mut self, proof: Equivocation) {
+        let seat = proof.seat;
+        if self.evidence.equivocations[seat.index()].is_none()
+            && let Ok(proof) = proof.verify(&self.committee, &*self.verifier)
+        {
+            self.send(self.others(), Agreement::Equivocation(Equivocation::clone(&proof)));
+            self.ready.notes.push(Note::Caught(Box::new(proof.clone())));
+            self.evidence.equivocations[seat.index()] = Some(proof);
+        }
+    }
+
+    /// An honest leader checks every signature before it proposes a block (S1).
+    pub(super) fn on_forgery(&mut self, accuser: Seat, proposal: Proposal, blocks: &impl Blocks) {
+        let Proposal { ballot, block } = &proposal;
+        let (proposed, leader) = (ballot.statement, self.committee.leader(ballot.statement.view));
+        if (proposed.kind, proposed.epoch, proposed.block) == (Kind::Propose, self.committee.epoch, block.header.id())
+            && !self.evidence.forgers.contains(&leader)
+            && self.evidence.accusations.insert((accuser, leader))
+            && self.verifier.all_valid(&[ballot.check(&self.committee.scope, self.committee.key(leader))])
+            && blocks.holds_forgery(block, &*self.verifier)
+        {
+            self.evidence.forgers.insert(leader);
+            self.ready.notes.push(Note::CaughtForging(leader, proposed.block.height));
+            self.send(self.others().filter(|&seat| seat != leader), Agreement::Forgery(proposal));
+        }
+    }
+
+    pub fn equivocations(&self) -> impl Iterator<Item = &Verified<Equivocation>> {
+        self.evidence.equivocations.iter().flatten()
+    }
+
+    /// Those who have proposed a block with a forged signature in this epoch.
+    pub fn forgers(&self) -> impl Iterator<Item = Seat> {
+        self.evidence.forgers.iter().copied()
+    }
+}

@@ -1,0 +1,53 @@
+//! Leads blocks with a transfer that its payer never signed. Every root in their headers is correct, so only a check
+//! of that one signature tells them from good blocks. If they get votes, it runs their rounds to the end.
+
+use super::rounds::Rounds;
+use super::{Stage, Tactic, forgery};
+use protocol::wire::{Agreement, PeerMessage, Proposal};
+use protocol::{Address, AlreadyChecked, Entry, Kind, Moment, Statement, Transfer};
+use std::time::Duration;
+use validator::{Input, Output};
+
+#[derive(Default)]
+pub struct ForgePayment {
+    rounds: Rounds,
+    suspect_due: Moment,
+}
+
+impl Tactic for ForgePayment {
+    fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
+        self.rounds.hear(&input, stage);
+        Some(input)
+    }
+
+    fn say(&mut self, mut output: Output, stage: &mut Stage) -> Option<Output> {
+        if let Output::Send(_, PeerMessage::Agreement(Agreement::Proposal(proposal))) = &mut output
+            && let Some(forged) = with_theft(proposal, stage)
+        {
+            self.rounds.begin(Statement { kind: Kind::Vote, ..forged.ballot.statement }, stage);
+            *proposal = forged;
+        }
+        Some(output)
+    }
+
+    /// It can steal only while it leads.
+    fn scheme(&mut self, stage: &mut Stage) {
+        if stage.every(Duration::from_millis(200), &mut self.suspect_due) {
+            forgery::suspect_honest_leader(stage);
+        }
+    }
+}
+
+/// The same block, in which one of the payers also pays us, under the signature of its true transfer.
+fn with_theft(honest: &Proposal, stage: &mut Stage) -> Option<Proposal> {
+    let (header, mut entries) = (&honest.block.header, honest.block.body.entries.clone());
+    let transfers = entries.iter().filter_map(|entry| if let Entry::Transfer(it) = entry { Some(it) } else { None });
+    let mut theft = stage.rng.choice(transfers.collect::<Vec<_>>())?.clone();
+    theft.transfer = Transfer { payee: Address(stage.key.public()), ..theft.transfer };
+    entries.insert(stage.rng.usize(..=entries.len()), Entry::Transfer(theft));
+
+    let chain = stage.chain();
+    let mut draft = chain.draft(chain.get(&header.parent)?, header.time, honest.block.body.proposer);
+    entries.into_iter().try_for_each(|entry| draft.add(entry, &AlreadyChecked)).ok()?;
+    Some(stage.propose_instead(honest, draft.finish().block()?.clone()))
+}
