@@ -91,10 +91,15 @@ impl Chain {
             _ => Arc::new(genesis.directory.clone()),
         };
         let committee = lineage.latest().clone();
+        // X5: a new shard has verified governance's changes of keys with its warrant. No slice need bring them again.
+        let mut streams = Streams::from_genesis(&directory);
+        if let Some(Introduction::Warrant(founding)) = lineage.since(Epoch(0)).first() {
+            founding.author().inspect(|governance| streams.introduce(governance));
+        }
         let (id, has_state) = (genesis.origin(committee.shard()), machine.is_some());
         let mut state = State {
             machine: machine.unwrap_or(Machine::Ledger(Version::default())),
-            streams: Streams::from_genesis(&directory),
+            streams,
             directory_hash: None,
             duties: Arc::default(),
             directory,

@@ -72,9 +72,10 @@ impl Chain {
 
 fn compare(claimed: &Header, found: Header) -> Result<(), BadBlock> {
     // Field by field only to say what is wrong. The last line is the check.
-    let Header { shard, epoch, records, state, links, history, directory_version, successor, .. } = found;
+    let Header { shard, epoch, signers, records, state, links, history, directory_version, successor, .. } = found;
     agree("shard", claimed.shard, shard)?;
     agree("epoch", claimed.epoch, epoch)?;
+    agree("signers", claimed.signers, signers)?;
     agree("records", claimed.records, records)?;
     agree("state", claimed.state, state)?;
     agree("links", claimed.links, links)?;

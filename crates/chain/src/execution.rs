@@ -242,7 +242,8 @@ impl<'a> Execution<'a> {
     pub fn finish(mut self, proposer: Seat, body: Hash) -> (Header, Executed) {
         self.close();
         let (height, state) = (self.height(), &mut self.state);
-        let (epoch, ends_epoch) = (state.committee.epoch, self.ends_epoch || self.seating.is_some());
+        let (epoch, signers) = (state.committee.epoch, state.committee.signers());
+        let ends_epoch = self.ends_epoch || self.seating.is_some();
         if ends_epoch {
             state.seat(epoch::renewed(&state.committee, proposer, self.seating.take()));
         }
@@ -250,6 +251,7 @@ impl<'a> Execution<'a> {
         let minutes = Minutes::new(std::mem::take(&mut self.records), |records| Header {
             shard: self.chain.shard(),
             epoch,
+            signers,
             height,
             parent: self.parent.hash,
             time: self.time,

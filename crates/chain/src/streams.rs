@@ -98,7 +98,7 @@ impl Streams {
             let shard = listed.shard();
             match self.peer(shard) {
                 None => self.peers.push(Arc::new(Peer::unmet(listed))),
-                Some(peer) if listed.epoch > peer.committee.epoch => self.peer_mut(shard).introduce(listed),
+                Some(peer) if listed.epoch > peer.committee.epoch => self.introduce(listed),
                 Some(_) => continue,
             }
             changed.push(shard);
@@ -112,6 +112,10 @@ impl Streams {
         }
         changed.extend(directory.notices.retired.iter().map(|retirement| retirement.shard));
         changed
+    }
+
+    pub fn introduce(&mut self, committee: &Committee) {
+        self.peer_mut(committee.shard()).introduce(committee);
     }
 
     pub fn of(peers: impl Iterator<Item = Peer>) -> Self {

@@ -98,8 +98,7 @@ impl SavedReceipt {
     /// `committees` must be those by which it was verified, or a later state of them.
     pub fn new(receipt: &Verified<Receipt>, committees: &Committees) -> Self {
         let header = &receipt.anchor.certified.header;
-        let all = committees.lineage(header.shard).map_or(&[][..], |lineage| lineage.since(Epoch(0)));
-        let needed = &all[..all.partition_point(|next| next.committee().epoch <= header.epoch)];
+        let needed = committees.lineage(header.shard).map_or(&[][..], |lineage| lineage.path_to(header.epoch));
         let proof = ReceiptProof { receipt: (**receipt).clone(), introductions: needed.to_vec() };
         let proof = BASE64.encode(codec::encode(&proof));
         Self { version: VERSION, summary: Summary::of(receipt), proof }

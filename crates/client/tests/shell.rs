@@ -35,6 +35,7 @@ fn decline(transfer: &Transfer) -> Reply {
     let header = Header {
         shard: SHARD,
         epoch: Epoch(0),
+        signers: fixtures::committee(SHARD).signers(),
         height: Height(1),
         parent: Hash::ZERO,
         time: fixtures::START,

@@ -95,7 +95,12 @@ impl Certificate {
 
     /// Checks all but the signatures, and returns those for the caller's batch.
     pub fn checks(&self, committee: &Committee) -> Result<Vec<Check>, Invalid> {
-        require(self.statement.epoch == committee.epoch, Invalid::WrongCommittee)?;
+        self.checks_in(committee.epoch, committee)
+    }
+
+    /// The same, for an epoch in which the keys of `committee` still sit.
+    pub(crate) fn checks_in(&self, epoch: Epoch, committee: &Committee) -> Result<Vec<Check>, Invalid> {
+        require(self.statement.epoch == epoch, Invalid::WrongCommittee)?;
         let checks = distinct_signers(&self.signatures, self.statement.digest(&committee.scope), committee)?;
         require(self.strength().is_some(), Invalid::NoQuorum)?;
         Ok(checks)

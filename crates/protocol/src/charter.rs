@@ -35,7 +35,7 @@ impl Charter {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Warrant {
     pub charter: Charter,
-    /// Governance's own, from the genesis.
+    /// Governance's own changes of keys, from the genesis.
     pub successions: Vec<Succession>,
     pub at: FinalHeader,
     pub roots: StateRoots,
@@ -45,6 +45,13 @@ pub struct Warrant {
 }
 
 impl Warrant {
+    /// Governance's committee as of its last change of keys before the charter, if it has had one. Every verified
+    /// warrant of one charter gives the same, whichever later header it rests on.
+    pub fn author(&self) -> Option<&Committee> {
+        let earlier = |succession: &&Succession| succession.end.header.directory_version < self.charter.number;
+        self.successions.iter().rfind(earlier).map(|succession| &succession.next)
+    }
+
     /// Ties the charter to the header. That the header is final is for the caller to see.
     pub(crate) fn check_proof(&self) -> Result<(), Invalid> {
         let by_governance = self.at.header.shard == ShardId::GOVERNANCE;

@@ -47,6 +47,11 @@ impl Committee {
         Hash::of(Domain::Committee, self)
     }
 
+    /// What its headers name it by. A rejoin (R3) leaves this as it was.
+    pub fn signers(&self) -> Hash {
+        Hash::of(Domain::Signers, &self.keys())
+    }
+
     pub fn shard(&self) -> ShardId {
         self.scope.shard
     }

@@ -16,11 +16,14 @@ pub struct FinalHeader {
 }
 
 impl FinalHeader {
-    /// Checks all but the signatures, and returns those for the caller's batch.
+    /// Checks all but the signatures, and returns those for the caller's batch. The header may be of a later epoch than
+    /// `committee`, if it names the same keys. An honest validator signs no header that names other keys than those
+    /// which sit, so a retired key cannot be added to the signatures of a later committee.
     pub fn checks(&self, committee: &Committee) -> Result<Vec<Check>, Invalid> {
         let header = &self.header;
-        require((header.shard, header.epoch) == (committee.shard(), committee.epoch), Invalid::WrongCommittee)?;
-        let checks = self.certificate.checks(committee)?;
+        let is_theirs = header.shard == committee.shard() && header.signers == committee.signers();
+        require(is_theirs && header.epoch >= committee.epoch, Invalid::WrongCommittee)?;
+        let checks = self.certificate.checks_in(header.epoch, committee)?;
         require(self.certificate.is_final(), Invalid::NotFinal)?;
         require(self.certificate.block() == header.id(), Invalid::WrongBlock)?;
         Ok(checks)
@@ -37,10 +40,15 @@ pub struct Succession {
 impl Succession {
     /// Checks all but the signatures, and returns those for the caller's batch.
     pub fn checks(&self, predecessor: &Committee) -> Result<Vec<Check>, Invalid> {
-        let follows = self.next.scope == predecessor.scope && self.next.epoch == predecessor.epoch.next();
+        let follows = self.next.scope == predecessor.scope && self.next.epoch == self.end.header.epoch.next();
         require(follows, Invalid::WrongCommittee)?;
         require(self.end.header.successor == Some(self.next.hash()), Invalid::WrongSubject)?;
         self.end.checks(predecessor)
+    }
+
+    /// If it does not, no verifier needs it.
+    pub fn changes_keys(&self) -> bool {
+        self.end.header.signers != self.next.signers()
     }
 }
 
@@ -67,6 +75,10 @@ impl Introduction {
         }
     }
 
+    pub fn changes_keys(&self) -> bool {
+        self.succession().is_none_or(Succession::changes_keys)
+    }
+
     pub fn succession(&self) -> Option<&Succession> {
         match self {
             Self::Succession(succession) => Some(succession),
@@ -81,7 +93,8 @@ impl From<Succession> for Introduction {
     }
 }
 
-/// One shard's committees, from its first to the latest that is known.
+/// One shard's committees, from its first to the latest that is known. A succession that changes no key is kept only
+/// until the next succession, so rejoins do not lengthen it.
 #[derive(Clone, Debug)]
 pub struct Lineage {
     first: Committee,
@@ -104,10 +117,20 @@ impl Lineage {
         self.introductions.last().map_or(&self.first, Introduction::committee)
     }
 
-    pub fn committee(&self, epoch: Epoch) -> Option<&Committee> {
-        let began = self.introductions.len() - self.since(epoch).len();
-        let committee = self.introductions[..began].last().map_or(&self.first, Introduction::committee);
-        (committee.epoch == epoch).then_some(committee)
+    /// The committee whose keys must have signed the header: the last of its epoch or an earlier one.
+    pub fn signers_of(&self, header: &Header) -> Option<&Committee> {
+        let committee = self.up_to(header.epoch).last().map_or(&self.first, Introduction::committee);
+        (committee.epoch <= header.epoch && committee.signers() == header.signers).then_some(committee)
+    }
+
+    /// The least that leads from the genesis to the keys which sign in `epoch`.
+    pub fn path_to(&self, epoch: Epoch) -> &[Introduction] {
+        let known = self.up_to(epoch);
+        &known[..known.iter().rposition(Introduction::changes_keys).map_or(0, |last| last + 1)]
+    }
+
+    fn up_to(&self, epoch: Epoch) -> &[Introduction] {
+        &self.introductions[..self.introductions.len() - self.since(epoch).len()]
     }
 
     /// What someone who knows the committee of `epoch` lacks.
@@ -115,10 +138,11 @@ impl Lineage {
         &self.introductions[self.introductions.partition_point(|next| next.committee().epoch <= epoch)..]
     }
 
-    /// Adds the next committee. One that is already known changes nothing.
+    /// Adds a committee that the latest one's keys introduce. One that is already known changes nothing.
     pub fn extend(&mut self, succession: &Succession, verifier: &dyn Verifier) -> Result<(), Invalid> {
         if succession.next.epoch > self.latest().epoch {
             verifier.require(&succession.checks(self.latest())?)?;
+            self.introductions.pop_if(|last| !last.changes_keys());
             self.introductions.push(succession.clone().into());
         }
         Ok(())
@@ -139,7 +163,7 @@ impl Lineage {
     /// A superseded committee's headers count only up to its end.
     pub fn verify(&self, claim: FinalHeader, verifier: &dyn Verifier) -> Result<Verified<FinalHeader>, Invalid> {
         let header = &claim.header;
-        let committee = self.committee(header.epoch).ok_or(Invalid::UnknownCommittee(header.shard, header.epoch))?;
+        let committee = self.signers_of(header).ok_or(Invalid::UnknownCommittee(header.shard, header.epoch))?;
         let end =
             self.since(header.epoch).first().and_then(Introduction::origin).map_or(Height(u64::MAX), |end| end.height);
         require(header.height <= end, Invalid::OutsideEpoch(end))?;
@@ -189,8 +213,8 @@ impl Committees {
         warrant.successions.iter().try_for_each(|succession| governance.extend(succession, verifier))?;
         let at = governance.verify(warrant.at, verifier)?.into_inner();
         // What was known already has not been looked at, and must not be passed on.
-        let known = governance.since(Epoch(0)).iter().filter_map(Introduction::succession);
-        let successions = known.filter(|succession| succession.next.epoch <= at.header.epoch).cloned().collect();
+        let successions = governance.path_to(at.header.epoch).iter().filter_map(Introduction::succession);
+        let successions = successions.cloned().collect();
         Ok(Verified(Warrant { successions, at, ..warrant }))
     }
 

@@ -32,6 +32,7 @@ pub enum Domain {
     Bookkeeping = 14,
     Governance = 15,
     Charter = 16,
+    Signers = 17,
     // Digests that get signed.
     Transfer = 32,
     Statement = 33,

@@ -86,8 +86,8 @@ impl Link {
 /// A run of a stream, proven against a final header of its sender. An empty one is only an acknowledgement.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Slice {
-    /// The sender's changes of committee that the receiver may lack, oldest first (X5). Charters reach it
-    /// through governance's stream instead.
+    /// The sender's changes of keys that the receiver may lack, oldest first, and then its latest succession (X5).
+    /// Charters reach it through governance's stream instead.
     pub successions: Vec<Succession>,
     pub source: FinalHeader,
     pub link: Link,
@@ -134,6 +134,7 @@ impl Slice {
                 signer = latest;
             }
         }
+        require(self.source.header.epoch <= latest.epoch, Invalid::WrongCommittee)?;
         checks.extend(self.source.checks(signer)?);
 
         self.link_proof.verify(&[self.link.hash()], &self.source.header.links)?;

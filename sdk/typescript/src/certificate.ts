@@ -27,6 +27,7 @@ export type Committee = Value<typeof Committee>;
 export const Header = struct({
   shard: Shard,
   epoch: u64,
+  signers: Hash,
   height: u64,
   parent: Hash,
   time: u64,
@@ -51,11 +52,18 @@ export type FinalHeader = Value<typeof FinalHeader>;
 
 export const headerHash = (header: Header) => hashOf("header", Header, header);
 
+/** What a header names its committee by. A rejoin ends an epoch, and leaves this as it was. */
+export function signersOf({ members }: Committee): string {
+  const keys = members.map(({ key }) => key);
+  return hashOf("signers", array(Key, SEATS), keys);
+}
+
 /** All 7 votes are a fast certificate, and 5 commits or more a commit certificate. Nothing else is final. */
 export function verifyCertificate({ header, certificate }: FinalHeader, committee: Committee): void {
   const { statement, signatures } = certificate;
   const { scope, epoch, members } = committee;
-  ensure(header.shard === scope.shard && header.epoch === epoch && statement.epoch === epoch, "WrongCommittee");
+  ensure(header.shard === scope.shard && header.signers === signersOf(committee), "WrongCommittee");
+  ensure(header.epoch >= epoch && statement.epoch === header.epoch, "WrongCommittee");
   const ascend = signatures.every(([seat], index) => seat > (signatures[index - 1]?.[0] ?? -1));
   ensure(ascend, "RepeatedSigner");
   ensure(signatures.length >= QUORUM && statement.kind !== "propose", "NoQuorum");

@@ -1,7 +1,16 @@
 // M5: how anyone who holds the genesis can tell that a header is final, however often committees have changed.
 
 import { list, option, pair, struct, u64, type Value, variants } from "./borsh.js";
-import { BlockId, Committee, FinalHeader, GOVERNANCE, StateRoots, verifyCertificate } from "./certificate.js";
+import {
+  BlockId,
+  Committee,
+  FinalHeader,
+  GOVERNANCE,
+  type Header,
+  StateRoots,
+  signersOf,
+  verifyCertificate,
+} from "./certificate.js";
 import { ensure } from "./errors.js";
 import { Hash, hashOf, node, Proof, verifyProof } from "./hash.js";
 
@@ -45,10 +54,15 @@ export class Committees {
     return this.#latest(shard)?.committee.epoch ?? 0n;
   }
 
+  /** Whether later introductions could bring the keys that the header names. */
+  lacksSigners(header: Header): boolean {
+    return header.epoch > this.latestEpoch(header.shard) && this.#termOf(header) === undefined;
+  }
+
   /** Throws `Invalid` unless the header is final. A superseded committee's headers count only up to its end. */
   verify(claim: FinalHeader): void {
-    const { shard, epoch, height } = claim.header;
-    const term = this.#lineages.get(shard)?.findLast((term) => term.committee.epoch === epoch);
+    const { height } = claim.header;
+    const term = this.#termOf(claim.header);
     ensure(term !== undefined, "UnknownCommittee");
     ensure(term.endedAt === undefined || height <= term.endedAt, "OutsideEpoch");
     verifyCertificate(claim, term.committee);
@@ -64,7 +78,7 @@ export class Committees {
     const latest = this.#latest(shard);
     ensure(latest !== undefined, "UnknownCommittee");
     if (next.epoch <= latest.committee.epoch) return;
-    ensure(sameScope(next, latest.committee) && next.epoch === latest.committee.epoch + 1n, "WrongCommittee");
+    ensure(sameScope(next, latest.committee) && next.epoch === end.header.epoch + 1n, "WrongCommittee");
     ensure(end.header.successor === hashOf("committee", Committee, next), "WrongSubject");
     verifyCertificate(end, latest.committee);
     this.#handOver(latest, end.header.height, next);
@@ -91,6 +105,11 @@ export class Committees {
       ensure(start !== null && latest.committee.epoch + 2n >= committee.epoch, "UnknownCommittee");
       this.#handOver(latest, start.height, committee);
     }
+  }
+
+  #termOf({ shard, epoch, signers }: Header): Term | undefined {
+    const term = this.#lineages.get(shard)?.findLast((term) => term.committee.epoch <= epoch);
+    return term !== undefined && signersOf(term.committee) === signers ? term : undefined;
   }
 
   #latest(shard: number): Term | undefined {

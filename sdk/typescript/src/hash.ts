@@ -20,6 +20,7 @@ const DOMAINS = {
   bucket: 10,
   counts: 13,
   charter: 16,
+  signers: 17,
   transfer: 32,
   statement: 33,
   derived: 64,

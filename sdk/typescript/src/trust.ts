@@ -53,10 +53,11 @@ export class Trust {
     return this.#directory;
   }
 
-  /** Fetches the shard's later committees, for as long as there are more and `header` is of a later epoch still. */
-  async meetSigners({ shard, epoch }: Header, gateway: Gateway): Promise<void> {
+  /** Fetches the shard's later committees, for as long as there are more and the signers of `header` are unknown. */
+  async meetSigners(header: Header, gateway: Gateway): Promise<void> {
+    const { shard } = header;
     let known = -1n;
-    while (known < this.#committees.latestEpoch(shard) && this.#committees.latestEpoch(shard) < epoch) {
+    while (known < this.#committees.latestEpoch(shard) && this.#committees.lacksSigners(header)) {
       known = this.#committees.latestEpoch(shard);
       const answer = await gateway.ask(`/v1/shards/${shardName(shard)}/committees?after=${known}`);
       for (const bytes of answer.listOfBytes("introductions")) this.#committees.admit(decode(Introduction, bytes));

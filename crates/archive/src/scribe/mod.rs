@@ -13,8 +13,8 @@ use chain::{Chain, Restore};
 use protocol::merkle::Log;
 use protocol::wire::FinalRun;
 use protocol::{
-    AlreadyChecked, Anchor, Bucket, Committee, Directory, FinalHeader, Generation, Genesis, Height, Invalid, Route,
-    ShardId, StreamCounts, Time, Verified, Verifier, Warrant, Zip215, codec,
+    AlreadyChecked, Anchor, Bucket, Committee, Directory, Epoch, FinalHeader, Generation, Genesis, Height, Invalid,
+    Route, ShardId, StreamCounts, Time, Verified, Verifier, Warrant, Zip215, codec,
 };
 use rows::{Rows, TABLES};
 use std::sync::Arc;
@@ -183,6 +183,10 @@ fn lock(sql: &mut dyn Connection, shard: ShardId) -> Result<Progress, Error> {
 
 fn advance(sql: &mut dyn Connection, from: &Progress, to: &Chain) -> Result<(), Error> {
     let mut epoch = from.epoch;
+    // M5: a succession that changes no key is kept only until the next.
+    if from.epoch > Epoch(0) && to.lineage().since(Epoch(0)).iter().all(|kept| kept.committee().epoch != from.epoch) {
+        sql.query("DELETE FROM committees WHERE shard = $1 AND epoch = $2", &values![from.shard, from.epoch])?;
+    }
     for introduction in to.lineage().since(from.epoch) {
         epoch = introduction.committee().epoch;
         sql.insert("committees", &[&values![from.shard, epoch, codec::encode(introduction)]])?;

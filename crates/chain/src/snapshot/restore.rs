@@ -270,7 +270,7 @@ impl Head {
     fn verify_at(&self, tip: &FinalHeader, lineage: &Lineage) -> Result<(), BadSnapshot> {
         let header = &tip.header;
         let ends_at_tip = match lineage.since(header.epoch) {
-            [] => header.successor.is_none(),
+            [] => header.successor.is_none() && lineage.latest().epoch == header.epoch,
             [Introduction::Succession(succession)] => succession.end == *tip,
             _ => false,
         };

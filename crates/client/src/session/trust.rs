@@ -74,14 +74,19 @@ impl Session {
     /// Returns the reply unless it has to wait for successions. Whoever shows a new committee is the one asked for
     /// them, so a liar's tales of future epochs hold up nobody else.
     pub(super) fn hold_if_committee_unknown(&mut self, from: Sender, reply: Reply, now: Moment) -> Option<Reply> {
-        let epoch = match &reply {
-            Reply::Settled { anchor, .. } => anchor.certified.header.epoch,
+        let header = match &reply {
+            Reply::Settled { anchor, .. } => &anchor.certified.header,
             Reply::Reading { reading, .. } | Reply::Directory { reading, .. } | Reply::Governance { reading, .. } => {
-                reading.at.header.epoch
+                &reading.at.header
             }
             _ => return Some(reply),
         };
-        if epoch <= self.known_epoch(from.shard) {
+        if header.epoch <= self.known_epoch(from.shard) {
+            return Some(reply);
+        }
+        self.ask_successions(from, now);
+        // After a rejoin the keys are the same, and the succession only tells who leads.
+        if self.committees.lineage(from.shard).is_some_and(|lineage| lineage.signers_of(header).is_some()) {
             return Some(reply);
         }
         let peer = self.shards[from.shard.slot()].peer_mut(from.seat);
@@ -90,7 +95,6 @@ impl Session {
             peer.held_bytes = bytes;
             peer.held.push(reply);
         }
-        self.ask_successions(from, now);
         None
     }
 

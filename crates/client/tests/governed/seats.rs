@@ -33,7 +33,7 @@ fn all_seven_seats_are_replaced_and_old_receipts_still_verify() {
         SavedReceipt::new(&receipt, &committees).verify_knowing(network.genesis.network, &mut committees).unwrap();
     }
     let tip = network.foremost(A).chain().final_header().unwrap().header.clone();
-    let by_the_old_keys = fixtures::finalize(&Header { epoch: first.epoch, ..tip });
+    let by_the_old_keys = fixtures::finalize(&Header { epoch: first.epoch, signers: first.signers(), ..tip });
     assert!(Committees::new(&network.genesis).verify(by_the_old_keys.clone(), &Zip215).is_ok());
     assert!(matches!(committees.verify(by_the_old_keys, &Zip215), Err(Invalid::OutsideEpoch(_))));
 

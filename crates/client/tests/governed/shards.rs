@@ -1,10 +1,10 @@
 //! G2: adding, draining and retiring shards.
 
 use crate::gate::{MERCHANTS, RIDERS, address, patient};
-use crate::network::{A, B, C, Disk, Network, Setting, millis, secs};
+use crate::network::{A, B, C, Disk, GOV, Network, Setting, millis, secs};
 use governance::Role;
 use protocol::wire::{PeerMessage, Relay};
-use protocol::{Action, Bucket, ShardId};
+use protocol::{Action, Bucket, Seat, ShardId};
 use ridgeline_client::SavedReceipt;
 
 fn add_shard() -> Action {
@@ -89,6 +89,34 @@ fn a_new_shard_survives_power_cuts_from_its_founding_on_and_takes_newcomers() {
     network.boot([founders[1]]);
     network.until("it has rejoined", |network| network.is_active(founders[1]));
     network.carry_out(Action::Replace { validator: founders[2], standby: None });
+    network.audit();
+}
+
+/// Governance changes a seat before the charter and another after it, while one founder is down. So the founders start
+/// from different warrants, and must come to the same state.
+#[test]
+fn a_new_shard_needs_no_slice_for_the_changes_that_governance_made_before_its_charter() {
+    let mut network = Network::start(Setting::paused(1, 9));
+    let replace = |network: &mut Network, seat| {
+        let validator = network.committee(GOV).key(Seat::new(seat));
+        network.carry_out(Action::Replace { validator, standby: None });
+    };
+    replace(&mut network, 1);
+    let author = network.committee(GOV);
+    network.meddle(|_, _, message| !matches!(message, PeerMessage::Relay(Relay::Slice(it)) if it.link.peer == B));
+    let decision = network.order(add_shard());
+    let founders = network.state().directory().committee(B).unwrap().keys();
+    network.kill([founders[6]]);
+    network.until("the others have founded it", |it| founders[..6].iter().all(|&key| it.is_active(key)));
+    replace(&mut network, 2);
+    network.boot([founders[6]]);
+    network.until("the last has too", |network| network.is_active(founders[6]));
+
+    for key in founders {
+        assert_eq!(network.validator(key).unwrap().chain().tip().peer_committee(GOV), Some(&author));
+    }
+    network.meddle(|_, _, _| true);
+    network.see_through(decision);
     network.audit();
 }
 

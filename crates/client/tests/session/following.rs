@@ -29,6 +29,16 @@ fn a_receipt_of_a_later_epoch_waits_for_its_successions_in_several_goes() {
 }
 
 #[test]
+fn a_receipt_waits_for_nothing_after_epochs_that_changed_no_key() {
+    let mut stage = Stage::new();
+    let op = stage.pay(&fare(0));
+    let mut settled = Settled::paying(&[fare(0)]);
+    settled.header.epoch = Epoch(5000);
+    stage.reply(A, 0, settled.fast());
+    assert_eq!(stage.payment(op).word(), "paid");
+}
+
+#[test]
 fn a_committee_that_its_predecessor_did_not_introduce_is_not_believed() {
     let honest = succession(&committee_in(1), 2);
     let swapped = Succession { next: Committee { first_leader: Seat::new(3), ..committee_in(1) }, ..honest.clone() };

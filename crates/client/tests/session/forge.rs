@@ -31,6 +31,7 @@ pub fn header(shard: ShardId, height: u64) -> Header {
     Header {
         shard,
         epoch: Epoch(0),
+        signers: fixtures::committee(shard).signers(),
         height: Height(height),
         parent: Hash::ZERO,
         time: START,
@@ -87,7 +88,7 @@ impl Settled {
     }
 
     pub fn in_epoch(mut self, epoch: u64) -> Self {
-        self.header.epoch = Epoch(epoch);
+        (self.header.epoch, self.header.signers) = (Epoch(epoch), committee_in(epoch).signers());
         self
     }
 
@@ -97,7 +98,7 @@ impl Settled {
     }
 
     pub fn signed(&self, kind: Kind, view: u64, seats: impl IntoIterator<Item = usize>) -> Reply {
-        self.under(fixtures::certify(self.header.shard, statement(kind, view, &self.header), seats))
+        self.under(certify(&self.header, statement(kind, view, &self.header), seats))
     }
 
     pub fn fast(&self) -> Reply {
@@ -182,11 +183,34 @@ pub fn directory_moving(account: Address, shard: ShardId, generation: u32) -> Di
 
 /// Ends the epoch before `next`'s at `height`.
 pub fn succession(next: &Committee, height: u64) -> Succession {
-    let end = Header { epoch: Epoch(next.epoch.0 - 1), successor: Some(next.hash()), ..header(next.shard(), height) };
-    Succession { end: fixtures::finalize(&end), next: next.clone() }
+    let last = committee_in(next.epoch.0 - 1);
+    let header =
+        Header { epoch: last.epoch, signers: last.signers(), successor: Some(next.hash()), ..header(A, height) };
+    let certificate = certify(&header, statement(Kind::Vote, 0, &header), 0..SEATS);
+    Succession { end: FinalHeader { header, certificate }, next: next.clone() }
 }
 
-/// Shard A's first members, in a later epoch.
+/// Of shard A. Each later epoch has a newcomer in seat 6.
 pub fn committee_in(epoch: u64) -> Committee {
-    Committee { epoch: Epoch(epoch), ..fixtures::committee(A) }
+    let mut committee = Committee { epoch: Epoch(epoch), ..fixtures::committee(A) };
+    if epoch > 0 {
+        committee.members[6].key = newcomer(committee.epoch).public();
+    }
+    committee
+}
+
+fn newcomer(epoch: Epoch) -> SecretKey {
+    SecretKey::derived("newcomer", epoch.0)
+}
+
+/// Under the keys that the header names.
+fn certify(header: &Header, statement: Statement, seats: impl IntoIterator<Item = usize>) -> Certificate {
+    let (mut certificate, first) =
+        (fixtures::certify(header.shard, statement, seats), fixtures::committee(header.shard));
+    for (seat, signature) in &mut certificate.signatures {
+        if seat.index() == 6 && header.signers != first.signers() {
+            *signature = newcomer(header.epoch).sign(&statement.digest(&first.scope));
+        }
+    }
+    certificate
 }

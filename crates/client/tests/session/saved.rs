@@ -54,7 +54,7 @@ fn a_damaged_proof_or_another_genesis_is_refused() {
 
     let mut other_keys = genesis();
     other_keys.directory.committees[A.slot()].members = fixtures::committee(B).members;
-    assert_eq!(saved.verify(&other_keys), Err(Invalid::BadSignature.into()));
+    assert_eq!(saved.verify(&other_keys), Err(Invalid::WrongCommittee.into()));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A session, its clock, and a record of what it has put out. Every dial succeeds at once.
 
-use crate::forge::{A, State, genesis};
+use crate::forge::{A, State, committee_in, genesis};
 use protocol::fixtures::{START, validator_key};
 use protocol::wire::{Refusal, Reply, Request};
 use protocol::*;
@@ -57,10 +57,11 @@ impl Stage {
         let genesis = genesis();
         let committees = genesis.directory.committees.iter();
         let seats = committees.flat_map(|c| Seat::all().map(|seat| (c.key(seat), (c.shard(), seat.index()))));
+        let newcomers = (1..=2).map(|epoch| committee_in(epoch).key(Seat::new(6)));
         Self {
             session: Session::new(&genesis, options, Arc::new(Zip215)),
             connected: BTreeMap::new(),
-            seats: seats.chain([(standby().public(), (A, 6))]).collect(),
+            seats: seats.chain(newcomers.chain([standby().public()]).map(|key| (key, (A, 6)))).collect(),
             moment: Moment(0),
             sent: Vec::new(),
             done: BTreeMap::new(),

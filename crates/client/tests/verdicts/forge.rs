@@ -39,8 +39,23 @@ pub fn committee(shard: ShardId, epoch: u64) -> Committee {
 
 pub fn header(shard: ShardId, epoch: u64, height: u64) -> Header {
     let [parent, body, records, state, links, history] = [1, 2, 3, 4, 5, 6].map(|byte| Hash([byte; 32]));
+    let signers = committee(shard, epoch).signers();
     let (epoch, height, time, directory_version, successor) = (Epoch(epoch), Height(height), START, 0, None);
-    Header { shard, epoch, height, parent, time, body, records, state, links, history, directory_version, successor }
+    Header {
+        shard,
+        epoch,
+        signers,
+        height,
+        parent,
+        time,
+        body,
+        records,
+        state,
+        links,
+        history,
+        directory_version,
+        successor,
+    }
 }
 
 /// Under the keys of `signers`, whoever's header it is.

@@ -52,6 +52,18 @@ fn introduce(next: Committee, end: Header) -> Succession {
     Succession { end: finalize(&Header { successor: Some(next.hash()), ..end }), next }
 }
 
+/// A header of `epoch`, which names and is signed by the keys that were seated in `seated`.
+fn by_keys_of(seated: u64, epoch: u64, header: Header) -> FinalHeader {
+    let keys = committee(SHARD, seated);
+    certify_by(&keys, &Header { epoch: Epoch(epoch), signers: keys.signers(), ..header }, Kind::Vote, ALL)
+}
+
+/// The genesis's keys end the epoch before `next`'s, whichever that is, at ten times `next`'s.
+fn after_rejoins(next: Committee) -> Succession {
+    let end = Header { successor: Some(next.hash()), ..header(SHARD, 0, 10 * next.epoch.0) };
+    Succession { end: by_keys_of(0, next.epoch.0 - 1, end), next }
+}
+
 pub fn charter(shard: ShardId, epoch: u64, start: Option<u64>) -> Charter {
     let start = start.map(|height| BlockId { height: Height(height), hash: Hash([0xee; 32]) });
     Charter { number: 3, committee: committee(shard, epoch), start }
@@ -73,6 +85,8 @@ pub fn introductions() -> Value {
     let successions = [
         ("epoch 1", first.clone()),
         ("epoch 2", succession(SHARD, 2)),
+        ("the same keys in epoch 5", after_rejoins(Committee { epoch: Epoch(5), ..committee(SHARD, 0) })),
+        ("new keys in epoch 9", after_rejoins(committee(SHARD, 9))),
         ("another member", with(&first, |it| it.next.members[3].key = fixtures::wallet(9).public())),
         ("no successor", with(&first, |it| it.end = finalize(&header(SHARD, 0, 10)))),
         ("a mere lock", with(&first, |it| it.end = certify(end, Kind::Vote, &ALL[1..]))),
@@ -191,7 +205,25 @@ fn later_committees() -> Vec<Value> {
     let by_old_keys = with(&receipt(SHARD, 1, 11), |it| {
         it.anchor.certified = certify_by(&committee(SHARD, 0), &it.anchor.certified.header, Kind::Vote, ALL);
     });
+    let by_keys = |seated, epoch, height| {
+        let mut receipt = receipt(SHARD, 0, height);
+        receipt.anchor.certified = by_keys_of(seated, epoch, receipt.anchor.certified.header);
+        hex(&receipt)
+    };
+    let (same_keys, new_keys) = ("the same keys in epoch 5", "new keys in epoch 9");
+    let naming_others = with(&receipt(SHARD, 1, 11), |it| {
+        it.anchor.certified = certify_by(&committee(SHARD, 0), &it.anchor.certified.header, Kind::Commit, &ALL[2..]);
+    });
     let mut cases = vec![
+        case("the same keys in a later epoch", "ok", &[], by_keys(0, 7, 71)),
+        case("the known keys, on a header that names others", "UnknownCommittee", &[], hex(&naming_others)),
+        case("the same keys before the latest rejoin", "ok", &[same_keys], by_keys(0, 3, 31)),
+        case("new keys after epochs that were left out", "ok", &[new_keys], at(9, 91)),
+        case("new keys after a rejoin that was shown", "ok", &[same_keys, new_keys], by_keys(9, 12, 121)),
+        case("the old keys' last block", "ok", &[new_keys], by_keys(0, 8, 90)),
+        case("the old keys above their last block", "OutsideEpoch", &[new_keys], by_keys(0, 8, 91)),
+        case("the old keys, named in the new keys' epoch", "UnknownCommittee", &[new_keys], by_keys(0, 9, 5)),
+        case("the new keys before their epoch", "UnknownCommittee", &[new_keys], by_keys(9, 8, 5)),
         case("a committee not yet introduced", "UnknownCommittee", &[], at(1, 11)),
         case("the next committee", "ok", &["epoch 1"], at(1, 11)),
         case("the third committee", "ok", &["epoch 1", "epoch 2"], at(2, 21)),

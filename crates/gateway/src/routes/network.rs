@@ -143,7 +143,8 @@ struct Introduction {
 
 /// Get a shard's later committees
 ///
-/// Ask when a receipt or a reading is of an epoch that you do not know, and again from the last one until you do.
+/// Ask when a receipt or a reading names signers that you do not know, and again from the last one until you do.
+/// Epochs in which no key changed may be left out.
 #[utoipa::path(get, path = "/v1/shards/{shard}/committees", tag = "network",
     params(("shard" = Shard, Path), Known, Wait),
     responses(

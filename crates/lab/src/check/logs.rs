@@ -96,6 +96,9 @@ impl FinalLog {
         if (header.shard, header.epoch) != (shard, committee.epoch) {
             broken(format!("it names shard {} and epoch {}, in epoch {}", header.shard, header.epoch, committee.epoch));
         }
+        if header.signers != committee.signers() {
+            broken(format!("it names other keys than those which sit in epoch {}", committee.epoch));
+        }
         if header.time < self.time {
             broken(format!("its time is {:?} before its parent's", self.time.since(header.time)));
         }

@@ -98,8 +98,9 @@ fn invent(header: Header, mut link: Link, stage: &mut Stage) -> Slice {
 fn invent_incoming(stage: &mut Stage) -> Option<Box<Slice>> {
     let from = ShardId::from_slot(stage.rng.usize(..stage.validator.chain().directory().committees.len()));
     let chain = stage.chain();
-    let epoch = chain.tip().peer_committee(from).filter(|_| from != chain.shard())?.epoch;
-    let header = Header { shard: from, epoch, successor: None, ..chain.final_header()?.header.clone() };
+    let sender = chain.tip().peer_committee(from).filter(|_| from != chain.shard())?;
+    let (epoch, signers) = (sender.epoch, sender.signers());
+    let header = Header { shard: from, epoch, signers, successor: None, ..chain.final_header()?.header.clone() };
     let counts = StreamCounts { sent: chain.tip().counts(from).received, received: 0 };
     let link = Link { peer: chain.shard(), counts, ..chain.links().nth(from.slot())?.clone() };
     Some(Box::new(invent(header, Link { peer_epoch: Default::default(), ..link }, stage)))

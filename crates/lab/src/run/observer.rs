@@ -262,7 +262,7 @@ impl<'a> Observer<'a> {
 async fn lineage_up_to(client: &Client, shard: ShardId, epoch: Epoch) -> Result<Lineage> {
     for _ in 0..2 {
         let committees = client.committees().await?;
-        if let Some(lineage) = committees.lineage(shard).filter(|lineage| lineage.committee(epoch).is_some()) {
+        if let Some(lineage) = committees.lineage(shard).filter(|lineage| lineage.latest().epoch >= epoch) {
             return Ok(lineage.clone());
         }
         client.read(Subject::Counts(shard), &mut ReadToken::default(), ROUND).await?;

@@ -147,7 +147,7 @@ fn a_lineage_grows_only_by_the_next_committee_that_its_last_one_finalized() {
     self_appointed.end.certificate = certify(PEER, self_appointed.end.certificate.statement, 0..7);
 
     for (forged, why) in [
-        (succession(2), Invalid::WrongCommittee),
+        (Succession { next: committee(2), ..succession(1) }, Invalid::WrongCommittee),
         (Succession { next: usurpers, ..succession(1) }, Invalid::WrongSubject),
         (Succession { end: finalize(&header()), ..succession(1) }, Invalid::WrongSubject),
         (only_locked, Invalid::NotFinal),
@@ -156,26 +156,38 @@ fn a_lineage_grows_only_by_the_next_committee_that_its_last_one_finalized() {
         assert_eq!(lineage.extend(&forged, &Zip215), Err(why));
         assert_eq!(lineage.latest(), &committee(0));
     }
+}
 
-    for epoch in [1, 2, 1, 2] {
+/// Ends the epoch before at ten times `epoch`, and seats the keys of another shard's fixture.
+fn replacement(epoch: u64) -> Succession {
+    let next = Committee { members: fixtures::committee(PEER).members, ..committee(epoch) };
+    Succession { end: finalize(&Header { successor: Some(next.hash()), ..header_at(epoch - 1, 10 * epoch) }), next }
+}
+
+#[test]
+fn a_lineage_keeps_a_succession_that_changes_no_key_only_until_the_next() {
+    let mut lineage = Lineage::new(committee(0));
+    for epoch in [1, 2, 1, 7, 2] {
         lineage.extend(&succession(epoch), &Zip215).unwrap();
     }
-    assert_eq!(lineage.since(Epoch(0)), [succession(1).into(), succession(2).into()]);
-    assert_eq!(lineage.since(Epoch(1)), [succession(2).into()]);
-    for epoch in 0..4 {
-        assert_eq!(lineage.committee(Epoch(epoch)), (epoch <= 2).then(|| committee(epoch)).as_ref());
-    }
+    assert_eq!((lineage.since(Epoch(0)), lineage.path_to(Epoch(7))), (&[succession(7).into()][..], &[][..]));
+
+    lineage.extend(&replacement(9), &Zip215).unwrap();
+    assert_eq!(lineage.extend(&succession(10), &Zip215), Err(Invalid::WrongCommittee));
+    assert_eq!(lineage.since(Epoch(0)), [replacement(9).into()]);
+    assert_eq!((lineage.path_to(Epoch(8)), lineage.path_to(Epoch(9))), (&[][..], lineage.since(Epoch(0))));
 }
 
 #[test]
 fn a_superseded_committee_counts_only_up_to_its_end() {
     let mut committees = Committees::new(&genesis());
-    committees.extend(&succession(1), &Zip215).unwrap();
+    committees.extend(&replacement(3), &Zip215).unwrap();
     let verify = |header: Header| committees.verify(finalize(&header), &Zip215).map(drop);
 
-    assert_eq!(verify(header_at(0, 10)), Ok(()));
-    assert_eq!(verify(header_at(0, 11)), Err(Invalid::OutsideEpoch(Height(10))));
-    assert_eq!(verify(header_at(1, 11)), Ok(()));
-    assert_eq!(verify(header_at(2, 21)), Err(Invalid::UnknownCommittee(SHARD, Epoch(2))));
+    for epoch in 0..3 {
+        assert_eq!(verify(header_at(epoch, 30)), Ok(()));
+        assert_eq!(verify(header_at(epoch, 31)), Err(Invalid::OutsideEpoch(Height(30))));
+    }
+    assert_eq!(verify(header_at(3, 31)), Err(Invalid::UnknownCommittee(SHARD, Epoch(3))));
     assert_eq!(verify(Header { shard: ShardId(2), ..header() }), Err(Invalid::UnknownCommittee(ShardId(2), Epoch(0))));
 }

@@ -20,7 +20,8 @@ fn rescue(epoch: u64) -> Charter {
 fn bulletin(from: ShardId, charters: Vec<Charter>) -> Bulletin {
     let directory = Directory { notices: Notices { charters, ..Notices::default() }, ..genesis().directory };
     let roots = StateRoots { directory: directory.hash(), ..roots() };
-    let at = finalize(&Header { shard: from, epoch: Epoch(0), state: roots.hash(), ..header() });
+    let signers = fixtures::committee(from).signers();
+    let at = finalize(&Header { shard: from, epoch: Epoch(0), signers, state: roots.hash(), ..header() });
     Bulletin { introductions: Vec::new(), at, roots, directory }
 }
 
@@ -61,7 +62,8 @@ fn admit(committees: &mut Committees, warrant: Warrant) -> Result<(), Invalid> {
 }
 
 fn verdict(committees: &Committees, shard: ShardId, epoch: u64, height: Height) -> Result<(), Invalid> {
-    committees.verify(finalize(&Header { shard, epoch: Epoch(epoch), height, ..header() }), &Zip215).map(drop)
+    let signers = fixtures::committee(shard).signers();
+    committees.verify(finalize(&Header { shard, epoch: Epoch(epoch), signers, height, ..header() }), &Zip215).map(drop)
 }
 
 #[test]
@@ -100,7 +102,7 @@ fn a_rescue_ends_the_old_committee_at_its_start_and_skips_no_other() {
 
     assert_eq!(verdict(&committees, SHARD, 0, START_HEIGHT), Ok(()));
     assert_eq!(verdict(&committees, SHARD, 0, START_HEIGHT.next()), Err(Invalid::OutsideEpoch(START_HEIGHT)));
-    assert_eq!(verdict(&committees, SHARD, 1, START_HEIGHT.next()), Err(Invalid::UnknownCommittee(SHARD, Epoch(1))));
+    assert_eq!(verdict(&committees, SHARD, 1, START_HEIGHT.next()), Err(Invalid::OutsideEpoch(START_HEIGHT)));
     assert_eq!(verdict(&committees, SHARD, 2, START_HEIGHT.next()), Ok(()));
 }
 

@@ -108,9 +108,11 @@ fn a_slice_brings_the_committees_that_its_receiver_lacks_and_never_an_older_one(
     };
     for known in 0..=2 {
         assert_eq!(verify_slice(&signed_in(2, &[1, 2]), known), Ok(Epoch(2)));
+        // Epoch 1 changed no key.
+        assert_eq!(verify_slice(&signed_in(2, &[2]), known), Ok(Epoch(2)));
     }
     for (epoch, successions, known) in
-        [(1, &[][..], 0), (2, &[2], 0), (1, &[1, 1], 0), (0, &[], 1), (0, &[1], 0), (1, &[1], 2)]
+        [(1, &[][..], 0), (2, &[1], 0), (1, &[1, 1], 0), (0, &[], 1), (0, &[1], 0), (1, &[1], 2)]
     {
         assert_eq!(verify_slice(&signed_in(epoch, successions), known), Err(Invalid::WrongCommittee));
     }

@@ -109,6 +109,7 @@ pub fn header() -> Header {
     Header {
         shard: SHARD,
         epoch: Epoch(0),
+        signers: committee(0).signers(),
         height: Height(5),
         parent: filler(0xf0),
         time: START,

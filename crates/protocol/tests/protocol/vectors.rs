@@ -201,7 +201,8 @@ fn vectors() -> Value {
             "id": transfer.id(),
         },
         "header": {
-            "shard": header.shard, "epoch": header.epoch, "height": header.height, "parent": header.parent,
+            "shard": header.shard, "epoch": header.epoch, "signers": header.signers, "height": header.height,
+            "parent": header.parent,
             "time": header.time, "body": header.body, "records": header.records, "state": header.state,
             "links": header.links, "history": header.history, "directory_version": header.directory_version,
             "successor": header.successor,

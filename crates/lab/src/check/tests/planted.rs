@@ -152,6 +152,7 @@ mod finality {
         story.tip(shard).block.header.successor = Some(next.hash());
         story.new_committees.push(next.clone());
         story.block(shard, []);
+        story.tip(shard).block.header.signers = next.signers();
         story.collude();
         assert_breaks(&story, &[(Finality, "a signature that does not match")]);
 
