@@ -23,6 +23,8 @@ VIEW_CHANGE = "crates/consensus/src/replica/view_change.rs"
 PRESENCE = "crates/consensus/src/replica/presence.rs"
 TREE = "crates/validator/src/block_tree.rs"
 REPLICA = "crates/consensus/src/replica/mod.rs"
+SERVER = "crates/validator/src/server/mod.rs"
+CATCH_UP = "crates/validator/src/catch_up/mod.rs"
 REPLAY = "crates/validator/src/replay.rs"
 
 FAST = "(Kind::Vote, SEATS) => Some(Strength::Fast)"
@@ -74,6 +76,14 @@ WEAKENINGS |= {
         (FOLLOW, "if block == blocks.tip() {", "if block.height <= blocks.tip().height {"),
     ],
     "a snapshot drops the blocks above it": [(TREE, "self.chain.jump_to(chain);", "self.chain = chain;")],
+    "any number of bytes gets votes": [(TREE, "usize = 3 * MAX_BLOCK_BYTES;", "usize = usize::MAX;")],
+    "any number of bytes is fetched by hash": [(TREE, "(bytes > MAX_RUN_BYTES ||", "(bytes == 0 ||")],
+    "a read of the log stops at 4 MiB": [(SERVER, "usize = 16 * MAX_FRAME_BYTES;", "usize = MAX_FRAME_BYTES / 4;")],
+    "blocks leave memory before they are on disk": [
+        (SERVER, "        for Lane { jobs, early, .. } in", "self.recent.trim(tip.height); for Lane { jobs, early, .. } in")
+    ],
+    "runs are taken unasked": [(CATCH_UP, "|&asked| asked == from) else { return false };", "|&asked| asked == from).or(Some(99)) else { return false };")],
+    "one peer's height is always believed": [(CATCH_UP, "let is_stuck = ", "let is_stuck = true || ")],
 }
 
 

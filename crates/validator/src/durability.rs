@@ -23,12 +23,20 @@ pub struct Durability {
     written: Option<VotingState>,
     issued: WriteId,
     synced: WriteId,
-    unsynced_bytes: VecDeque<(WriteId, usize)>,
+    unsynced: VecDeque<Unsynced>,
+    synced_final: Height,
     /// One write at a time is timed, from when it was issued.
     timed: Option<(WriteId, Moment)>,
     sync_time: Duration,
     held: VecDeque<(WriteId, Outgoing)>,
     snapshots: Snapshots,
+}
+
+struct Unsynced {
+    write: WriteId,
+    bytes: usize,
+    /// The newest block that was final when it was issued.
+    tip: Height,
 }
 
 struct Snapshots {
@@ -51,7 +59,8 @@ impl Durability {
             written: None,
             issued: WriteId(0),
             synced: WriteId(0),
-            unsynced_bytes: VecDeque::new(),
+            unsynced: VecDeque::new(),
+            synced_final: Height(0),
             timed: None,
             sync_time: Duration::ZERO,
             held: VecDeque::new(),
@@ -87,7 +96,7 @@ impl Durability {
             self.unwritten.push(state);
             self.issued.0 += 1;
             self.timed.get_or_insert((self.issued, now));
-            self.unsynced_bytes.push_back((self.issued, bytes));
+            self.unsynced.push_back(Unsynced { write: self.issued, bytes, tip: blocks.chain().tip().id().height });
             self.snapshots.bytes_left = self.snapshots.bytes_left.saturating_sub(bytes as u64);
             (self.written, self.write_due) = (Some(voting.clone()), Moment::NEVER);
             out.push(Output::Write(self.issued, std::mem::take(&mut self.unwritten)));
@@ -103,7 +112,14 @@ impl Durability {
             let sample = now.since(issued_at).min(self.sync_time * 2 + Duration::from_millis(20));
             self.sync_time = (self.sync_time * 3 + sample) / 4;
         }
-        self.unsynced_bytes.retain(|&(unsynced, _)| unsynced > write);
+        while let Some(synced) = self.unsynced.pop_front_if(|unsynced| unsynced.write <= write) {
+            self.synced_final = synced.tip;
+        }
+    }
+
+    /// Up to here, a read of the log finds every block that this process has made final, and a certificate for it.
+    pub fn synced_final(&self) -> Height {
+        self.synced_final
     }
 
     /// The next message whose state is on disk.
@@ -128,7 +144,7 @@ impl Durability {
     }
 
     pub fn is_backed_up(&self) -> bool {
-        self.unsynced_bytes.iter().map(|&(_, bytes)| bytes).sum::<usize>() > MOST_UNSYNCED_BYTES
+        self.unsynced.iter().map(|unsynced| unsynced.bytes).sum::<usize>() > MOST_UNSYNCED_BYTES
     }
 
     pub fn jumped_to(&mut self, height: Height) {

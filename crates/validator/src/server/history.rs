@@ -35,7 +35,14 @@ impl Recent {
         let bytes = codec::encoded_len(&block) + certificate.as_ref().map_or(0, codec::encoded_len);
         self.blocks.push_back(Kept { block, bytes, certificate });
         self.bytes += bytes;
-        while self.bytes > self.most_bytes && self.blocks.len() > LEAST_RECENT_BLOCKS {
+    }
+
+    /// Drops the oldest, but none that the log could not serve yet.
+    pub fn trim(&mut self, on_disk: Height) {
+        while self.bytes > self.most_bytes
+            && self.blocks.len() > LEAST_RECENT_BLOCKS
+            && self.blocks[0].block.header.height <= on_disk
+        {
             self.bytes -= self.blocks.pop_front().expect("there are several").bytes;
         }
     }

@@ -102,6 +102,11 @@ impl Server {
         }
     }
 
+    /// The log can serve the final blocks up to this height.
+    pub fn on_synced(&mut self, height: Height) {
+        self.recent.trim(height);
+    }
+
     pub fn advance(&mut self, blocks: &BlockTree, now: Moment, out: &mut Outbox) {
         self.lanes.iter_mut().for_each(|lane| lane.shelf.expire(now));
         self.rested_at = self.rested_at.max(now - BURST);

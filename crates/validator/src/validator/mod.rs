@@ -85,7 +85,10 @@ impl Core for Validator {
                 self.desk.disconnect(client);
                 self.server.forget(client);
             }
-            Input::Synced(write) => self.durability.on_synced(write, now.moment),
+            Input::Synced(write) => {
+                self.durability.on_synced(write, now.moment);
+                self.server.on_synced(self.durability.synced_final());
+            }
             Input::SnapshotSaved(height) => {
                 self.durability.on_snapshot_saved(height);
                 self.retention.on_snapshot_saved(self.blocks.chain().shard(), height, &mut self.out);

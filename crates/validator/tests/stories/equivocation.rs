@@ -1,6 +1,6 @@
 //! A leader that tells different followers different things.
 
-use crate::stage::{Block, HONEST, OPENING_BALANCE, Shard, fare};
+use crate::stage::{Block, HONEST, NOBODY, OPENING_BALANCE, Shard, fare};
 use consensus::Note;
 use protocol::Kind::{Commit, Vote};
 use protocol::{Amount, Outcome, WINDOW, fixtures};
@@ -20,7 +20,7 @@ fn an_equivocating_leader_with_a_full_pipeline_is_caught_and_no_money_is_spent_t
     let paid = fill_pipeline(&mut shard, 120, [2, 3, 4]);
     let rival = fill_pipeline(&mut shard, 110, [5, 6]);
     let beyond_the_window = shard.propose(0, &paid[WINDOW], [fare(1, 10)], [2]);
-    assert_eq!(shard.signers(Vote, 0, &beyond_the_window), []);
+    assert_eq!(shard.signers(Vote, 0, &beyond_the_window), NOBODY);
     shard.show(Vote, 0, &paid[WINDOW], [3, 4, 5]);
     assert!(shard.certificate(Commit, 0, &paid[WINDOW]).is_final(), "only a client sees this");
 

@@ -117,7 +117,7 @@ fn a_slice_padded_with_old_successions_does_not_fill_a_block() {
     shard.flood(0, many(1, neighbour(0), relayed(padded)));
     shard.wait(Duration::from_millis(100));
 
-    assert!(shard.disk(2).iter().all(|record| record.len() < 10_000));
+    assert!(shard.log_records(2).iter().all(|record| record.len() < 10_000));
 }
 
 #[test]

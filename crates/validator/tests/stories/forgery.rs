@@ -1,6 +1,6 @@
 //! S1, L3: every validator checks every signature before it votes, and a forgery is proof against its leader.
 
-use crate::stage::{HONEST, OPENING_BALANCE, Shard, fare, key};
+use crate::stage::{HONEST, NOBODY, OPENING_BALANCE, Shard, fare, key};
 use consensus::Note;
 use protocol::Kind::Vote;
 use protocol::wire::{Agreement, PeerMessage, Proposal};
@@ -39,7 +39,7 @@ fn a_forgery_gets_no_honest_vote_wherever_it_is_put() {
         let forged = shard.propose(0, &shard.origin(), fares, HONEST);
         let child = shard.propose(0, &forged, [fare(3, 10)], HONEST);
 
-        assert_eq!([&forged, &child].map(|block| shard.signers(Vote, 0, block)), [[]; 2]);
+        assert_eq!([&forged, &child].map(|block| shard.signers(Vote, 0, block)), [NOBODY; 2]);
         shard.heal();
         assert_nothing_stolen(&shard);
     }

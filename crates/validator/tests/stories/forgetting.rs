@@ -22,7 +22,7 @@ fn commit_and_forget(shard: &mut Shard, disk: Disk) {
 #[test]
 fn a_validator_on_an_empty_disk_does_not_report() {
     let mut shard = Shard::with_two_liars();
-    commit_and_forget(&mut shard, Vec::new());
+    commit_and_forget(&mut shard, Disk::default());
 
     shard.assert_one_history();
     assert!(shard.report(2, 1).is_none());
@@ -75,7 +75,7 @@ fn after_a_rejoin_the_same_disk_is_trusted_again() {
     shard.kill(0);
     shard.heal();
 
-    shard.restart(3, Vec::new());
+    shard.restart(3, Disk::default());
     shard.wait_until("it has rejoined", |shard| shard.status(3).standing == Standing::Active);
     let epoch = shard.status(3).leadership.epoch;
     shard.restart(3, shard.disk(3));

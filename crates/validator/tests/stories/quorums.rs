@@ -1,6 +1,6 @@
 //! For each quorum and each rule of the view change, the attack that would fork the shard if it were any weaker.
 
-use crate::stage::{Block, HONEST, Shard, fare};
+use crate::stage::{Block, HONEST, NOBODY, Shard, fare};
 use protocol::Kind::{Commit, Open, Vote};
 use protocol::{ReportClaim, View};
 
@@ -158,7 +158,7 @@ fn nobody_votes_in_a_view_before_its_opening_round() {
     shard.heal_after_reporting(shard.forged_reports(2, Some(hidden_lock), &[]));
 
     shard.assert_one_history();
-    assert_eq!(shard.signers(Vote, 1, &after_b), []);
+    assert_eq!(shard.signers(Vote, 1, &after_b), NOBODY);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! L4, R3: liars that sign nothing wrong, and only try to keep an honest validator from catching up.
 
-use crate::stage::{HONEST, Shard, fare, key};
+use crate::stage::{Disk, HONEST, Shard, fare, key};
 use protocol::wire::{Agreement, CatchUp, Heartbeat, PartId, PeerMessage, Reply, Request, Standing};
 use protocol::{Entry, Epoch, Height, Moment, Rejoin, Seat, View, fixtures};
 use ridgeline_validator::{ClientId, Input};
@@ -25,7 +25,7 @@ fn needing_a_snapshot(tamper: impl FnMut(usize, usize, &mut PeerMessage) -> Opti
     shard.heal();
     shard.meddling.logs_pruned = true;
     shard.tamper(tamper);
-    shard.restart(6, Vec::new());
+    shard.restart(6, Disk::default());
     (0..6).for_each(|seat| _ = shard.flood(seat, [Input::LinkUp(key(6))]));
     shard
 }
@@ -86,7 +86,7 @@ fn a_liar_that_dribbles_blocks_is_passed_over() {
         _ => AT_ONCE,
     });
 
-    shard.restart(6, Vec::new());
+    shard.restart(6, Disk::default());
     shard.wait_until("it has rejoined", |shard| shard.status(6).standing == Standing::Active);
 }
 

@@ -1,6 +1,7 @@
 //! What every story must end with.
 
 use super::{Block, Shard};
+use protocol::wire::{Agreement, PeerMessage};
 use protocol::{BlockId, Hash, Height};
 use std::collections::BTreeSet;
 
@@ -15,6 +16,15 @@ impl Shard {
         let highest = *finals.last().expect("each validator has a tip");
         for block in finals {
             assert_eq!(self.ancestor(highest, block.height), block.hash, "two final blocks at height {}", block.height);
+        }
+    }
+
+    /// Checked for every ballot of every story.
+    pub(super) fn assert_agrees_with_own_log(&self, seat: usize, message: &PeerMessage) {
+        if let PeerMessage::Agreement(Agreement::Ballot(ballot)) = message {
+            let BlockId { height, hash } = ballot.statement.block;
+            let is_rival = self.validator(seat).chain().final_hash(height).is_some_and(|ours| ours != hash);
+            assert!(!is_rival, "seat {seat} signs {:?} against its own final log", ballot.statement);
         }
     }
 

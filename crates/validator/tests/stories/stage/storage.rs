@@ -1,0 +1,68 @@
+//! A validator's disk. The log, the snapshot files and start-up are the node's own, on a disk in memory.
+
+use super::SHARD;
+use chain::{Chain, Snapshot};
+use protocol::{Genesis, Height};
+use ridgeline_validator::{Input, Output, Replay};
+use std::sync::Arc;
+use store::{Log, MemoryDisk, SnapshotWriter};
+
+pub type Disk = MemoryDisk;
+
+pub struct Storage {
+    pub disk: Disk,
+    log: Log<Disk>,
+    saving: Option<Snapshot>,
+}
+
+fn config() -> store::Config {
+    store::Config { segment_bytes: 256 << 10, ..store::Config::default() }
+}
+
+/// R3: a disk that is made together with its key. Any other empty disk is a lost one.
+pub fn new_disk() -> Disk {
+    let disk = Disk::default();
+    node::format(disk.clone(), config()).unwrap();
+    disk
+}
+
+impl Storage {
+    /// Reads the newest snapshot, or else starts from `base`, and replays the log on it.
+    pub fn recover(disk: Disk, genesis: &Arc<Genesis>, base: Chain) -> (Self, Replay) {
+        let found = node::recover(disk.clone(), config(), genesis, Some(SHARD), || Ok(base), || ()).unwrap();
+        (Self { disk, log: found.log, saving: None }, found.replay)
+    }
+
+    /// Does what an output asks of the disk, and gives the answer that the node gives at once.
+    pub fn carry_out(&mut self, output: Output) -> Option<Input> {
+        match output {
+            Output::Write(id, records) => {
+                self.log.append(records.iter().map(|record| (record.height, &record.bytes[..]))).unwrap();
+                self.log.do_chore().unwrap();
+                return Some(Input::Synced(id));
+            }
+            Output::ReadLog { id, from, max_bytes } => {
+                return Some(Input::LogRead(id, self.log.read(from, max_bytes).run().unwrap()));
+            }
+            Output::SaveSnapshot(snapshot) => assert!(self.saving.replace(snapshot).is_none()),
+            Output::Prune(height) => self.log.prune(height),
+            _ => {}
+        }
+        None
+    }
+
+    /// The node saves snapshots on another thread, so a story can strike before one is on disk.
+    pub fn finish_snapshot(&mut self) -> Option<Input> {
+        let snapshot = self.saving.take()?;
+        let mut file = SnapshotWriter::begin(&self.disk, snapshot.height(), snapshot.parts()).unwrap();
+        while let Some(index) = file.next_part() {
+            file.add(&snapshot.part(index).unwrap()).unwrap();
+        }
+        file.finish().unwrap();
+        Some(Input::SnapshotSaved(snapshot.height()))
+    }
+
+    pub fn records(&self) -> Vec<Vec<u8>> {
+        self.log.read(Height(0), usize::MAX).run().unwrap()
+    }
+}
