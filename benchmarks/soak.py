@@ -19,7 +19,7 @@ import sys
 import time
 from pathlib import Path
 
-LIES = ["equivocate", "withhold", "censor", "bad-state", "forge-credit", "stale-read", "slander"]
+LIES = ["equivocate", "withhold", "censor", "bad-state", "forge-credit", "forge-payment", "stale-read", "slander"]
 # Each with its weight. Those that use up a standby are rare.
 FAULTS = {
     "kill": 6, "empty-disk": 4, "old-disk": 4, "corrupt-disk": 4, "pause": 8, "isolate": 8, "split": 8, "gag": 4,

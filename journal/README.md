@@ -13,7 +13,9 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [pacing.md](pacing.md) | when a leader makes its next block |
 | [catching-up.md](catching-up.md) | coming back to a busy machine without slowing its fares |
 | [lone-shard.md](lone-shard.md) | what binds a shard that has a machine to itself |
-| [shares.md](shares.md) | three checks of a signature instead of seven, and why no forgery becomes final |
+| [shares.md](shares.md) | three checks of a signature instead of seven: a rule that was taken out again |
+| [every-signature.md](every-signature.md) | why everyone checks every signature again, what that costs, and how a forger is evicted |
+| [runs.md](runs.md) | keeping final blocks fetchable, and whose word to take that we are behind |
 
 | State and money | |
 |---|---|

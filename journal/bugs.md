@@ -341,6 +341,17 @@ independent check had passed. Each bug was first seen to fail, and is now a test
 
 ### Consensus and catching up
 
+The tests are stories in `crates/validator/tests/stories/`. `model/weaken.py` takes each fix out again, and sees one fail.
+
+| What | The fix, and its story | Why the tests had missed it |
+|---|---|---|
+| **Two liars and one restart forked a shard.** A snapshot reached the disk without the view that came with it. After a restart the validator was back in an old view, and committed to a lock below its final block. Rule S9 had counted on it to find the forgery there, and it had no block left to check | At every start the final block's certificate brings its view and lock back, and no lock is taken that does not descend from the final block (S2). S9 is [gone](every-signature.md). `a_restart_just_after_a_snapshot_does_not_go_back_to_the_view_before_it` | The stage threw snapshots away, so no story ever restarted from one. The simulator did, but nothing held a signature against its signer's own log, and no liar showed a lock so late. The model had no snapshots, and the proof of S9 assumed that whoever commits has the block |
+| **One lying leader halted its shard.** Installing a snapshot dropped the blocks above it. Four validators lost the block that they had locked, and every later view had to start on it | The install keeps the blocks that descend from the snapshot. `validators_that_jump_to_a_snapshot_keep_the_blocks_that_they_have_locked` | Whoever needed a snapshot in a test was far behind, and had nothing above it. No invariant said that a locked block is held. Spare copies of proposals also hid the loss, until a liar pushed them out |
+| **Final blocks could not be fetched.** A leader that withheld final certificates made a run longer than any read of the log, and every validator said that it was gone | [Bounded runs](runs.md). `a_leader_that_withholds_final_certificates_cannot_make_a_run_too_long_to_serve`, `liars_cannot_feed_a_validator_more_…` | The stage answered every read with the whole log and carried messages of any size. The simulator's blocks are small |
+| Found while mending that: for two seconds after a long run became final, its first blocks had left memory while its certificate was not on disk yet. They too were "gone" | Blocks leave memory only once the log can serve them. `a_long_run_under_one_certificate_sends_nobody_for_a_snapshot` | The same. The first fix passed the review's reproduction, which asks only whether the shard goes on |
+| Runs that nobody had asked for were verified: 24,290 signatures from one flood | One answer is taken for each question. `runs_that_nobody_asked_for_are_not_checked` | The stories of floods went through the messages of agreement, and left those of catching up out |
+| A boasted height was fetched for ever | A claim needs three peers, unless the validator is stuck. `two_boasters_cannot_make_a_working_shard_fetch_anything` | Tests of boasts asked whether the shard still goes on, and never what it does in vain |
+
 ### Clocks
 
 ### The archive, and retired shards

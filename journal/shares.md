@@ -1,5 +1,8 @@
 # Three checks of a signature instead of seven (S9)
 
+This rule has been removed: see [every-signature.md](every-signature.md). Commit `14deb05` is the last with its code,
+model and tests.
+
 **The problem.** On 32 cores without IFMA, rush hour did not hold: 464 µs a fare, 29 cores busy, p99 1.6 s. By count, a
 fare cost about 10.5 signature checks: 7 of its own, 2.8 for slices' certificates, and the rest for its block's. At 22 to
 35 µs each, that was half of everything. Tuning could not remove it; only checking less could.

@@ -70,6 +70,7 @@ WEAKENINGS = {
 # Rules that the model does not have. Their stories look for a vote, a commit or a halt, and not for a fork.
 WEAKENINGS |= {
     "votes check no signature": [(TREE, "execute(parent, block.clone(), verifier)", "execute(parent, block.clone(), &AlreadyChecked)")],
+    "a view is opened without checking": [(VIEW_CHANGE, "obtain_checked(start, &*self.verifier)", "obtain(start)")],
     "a restart forgets the snapshot's view": [
         (REPLICA, "replica.follow_tip(blocks, now);", ""),
         (FOLLOW, "<= blocks.tip().height && block != blocks.tip()", "<= blocks.tip().height && false"),

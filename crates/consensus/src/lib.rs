@@ -53,6 +53,10 @@ pub trait Blocks {
     /// voted for the block, and so has checked its signatures.
     fn obtain(&mut self, block: BlockId) -> bool;
 
+    /// S6: as [`Self::obtain`], for a block that has only three reports behind it. Those that were not held yet are
+    /// checked in full, so that even three liars cannot have a view start on a forgery.
+    fn obtain_checked(&mut self, block: BlockId, verifier: &dyn Verifier) -> bool;
+
     /// S1: executes a child of a held block, and holds it if all its signatures are good and it gives the roots in its
     /// header.
     fn execute(&mut self, block: &Arc<Block>, verifier: &dyn Verifier) -> bool;

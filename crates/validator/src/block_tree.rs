@@ -148,9 +148,19 @@ impl BlockTree {
         others.find(|committee| committee.epoch == epoch).unwrap_or(self.committee())
     }
 
-    /// Holds a block that has an honest vote, and its ancestors, if all of them are at hand. Fails with the newest that
-    /// is lacking, or with none if fetching by hash would not help.
-    pub fn hold_at_hand(&mut self, block: BlockId) -> Result<(), Option<BlockId>> {
+    /// Holds a block that has an honest vote, and its ancestors, if all of them are at hand. It fetches nothing.
+    pub fn hold_if_at_hand(&mut self, block: BlockId) {
+        self.unheld(block).iter().flatten().for_each(|block| self.hold_vouched(block));
+    }
+
+    /// As [`Self::unheld`], and has what is lacking fetched.
+    fn gather(&mut self, block: BlockId) -> Option<Vec<Arc<Block>>> {
+        self.unheld(block).map_err(|lacking| self.wanted = self.wanted.or(lacking)).ok()
+    }
+
+    /// Those of a block and its ancestors that are not held, oldest first, if all of them are at hand. Fails with the
+    /// newest that is lacking, or with none if fetching by hash would not help.
+    fn unheld(&self, block: BlockId) -> Result<Vec<Arc<Block>>, Option<BlockId>> {
         if self.paused || !self.chain.has_state() {
             return Err(None);
         }
@@ -169,8 +179,8 @@ impl BlockTree {
         if !missing.is_empty() && (bytes > MAX_RUN_BYTES || count > MAX_RUN_BLOCKS as u64) {
             return Err(None);
         }
-        missing.iter().rev().for_each(|block| self.hold_vouched(block));
-        Ok(())
+        missing.reverse();
+        Ok(missing)
     }
 
     fn hold_vouched(&mut self, block: &Arc<Block>) {
@@ -240,9 +250,11 @@ impl Blocks for BlockTree {
     }
 
     fn obtain(&mut self, block: BlockId) -> bool {
-        let held = self.hold_at_hand(block);
-        self.wanted = self.wanted.or(held.err().flatten());
-        held.is_ok()
+        self.gather(block).inspect(|unheld| unheld.iter().for_each(|block| self.hold_vouched(block))).is_some()
+    }
+
+    fn obtain_checked(&mut self, block: BlockId, verifier: &dyn Verifier) -> bool {
+        self.gather(block).is_some_and(|unheld| unheld.iter().all(|block| self.execute(block, verifier)))
     }
 
     fn execute(&mut self, block: &Arc<Block>, verifier: &dyn Verifier) -> bool {

@@ -152,7 +152,7 @@ impl Replica {
         }
         if let Some(start) = self.change.start
             && (repeat || !self.change.opened)
-            && blocks.obtain(start)
+            && blocks.obtain_checked(start, &*self.verifier)
         {
             let open = self.voting.open(start);
             self.cast(open);

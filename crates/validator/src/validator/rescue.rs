@@ -40,7 +40,7 @@ impl Validator {
         if voting.halted().is_some() {
             self.blocks.obtain(voting.head());
         } else {
-            self.blocks.hold_at_hand(voting.head()).ok();
+            self.blocks.hold_if_at_hand(voting.head());
         }
     }
 

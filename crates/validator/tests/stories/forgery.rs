@@ -2,7 +2,7 @@
 
 use crate::stage::{HONEST, NOBODY, OPENING_BALANCE, Shard, fare, key};
 use consensus::Note;
-use protocol::Kind::Vote;
+use protocol::Kind::{Open, Vote};
 use protocol::wire::{Agreement, PeerMessage, Proposal};
 use protocol::{Amount, Seat, SignedTransfer, fixtures};
 use ridgeline_validator::Input;
@@ -57,6 +57,24 @@ fn a_new_view_keeps_what_was_final_below_a_forgery_and_liars_cannot_make_it_star
     assert!(shard.is_final(&fast));
     assert_eq!(shard.status(2).leadership.view.0, 2, "an honest leader can open the view");
     assert_nothing_stolen(&shard);
+}
+
+/// Beyond every promise: three reports are enough to choose a start (S5).
+#[test]
+fn even_three_liars_cannot_have_a_view_opened_on_a_forgery() {
+    for (transfer, openers) in [(fare(1, 900), &HONEST[1..]), (theft(), &[])] {
+        let mut shard = Shard::with_two_liars();
+        shard.take_over(2);
+        let block = shard.block(0, &shard.origin(), [transfer]);
+        shard.bring_to_view(1, &HONEST[1..]);
+        let [first, second] = shard.forged_reports(1, None, &[&block]);
+        let third = shard.sign_report(2, first.claim.clone(), None);
+        let [fourth, fifth] = [3, 4].map(|seat| shard.report(seat, 1).unwrap());
+
+        shard.new_view([first, second, third, fourth, fifth], 3..7);
+
+        assert_eq!(shard.signers(Open, 1, &block), openers);
+    }
 }
 
 #[test]
