@@ -150,7 +150,8 @@ impl Land<'_> {
                 (None, Some(_)) => Condition::Following { caught_up: true },
                 (None, None) => Condition::Spare,
             };
-            let health = Health { validator: *key, time: self.time, condition, testimony: None };
+            let health =
+                Health { validator: *key, process: fixtures::PROCESS, time: self.time, condition, testimony: None };
             Some(Entry::Health(Box::new(SignedHealth { health, signature: UNSIGNED })))
         };
         directory.validators().filter_map(report).collect()

@@ -39,8 +39,9 @@ use terminal::{Code, Terminal};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// N4: builds of one format version can share a network, and each other's files.
-static VERSION: LazyLock<String> =
-    LazyLock::new(|| format!("{} (format {})", env!("CARGO_PKG_VERSION"), protocol::codec::VERSION));
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    format!("{} (format {}) build {}", env!("CARGO_PKG_VERSION"), protocol::codec::VERSION, monitor::build_id())
+});
 
 const AFTER_HELP: &str = "\
 Examples:

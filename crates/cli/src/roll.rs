@@ -8,12 +8,13 @@ use client::{Client, Options};
 use fleet::Network;
 use governance::Governance;
 use protocol::wire::Status;
-use protocol::{Directory, Height, Member, SEATS, Seat, ShardId};
+use protocol::{BuildId, Directory, Height, Member, Process, Seat, ShardId, Time};
 use serde_json::json;
+use std::collections::BTreeMap;
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant, SystemTime};
 use std::{io, thread};
 use tokio::runtime::Handle;
 
@@ -24,30 +25,62 @@ const STATUS_PATIENCE: Duration = Duration::from_secs(1);
 const EXAMPLES: &str = r#"Examples:
   ridgeline roll --restart 'ssh $HOST systemctl restart ridgeline-validator@$NAME'
   ridgeline roll --restart 'kubectl -n tollway delete pod $NAME-0' --at-once 8
-  ridgeline roll --restart 'echo $NAME' --shard 3                    shows the order, and restarts nothing"#;
+  ridgeline roll --restart '…' --build 675de23d143901ef              an upgrade to the build that `--version` shows
+  ridgeline roll --dry-run --shard 3                                 shows the order, and restarts nothing"#;
 
 /// Restart every validator, one of a shard at a time, and only while all seven of that shard take part
 ///
 /// The standbys go first, so that a build which does not start costs no seat. Each shard's leader goes last, so that the
-/// shard changes its leader once. It stops at the first command that fails, or validator that does not come back.
+/// shard changes its leader once. A restart counts only once the validator answers from a new process. It stops at the first
+/// command that fails or restarts nothing, and at the first validator that does not come back.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     #[command(flatten)]
     network: NetworkDir,
-    /// A shell command that restarts one validator, and returns only once the old process is gone. It is given $HOST,
-    /// $PORT and $KEY, and $NAME if the genesis or this folder has the validator
-    #[arg(long, value_name = "COMMAND")]
-    restart: String,
+    /// A shell command that restarts one validator. It is given $HOST, $PORT and $KEY, and $NAME if the genesis or this
+    /// folder has the validator
+    #[arg(long, value_name = "COMMAND", required_unless_present = "dry_run")]
+    restart: Option<String>,
+    /// Skip the validators that run this build, and stop if a restarted one comes back with any other
+    #[arg(long, value_name = "ID", value_parser = known_build)]
+    build: Option<BuildId>,
+    /// Only show who would be restarted, in order
+    #[arg(long)]
+    dry_run: bool,
     /// Only this shard, and no standby: a number, or `gov`. May be repeated
     #[arg(long)]
     shard: Vec<ShardId>,
     /// How many shards to work on side by side
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     at_once: u16,
-    /// How long to wait for a shard to be whole
+    /// How long to wait for a validator to come back, and for a shard to be whole
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = seconds)]
     timeout: Duration,
+}
+
+fn known_build(text: &str) -> Result<BuildId, String> {
+    let build = text.parse().ok().filter(|&build| build != BuildId::UNKNOWN);
+    build.ok_or_else(|| "expected the 16 digits after `build` in `ridgeline --version`, and not all zeros".into())
+}
+
+/// Where a validator says which process it runs in.
+#[derive(Clone, Copy)]
+enum Place {
+    /// In its status.
+    Seat(ShardId),
+    /// In its reports to governance.
+    Standby,
+}
+
+#[derive(Default)]
+struct Tally {
+    /// By the build that they came back with.
+    restarted: BTreeMap<BuildId, usize>,
+    /// They ran the wanted build already.
+    skipped: usize,
+    /// The endpoints for which the command was run, and of which no restart was seen.
+    unconfirmed: Vec<String>,
 }
 
 struct Roll<'a> {
@@ -56,7 +89,7 @@ struct Roll<'a> {
     terminal: &'a Terminal,
     client: Client,
     runtime: Handle,
-    restarted: AtomicUsize,
+    tally: Mutex<Tally>,
     has_failed: AtomicBool,
 }
 
@@ -67,24 +100,29 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
     let access_key = network.access_key()?;
     let client = runtime.block_on(async { Client::new(network.genesis(), access_key, Options::default()) });
-    let (restarted, has_failed) = Default::default();
-    let roll = Roll {
-        args: &args,
-        network: &network,
-        terminal,
-        client,
-        runtime: runtime.handle().clone(),
-        restarted,
-        has_failed,
-    };
+    let (tally, has_failed) = Default::default();
+    let roll =
+        Roll { args: &args, network: &network, terminal, client, runtime: runtime.handle().clone(), tally, has_failed };
     thread::spawn(move || runtime.block_on(stopped));
 
     let began = Instant::now();
     roll.all()?;
     drop(stop);
-    let (count, seconds) = (roll.restarted.load(Relaxed), began.elapsed().as_secs_f64());
-    let text = format!("Restarted {count} validators in {seconds:.1} s.");
-    terminal.result(json!({ "event": "done", "restarted": count, "seconds": seconds }), text);
+    let (Tally { restarted, skipped, unconfirmed }, seconds) = (&*roll.tally(), began.elapsed().as_secs_f64());
+    let count: usize = restarted.values().sum();
+    let mut lines = vec![format!("Restarted {count} validators in {seconds:.1} s.")];
+    lines.extend(restarted.iter().map(|(build, count)| format!("  {count} came back with build {build}")));
+    lines.extend((*skipped > 0).then(|| format!("  {skipped} more ran the wanted build already")));
+    lines.extend(unconfirmed.iter().map(|endpoint| format!("  not seen to restart: {endpoint}")));
+    let json = json!({
+        "event": "done",
+        "restarted": count,
+        "builds": restarted,
+        "skipped": skipped,
+        "unconfirmed": unconfirmed,
+        "seconds": seconds,
+    });
+    terminal.result(json, lines.join("\n"));
     Ok(Code::Done)
 }
 
@@ -104,10 +142,8 @@ impl Roll<'_> {
             for standby in &state.directory().standbys {
                 // One that has been given a seat meanwhile goes with its shard.
                 if self.directory()?.seat_of(&standby.key).is_none() {
-                    self.restart(standby, "a standby")?;
-                    if state.report(&standby.key).is_some() {
-                        self.wait_for_report(standby)?;
-                    }
+                    let before = self.governance()?.report(&standby.key).map(|health| health.process);
+                    self.restart(standby, Place::Standby, before, "a standby")?;
                 }
             }
         }
@@ -130,15 +166,8 @@ impl Roll<'_> {
         state.context("governance does not say who sits where; see `ridgeline status`")
     }
 
-    /// A standby has no seat to be asked in. It is back once governance has a report that it made from now on.
-    fn wait_for_report(&self, standby: &Member) -> Result<()> {
-        let (began, since) = (Instant::now(), self.governance()?.time());
-        while self.governance()?.report(&standby.key).is_none_or(|health| health.time <= since) {
-            let is_in_time = began.elapsed() < self.args.timeout;
-            ensure!(is_in_time, "the standby at {} is not back, so nobody else is restarted", standby.endpoint);
-            thread::sleep(LOOK_INTERVAL);
-        }
-        Ok(())
+    fn tally(&self) -> MutexGuard<'_, Tally> {
+        self.tally.lock().expect("counting does not panic")
     }
 
     /// Seats and leaders are looked up anew at each step, since either may change meanwhile.
@@ -148,18 +177,24 @@ impl Roll<'_> {
             let (members, leader) = self.wait_until_whole(shard)?;
             // The next leader first, so that it has long been back when its turn comes.
             let mut seats = leader.after(1).round();
-            let Some(seat) = seats.find(|seat| !done.contains(&members[seat.index()].key)) else { break };
+            let Some(seat) = seats.find(|seat| !done.contains(&members[seat.index()].0.key)) else { break };
             if !self.has_failed.load(Relaxed) {
                 let role = if seat == leader { "the leader" } else { "a follower" };
-                self.restart(&members[seat.index()], &format!("seat {seat} of shard {shard}, {role}"))?;
-                done.push(members[seat.index()].key);
+                let (member, process) = &members[seat.index()];
+                self.restart(
+                    member,
+                    Place::Seat(shard),
+                    Some(*process),
+                    &format!("seat {seat} of shard {shard}, {role}"),
+                )?;
+                done.push(member.key);
             }
         }
         Ok(())
     }
 
     /// All seven take part under one leader, and each has a final block that none of them had when the wait began.
-    fn wait_until_whole(&self, shard: ShardId) -> Result<([Member; SEATS], Seat)> {
+    fn wait_until_whole(&self, shard: ShardId) -> Result<(Vec<(Member, Process)>, Seat)> {
         let (began, mut height) = (Instant::now(), None::<Height>);
         let (mut directory, mut looked_up) = (self.directory()?, began);
         loop {
@@ -170,13 +205,16 @@ impl Roll<'_> {
                 self.runtime.block_on(self.client.statuses(Seat::all().map(|seat| (shard, seat)), STATUS_PATIENCE));
             let leadership = statuses.iter().flatten().map(|status| status.leadership).max();
             height = height.or(statuses.iter().flatten().map(|status| status.final_height).max());
-            let is_in_step =
-                |it: &Status| it.is_ready() && Some(it.leadership) == leadership && Some(it.final_height) > height;
-            let missing = Seat::all().filter(|seat| !statuses[seat.index()].as_ref().is_some_and(is_in_step));
-            let missing: Vec<_> = missing.map(|seat| seat.to_string()).collect();
             let committee = directory.committee(shard).with_context(|| format!("shard {shard} is gone"))?;
+            let is_in_step = |seat: Seat| {
+                let is_current = |it: &Status| Some(it.leadership) == leadership && Some(it.final_height) > height;
+                let status = statuses[seat.index()].as_ref();
+                status.is_some_and(|it| it.key == committee.key(seat) && it.is_ready() && is_current(it))
+            };
+            let missing: Vec<_> = Seat::all().filter(|&seat| !is_in_step(seat)).map(|seat| seat.to_string()).collect();
             if let Some(leadership) = leadership.filter(|_| missing.is_empty()) {
-                return Ok((committee.members.clone(), leadership.leader));
+                let processes = statuses.iter().flatten().map(|status| status.process);
+                return Ok((committee.members.iter().cloned().zip(processes).collect(), leadership.leader));
             }
             ensure!(
                 began.elapsed() < self.args.timeout,
@@ -193,17 +231,86 @@ impl Roll<'_> {
         Ok(self.runtime.block_on(self.client.directory())?)
     }
 
-    fn restart(&self, Member { key, endpoint }: &Member, role: &str) -> Result<()> {
-        let (host, port) = endpoint.rsplit_once(':').unwrap_or((endpoint, ""));
+    /// `before` is none for a standby that does not report. It may be down for good, so nothing waits for it.
+    fn restart(&self, member: &Member, place: Place, before: Option<Process>, role: &str) -> Result<()> {
+        let Member { key, endpoint } = member;
+        if before.is_some_and(|before| Some(before.build) == self.args.build) {
+            self.tally().skipped += 1;
+            return Ok(());
+        }
         let name = self.network.find(key).map(|id| id.to_string());
-        let event = json!({ "event": "restarting", "validator": name, "key": key, "endpoint": endpoint, "role": role });
-        self.terminal.result(event, format!("Restarting {endpoint}: {role}"));
-        let mut command = Command::new("/bin/sh");
-        command.args(["-c", &self.args.restart]).stdin(Stdio::null()).stdout(io::stderr());
-        command.envs([("HOST", host), ("PORT", port), ("KEY", &key.to_string()), ("NAME", &name.unwrap_or_default())]);
-        let status = command.status().context("cannot run /bin/sh")?;
-        ensure!(status.success(), "the command for {endpoint} has failed ({status}), so nobody else is restarted");
-        self.restarted.fetch_add(1, Relaxed);
+        let announce = |event: &str, words: &str| {
+            let json = json!({ "event": event, "validator": name, "key": key, "endpoint": endpoint, "role": role });
+            self.terminal.result(json, format!("{words} {endpoint}: {role}"));
+        };
+        let Some(command) = self.args.restart.as_deref().filter(|_| !self.args.dry_run) else {
+            announce("would-restart", "Would restart");
+            return Ok(());
+        };
+        announce("restarting", "Restarting");
+        run_command(command, member, name.as_deref())?;
+
+        let after = before.map(|before| self.wait_for_new_process(member, place, before)).transpose()?;
+        let Some(Process { build, .. }) = after.flatten() else {
+            self.terminal
+                .warn(format!("{endpoint} was silent before, or has been replaced since: no restart was seen"));
+            self.tally().unconfirmed.push(endpoint.clone());
+            return Ok(());
+        };
+        if let Some(wanted) = self.args.build.filter(|&wanted| wanted != build) {
+            bail!(
+                "{endpoint} came back with build {build}, not {wanted}, so nobody else is restarted. Install the program there"
+            );
+        }
+        *self.tally().restarted.entry(build).or_default() += 1;
         Ok(())
     }
+
+    /// None if governance has retired the validator meanwhile.
+    fn wait_for_new_process(&self, member: &Member, place: Place, before: Process) -> Result<Option<Process>> {
+        let (Member { key, endpoint }, began) = (member, Instant::now());
+        let (mut directory, mut looked_up) = (self.runtime.block_on(self.client.directory())?, began);
+        let (began_at, mut is_unchanged) = (Time::from(SystemTime::now()), false);
+        while began.elapsed() < self.args.timeout {
+            if looked_up.elapsed() > DIRECTORY_INTERVAL {
+                (directory, looked_up) = (self.directory()?, Instant::now());
+            }
+            if directory.validators().all(|listed| listed.key != *key) {
+                return Ok(None);
+            }
+            let seen = match place {
+                Place::Seat(shard) => directory.seat_of(key).and_then(|(_, seat)| {
+                    let status = self.runtime.block_on(self.client.status(shard, seat, STATUS_PATIENCE)).ok()?;
+                    (status.key == *key).then_some(status.process)
+                }),
+                Place::Standby => {
+                    let governed = self.runtime.block_on(self.client.governance(STATUS_PATIENCE)).ok();
+                    let report = governed.as_ref().and_then(|governed| governed.state.report(key));
+                    // What the old process said before the command ended is no sign that it still runs.
+                    report.filter(|it| it.process.id != before.id || it.time > began_at).map(|it| it.process)
+                }
+            };
+            if seen.is_some_and(|seen| seen.id != before.id) {
+                return Ok(seen);
+            }
+            is_unchanged = seen.is_some();
+            thread::sleep(LOOK_INTERVAL);
+        }
+        ensure!(
+            !is_unchanged,
+            "the command succeeded, but {endpoint} was not restarted: it last answered from the same process as before. \
+             Nobody else is restarted. Check that --restart names the right host and unit"
+        );
+        bail!("{endpoint} is not back, so nobody else is restarted. See its log")
+    }
+}
+
+fn run_command(line: &str, Member { key, endpoint }: &Member, name: Option<&str>) -> Result<()> {
+    let (host, port) = endpoint.rsplit_once(':').unwrap_or((endpoint, ""));
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", line]).stdin(Stdio::null()).stdout(io::stderr());
+    command.envs([("HOST", host), ("PORT", port), ("KEY", &key.to_string()), ("NAME", name.unwrap_or_default())]);
+    let status = command.status().context("cannot run /bin/sh")?;
+    ensure!(status.success(), "the command for {endpoint} has failed ({status}), so nobody else is restarted");
+    Ok(())
 }

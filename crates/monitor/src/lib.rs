@@ -2,10 +2,12 @@
 //!
 //! A process that is given no address for them has no thread, socket or timer on their account.
 
+mod build_id;
 mod logging;
 mod server;
 mod sheet;
 
+pub use build_id::build_id;
 pub use logging::log_to_stderr;
 pub use server::{CannotListen, Monitor};
 pub use sheet::{Histogram, Sheet, durations};

@@ -25,8 +25,12 @@ pub struct Sheet {
 impl Sheet {
     pub(crate) fn of_process(started: SystemTime) -> Self {
         let mut sheet = Self::default();
-        let build = format!("{} (format {})", env!("CARGO_PKG_VERSION"), protocol::codec::VERSION);
-        sheet.gauges("ridgeline_build_info", "Always 1", "version", [(build, 1.0)]);
+        let info = Opts::new("ridgeline_build_info", "Always 1")
+            .const_label("version", format!("{} (format {})", env!("CARGO_PKG_VERSION"), protocol::codec::VERSION))
+            .const_label("build", crate::build_id().to_string());
+        let info = prometheus::Gauge::with_opts(info).expect(FIXED);
+        info.set(1.0);
+        sheet.metrics.push(Box::new(info));
         let started = started.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
         sheet.gauge("process_start_time_seconds", "When the process started", started);
         let cpu = clock_gettime(ClockId::ProcessCPUTime);

@@ -81,7 +81,8 @@ pub fn run_with<C: Core>(
     let verifier = crate::verifier::with_threads(config.verify_threads).map_err(Error::Resources)?;
     let setup = Setup { key: key.clone(), config: config.validator, verifier, entropy: key_file::random_bytes() };
     let clock = Clock::start();
-    let validator = replay.finish(setup, clock.now());
+    let validator = replay.finish(setup, clock.now()).with_build(monitor::build_id());
+    tracing::info!("this is build {}", monitor::build_id());
     if is_old_copy {
         move_mark_to_log(&validator, &mut log, &disk, folder)?;
     }

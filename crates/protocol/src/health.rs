@@ -2,7 +2,7 @@
 
 use crate::error::require;
 use crate::{
-    Ballot, BlockId, Bucket, Check, Domain, Epoch, FAULTS, Hash, Invalid, NetworkId, PublicKey, SEATS, Scope,
+    Ballot, BlockId, Bucket, Check, Domain, Epoch, FAULTS, Hash, Invalid, NetworkId, Process, PublicKey, SEATS, Scope,
     SecretKey, ShardId, Signature, Time, View, codec,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,6 +14,7 @@ const MAX_HEALTH_BYTES: usize = 4096;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Health {
     pub validator: PublicKey,
+    pub process: Process,
     /// By its own clock. Only a later report replaces an earlier one.
     pub time: Time,
     pub condition: Condition,

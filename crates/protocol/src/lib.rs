@@ -24,6 +24,7 @@ mod keys;
 pub mod merkle;
 mod order;
 mod placement;
+mod process;
 mod reading;
 mod receipt;
 mod retirement;
@@ -51,6 +52,7 @@ pub use ids::{Amount, Bucket, Epoch, Generation, Height, NetworkId, Seat, ShardI
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use order::{Confirmation, Order, Parcel};
 pub use placement::{Placement, Route, Run};
+pub use process::{BuildId, Process, ProcessId};
 pub use reading::{AccountProof, BucketHead, Floor, PAGE_CAPACITY, Reading, page_hash};
 pub use receipt::{Anchor, CreditRoute, Outcome, Position, Receipt, Record, Settlement};
 pub use retirement::{HistoryRoot, Retirement};

@@ -87,7 +87,13 @@ impl World {
         let report = |shard, seat| {
             let seen = Observations { delay_ms: 1, accounts: WALLETS, ..fixtures::all_well(shard) };
             let validator = self.chain(shard).committee().key(seat);
-            let health = Health { validator, time: self.time, condition: Condition::Seated(seen), testimony: None };
+            let health = Health {
+                validator,
+                process: fixtures::PROCESS,
+                time: self.time,
+                condition: Condition::Seated(seen),
+                testimony: None,
+            };
             Entry::Health(Box::new(SignedHealth { health, signature: Signature([0; 64]) }))
         };
         SHARDS.into_iter().flat_map(|shard| Seat::all().map(move |seat| report(shard, seat))).collect()

@@ -18,7 +18,13 @@ struct Parties {
 fn good_news(time: Time) -> impl Iterator<Item = Entry> {
     let report = move |shard, seat| {
         let (key, observed) = (fixtures::validator_key(shard, Seat::new(seat)), fixtures::all_well(shard));
-        let health = Health { validator: key.public(), time, condition: Condition::Seated(observed), testimony: None };
+        let health = Health {
+            validator: key.public(),
+            process: fixtures::PROCESS,
+            time,
+            condition: Condition::Seated(observed),
+            testimony: None,
+        };
         Entry::Health(Box::new(health.sign(fixtures::NETWORK, &key)))
     };
     [A, B].into_iter().flat_map(move |shard| (0..BACKING).map(move |seat| report(shard, seat)))

@@ -7,7 +7,7 @@ use client::Client;
 use fleet::Network;
 use governance::Governance;
 use protocol::wire::Status;
-use protocol::{Condition, Member, NetworkId, PublicKey, Seat, ShardId};
+use protocol::{BuildId, Condition, Member, NetworkId, PublicKey, Seat, ShardId};
 use serde::Serialize;
 use std::time::Duration;
 
@@ -74,6 +74,8 @@ pub struct Standby {
     #[serde(flatten)]
     pub named: Named,
     pub state: String,
+    /// By its last report to governance.
+    pub build: Option<BuildId>,
 }
 
 impl Survey {
@@ -158,6 +160,7 @@ impl Overview {
     fn of(state: &Governance, name: impl Fn(&Member) -> Named) -> Self {
         let directory = state.directory();
         let standby = |member: &Member| {
+            let build = state.report(&member.key).map(|health| health.process.build);
             let state =
                 match (state.report(&member.key).map(|health| &health.condition), directory.assignment(&member.key)) {
                     (None, _) => "silent".into(),
@@ -165,7 +168,7 @@ impl Overview {
                     (Some(_), Some(shard)) => format!("catching up with shard {shard}"),
                     (Some(_), None) => "spare".into(),
                 };
-            Standby { named: name(member), state }
+            Standby { named: name(member), state, build }
         };
         Self {
             paused: state.policy().paused,

@@ -4,6 +4,7 @@ use super::survey::{Named, Shard, Standby, Survey};
 use crate::terminal::grouped;
 use protocol::wire::Status;
 use protocol::{QUORUM, SEATS, Seat};
+use std::collections::BTreeMap;
 
 /// Of a list that may be long. `--json` has all.
 const MOST_LINES: usize = 12;
@@ -34,10 +35,20 @@ impl Shard {
 
 pub fn by_shard(survey: &Survey) -> Vec<String> {
     let mut lines = table(survey);
+    lines.extend(builds(survey));
     let troubles: Vec<_> = survey.shards.iter().filter_map(Shard::trouble).collect();
     lines.extend(list("Needs attention (see docs/runbooks.md, and `ridgeline status --shard N`)", troubles));
     lines.extend(footer(survey));
     lines
+}
+
+/// How many validators and standbys run each build, of those that answer.
+fn builds(survey: &Survey) -> Vec<String> {
+    let seated = survey.shards.iter().flat_map(|shard| shard.validators.iter().flatten()).map(|it| it.process.build);
+    let standbys = survey.governance.iter().flat_map(|it| &it.standbys).filter_map(|standby| standby.build);
+    let mut counts = BTreeMap::<_, usize>::new();
+    seated.chain(standbys).for_each(|build| *counts.entry(build).or_default() += 1);
+    list("Builds", counts.iter().map(|(build, count)| format!("{build} on {count} validators")).collect())
 }
 
 fn table(survey: &Survey) -> Vec<String> {
@@ -67,12 +78,13 @@ fn table(survey: &Survey) -> Vec<String> {
 
 pub fn by_validator(survey: &Survey) -> Vec<String> {
     let shard = &survey.shards[0];
-    let heading = "seat key endpoint site folder standing height epoch view leader pool backlog";
+    let heading = "seat key endpoint site folder build standing height epoch view leader pool backlog";
     let row = |(seat, status): (Seat, &Option<Status>)| {
         let mut cells = [vec![seat.to_string()], names(&shard.members[seat.index()])].concat();
         let absent_ms = shard.assessed.as_ref().map_or(0, |it| it.absent_ms[seat.index()]);
         let absence = if absent_ms > 0 { format!(", absent {} s", absent_ms / 1000) } else { String::new() };
         let standing = status.as_ref().map_or("no answer", |status| status.standing.word());
+        cells.push(status.as_ref().map_or("-".into(), |status| status.process.build.to_string()));
         cells.push(format!("{standing}{absence}"));
         cells.extend(status.iter().flat_map(|Status { final_height, leadership, pool, backlog, .. }| {
             [final_height.0, leadership.epoch.0, leadership.view.0, leadership.leader.index() as u64, *pool, *backlog]
@@ -82,15 +94,18 @@ pub fn by_validator(survey: &Survey) -> Vec<String> {
     };
     let mut lines = table(survey);
     lines.push(String::new());
-    lines.extend(columns(heading, 1..6, Seat::all().zip(&shard.validators).map(row)));
+    lines.extend(columns(heading, 1..7, Seat::all().zip(&shard.validators).map(row)));
     lines.extend(footer(survey));
     lines
 }
 
 pub fn standbys(survey: &Survey) -> Vec<String> {
-    let row = |standby: &Standby| [names(&standby.named), vec![standby.state.clone()]].concat();
+    let row = |standby: &Standby| {
+        let build = standby.build.map_or("-".into(), |build| build.to_string());
+        [names(&standby.named), vec![build, standby.state.clone()]].concat()
+    };
     let standbys = survey.governance.iter().flat_map(|overview| &overview.standbys);
-    [columns("key endpoint site folder state", 0..5, standbys.map(row)), footer(survey)].concat()
+    [columns("key endpoint site folder build state", 0..6, standbys.map(row)), footer(survey)].concat()
 }
 
 fn names(Named { key, endpoint, site, folder }: &Named) -> Vec<String> {

@@ -101,6 +101,10 @@ fn real_processes_show_what_they_do_under_the_names_that_the_alerts_and_the_manu
     governor.says("/metrics", 200, "ridgeline_governance_spare_standbys{shard=\"gov\"} 1\n");
     standby.says("/metrics", 200, "ridgeline_standing{standing=\"standby\"} 1\n");
 
+    let version = String::from_utf8(rig.shell.command("--version").output().unwrap().stdout).unwrap();
+    let build = format!("ridgeline_build_info{{build=\"{}\"", version.split_once(" build ").unwrap().1.trim());
+    all.iter().for_each(|process| drop(process.says("/metrics", 200, &build)));
+
     let exposed: String = all.iter().map(|process| process.says("/metrics", 200, "")).collect();
     for (at, _) in ALERTS.match_indices("ridgeline_") {
         let name = words(&ALERTS[at..]).next().unwrap();

@@ -2,13 +2,16 @@
 
 use crate::admin;
 use crate::books::Books;
-use crate::rig::{DEADLINE, eventually, seat, seats_of};
+use crate::rig::{DEADLINE, Rig, eventually, seat, seats_of};
+use crate::service::Service;
+use crate::shell::BINARY;
 use fleet::ValidatorId;
 use protocol::Epoch;
 use protocol::wire::Standing;
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 use std::fs;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 /// Asks the test to stop a validator, and returns once it has.
@@ -54,8 +57,8 @@ fn every_validator_is_restarted_once_and_only_while_its_shard_is_whole_and_no_fa
 #[test]
 fn it_takes_the_leader_last_and_stops_at_a_failed_command_or_a_shard_that_is_not_whole() {
     let rig = admin::start(1, 0);
-    let events = rig.shell.events("roll --shard 0 --timeout 100 --restart true", 0);
-    assert_eq!(events[7]["restarted"], 7);
+    let events = rig.shell.events("roll --shard 0 --timeout 100 --dry-run", 0);
+    assert_eq!((&events[6]["event"], &events[7]["restarted"]), (&"would-restart".into(), &0.into()));
     assert!(events[..5].iter().all(|event| event["role"].as_str().unwrap().ends_with("a follower")), "{events:?}");
 
     let events = rig.shell.events("roll --timeout 100 --restart false", 1);
@@ -77,4 +80,74 @@ fn a_standby_that_does_not_come_back_stops_it_before_any_seat_is_touched() {
 
     assert!(String::from_utf8_lossy(&roll.stderr).contains("is not back"), "{roll:?}");
     assert_eq!(rig.shell.read("restarted"), "standby-0\n");
+}
+
+#[test]
+fn a_command_that_restarts_nothing_is_found_out_at_the_first_seat_or_standby() {
+    let rig = admin::start(1, 1);
+    for only in ["--shard 0", ""] {
+        eventually("it is found out", || {
+            let events = rig.shell.events(&format!("roll {only} --timeout 3 --restart true"), 1);
+            let is_found_out = events.last().unwrap()["error"].as_str().unwrap().contains("was not restarted");
+            // On a busy machine, three seconds may run out before it has tried anyone.
+            assert!(events.len() <= 2, "it went on: {events:?}");
+            is_found_out
+        });
+    }
+}
+
+/// Runs `roll`, and restarts each validator that it names with the program given. Returns its last event.
+fn roll_onto(rig: &Rig, options: &str, program: &str, started: &mut Vec<Service>) -> Value {
+    let mut roll = rig.shell.command(&format!("roll --shard 0 --timeout 100 --json {options} --restart"));
+    let mut roll = roll.arg(RESTART).stdout(Stdio::piped()).spawn().unwrap();
+    eventually("the roll ends", || {
+        if let Ok(name) = fs::read_to_string(rig.shell.path("asked")) {
+            let id = rig.network.validators().into_iter().find(|id| id.to_string() == name.trim()).unwrap();
+            rig.kill([id]);
+            if program == BINARY {
+                eventually("it starts again", || rig.validators.start(id).is_ok());
+            } else {
+                eventually("its port is free", || rig.validators.check_free(&[id]).is_ok());
+                started.push(Service::spawn(Command::new(program).arg("node").arg(rig.network.folder(id))));
+            }
+            fs::remove_file(rig.shell.path("asked")).unwrap();
+        }
+        roll.try_wait().unwrap().is_some()
+    });
+    let said = String::from_utf8(roll.wait_with_output().unwrap().stdout).unwrap();
+    serde_json::from_str(said.lines().last().unwrap()).unwrap()
+}
+
+fn build_of(program: &str) -> String {
+    let said = String::from_utf8(Command::new(program).arg("--version").output().unwrap().stdout).unwrap();
+    said.split_once(" build ").unwrap().1.trim().into()
+}
+
+/// A copy of the program with another build id. Other processes write it, since a file cannot be run while a child of
+/// this one has inherited it open for writing.
+fn another_build(rig: &Rig) -> String {
+    let (path, id) = (rig.shell.path("upgraded"), hex::decode(build_of(BINARY)).unwrap());
+    let at = fs::read(BINARY).unwrap().windows(id.len()).position(|bytes| bytes == id).unwrap();
+    let script = format!(r#"cp "$0" "$1" && printf upgraded | dd of="$1" bs=1 seek={at} conv=notrunc status=none"#);
+    assert!(Command::new("sh").args(["-c", &script, BINARY]).arg(&path).status().unwrap().success());
+    path.to_str().unwrap().into()
+}
+
+#[test]
+fn an_upgrade_shows_in_the_status_and_stops_at_a_host_that_lacks_the_new_build() {
+    let (rig, mut started) = (admin::start(1, 1), Vec::new());
+    let upgraded = another_build(&rig);
+    let (old, new) = (build_of(BINARY), build_of(&upgraded));
+    let wanted = format!("--build {new}");
+    assert_ne!(old, new);
+    rig.shell.says("status --standbys --timeout 100", 0, &old);
+
+    let failed = roll_onto(&rig, &wanted, BINARY, &mut started);
+    assert!(failed["error"].as_str().unwrap().contains(&format!("with build {old}, not {new}")), "{failed}");
+
+    assert_eq!(roll_onto(&rig, &wanted, &upgraded, &mut started)["builds"][&new], 7);
+    rig.shell.says("status --wait 100 --timeout 100", 0, &format!("{new} on 7 validators"));
+    rig.shell.says("status --shard gov --timeout 100", 0, &old);
+    let again = roll_onto(&rig, &wanted, &upgraded, &mut started);
+    assert_eq!([&again["restarted"], &again["skipped"]], [0, 7]);
 }

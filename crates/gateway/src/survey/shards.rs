@@ -165,6 +165,8 @@ mod tests {
     /// Ten blocks a second, `fast` of them in one round.
     fn round(second: u64, fast: u64) -> Vec<Option<Status>> {
         let status = Status {
+            key: protocol::PublicKey([1; 32]),
+            process: protocol::Process { build: protocol::BuildId::UNKNOWN, id: protocol::ProcessId([1; 8]) },
             shard: ShardId(0),
             seat: None,
             standing: Standing::Active,

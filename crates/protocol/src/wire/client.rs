@@ -3,8 +3,8 @@
 use super::{Archived, FinalRun, PartId, SnapshotPart};
 use crate::merkle::Proof;
 use crate::{
-    Address, Anchor, Directory, Epoch, Floor, Hash, Height, Introduction, Invalid, Reading, Seat, Settlement, ShardId,
-    SignedCommand, SignedTransfer, Time, TransferId, View,
+    Address, Anchor, Directory, Epoch, Floor, Hash, Height, Introduction, Invalid, Process, PublicKey, Reading, Seat,
+    Settlement, ShardId, SignedCommand, SignedTransfer, Time, TransferId, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -184,6 +184,8 @@ impl Standing {
 /// One validator's own account of itself. The counters start with its process.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Status {
+    pub key: PublicKey,
+    pub process: Process,
     pub shard: ShardId,
     pub seat: Option<Seat>,
     pub standing: Standing,

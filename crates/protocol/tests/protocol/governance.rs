@@ -53,8 +53,14 @@ pub fn health() -> SignedHealth {
         hot: vec![(Bucket::new(6), 7)],
         silent_ms: vec![(NEW, 8)],
     };
-    Health { validator: key.public(), time: START, condition: Condition::Seated(observed), testimony: None }
-        .sign(NETWORK, &key)
+    Health {
+        validator: key.public(),
+        process: fixtures::PROCESS,
+        time: START,
+        condition: Condition::Seated(observed),
+        testimony: None,
+    }
+    .sign(NETWORK, &key)
 }
 
 fn admit(committees: &mut Committees, warrant: Warrant) -> Result<(), Invalid> {

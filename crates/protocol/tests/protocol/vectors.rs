@@ -53,6 +53,8 @@ pub fn requests() -> Vec<(&'static str, Request)> {
 pub fn replies() -> Vec<(&'static str, Reply)> {
     let Receipt { settlement, proof, anchor, .. } = late_receipt();
     let status = Status {
+        key: fixtures::validator_key(SHARD, Seat::new(1)).public(),
+        process: fixtures::PROCESS,
         shard: SHARD,
         seat: Some(Seat::new(1)),
         standing: Standing::Active,

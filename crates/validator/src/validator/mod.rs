@@ -25,7 +25,7 @@ use crate::{Core, Event, Input, Output, Setup};
 use chain::{Chain, Executed};
 use consensus::{Blocks, Note, Outgoing, Replica};
 use protocol::wire::{Leadership, PeerMessage, Standing, Status};
-use protocol::{Entry, Moment, Now, PublicKey, Strength, Verifier};
+use protocol::{BuildId, Entry, Moment, Now, Process, PublicKey, Strength, Verifier};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +33,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Validator {
     key: PublicKey,
+    process: Process,
     verifier: Arc<dyn Verifier>,
     setup: Setup,
     /// G3: what its disk said, for as long as it has no shard. Until then the replica and the blocks are only
@@ -170,6 +171,7 @@ impl Validator {
         out.push(Output::Roster(known.roster.clone()));
         let mut validator = Self {
             key: key.public(),
+            process: Process::new(entropy),
             standby: standby.then(|| found.clone()),
             retired: false,
             replica: setup.replica(&blocks, found, now.moment),
@@ -373,9 +375,17 @@ impl Validator {
         &self.replica
     }
 
+    /// Names the program in its status and its health reports.
+    pub fn with_build(mut self, build: BuildId) -> Self {
+        self.process.build = build;
+        self
+    }
+
     pub fn status(&self) -> Status {
         let chain = self.chain();
         Status {
+            key: self.key,
+            process: self.process,
             shard: chain.shard(),
             seat: self.replica.seat(),
             standing: match self.replica.standing() {

@@ -135,7 +135,13 @@ impl Validator {
     }
 
     fn report(&mut self, condition: Condition, now: Now) {
-        let health = Health { validator: self.key, time: now.time, condition, testimony: self.testimony() };
+        let health = Health {
+            validator: self.key,
+            process: self.process,
+            time: now.time,
+            condition,
+            testimony: self.testimony(),
+        };
         let (governance, signer) = (self.governance_committee().clone(), (self.blocks.chain(), &self.setup.key));
         let Some((mut to, report)) = self.reporter.report(health, signer, &governance, now.moment) else { return };
         if let Some(search) = self.reporter.should_search(self.bulletins.directory(self.blocks.chain()).version) {

@@ -188,8 +188,13 @@ impl Story {
         let report = |(shard, seat)| {
             let key = fixtures::validator_key(shard, seat);
             let observed = Observations { delay_ms: 1, accounts: 1, transfers_per_s: 1, ..fixtures::all_well(shard) };
-            let health =
-                Health { validator: key.public(), time, condition: Condition::Seated(observed), testimony: None };
+            let health = Health {
+                validator: key.public(),
+                process: fixtures::PROCESS,
+                time,
+                condition: Condition::Seated(observed),
+                testimony: None,
+            };
             Entry::Health(Box::new(health.sign(network, &key)))
         };
         let seats = self.setup.genesis.directory.shards().flat_map(|shard| Seat::all().map(move |seat| (shard, seat)));
