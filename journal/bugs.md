@@ -64,12 +64,8 @@ governance's leader kept health reports of any size until its next block.
   A leader that answers `Busy` to everyone still looks like an overloaded one.
 - **A reference could hold control characters**, and so steer the payee's terminal or forge a line of its log. It no
   longer decodes.
-- **Not fixed: a payee that is off the curve** is refused by every address parser, but not by blocks. Refusing it there
-  takes a square root in the field, for each fare at each of seven validators, and saves nobody: half of all wrong bytes
-  are on the curve, and just as unspendable. Refusing it only at the door would be worse, since a client told `invalid`
-  could still be charged through a lying leader (M4). The money stays in the books either way. Since then,
-  the gateway answers such a transfer with a 400, which says only that it was not passed on; and the Rust library, whose
-  addresses can be made from raw bytes, has `try_sign`.
+- **A payee that is off the curve** was refused by every address parser, but not by blocks. That was left for its cost,
+  and [mended later](payees.md).
 
 ## Real processes under load
 

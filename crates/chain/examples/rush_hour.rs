@@ -42,7 +42,9 @@ fn lead(per_block: usize, seconds: usize, lifetime: usize) {
     while accounts[0].len() < ACCOUNTS {
         let address = Address(PublicKey(std::array::from_fn(|_| random.u8(..))));
         let shard = usize::from(placement.route(address.bucket()).shard.0);
-        if shard == 0 || accounts[shard].len() < MERCHANTS {
+        // The first of each shard are paid, so they must be on the curve (M1).
+        let is_wanted = if accounts[shard].len() < MERCHANTS { address.0.is_usable() } else { shard == 0 };
+        if is_wanted {
             accounts[shard].push((address, Amount(1 << 30)));
         }
     }

@@ -84,7 +84,7 @@ impl Gate {
             aws_lc_rs::rand::fill(&mut nonce).ok().context("no randomness")?;
             let (reference, expiry) = ("gate-17".parse().map_err(anyhow::Error::msg)?, now() + DEFAULT_LIFETIME);
             let transfer = Transfer { network: self.genesis.network, payer, payee, amount, nonce, reference, expiry };
-            save(&file, &codec::encode(&transfer.try_sign(card)?))?;
+            save(&file, &codec::encode(&transfer.sign(card)))?;
         }
         match self.settle(&file)? {
             Some("paid") => println!("open"),

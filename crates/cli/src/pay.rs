@@ -86,7 +86,7 @@ impl Order {
             reference: self.reference.clone().unwrap_or_default(),
             expiry: now + self.expires_in.map_or(DEFAULT_LIFETIME, Duration::from_secs),
         };
-        Ok(transfer.try_sign(&key)?)
+        Ok(transfer.sign(&key))
     }
 }
 

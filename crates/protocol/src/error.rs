@@ -10,7 +10,7 @@ pub enum Invalid {
     WrongNetwork,
     #[error("the amount is zero")]
     ZeroAmount,
-    #[error("an account's key is non-canonical or of small order")]
+    #[error("an account's key is non-canonical, of small order, or off the curve")]
     WeakKey,
     #[error("the certificate repeats a signer, or lists its signers out of order")]
     RepeatedSigner,

@@ -23,6 +23,7 @@ mod ids;
 mod keys;
 pub mod merkle;
 mod order;
+mod payees;
 mod placement;
 mod process;
 mod reading;

@@ -3,8 +3,7 @@
 use crate::codec::{hex_bytes, refuse};
 use crate::error::require;
 use crate::{
-    Address, AddressError, Amount, Check, Domain, Hash, Invalid, NetworkId, SecretKey, Signature, Time, Verified,
-    Verifier,
+    Address, Amount, Check, Domain, Hash, Invalid, NetworkId, SecretKey, Signature, Time, Verified, Verifier, payees,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
@@ -49,13 +48,6 @@ impl Transfer {
         TransferId(Hash::of(Domain::Transfer, self).0)
     }
 
-    /// M1: refuses a payee whose key nobody can hold. Blocks do not, and the money would be lost.
-    pub fn try_sign(self, payer: &SecretKey) -> Result<SignedTransfer, AddressError> {
-        self.payee.check()?;
-        Ok(self.sign(payer))
-    }
-
-    /// For a payee that was parsed from text, or made from a secret key. For any other, use [`Self::try_sign`].
     pub fn sign(self, payer: &SecretKey) -> SignedTransfer {
         SignedTransfer { signature: payer.sign(&Hash(self.id().0)), transfer: self }
     }
@@ -64,7 +56,8 @@ impl Transfer {
     pub fn check_form(&self, network: NetworkId) -> Result<(), Invalid> {
         require(self.network == network, Invalid::WrongNetwork)?;
         require(self.amount > Amount::ZERO, Invalid::ZeroAmount)?;
-        require(!self.payer.0.is_weak() && !self.payee.0.is_weak(), Invalid::WeakKey)
+        // A payer that is off the curve has no valid signature.
+        require(!self.payer.0.is_weak() && payees::is_usable(&self.payee.0), Invalid::WeakKey)
     }
 
     pub fn timing(&self, block_time: Time) -> Timing {

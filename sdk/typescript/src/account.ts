@@ -32,7 +32,7 @@ export function keyOf(address: Address): Uint8Array {
 export function parseAddress(text: string): Address {
   const key = keyOf(text);
   const lost = "nobody can hold the key of this address, or anybody can; money sent to it would be lost";
-  ensure(!isWeak(key) && ed25519.utils.isValidPublicKey(key), "Malformed", lost);
+  ensure(isUsable(key), "Malformed", lost);
   return addressOf(key);
 }
 
@@ -42,6 +42,11 @@ const SMALL_ORDER = new Set(ED25519_TORSION_SUBGROUP.map((point) => yOf(hexToByt
 /** Non-canonical or of small order, in which case ZIP-215 could let anyone sign for it. */
 export function isWeak(key: Uint8Array): boolean {
   return yOf(key) >= ed25519.Point.Fp.ORDER || SMALL_ORDER.has(yOf(key));
+}
+
+/** Not weak, and a point of the curve, so that a secret key for it can exist. */
+export function isUsable(key: Uint8Array): boolean {
+  return !isWeak(key) && ed25519.utils.isValidPublicKey(key);
 }
 
 /** 256 bits, which lead from the root of all accounts down to this one. */

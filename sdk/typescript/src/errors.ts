@@ -4,7 +4,7 @@ const REASONS = {
   BadSignature: "a signature does not match",
   WrongNetwork: "it belongs to another network",
   ZeroAmount: "the amount is zero",
-  WeakKey: "an account's key is non-canonical or of small order",
+  WeakKey: "an account's key is non-canonical, of small order, or off the curve",
   RepeatedSigner: "the certificate repeats a signer, or lists its signers out of order",
   NoQuorum: "the certificate has too few signatures of a kind that counts",
   NotFinal: "the certificate is only a lock: finality takes 7 votes or 5 commits",

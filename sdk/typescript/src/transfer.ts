@@ -1,7 +1,7 @@
 // M2: a transfer has no sequence number. A nonce makes it unique, and an expiry bounds how long it is remembered.
 
 import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { Address, isWeak, keyOf, parseAddress, type Signer } from "./account.js";
+import { Address, isUsable, isWeak, keyOf, parseAddress, type Signer } from "./account.js";
 import { type Hex, hex, limited, string, struct, u64, type Value } from "./borsh.js";
 import { ensure } from "./errors.js";
 import { hashOf } from "./hash.js";
@@ -67,6 +67,6 @@ export function verifyTransfer({ transfer, signature }: SignedTransfer, network:
   const payer = keyOf(transfer.payer);
   ensure(transfer.network === network, "WrongNetwork");
   ensure(transfer.amount > 0n, "ZeroAmount");
-  ensure(!isWeak(payer) && !isWeak(keyOf(transfer.payee)), "WeakKey");
+  ensure(!isWeak(payer) && isUsable(keyOf(transfer.payee)), "WeakKey");
   verifySignature(bytesToHex(payer), transferId(transfer), signature);
 }

@@ -48,7 +48,9 @@ fn reads_prove_presence_and_absence_at_the_tip_only() {
 #[test]
 fn a_transfer_that_may_not_execute_here_and_now_spoils_its_block() {
     let (a, good) = (open(A), transfer((A, 0), (B, 0), 1, 0));
+    let off_the_curve = Address(PublicKey(std::array::from_fn(|at| if at == 0 { 2 } else { 0 })));
     let cases = [
+        (Transfer { payee: off_the_curve, ..good.clone() }, Refusal::Invalid(Invalid::WeakKey)),
         (Transfer { network: NetworkId([0; 16]), ..good.clone() }, Refusal::Invalid(Invalid::WrongNetwork)),
         (Transfer { amount: Amount::ZERO, ..good.clone() }, Refusal::Invalid(Invalid::ZeroAmount)),
         (Transfer { payee: Address(PublicKey([0; 32])), ..good.clone() }, Refusal::Invalid(Invalid::WeakKey)),

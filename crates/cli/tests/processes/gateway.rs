@@ -44,13 +44,12 @@ fn each_outcome_has_its_own_status_and_the_final_ones_verify() {
     assert_eq!(read.json["balance"], "100000250");
     assert_eq!(reading.account.as_ref().unwrap().balance(), Amount(100_000_250));
 
-    for invalid in [rig.fare(payer, shop, 0), rig.transfer(payer, shop, 1).sign(&shop.key())] {
+    let off_the_curve = Address(PublicKey(std::array::from_fn(|at| if at == 0 { 2 } else { 0 })));
+    let burning = Transfer { payee: off_the_curve, ..rig.transfer(payer, shop, 1) }.sign(&payer.key());
+    for invalid in [rig.fare(payer, shop, 0), rig.transfer(payer, shop, 1).sign(&shop.key()), burning] {
         let answer = gate.pay(&invalid);
         assert_eq!((answer.kind(), &answer.json["outcome"]), ((422, "invalid"), &"invalid".into()));
     }
-    let off_the_curve = Address(PublicKey(std::array::from_fn(|at| if at == 0 { 2 } else { 0 })));
-    let burning = gate.pay(&Transfer { payee: off_the_curve, ..rig.transfer(payer, shop, 1) }.sign(&payer.key()));
-    assert_eq!((burning.status, &burning.json["outcome"]), (400, &Value::Null));
     let forgotten = expiring(now() - Duration::from_secs(600));
     eventually("it is called too old", || gate.submit(&forgotten, 500).json["reason"] == "past-grace");
 

@@ -122,7 +122,7 @@ pub fn transfers() -> Vec<Value> {
         ("the largest amount", "ok", signed(&|it| it.amount = Amount(u64::MAX))),
         ("a reference of 32 bytes", "ok", noted("é".repeat(16).as_bytes())),
         ("a reference that begins with a byte order mark", "ok", noted("\u{feff}gate 🚇".as_bytes())),
-        ("a payee that is no point, and not weak", "ok", to(NO_POINT)),
+        ("a payee that is no point, and not weak", "WeakKey", to(NO_POINT)),
         ("another network's", "WrongNetwork", signed(&|it| it.network.0[0] ^= 1)),
         ("nothing to pay", "ZeroAmount", signed(&|it| it.amount = Amount::ZERO)),
         ("a payee of small order", "WeakKey", to(EIGHT_TORSION[3].compress().0)),

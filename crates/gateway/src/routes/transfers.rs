@@ -34,7 +34,7 @@ pub struct Submission {
         (status = 402, description = "`declined`: the payer had too little. Final, with a receipt"),
         (status = 410, description = "`expired`: no money moved, and none will. Final, with a receipt"),
         (status = 413, description = "`too-large`"),
-        (status = 422, description = "`invalid`: a bad signature, a zero amount, a weak key or another network"),
+        (status = 422, description = "`invalid`: a bad signature, a zero amount, a weak key, a payee off the curve, or another network"),
         (status = 504, description = "`unknown`: it may have been paid. Send the same bytes again; never sign anew"),
     ))]
 pub async fn submit(
@@ -46,10 +46,6 @@ pub async fn submit(
 ) -> Result<Json<Settled>, Problem> {
     caller.require(Scope::Pay)?;
     let signed: SignedTransfer = submission.bytes.decode().map_err(|why| Problem::malformed("bytes", why))?;
-    // M1: a block would take a payee that is off the curve. So it is not passed on, but it is not `invalid` either (M4).
-    if signed.transfer.check_form(gateway.genesis.network).is_ok() {
-        signed.transfer.payee.check().map_err(|why| Problem::malformed("payee", why))?;
-    }
     let unpaid = |kind, detail, receipt| Problem::new(kind, detail).with_receipt(Settled::new(receipt, token.clone()));
     let counted = gateway.counters.begin();
     let payment = pay(&gateway, signed, patience).await;

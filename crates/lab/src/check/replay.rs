@@ -370,6 +370,7 @@ pub fn malformed(transfer: &Transfer, network: NetworkId) -> Option<&'static str
         (transfer.network != network, "it is for another network"),
         (transfer.amount == Amount::ZERO, "its amount is zero"),
         (transfer.payer.0.is_weak() || transfer.payee.0.is_weak(), "it names a weak key"),
+        (!transfer.payee.0.is_usable(), "its payee is off the curve"),
     ];
     flaws.into_iter().find_map(|(flawed, why)| flawed.then_some(why))
 }

@@ -62,10 +62,8 @@ fn an_address_that_is_not_on_the_curve_is_refused() {
     two[0] = 2;
     assert_eq!(Address(PublicKey(two)).to_string().parse::<Address>(), Err(AddressError::Unusable));
 
-    let (signed, payer) = (transfer(0, 1, 250, 0), fixtures::wallet(0));
-    let burning = Transfer { payee: Address(PublicKey(two)), ..signed.transfer.clone() };
-    assert_eq!(burning.try_sign(&payer), Err(AddressError::Unusable));
-    assert_eq!(signed.transfer.clone().try_sign(&payer), Ok(signed));
+    let burning = Transfer { payee: Address(PublicKey(two)), ..transfer(0, 1, 250, 0).transfer };
+    assert_eq!(burning.sign(&fixtures::wallet(0)).verify(NETWORK, &Zip215).err(), Some(Invalid::WeakKey));
 }
 
 #[test]
