@@ -59,7 +59,12 @@ impl Governance {
             }
             Act::SetSite(key, site) => drop(self.sites.insert(key, site)),
             Act::SetAccessKeys(keys) => self.change(Change::AccessKeys(keys)),
-            Act::SetPolicy(policy) => self.policy = policy,
+            Act::SetPolicy(policy) => {
+                if self.policy.paused && !policy.paused {
+                    self.unpaused_at = self.time;
+                }
+                self.policy = policy;
+            }
             Act::SetOperators(operators) => self.operators = operators,
             Act::Halt { shard, survivors, members } => self.halt(shard, survivors, *members, decision),
             Act::Charter { shard, epoch, start } => self.charter(shard, epoch, start),

@@ -49,6 +49,8 @@ pub struct Governance {
     time: Time,
     /// When governance itself last came back from a stall. What it has not heard meanwhile is nobody's fault.
     resumed_at: Time,
+    /// When the operators last ended a pause.
+    unpaused_at: Time,
     next_sequence: u64,
     /// Each validator's latest.
     reports: BTreeMap<PublicKey, Heard>,
@@ -85,6 +87,7 @@ impl Governance {
             sites: constitution.sites.iter().cloned().collect(),
             time: genesis.time,
             resumed_at: genesis.time,
+            unpaused_at: Time(0),
             next_sequence: 0,
             reports: BTreeMap::new(),
             shards: vec![Shard::new(Role::Serving, genesis.time); genesis.directory.committees.len()],

@@ -57,7 +57,10 @@ fn replace_a_seat(state: &Governance, shard: ShardId) -> Ruling {
         return None;
     }
     let absences = committee.keys().into_iter().map(|validator| (validator, state.absence(shard, &validator)));
-    let dead = absences.filter(|(_, absent_ms)| believed(absent_ms) >= policy.dead_after_ms.max(1));
+    // Operators resume as soon as a validator is back, while its peers' last reports still miss it.
+    let are_reports_current = state.has_passed(policy.report_life_ms, state.unpaused_at);
+    let dead =
+        absences.filter(|(_, absent_ms)| are_reports_current && believed(absent_ms) >= policy.dead_after_ms.max(1));
     let (validator, cause) = match dead.max_by_key(|(_, absent_ms)| absent_ms.len()) {
         Some((validator, absent_ms)) => (validator, Cause::Dead { validator, absent_ms }),
         None => committee.keys().into_iter().find_map(|member| Some((member, misconduct(state, shard, member)?)))?,

@@ -126,3 +126,22 @@ fn a_busy_account_that_shares_its_shard_is_left_alone_there() {
     let (bench, loads) = settle_load(&[(7, 9_000)]);
     assert_eq!((bench.state.directory().placement.route(Bucket::new(7)).generation, loads[0]), (Generation(1), 9_000));
 }
+
+#[test]
+fn after_a_pause_nobody_is_replaced_on_reports_from_before_the_resume() {
+    let missing = |_: &Directory, _, it: &mut Observations| it.absent_ms = vec![(key(A, 6), 600_000)];
+    for has_come_back in [true, false] {
+        let mut bench = Bench::new(1, with_standbys);
+        bench.command(Action::Pause);
+        bench.run(2, missing);
+        bench.command(Action::Resume);
+        // Its peers' last reports still miss it.
+        bench.run(1, missing);
+        if has_come_back {
+            bench.run(10, |_, _, _| ())
+        } else {
+            bench.run(10, missing)
+        }
+        assert_eq!(bench.state.seatings().is_empty(), has_come_back, "{:?}", bench.causes());
+    }
+}
