@@ -506,6 +506,19 @@ mod one_outcome {
     }
 
     #[test]
+    fn a_transfer_to_a_payee_off_the_curve_that_ran() {
+        let mut story = busy_morning();
+        let is_invalid = |(_, deed): &(_, Deed)| matches!(deed, Deed::Pay(_, _, Told::Invalid));
+        let mut burning = story.sent(story.requests.iter().position(is_invalid).unwrap());
+        burning.transfer.amount = Amount(1);
+        burning.transfer.payee.0.0 = std::array::from_fn(|at| if at == 0 { 2 } else { 0 });
+        story.tip(WEST).block.body.entries.push(Entry::Transfer(burning));
+        story.collude();
+        let verdict = story.verdict();
+        assert!(verdict.violations.iter().any(|it| it.promise == OneOutcome && it.seen.contains("off the curve")));
+    }
+
+    #[test]
     fn a_transfer_that_ran_past_its_grace() {
         let (mut story, [payer, payee], _) = stage();
         let late = story.sign(payer, payee, 100);
