@@ -1,15 +1,13 @@
 // A fare gate in the browser. The SDK signs here and verifies here: the gateway only carries bytes.
 
 import { Client, decode, encode, type Payment, SignedTransfer, Wallet } from "@ridgeline/sdk";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useMemo, useState } from "preact/hooks";
 import { call, GATEWAY } from "./api.js";
 import { Proof } from "./proof.js";
 import { type Access, TokenForm } from "./token.js";
 import { grouped, millis, sentence, shortened } from "./words.js";
 
 const PATIENCE = { patienceMs: 3_000 };
-const CARD = Wallet.demo("wallet", 0);
-const MERCHANT = Wallet.demo("merchant", 0).address;
 const FARES = { Bus: 175n, Metro: 250n, "Private train": 1_000_000n };
 
 const HEADLINES: Record<Payment["outcome"], [headline: string, meaning: string]> = {
@@ -57,6 +55,8 @@ function unsettledOf({ genesis }: Client) {
 
 function Gate({ client, genesis, ...access }: Access & { client: Client; genesis: string }) {
   const unsettled = unsettledOf(client);
+  const card = useMemo(() => Wallet.demo(client.genesis, "wallet", 0), [client]);
+  const merchant = useMemo(() => Wallet.demo(client.genesis, "merchant", 0).address, [client]);
   const [amount, setAmount] = useState(FARES.Metro);
   const [isBusy, setBusy] = useState(false);
   const [last, setLast] = useState<{ payment: Payment; ms: number; bearer: string }>();
@@ -64,7 +64,7 @@ function Gate({ client, genesis, ...access }: Access & { client: Client; genesis
   const tap = async () => {
     setBusy(true);
     const began = performance.now();
-    const fare = unsettled.get() ?? (await client.sign(CARD, { to: MERCHANT, amount, reference: "console" }));
+    const fare = unsettled.get() ?? (await client.sign(card, { to: merchant, amount, reference: "console" }));
     unsettled.keep(fare);
     const payment = await client.pay(fare, PATIENCE);
     if (payment.outcome !== "unknown" || isBeyondAsking(payment)) unsettled.forget();
@@ -134,8 +134,8 @@ function Balances({ client, after }: { client: Client; after?: Payment }) {
   return (
     <table aria-label="Balances">
       <tbody>
-        <Balance name="The card" account={CARD.address} client={client} after={after} />
-        <Balance name="The merchant" account={MERCHANT} client={client} after={after} />
+        <Balance name="The card" account={card.address} client={client} after={after} />
+        <Balance name="The merchant" account={merchant} client={client} after={after} />
       </tbody>
     </table>
   );

@@ -40,7 +40,7 @@ for (;;) {
     if (line?.done) break;
   } else {
     const [wallet = "", fare = ""] = line.value.split(" ");
-    await tap(Wallet.demo("wallet", Number(wallet)), merchant, BigInt(fare));
+    await tap(Wallet.demo(client.genesis, "wallet", Number(wallet)), merchant, BigInt(fare));
     next = taps.next();
   }
 }

@@ -5,7 +5,7 @@ import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { bech32m } from "@scure/base";
 import { bytes, type Codec, converted, type Hex, pair, string, u64 } from "./borsh.js";
-import { ensure, parsing } from "./errors.js";
+import { DemoAccount, ensure, parsing } from "./errors.js";
 import { hashOf } from "./hash.js";
 import { sign } from "./signature.js";
 
@@ -81,12 +81,27 @@ export class Wallet implements Signer {
     return randomBytes(32);
   }
 
-  /** An account of a demo network, whose key anyone can work out. Never for money. */
-  static demo(label: "wallet" | "merchant", number: number): Wallet {
+  /** An account whose key anyone can work out. Throws unless `genesis` is that of a demo network. */
+  static demo(genesis: { derivedKeys: boolean }, label: DemoLabel, number: number): Wallet {
+    if (genesis.derivedKeys !== true) throw new DemoAccount(`demo ${label} ${number}`);
     return new Wallet(hexToBytes(hashOf("derived", pair(string, u64), [label, BigInt(number)])));
   }
 
   sign(digest: Hex): Hex {
     return sign(digest, this.#seed);
   }
+}
+
+const DEMO_LABELS = ["wallet", "merchant"] as const;
+type DemoLabel = (typeof DEMO_LABELS)[number];
+/** Of each label. There is no end to the demo accounts, so not all can be known by their addresses. */
+const DEMO_ACCOUNTS_RECOGNIZED = 100;
+let demoAddresses: ReadonlySet<Address> | undefined;
+
+/** Those of the first demo accounts, which are the ones that get copied from a rehearsal into a real configuration. */
+export function knownDemoAddresses(): ReadonlySet<Address> {
+  const first = (label: DemoLabel) =>
+    Array.from({ length: DEMO_ACCOUNTS_RECOGNIZED }, (_, at) => Wallet.demo({ derivedKeys: true }, label, at).address);
+  demoAddresses ??= new Set(DEMO_LABELS.flatMap(first));
+  return demoAddresses;
 }

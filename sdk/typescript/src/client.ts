@@ -1,6 +1,6 @@
 // Pays and reads through gateways, trusting only the genesis.
 
-import { type Address, parseAddress, type Signer } from "./account.js";
+import { type Address, knownDemoAddresses, parseAddress, type Signer } from "./account.js";
 import { type Balance, BalanceRead } from "./balance.js";
 import { decode, encode, type Hex } from "./borsh.js";
 import type { Directory } from "./directory.js";
@@ -51,6 +51,8 @@ export class Client {
     this.#trust = new Trust(genesis);
     this.#now = options.now ?? Date.now;
     this.#maxHeaderAgeMs = options.maxHeaderAgeMs ?? 10_000;
+    // Worked out now, so that the first rider does not wait for it.
+    if (!genesis.derivedKeys) knownDemoAddresses();
   }
 
   /** Fetches the genesis whose hash is `pinned`. Throws `Unknown` if no gateway has that one. */
@@ -65,7 +67,7 @@ export class Client {
 
   /** Makes a new transfer, and sends nothing. Put it somewhere safe before you pay it. */
   sign(payer: Signer, fare: Fare): Promise<SignedTransfer> {
-    return signTransfer(this.genesis.network, payer, fare, this.#now());
+    return signTransfer(this.genesis, payer, fare, this.#now());
   }
 
   /**

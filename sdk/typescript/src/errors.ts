@@ -44,6 +44,15 @@ export function parsing<T>(detail: string, parse: () => T): T {
   }
 }
 
+/** A mistake in the program or its configuration. Nothing was signed. */
+export class DemoAccount extends Error {
+  override readonly name = "DemoAccount";
+
+  constructor(account: string) {
+    super(`${account} has a key that anyone can work out, and this is not a demo network. Use a real account`);
+  }
+}
+
 export type Reason =
   | "busy"
   | "stalled"

@@ -7,7 +7,7 @@ export { GOVERNANCE, type Header, headerHash, shardName } from "./certificate.js
 export { Client, type Options, type Payment } from "./client.js";
 export { Committees, Introduction } from "./committees.js";
 export type { Directory } from "./directory.js";
-export { Invalid, type Reason, Unknown, type Verdict } from "./errors.js";
+export { DemoAccount, Invalid, type Reason, Unknown, type Verdict } from "./errors.js";
 export type { Patience } from "./gateway.js";
 export { type Genesis, genesisFromBytes, genesisFromJson, genesisHash } from "./genesis.js";
 export { Reading, verifyReading } from "./reading.js";

@@ -1,9 +1,10 @@
 // M2: a transfer has no sequence number. A nonce makes it unique, and an expiry bounds how long it is remembered.
 
 import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { Address, isUsable, isWeak, keyOf, parseAddress, type Signer } from "./account.js";
+import { Address, isUsable, isWeak, keyOf, knownDemoAddresses, parseAddress, type Signer } from "./account.js";
 import { type Hex, hex, limited, string, struct, u64, type Value } from "./borsh.js";
-import { ensure } from "./errors.js";
+import { DemoAccount, ensure } from "./errors.js";
+import type { Genesis } from "./genesis.js";
 import { hashOf } from "./hash.js";
 import { Signature, verifySignature } from "./signature.js";
 
@@ -54,11 +55,18 @@ export interface Fare {
 }
 
 /** Each call makes a new transfer. Never call it again for a fare whose outcome is unknown: resend the first. */
-export async function signTransfer(network: Hex, payer: Signer, fare: Fare, now = Date.now()): Promise<SignedTransfer> {
+export async function signTransfer(
+  genesis: Genesis,
+  payer: Signer,
+  fare: Fare,
+  now = Date.now(),
+): Promise<SignedTransfer> {
   const { to, amount, reference = "", lifetimeMs = DEFAULT_LIFETIME_MS } = fare;
   ensure(lifetimeMs <= MAX_LIFETIME_MS, "TooLong", "a transfer's lifetime is two minutes at most");
   const [nonce, expiry] = [bytesToHex(randomBytes(16)), BigInt(Math.floor(now + lifetimeMs)) * 1000n];
-  const transfer = { network, payer: payer.address, payee: parseAddress(to), amount, nonce, reference, expiry };
+  const payee = parseAddress(to);
+  if (!genesis.derivedKeys && knownDemoAddresses().has(payee)) throw new DemoAccount(`the payee ${payee}`);
+  const transfer = { network: genesis.network, payer: payer.address, payee, amount, nonce, reference, expiry };
   return { transfer, signature: await payer.sign(transferId(transfer)) };
 }
 

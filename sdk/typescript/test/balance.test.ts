@@ -45,7 +45,10 @@ test("a balance must be the account's, recent, and as far on as the token", asyn
   assert.equal(await after({ ageMs: 10_001 }), "stale");
   assert.equal(await after({ height: 99n }, afterReading({ shard: 1, height: 100n })), "stale");
   assert.equal(await after({}, afterReading({ shard: 0, counts: { 1: [0n, 1n] } })), "stale");
-  assert.equal(await after({ account: { ...scene.account, address: Wallet.demo("wallet", 7).address } }), "bad-answer");
+  assert.equal(
+    await after({ account: { ...scene.account, address: Wallet.demo(GENESIS, "wallet", 7).address } }),
+    "bad-answer",
+  );
   assert.equal(await after({ account: undefined }), "bad-answer");
 });
 

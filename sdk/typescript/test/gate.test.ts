@@ -9,11 +9,12 @@ import { fileURLToPath } from "node:url";
 import * as sdk from "../src/index.js";
 import { GRACE_MS, millisOf } from "../src/transfer.js";
 import { eventually, Network, PATIENT, type Process } from "./processes.js";
+import { GENESIS } from "./stage.js";
 
 const GATE = fileURLToPath(new URL("../examples/gate.js", import.meta.url));
 const UNKNOWN = "closed: unknown, tap again";
-const MERCHANT = sdk.Wallet.demo("merchant", 0).address;
-const wallet = (number: number) => sdk.Wallet.demo("wallet", number);
+const MERCHANT = sdk.Wallet.demo(GENESIS, "merchant", 0).address;
+const wallet = (number: number) => sdk.Wallet.demo(GENESIS, "wallet", number);
 
 function tap(gate: Process, line: string): Promise<string> {
   gate.type(line);

@@ -6,6 +6,7 @@ import { bucketOf } from "../src/account.js";
 import { routeOf } from "../src/directory.js";
 import { Client, genesisFromJson, type Options, ReadToken, type Receipt, Wallet } from "../src/index.js";
 import { Network, PATIENT } from "./processes.js";
+import { GENESIS } from "./stage.js";
 
 const network = new Network();
 let options: Options;
@@ -21,7 +22,7 @@ before(async () => {
 });
 after(() => network.close());
 
-const wallets = Array.from({ length: 100 }, (_, number) => Wallet.demo("wallet", number));
+const wallets = Array.from({ length: 100 }, (_, number) => Wallet.demo(GENESIS, "wallet", number));
 /** One that no other test has used, and that began on `shard`. */
 function walletOf(shard: number): Wallet {
   const index = wallets.findIndex((it) => routeOf(client.genesis.directory, bucketOf(it.address)).shard === shard);

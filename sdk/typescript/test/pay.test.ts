@@ -5,10 +5,10 @@ import { test } from "node:test";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { base64 } from "@scure/base";
 import { addressOf } from "../src/account.js";
-import { Client, genesisHash, type Payment, Receipt, Wallet } from "../src/index.js";
+import { Client, DemoAccount, genesisHash, type Payment, Receipt, Wallet } from "../src/index.js";
 import { PATIENT } from "./processes.js";
 import { VERDICTS } from "./repository.js";
-import { FARE, json, NOW, problem, receipt, stage } from "./stage.js";
+import { FARE, GENESIS, json, NOW, problem, receipt, stage } from "./stage.js";
 
 const ONCE = { patienceMs: 0 };
 const settled = (name: string) => ({ outcome: "paid", receipt: json(Receipt, receipt(name)) });
@@ -55,7 +55,7 @@ test("only a receipt says what happened, whatever the gateway calls it", async (
 test("a true receipt of another fare opens nothing, and leaves the token alone", async () => {
   const { client } = stage(() => settled("7 votes"));
   const [before, { payee, amount }] = [client.readToken.toString(), FARE.transfer];
-  const another = await client.sign(Wallet.demo("wallet", 0), { to: payee, amount });
+  const another = await client.sign(Wallet.demo(GENESIS, "wallet", 0), { to: payee, amount });
   assert.equal(word(await client.pay(another, ONCE)), "unknown: bad-answer");
   assert.equal(client.readToken.toString(), before);
 });
@@ -66,7 +66,9 @@ test("what is invalid is never sent", async () => {
   assert.equal(word(await client.pay(raised)), "invalid: BadSignature");
   assert.deepEqual(calls, []);
   for (const fare of [{ amount: -1n }, { amount: 1n << 64n }, { reference: "a\nb" }, { lifetimeMs: 120_001 }]) {
-    await assert.rejects(client.sign(Wallet.demo("wallet", 0), { to: FARE.transfer.payee, amount: 1n, ...fare }));
+    await assert.rejects(
+      client.sign(Wallet.demo(GENESIS, "wallet", 0), { to: FARE.transfer.payee, amount: 1n, ...fare }),
+    );
   }
 });
 
@@ -115,7 +117,20 @@ test("a genesis other than the pinned one is refused", async () => {
 
 test("nothing is signed for a payee that is off the curve", async () => {
   const { client } = stage(() => assert.fail("it was sent"));
-  const card = { address: Wallet.demo("wallet", 0).address, sign: () => assert.fail("it was signed") };
+  const card = { address: Wallet.demo(GENESIS, "wallet", 0).address, sign: () => assert.fail("it was signed") };
   const to = addressOf(Uint8Array.from({ length: 32 }, (_, at) => (at === 0 ? 2 : 0)));
   await assert.rejects(client.sign(card, { to, amount: 1n }), /nobody can hold the key/);
+});
+
+test("on a real network no demo account is handed out, and nothing is signed for one's address", async () => {
+  const real = new Client({ ...GENESIS, derivedKeys: false }, { gateways: "http://a" });
+  assert.throws(() => Wallet.demo(real.genesis, "merchant", 5_000), DemoAccount);
+
+  const card = new Wallet(Wallet.newSeed());
+  for (const { address } of [Wallet.demo(GENESIS, "merchant", 0), Wallet.demo(GENESIS, "wallet", 99)]) {
+    for (const to of [address, address.toUpperCase()]) {
+      await assert.rejects(real.sign(card, { to, amount: 1n }), DemoAccount);
+    }
+  }
+  await real.sign(card, { to: new Wallet(Wallet.newSeed()).address, amount: 1n });
 });

@@ -12,6 +12,7 @@ import * as sdk from "../src/index.js";
 import { balanceIn } from "../src/reading.js";
 import { verifySignature } from "../src/signature.js";
 import { VECTORS, VERDICTS } from "./repository.js";
+import { GENESIS } from "./stage.js";
 
 const genesis = sdk.genesisFromBytes(hexToBytes(VERDICTS.genesis));
 
@@ -93,13 +94,13 @@ test("all 196 small-order cases of ZIP-215 are good signatures, and their keys a
 
 test("seeds give the pinned addresses, buckets and signatures", () => {
   for (const [number, { seed, key, address, bucket }] of VECTORS.accounts.entries()) {
-    const ways = [new sdk.Wallet(hexToBytes(seed)).address, sdk.Wallet.demo("wallet", number).address];
+    const ways = [new sdk.Wallet(hexToBytes(seed)).address, sdk.Wallet.demo(GENESIS, "wallet", number).address];
     assert.deepEqual([...ways, addressOf(hexToBytes(key)), bucketOf(address)], [address, address, address, bucket]);
   }
   const { id, amount, expiry, ...rest } = VECTORS.transfer;
   const transfer = { ...rest, amount: BigInt(amount), expiry: BigInt(expiry) };
   assert.equal(sdk.transferId(transfer), id);
-  assert.equal(sdk.Wallet.demo("wallet", 0).sign(id), VECTORS.signatures.transfer.signature);
+  assert.equal(sdk.Wallet.demo(GENESIS, "wallet", 0).sign(id), VECTORS.signatures.transfer.signature);
 });
 
 test("a genesis is the same from JSON and from bytes, and its receipts verify", () => {
