@@ -1,6 +1,8 @@
 """A scratch folder in which the checks run commands."""
 import json
+import re
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -40,6 +42,11 @@ class Stage:
         for process in self.started:
             process.kill()
             process.wait()
+
+    def with_own_keys(self, example):
+        """As an operator would: `ridgeline deploy` refuses the example's."""
+        with tempfile.TemporaryDirectory(dir=self.folder) as keys:
+            return re.sub(r"toll1\w+", lambda old: self.ridgeline("keygen", f"{keys}/{old[0]}")[0]["address"], example)
 
     def files_of(self, topology):
         (self.folder / "topology.toml").write_text(topology)

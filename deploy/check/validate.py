@@ -16,7 +16,7 @@ def alerts(stage, home):
     promtool = tools.debian(home, "promtool", "prometheus")
     stage.run(*promtool, "test", "rules", DEPLOY / "prometheus/alerts.test.yml")
     for topology in PLAIN, FOR_KUBERNETES:
-        out = stage.files_of(topology)
+        out = stage.files_of(stage.with_own_keys(topology))
         stage.run(*promtool, "check", "config", out / "prometheus/prometheus.yml")
         shutil.rmtree(out)
 
@@ -31,7 +31,7 @@ def units(stage, home):
         command = [*analyze, "verify", "ridgeline.target", *re.findall("Wants=(.*)", target)]
         return stage.run("sh", "-c", '"$@" || echo failed', "-", *command, env={**os.environ, "SYSTEMD_UNIT_PATH": f"{host}:{own_units}"})
 
-    hosts = sorted((stage.files_of(PLAIN) / "systemd").iterdir())
+    hosts = sorted((stage.files_of(stage.with_own_keys(PLAIN)) / "systemd").iterdir())
     for host in hosts:
         for unit in host.iterdir():
             unit.write_text(unit.read_text().replace("/usr/local/bin/ridgeline", str(stage.binary)))
@@ -46,7 +46,7 @@ def units(stage, home):
 def manifests(stage, home):
     programs = tools.python(home)
     validate = [programs / "kubernetes-validate", "--strict"]
-    files = sorted((stage.files_of(FOR_KUBERNETES) / "kubernetes").iterdir())
+    files = sorted((stage.files_of(stage.with_own_keys(FOR_KUBERNETES)) / "kubernetes").iterdir())
     said = stage.run(*validate, *files)
     to_json = "import json, sys, yaml; print(json.dumps([it for name in sys.argv[1:] for it in yaml.safe_load_all(open(name))]))"
     objects = json.loads(stage.run(programs / "python", "-c", to_json, *files))

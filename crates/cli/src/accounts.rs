@@ -16,6 +16,16 @@ pub enum Account {
 }
 
 impl Account {
+    /// Also refuses a demo account that is given by its address, as one is that was copied from a rehearsal.
+    pub fn payee(self, genesis: &Genesis) -> Result<Address> {
+        match self {
+            Self::Address(address) if !genesis.derived_keys => {
+                Derived::of(address).map_or(self, Self::Derived).address(genesis)
+            }
+            _ => self.address(genesis),
+        }
+    }
+
     pub fn address(self, genesis: &Genesis) -> Result<Address> {
         match self {
             Self::Address(address) => Ok(address),

@@ -10,6 +10,7 @@ use serde_json::json;
 use std::path::PathBuf;
 
 pub const KEY_FILE: &str = "archive.key";
+const DATABASE_FILE: &str = "archive.sqlite";
 
 const EXAMPLES: &str = "\
 Examples:
@@ -53,8 +54,13 @@ pub struct DatabaseArg {
 }
 
 impl DatabaseArg {
+    /// For a command that can do without an archive: none if no database was named, and the usual one is not there.
+    pub fn existing(self, network: &Network) -> Option<Location> {
+        (self.database.is_some() || network.dir().join(DATABASE_FILE).exists()).then(|| self.location(network))
+    }
+
     pub fn location(self, network: &Network) -> Location {
-        self.database.unwrap_or_else(|| Location::Sqlite(network.dir().join("archive.sqlite")))
+        self.database.unwrap_or_else(|| Location::Sqlite(network.dir().join(DATABASE_FILE)))
     }
 }
 

@@ -1,7 +1,7 @@
 //! `ridgeline backup` and `ridgeline restore`.
 
 use crate::terminal::{Code, Terminal, grouped};
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use archive::calendar;
 use node::Backup;
 use std::path::PathBuf;
@@ -23,6 +23,9 @@ pub struct BackupArgs {
 ///
 /// The folder needs its config and its key, and no log. Once started, the validator fetches what came after the backup
 /// and rejoins. That takes five others of its shard: a backup does not count toward a quorum.
+///
+/// Run `ridgeline admin pause` before you stop the validator. Otherwise governance replaces it after 10 s, and its key is
+/// retired for good. docs/deploying.md has all the steps.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  ridgeline restore /backups/monday network/validators/shard-0-seat-3")]
 pub struct RestoreArgs {
@@ -41,8 +44,24 @@ pub fn back_up(args: BackupArgs, terminal: &Terminal) -> Result<Code> {
 }
 
 pub fn restore(args: RestoreArgs, terminal: &Terminal) -> Result<Code> {
-    let backup = node::restore(&args.backup, &args.folder)?;
-    let next = format!("Start it, and it will catch up and rejoin: ridgeline node {}", args.folder.display());
+    let folder = args.folder.display();
+    ensure!(
+        !args.folder.join(node::RETIRED_FILE).exists(),
+        "governance has replaced the validator of {folder}, so there is nothing to restore. Delete the folder, and make a \
+         new standby with `ridgeline standby`"
+    );
+    let backup = match node::restore(&args.backup, &args.folder) {
+        Err(node::Error::Store(_)) if node::is_running(&args.folder) => bail!(
+            "another process is using {folder}. Before you stop the validator, run `ridgeline admin pause`: otherwise \
+             governance replaces it while it is away, and its key is retired for good"
+        ),
+        restored => restored?,
+    };
+    let next = format!(
+        "Start it, and it will catch up and rejoin: ridgeline node {folder}\n\
+         Keep governance paused until `ridgeline status` shows all seven ready, and then run `ridgeline admin resume`.\n\
+         If governance was not paused, it may have replaced this validator: see `ridgeline admin decisions`."
+    );
     terminal.result(backup, format!("Restored {}.\n{next}", extent(&backup)));
     Ok(Code::Done)
 }

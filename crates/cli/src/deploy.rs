@@ -95,9 +95,9 @@ impl Here {
 }
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
-    let topology = || Topology::read(&args.topology);
+    let topology = || Topology::read(&args.topology).and_then(|topology| topology.check_keys().map(|()| topology));
     match args.step {
-        Step::Plan => plan(&topology()?, terminal),
+        Step::Plan => plan(&Topology::read(&args.topology)?, terminal),
         Step::Keys(here) => {
             for introduced in deploy::make_keys(&topology()?, &here.part(), &here.network.dir)? {
                 terminal.stream(&introduced, serde_json::to_string(&introduced)?).context("cannot print the keys")?;
@@ -124,6 +124,9 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 }
 
 fn plan(topology: &Topology, terminal: &Terminal) {
+    if let Err(why) = topology.check_keys() {
+        terminal.warn(why);
+    }
     let Crowding { on_a_host, in_a_site } = topology.crowding();
     let (mut lines, mut rows) = (Vec::new(), Vec::new());
     for post in topology.posts() {

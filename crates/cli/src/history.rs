@@ -48,14 +48,18 @@ impl Reader {
         })
     }
 
-    /// Asks again while the archive is behind, up to the timeout.
-    fn patiently<T>(&self, mut question: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
-        let started = Instant::now();
-        loop {
-            match question() {
-                Err(Error::Behind { .. }) if started.elapsed() < self.gate.patience => thread::sleep(POLL_INTERVAL),
-                answer => return answer,
-            }
+    fn patiently<T>(&self, question: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+        patiently(self.gate.patience, question)
+    }
+}
+
+/// Asks again while the archive is behind, up to the timeout.
+pub fn patiently<T>(timeout: Duration, mut question: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+    let started = Instant::now();
+    loop {
+        match question() {
+            Err(Error::Behind { .. }) if started.elapsed() < timeout => thread::sleep(POLL_INTERVAL),
+            answer => return answer,
         }
     }
 }

@@ -59,7 +59,7 @@ Exit codes:
   2  bad arguments         6  unknown: no proof either way. Resend the transfer; do not pay again
   3  declined: final       7  a shard has no quorum, or the books do not balance
                            8  governance refuses the command: nothing changed
-                           9  the archive has no such transfer";
+                           9  the archive says that no shard has executed the transfer";
 
 /// Ridgeline: a sharded payment ledger whose fares are final in one round.
 #[derive(Parser)]

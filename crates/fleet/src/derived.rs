@@ -11,6 +11,15 @@ pub enum Derived {
 }
 
 impl Derived {
+    /// How many wallets, and how many merchants, [`Self::of`] knows. There is no end to them, so it cannot know all.
+    const RECOGNIZED: u64 = 100;
+
+    /// Which demo account has this address, if it is one of the first.
+    pub fn of(address: Address) -> Option<Self> {
+        let mut first = (0..Self::RECOGNIZED).flat_map(|number| [Self::Wallet(number), Self::Merchant(number)]);
+        first.find(|account| account.address() == address)
+    }
+
     pub fn key(self) -> SecretKey {
         match self {
             Self::Wallet(number) => SecretKey::derived("wallet", number),

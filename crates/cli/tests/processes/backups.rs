@@ -1,12 +1,14 @@
 //! R3: `ridgeline backup` and `ridgeline restore`.
 
+use crate::admin::{self, admin};
 use crate::books::Books;
 use crate::disks::{copy_disk, keep_little_log};
-use crate::rig::{DEADLINE, Rig, eventually, seat, seats_of};
+use crate::rig::{DEADLINE, Rig, SHARD, eventually, seat, seats_of};
 use protocol::wire::Standing;
 use protocol::{Epoch, ShardId};
 use std::fs;
 
+const GUIDE: &str = include_str!("../../../../docs/deploying.md");
 const FOLDER: &str = "network/validators/shard-0-seat-3";
 
 fn back_up(rig: &Rig, to: &str) -> u64 {
@@ -32,7 +34,7 @@ fn a_backup_taken_under_load_is_whole_and_its_restored_validator_rejoins() {
     }
     assert!(!rig.shell.path("backup-7").join(node::KEY_FILE).exists());
     rig.shell.says(&format!("backup {FOLDER} backup-7"), 1, "already exists");
-    rig.shell.says(&format!("restore backup-7 {FOLDER}"), 1, "another process is using");
+    rig.shell.says(&format!("restore backup-7 {FOLDER}"), 1, "`ridgeline admin pause`");
 
     rig.kill([seat(3)]);
     rig.shell.says(&format!("restore backup-7 {FOLDER}"), 1, "holds a log");
@@ -94,4 +96,46 @@ fn a_backup_that_is_damaged_or_unfinished_is_not_restored() {
 
     fs::remove_file(rig.shell.path("backup/backup.json")).unwrap();
     rig.shell.says(&format!("restore backup {FOLDER}"), 1, "cannot read the backup's manifest");
+}
+
+/// Runs the commands of the guide's section in their order. The operator is slow: the validator stays down for longer
+/// than governance allows.
+#[test]
+fn following_the_guide_to_the_letter_does_not_get_the_validator_replaced() {
+    let rig = admin::start(1, 1);
+    admin(&rig, "set-policy dead_after_ms=5000");
+    admin(&rig, "resume");
+    let key = rig.network.member(seat(3)).key;
+    let governance = || rig.block_on(rig.client.governance(DEADLINE)).unwrap().state;
+    let is_replaced = || {
+        governance()
+            .decisions()
+            .any(|it| matches!(it.cause, governance::Cause::Dead { validator, .. } if validator == key))
+    };
+
+    let section = GUIDE.split("\n## ").find(|section| section.starts_with("Backups\n")).unwrap();
+    for line in section.lines().filter_map(|line| line.strip_prefix("    ")) {
+        let line = line.replace("/var/lib/ridgeline", "network").replace("/backups/", "");
+        let line = line.replace("shard-3-seat-5", "shard-0-seat-3").replace("--shard 3", "--shard 0");
+        match line.split_whitespace().collect::<Vec<_>>()[..] {
+            ["systemctl", "stop", _] => {
+                rig.kill([seat(3)]);
+                eventually("it has been missed for long", || {
+                    governance().assess(SHARD).absent_ms[3] > 5000 || is_replaced()
+                });
+            }
+            ["systemctl", "start", _] => rig.restart([seat(3)]),
+            ["mv", from, to] => fs::rename(rig.shell.path(from), rig.shell.path(to)).unwrap(),
+            ["ridgeline", "admin", action] => drop(admin(&rig, action)),
+            ["ridgeline", ref rest @ ..] => drop(rig.shell.events(&rest.join(" "), 0)),
+            _ => panic!("this test cannot run `{line}`"),
+        }
+    }
+
+    let resumed = governance();
+    assert!(!resumed.policy().paused);
+    eventually("the old reports have lapsed", || governance().time().since(resumed.time()).as_secs() > 5);
+    assert!(!is_replaced());
+    assert_eq!(rig.status(seat(3)).key, key);
+    assert!(rig.status(seat(3)).leadership.epoch > Epoch(0), "it did not start from the backup");
 }

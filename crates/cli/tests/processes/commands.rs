@@ -1,11 +1,12 @@
 //! The commands, as a person or a script uses them.
 
 use crate::rig::{Rig, SHARD, eventually, now, seat, seats_of};
+use crate::service::Service;
 use crate::shell::Shell;
 use fleet::Derived;
-use protocol::Time;
+use protocol::{GRACE, Time, Transfer, codec};
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::fs;
 use std::net::TcpListener;
 use std::process::Stdio;
@@ -93,6 +94,50 @@ fn an_unknown_outcome_is_settled_by_resending_and_paid_once() {
     let again = shell.json("pay --resend copy.json --timeout 100", 0);
     assert_eq!((&again["id"], &again["height"]), (&unknown["id"], &paid["height"]));
     assert_eq!(balance(&rig, "w0"), 9750);
+}
+
+#[test]
+fn running_a_payment_again_while_its_outcome_is_unknown_signs_no_twin() {
+    let rig = Rig::stopped(1, |_| ());
+    let (shell, pay) = (&rig.shell, "pay --from w0 --to m0 --amount 250 --expires-in 110");
+    shell.json(&format!("{pay} --timeout 0 --save-transfer first.json"), 6);
+    rig.validators.start_all(&|_| ()).unwrap();
+
+    shell.says(&format!("{pay} --timeout 100"), 1, "--resend network/client/unsettled/");
+    assert_eq!(unsettled(&rig), 1);
+    // A file that a crash cut short stands in nobody's way.
+    shell.write("network/client/unsettled/torn.json", "{");
+    shell.json(&format!("{pay} --timeout 100 --reference another"), 0);
+    shell.json(&format!("{pay} --timeout 100 --allow-duplicate"), 0);
+    shell.json("pay --resend first.json --timeout 100", 0);
+    assert_eq!(balance(&rig, "w0"), 10_000 - 3 * 250);
+    shell.json(&format!("{pay} --timeout 100"), 0);
+}
+
+#[test]
+fn a_resend_that_no_shard_can_answer_is_settled_by_the_archive() {
+    let rig = Rig::start(1);
+    let shell = &rig.shell;
+    let paid = shell.json("pay --from w0 --to m0 --amount 250 --save-transfer paid.json --timeout 100", 0);
+    // It was signed long ago, and never reached a shard.
+    let (payer, payee) = (Derived::Wallet(1), Derived::Merchant(1));
+    let lost = Transfer { expiry: now() - 2 * GRACE, ..rig.transfer(payer, payee, 7) }.sign(&payer.key());
+    let (id, signed) = (lost.transfer.id(), hex::encode(codec::encode(&lost)));
+    let saved = json!({ "id": id, "payer": payer.address(), "payee": payee.address(), "amount": 7, "signed": signed });
+    let file = format!("network/client/unsettled/{id:.16}.json");
+    shell.write(&file, &saved.to_string());
+    shell.says(&format!("pay --resend {file} --timeout 1"), 6, "Name one with --database");
+    shell.says(&format!("pay --resend {file} --timeout 1 --database missing.sqlite"), 6, "the archive has no answer");
+
+    let _archive = Service::start(&rig, "archive");
+    let lookup = format!("lookup {}", paid["id"].as_str().unwrap());
+    eventually("the archive has the fare", || shell.command(&lookup).output().unwrap().status.success());
+    assert_eq!(shell.json(&format!("pay --resend {file} --timeout 100"), 9)["outcome"], "never-executed");
+    assert_eq!(unsettled(&rig), 0);
+
+    rig.validators.stop_all();
+    assert_eq!(shell.json("pay --resend paid.json --receipt receipt.json", 0), paid);
+    assert_eq!(shell.json("verify receipt.json", 0), paid);
 }
 
 #[test]

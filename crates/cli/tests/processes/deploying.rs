@@ -80,6 +80,7 @@ fn a_network_made_from_public_keys_alone_pays_and_outlasts_the_loss_of_a_site() 
     let payee = desk.json("keygen payee.key", 0)["address"].as_str().unwrap().to_owned();
     let pay = format!("pay --from rider.key --to {payee} --amount 250 --timeout 100");
     desk.json(&pay, 0);
+    desk.says(&pay.replace(&payee, &fleet::Derived::Merchant(3).address().to_string()), 1, "m3 is a demo account");
     let leaders = &plan[7];
     assert_eq!(
         desk.json("status --shard 0 --wait 100 --timeout 20", 0)["shards"][0]["members"][0]["site"],
@@ -153,4 +154,31 @@ fn under_kubernetes_each_validator_makes_its_key_in_a_folder_of_its_own() {
     // As it is while it is being copied.
     pod.write("network/openings/shard-0.bin", "");
     pod.refuses(check, 1, "cannot start from");
+}
+
+#[test]
+fn nothing_is_made_from_a_topology_that_has_a_key_of_the_example_or_of_a_demo() {
+    let (shell, example) = (Shell::new(), include_str!("../../../../deploy/topology.toml"));
+    let theirs: Vec<_> = example.split('"').filter(|text| text.starts_with("toll1")).collect();
+    let address = |line: &str| shell.json(line, 0)["address"].as_str().unwrap().to_owned();
+    let ours: Vec<_> = (0..theirs.len()).map(|number| address(&format!("keygen {number}.key"))).collect();
+    let edited = theirs.iter().zip(&ours).fold(example.to_owned(), |text, (old, new)| text.replace(old, new));
+    let make_keys = "deploy keys --host north-1.example";
+
+    shell.write("topology.toml", example);
+    shell.says("deploy plan", 0, "from the example");
+    for step in
+        [make_keys, "deploy genesis --wallets 1 all.keys", "deploy check --host north-1.example", "deploy files out"]
+    {
+        shell.refuses(step, 1, "from the example");
+    }
+    for (forgotten, own) in theirs.iter().zip(&ours) {
+        shell.write("topology.toml", &edited.replace(own, forgotten));
+        shell.refuses(make_keys, 1, &forgotten[..16]);
+    }
+    shell.write("topology.toml", &edited.replace(&ours[0], &address("address w7")));
+    shell.refuses(make_keys, 1, "`operators` has the demo account w7");
+
+    shell.write("topology.toml", &edited);
+    shell.events(make_keys, 0);
 }

@@ -2,13 +2,15 @@
 
 use super::placement::{Crowding, Post, place};
 use crate::endpoints::is_endpoint;
-use crate::{Government, OperatorKeys};
+use crate::{Derived, Government, OperatorKeys};
 use anyhow::{Context, Result, ensure};
 use protocol::{Address, Bucket, FAULTS, Policy, PublicKey, SEATS};
 use serde::Deserialize;
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
+
+const EXAMPLE: &str = include_str!("../../../../deploy/topology.toml");
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -108,6 +110,29 @@ impl Topology {
              which have {SEATS} hosts when at most {FAULTS} of each are counted; or set allow_crowding"
         );
         Ok(topology)
+    }
+
+    /// Refuses keys that cannot be the operators' own. With the example's, nobody could ever command the network or
+    /// connect to it, and its validators would fill their disks for an archive that cannot exist.
+    pub fn check_keys(&self) -> Result<()> {
+        let lists =
+            [("operators", &self.operators), ("access_keys", &self.access_keys), ("archive_keys", &self.archive_keys)];
+        let mut flaws = Vec::new();
+        for (list, addresses) in lists {
+            for &address in addresses {
+                if EXAMPLE.contains(&address.to_string()) {
+                    flaws.push(format!("`{list}` has {address:.16}… from the example, whose secret you do not have"));
+                } else if let Some(account) = Derived::of(address) {
+                    flaws.push(format!("`{list}` has the demo account {account}, whose secret anyone can work out"));
+                }
+            }
+        }
+        ensure!(
+            flaws.is_empty(),
+            "the topology has keys that are not yours. Replace each with an address that `ridgeline keygen` prints:\n  {}",
+            flaws.join("\n  ")
+        );
+        Ok(())
     }
 
     /// Governance's seats, then each shard's, then the standbys.

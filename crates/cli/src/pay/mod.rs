@@ -1,22 +1,28 @@
 //! `ridgeline pay`.
 
+mod unsettled;
+
 use crate::accounts::{Account, Signer};
+use crate::archive::DatabaseArg;
 use crate::connection::explain;
 use crate::gate::{Gate, GateArgs};
+use crate::history::patiently;
 use crate::receipt;
 use crate::saving::save_new;
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result, anyhow, ensure};
-use client::{Client, Payment, ReadToken, SavedReceipt, Unknown};
+use archive::{Absence, Archive, calendar};
+use client::{Payment, ReadToken, SavedReceipt, Unknown};
+use protocol::wire::Refusal;
 use protocol::{
-    Address, Amount, DEFAULT_LIFETIME, GRACE, Invalid, MAX_LIFETIME, Receipt, Reference, SignedTransfer, Time,
-    Transfer, TransferId, Verified, Zip215, codec,
+    Address, Amount, DEFAULT_LIFETIME, GRACE, Invalid, MAX_LIFETIME, Receipt, Reference, SignedTransfer, Time, Timing,
+    Transfer, Verified, Zip215,
 };
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
+use unsettled::SavedTransfer;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -24,12 +30,14 @@ Examples:
   ridgeline pay --from alice.key --to toll1… --amount 1000 --json
   ridgeline pay --resend network/client/unsettled/5f0c….json
 
-Exit codes: 0 paid, 3 declined, 4 expired, 5 invalid, 6 unknown. With 1 or 2, nothing was sent.";
+Exit codes: 0 paid, 3 declined, 4 expired, 5 invalid, 6 unknown, 9 never executed. With 1 or 2, nothing was sent.";
 
 /// Pay, and wait for a receipt that is verified here
 ///
 /// The signed transfer is saved before it is sent. If the outcome is unknown, it may yet be paid: send the same
-/// transfer again with --resend, which can never pay twice. Running the first command again would be a second payment.
+/// transfer again with --resend, which can never pay twice. Until then, a new payment with the same payer, payee,
+/// amount and reference is refused. A shard forgets a transfer a minute after its expiry, so --resend also asks the
+/// archive, if there is one.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -41,6 +49,8 @@ pub struct Args {
     /// Save the receipt to this new file, for `ridgeline verify`
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
+    #[command(flatten)]
+    database: DatabaseArg,
     #[command(flatten)]
     gate: GateArgs,
 }
@@ -65,6 +75,9 @@ struct Order {
     /// Save the signed transfer to this new file, and keep it whatever the outcome
     #[arg(long, value_name = "FILE")]
     save_transfer: Option<PathBuf>,
+    /// Pay even though the same payment was made before, and its outcome is unknown
+    #[arg(long)]
+    allow_duplicate: bool,
 }
 
 fn units(text: &str) -> Result<Amount, String> {
@@ -73,7 +86,7 @@ fn units(text: &str) -> Result<Amount, String> {
 
 impl Order {
     fn sign(&self, gate: &Gate) -> Result<SignedTransfer> {
-        let (key, payee) = (self.from.key(gate.genesis())?, self.to.address(gate.genesis())?);
+        let (key, payee) = (self.from.key(gate.genesis())?, self.to.payee(gate.genesis())?);
         let mut nonce = [0; 16];
         aws_lc_rs::rand::fill(&mut nonce).map_err(|_| anyhow!("the system has no random numbers to give"))?;
         let now = Time(0) + UNIX_EPOCH.elapsed().context("this machine's clock is set before 1970")?;
@@ -87,34 +100,6 @@ impl Order {
             expiry: now + self.expires_in.map_or(DEFAULT_LIFETIME, Duration::from_secs),
         };
         Ok(transfer.sign(&key))
-    }
-}
-
-/// Only `signed` is sent; the rest is for people, and must agree with it.
-#[derive(PartialEq, Serialize, Deserialize)]
-struct SavedTransfer {
-    id: TransferId,
-    payer: String,
-    payee: String,
-    amount: Amount,
-    signed: String,
-}
-
-impl SavedTransfer {
-    fn of(signed: &SignedTransfer) -> Self {
-        let Transfer { payer, payee, amount, .. } = signed.transfer;
-        let (id, signed) = (signed.transfer.id(), hex::encode(codec::encode(signed)));
-        Self { id, payer: payer.to_string(), payee: payee.to_string(), amount, signed }
-    }
-
-    fn load(path: &Path) -> Result<SignedTransfer> {
-        let load = || {
-            let saved: Self = serde_json::from_slice(&fs::read(path)?)?;
-            let signed = codec::decode(&hex::decode(&saved.signed)?)?;
-            ensure!(Self::of(&signed) == saved, "it has been edited: its fields differ from what was signed");
-            Ok(signed)
-        };
-        load().with_context(|| format!("cannot resend the transfer in {}", path.display()))
     }
 }
 
@@ -134,19 +119,20 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         return Ok(invalid(why, terminal));
     }
 
-    let id = signed.transfer.id();
-    let unsettled = gate.unsettled_file(id);
-    let file = file.unwrap_or_else(|| unsettled.clone());
-    if args.order.is_some() {
-        if let Some(folder) = unsettled.parent().filter(|_| file == unsettled) {
-            fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
-        }
-        save_new(&file, &SavedTransfer::of(&signed))?;
+    if let Some(order) = &args.order {
+        unsettled::record(&gate, &signed, order.save_transfer.as_deref(), order.allow_duplicate, terminal)?;
     }
 
     // From here on money may have moved, so nothing may end in the exit code that says it has not.
-    let sending = Sending { gate: &gate, terminal, id, file, receipt_file: args.receipt };
-    gate.connected(async |client| {
+    let file = file.unwrap_or_else(|| gate.unsettled_file(signed.transfer.id()));
+    let archive = args.database.existing(&gate.network).filter(|_| args.order.is_none());
+    let archive = archive.map(|location| Archive::new(location, gate.network.genesis().clone()));
+    let sending =
+        Sending { gate: &gate, terminal, transfer: signed.transfer.clone(), file, receipt_file: args.receipt };
+    if let Some(Ok(code)) = archive.as_ref().map(|archive| sending.ask_archive(archive, Duration::ZERO)) {
+        return Ok(code);
+    }
+    let sent = gate.connected(async |client| {
         let payment = tokio::select! {
             biased;
             Ok(()) = tokio::signal::ctrl_c() => Payment::Unknown(Unknown::Stopped),
@@ -154,12 +140,27 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         };
         match payment {
             Payment::Paid(receipt) | Payment::Declined(receipt) | Payment::Expired(receipt) => {
-                sending.settled(&client, &receipt).await
+                Ok(sending.settled(&receipt, client.save(&receipt).await.map_err(Into::into)))
             }
-            Payment::Invalid(why) => invalid(why, terminal),
-            Payment::Unknown(why) => sending.unknown(&explain(why, &client).await),
+            Payment::Invalid(why) => Ok(invalid(why, terminal)),
+            Payment::Unknown(why) => Err((why, explain(why, &client).await)),
         }
-    })
+    })?;
+    Ok(sent.unwrap_or_else(|(why, explanation)| {
+        let is_forgotten = why == Unknown::Refused(Refusal::PastGrace) || sending.transfer.timing(calendar::now()) == Timing::PastGrace;
+        let advice = match archive {
+            _ if !is_forgotten || why == Unknown::Stopped => format!(
+                "Its shard can say what became of it until {} s after it expires. After that, only an archive can.",
+                GRACE.as_secs()
+            ),
+            Some(archive) => match sending.ask_archive(&archive, gate.patience) {
+                Ok(code) => return code,
+                Err(why) => format!("Its shard has forgotten it, and the archive has no answer: {why:#}."),
+            },
+            None => "Its shard has forgotten it, so only an archive can say. Name one with --database, or run `ridgeline archive`.".into(),
+        };
+        sending.unknown(&explanation, &advice)
+    }))
 }
 
 fn invalid(why: Invalid, terminal: &Terminal) -> Code {
@@ -171,47 +172,64 @@ fn invalid(why: Invalid, terminal: &Terminal) -> Code {
 struct Sending<'a> {
     gate: &'a Gate,
     terminal: &'a Terminal,
-    id: TransferId,
+    transfer: Transfer,
     /// Where the signed transfer is.
     file: PathBuf,
     receipt_file: Option<PathBuf>,
 }
 
 impl Sending<'_> {
-    async fn settled(&self, client: &Client, receipt: &Verified<Receipt>) -> Code {
-        let kept = self.keep(client, receipt).await;
+    /// M3: fails unless the archive has the transfer, or has every block that could have executed it.
+    fn ask_archive(&self, archive: &Archive, patience: Duration) -> Result<Code> {
+        let (id, absence, token) = (self.transfer.id(), Absence::Expired(self.transfer.expiry), self.gate.token()?);
+        if let Some(archived) = patiently(patience, || archive.transfer(id, absence, &token))? {
+            let (receipt, committees) = archive.receipt(&archived)?;
+            return Ok(self.settled(&receipt, Ok(SavedReceipt::new(&receipt, &committees))));
+        }
+        let text = "never executed: no shard has run this transfer, and none can any more. No money moved, so you may pay \
+                    again.\nThat is the archive's word: there is no receipt.";
+        self.terminal.result(json!({ "outcome": "never-executed", "id": id }), text);
+        self.forget();
+        Ok(Code::NotFound)
+    }
+
+    fn forget(&self) {
+        drop(fs::remove_file(self.gate.unsettled_file(self.transfer.id())));
+    }
+
+    fn settled(&self, receipt: &Verified<Receipt>, saved: Result<SavedReceipt>) -> Code {
+        let kept = self.keep(receipt, saved);
         let code = receipt::show(receipt, self.gate.genesis(), self.terminal);
         match kept {
-            Ok(()) => drop(fs::remove_file(self.gate.unsettled_file(self.id))),
+            Ok(()) => self.forget(),
             Err(why) => self.terminal.warn(format!("{why:#}\nTo get the receipt again: {}", self.resend_command())),
         }
         code
     }
 
-    async fn keep(&self, client: &Client, receipt: &Verified<Receipt>) -> Result<()> {
+    fn keep(&self, receipt: &Verified<Receipt>, saved: Result<SavedReceipt>) -> Result<()> {
         let mut token = ReadToken::default();
         token.observe_receipt(receipt);
         let remembered = self.gate.remember(&token);
         if let Some(path) = &self.receipt_file {
-            let saved: SavedReceipt = client.save(receipt).await?;
-            save_new(path, &saved)?;
+            save_new(path, &saved?)?;
         }
         remembered
     }
 
-    fn unknown(&self, why: &str) -> Code {
+    fn unknown(&self, why: &str, advice: &str) -> Code {
         let resend = self.resend_command();
         let json = json!({
             "outcome": "unknown",
-            "id": self.id,
+            "id": self.transfer.id(),
             "reason": why,
+            "advice": advice,
             "transfer_file": self.file.to_string_lossy(),
             "resend": resend,
         });
         let text = format!(
             "unknown: {why}.\nThis transfer may or may not be paid. Do not pay again: send the same one, which can \
-             never pay twice.\nIts shard can say what became of it until {} s after it expires.\n  {resend}",
-            GRACE.as_secs()
+             never pay twice.\n{advice}\n  {resend}"
         );
         self.terminal.result(json, text);
         Code::Unknown
