@@ -22,6 +22,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [state-tree.md](state-tree.md) | the accounts as a persistent Merkle tree |
 | [versions.md](versions.md) | why blocks no longer copy that tree's paths |
 | [memory-of-transfers.md](memory-of-transfers.md) | proving an old result to a resend, without a tree of its own |
+| [payees.md](payees.md) | refusing a payee that is off the curve, at next to no cost |
 | [slices.md](slices.md) | how often credits cross to other shards, and what that costs |
 | [backlog.md](backlog.md) | where credits wait for a shard that is down |
 | [audit.md](audit.md) | adding up the supply of a network that does not stand still |
@@ -43,6 +44,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [links.md](links.md) | TLS links, and the node's loop |
 | [fleet.md](fleet.md) | setting up and supervising 343 processes |
 | [deploying.md](deploying.md) | keys on their own hosts, monitoring and backups |
+| [honest-commands.md](honest-commands.md) | commands that report only what they have seen |
 | [separate-machines.md](separate-machines.md) | the network on separate machines |
 
 | Clients | |

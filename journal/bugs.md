@@ -358,6 +358,29 @@ The tests are stories in `crates/validator/tests/stories/`. `model/weaken.py` ta
 
 ### Commands, payees and contacts
 
+The choices are in [honest-commands.md](honest-commands.md) and [payees.md](payees.md). Tests without a path are in
+`crates/cli/tests/processes/`.
+
+- **`roll` reported restarts that did not happen**, and nothing showed which build a validator ran. It counted commands that
+  exited with 0. It now waits for a new process id, and `status`, the metrics and `roll --build` show the build (`rolling.rs`).
+  *Missed because* a test asserted it: it ran `--restart true` to see the order, and expected seven restarts.
+- **`pay`, run again after `unknown`, signed a twin**, and both were paid. It now refuses while an equal payment is unsettled
+  (`commands.rs`). *Missed because* the tests always followed the advice that `pay` printed.
+- **`pay --resend` was a dead end once the shard had forgotten the transfer.** It printed the same command again, even beside an
+  archive. It now asks the archive (`commands.rs`). *Missed because* every test resent within the grace, and the archive was
+  tested only through `lookup`.
+- **Following the guide's Backups section got the validator retired.** The guide now pauses governance, and a test runs its lines
+  (`backups.rs`). *Missed because* the tests' networks have governance paused from the start, and those of backups had no standby.
+- **After a pause, governance replaced a validator that was back**, on reports from before it was. It now waits for those to lapse
+  (`governance/tests/governance/policy.rs`). *Missed because* no test ended a pause just after an absence.
+- **The SDK paid demo addresses on a real network**, where anyone could take the money. It now throws
+  (`sdk/typescript/test/pay.test.ts`). So did `pay`, when given the address and not the name (`deploying.rs`). *Missed because* every
+  network in the SDK's tests was a demo.
+- **`deploy` accepted the example topology's keys**, and so made a network that nobody could command or reach. It now refuses them
+  (`deploying.rs`). *Missed because* the tests wrote topologies of their own, and the checks of the example never started it.
+- **A payee off the curve burnt the money.** Such a transfer is now `invalid` everywhere (`chain/tests/chain/blocks.rs`, the
+  vectors). *It was known*, and a vector pinned it as valid. We had priced the check without a cache.
+
 ### Rescues, and crashes between writes
 
 **A rescue could never end if no survivor held a final certificate.** A standby gets its state from a snapshot, and a
