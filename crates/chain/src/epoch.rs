@@ -7,10 +7,15 @@ use std::time::Duration;
 
 /// The least block time between two rejoins of one seat. Each drains the pipeline, so a liar must not do it at will.
 pub const REJOIN_INTERVAL: Duration = Duration::from_secs(2);
-/// Every epoch adds a succession that all must keep and carry. So the interval doubles with each this many rejoins that
-/// are not forgiven yet, until it is as long as forgiving one takes.
+/// There may be no standby to take a liar's seat. So the interval doubles with each this many rejoins that are not
+/// forgiven yet, until it is as long as forgiving one takes.
 const REJOINS_PER_DOUBLING: u64 = 32;
 const FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
+/// G4: with this many that are not forgiven yet, the shard asks governance to replace the validator.
+pub const TOO_MANY_REJOINS: u32 = 32;
+/// Liars can make an honest validator stop voting (S2) again and again. With this many that are not forgiven yet, it
+/// rejoins only if it has lost its disk. So liars can never bring it near [`TOO_MANY_REJOINS`].
+pub const MAX_OPTIONAL_REJOINS: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Rejoined {
@@ -24,6 +29,12 @@ pub struct Rejoined {
 }
 
 impl Rejoined {
+    /// How many of the seat's rejoins are not forgiven yet at `time`.
+    pub fn unforgiven(&self, time: Time) -> u32 {
+        let hours = self.forgiven_at.since(time.max(self.time)).as_micros().div_ceil(FORGIVEN_AFTER.as_micros());
+        hours.try_into().unwrap_or(u32::MAX)
+    }
+
     fn interval(&self) -> Duration {
         let unforgiven = self.forgiven_at.since(self.time).as_secs() / FORGIVEN_AFTER.as_secs();
         (REJOIN_INTERVAL * (1 << (unforgiven / REJOINS_PER_DOUBLING).min(16))).min(FORGIVEN_AFTER)

@@ -222,6 +222,7 @@ impl<'a> Execution<'a> {
             Checked::Rejoin(rejoin) => {
                 self.state.rejoins.record(rejoin, self.time);
                 self.ends_epoch = true;
+                self.report_rejoins(rejoin.seat);
             }
             Checked::Command(signed) => self.state.machine.governance_mut().obey(signed),
             Checked::Health(health) => self.state.machine.governance_mut().hear(health),

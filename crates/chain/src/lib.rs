@@ -31,7 +31,7 @@ mod streams;
 pub use chain::{Chain, Finalized};
 pub use draft::Draft;
 pub use effects::Effect;
-pub use epoch::{REJOIN_INTERVAL, Rejoined};
+pub use epoch::{MAX_OPTIONAL_REJOINS, REJOIN_INTERVAL, Rejoined, TOO_MANY_REJOINS};
 pub use error::{BadBlock, BadOpening, BadSnapshot, Rejected};
 pub use executed::Executed;
 pub use memory::Recalled;

@@ -3,10 +3,11 @@
 //! A certified stream holds only what its sender's execution put there, and `precedence` has seen that this
 //! branch is ready for it. So nothing here needs checking.
 
+use crate::TOO_MANY_REJOINS;
 use crate::execution::Execution;
 use crate::machine::Machine;
 use ledger::Account;
-use protocol::{Change, Committee, Confirmation, Height, HistoryRoot, Order, ShardId, StreamEntry};
+use protocol::{Change, Committee, Confirmation, Height, HistoryRoot, Order, Seat, ShardId, StreamEntry};
 use std::sync::Arc;
 
 impl Execution<'_> {
@@ -30,6 +31,14 @@ impl Execution<'_> {
 
     pub(crate) fn confirm_committee(&mut self) {
         self.confirm(Confirmation::Sits(Box::new(Committee::clone(&self.state.committee))));
+    }
+
+    /// G4. Only the seat's own key can sign a rejoin, so the count needs no witness.
+    pub(crate) fn report_rejoins(&mut self, seat: Seat) {
+        let rejoins = self.state.rejoins.last(seat).map_or(0, |last| last.unforgiven(self.time));
+        if rejoins >= TOO_MANY_REJOINS {
+            self.confirm(Confirmation::KeepsRejoining { validator: self.state.committee.key(seat), rejoins });
+        }
     }
 
     pub(crate) fn confirm(&mut self, confirmation: Confirmation) {

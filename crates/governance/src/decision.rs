@@ -46,6 +46,11 @@ pub enum Cause {
         validator: PublicKey,
         witnesses: Vec<PublicKey>,
     },
+    /// Its shard has certified that it signed this many rejoins (R3) that were not forgiven yet.
+    KeepsRejoining {
+        validator: PublicKey,
+        rejoins: u32,
+    },
     NeverCaughtUp {
         standby: PublicKey,
     },
@@ -125,6 +130,7 @@ impl Cause {
             Self::Dead { .. } => "dead",
             Self::Lied(_) => "lied",
             Self::Forged { .. } => "forged",
+            Self::KeepsRejoining { .. } => "keeps-rejoining",
             Self::NeverCaughtUp { .. } => "never-caught-up",
             Self::Slow { .. } => "slow",
             Self::StaysStalled { .. } => "stays-stalled",
@@ -153,6 +159,9 @@ impl fmt::Display for Cause {
             }
             Self::Forged { validator, witnesses } => {
                 write!(f, "{validator:?} proposed a forged signature, say {witnesses:?}")
+            }
+            Self::KeepsRejoining { validator, rejoins } => {
+                write!(f, "{validator:?} has rejoined {rejoins} times of late")
             }
             Self::NeverCaughtUp { standby } => write!(f, "the standby {standby:?} has not caught up in time"),
             Self::Slow { shard, delay_ms } => write!(f, "{shard:?} stays slow ({})", figures(delay_ms, "ms")),

@@ -115,6 +115,7 @@ impl Governance {
         match confirmation {
             Confirmation::Holds(buckets) => self.on_holds(shard, buckets),
             Confirmation::Sits(committee) => self.on_sits(committee),
+            Confirmation::KeepsRejoining { validator, rejoins } => self.on_rejoins(shard, *validator, *rejoins),
             Confirmation::Flushed { round, history } => self.on_flushed(shard, *round, *history),
         }
     }

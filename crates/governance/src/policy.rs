@@ -71,7 +71,8 @@ fn replace_a_seat(state: &Governance, shard: ShardId) -> Ruling {
 fn misconduct(state: &Governance, shard: ShardId, validator: PublicKey) -> Option<Cause> {
     let equivocated = state.caught(shard).find(|caught| caught.liar == validator);
     let forged = || Some(Cause::Forged { validator, witnesses: state.forgery_witnesses(shard, &validator)? });
-    equivocated.map(|caught| Cause::Lied(Box::new(caught.clone()))).or_else(forged)
+    let rejoins = || Some(Cause::KeepsRejoining { validator, rejoins: *state.shard(shard).rejoiners.get(&validator)? });
+    equivocated.map(|caught| Cause::Lied(Box::new(caught.clone()))).or_else(forged).or_else(rejoins)
 }
 
 /// At most a quarter of the shards rest at once: trouble that is wider than that is not cured by moving load.

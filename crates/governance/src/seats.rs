@@ -147,6 +147,13 @@ impl Governance {
         }
     }
 
+    pub(crate) fn on_rejoins(&mut self, shard: ShardId, validator: PublicKey, rejoins: u32) {
+        let sitting = self.directory.committees[shard.slot()].keys();
+        let rejoiners = &mut self.shard_mut(shard).rejoiners;
+        rejoiners.insert(validator, rejoins);
+        rejoiners.retain(|key, _| sitting.contains(key));
+    }
+
     pub(crate) fn forget_those_who_left(&mut self) {
         while let Some(first) = self.directory.notices.leaving.first()
             && self.has_passed(LEAVING_MS, self.retired_keys[&first.key])

@@ -5,8 +5,9 @@ use crate::policy::STALLS_TOO_MANY;
 use crate::{Act, Cause, Governance, Verdict};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{
-    Change, Charter, Committee, HistoryRoot, Member, Order, SEATS, Scope, Seat, ShardId, StreamEntry, Time,
+    Change, Charter, Committee, HistoryRoot, Member, Order, PublicKey, SEATS, Scope, Seat, ShardId, StreamEntry, Time,
 };
+use std::collections::BTreeMap;
 use std::fmt;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,6 +49,8 @@ pub(crate) struct Shard {
     pub stalls: Vec<Time>,
     /// When its committee last changed.
     pub seated_at: Option<Time>,
+    /// Its validators that keep rejoining, each with the count that the shard last gave.
+    pub rejoiners: BTreeMap<PublicKey, u32>,
     /// When it last gained or lost a bucket.
     pub moved_at: Time,
     /// What its latest flush said of its history.
@@ -65,6 +68,7 @@ impl Shard {
             verdict_since: time,
             stalls,
             seated_at: None,
+            rejoiners: BTreeMap::new(),
             moved_at: time,
             history: HistoryRoot::default(),
         }

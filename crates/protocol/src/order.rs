@@ -28,6 +28,8 @@ pub enum Confirmation {
     /// G2: all that it had sent when the flush was ordered is acknowledged. `history` ends with the last block that
     /// handed a bucket over or forwarded a credit, and goes into the notice if the shard retires.
     Flushed { round: u64, history: HistoryRoot },
+    /// G4: a validator has signed this many final rejoins that are not forgiven yet, which is too many.
+    KeepsRejoining { validator: PublicKey, rejoins: u32 },
 }
 
 /// G2: a part of a handover. Anyone can grind keys into one bucket, so a handover may be of any size; a parcel is not.

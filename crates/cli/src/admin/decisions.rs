@@ -68,6 +68,7 @@ fn evidence(cause: &Cause) -> Value {
             json!({ "validator": liar, "ballots": ballots.map(|ballot| hex::encode(codec::encode(&ballot))) })
         }
         Cause::Forged { validator, witnesses } => json!({ "validator": validator, "witnesses": witnesses }),
+        Cause::KeepsRejoining { validator, rejoins } => json!({ "validator": validator, "rejoins": rejoins }),
         Cause::NeverCaughtUp { standby } => json!({ "standby": standby }),
         Cause::Slow { shard, delay_ms } => json!({ "shard": shard, "delay_ms": delay_ms }),
         Cause::StaysStalled { shard, since } => json!({ "shard": shard, "since": date(*since) }),

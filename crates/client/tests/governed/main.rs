@@ -5,6 +5,7 @@ mod gate;
 mod moves;
 mod network;
 mod policy;
+mod rejoins;
 mod rescue;
 mod seats;
 mod shards;

@@ -76,7 +76,7 @@ impl Disk {
 }
 
 pub struct Machine {
-    key: SecretKey,
+    pub key: SecretKey,
     /// None for a standby.
     shard: Option<ShardId>,
     pub disk: Disk,

@@ -22,10 +22,10 @@ use crate::retention::Retention;
 use crate::roster::Known;
 use crate::server::Server;
 use crate::{Core, Event, Input, Output, Setup};
-use chain::{Chain, Executed};
+use chain::{Chain, Executed, MAX_OPTIONAL_REJOINS};
 use consensus::{Blocks, Note, Outgoing, Replica};
 use protocol::wire::{Leadership, PeerMessage, Standing, Status};
-use protocol::{BuildId, Entry, Moment, Now, Process, PublicKey, Strength, Verifier};
+use protocol::{BuildId, Entry, Moment, Now, Process, PublicKey, Rejoin, Strength, Verifier};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -307,12 +307,21 @@ impl Validator {
             self.rejoin_due = Moment::NEVER;
         } else if self.rejoin_due == Moment::NEVER || now.moment >= self.rejoin_due {
             self.rejoin_due = now.moment + self.replica.resend_interval();
-            if let Some(rejoin) = self.replica.rejoin().filter(|_| caught_up) {
+            if let Some(rejoin) = self.replica.rejoin().filter(|rejoin| caught_up && self.can_afford(rejoin)) {
                 let peers =
                     self.replica.committee().members.iter().map(|member| member.key).filter(|&key| key != self.key);
                 self.out.push(Output::Send(peers.collect(), PeerMessage::Forward(vec![Entry::Rejoin(rejoin)])));
             }
         }
+    }
+
+    /// G4: whoever keeps rejoining is replaced. A lost disk takes one rejoin, and leaves no choice. Any other can wait.
+    fn can_afford(&self, rejoin: &Rejoin) -> bool {
+        let tip = self.blocks.chain().tip();
+        tip.last_rejoin(rejoin.seat).is_none_or(|last| {
+            let is_needed = self.replica.standing() == Standing::Recovering && last.nonce != rejoin.nonce;
+            is_needed || last.unforgiven(tip.time()) < MAX_OPTIONAL_REJOINS
+        })
     }
 
     fn send_and_write(&mut self, now: Moment) {

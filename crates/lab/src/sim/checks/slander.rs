@@ -39,6 +39,8 @@ impl Checker for Slander {
                 }
                 Cause::Lied(caught) => is_traitor(&caught.liar) || self.rolled_back.contains(&caught.liar),
                 Cause::Forged { validator, .. } => is_traitor(validator),
+                // No mix takes one validator's disk nearly that often.
+                Cause::KeepsRejoining { validator, .. } => is_traitor(validator),
                 Cause::Stalled { ms, .. } => backs(ms, policy.stalled_after_ms),
                 Cause::Slow { shard, delay_ms } => self.has_suffered(*shard, truth) && backs(delay_ms, policy.slow_ms),
                 Cause::StaysStalled { shard, .. } | Cause::KeepsStalling { shard, .. } => may_seem_sick(*shard),

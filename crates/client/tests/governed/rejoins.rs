@@ -1,0 +1,80 @@
+//! R3, G4: who is replaced for rejoining, and who is not.
+
+use crate::network::{A, Disk, GOV, Network, Setting, millis, secs};
+use chain::{MAX_OPTIONAL_REJOINS, TOO_MANY_REJOINS};
+use governance::Cause;
+use protocol::wire::{Agreement, PeerMessage};
+use protocol::{Entry, PublicKey, Rejoin, Seat, ShardId, Statement, fixtures};
+use std::sync::Arc;
+use validator::Input;
+
+const SEAT: Seat = Seat::new(5);
+
+impl Network {
+    /// A liar that is running asks its shard for a rejoin that it does not need.
+    pub fn rejoin_needlessly(&mut self, shard: ShardId, liar: PublicKey) {
+        let (committee, leader) = (self.committee(shard), self.leader(shard));
+        let seat = committee.seat_of(&liar).expect("the liar sits");
+        let rejoin = Rejoin::sign(&committee, seat, [0; 16], &self.machines[&liar].key);
+        self.give(leader, Input::Message(liar, PeerMessage::Forward(vec![Entry::Rejoin(rejoin)])), millis(1));
+    }
+
+    pub fn lose_disk(&mut self, key: PublicKey) {
+        self.kill([key]);
+        self.machine(key).disk = Disk::default();
+        self.boot([key]);
+        self.until("it has rejoined", |network| network.is_active(key));
+    }
+}
+
+fn unforgiven(network: &Network) -> u32 {
+    let tip = network.foremost(A).chain().tip();
+    tip.last_rejoin(SEAT).map_or(0, |last| last.unforgiven(tip.time()))
+}
+
+#[test]
+fn a_validator_that_keeps_rejoining_is_replaced_in_a_ledger_shard_or_in_governance() {
+    for shard in [A, GOV] {
+        let mut network = Network::start(Setting::unpaused(1, 1));
+        let validator = network.committee(shard).key(SEAT);
+        for _ in 0..TOO_MANY_REJOINS {
+            assert_eq!(network.state().totals().decisions, 0);
+            network.rejoin_needlessly(shard, validator);
+            network.wait(millis(2100));
+        }
+        network.until("it has erased its key", |network| network.machines[&validator].retired);
+        let causes: Vec<_> = network.state().decisions().map(|decision| &decision.cause).collect();
+        assert_eq!(causes, [&Cause::KeepsRejoining { validator, rejoins: TOO_MANY_REJOINS }]);
+    }
+}
+
+/// Once in each epoch the leader shows its victim another block than the rest, so that the victim stops voting (S2).
+/// The network hides the proof of that, as no liar could.
+#[test]
+fn a_lying_leader_and_a_few_lost_disks_get_no_honest_validator_replaced() {
+    let mut network = Network::start(Setting::unpaused(1, 1));
+    let (liar, victim) = (fixtures::validator_key(A, Seat::new(0)), network.committee(A).key(SEAT));
+    let (scope, mut fooled_in) = (network.genesis.scope(A), None);
+    network.meddle(move |_, to, message| {
+        match message {
+            PeerMessage::Agreement(Agreement::Heartbeat(heartbeat)) => heartbeat.proposal = None,
+            PeerMessage::Agreement(Agreement::Proposal(proposal)) if to == victim => {
+                let (block, statement) = (Arc::make_mut(&mut proposal.block), proposal.ballot.statement);
+                if fooled_in.replace(statement.epoch) != Some(statement.epoch) {
+                    block.header.time.0 += 1;
+                    proposal.ballot = Statement { block: block.header.id(), ..statement }.sign(&scope, &liar);
+                }
+            }
+            _ => {}
+        }
+        true
+    });
+    network.wait(secs(150));
+    assert_eq!((unforgiven(&network), network.state().totals().decisions), (MAX_OPTIONAL_REJOINS, 0));
+
+    (0..5).for_each(|_| network.lose_disk(victim));
+    network.wait(secs(10));
+    assert_eq!((unforgiven(&network), network.state().totals().decisions), (MAX_OPTIONAL_REJOINS + 5, 0));
+    network.open_gates();
+    network.audit();
+}
