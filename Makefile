@@ -33,10 +33,9 @@ lint: components
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
-# Checks the safety rules with an SMT solver. Needs Python 3 with venv. Larger bounds: make model BOUNDS="--views 4"
+# Proves the safety rules with an SMT solver. Needs Python 3 with venv. Every step: make model MODEL=--verbose
 model: target/model/installed
-	target/model/bin/python model/quorums.py $(BOUNDS)
-	target/model/bin/python model/epochs.py $(BOUNDS)
+	target/model/bin/python model/prove.py $(MODEL)
 
 target/model/installed: model/requirements.txt
 	python3 -m venv target/model

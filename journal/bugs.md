@@ -171,7 +171,7 @@ simulator had found another survivor that kept silent; no story had harmed a sur
 wrong answer. That is worth only so much: the same reading missed two bugs close by that the simulator found at that time,
 a genuine slice on a stale branch and that other survivor.
 
-What S9 lacked was evidence. It was not in the model (now `model/shares.py`), and three of its guards had no
+What S9 lacked was evidence. It was not in the model at first, and three of its guards had no
 story or test of their own: that an overflow is a bad block (`chain/tests/chain/forgeries.rs`), that a block which does
 more than move money has its ancestors checked (`forgery.rs`), and that survivors leave a forgery out of their testimony
 (`governed/rescue.rs`; without that check, the theft in it becomes final).

@@ -28,15 +28,16 @@ Each had one core of a busy machine. None found a fault. To see that `liars` can
 (S5): its fourth input gave two final blocks. The last three are slow, so theirs are small samples; `liars` was still
 reaching new code when it stopped, and `government` plays no rescue. At `524a0e4` each ran for 120 s more, and found nothing.
 
-## The model of epochs and restarts (`model/epochs.py`)
+## The model of epochs and restarts
+
+[A proof](proof.md) has since replaced this bounded model.
 
 We extended the solver's model rather than search the states of the real `VotingState`: five honest validators over two
 epochs of three views looked too many to enumerate, though we did not try. A restart is a second process with the same key,
 which begins on an earlier state of the first and may sign only as R2 or R3 allow. That covers empty and old disks alike,
 and lets both sign in one view, which a model that merely resets a validator cannot.
 
-All 11 weakenings fork within 3 s each. The real rules do not, with two epochs of 3 views and 2 blocks (25 s, in
-`make test`), of 4 views and 2 blocks (264 s), or of 3 views and 3 blocks (473 s). It has one restart, between two
+All 11 weakenings fork within 3 s each. The real rules do not, with two epochs of 3 views and 2 blocks (25 s), of 4 views and 2 blocks (264 s), or of 3 views and 3 blocks (473 s). It has one restart, between two
 views, and the same committee in both epochs; a change of seat and a rescue are not in it.
 
 ## Sieges (`crates/lab/tests/runs/{floods,machines}.rs`)

@@ -29,9 +29,9 @@ others had to be worked out, with the rule by which a new view chooses its start
 
 ## How we know
 
-Arguments like these have been wrong in print, so `model/quorums.py` asks an SMT solver for any run in which two
-conflicting blocks are final. `make model` runs it. A check that finds nothing proves little by itself, so it also
-weakens the rules in 16 ways and demands a fork from each, and demands that the real rules can finalize by both paths.
+Arguments like these have been wrong in print, so a bounded model asked an SMT solver for any run in which two
+conflicting blocks are final. [A proof](proof.md) has since replaced it. A check that finds nothing proves little by itself, so it also
+weakened the rules in 16 ways and demanded a fork from each, and demanded that the real rules can finalize by both paths.
 
 | Bounds | The real rules | 16 weakenings |
 |---|---|---|
@@ -40,8 +40,8 @@ weakens the rules in 16 ways and demands a fork from each, and demands that the 
 | 3 views, chains of 3 | no fork, 488 s | all fork |
 
 Two views are not enough to test with: at that bound "no opening round", "7 opens count as fast" and "locks ranked by
-height" all look safe. So the script refuses fewer than three.
+height" all look safe. So the script refused fewer than three.
 
-**What it does not cover.** It is bounded, and of one epoch. It models the rules and not the Rust (`model/weaken.py`
-makes the weakenings in the code). It says nothing of liveness or restarts (the L and R rules), except that one
+**What it did not cover.** It was bounded, and of one epoch. It modelled the rules and not the Rust (`model/weaken.py`
+makes the weakenings in the code). It said nothing of liveness or restarts (the L and R rules), except that one
 validator who forgets, beside two liars, forks a shard.

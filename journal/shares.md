@@ -46,6 +46,6 @@ The lab's checker verifies what clients sent against the log, and would see it.
 
 **How it is checked.** `protocol`'s tests try every set of liars and signers. `forgery.rs` has the stories, and
 `model/weaken.py` shows that they catch each of seven checks left out. The simulator has a liar that leads forged blocks
-as far as they go. `model/shares.py` lets any block hold forgeries in any third, and asks the solver for a run in which
+as far as they go. A bounded model, since deleted, let any block hold forgeries in any third, and asked the solver for a run in which
 one is final, or two final blocks conflict. With chains of 2 there is none within 3 views (14 s) or 4 (637 s, on a full
 machine), and there is one under each of nine weakenings.
