@@ -34,6 +34,38 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'ridgeline_final_time_seconds{shard="1", instance="1-0"}', values: 31536000x60 }
+      - { series: 'ridgeline_final_time_seconds{shard="1", instance="1-1"}', values: 0+60x9 31536600+60x50 }
+      - { series: 'ridgeline_final_time_seconds{shard="1", instance="1-2"}', values: 0+60x60 }
+    alert_rule_test:
+      - { alertname: ShardHasWrongTime, eval_time: 9m }
+      - alertname: ShardHasWrongTime
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: page, shard: "1" }
+            exp_annotations:
+              summary: The newest block of shard 1 is not dated now
+              runbook: docs/runbooks.md#a-shard-has-the-wrong-time
+
+  - interval: 1m
+    input_series:
+      - { series: 'ridgeline_refusing_transfers{shard="1", instance="1-0"}', values: 1x60 }
+      - { series: 'ridgeline_refusing_transfers{shard="1", instance="1-1"}', values: 1x60 }
+      - { series: 'ridgeline_refusing_transfers{shard="1", instance="1-2"}', values: 1x60 }
+      - { series: 'ridgeline_refusing_transfers{shard="1", instance="1-3"}', values: 1x60 }
+      - { series: 'ridgeline_refusing_transfers{shard="1", instance="1-4"}', values: 0x9 1x50 }
+    alert_rule_test:
+      - { alertname: ShardRefusesTransfers, eval_time: 9m }
+      - alertname: ShardRefusesTransfers
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: page, shard: "1" }
+            exp_annotations:
+              summary: Shard 1 refuses fresh transfers
+              runbook: docs/runbooks.md#a-shard-refuses-transfers
+
+  - interval: 1m
+    input_series:
       - { series: 'ridgeline_governance_slow{shard="gov", of="0"}', values: 0x60 }
       - { series: 'ridgeline_governance_slow{shard="gov", of="1"}', values: 0x9 1x50 }
     alert_rule_test:

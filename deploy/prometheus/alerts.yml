@@ -17,6 +17,21 @@ groups:
         annotations:
           summary: "Shard {{ $labels.of }} finalizes nothing"
           runbook: docs/runbooks.md#a-shard-has-no-quorum
+      # The median, so that two liars can neither raise nor hide it. Wrong clocks may also stop the blocks altogether.
+      - alert: ShardHasWrongTime
+        expr: abs(quantile by (shard) (0.5, ridgeline_final_time_seconds - timestamp(ridgeline_final_time_seconds))) > 20
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "The newest block of shard {{ $labels.shard }} is not dated now"
+          runbook: docs/runbooks.md#a-shard-has-the-wrong-time
+      - alert: ShardRefusesTransfers
+        expr: sum by (shard) (ridgeline_refusing_transfers) >= 5
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Shard {{ $labels.shard }} refuses fresh transfers"
+          runbook: docs/runbooks.md#a-shard-refuses-transfers
       - alert: ShardSlow
         expr: max by (of) (ridgeline_governance_slow) == 1
         for: 1m

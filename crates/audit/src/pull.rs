@@ -31,7 +31,9 @@ enum Failure {
     Silent(#[from] Unknown),
     #[error(transparent)]
     Bad(#[from] BadSnapshot),
-    #[error("its newest block is {0} s old; the shard has stalled, or this machine's clock is wrong")]
+    #[error(
+        "its newest block is dated {0} s from now; the shard has stalled, or its clocks or this machine's are wrong"
+    )]
     Old(u64),
     #[error("it has not heard yet that another shard has retired")]
     Uninformed,
@@ -123,7 +125,7 @@ async fn from_one(
     let head = source.part(shard, seat, PartId { height: Height(0), index: 0 }).await?;
     let mut restore = compute(move || Restore::begin(genesis, shard, &head, &Zip215)).await?;
     let header = restore.header().ok_or(Failure::NoFinalBlock)?;
-    let age = asked_at.since(header.time);
+    let age = asked_at.distance(header.time);
     if age > MAX_AGE {
         return Err(Failure::Old(age.as_secs()));
     }

@@ -165,9 +165,10 @@ async fn a_credit_without_a_debit_is_caught() {
     pay(&mut fork, 70);
     deliver(&fork, &mut b);
     let first = cut(&a);
-    grow(&mut a, 60, None);
+    grow(&mut a, 35, None);
+    let now = fixtures::START + Duration::from_secs(18);
 
-    let report = world.audit(world.network(&[first, cut(&a)], &[cut(&b)])).await.unwrap();
+    let report = world.audit(Served { now, ..world.network(&[first, cut(&a)], &[cut(&b)]) }).await.unwrap();
 
     assert_eq!(report.discrepancies, [Discrepancy::CreditWithoutDebit { from: A, to: B, sent: 0, received: 1 }]);
 }
@@ -192,6 +193,8 @@ async fn false_and_old_snapshots_are_passed_over() {
     let report = world.audit(Served { liars: 6, ..served.clone() }).await.unwrap();
     assert_eq!((report.is_balanced(), report.balances), (true, 2000));
     assert_eq!(world.audit(Served { liars: 7, ..served.clone() }).await.unwrap_err().shard, A);
-    let later = Served { now: fixtures::START + Duration::from_secs(600), ..served };
-    assert!(world.audit(later).await.unwrap_err().to_string().contains("600 s old"));
+    let later = Served { now: fixtures::START + Duration::from_secs(600), ..served.clone() };
+    assert!(world.audit(later).await.unwrap_err().to_string().contains("600 s from now"));
+    let earlier = Served { now: fixtures::START - Duration::from_secs(600), ..served };
+    assert!(world.audit(earlier).await.unwrap_err().to_string().contains("600 s from now"));
 }

@@ -2,7 +2,7 @@
 
 use crate::backlog::Backlog;
 use crate::machine::Machine;
-use crate::memory::Memory;
+use crate::memory::{Horizon, Memory};
 use crate::state::State;
 use crate::streams::Streams;
 use crate::{Acknowledged, BadOpening, Executed, Recalled};
@@ -11,9 +11,9 @@ use ledger::{Account, Ledger, Version, opening};
 use protocol::merkle::Frontier;
 use protocol::wire::Refusal;
 use protocol::{
-    Address, AlreadyChecked, Amount, Block, BlockId, Bucket, Certificate, Committee, Directory, Epoch, FinalHeader,
-    Genesis, Hash, Height, Introduction, Lineage, Link, Route, ShardId, StreamCounts, Succession, Time, Transfer,
-    TransferId, Verified, Warrant,
+    Address, AlreadyChecked, Amount, Block, BlockId, Bucket, Certificate, ClosedExpiries, Committee, Directory, Epoch,
+    FinalHeader, Genesis, Hash, Height, Introduction, Lineage, Link, Route, ShardId, StreamCounts, Succession, Time,
+    Transfer, TransferId, Verified, Warrant,
 };
 use std::collections::BTreeMap;
 use std::fmt;
@@ -105,7 +105,7 @@ impl Chain {
             directory,
             committee: Arc::new(committee),
             rejoins: Default::default(),
-            first_remembered: id.height.next(),
+            horizon: Horizon::at_genesis(genesis.time),
             history: Frontier::from_iter([id.hash]),
         };
         let (roots, time) = (state.seal(), genesis.time);
@@ -198,7 +198,7 @@ impl Chain {
 
     fn advance(&mut self, child: &Arc<Executed>) {
         self.memory.push(child.id.hash, child.minutes.clone().expect("only the genesis has no header"));
-        self.memory.forget_before(child.state.first_remembered);
+        self.memory.forget_before(child.state.horizon.first_remembered);
         let new_peers = child.state.streams.peers().skip(self.backlogs.len());
         self.backlogs.extend(new_peers.map(|_| Backlog::after(&Frontier::default())));
         for (to, entry) in &child.sent {
@@ -285,7 +285,12 @@ impl Chain {
 
     /// The final blocks from this height on are remembered. The genesis has no header, and never is.
     pub fn first_remembered(&self) -> Height {
-        self.tip.state.first_remembered
+        self.tip.state.horizon.first_remembered
+    }
+
+    /// M3: the expiries that this shard refuses for ever.
+    pub fn closed_expiries(&self) -> &ClosedExpiries {
+        &self.tip.state.horizon.closed
     }
 
     /// M3: looks among final blocks only.
@@ -293,8 +298,9 @@ impl Chain {
         self.memory.recall(id)
     }
 
-    /// Whether a child of the tip at `time` could execute the transfer, if it is signed and new.
-    pub fn admit(&self, transfer: &Transfer, time: Time) -> Result<(), Refusal> {
+    /// Whether a leader with this clock could execute the transfer in a child of the tip, if it is signed and new.
+    pub fn admit(&self, transfer: &Transfer, clock: Time) -> Result<(), Refusal> {
+        let time = clock.for_child_of(self.tip.time);
         if self.has_state { self.tip.state.admit(transfer, time).map(drop) } else { Err(Refusal::NotReady) }
     }
 

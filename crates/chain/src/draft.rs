@@ -57,10 +57,10 @@ impl Draft<'_> {
 }
 
 impl Chain {
-    /// Begins a child of `parent`, at `time` or at the parent's if that is later (L6).
+    /// Begins a child of `parent`, at the time of `clock`, or at the parent's if that is a little later (L6).
     /// Panics unless `parent` can have children: see [`Chain::execute`].
-    pub fn draft(&self, parent: &Executed, time: Time, proposer: Seat) -> Draft<'_> {
-        let execution = Execution::begin(self, parent, time.max(parent.time))
+    pub fn draft(&self, parent: &Executed, clock: Time, proposer: Seat) -> Draft<'_> {
+        let execution = Execution::begin(self, parent, clock.for_child_of(parent.time))
             .unwrap_or_else(|why| panic!("cannot draft a child of {parent:?}: {why}"));
         let body = Body { proposer, entries: Vec::new() };
         Draft { execution, bytes: encoded_len(&body), body }

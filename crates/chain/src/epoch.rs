@@ -52,7 +52,8 @@ impl Rejoins {
 
     pub fn admit(&self, seat: Seat, time: Time) -> Result<(), Rejected> {
         match self.last(seat) {
-            Some(last) if time.since(last.time) < last.interval() => Err(Rejected::TooSoon),
+            // L6: a rejoin that is dated in the future must not hold the seat back until then.
+            Some(last) if time.distance(last.time) < last.interval() => Err(Rejected::TooSoon),
             _ => Ok(()),
         }
     }
@@ -63,7 +64,8 @@ impl Rejoins {
     }
 
     pub fn record(&mut self, rejoin: &Rejoin, time: Time) {
-        let forgiven_at = self.last(rejoin.seat).map_or(time, |last| last.forgiven_at.max(time)) + FORGIVEN_AFTER;
+        let unforgiven = self.last(rejoin.seat).map(|last| last.forgiven_at.since(time.max(last.time)));
+        let forgiven_at = time + unforgiven.unwrap_or_default() + FORGIVEN_AFTER;
         self.0[rejoin.seat.index()] = Some(Rejoined { epoch: rejoin.epoch, nonce: rejoin.nonce, time, forgiven_at });
     }
 }

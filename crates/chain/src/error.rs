@@ -25,7 +25,7 @@ pub enum Rejected {
         "the slice starts above the cursor, follows from blocks that this branch lacks, or its sender has just changed"
     )]
     Gap,
-    /// A rejoin of a seat that has just rejoined, or a handover from a later time than the block's (G2).
+    /// A rejoin of a seat that has just rejoined.
     #[error("it cannot go in a block of so early a time")]
     TooSoon,
     #[error("{0}")]
@@ -50,7 +50,7 @@ pub enum BadBlock {
     Detached,
     #[error("its parent ends an epoch, and is not final yet")]
     EpochEnded,
-    #[error("its time is before its parent's")]
+    #[error("its time is a little before its parent's")]
     TimeGoesBack,
     #[error("it has more entries or bytes than a block may")]
     TooLarge,

@@ -64,6 +64,11 @@ impl Executed {
         self.time
     }
 
+    /// M3: the block's time, without the jumps that are still on probation.
+    pub fn steady_time(&self) -> Time {
+        self.state.horizon.clock.time()
+    }
+
     pub fn ends_epoch(&self) -> bool {
         self.minutes.as_ref().is_some_and(|minutes| minutes.header.successor.is_some())
     }

@@ -116,7 +116,7 @@ impl<'a> Execution<'a> {
         if parent.ends_epoch() && !branch.is_empty() && charter.is_none() {
             return Err(BadBlock::EpochEnded);
         }
-        if time < parent.time {
+        if !time.may_follow(parent.time) {
             return Err(BadBlock::TimeGoesBack);
         }
         let mut execution = Self {
@@ -133,6 +133,7 @@ impl<'a> Execution<'a> {
             seating: None,
             reintroduced: Vec::new(),
         };
+        execution.advance_horizon(parent.time);
         execution.open_duties();
         if let Some(charter) = charter {
             execution.state.seat(charter.committee.clone());
@@ -171,11 +172,10 @@ impl<'a> Execution<'a> {
 
     pub fn screen<'e>(&self, entry: Vetted<'e>) -> Result<Screened<'e>, Rejected> {
         match entry {
-            // M3: a validator with an older tip remembers more, but only of what `admit` refuses as past its grace.
+            // M3: a validator with an older tip remembers more, but only of what `admit` refuses as closed.
             Checked::Transfer(id, _) if self.has_executed(&id) => Err(Rejected::Duplicate),
             Checked::Transfer(id, transfer) => Ok(Checked::Transfer(id, self.state.admit(transfer, self.time)?)),
             Checked::Slice(slice) if self.reintroduced.contains(&slice.sender()) => Err(Rejected::Gap),
-            Checked::Slice(slice) if slice.not_before() > self.time => Err(Rejected::TooSoon),
             Checked::Slice(slice) => {
                 self.state.streams.admit(slice)?;
                 self.state.is_ready_for(slice).map(|()| Checked::Slice(slice))
@@ -229,16 +229,6 @@ impl<'a> Execution<'a> {
         }
     }
 
-    /// M3: blocks are forgotten oldest first, each once all its transfers are past their grace.
-    fn first_remembered(&self) -> Height {
-        let minutes = |height: u64| match height.checked_sub(self.chain.tip().id.height.0 + 1) {
-            Some(above) => &*self.branch[above as usize].minutes,
-            None => self.chain.memory.minutes(Height(height)).expect("the tip remembers all that its descendants do"),
-        };
-        let mut ancestors = self.state.first_remembered.0..self.height().0;
-        ancestors.find(|&height| minutes(height).is_needed_at(self.time)).map_or(self.height(), Height)
-    }
-
     /// Returns the header apart, for the caller to make or to check the block.
     pub fn finish(mut self, proposer: Seat, body: Hash) -> (Header, Executed) {
         self.close();
@@ -270,7 +260,7 @@ impl<'a> Execution<'a> {
     /// After the last entry.
     pub fn close(&mut self) {
         self.close_duties();
-        self.state.first_remembered = self.first_remembered();
+        self.forget();
     }
 
     pub fn into_executed(self, minutes: Minutes, roots: Option<StateRoots>) -> Executed {

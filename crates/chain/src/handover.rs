@@ -3,7 +3,9 @@
 
 use crate::execution::Execution;
 use ledger::Account;
-use protocol::{Bucket, Confirmation, GRACE, Generation, Parcel, Record, Route, Run, Settlement, ShardId, StreamEntry};
+use protocol::{
+    Bucket, Confirmation, Generation, Height, Parcel, Record, Route, Run, Settlement, ShardId, StreamEntry,
+};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -20,22 +22,27 @@ impl Execution<'_> {
         }
         Arc::make_mut(&mut self.state.duties).is_passing_on = true;
         let memory = self.remembered(run);
+        let closed = self.state.horizon.closed.clone();
         let accounts = accounts.chunks(Parcel::MOST_ACCOUNTS).map(|some| Parcel::Accounts(some.to_vec()));
         let memory = memory.chunks(Parcel::MOST_SETTLEMENTS).map(|some| Parcel::Memory(some.to_vec()));
-        for parcel in accounts.chain(memory).chain([Parcel::Title { time: self.time, buckets }]) {
+        for parcel in accounts.chain(memory).chain([Parcel::Title { closed, buckets }]) {
             self.state.streams.send(to, StreamEntry::Parcel(Box::new(parcel)));
         }
     }
 
-    /// M3: the buckets' settlements that are within their grace, oldest first. Every validator remembers all of those,
-    /// wherever its tip is. A bucket that has been here before has brought some of them a second time.
-    fn remembered(&self, run: Run) -> Vec<Settlement> {
-        let blocks = self.chain.memory.newest_first().rev().chain(self.branch.iter().map(|trace| &trace.minutes));
+    /// M3: the buckets' remembered settlements that are within their grace, oldest first. The expiries of the rest are
+    /// closed. A bucket that has been here before has brought some of them a second time.
+    fn remembered(&mut self, run: Run) -> Vec<Settlement> {
+        let blocks =
+            (self.state.horizon.first_remembered.0..).map_while(|height| self.remembered_block(Height(height)));
         let records = blocks.flat_map(|minutes| &minutes.records).chain(&self.records);
         let mut seen = BTreeSet::new();
-        let is_needed =
-            |it: &Settlement| run.contains(it.bucket) && self.time <= it.expiry + GRACE && seen.insert(it.id);
-        records.map(|Record::Settlement(settlement)| *settlement).filter(is_needed).collect()
+        let mut settlements: Vec<_> = records
+            .map(|Record::Settlement(settlement)| *settlement)
+            .filter(|settlement| run.contains(settlement.bucket) && seen.insert(settlement.id))
+            .collect();
+        settlements.retain(|settlement| !self.state.horizon.release(settlement, self.time));
+        settlements
     }
 
     pub(crate) fn take_in(&mut self, parcel: &Parcel) {
@@ -49,7 +56,10 @@ impl Execution<'_> {
                 self.transfers.extend(settlements.iter().map(|settlement| settlement.id));
                 self.records.extend(settlements.iter().copied().map(Record::Settlement));
             }
-            Parcel::Title { buckets, .. } => {
+            Parcel::Title { closed, buckets } => {
+                let horizon = &mut self.state.horizon;
+                let now = horizon.elapsed_until(self.time);
+                closed.ranges().for_each(|expiries| horizon.closed.close(expiries, now));
                 for (bucket, owners) in buckets {
                     version.rearrange(|ledger| ledger.take_title(*bucket, owners));
                     Arc::make_mut(&mut self.state.duties).departed.remove(bucket);

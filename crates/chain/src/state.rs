@@ -1,14 +1,15 @@
-//! All that a block's execution reads and changes, but for the memory of M3. Clones share nearly everything.
+//! All that a block's execution reads and changes, but for the records that M3 remembers. Clones share nearly everything.
 
 use crate::Acknowledged;
 use crate::duties::Duties;
 use crate::epoch::Rejoins;
 use crate::machine::{Admitted, Machine, Outbox};
+use crate::memory::Horizon;
 use crate::streams::Streams;
 use ledger::Account;
 use protocol::merkle::Frontier;
 use protocol::wire::Refusal;
-use protocol::{Committee, Directory, Domain, Hash, Height, StateRoots, StreamCounts, Time, Timing, Transfer};
+use protocol::{Committee, Directory, Domain, Hash, StateRoots, StreamCounts, Time, Timing, Transfer};
 use std::sync::Arc;
 
 #[derive(Clone)]
@@ -23,8 +24,8 @@ pub(crate) struct State {
     /// The one that signs the next block.
     pub committee: Arc<Committee>,
     pub rejoins: Rejoins,
-    /// M3: the oldest block whose records are remembered. It is certified so that a snapshot cannot leave any out.
-    pub first_remembered: Height,
+    /// M3: what is remembered, and what is refused instead.
+    pub horizon: Horizon,
     /// The hashes of all blocks so far, from the genesis.
     pub history: Frontier,
 }
@@ -38,6 +39,7 @@ impl State {
         let generation = self.machine.ledger().and_then(|ledger| ledger.generation(payer.bucket()));
         let generation = generation.ok_or_else(|| Refusal::Moved(owner(&payer)))?;
         match transfer.timing(time) {
+            _ if self.horizon.closed.contains(transfer.expiry) => Err(Refusal::PastGrace),
             Timing::Early => Err(Refusal::TooEarly),
             Timing::PastGrace => Err(Refusal::PastGrace),
             Timing::Live if self.streams.is_backed_up(owner(&payee)) => Err(Refusal::Busy),
@@ -64,17 +66,17 @@ impl State {
             machine: self.machine.seal(),
             counts: StreamCounts::hash_table(&self.streams.table()),
             directory: *self.directory_hash.get_or_insert_with(|| self.directory.hash()),
-            bookkeeping: bookkeeping(self.first_remembered, &self.rejoins, &self.duties, &self.streams.books()),
+            bookkeeping: bookkeeping(&self.horizon, &self.rejoins, &self.duties, &self.streams.books()),
         }
     }
 }
 
 /// `peers` are each one's committee and what it has acknowledged, by slot.
 pub(crate) fn bookkeeping(
-    first_remembered: Height,
+    horizon: &Horizon,
     rejoins: &Rejoins,
     duties: &Duties,
     peers: &[(Hash, Acknowledged)],
 ) -> Hash {
-    Hash::of(Domain::Bookkeeping, &(first_remembered, rejoins, duties, peers))
+    Hash::of(Domain::Bookkeeping, &(horizon, rejoins, duties, peers))
 }

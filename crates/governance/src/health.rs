@@ -64,7 +64,7 @@ impl Governance {
     /// Whether a block of that time may hold the report, if it is signed.
     pub fn would_hear(&self, health: &Health, time: Time) -> bool {
         let key = &health.validator;
-        let timely = time.since(health.time).max(health.time.since(time)) <= CLOCK_TOLERANCE;
+        let timely = time.distance(health.time) <= CLOCK_TOLERANCE;
         timely
             && match self.reports.get(key) {
                 Some(last) => {

@@ -47,7 +47,7 @@ pub struct Governance {
     sites: BTreeMap<PublicKey, String>,
     /// Of the latest block.
     time: Time,
-    /// When governance itself last came back from a stall. What it has not heard meanwhile is nobody's fault.
+    /// When governance itself last came back from a stall, or its time jumped. What it has not heard meanwhile is nobody's fault.
     resumed_at: Time,
     /// When the operators last ended a pause.
     unpaused_at: Time,
@@ -105,8 +105,12 @@ impl Governance {
     /// The block's entries come between this and [`Self::end_block`].
     pub fn begin_block(&mut self, time: Time) {
         let last = std::mem::replace(&mut self.time, time);
-        if self.has_passed(self.policy.report_life_ms, last) {
+        if time < last || self.has_passed(self.policy.report_life_ms, last) {
             self.resumed_at = time;
+        }
+        if time < last {
+            // Their dates would hold every newer report back.
+            self.reports.clear();
         }
     }
 
@@ -167,11 +171,12 @@ impl Governance {
 
     /// Whether governance has been watching for that long since.
     fn has_watched(&self, span_ms: u32, since: Time) -> bool {
-        self.has_passed(span_ms, since.max(self.resumed_at))
+        self.has_passed(span_ms, since) && self.has_passed(span_ms, self.resumed_at)
     }
 
+    /// L6: block time may have gone back. What is dated far in the future then counts as long ago, and delays nothing.
     fn has_passed(&self, span_ms: u32, since: Time) -> bool {
-        self.time.since(since) >= Duration::from_millis(span_ms.into())
+        self.time.distance(since) >= Duration::from_millis(span_ms.into())
     }
 
     /// G1: changes the original, and every shard's copy after it.

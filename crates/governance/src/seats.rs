@@ -157,6 +157,8 @@ impl Governance {
     pub(crate) fn forget_those_who_left(&mut self) {
         while let Some(first) = self.directory.notices.leaving.first()
             && self.has_passed(LEAVING_MS, self.retired_keys[&first.key])
+            // If it was a jump of the clocks that made the hour pass, the validator still gets time to hear.
+            && self.has_passed(self.policy.dead_after_ms, self.resumed_at)
         {
             self.change(Change::Forget(first.key));
         }

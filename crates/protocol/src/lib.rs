@@ -5,8 +5,10 @@
 
 mod address;
 mod block;
+mod block_time;
 mod certificate;
 mod charter;
+mod closed_expiries;
 pub mod codec;
 mod command;
 mod committee;
@@ -38,8 +40,10 @@ pub mod wire;
 
 pub use address::{Address, AddressError, Place};
 pub use block::{Block, BlockId, Body, Entry, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Rejoin, StateRoots};
+pub use block_time::{CLOCK_TOLERANCE, MIN_SETBACK};
 pub use certificate::{Ballot, Certificate, Equivocation, Kind, Statement, Strength};
 pub use charter::{Bulletin, Charter, Warrant};
+pub use closed_expiries::ClosedExpiries;
 pub use command::{Action, Command, SignedCommand};
 pub use committee::{BACKING, Committee, FAULTS, Member, QUORUM, SEATS, Scope};
 pub use constitution::{Constitution, Operators, Policy};

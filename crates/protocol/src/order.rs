@@ -2,8 +2,8 @@
 //! takes effect exactly once, and waits for a shard that has stalled.
 
 use crate::{
-    Address, Amount, Bucket, Committee, Generation, HistoryRoot, Member, PublicKey, Run, SEATS, Seat, Settlement,
-    ShardId, Time,
+    Address, Amount, Bucket, ClosedExpiries, Committee, Generation, HistoryRoot, Member, PublicKey, Run, SEATS, Seat,
+    Settlement, ShardId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -40,8 +40,8 @@ pub enum Parcel {
     Memory(Vec<Settlement>),
     /// The last parcel. Only now does the receiver serve the buckets.
     Title {
-        /// Of the block that handed them over. In a block of an earlier time, a forgotten transfer could run again.
-        time: Time,
+        /// M3: these cover every transfer of the buckets that has run and is in no `Memory`. The receiver closes them too.
+        closed: ClosedExpiries,
         /// Each with all its owners, of which the receiver is the last.
         buckets: Vec<(Bucket, Vec<ShardId>)>,
     },

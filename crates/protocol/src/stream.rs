@@ -4,7 +4,7 @@ use crate::error::require;
 use crate::merkle::Proof;
 use crate::{
     Address, Amount, Change, Check, Committee, Confirmation, Domain, Epoch, FinalHeader, Hash, Invalid, Order, Parcel,
-    ShardId, Succession, Time,
+    ShardId, Succession,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -104,15 +104,6 @@ impl Slice {
     /// The positions of its entries in the stream.
     pub fn span(&self) -> std::ops::Range<u64> {
         self.entries_proof.start..self.entries_proof.start.saturating_add(self.entries.len() as u64)
-    }
-
-    /// G2: the earliest time of a block that may apply it.
-    pub fn not_before(&self) -> Time {
-        let time = |entry: &StreamEntry| match entry {
-            StreamEntry::Parcel(parcel) if let Parcel::Title { time, .. } = **parcel => Some(time),
-            _ => None,
-        };
-        self.entries.iter().filter_map(time).max().unwrap_or_default()
     }
 
     /// Checks all but the signatures, and returns those for the caller's batch, with the sender's latest committee.

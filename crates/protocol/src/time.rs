@@ -19,6 +19,10 @@ macro_rules! microseconds {
             pub fn since(self, earlier: Self) -> Duration {
                 Duration::from_micros(self.0.saturating_sub(earlier.0))
             }
+
+            pub fn distance(self, other: Self) -> Duration {
+                Duration::from_micros(self.0.abs_diff(other.0))
+            }
         }
 
         impl Add<Duration> for $name {

@@ -8,10 +8,6 @@ use crate::pacer::Pacer;
 use crate::relay::Relay;
 use consensus::Replica;
 use protocol::{AlreadyChecked, Entry, Moment, Now, Rejoin, SEATS, Verifier};
-use std::time::Duration;
-
-/// G2: how far a block's time is put ahead of our clock for a handover from a shard whose clock is ahead.
-const MOST_TIME_RAISED: Duration = Duration::from_secs(2);
 
 pub struct Proposer {
     pub pacer: Pacer,
@@ -62,8 +58,7 @@ impl Proposer {
         desk.pool.throttle(self.pacer.is_congested(replica));
         let (Some(parent), Some(seat)) = (replica.next_parent(blocks), replica.seat()) else { return };
         let chain = blocks.chain();
-        let time = relay.arrivals.not_before(chain, verifier, now).min(now.time + MOST_TIME_RAISED);
-        let mut draft = chain.draft(chain.get(&parent.hash).expect("the next parent is held"), time, seat);
+        let mut draft = chain.draft(chain.get(&parent.hash).expect("the next parent is held"), now.time, seat);
 
         // Credits go first, so that the block's own transfers can spend them.
         relay.add_arrivals(&mut draft, chain, verifier, now.moment, out);

@@ -30,7 +30,7 @@ export class BalanceRead {
     private readonly account: Address,
     private readonly seen: ReadToken,
     private readonly trust: Trust,
-    private readonly isTooOld: (millis: number) => boolean,
+    private readonly isStale: (millis: number) => boolean,
   ) {
     this.#token = new ReadToken().merge(seen);
   }
@@ -54,8 +54,8 @@ export class BalanceRead {
   async #freshReading(path: string, gateway: Gateway): Promise<Reading> {
     const answer = await gateway.ask(path, { readToken: this.#token.toString() });
     const reading = await this.trust.reading(answer.bytes("reading"), gateway);
-    if (this.isTooOld(millisOf(reading.at.header.time))) {
-      throw new Unknown("stale", "the reading is too old, or this machine's clock is ahead");
+    if (this.isStale(millisOf(reading.at.header.time))) {
+      throw new Unknown("stale", "the reading is too old, or this machine's clock or the shard's is wrong");
     }
     if (!this.#token.isCoveredBy(reading)) throw new Unknown("stale", "the reading lacks what the read token has seen");
     return reading;

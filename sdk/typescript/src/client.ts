@@ -27,7 +27,7 @@ export type Payment =
 export interface Options extends GatewayOptions {
   /** What an earlier run, or another client, has seen. */
   readToken?: ReadToken;
-  /** Q4: a balance is refused if its header is older than this: 10 s unless given. */
+  /** Q4: a balance is refused if its header is older than this, or as far in the future: 10 s unless given. */
   maxHeaderAgeMs?: number;
   /** The calendar, as `Date.now` gives it. */
   now?: () => number;
@@ -89,8 +89,8 @@ export class Client {
 
   /** A proven, recent balance that includes all that the read token has seen. Throws `Unknown` if there is none. */
   async balance(account: Address, patience: Patience = {}): Promise<Balance> {
-    const isTooOld = (millis: number) => this.#now() - millis > this.#maxHeaderAgeMs;
-    const read = new BalanceRead(parseAddress(account), this.readToken, this.#trust, isTooOld);
+    const isStale = (millis: number) => Math.abs(this.#now() - millis) > this.#maxHeaderAgeMs;
+    const read = new BalanceRead(parseAddress(account), this.readToken, this.#trust, isStale);
     return this.#gateways.persist(patience, (gateway) => read.attempt(gateway));
   }
 

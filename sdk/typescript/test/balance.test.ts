@@ -43,6 +43,7 @@ test("a balance must be the account's, recent, and as far on as the token", asyn
   assert.equal(await after({}), 250n);
   assert.equal(await after({ counts: { 0: [9n, 4n] } }), "stale");
   assert.equal(await after({ ageMs: 10_001 }), "stale");
+  assert.equal(await after({ ageMs: -10_001 }), "stale");
   assert.equal(await after({ height: 99n }, afterReading({ shard: 1, height: 100n })), "stale");
   assert.equal(await after({}, afterReading({ shard: 0, counts: { 1: [0n, 1n] } })), "stale");
   assert.equal(

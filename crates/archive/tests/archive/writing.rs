@@ -53,8 +53,8 @@ fn a_run_longer_than_a_shards_memory_still_gives_receipts() {
     let mut world = World::new();
     let mut books = Books::in_sqlite(&world);
     let first = world.pay(0, 1, 5, "");
-    for _ in 0..3 {
-        world.time += Duration::from_secs(3600);
+    for _ in 0..25 {
+        world.time += Duration::from_secs(4);
         world.deliver();
     }
     assert!(world.receipt(first.settlement.position.shard, &first.transfer).is_none());

@@ -1,7 +1,7 @@
 //! What is remembered of one block: its header and its records, but not its body.
 
 use protocol::merkle::{Frontier, Log, Proof};
-use protocol::{GRACE, Hash, Header, Record, Settlement, Time};
+use protocol::{GRACE, Hash, Header, MAX_LIFETIME, Record, Settlement, Time};
 
 /// The root of each run of this many records is kept, so that proving one resend does not hash a whole large block
 /// again. It is a power of two, so each run is a subtree of the block's log.
@@ -26,9 +26,9 @@ impl Minutes {
         Self { header, records: records.as_slice().into(), run_roots, last_expiry }
     }
 
-    /// M3: whether a block of that time could still execute one of its transfers, were it forgotten.
-    pub fn is_needed_at(&self, time: Time) -> bool {
-        time <= self.last_expiry + GRACE
+    /// M3: when the grace of its transfers ends, but for any whose expiry was too far ahead to execute in this block.
+    pub fn due(&self) -> Time {
+        self.last_expiry.min(self.header.time + MAX_LIFETIME) + GRACE
     }
 
     pub fn settlement(&self, record: usize) -> &Settlement {

@@ -3,10 +3,16 @@
 //! They need no tree of their own. Each is under its block's header, and each header is in the history of every later
 //! one, so the newest certificate proves them all.
 
+mod forgetting;
 mod index;
 mod minutes;
+mod steady_clock;
 
+pub(crate) use forgetting::Horizon;
+pub use forgetting::MAX_RENEWED;
 pub(crate) use minutes::Minutes;
+use steady_clock::SteadyClock;
+pub use steady_clock::{MAX_STEP, PROBATION};
 
 use index::Index;
 use protocol::merkle::{Frontier, Log};
@@ -54,9 +60,9 @@ impl Memory {
         self.history.forget_before(height.0);
     }
 
-    pub fn minutes(&self, height: Height) -> Option<&Minutes> {
+    pub fn minutes(&self, height: Height) -> Option<&Arc<Minutes>> {
         let at = height.0.checked_sub(self.history.kept().start)?;
-        self.blocks.get(at as usize).map(|(_, minutes)| &**minutes)
+        self.blocks.get(at as usize).map(|(_, minutes)| minutes)
     }
 
     pub fn newest_first(&self) -> impl DoubleEndedIterator<Item = &Arc<Minutes>> {

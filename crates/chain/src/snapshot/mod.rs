@@ -15,7 +15,7 @@ use crate::backlog::Entries;
 use crate::duties::Duties;
 use crate::epoch::Rejoins;
 use crate::machine::Machine;
-use crate::memory::Minutes;
+use crate::memory::{Horizon, Minutes};
 use crate::state::State;
 use crate::{Acknowledged, Chain};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -43,7 +43,7 @@ struct Head {
     tip: Tip,
     roots: StateRoots,
     directory: Arc<Directory>,
-    first_remembered: Height,
+    horizon: Horizon,
     rejoins: Rejoins,
     duties: Arc<Duties>,
     /// By slot.
@@ -209,7 +209,7 @@ impl Snapshot {
             tip: self.0.tip.clone(),
             roots: roots.clone(),
             directory: state.directory.clone(),
-            first_remembered: state.first_remembered,
+            horizon: state.horizon.clone(),
             rejoins: state.rejoins.clone(),
             duties: state.duties.clone(),
             peers: peers.collect(),

@@ -171,7 +171,7 @@ impl Restore {
     fn add_block(&mut self, header: Header, records: Vec<Record>) -> Result<(), BadSnapshot> {
         let tip = self.header().ok_or(BadSnapshot::OutOfOrder)?;
         let expected = self.oldest_header().map_or_else(|| tip.id(), Header::parent_id);
-        certified(header.id() == expected && expected.height >= self.head.first_remembered, "memory")?;
+        certified(header.id() == expected && expected.height >= self.head.horizon.first_remembered, "memory")?;
         let minutes = Minutes::new(records, |records| Header { records, ..header.clone() });
         certified(minutes.header == header, "memory")?;
         self.blocks.push((expected.hash, minutes));
@@ -179,7 +179,7 @@ impl Restore {
     }
 
     fn add_history(&mut self, forgotten: Frontier) -> Result<(), BadSnapshot> {
-        let first = self.oldest_header().filter(|header| header.height == self.head.first_remembered);
+        let first = self.oldest_header().filter(|header| header.height == self.head.horizon.first_remembered);
         let first = first.filter(|_| self.forgotten.is_none()).ok_or(BadSnapshot::OutOfOrder)?;
         certified((forgotten.len(), forgotten.root()) == (first.height.0, first.history), "history")?;
         self.forgotten = Some(forgotten);
@@ -227,7 +227,7 @@ impl Restore {
             duties: head.duties,
             committee: Arc::new(lineage.latest().clone()),
             rejoins: head.rejoins,
-            first_remembered: head.first_remembered,
+            horizon: head.horizon,
             history,
         };
         let roots = state.seal();
@@ -308,7 +308,7 @@ impl Head {
         certified(StreamCounts::hash_table(&counts) == self.roots.counts, "links")?;
         let books: Vec<_> = self.peers.iter().map(|(_, committee, acked)| (committee.hash(), *acked)).collect();
         certified(
-            bookkeeping(self.first_remembered, &self.rejoins, &self.duties, &books) == self.roots.bookkeeping,
+            bookkeeping(&self.horizon, &self.rejoins, &self.duties, &books) == self.roots.bookkeeping,
             "bookkeeping",
         )
     }

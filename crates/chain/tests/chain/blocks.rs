@@ -94,10 +94,12 @@ fn every_field_of_the_header_is_checked() {
 }
 
 #[test]
-fn a_draft_never_goes_back_in_time() {
+fn a_draft_goes_back_in_time_only_if_its_parent_is_far_ahead() {
     let mut a = open(A);
-    a.commit_at(seconds(5), []);
-    assert_eq!(a.child(a.tip(), seconds(4), []).time(), seconds(5));
+    a.commit_at(seconds(20), []);
+    let drafted_at = |clock| a.child(a.tip(), clock, []).time();
+    assert_eq!(drafted_at(seconds(20) - MIN_SETBACK), seconds(20));
+    assert_eq!(drafted_at(seconds(20) - MIN_SETBACK - TICK), seconds(10) - TICK);
 }
 
 #[test]

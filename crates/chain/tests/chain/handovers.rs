@@ -113,19 +113,30 @@ fn a_transfer_in_the_very_block_of_the_handover_goes_with_it() {
     assert_eq!(draft.finish().settlements().count(), 2);
 }
 
-/// The old owner has forgotten the transfer, and to a shard whose clock is behind it is still within its grace.
+/// The old owner has forgotten the transfer, and to a shard whose clock is behind it is still live.
 #[test]
-fn a_handover_waits_for_a_block_that_is_as_late_as_its_own() {
+fn the_new_owner_refuses_what_the_old_one_has_forgotten_whatever_its_own_time() {
     let (mut all, fare) = (Parties::new(), transfer(RIDER, (B, 1), 10, 0));
     all.a.commit([signed(&fare)]);
     let forgotten = fare.expiry + GRACE + TICK;
+    all.a.run_until(forgotten);
     all.order(B, forgotten);
     deliver(&all.governance, &mut all.a, forgotten);
 
-    let slice = all.a.slice_for(&all.b);
-    assert_eq!(all.b.rejection_on(all.b.tip(), forgotten - TICK, entry(&slice)), Rejected::TooSoon);
-    assert_eq!(all.b.commit_at(forgotten, [entry(&slice)]), []);
+    assert_eq!(deliver(&all.a, &mut all.b, START), []);
     assert_eq!(all.b.rejection(signed(&fare)), Rejected::Refused(wire::Refusal::PastGrace));
+}
+
+#[test]
+fn a_handover_under_clocks_that_are_a_year_ahead_is_served_at_once_and_forgets_nothing() {
+    let (mut all, fare, ahead) = (Parties::new(), transfer(RIDER, (B, 1), 10, 0), seconds(365 * 86_400));
+    let mut paid = all.a.commit([signed(&fare)]);
+    paid.extend(all.a.commit_at(ahead, [signed(&Transfer { expiry: ahead, ..fare })]));
+    all.order(B, START);
+    deliver(&all.governance, &mut all.a, ahead);
+
+    assert_eq!(deliver(&all.a, &mut all.b, START), paid);
+    assert_eq!(all.b.commit([pay(RIDER, (B, 1), 1, 1)])[0].outcome.word(), "paid");
 }
 
 #[test]

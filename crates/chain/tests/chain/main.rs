@@ -3,6 +3,7 @@
 mod backlog;
 mod blocks;
 mod branches;
+mod clocks;
 mod epochs;
 mod forgeries;
 mod handovers;

@@ -52,12 +52,12 @@ fn a_transfer_is_remembered_for_exactly_as_long_as_it_could_execute() {
     let (mut a, fare) = (open(A), transfer((A, 0), (B, 0), 1, 0));
     let paid = a.commit([signed(&Transfer { expiry: seconds(1), ..fare.clone() }), signed(&fare)])[1];
 
-    a.commit_at(fare.expiry + GRACE, []);
+    a.run_until(fare.expiry + GRACE);
     assert_eq!((a.receipt(&fare), a.first_remembered()), (Some(paid), Height(1)));
     assert_eq!(a.rejection(signed(&fare)), Rejected::Duplicate);
 
     a.commit_at(fare.expiry + GRACE + TICK, []);
-    assert_eq!((a.receipt(&fare), a.first_remembered(), a.final_hash(Height(1))), (None, Height(2), None));
+    assert_eq!((a.receipt(&fare), a.final_hash(Height(1))), (None, None));
     assert_eq!(a.rejection(signed(&fare)), Rejected::Refused(Refusal::PastGrace));
 }
 
@@ -65,13 +65,13 @@ fn a_transfer_is_remembered_for_exactly_as_long_as_it_could_execute() {
 fn what_is_forgotten_does_not_depend_on_when_blocks_became_final() {
     let (mut prompt, mut late) = (open(A), open(A));
     let mut parent = late.tip().clone();
-    for (nonce, time) in (0..).zip([0, 10, 50, 95, 96, 150, 151, 400, 401, 470]) {
+    for (nonce, time) in (0..).zip((0..=470).step_by(5)) {
         let fare = Transfer { expiry: seconds(time + nonce % 3 * 60), ..transfer((A, 0), (B, 0), 1, nonce) };
         prompt.commit_at(seconds(time), [signed(&fare)]);
         parent = late.insert(late.execute(&parent, block(prompt.tip()), &Zip215).unwrap());
     }
     late.make_final(&parent);
-    assert_eq!(late.first_remembered(), Height(8));
+    assert_eq!(late.first_remembered(), Height(60));
     assert_eq!(parts(&late), parts(&prompt));
 }
 
@@ -96,7 +96,7 @@ fn the_index_keeps_up_as_the_memory_grows_and_slides() {
     let (mut a, mut executed) = (open(A), Vec::new());
     for round in 0..30 {
         let time = seconds(20 * round);
-        a.commit_at(time, []);
+        a.run_until(time);
         let fare = |nonce| Transfer { expiry: time, ..transfer((A, 0), (A, 0), 1, nonce) };
         executed.extend(a.commit_unsigned((0..round % 7 * 100).map(fare)));
         for settled in &executed {

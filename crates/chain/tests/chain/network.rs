@@ -147,11 +147,18 @@ pub trait Drive {
 
     /// At the tip's own time.
     fn commit(&mut self, entries: impl IntoIterator<Item = Entry>) -> Vec<Settlement> {
-        self.commit_at(START, entries)
+        self.commit_at(self.chain().tip().time(), entries)
+    }
+
+    /// Makes empty blocks up to that time, so close together that no step is a jump (M3).
+    fn run_until(&mut self, time: Time) {
+        while self.chain().tip().time() < time {
+            self.commit_at(time.min(self.chain().tip().time() + ridgeline_chain::MAX_STEP), []);
+        }
     }
 
     fn commit_unsigned(&mut self, transfers: impl IntoIterator<Item = Transfer>) -> Vec<Settlement> {
-        let mut draft = self.chain().draft(self.chain().tip(), START, Seat::new(3));
+        let mut draft = self.chain().draft(self.chain().tip(), self.chain().tip().time(), Seat::new(3));
         transfers.into_iter().for_each(|transfer| draft.add(unsigned(transfer), &AlreadyChecked).unwrap());
         let executed = draft.finish();
         self.adopt(executed)
@@ -174,7 +181,7 @@ pub trait Drive {
     }
 
     fn rejection(&self, entry: Entry) -> Rejected {
-        self.rejection_on(self.chain().tip(), START, entry)
+        self.rejection_on(self.chain().tip(), self.chain().tip().time(), entry)
     }
 
     fn holds(&self, wallet: Wallet) -> u64 {

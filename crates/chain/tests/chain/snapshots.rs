@@ -13,9 +13,10 @@ fn eventful() -> (Chain, Transfer) {
     a.commit([rejoin(&a, 4)]);
     b.commit([entry(&a.slice_for(&b)), pay((B, 1), (A, 4), 9, 0), rejoin(&b, 0)]);
     let fare = Transfer { expiry: seconds(120), ..transfer((A, 1), (B, 1), 7, 0) };
-    a.commit_at(seconds(100), [entry(&b.slice_for(&a)), signed(&fare)]);
+    a.run_until(seconds(100));
+    a.commit([entry(&b.slice_for(&a)), signed(&fare)]);
     a.commit([]);
-    assert_eq!((a.first_remembered(), a.backlog(), a.acknowledged(B).entries), (Height(3), 1, 3));
+    assert_eq!((a.first_remembered(), a.backlog(), a.acknowledged(B).entries), (Height(10), 1, 3));
     (a, fare)
 }
 

@@ -1,5 +1,6 @@
 //! `ridgeline status`.
 
+mod health;
 mod survey;
 mod tables;
 
@@ -10,7 +11,7 @@ use crate::{NetworkDir, seconds};
 use anyhow::{Result, ensure};
 use client::Options;
 use fleet::Network;
-use protocol::{QUORUM, SEATS, ShardId};
+use protocol::{SEATS, ShardId};
 use std::time::{Duration, Instant};
 use survey::Survey;
 
@@ -25,8 +26,8 @@ Examples:
 /// Show every shard's health, leader, fast share, backlog and pending orders
 ///
 /// Verdicts, loads and orders are from governance's certified state; the rest is the validators' own word, and is shown
-/// even while governance is down. It watches for a second, to count certificates. Exits with 7 if any shard has fewer
-/// than five validators ready.
+/// even while governance is down. It watches for a second, to count certificates. Exits with 7 if any shard cannot
+/// take transfers: it has no quorum, finalizes nothing, has the wrong time, or refuses them.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -55,7 +56,9 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         loop {
             let mut survey = Survey::take(&client, &network, args.shard, args.timeout).await?;
             ensure!(!survey.shards.is_empty(), "no such shard, or it is retired: `ridgeline status` lists the shards");
-            if survey.shards.iter().all(|shard| shard.ready == SEATS) || started.elapsed() >= args.wait {
+            if survey.shards.iter().all(|shard| shard.ready == SEATS && shard.takes_transfers())
+                || started.elapsed() >= args.wait
+            {
                 survey.count_certificates(&client, args.timeout).await;
                 return Ok((survey, client.last_link_error().await));
             }
@@ -75,5 +78,5 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         lines.push(format!("Nobody answers. To start it: ridgeline up --dir {}", network.dir().display()));
     }
     terminal.result(&survey, lines.join("\n"));
-    Ok(if survey.shards.iter().all(|shard| shard.ready >= QUORUM) { Code::Done } else { Code::Unwell })
+    Ok(if survey.shards.iter().all(|shard| shard.takes_transfers()) { Code::Done } else { Code::Unwell })
 }

@@ -1,5 +1,6 @@
 //! What `ridgeline status` finds out. With `--json` it is printed as it is.
 
+use super::health::{Health, time_offset_s};
 use crate::fresh;
 use crate::orders::{self, Order};
 use anyhow::Result;
@@ -7,9 +8,9 @@ use client::Client;
 use fleet::Network;
 use governance::Governance;
 use protocol::wire::Status;
-use protocol::{BuildId, Condition, Member, NetworkId, PublicKey, Seat, ShardId};
+use protocol::{BuildId, Condition, Member, NetworkId, PublicKey, Seat, ShardId, Time};
 use serde::Serialize;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// An idle shard makes a block a second.
 const SAMPLE: Duration = Duration::from_millis(1100);
@@ -27,6 +28,10 @@ pub struct Survey {
 pub struct Shard {
     pub shard: ShardId,
     pub ready: usize,
+    /// Worked out last, from all the rest.
+    pub health: Health,
+    /// How far its newest final block is dated ahead of this machine's clock. None if too few validators say.
+    pub time_offset_s: Option<i64>,
     pub buckets: usize,
     /// Of the certificates made while the survey watched. None if there was none.
     pub fast_share: Option<f64>,
@@ -38,7 +43,7 @@ pub struct Shard {
 }
 
 /// G4: what governance believes of a shard.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub struct Assessed {
     pub role: String,
     pub verdict: String,
@@ -94,18 +99,22 @@ impl Survey {
 
         let committees: Vec<_> = directory.sitting().filter(|it| only.is_none_or(|only| only == it.shard())).collect();
         let seats = committees.iter().flat_map(|committee| Seat::all().map(|seat| (committee.shard(), seat)));
+        let asked_at = Time::from(SystemTime::now());
         let mut statuses = client.statuses(seats, patience).await.into_iter();
         let shards = committees.iter().map(|committee| {
             let (shard, validators) = (committee.shard(), statuses.by_ref().take(Seat::COUNT).collect::<Vec<_>>());
-            Shard {
+            let shard = Shard {
                 shard,
                 ready: validators.iter().flatten().filter(|status| status.is_ready()).count(),
+                health: Health::Well,
+                time_offset_s: time_offset_s(&validators, asked_at),
                 buckets: directory.placement.count_of(shard),
                 fast_share: None,
                 assessed: state.as_ref().and_then(|state| Assessed::of(state, shard)),
                 members: committee.members.iter().map(name).collect(),
                 validators,
-            }
+            };
+            Shard { health: Health::of(&shard), ..shard }
         });
         Ok(Self {
             network: network.genesis().network,
@@ -131,6 +140,7 @@ impl Survey {
             let fast = after.fast_certificates.saturating_sub(before.fast_certificates) as f64;
             let all = fast + after.commit_certificates.saturating_sub(before.commit_certificates) as f64;
             shard.fast_share = (all > 0.0).then(|| fast / all);
+            shard.health = Health::of(shard);
         }
     }
 }

@@ -1,33 +1,33 @@
 //! A survey, for people. A shard takes one line, and what needs an operator comes last, where the eye is.
 
+use super::health::Health;
 use super::survey::{Named, Shard, Standby, Survey};
 use crate::terminal::grouped;
 use protocol::wire::Status;
-use protocol::{QUORUM, SEATS, Seat};
+use protocol::{SEATS, Seat};
 use std::collections::BTreeMap;
 
 /// Of a list that may be long. `--json` has all.
 const MOST_LINES: usize = 12;
 
 impl Shard {
-    /// Capitals are for what holds riders up.
-    fn health(&self) -> String {
-        let verdict = self.assessed.as_ref().map(|it| it.verdict.as_str());
-        match (self.ready, verdict) {
-            (_, Some(bad @ ("stalled" | "slow" | "overloaded"))) => bad.to_uppercase(),
-            (SEATS, _) => "well".into(),
-            (QUORUM.., _) => "two rounds".into(),
-            _ => "NO QUORUM".into(),
-        }
-    }
-
     fn trouble(&self) -> Option<String> {
         let missing =
             Seat::all().zip(&self.validators).filter(|(_, status)| !status.as_ref().is_some_and(Status::is_ready));
         let missing: Vec<_> = missing.map(|(seat, _)| seat.to_string()).collect();
         let mut troubles = Vec::new();
-        let verdict = self.assessed.as_ref().filter(|it| it.verdict.to_uppercase() == self.health());
+        let verdict = self.assessed.as_ref().filter(|it| ["stalled", "slow", "overloaded"].contains(&&*it.verdict));
         troubles.extend(verdict.map(|it| format!("{} for {} s", it.verdict, it.for_s)));
+        match (self.health, self.time_offset_s.unwrap_or_default()) {
+            (Health::WrongTime, offset_s @ 0..) => troubles
+                .push(format!("its blocks are dated {} s ahead of this machine's clock", grouped(offset_s as u64))),
+            (Health::WrongTime | Health::Stalled, offset_s) => troubles.push(format!(
+                "its newest block is {} s old by this machine's clock",
+                grouped(offset_s.unsigned_abs())
+            )),
+            (Health::Refusing, _) => troubles.push("it refuses fresh transfers".into()),
+            _ => {}
+        }
         troubles.extend((!missing.is_empty()).then(|| format!("not ready: seat {}", missing.join(", "))));
         (!troubles.is_empty()).then(|| format!("shard {}: {}", self.shard, troubles.join("; ")))
     }
@@ -60,7 +60,7 @@ fn table(survey: &Survey) -> Vec<String> {
         let cells = [
             Some(shard.shard.to_string()),
             Some(format!("{}/{SEATS}", shard.ready)),
-            Some(shard.health()),
+            Some(shard.health.to_string()),
             assessed.map(|it| it.role.clone()),
             status.map(|it| it.leadership.leader.to_string()),
             shard.fast_share.map(|share| format!("{:.0}%", 100.0 * share)),

@@ -31,7 +31,7 @@ impl Session {
         // This header's news of a directory is the very one in hand.
         self.hush_directory(now.moment);
         let at = self.verify_reading(from, reading, now.moment).map_err(Unknown::BadAnswer)?.into_inner().at;
-        if now.time.since(at.header.time) > self.options.max_header_age || at.header.height < self.governed_height {
+        if now.time.distance(at.header.time) > self.options.max_header_age || at.header.height < self.governed_height {
             return Err(Unknown::Stale);
         }
         self.governed_height = at.header.height;

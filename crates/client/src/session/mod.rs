@@ -40,7 +40,8 @@ pub struct Options {
     pub busy_patience: Duration,
     /// G4: a transfer for a shard that the directory marks as stalled ends as unknown once it is this old.
     pub stalled_patience: Duration,
-    /// Q4: a reading with an older header is refused. It must allow for the error of this machine's clock.
+    /// Q4: a reading whose header is older, or as far in the future, is refused. It must allow for the error of this
+    /// machine's clock.
     pub max_header_age: Duration,
     /// Operations beyond this many at once end as [`Unknown::Overloaded`].
     pub max_pending: usize,

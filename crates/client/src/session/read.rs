@@ -96,7 +96,7 @@ impl Session {
         }
         let reading = self.verify_reading(from, reading, now.moment).map_err(Unknown::BadAnswer)?;
         let header = &reading.at.header;
-        if now.time.since(header.time) > self.options.max_header_age
+        if now.time.distance(header.time) > self.options.max_header_age
             || !reading.meets(&self.reader(op).token.floor(from.shard))
         {
             return Err(Unknown::Stale);

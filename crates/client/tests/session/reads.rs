@@ -83,6 +83,17 @@ fn a_new_client_is_not_fed_the_distant_past() {
     assert_refused(Unknown::Stale, &ReadToken::default(), aged(11).reading(), &aged(10));
 }
 
+/// A header that was made under clocks a year ahead would otherwise pass as fresh for a year.
+#[test]
+fn a_new_client_is_not_fed_a_header_from_the_future() {
+    let early = |seconds| {
+        let mut state = State::of(A, 5).holding(account_in(A), 10);
+        state.header.time = START + Duration::from_secs(seconds);
+        state
+    };
+    assert_refused(Unknown::Stale, &ReadToken::default(), early(11).reading(), &early(10));
+}
+
 #[test]
 fn forged_readings_are_refused() {
     let good = State::of(A, 5).holding(account_in(A), 10);

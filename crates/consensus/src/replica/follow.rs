@@ -5,14 +5,11 @@ use crate::{Blocks, Reason};
 use protocol::wire::Proposal;
 use protocol::{
     AlreadyChecked, Ballot, BlockId, Certificate, Check, Equivocation, Height, Kind, Moment, Now, Seat, Statement,
-    Time, Verified, Verifier, WINDOW,
+    Verified, Verifier, WINDOW,
 };
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
-/// L6: how far a new block's time may be from our own clock.
-const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
 /// How far above the tip we vote. A leader that hands out locks and withholds commits gets no further.
 pub(super) const MOST_UNFINAL: u64 = 3 * WINDOW as u64;
 const MOST_WAITING: usize = 4 * WINDOW;
@@ -62,7 +59,7 @@ impl Replica {
             }
             let Proposal { ballot, block } = self.follow.waiting.remove(&height).expect("it was just found");
             let header = &block.header;
-            let timely = blocks.parent_time(parent).is_some_and(|parent| is_timely(header.time, parent, now.time));
+            let timely = blocks.parent_time(parent).is_some_and(|parent| header.time.is_timely(parent, now.time));
             // By ending epoch after epoch, a deposed leader would get the lead back every time.
             let clings_on = header.successor.is_some() && self.change.conviction == Some(Reason::Deposed);
             if header.parent_id() != parent || !timely || clings_on {
@@ -201,11 +198,6 @@ impl Replica {
 /// The tip, or the start of a rescue's epoch, which is as sure to become final (G5).
 pub(super) fn settled(blocks: &impl Blocks) -> Height {
     blocks.tip().height.max(blocks.origin().height)
-}
-
-/// L6: near our clock, or else a repeat of the time of a parent that is ahead of it.
-fn is_timely(block: Time, parent: Time, clock: Time) -> bool {
-    block.since(clock).max(clock.since(block)) <= CLOCK_TOLERANCE || (block == parent && parent > clock)
 }
 
 /// Makes room by dropping the lowest.

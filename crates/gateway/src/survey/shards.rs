@@ -178,6 +178,7 @@ mod tests {
             view_changes: 0,
             pool: 0,
             backlog: 0,
+            refuses_transfers: false,
         };
         vec![Some(status); Seat::COUNT]
     }

@@ -44,6 +44,21 @@ fn a_report_counts_once_and_only_while_it_is_fresh() {
 }
 
 #[test]
+fn after_its_time_has_been_a_year_ahead_it_hears_reports_and_its_timers_run() {
+    let mut bench = Bench::new(4, with_standbys);
+    let (now, report) = (bench.state.time(), bench.state.report(&key(A, 0)).unwrap().clone());
+    let is_slow = |_: &Directory, _, it: &mut Observations| it.delay_ms = if it.shard == A { 400 } else { 1 };
+    bench.state.begin_block(now + Duration::from_secs(365 * 86_400));
+    bench.run(2, is_slow);
+    assert_eq!(bench.causes(), []);
+
+    bench.state.begin_block(now + Duration::from_secs(2));
+    assert!(bench.state.would_hear(&Health { time: bench.state.time(), ..report }, bench.state.time()));
+    bench.run(6, is_slow);
+    assert!(matches!(bench.causes()[..], [Cause::Slow { shard: A, .. }]), "{:?}", bench.causes());
+}
+
+#[test]
 fn a_network_that_is_slow_everywhere_drains_nobody_and_at_most_a_quarter_rests() {
     let mut bench = Bench::new(8, |_| ());
     bench.run(30, |_, _, observed| observed.delay_ms = 400);

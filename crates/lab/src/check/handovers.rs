@@ -1,11 +1,11 @@
-//! G2: a handover holds all of its buckets, once: every account with its balance, every result that must still be
-//! remembered (M3), and the title.
+//! G2: a handover holds all of its buckets, once: every account with its balance, every result whose expiry is
+//! not closed (M3), and the title.
 //!
 //! How a handover is cut into parcels is the sender's business. So the checker takes the parcels as their receiver's log
 //! shows them, and holds their contents against the sender's replay.
 
 use super::holdings::Released;
-use protocol::{Bucket, GRACE, Parcel, Settlement, ShardId, Slice, StreamEntry, Time, TransferId};
+use protocol::{Bucket, ClosedExpiries, Parcel, Settlement, ShardId, Slice, StreamEntry, TransferId};
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// The parcels in one shard's final blocks, by their sender and their position in its stream.
@@ -37,8 +37,6 @@ impl Arrivals {
 
 /// What the sender's replay says that a handover must hold.
 pub struct Owed {
-    /// Of the block that handed the buckets over.
-    pub time: Time,
     pub buckets: BTreeMap<Bucket, Released>,
     /// Every result that the sender ever knew of those buckets' payers.
     pub settlements: HashMap<TransferId, Settlement>,
@@ -50,6 +48,7 @@ impl Owed {
         let title: Vec<_> = self.buckets.iter().map(|(&bucket, released)| (bucket, released.owners.clone())).collect();
         let mut accounts: BTreeMap<_, _> = self.buckets.into_values().flat_map(|released| released.accounts).collect();
         let (mut faults, mut carried) = (Vec::new(), HashSet::new());
+        let mut refused = &ClosedExpiries::default();
         for parcel in parcels {
             match parcel {
                 Parcel::Accounts(shown) => {
@@ -64,10 +63,8 @@ impl Owed {
                     let false_ones = settlements.iter().filter(|it| self.settlements.get(&it.id) != Some(it));
                     faults.extend(false_ones.map(|it| format!("it carries a result of {:?} that never was", it.id)));
                 }
-                Parcel::Title { time, buckets } if (*time, buckets) == (self.time, &title) => {}
-                Parcel::Title { .. } => {
-                    faults.push("its title has other buckets, owners or time than the replay".into())
-                }
+                Parcel::Title { closed, buckets } if *buckets == title => refused = closed,
+                Parcel::Title { .. } => faults.push("its title has other buckets or owners than the replay".into()),
             }
         }
         if !matches!(parcels.last(), Some(Parcel::Title { .. })) {
@@ -75,7 +72,7 @@ impl Owed {
         }
         faults.extend(accounts.iter().map(|(account, held)| format!("it loses {account:?}, which holds {held}")));
         let forgotten =
-            self.settlements.values().filter(|it| self.time <= it.expiry + GRACE && !carried.contains(&it.id));
+            self.settlements.values().filter(|it| !refused.contains(it.expiry) && !carried.contains(&it.id));
         faults.extend(forgotten.map(|it| format!("it forgets {:?}, which could now run again", it.id)));
         faults
     }

@@ -99,8 +99,8 @@ impl FinalLog {
         if header.signers != committee.signers() {
             broken(format!("it names other keys than those which sit in epoch {}", committee.epoch));
         }
-        if header.time < self.time {
-            broken(format!("its time is {:?} before its parent's", self.time.since(header.time)));
+        if !header.time.may_follow(self.time) {
+            broken(format!("its time is only {:?} before its parent's", self.time.since(header.time)));
         }
         if let Some(successor) = header.successor {
             let epoch = committee.epoch.next();

@@ -18,6 +18,7 @@ mod replay;
 // One file for each promise.
 mod agreement;
 mod finality;
+pub(crate) mod memory;
 mod money;
 mod outcomes;
 mod reads;

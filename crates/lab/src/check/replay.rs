@@ -10,6 +10,7 @@ use super::executions::Execution;
 use super::handovers::Owed;
 use super::holdings::Holdings;
 use super::logs::{self, FinalLog};
+use super::memory::Memory;
 use super::{About, Findings, Promise, opening};
 use crate::record::Record;
 use anyhow::Result;
@@ -37,7 +38,7 @@ pub struct Replay {
     pub forwarded: HashMap<(ShardId, u64), (ShardId, u64)>,
     /// The buckets that it was handed: at which heights, and in which generations.
     pub acquired: HashMap<Bucket, Vec<(Height, Generation)>>,
-    /// The results that it was handed, with the height that attests each.
+    /// The results that it was handed or has attested anew (M3), with the height that attests each.
     pub inherited: HashSet<(TransferId, Height)>,
 }
 
@@ -89,6 +90,7 @@ pub fn all(
             holdings: Holdings::new(log.shard, genesis.directory.placement.clone(), opening),
             arriving: HashMap::new(),
             memories: Vec::new(),
+            memory: Memory::default(),
             governance_cursors: HashMap::new(),
             height: Height(0),
             time: genesis.time,
@@ -112,6 +114,7 @@ struct Books<'a> {
     arriving: HashMap<ShardId, Vec<(Address, Amount)>>,
     /// The results that came with buckets.
     memories: Vec<Settlement>,
+    memory: Memory<Settlement>,
     /// By sender, for the streams to and from governance.
     governance_cursors: HashMap<ShardId, u64>,
     // Of the block in hand.
@@ -130,21 +133,31 @@ impl Books<'_> {
             return;
         }
         (self.height, self.time, self.records) = (block.header.height, block.header.time, Frontier::default());
+        self.memory.begin_block(self.time);
         for (index, entry) in (0..).zip(&block.body.entries) {
             match entry {
                 Entry::Transfer(signed) => {
                     let settlement = self.transfer(&signed.transfer, index);
-                    self.records.push(protocol::Record::Settlement(settlement).hash());
+                    self.record(settlement);
                     self.replay.executions.push(Execution::new(settlement, signed.transfer.payee.bucket()));
                 }
                 Entry::Slice(slice) => self.slice(slice),
                 Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) => {}
             }
         }
+        for settlement in self.memory.end_block() {
+            self.records.push(protocol::Record::Settlement(settlement).hash());
+            self.replay.inherited.insert((settlement.id, self.height));
+        }
         if self.records.root() != block.header.records {
             self.violation(Promise::Money, "it certifies other outcomes or balances than its entries give".into());
         }
         self.answer_claims();
+    }
+
+    fn record(&mut self, settlement: Settlement) {
+        self.records.push(protocol::Record::Settlement(settlement).hash());
+        self.memory.note(settlement.expiry, settlement);
     }
 
     /// M1 to M4.
@@ -292,7 +305,7 @@ impl Books<'_> {
         let settlements = known.filter(|it| buckets.contains_key(&it.bucket)).map(|it| (it.id, *it)).collect();
         let position = self.replay.sent[to.slot()].len() as u64;
         let parcels = receiver.arrivals.handover(from, position);
-        for fault in (Owed { time: self.time, buckets, settlements }).faults(&parcels) {
+        for fault in (Owed { buckets, settlements }).faults(&parcels) {
             let seen = format!("block {} hands over {run}, and {fault}", self.height);
             self.findings.violation(Promise::Money, About::Stream { from, to, position }, seen);
         }
@@ -306,17 +319,11 @@ impl Books<'_> {
         match parcel {
             Parcel::Accounts(accounts) => self.arriving.entry(from).or_default().extend(accounts),
             Parcel::Memory(settlements) => {
-                settlements.iter().for_each(|&it| self.records.push(protocol::Record::Settlement(it).hash()));
+                settlements.iter().for_each(|&it| self.record(it));
                 self.replay.inherited.extend(settlements.iter().map(|it| (it.id, self.height)));
                 self.memories.extend(settlements);
             }
-            Parcel::Title { time, buckets } => {
-                if self.time < *time {
-                    self.violation(
-                        Promise::OneOutcome,
-                        "it takes buckets over before the time at which they left".into(),
-                    );
-                }
+            Parcel::Title { buckets, .. } => {
                 for (bucket, owners) in buckets {
                     self.replay
                         .acquired

@@ -13,6 +13,7 @@ pub struct Health {
     /// Isolated, split or gagged.
     pub cut: bool,
     pub delayed: bool,
+    pub has_wrong_clock: bool,
     pub lie: Option<Lie>,
     /// Its disk was saved, and it has not been restarted since.
     pub saved: bool,
@@ -20,7 +21,7 @@ pub struct Health {
 
 impl Health {
     pub fn is_faulted(&self) -> bool {
-        self.dead || self.paused || self.cut || self.delayed || self.lie.is_some()
+        self.dead || self.paused || self.cut || self.delayed || self.has_wrong_clock || self.lie.is_some()
     }
 
     pub fn note(&mut self, action: Action) {
@@ -34,6 +35,7 @@ impl Health {
             Action::Isolate | Action::Split | Action::Gag => self.cut = true,
             Action::Heal => self.cut = false,
             Action::Delay { ms } => self.delayed = ms > 0,
+            Action::Clock { ms } => self.has_wrong_clock = ms != 0,
             Action::Lie(lie) => self.lie = lie,
             _ => {}
         }
@@ -46,6 +48,7 @@ impl Health {
             Action::Resume => Some(self.paused),
             Action::Heal => Some(self.cut),
             Action::Delay { ms: 0 } => Some(self.delayed),
+            Action::Clock { ms: 0 } => Some(self.has_wrong_clock),
             Action::Lie(None) => Some(self.lie.is_some()),
             _ => None,
         }
@@ -53,8 +56,14 @@ impl Health {
 }
 
 /// Between them they end every fault.
-pub const REMEDIES: [Action; 5] =
-    [Action::Lie(None), Action::Heal, Action::Delay { ms: 0 }, Action::Resume, Action::Restart(Disk::Intact)];
+pub const REMEDIES: [Action; 6] = [
+    Action::Lie(None),
+    Action::Heal,
+    Action::Delay { ms: 0 },
+    Action::Clock { ms: 0 },
+    Action::Resume,
+    Action::Restart(Disk::Intact),
+];
 
 /// One shard at one moment.
 pub struct Lineup {

@@ -263,6 +263,7 @@ impl<'a> Injector<'a> {
                 .try_for_each(|(victim, _)| testbed.steer(victim.id, |it| it.impairments.heal())),
             Action::Delay { ms } => each
                 .try_for_each(|victim| testbed.steer(victim.id, |it| it.impairments.delay = Duration::from_millis(ms))),
+            Action::Clock { ms } => each.try_for_each(|victim| testbed.steer(victim.id, |it| it.clock_offset_ms = ms)),
             Action::Lie(_) => each.try_for_each(|victim| self.brief_liars(victim)),
             _ => unreachable!("`apply` sees to the rows that hit no process"),
         }

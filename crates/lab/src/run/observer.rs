@@ -123,7 +123,7 @@ impl<'a> Observer<'a> {
             let next_turn = Instant::now() + GOVERNANCE_PACE_PER_SHARD * self.scenes.len() as u32;
             if let Ok(governed) = client.governance(2 * ROUND).await {
                 let (latest, findings) = &mut *self.governance_and_findings();
-                if governed.state.time() > latest.time() {
+                if governed.state.time() != latest.time() {
                     findings.note(&governed.state);
                     *latest = Arc::new(governed.state);
                 }

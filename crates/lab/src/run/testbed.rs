@@ -133,10 +133,18 @@ impl Testbed {
     }
 }
 
-/// Whoever a delay, a cut or a lie might hit. A wrapper cuts both ways, so the other end can stay plain.
+/// Whoever a delay, a cut, a wrong clock or a lie might hit. A wrapper cuts both ways, so the other end can stay plain.
 fn need_wrapping(workload: &Workload, everyone: &[ValidatorId]) -> BTreeSet<ValidatorId> {
     let is_steered = |action| {
-        matches!(action, Action::Isolate | Action::Split | Action::Gag | Action::Delay { .. } | Action::Lie(_))
+        matches!(
+            action,
+            Action::Isolate
+                | Action::Split
+                | Action::Gag
+                | Action::Delay { .. }
+                | Action::Clock { .. }
+                | Action::Lie(_)
+        )
     };
     let mut wrapped = BTreeSet::new();
     for fault in workload.faults.iter().filter(|fault| is_steered(fault.action)) {

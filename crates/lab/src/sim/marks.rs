@@ -60,6 +60,12 @@ pub enum Mark {
     Expired,
     /// A transfer was refused as past its grace
     PastGrace,
+    /// Block time went back
+    TimeWentBack,
+    /// A shard forgot a transfer
+    TransferForgotten,
+    /// A block attested a transfer anew that had run under clocks that were ahead
+    SettlementRenewed,
     /// A final slice repeated credits that had already landed
     SliceOverlapped,
     /// A final slice introduced its sender's new committee
@@ -172,6 +178,11 @@ impl Marks {
             let distinct = owners.iter().collect::<BTreeSet<_>>().len();
             self.mark(Mark::MovedBack, distinct < owners.len());
             self.mark(Mark::ThreeOwners, distinct >= 3);
+        }
+        for memory in books.memories() {
+            self.mark(Mark::TimeWentBack, memory.tally.setbacks > 0);
+            self.mark(Mark::TransferForgotten, memory.tally.forgotten > 0);
+            self.mark(Mark::SettlementRenewed, memory.tally.renewed > 0);
         }
         let forwardings = books.fates().map(|fate| fate.forwardings).max().unwrap_or_default();
         self.mark(Mark::CreditForwarded, forwardings >= 1);

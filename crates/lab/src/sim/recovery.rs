@@ -8,7 +8,7 @@ use super::mix::ms;
 use super::service::Service;
 use super::world::World;
 use protocol::wire::Standing;
-use protocol::{Height, Moment, ShardId, Time};
+use protocol::{Height, Moment, ShardId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use validator::Input;
@@ -71,11 +71,6 @@ impl World {
     }
 
     fn await_recovery(&mut self, outset: Outset) {
-        // L6: if enough clocks were far ahead together, block time is too, and only the calendar can catch up with it.
-        let latest = self.shards().map(|shard| self.checks.truth.time(shard)).max().unwrap_or(Time(0));
-        if latest.since(self.time()) > ms(20_000) {
-            self.calendar += latest.since(self.time());
-        }
         let waited = self.now().since(outset.0);
         self.longest_recovery = self.longest_recovery.max(waited);
         match self.lacking(&outset) {

@@ -6,7 +6,7 @@ use super::mix::{Mix, ms, pick, span};
 use super::network::Party;
 use super::world::World;
 use client::{Done, OpId, Operation, Payment, ReadToken, Subject};
-use protocol::{Address, Amount, Moment, Reference, SignedTransfer, Timing, Transfer};
+use protocol::{Address, Amount, Moment, Reference, SignedTransfer, Time, Timing, Transfer};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
@@ -20,6 +20,8 @@ pub struct Riders {
     pub errands: BTreeMap<u64, Errand>,
     pub errands_begun: u64,
     under_way: BTreeMap<(usize, OpId), u64>,
+    /// The first few transfers that got a receipt, each with its rider.
+    pub first_settled: Vec<(usize, Box<SignedTransfer>)>,
     /// The riders who tap. The others are only paid.
     pub travelling: Vec<usize>,
     /// Whether a third of all fares go to the [`FAVOURITE`].
@@ -59,6 +61,7 @@ impl Riders {
             errands,
             errands_begun: 0,
             under_way,
+            first_settled: Vec::new(),
             favour_one_payee: mix.government.wishes.iter().any(|wish| wish.name == "pass_one_account_round"),
             last_tap: Moment::NEVER,
         }
@@ -83,7 +86,9 @@ impl World {
 
     pub fn tap(&mut self) {
         let rider = pick(&mut self.rng, &self.riders.travelling);
-        let (time, rng) = (self.time(), &mut self.rng);
+        // Some riders go by a validator's clock, as a liar would, so that transfers run under wrong clocks too.
+        let skew = if self.rng.u8(..3) == 0 { self.machines[self.rng.usize(..self.machines.len())].skew } else { 0 };
+        let (time, rng) = (Time(self.time().0.saturating_add_signed(skew)), &mut self.rng);
         let favours = self.riders.favour_one_payee && rng.u8(..3) == 0;
         let payee = if favours { FAVOURITE } else { rng.usize(..self.cast.accounts.len()) };
         let transfer = Transfer {
@@ -137,7 +142,7 @@ impl World {
                 payment.receipt().inspect(|receipt| self.spring_disaster(receipt));
                 self.follow_up(errand.rider, signed);
             }
-            (_, Wish::Pay(signed)) if self.is_past_grace(&signed.transfer) => {}
+            (_, Wish::Pay(signed)) if self.is_out_of_time(&signed.transfer) => {}
             _ => return self.agenda.after(ms(50), move |world| world.attempt(number)),
         }
         self.riders.errands.remove(&number);
@@ -146,18 +151,22 @@ impl World {
     /// The oldest errand that can still be answered.
     pub fn unanswered(&self) -> Option<&Errand> {
         let is_lost =
-            |errand: &Errand| matches!(&errand.wish, Wish::Pay(signed) if self.is_past_grace(&signed.transfer));
+            |errand: &Errand| matches!(&errand.wish, Wish::Pay(signed) if self.is_out_of_time(&signed.transfer));
         self.riders.errands.values().find(|errand| !is_lost(errand))
     }
 
-    /// M3: then only the archive knows its fate.
-    fn is_past_grace(&self, transfer: &Transfer) -> bool {
+    /// M3: it is too early, or only the archive knows its fate. A block time that is wrong excuses nothing.
+    fn is_out_of_time(&self, transfer: &Transfer) -> bool {
         let shard = *self.checks.truth.books.owners(&transfer.payer).last().expect("an account has an owner");
-        transfer.timing(self.checks.truth.time(shard)) == Timing::PastGrace
+        let (true_time, block_time) = (self.time(), self.checks.truth.time(shard));
+        transfer.timing(true_time) == Timing::Early || transfer.timing(true_time.min(block_time)) == Timing::PastGrace
     }
 
     /// Reads that would miss the transfer if anything let them, and resends that would pay it twice.
     fn follow_up(&mut self, rider: usize, signed: Box<SignedTransfer>) {
+        if self.riders.first_settled.len() < 8 {
+            self.riders.first_settled.push((rider, signed.clone()));
+        }
         match self.rng.u8(..12) {
             0 | 1 => self.begin_errand(rider, Wish::Read(signed.transfer.payee)),
             2 => self.begin_errand(rider, Wish::Read(signed.transfer.payer)),

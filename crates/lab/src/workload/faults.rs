@@ -31,6 +31,10 @@ pub enum Action {
     Delay {
         ms: u64,
     },
+    /// Added to its calendar clock. Zero removes it.
+    Clock {
+        ms: i64,
+    },
     /// None is `honest`.
     Lie(Option<Lie>),
     Replace,
@@ -209,6 +213,7 @@ fn parse_action(action: &str, arg: &str) -> Result<Action> {
         ("forge", _) => Action::Forge(parse_word(action, arg)?),
         ("await", _) => Action::Await(parse_word(action, arg)?),
         ("delay", _) => Action::Delay { ms: parse("arg", arg)? },
+        ("clock", _) => Action::Clock { ms: parse("arg", arg)? },
         ("lie", "honest") => Action::Lie(None),
         ("lie", _) => match Lie::from_str(arg, false) {
             Ok(lie) => Action::Lie(Some(lie)),
@@ -227,7 +232,7 @@ fn parse_action(action: &str, arg: &str) -> Result<Action> {
         _ if !arg.is_empty() && parse_action(action, "").is_ok() => bail!("arg is `{arg}`, but {action} takes none"),
         _ => bail!(
             "action is `{action}`: give kill, restart, destroy, save-disk, pause, resume, isolate, split, gag, heal, \
-             delay, lie, replace, move, add-shard, drain, refill, retire, rescue, forge, await or stop"
+             delay, clock, lie, replace, move, add-shard, drain, refill, retire, rescue, forge, await or stop"
         ),
     })
 }
@@ -286,6 +291,7 @@ impl fmt::Display for Action {
             Self::Lie(None) => "lie honest",
             Self::Lie(Some(lie)) => return write!(f, "lie {lie}"),
             Self::Delay { ms } => return write!(f, "delay {ms} ms"),
+            Self::Clock { ms } => return write!(f, "clock {ms:+} ms"),
             Self::Move { percent, to: None } => return write!(f, "move {percent}%"),
             Self::Move { percent, to: Some(to) } => return write!(f, "move {percent}% to shard {to}"),
             Self::Destroy => "destroy",

@@ -10,7 +10,7 @@ pub use impaired::{Impaired, Impairments};
 use crate::lie::Liar;
 use crate::workload::Lie;
 use anyhow::{Context, Result};
-use protocol::{Moment, Now, PublicKey};
+use protocol::{Moment, Now, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::sync::mpsc::{Receiver, sync_channel};
@@ -20,6 +20,8 @@ use validator::{Core, Input, Output};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conditions {
     pub impairments: Impairments,
+    /// Added to the calendar clock that the validator is given.
+    pub clock_offset_ms: i64,
     pub lie: Option<Lie>,
     /// The other liars of its shard.
     pub accomplices: Vec<PublicKey>,
@@ -38,7 +40,8 @@ pub fn run_steered(folder: &Path) -> Result<()> {
                 }
             }
         });
-        let mut steered = Steered { core: Impaired::new(Liar::new(validator, key, fastrand::u64(..))), changes };
+        let mut steered =
+            Steered { core: Impaired::new(Liar::new(validator, key, fastrand::u64(..))), clock_offset_ms: 0, changes };
         steered.obey(first);
         steered
     })?;
@@ -51,6 +54,7 @@ fn next_conditions() -> Result<Option<Conditions>> {
 
 struct Steered {
     core: Impaired<Liar>,
+    clock_offset_ms: i64,
     changes: Receiver<Conditions>,
 }
 
@@ -58,19 +62,24 @@ impl Steered {
     fn obey(&mut self, conditions: Conditions) {
         self.core.set(conditions.impairments);
         self.core.inner_mut().set(conditions.lie, conditions.accomplices);
+        self.clock_offset_ms = conditions.clock_offset_ms;
+    }
+
+    fn skewed(&self, now: Now) -> Now {
+        Now { time: Time(now.time.0.saturating_add_signed(self.clock_offset_ms.saturating_mul(1000))), ..now }
     }
 }
 
 impl Core for Steered {
     fn handle(&mut self, input: Input, now: Now) {
-        self.core.handle(input, now);
+        self.core.handle(input, self.skewed(now));
     }
 
     fn poll(&mut self, now: Now) -> Vec<Output> {
         while let Ok(conditions) = self.changes.try_recv() {
             self.obey(conditions);
         }
-        self.core.poll(now)
+        self.core.poll(self.skewed(now))
     }
 
     fn deadline(&self) -> Moment {

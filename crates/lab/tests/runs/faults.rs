@@ -56,6 +56,26 @@ fn a_whole_shard_that_is_killed_or_split_gets_every_credit_when_it_returns() {
     assert_all_paid(&Rig::new().pass(&format!("{LOAD} --seconds 6"), faults));
 }
 
+/// The checker and the closing audit need every shard to take fares and to answer reads once the clocks are right.
+#[test]
+fn clocks_that_are_a_year_out_cost_only_the_fares_of_that_while() {
+    let faults = "
+        1000,clock,0,0+1+2,31536000000
+        1000,clock,1,0+1+2+3+4+5+6,31536000000
+        1000,clock,gov,0+1+2+3+4,-31536000000
+        3000,clock,all,faulted,0";
+    let rig = Rig::new();
+
+    let report = rig.pass(&format!("{LOAD} --seconds 8 --patience-ms 1000"), faults);
+
+    assert!(report["pays"]["unknown"].as_u64().unwrap() > 0, "{}", report["pays"]);
+    assert_eq!(report["pays"]["resent_at_close"]["paid"], report["pays"]["unknown"], "{}", report["pays"]);
+    let restored_us = report["faults"][3]["ended_us"].as_u64().unwrap();
+    let mut later = rig.requests();
+    later.retain(|row| row["at_us"].parse::<u64>().unwrap() > restored_us && row["outcome"] == "paid");
+    assert!(["0", "1"].iter().all(|shard| later.iter().any(|row| row["shard"] == *shard)));
+}
+
 #[test]
 fn two_colluding_liars_in_every_shard_break_no_promise() {
     let lies = ["equivocate", "withhold", "censor", "bad-state", "forge-credit", "stale-read"];

@@ -73,6 +73,11 @@ impl Vitals {
         sheet.counter("ridgeline_receipts_total", "Settlements sent to clients", counters.receipts as f64);
         let refusals = REASONS.into_iter().zip(counters.refusals);
         sheet.counters("ridgeline_refusals_total", "Transfers that it did not take", "reason", refusals);
+        sheet.gauge(
+            "ridgeline_refusing_transfers",
+            "1 while it would turn a fresh transfer away",
+            f64::from(status.refuses_transfers),
+        );
         sheet.gauge("ridgeline_clients", "Connected clients", counters.clients as f64);
         sheet.gauge("ridgeline_pool_transfers", "Transfers that it holds, and that are not final", status.pool as f64);
         sheet.gauge("ridgeline_backlog_entries", "Sent to other shards, and not acknowledged", status.backlog as f64);

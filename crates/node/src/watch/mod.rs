@@ -70,13 +70,18 @@ impl Subject for Watch {
 
     fn readiness(&self) -> Result<(), String> {
         let status = self.vitals()?.ok_or("starting: it is reading its snapshot and its log")?.status;
-        let age = Time::from(SystemTime::now()).since(status.final_time);
+        let now = Time::from(SystemTime::now());
+        let age = now.since(status.final_time);
         match status.standing {
             Standing::Standby => Ok(()),
             Standing::Active | Standing::Unseated if status.final_height.0 == 0 => Err("no block is final yet".into()),
             Standing::Active | Standing::Unseated if age > STALE_AFTER => {
                 Err(format!("its last final block is {} s old", age.as_secs()))
             }
+            Standing::Active | Standing::Unseated if status.final_time.is_in_future(now) => Err(format!(
+                "its last final block is dated {} s ahead of its clock",
+                status.final_time.since(now).as_secs()
+            )),
             Standing::Active | Standing::Unseated => Ok(()),
             other => Err(format!("it is {}", other.word())),
         }

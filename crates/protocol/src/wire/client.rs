@@ -199,6 +199,8 @@ pub struct Status {
     pub pool: u64,
     /// Entries of its outgoing streams that are not acknowledged yet.
     pub backlog: u64,
+    /// Whether it would turn a fresh transfer away: its disk is low (N3), or such an expiry is closed (M3).
+    pub refuses_transfers: bool,
 }
 
 impl Status {

@@ -9,4 +9,5 @@ mod merkle;
 mod proofs;
 mod samples;
 mod signatures;
+mod times;
 mod vectors;

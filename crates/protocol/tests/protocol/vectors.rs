@@ -66,6 +66,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         view_changes: 13,
         pool: 14,
         backlog: 15,
+        refuses_transfers: false,
     };
     let (counts_only, directory) = (Box::new(Reading { account: None, ..reading() }), Box::new(genesis().directory));
     vec![
@@ -136,11 +137,13 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
 
 fn stream_entries() -> Vec<(&'static str, StreamEntry)> {
     let (run, generation) = (Run { first: Bucket::new(3), len: 4 }, Generation(2));
+    let mut closed = ClosedExpiries::default();
+    closed.close(fixtures::START - GRACE..=fixtures::START, fixtures::START);
     let parcel = |parcel| StreamEntry::Parcel(Box::new(parcel));
     vec![
         ("accounts", parcel(Parcel::Accounts(vec![(fixtures::address(0), Amount(5))]))),
         ("memory", parcel(Parcel::Memory(vec![settlement()]))),
-        ("title", parcel(Parcel::Title { time: fixtures::START, buckets: vec![(run.first, vec![SHARD, PEER])] })),
+        ("title", parcel(Parcel::Title { closed, buckets: vec![(run.first, vec![SHARD, PEER])] })),
         ("routes", StreamEntry::Change(Box::new(Change::Routes(vec![(run, Route { shard: PEER, generation })])))),
         ("hand_over", StreamEntry::Order(Box::new(Order::HandOver { run, to: PEER }))),
         ("holds", StreamEntry::Confirmation(Box::new(Confirmation::Holds(vec![(run.first, generation)])))),

@@ -79,7 +79,7 @@ impl Desk {
             return self.afford(client, Work::Recall, now.moment).or(Ok(()));
         }
         let transfer = &signed.transfer;
-        chain.admit(transfer, now.time.max(chain.tip().time()))?;
+        chain.admit(transfer, now.time)?;
         if self.pool.compare(&id, &signed, verifier) {
             self.afford(client, Work::Forgery, now.moment)?;
             return Err(Refusal::Invalid(Invalid::BadSignature));

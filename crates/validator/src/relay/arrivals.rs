@@ -2,7 +2,7 @@
 //! them yet.
 
 use chain::Chain;
-use protocol::{MAX_BLOCK_BYTES, Moment, Now, PublicKey, Slice, Time, Verifier, codec};
+use protocol::{MAX_BLOCK_BYTES, Moment, PublicKey, Slice, codec};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -38,25 +38,6 @@ impl Arrivals {
         self.brought.clear();
         self.bytes = 0;
         std::mem::take(&mut self.waiting)
-    }
-
-    /// G2: the earliest time, from now on, of a block that may apply them all. Only a true slice can put it off.
-    pub fn not_before(&mut self, chain: &Chain, verifier: &dyn Verifier, now: Now) -> Time {
-        let mut time = now.time;
-        for (from, slice) in &self.waiting {
-            if slice.not_before() > time
-                && !self.shuns(from, now.moment)
-                && let Some(known) = chain.tip().peer_committee(slice.sender())
-                && let Ok((checks, _)) = slice.checks(chain.shard(), known)
-            {
-                if verifier.all_valid(&checks) {
-                    time = slice.not_before();
-                } else {
-                    self.shunned_until.insert(*from, now.moment + SHUNNED_FOR);
-                }
-            }
-        }
-        time
     }
 
     pub fn is_empty(&self) -> bool {

@@ -410,6 +410,9 @@ impl Validator {
             view_changes: self.counters.view_changes,
             pool: self.desk.pool.len() as u64,
             backlog: chain.backlog(),
+            refuses_transfers: chain.governance().is_none()
+                && (self.desk.disk_low
+                    || chain.closed_expiries().contains(chain.tip().time() + protocol::DEFAULT_LIFETIME)),
         }
     }
 }

@@ -118,8 +118,9 @@ impl Validator {
             return (!standby.lost && standby.voting.is_none()).then_some(Condition::Spare);
         }
         if self.replica.seat().is_none() {
-            let is_current =
-                now.time.since(chain.tip().time()) < CAUGHT_UP_WITHIN || directory.is_stalled(chain.shard());
+            let tip = chain.tip().time();
+            let is_recent = now.time.since(tip) < CAUGHT_UP_WITHIN && !tip.is_in_future(now.time);
+            let is_current = is_recent || directory.is_stalled(chain.shard());
             let caught_up = chain.final_header().is_some() && is_current && self.durability.leads_to_tip();
             return Some(Condition::Following { caught_up });
         }

@@ -3,7 +3,10 @@
 use crate::stage::{HONEST, SHARD, Shard, fare, key, neighbour};
 use protocol::Kind::{Commit, Vote};
 use protocol::wire::{Agreement, PeerMessage, Proposal, Relay, Reply, Request};
-use protocol::{Block, Body, Certificate, Entry, Epoch, Floor, Header, Height, Kind, MAX_BLOCK_BYTES, PublicKey, Seat};
+use protocol::{
+    Block, Body, Certificate, ClosedExpiries, Entry, Epoch, Floor, Header, Height, Kind, MAX_BLOCK_BYTES, PublicKey,
+    Seat,
+};
 use protocol::{Parcel, StreamEntry, Time};
 use protocol::{ShardId, Signature, SignedTransfer, Slice, Statement, Suspect, View, ViewProof, codec, fixtures};
 use ridgeline_validator::{ClientId, Input};
@@ -190,14 +193,16 @@ fn a_resend_is_charged_for_all_the_records_of_its_block() {
 }
 
 #[test]
-fn a_forged_handover_does_not_put_the_shards_time_ahead() {
+fn a_forged_handover_closes_no_expiry() {
     let mut shard = Shard::honest();
     shard.wait(Duration::from_millis(100));
     let mut forged = shard.neighbours_slice();
-    forged.entries.push(StreamEntry::Parcel(Box::new(Parcel::Title { time: Time::NEVER, buckets: Vec::new() })));
+    let mut closed = ClosedExpiries::default();
+    closed.close(Time(0)..=Time::NEVER, fixtures::START);
+    forged.entries.push(StreamEntry::Parcel(Box::new(Parcel::Title { closed, buckets: Vec::new() })));
     let pay = Input::Request(ClientId(0), Request::Pay(fare(0, 1)));
 
     shard.flood(0, many(1, neighbour(0), relayed(forged)).chain([pay]));
 
-    assert_eq!(shard.status(0).final_time, fixtures::START + shard.elapsed());
+    assert_eq!((shard.status(0).final_time, shard.settlements.len()), (fixtures::START + shard.elapsed(), 1));
 }

@@ -2,7 +2,7 @@
 
 use super::story::{Deed, Story};
 use super::{EAST, WEST, assert_breaks, assert_passes};
-use crate::check::Promise::{Agreement, Finality, Money, OneOutcome, Reads};
+use crate::check::Promise::{Agreement, Finality, Money, Reads};
 use crate::record::Attempt;
 use protocol::*;
 
@@ -140,12 +140,22 @@ fn a_result_that_is_left_behind() {
 }
 
 #[test]
-fn a_title_that_is_taken_before_its_time() {
+fn a_title_that_does_not_close_the_expiry_of_a_forgotten_transfer() {
     let mut it = Move::done();
-    let Parcel::Title { time, .. } = it.parcels().remove(2) else { panic!("the title comes last") };
-    *time += GRACE;
-    it.story.collude();
-    assert_breaks(&it.story, &[(Money, "its title has other"), (OneOutcome, "before the time at which they left")]);
+    let Parcel::Memory(forgotten) = std::mem::replace(it.parcels()[1], Parcel::Memory(Vec::new())) else {
+        panic!("the memory comes second")
+    };
+    it.story.blocks.iter_mut().filter(|it| it.block.header.shard == WEST).for_each(|it| it.settlements.clear());
+    let expiry = forgotten[0].expiry;
+    for (last_closed, is_safe) in [(Time(expiry.0 - 1), false), (expiry, true)] {
+        let Parcel::Title { closed, .. } = it.parcels().remove(2) else { panic!("the title comes last") };
+        closed.close(Time(0)..=last_closed, expiry);
+        it.story.collude();
+        match is_safe {
+            true => drop(assert_passes(&it.story)),
+            false => assert_breaks(&it.story, &[(Money, "could now run again")]),
+        }
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! these books. Only what governance has ordered is taken on its word.
 
 use super::{Verdict, ensure};
+use crate::check::memory::Memory;
 use crate::sim::cast::Cast;
 use crate::sim::memo::Memo;
 use protocol::{Address, Amount, Block, Change, Credit, Entry, GRACE, Generation, Genesis, Header, Height, Order};
@@ -17,6 +18,7 @@ pub struct Books {
     /// Where each shard believes an account to be, if that is not where the genesis put it.
     hearsay: BTreeMap<(ShardId, Address), Route>,
     fates: BTreeMap<TransferId, Fate>,
+    memories: BTreeMap<ShardId, Memory<TransferId>>,
     /// By sender and receiver.
     streams: BTreeMap<(ShardId, ShardId), Stream>,
 }
@@ -69,7 +71,8 @@ pub enum Item {
     Accounts(BTreeMap<Address, Amount>),
     /// So many of these.
     Memory(usize, Arc<BTreeSet<TransferId>>),
-    Title(Run, Time, BTreeMap<Address, Amount>),
+    /// With the expiries of the transfers that have run, and are in no `Memory`.
+    Title(Run, BTreeSet<Time>, BTreeMap<Address, Amount>),
 }
 
 impl Item {
@@ -89,8 +92,9 @@ impl Books {
             let shard = cast.genesis.directory.shard_of(&address);
             (address, Account { owners: vec![shard], life: vec![Holding { shard, from: Height(0), balance }] })
         };
-        let (accounts, (hearsay, fates, streams)) = ((0..cast.accounts.len()).map(open).collect(), Default::default());
-        Self { genesis: cast.genesis.clone(), verifier, accounts, hearsay, fates, streams }
+        let (accounts, (hearsay, fates, memories, streams)) =
+            ((0..cast.accounts.len()).map(open).collect(), Default::default());
+        Self { genesis: cast.genesis.clone(), verifier, accounts, hearsay, fates, memories, streams }
     }
 
     /// Oldest first. The last holds the account, or is about to.
@@ -117,6 +121,10 @@ impl Books {
         self.fates.values()
     }
 
+    pub fn memories(&self) -> impl Iterator<Item = &Memory<TransferId>> {
+        self.memories.values()
+    }
+
     pub fn stream(&self, from: ShardId, to: ShardId) -> &Stream {
         static UNUSED: Stream = Stream { sent: Vec::new(), landed: Vec::new() };
         self.streams.get(&(from, to)).unwrap_or(&UNUSED)
@@ -135,11 +143,18 @@ impl Books {
 
     /// The next final block of its shard.
     pub fn enter(&mut self, block: &Block) -> Verdict {
+        self.memory(&block.header).begin_block(block.header.time);
         (0..).zip(&block.body.entries).try_for_each(|(index, entry)| match entry {
             Entry::Transfer(signed) => self.settle(signed, &block.header, index),
             Entry::Slice(slice) => self.land(slice, &block.header),
             Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) => Ok(()),
-        })
+        })?;
+        self.memory(&block.header).end_block();
+        Ok(())
+    }
+
+    fn memory(&mut self, header: &Header) -> &mut Memory<TransferId> {
+        self.memories.entry(header.shard).or_default()
     }
 
     fn settle(&mut self, signed: &SignedTransfer, header: &Header, index: u32) -> Verdict {
@@ -161,6 +176,7 @@ impl Books {
         let (debited, balance) = self.holding(&payer, shard, height).expect("it was just debited");
         let position = Position { shard, height, index };
         let fate = Fate { position, outcome, balance, credit, debited, credited, forwardings: 0, payer, expiry };
+        self.memory(header).note(expiry, id);
         self.fates.insert(id, fate).map_or(Ok(()), |first| Err(format!("{id:?} executes again, after {first:?}")))
     }
 
@@ -216,7 +232,7 @@ impl Books {
             ensure(is_due, || format!("{entry:?} is at {at} from {from:?}, where the books have {item:?}"))?;
             match item {
                 _ if !is_new => {}
-                Some(item) => self.take_in(item, header)?,
+                Some(item) => self.take_in(entry, item, header),
                 None => self.obey(entry, header)?,
             }
         }
@@ -235,29 +251,33 @@ impl Books {
                 let true_ones = found.iter().filter(|it| due.contains(&it.id) && self.fates[&it.id].is(it));
                 found.len() == *count && true_ones.map(|it| it.id).collect::<BTreeSet<_>>().len() == *count
             }
-            (Parcel::Title { time, buckets }, Item::Title(run, due, _)) => {
-                time == due && buckets.iter().map(|(bucket, _)| *bucket).eq(run.buckets())
+            (Parcel::Title { closed, buckets }, Item::Title(run, forgotten, _)) => {
+                forgotten.iter().all(|&expiry| closed.contains(expiry))
+                    && buckets.iter().map(|(bucket, _)| *bucket).eq(run.buckets())
             }
             _ => false,
         }
     }
 
-    fn take_in(&mut self, item: Item, header: &Header) -> Verdict {
+    fn take_in(&mut self, entry: &StreamEntry, item: Item, header: &Header) {
+        if let StreamEntry::Parcel(parcel) = entry
+            && let Parcel::Memory(settlements) = &**parcel
+        {
+            settlements.iter().for_each(|it| self.memory(header).note(it.expiry, it.id));
+        }
         match item {
             Item::Credit(credit, id) => {
                 let (sent_on, credited) = self.deliver(credit, id, header);
                 let fate = self.fates.get_mut(&id).expect("a credit follows its debit");
                 (fate.credited, fate.forwardings) = (credited, fate.forwardings + u32::from(sent_on.is_some()));
             }
-            Item::Title(run, time, balances) => {
-                ensure(time <= header.time, || format!("the title of {run} is taken before its time"))?;
+            Item::Title(_, _, balances) => {
                 for (account, balance) in balances {
                     self.set(&account, header.shard, header.height, Some(balance));
                 }
             }
             Item::Accounts(_) | Item::Memory(..) => {}
         }
-        Ok(())
     }
 
     fn obey(&mut self, entry: &StreamEntry, header: &Header) -> Verdict {
@@ -279,7 +299,7 @@ impl Books {
 
     /// G2.
     fn hand_over(&mut self, run: Run, to: ShardId, header: &Header) -> Verdict {
-        let (&Header { shard, height, time, .. }, mut balances) = (header, BTreeMap::new());
+        let (&Header { shard, height, .. }, mut balances) = (header, BTreeMap::new());
         for account in self.accounts().copied().filter(|it| run.contains(it.bucket())).collect::<Vec<_>>() {
             let held = self.holding(&account, shard, height).ok_or(format!("{run} is handed over, and is not held"))?;
             balances.insert(account, held.1);
@@ -289,13 +309,14 @@ impl Books {
             self.hearsay.insert((shard, account), Route { shard: to, generation: Generation(owners.len() as u32) });
         }
         let funded: BTreeMap<_, _> = balances.clone().into_iter().filter(|it| it.1 > Amount::ZERO).collect();
-        let is_needed = |fate: &Fate| balances.contains_key(&fate.payer) && time <= fate.expiry + GRACE;
-        let memory: Arc<BTreeSet<_>> =
-            Arc::new(self.fates.iter().filter(|it| is_needed(it.1)).map(|it| *it.0).collect());
+        let moves = |id: &TransferId| balances.contains_key(&self.fates[id].payer);
+        let memory: Arc<BTreeSet<_>> = Arc::new(self.memories[&shard].needed().filter(moves).collect());
+        let left_out = self.fates.iter().filter(|(id, _)| moves(id) && !memory.contains(id));
+        let forgotten = left_out.map(|(_, fate)| fate.expiry).collect();
         let sizes = (0..memory.len()).step_by(Parcel::MOST_SETTLEMENTS).map(|done| memory.len() - done);
         let memories = sizes.map(|left| Item::Memory(left.min(Parcel::MOST_SETTLEMENTS), memory.clone()));
         let accounts = (!funded.is_empty()).then_some(Item::Accounts(funded));
-        for item in accounts.into_iter().chain(memories).chain([Item::Title(run, time, balances)]) {
+        for item in accounts.into_iter().chain(memories).chain([Item::Title(run, forgotten, balances)]) {
             self.send(item, header, to);
         }
         Ok(())

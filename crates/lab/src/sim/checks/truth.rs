@@ -129,7 +129,9 @@ impl Truth {
                 }
             }
             let (log, height) = (&mut self.logs[shard.slot()], block.header.height);
-            ensure(block.header.time >= log.time, || format!("{shard:?}: time goes back at height {height}"))?;
+            ensure(block.header.time.may_follow(log.time), || {
+                format!("{shard:?}: time goes back a little at height {height}")
+            })?;
             log.time = block.header.time;
             log.hashes.push(hash);
             self.books.enter(&block).map_err(|why| format!("{shard:?}, height {height}: {why}"))?;

@@ -2,6 +2,7 @@
 //! list it in [`FAULTS`]; if it can outlast the storm, undo it in `begin_lull`.
 
 mod budget;
+mod clocks;
 mod disaster;
 mod disks;
 mod links;
@@ -39,8 +40,11 @@ pub static FAULTS: &[Fault] = faults![
     processes::pause,
     processes::cut_power,
     processes::black_out_shard,
-    processes::jump_clock,
-    processes::leap_calendar,
+    clocks::jump_clock,
+    clocks::jump_all_clocks,
+    clocks::pay_in_the_future,
+    clocks::leap_calendar,
+    clocks::hurry_calendar,
     links::isolate,
     links::split,
     links::cut_off_shard,

@@ -1,9 +1,8 @@
-//! Faults of processes, power and clocks. Any number of validators may suffer them at once.
+//! Faults of processes and power. Any number of validators may suffer them at once.
 
-use crate::sim::checks::Seen;
-use crate::sim::mix::{ms, pick, span};
+use crate::sim::mix::pick;
 use crate::sim::world::World;
-use protocol::{SEATS, ShardId};
+use protocol::SEATS;
 
 pub fn kill(world: &mut World, victim: usize) {
     let more = pick(&mut world.rng, &[0, 0, 0, 1, 2, SEATS]);
@@ -48,25 +47,4 @@ pub fn pause(world: &mut World, victim: usize) {
         world.set_paused(victim, true);
         world.later_in_storm(length, move |world| world.set_paused(victim, false));
     }
-}
-
-/// Within the tolerance of L6, or far beyond it.
-pub fn jump_clock(world: &mut World, victim: usize) {
-    let skew = span(&mut world.rng, ms(300), ms(300_000)).as_micros() as i64 * pick(&mut world.rng, &[1, -1]);
-    let (more, length) = (pick(&mut world.rng, &[0, 0, 0, 1, 2, 4]), world.a_while() * 2);
-    let victims = world.with_others(victim, more);
-    world.tell_of(&victims, format_args!("the clock is {} ms ahead for {length:?}", skew / 1000));
-    for victim in victims {
-        world.machines[victim].skew = skew;
-        world.later_in_storm(length, move |world| world.machines[victim].skew = 0);
-    }
-}
-
-/// Every clock at once. It brings expiry, the end of the grace and forgetting (M3) into a run of a few seconds.
-pub fn leap_calendar(world: &mut World, _: usize) {
-    let leap = span(&mut world.rng, ms(4000), ms(100_000));
-    world.trace.fault(world.now(), format_args!("the calendar leaps by {leap:?}"));
-    // Every report that it holds lapses at once.
-    world.checks.observe(Seen::Struck(ShardId::GOVERNANCE));
-    world.calendar += leap;
 }

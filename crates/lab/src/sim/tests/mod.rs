@@ -1,4 +1,5 @@
 mod bugs;
+mod clocks;
 mod governance;
 mod planted;
 mod rescues;

@@ -1,0 +1,88 @@
+//! M3: what a block forgets.
+//!
+//! A settlement leaves the memory in only one way: its expiry is closed first. So every transfer that has executed is
+//! either remembered or refused, whatever the clocks do. The clocks decide only when it changes from one to the other.
+
+use super::{Minutes, SteadyClock};
+use crate::execution::Execution;
+use borsh::{BorshDeserialize, BorshSerialize};
+use protocol::{ClosedExpiries, GRACE, Height, Record, Settlement, Time};
+use std::sync::Arc;
+
+/// A block that has attested this many settlements anew forgets no further block, which bounds its size.
+pub const MAX_RENEWED: usize = 1024;
+
+/// The replicated part of the memory. It is certified, so that a snapshot cannot leave anything out.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Horizon {
+    /// The oldest block whose records are remembered.
+    pub first_remembered: Height,
+    pub closed: ClosedExpiries,
+    pub clock: SteadyClock,
+}
+
+impl Horizon {
+    pub fn at_genesis(time: Time) -> Self {
+        let mut closed = ClosedExpiries::default();
+        closed.close(time - GRACE..=time - GRACE, time);
+        Self { first_remembered: Height(1), closed, clock: SteadyClock::at(time) }
+    }
+
+    /// The time that has passed both by the steady clock and by a block of time `block`.
+    pub fn elapsed_until(&self, block: Time) -> Time {
+        self.clock.time().min(block)
+    }
+
+    /// Closes the settlement's expiry if its grace is over in a block of time `block`, and says whether it is.
+    pub fn release(&mut self, settlement: &Settlement, block: Time) -> bool {
+        let (expiry, now) = (settlement.expiry, self.elapsed_until(block));
+        let is_over = expiry + GRACE < now;
+        if is_over && !self.closed.contains(expiry) {
+            self.closed.close(expiry..=expiry, now);
+        }
+        is_over
+    }
+}
+
+impl Execution<'_> {
+    /// Before the first entry.
+    pub(crate) fn advance_horizon(&mut self, parent: Time) {
+        let (is_first, horizon) = (self.height() == Height(1), &mut self.state.horizon);
+        if is_first {
+            // A shard may begin long after the genesis, and has nothing to remember yet.
+            horizon.clock = SteadyClock::at(self.time);
+        } else {
+            horizon.clock.advance(parent, self.time);
+        }
+        // This also closes the expiries of transfers that never ran, so that clocks which go back cannot revive them.
+        horizon.closed.extend_to(Time(horizon.elapsed_until(self.time).0.saturating_sub(1)) - GRACE);
+    }
+
+    /// After the last entry. Blocks are forgotten oldest first. A settlement that is still needed then, because it was
+    /// made by clocks that were ahead, moves to this block's records. Thus it holds no other block back.
+    pub(crate) fn forget(&mut self) {
+        let own_records = self.records.len();
+        let now = self.state.horizon.elapsed_until(self.time);
+        let latest = self.state.horizon.clock.time().max(self.time);
+        while self.records.len() - own_records < MAX_RENEWED
+            && let Some(oldest) = self.remembered_block(self.state.horizon.first_remembered)
+            && (oldest.due() < now || oldest.header.time > latest)
+        {
+            for settlement in oldest.clone().settlements() {
+                if !self.state.horizon.release(settlement, self.time) {
+                    self.transfers.insert(settlement.id);
+                    self.records.push(Record::Settlement(*settlement));
+                }
+            }
+            self.state.horizon.first_remembered = self.state.horizon.first_remembered.next();
+        }
+    }
+
+    /// An ancestor that this block's state remembers. None from this block's own height on.
+    pub(crate) fn remembered_block(&self, height: Height) -> Option<&Arc<Minutes>> {
+        match height.0.checked_sub(self.chain.tip().id.height.0 + 1) {
+            Some(above) => self.branch.get(above as usize).map(|trace| &trace.minutes),
+            None => Some(self.chain.memory.minutes(height).expect("the tip remembers all that its descendants do")),
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! M3 and L6 under clocks that jump and return: no transfer runs twice, and fresh ones are paid.
+
+use crate::network::*;
+use proptest::prelude::*;
+use protocol::fixtures::START;
+use protocol::wire::Refusal;
+use protocol::*;
+use ridgeline_chain::{Chain, MAX_RENEWED, MAX_STEP, PROBATION, Rejected};
+use std::time::Duration;
+
+const MINUTE: i64 = 60;
+const YEAR: i64 = 365 * 86_400;
+const CLOSED: Rejected = Rejected::Refused(Refusal::PastGrace);
+
+fn shifted(time: Time, seconds: i64) -> Time {
+    Time(time.0.saturating_add_signed(seconds * 1_000_000))
+}
+
+/// A shard with riders whose clocks are right, and a liar who signs whatever the shard will take.
+struct Shard {
+    chain: Chain,
+    /// The true time.
+    now: Time,
+    executed: Vec<(Transfer, Settlement)>,
+    nonces: std::ops::RangeFrom<u64>,
+}
+
+impl Shard {
+    fn new() -> Self {
+        let mut shard = Self { chain: open(A), now: START, executed: Vec::new(), nonces: 0.. };
+        shard.run(0, MINUTE);
+        shard
+    }
+
+    fn transfer(&mut self, expiry: Time) -> Transfer {
+        Transfer { expiry, ..transfer((A, 0), (A, 0), 1, self.nonces.next().unwrap()) }
+    }
+
+    /// Makes a block, by clocks that are `offset_s` ahead. Says whether it paid a fresh fare.
+    fn block(&mut self, offset_s: i64) -> bool {
+        let clock = shifted(self.now, offset_s);
+        let offered = [self.now + DEFAULT_LIFETIME, clock, clock + MAX_LIFETIME].map(|expiry| self.transfer(expiry));
+        let mut draft = self.chain.draft(self.chain.tip(), clock, Seat::new(0));
+        let taken = offered.iter().filter(|&it| draft.add(unsigned(it.clone()), &AlreadyChecked).is_ok());
+        let taken: Vec<_> = taken.cloned().collect();
+        let executed = draft.finish();
+        let settled = self.chain.adopt(executed);
+        self.executed.extend(taken.into_iter().zip(settled.iter().copied()));
+        settled.first().is_some_and(|it| it.id == offered[0].id() && matches!(it.outcome, Outcome::Paid(_)))
+    }
+
+    /// Returns for how many of those seconds fresh fares were not paid.
+    fn run(&mut self, offset_s: i64, seconds: i64) -> i64 {
+        let (end, mut unpaid_s) = (shifted(self.now, seconds), 0);
+        while self.now < end {
+            let step = end.since(self.now).min(MAX_STEP);
+            self.now += step;
+            unpaid_s += if self.block(offset_s) { 0 } else { step.as_secs() as i64 };
+        }
+        unpaid_s
+    }
+
+    fn remembered_blocks(&self) -> u64 {
+        self.chain.tip().id().height.0 + 1 - self.chain.first_remembered().0
+    }
+
+    /// Offers each transfer that has run to a block whose time is just right for it.
+    fn assert_none_runs_again(&self) {
+        for (transfer, settlement) in &self.executed {
+            let mut draft = self.chain.draft(self.chain.tip(), transfer.expiry, Seat::new(0));
+            let recalled = self.chain.recall(&settlement.id);
+            let expected = if recalled.is_some() { Rejected::Duplicate } else { CLOSED };
+            assert_eq!(draft.add(unsigned(transfer.clone()), &AlreadyChecked), Err(expected));
+        }
+    }
+}
+
+#[test]
+fn clocks_that_are_wrong_for_up_to_ten_minutes_cost_nothing_afterwards() {
+    for offset_s in [MINUTE, 3 * MINUTE, 10 * MINUTE, YEAR].into_iter().flat_map(|it| [it, -it]) {
+        for wrong_s in [2, 10 * MINUTE] {
+            let mut shard = Shard::new();
+            shard.run(offset_s, wrong_s);
+            shard.assert_none_runs_again();
+
+            assert_eq!(shard.run(0, 25 * MINUTE), 0, "after {wrong_s} s at an offset of {offset_s} s");
+            shard.assert_none_runs_again();
+            assert!(shard.remembered_blocks() <= 40, "{} blocks are remembered", shard.remembered_blocks());
+        }
+    }
+}
+
+#[test]
+fn a_resend_gets_its_receipt_during_a_jump_and_after_it() {
+    let mut shard = Shard::new();
+    let (fare, paid) = shard.executed[shard.executed.len() - 3].clone();
+    for offset_s in [YEAR, 0, -YEAR, 0] {
+        shard.run(offset_s, 15);
+        assert_eq!(shard.chain.receipt(&fare), Some(paid));
+    }
+}
+
+#[test]
+fn what_ran_under_clocks_a_year_ahead_is_remembered_until_that_year_is_over() {
+    let mut shard = Shard::new();
+    shard.run(YEAR, 10 * MINUTE);
+    let (transfer, paid) = shard.executed.last().unwrap().clone();
+    shard.run(0, 30 * MINUTE);
+    shard.chain = restore(A, &parts(&shard.chain)).unwrap();
+    assert!(paid.position.height < shard.chain.first_remembered());
+    assert_eq!(shard.chain.receipt(&transfer), Some(paid));
+
+    shard.now = shifted(START, YEAR - 20 * MINUTE);
+    assert_eq!(shard.run(0, 40 * MINUTE), 0, "the true time passes through the same minutes");
+    assert_eq!(shard.chain.receipt(&transfer), None);
+    shard.assert_none_runs_again();
+}
+
+#[test]
+fn a_shard_that_was_down_for_a_month_serves_at_once_and_forgets_again_after_the_probation() {
+    let mut shard = Shard::new();
+    shard.now = shifted(shard.now, YEAR / 12);
+    assert_eq!(shard.run(0, PROBATION.as_secs() as i64 - 10), 0);
+    assert!(shard.remembered_blocks() > 170);
+
+    assert_eq!(shard.run(0, MINUTE), 0);
+    assert!(shard.remembered_blocks() <= 40);
+    shard.assert_none_runs_again();
+}
+
+#[test]
+fn a_jump_does_not_share_the_probation_of_an_earlier_stall() {
+    let mut shard = Shard::new();
+    shard.now = shifted(shard.now, 30);
+    shard.run(0, 14 * MINUTE);
+    shard.run(10 * MINUTE, 10 * MINUTE);
+    assert_eq!(shard.run(0, 25 * MINUTE), 0);
+}
+
+/// The limit that docs/guarantees.md states.
+#[test]
+fn clocks_that_are_ahead_for_longer_than_the_probation_close_only_the_time_that_they_showed() {
+    let mut shard = Shard::new();
+    shard.run(YEAR, 30 * MINUTE);
+    assert_eq!(shard.run(0, 30 * MINUTE), 0);
+
+    shard.now = shifted(START, YEAR - 20 * MINUTE);
+    let unpaid_s = shard.run(0, 60 * MINUTE);
+    assert!((25 * MINUTE..=30 * MINUTE).contains(&unpaid_s), "{unpaid_s} s");
+    assert_eq!(shard.run(0, MINUTE), 0);
+    shard.assert_none_runs_again();
+}
+
+#[test]
+fn clocks_that_are_ahead_for_hours_close_nothing_if_no_transfer_runs() {
+    let mut a = open(A);
+    a.run_until(seconds(60));
+    a.commit_at(shifted(START, YEAR), []);
+    a.run_until(shifted(START, YEAR + 120 * MINUTE));
+    assert!(a.closed_expiries().ranges().all(|closed| *closed.end() < shifted(START, 30 * MINUTE)));
+}
+
+#[test]
+fn clocks_that_go_back_do_not_revive_a_transfer_that_never_ran() {
+    let (mut a, fare) = (open(A), transfer((A, 0), (B, 0), 1, 0));
+    a.run_until(fare.expiry + GRACE + TICK);
+    assert_eq!(a.rejection_on(a.tip(), START, signed(&fare)), CLOSED);
+}
+
+#[test]
+fn a_block_attests_only_so_many_settlements_anew() {
+    let mut shard = Shard::new();
+    shard.chain.commit_at(shifted(shard.now, YEAR), []);
+    let expiry = shard.chain.tip().time();
+    for _ in 0..5 {
+        let transfers: Vec<_> = (0..MAX_RENEWED - 1).map(|_| shard.transfer(expiry)).collect();
+        shard.chain.commit_unsigned(transfers);
+    }
+    let sizes = (0..50).map(|step| shard.chain.commit_at(shard.now + MAX_STEP * step, []).len());
+    let sizes: Vec<_> = sizes.filter(|&size| size > 0).collect();
+    assert_eq!(sizes, [2, 2, 1].map(|blocks| blocks * (MAX_RENEWED - 1)));
+}
+
+#[test]
+fn a_rejoin_under_clocks_that_were_ahead_does_not_hold_the_next_back() {
+    let mut a = open(A);
+    a.commit_at(shifted(START, YEAR), [rejoin(&a, 1)]);
+    a.commit_at(START, [rejoin(&a, 1)]);
+    assert_eq!(a.rejection(rejoin(&a, 1)), Rejected::TooSoon);
+    a.commit_at(START + Duration::from_secs(2), [rejoin(&a, 1)]);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn no_transfer_runs_twice_whatever_the_clocks_do(
+        offsets_s in prop::collection::vec(prop_oneof![Just(0), -5 * MINUTE..60 * MINUTE, -YEAR..YEAR], 1..12),
+        spans_s in prop::collection::vec(prop_oneof![3 => 1..3 * MINUTE, 1 => 10 * MINUTE..35 * MINUTE], 12),
+    ) {
+        let mut shard = Shard::new();
+        for (offset_s, span_s) in offsets_s.into_iter().zip(spans_s) {
+            shard.run(offset_s, span_s);
+        }
+        shard.assert_none_runs_again();
+    }
+}

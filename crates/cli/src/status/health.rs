@@ -1,0 +1,143 @@
+//! One word for a shard. Two of its validators may lie, so no word rests on fewer than three of them.
+
+use super::survey::Shard;
+use protocol::wire::Status;
+use protocol::{BACKING, QUORUM, SEATS, Time};
+use serde::Serialize;
+use std::fmt;
+
+/// Q4: clients refuse a header that is dated further than this from their clocks.
+const MAX_OFFSET_S: i64 = 10;
+
+/// The worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Health {
+    NoQuorum,
+    WrongTime,
+    Stalled,
+    Refusing,
+    Slow,
+    Overloaded,
+    TwoRounds,
+    Well,
+}
+
+impl Health {
+    pub fn of(shard: &Shard) -> Self {
+        let verdict = shard.assessed.as_ref().map_or("", |it| it.verdict.as_str());
+        let (offset_s, makes_blocks) = (shard.time_offset_s.unwrap_or_default(), shard.fast_share.is_some());
+        match verdict {
+            _ if shard.ready < QUORUM => Self::NoQuorum,
+            _ if offset_s > MAX_OFFSET_S || (offset_s < -MAX_OFFSET_S && makes_blocks) => Self::WrongTime,
+            _ if offset_s < -MAX_OFFSET_S || verdict == "stalled" => Self::Stalled,
+            _ if shard.is_refusing() => Self::Refusing,
+            "slow" => Self::Slow,
+            "overloaded" => Self::Overloaded,
+            _ if shard.ready < SEATS => Self::TwoRounds,
+            _ => Self::Well,
+        }
+    }
+}
+
+impl Shard {
+    /// By its validators' word alone. Governance's verdict lags, and is missing while governance is down.
+    pub fn takes_transfers(&self) -> bool {
+        let is_on_time = self.time_offset_s.is_some_and(|offset_s| offset_s.abs() <= MAX_OFFSET_S);
+        self.ready >= QUORUM && is_on_time && !self.is_refusing()
+    }
+
+    fn is_refusing(&self) -> bool {
+        self.validators.iter().flatten().filter(|status| status.refuses_transfers).count() >= QUORUM
+    }
+}
+
+/// Of the third-latest time that the ready validators give. Five or more are ready, so it lies between two honest ones.
+pub fn time_offset_s(validators: &[Option<Status>], now: Time) -> Option<i64> {
+    let mut times: Vec<_> = validators.iter().flatten().filter(|it| it.is_ready()).map(|it| it.final_time).collect();
+    times.sort_unstable();
+    let time = times.into_iter().nth_back(BACKING - 1)?;
+    Some(time.since(now).as_secs() as i64 - now.since(time).as_secs() as i64)
+}
+
+/// Capitals are for what holds riders up.
+impl fmt::Display for Health {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::NoQuorum => "NO QUORUM",
+            Self::WrongTime => "WRONG TIME",
+            Self::Stalled => "STALLED",
+            Self::Refusing => "REFUSING",
+            Self::Slow => "SLOW",
+            Self::Overloaded => "OVERLOADED",
+            Self::TwoRounds => "two rounds",
+            Self::Well => "well",
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::survey::Assessed;
+    use super::*;
+    use protocol::wire::{Leadership, Standing};
+    use protocol::{Epoch, Height, Seat, ShardId, View};
+
+    const NOW: Time = Time(1_800_000_000_000_000);
+    const YEAR_US: u64 = 365 * 86_400 * 1_000_000;
+
+    /// Of a shard that makes blocks, and whose first `count` validators answer as `amend` has it.
+    fn judge(verdict: &str, count: usize, amend: impl Fn(&mut Status)) -> (Health, bool) {
+        let status = Status {
+            shard: ShardId(0),
+            seat: None,
+            standing: Standing::Active,
+            leadership: Leadership { epoch: Epoch(0), view: View(0), leader: Seat::new(0) },
+            final_height: Height(9),
+            final_time: NOW,
+            fast_certificates: 9,
+            commit_certificates: 0,
+            view_changes: 0,
+            pool: 0,
+            backlog: 0,
+            process: protocol::Process { build: protocol::BuildId::UNKNOWN, id: protocol::ProcessId([1; 8]) },
+            key: protocol::PublicKey([1; 32]),
+            refuses_transfers: false,
+        };
+        let mut validators = vec![Some(status); SEATS];
+        validators.iter_mut().flatten().take(count).for_each(amend);
+        let shard = Shard {
+            shard: ShardId(0),
+            ready: validators.iter().flatten().filter(|it| it.is_ready()).count(),
+            health: Health::Well,
+            time_offset_s: time_offset_s(&validators, NOW),
+            buckets: 1,
+            fast_share: Some(1.0),
+            assessed: Some(Assessed { verdict: verdict.into(), ..Assessed::default() }),
+            members: Vec::new(),
+            validators,
+        };
+        (Health::of(&shard), shard.takes_transfers())
+    }
+
+    #[test]
+    fn a_missing_quorum_is_shown_whatever_governance_last_believed() {
+        for verdict in ["well", "slow", "overloaded", "stalled"] {
+            assert_eq!(judge(verdict, 3, |it| it.standing = Standing::Recovering), (Health::NoQuorum, false));
+        }
+        assert_eq!(judge("slow", 2, |it| it.standing = Standing::Recovering), (Health::Slow, true));
+    }
+
+    #[test]
+    fn a_shard_that_cannot_take_transfers_is_not_well_and_two_liars_change_nothing() {
+        let troubles: [(fn(&mut Status), _); 3] = [
+            (|it| it.final_time.0 += YEAR_US, Health::WrongTime),
+            (|it| it.final_time.0 -= YEAR_US, Health::WrongTime),
+            (|it| it.refuses_transfers = true, Health::Refusing),
+        ];
+        for (amend, health) in troubles {
+            assert_eq!(judge("well", 5, amend), (health, false));
+            assert_eq!(judge("well", 2, amend), (Health::Well, true));
+        }
+    }
+}
