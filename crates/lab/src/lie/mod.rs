@@ -12,11 +12,14 @@ mod false_start;
 mod forge_credit;
 mod forge_payment;
 mod forgery;
+mod random;
 mod rounds;
 mod slander;
 mod stage;
 mod stale_read;
 mod withhold;
+
+pub use random::Memory;
 
 use crate::workload::Lie;
 use collusion::Collusion;
@@ -53,6 +56,7 @@ fn tactics(lie: Lie) -> Vec<Box<dyn Tactic>> {
         Lie::BadState => Box::new(bad_state::BadState),
         Lie::ForgeCredit => Box::<forge_credit::ForgeCredit>::default(),
         Lie::ForgePayment => Box::<forge_payment::ForgePayment>::default(),
+        Lie::Random => Box::<random::Random>::default(),
         Lie::Slander => Box::new(slander::Slander),
         Lie::StaleRead => Box::<stale_read::StaleRead>::default(),
     };
@@ -83,6 +87,11 @@ impl Liar {
         if std::mem::replace(&mut self.lie, lie) != lie {
             self.tactics = lie.map_or(Vec::new(), tactics);
         }
+    }
+
+    /// What it has seen as a [`Lie::Random`]. An attacker need not forget that when its process is restarted.
+    pub fn memory(&mut self) -> &mut Memory {
+        &mut self.stage.memory
     }
 
     pub fn validator(&self) -> &Validator {

@@ -1,5 +1,6 @@
 //! What every tactic has to work with.
 
+use super::Memory;
 use chain::Chain;
 use fastrand::Rng;
 use protocol::wire::{Agreement, Leadership, PeerMessage, Proposal, Reply};
@@ -15,12 +16,13 @@ pub struct Stage {
     pub rng: Rng,
     pub now: Now,
     pub outputs: Vec<Output>,
+    pub memory: Memory,
 }
 
 impl Stage {
     pub fn new(validator: Validator, key: SecretKey, rng: Rng) -> Self {
         let now = Now { moment: Moment(0), time: Time(0) };
-        Self { validator, key, accomplices: Vec::new(), rng, now, outputs: Vec::new() }
+        Self { validator, key, accomplices: Vec::new(), rng, now, outputs: Vec::new(), memory: Memory::default() }
     }
 
     pub fn chain(&self) -> &Chain {

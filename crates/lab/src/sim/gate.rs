@@ -1,12 +1,14 @@
 //! The shell around a client's session: its connections and its timer.
 
 use super::agenda::Alarm;
+use super::machine::Role;
 use super::memo::Memo;
 use super::mix::ms;
 use super::network::{Packet, Party};
 use super::world::World;
 use client::{Done, OpId, Operation, Output, Session};
 use fastrand::Rng;
+use protocol::wire::MAX_REQUEST_BYTES;
 use protocol::{Genesis, Now, PublicKey, SignedCommand};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,13 +16,16 @@ use std::time::Duration;
 use validator::ClientId;
 
 const DIAL_PATIENCE: Duration = ms(1000);
-const REDIAL_PAUSE: Duration = ms(100);
+/// As in the client's shell, the pause doubles with each failure.
+const FIRST_REDIAL_PAUSE: Duration = ms(10);
+const LONGEST_REDIAL_PAUSE: Duration = ms(500);
 
 pub struct Gate {
     pub session: Session,
     /// Those that are under way.
     pub commands: BTreeMap<OpId, SignedCommand>,
     links: BTreeMap<PublicKey, Link>,
+    redial_pauses: BTreeMap<PublicKey, Duration>,
     dials: u64,
     alarm: Alarm,
 }
@@ -39,6 +44,7 @@ impl Gate {
             session: Session::new(genesis, options, verifier),
             commands: BTreeMap::new(),
             links: BTreeMap::new(),
+            redial_pauses: BTreeMap::new(),
             dials: 0,
             alarm: Alarm::default(),
         }
@@ -64,6 +70,7 @@ impl World {
             // A validator's first word, on who leads, also tells that the dial has succeeded.
             Packet::Reply(client, reply) if client == current => {
                 if gate.links.insert(key, Link::Up(client)) != Some(Link::Up(client)) {
+                    gate.redial_pauses.remove(&key);
                     gate.session.handle_link_up(key, now);
                 }
                 gate.session.handle_reply(key, reply, now);
@@ -93,7 +100,9 @@ impl World {
         self.gates[index].links.insert(key, Link::Down);
         self.gates[index].session.handle_link_down(key, now);
         self.set_gate_alarm(index);
-        self.agenda.after(REDIAL_PAUSE, move |world| {
+        let next_pause = self.gates[index].redial_pauses.entry(key).or_insert(FIRST_REDIAL_PAUSE);
+        let pause = std::mem::replace(next_pause, LONGEST_REDIAL_PAUSE.min(*next_pause * 2));
+        self.agenda.after(pause, move |world| {
             if world.gates[index].links.get(&key) == Some(&Link::Down) {
                 world.dial(index, key);
             }
@@ -123,7 +132,9 @@ impl World {
                     }
                 }
                 Output::Send(key, request) => {
-                    if let Some(&Link::Up(client)) = self.gates[index].links.get(&key) {
+                    if let Some(&Link::Up(client)) = self.gates[index].links.get(&key)
+                        && let Some(request) = self.frame(Role::Honest, &request, MAX_REQUEST_BYTES)
+                    {
                         self.transmit_to_key(from, &key, Packet::Request(client, request));
                     }
                 }

@@ -1,7 +1,7 @@
 //! All that a seed decides before it starts. Each seed leaves most kinds of fault out and leans on a few, which reaches
 //! deeper than a little of everything would.
 
-use super::faults::{FAULTS, Fault};
+use super::faults::{FAULTS, Fault, Milestone};
 use super::government::{BRISK_REPORTS_MS, Government};
 use crate::workload::Lie;
 use clap::ValueEnum;
@@ -9,8 +9,6 @@ use fastrand::Rng;
 use protocol::{Seat, ShardId};
 use std::fmt;
 use std::time::Duration;
-
-pub const FIRST_SEED_WITH_CROWDS: u64 = 100_000;
 
 #[derive(Clone)]
 pub struct Mix {
@@ -21,14 +19,24 @@ pub struct Mix {
     pub between_faults: Duration,
     /// One may be listed several times, and is then drawn more often.
     pub faults: Vec<&'static Fault>,
+    /// Validators often crash just after these.
+    pub fatal_milestones: Vec<Milestone>,
     /// At most two a shard.
     pub traitors: Vec<Traitor>,
+    /// Whether messages to and from liars take almost no time, so that theirs is the first answer that anyone hears.
+    pub liars_rush: bool,
     /// What a liar may turn to. None is a spell of honesty.
     pub lies: Vec<Option<Lie>>,
     pub between_taps: Duration,
     pub largest_burst: usize,
     pub one_way: Duration,
     pub disk_sync: Duration,
+    /// Whether a process does nothing else while it waits for a sync, as the node does. If not, it goes on handling input.
+    pub syncs_block: bool,
+    /// The longest that saving a snapshot takes, beyond its syncs.
+    pub snapshot_time: Duration,
+    /// Whether validators are told how crowded their machines are. Where they are not, they never hold back.
+    pub has_crowds: bool,
     /// The longest that a process takes to wake.
     pub wake_up: Duration,
     pub government: Government,
@@ -74,11 +82,6 @@ impl Mix {
         (rng.u8(..5) < 2).then_some(rng)
     }
 
-    /// Whether validators are told how crowded their machines are. Where they are not, they never hold back.
-    pub fn has_crowds(&self) -> bool {
-        self.seed >= FIRST_SEED_WITH_CROWDS
-    }
-
     /// Operators and the policy act too. That needs somewhere to move to, and time for reports to come in.
     fn governed(mut self, rng: &mut Rng) -> Self {
         (self.shards, self.storm) = (self.shards.max(pick(rng, &[2, 2, 2, 3])), self.storm.max(ms(3000)));
@@ -88,6 +91,7 @@ impl Mix {
         // The traitors are on their own, so all that the policy holds against the honest is their doing.
         if rng.u8(..8) == 0 {
             self.faults.clear();
+            self.fatal_milestones.clear();
             self.government = Government { ambushed_percent: 0, lag: None, disaster: None, ..self.government };
             self.traitors = (0..=self.shards).flat_map(|slot| traitors(ShardId::from_slot(slot), rng)).collect();
         }
@@ -112,14 +116,32 @@ impl Mix {
             &[Lie::Equivocate, Lie::Withhold, Lie::ForgeCredit, Lie::ForgePayment]
         };
         let drawn = if rng.bool() { lies.clone() } else { [pick(rng, &lies), pick(rng, favoured)].repeat(2) };
+        let mut traitors: Vec<_> = (0..=shards).flat_map(|slot| traitors(ShardId::from_slot(slot), rng)).collect();
+        // The random liar needs many tries, and its memory is worth more the longer it goes on.
+        let improvises = rng.u8(..4) == 0;
+        let drawn = if improvises { vec![Lie::Random; 8] } else { drawn };
+        if improvises {
+            traitors.retain(|traitor| traitor.shard != ShardId(0));
+            traitors.extend([0, rng.usize(1..=2)].map(|seat| Traitor {
+                shard: ShardId(0),
+                seat: Seat::new(seat),
+                twins: false,
+            }));
+        }
+        let percent_fatal = pick(rng, if forgetful { &[0, 50, 50, 100] } else { &[0, 0, 20, 50] });
         Self {
             seed,
+            fatal_milestones: Milestone::ALL.into_iter().filter(|_| rng.u8(..100) < percent_fatal).collect(),
+            syncs_block: rng.u8(..4) > 0,
+            snapshot_time: span(rng, ms(1), ms(3000)),
+            has_crowds: rng.u8(..4) > 0,
             shards,
             gates: rng.usize(1..=3),
             storm: if large { span(rng, ms(10_000), ms(40_000)) } else { span(rng, ms(1500), ms(8000)) },
             between_faults: span(rng, ms(60), ms(1200)),
             faults,
-            traitors: (0..=shards).flat_map(|slot| traitors(ShardId::from_slot(slot), rng)).collect(),
+            traitors,
+            liars_rush: rng.bool(),
             lies: drawn.into_iter().map(Some).chain(rng.bool().then_some(None)).collect(),
             between_taps: span(rng, ms(25), ms(300)),
             largest_burst: if large { pick(rng, &[50, 600, 3000]) } else { pick(rng, &[1, 4, 12, 40]) },
@@ -129,7 +151,7 @@ impl Mix {
             government: Government::idle(),
             validator: validator::Config {
                 leader_timeout_ms: pick(rng, &[80, 200, 200, 200]),
-                longest_lock_hold_ms: pick(rng, &[0, 20, 20, 20]),
+                longest_lock_hold_ms: pick(rng, &[0, 20, 100, 100]),
                 slice_interval_ms: pick(rng, &[100, 700]),
                 snapshot_every_bytes: if forgetful {
                     pick(rng, &[12 << 10, 40 << 10])
@@ -163,9 +185,12 @@ impl fmt::Display for Mix {
         faults.dedup();
         writeln!(f, "seed {}: {} shards and governance, {} gates", self.seed, self.shards, self.gates)?;
         writeln!(f, "  a storm of {:?}, with a fault every {:?} from {faults:?}", self.storm, self.between_faults)?;
-        writeln!(f, "  {:?}, who may {:?}", self.traitors, self.lies)?;
+        writeln!(f, "  {:?}, who may {:?}; rushing: {}", self.traitors, self.lies, self.liars_rush)?;
         writeln!(f, "  a tap every {:?}, in bursts of up to {}", self.between_taps, self.largest_burst)?;
         writeln!(f, "  {:?} one way, {:?} a sync, {:?} to wake", self.one_way, self.disk_sync, self.wake_up)?;
+        let Self { syncs_block, snapshot_time, has_crowds, fatal_milestones, .. } = self;
+        writeln!(f, "  syncs block: {syncs_block}; a snapshot takes {snapshot_time:?}; crowds: {has_crowds}")?;
+        writeln!(f, "  crashes after {fatal_milestones:?}")?;
         writeln!(f, "{}", self.government)?;
         write!(f, "  {:?}\n  {:?}", self.validator, self.store)
     }

@@ -51,6 +51,8 @@ impl FromIterator<Party> for Parties {
 pub enum Packet {
     Peer {
         life: u32,
+        /// The receiver's, if the sender has a link to it.
+        to_life: Option<u32>,
         message: PeerMessage,
     },
     /// The answer to a validator's dial.
@@ -155,6 +157,8 @@ pub enum Effect {
 
 pub struct Network {
     one_way: Duration,
+    /// Their links are ten times as fast.
+    rushing: Parties,
     obstacles: Vec<Obstacle>,
     /// What keeps each of a key's twins from hearing all that the other hears, by machine.
     pub twins_reach: BTreeMap<usize, Parties>,
@@ -163,8 +167,8 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(one_way: Duration) -> Self {
-        Self { one_way, obstacles: Vec::new(), twins_reach: BTreeMap::new(), last_arrival: BTreeMap::new() }
+    pub fn new(one_way: Duration, rushing: Parties) -> Self {
+        Self { one_way, rushing, obstacles: Vec::new(), twins_reach: BTreeMap::new(), last_arrival: BTreeMap::new() }
     }
 
     pub fn obstruct(&mut self, obstacle: Obstacle, now: Moment) {
@@ -195,7 +199,8 @@ impl Network {
             return [None; 2];
         }
         let mut up_to = |most: Duration| Duration::from_micros(rng.u64(..=most.as_micros() as u64));
-        let (mut at, mut late, mut echo) = (now + self.one_way + up_to(self.one_way / 2), Duration::ZERO, None);
+        let one_way = if self.rushing.holds(from) || self.rushing.holds(to) { self.one_way / 10 } else { self.one_way };
+        let (mut at, mut late, mut echo) = (now + one_way + up_to(one_way / 2), Duration::ZERO, None);
         for obstacle in &self.obstacles {
             let applies = now < obstacle.until && obstacle.from.holds(from) && obstacle.to.holds(to);
             match obstacle.effect {

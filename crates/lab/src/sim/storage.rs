@@ -1,13 +1,15 @@
 //! What the node's disk threads do, as events: the real log and snapshot files, on a disk in memory.
 
 use super::cast::Cast;
-use super::mix::span;
+use super::faults::Milestone;
+use super::machine::Machine;
+use super::mix::{ms, span};
 use super::network::Party;
 use super::world::World;
-use chain::Snapshot;
+use chain::{Chain, Snapshot};
 use fastrand::Rng;
-use protocol::{Now, ShardId};
-use store::{Log, MemoryDisk, SnapshotWriter};
+use protocol::{Height, Now, ShardId};
+use store::{Chore, ChoreDone, Log, MemoryDisk, SnapshotWriter};
 use validator::{Input, LogRecord, Output, Setup, Validator, WriteId};
 
 pub struct Storage {
@@ -16,6 +18,11 @@ pub struct Storage {
     writing: Option<Batch>,
     waiting: Option<Batch>,
     saving: Option<Snapshot>,
+    /// The height of a peer's snapshot, until one that covers it is saved.
+    pub installed: Option<Height>,
+    /// The work on the next segment runs beside the writes, and the log hears of it only at a later one.
+    chore: Option<Chore<MemoryDisk>>,
+    chore_done: Option<ChoreDone<MemoryDisk>>,
     /// How many times slower than usual the disk is.
     pub slowness: u32,
 }
@@ -31,17 +38,28 @@ impl Storage {
     }
 
     pub fn recover(
-        disk: &MemoryDisk,
+        Machine { who, disk, has_opening, .. }: &Machine,
         config: &store::Config,
         cast: &Cast,
-        shard: Option<ShardId>,
         setup: Setup,
         now: Now,
     ) -> Result<(Validator, Self), node::Error> {
-        let opening = || Ok(cast.at_genesis(shard.expect("a standby needs no opening")));
+        let shard = who.seat.map(|_| who.shard);
+        let opening = || match *has_opening || who.shard == ShardId::GOVERNANCE {
+            true => Ok(cast.at_genesis(who.shard)),
+            false => Ok(Chain::stateless(cast.genesis.clone(), who.shard)),
+        };
         let node::Recovered { log, replay, .. } =
             node::recover(disk.clone(), config.clone(), &cast.genesis, shard, opening, || ())?;
-        Ok((replay.finish(setup, now), Self { log, writing: None, waiting: None, saving: None, slowness: 1 }))
+        let (writing, waiting, saving, installed, chore, chore_done) = Default::default();
+        Ok((
+            replay.finish(setup, now),
+            Self { log, writing, waiting, saving, installed, chore, chore_done, slowness: 1 },
+        ))
+    }
+
+    pub fn is_syncing(&self) -> bool {
+        self.writing.is_some()
     }
 
     /// The process dies some way into whatever it was doing with its disk.
@@ -49,7 +67,7 @@ impl Storage {
         disk.fail_after(rng.u64(..3));
         self.append().ok();
         disk.fail_after(rng.u64(..5));
-        self.log.do_chore().ok();
+        drop(self.chore.or_else(|| self.log.next_chore()).map(Chore::run));
         disk.fail_after(rng.u64(..9));
         self.saving.inspect(|snapshot| drop(save(snapshot, disk)));
         disk.revive();
@@ -57,6 +75,8 @@ impl Storage {
 
     fn append(&mut self) -> Result<Option<WriteId>, store::Error> {
         let Some((id, records)) = self.writing.take() else { return Ok(None) };
+        // A failed chore is tried again later.
+        self.chore_done.take().map(|done| self.log.finish_chore(done));
         self.log.append(records.iter().map(|record| (record.height, &record.bytes[..]))).map(|()| Some(id))
     }
 }
@@ -80,11 +100,15 @@ impl World {
             Output::Write(id, records) => {
                 let earlier = storage.waiting.take().map_or(Vec::new(), |(_, earlier)| earlier);
                 storage.waiting = Some((id, earlier.into_iter().chain(records).collect()));
-                self.begin_batch(index);
             }
             Output::SaveSnapshot(snapshot) => {
                 assert!(storage.saving.replace(snapshot).is_none(), "only one snapshot is under way at a time");
-                self.after_syncs(index, 30, move |world| world.finish_snapshot(index));
+                let (life, writing) = (self.machines[index].life, span(&mut self.rng, ms(1), self.mix.snapshot_time));
+                self.agenda.after(writing, move |world| {
+                    if world.machines[index].life == life {
+                        world.after_syncs(index, 30, move |world| world.finish_snapshot(index));
+                    }
+                });
             }
             Output::Prune(height) => storage.log.prune(height),
             Output::ReadLog { id, from, max_bytes } => {
@@ -108,7 +132,8 @@ impl World {
         });
     }
 
-    fn begin_batch(&mut self, index: usize) {
+    /// All the writes of a turn share it.
+    pub fn begin_batch(&mut self, index: usize) {
         if let Some(storage) = self.storage(index).filter(|it| it.writing.is_none() && it.waiting.is_some()) {
             storage.writing = storage.waiting.take();
             self.after_syncs(index, 2, move |world| world.finish_batch(index));
@@ -116,13 +141,15 @@ impl World {
     }
 
     fn finish_batch(&mut self, index: usize) {
-        let chore_is_late = self.rng.u8(..4) == 0;
         let storage = self.storage(index).expect("it is running");
         match storage.append() {
             Ok(written) => {
-                if !chore_is_late {
-                    // A failed chore is tried again later.
-                    storage.log.do_chore().ok();
+                if let Some(chore) = storage.log.next_chore() {
+                    storage.chore = Some(chore);
+                    self.after_syncs(index, 30, move |world| {
+                        let storage = world.storage(index).expect("it is running");
+                        storage.chore_done = storage.chore.take().map(Chore::run);
+                    });
                 }
                 written.inspect(|&id| self.give(index, Input::Synced(id)));
                 self.begin_batch(index);
@@ -144,5 +171,9 @@ impl World {
             format_args!("saves the snapshot of height {height}: {saved:?}"),
         );
         self.give(index, if saved.is_ok() { Input::SnapshotSaved(height) } else { Input::SnapshotFailed(height) });
+        let covers = |installed: &mut Height| saved.is_ok() && *installed <= height;
+        if self.storage(index).and_then(|storage| storage.installed.take_if(covers)).is_some() {
+            self.pass_milestone(index, Milestone::SavedSnapshot);
+        }
     }
 }

@@ -6,10 +6,10 @@ use super::cast::Cast;
 use super::checks::Checks;
 use super::faults::Storm;
 use super::gate::Gate;
-use super::machine::Machine;
+use super::machine::{Machine, Role};
 use super::memo::Memo;
 use super::mix::Mix;
-use super::network::{Network, Packet, Party};
+use super::network::{Network, Packet, Parties, Party};
 use super::operators::Operators;
 use super::recovery::Phase;
 use super::riders::Riders;
@@ -57,10 +57,11 @@ impl World {
         let mut holders = BTreeMap::<_, Vec<_>>::new();
         machines.iter().for_each(|machine| holders.entry(machine.who.key).or_default().push(machine.who.machine));
         let gates = (0..mix.gates).map(|_| Gate::new(&cast.genesis, verifier.clone(), &mut rng)).collect();
+        let rushing = machines.iter().filter(|it| mix.liars_rush && it.who.role == Role::Liar);
         Self {
             agenda: Agenda::default(),
             calendar: cast.genesis.time,
-            network: Network::new(mix.one_way),
+            network: Network::new(mix.one_way, Parties::machines(rushing.map(|it| it.who.machine))),
             riders: Riders::new(&cast, &mix),
             operators: Operators::default(),
             storm: Storm::default(),

@@ -121,6 +121,7 @@ pub enum Lie {
     ForgePayment,
     StaleRead,
     Slander,
+    Random,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

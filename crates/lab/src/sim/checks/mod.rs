@@ -7,7 +7,9 @@ mod deadlines;
 mod durability;
 mod equivocation;
 mod forks;
+mod locks;
 mod money;
+mod own_log;
 mod reads;
 mod receipts;
 mod slander;
@@ -107,6 +109,8 @@ impl Checks {
             ("slander", Box::<slander::Slander>::default()),
             ("durability", Box::<durability::Durability>::default()),
             ("equivocation", Box::<equivocation::Equivocation>::default()),
+            ("own_log", Box::<own_log::OwnLog>::default()),
+            ("locks", Box::<locks::Locks>::default()),
             ("deadlines", Box::<deadlines::Deadlines>::default()),
         ];
         Self { truth: Truth::new(cast, machines, verifier), marks: Marks::default(), violation: None, checkers }

@@ -119,6 +119,17 @@ impl Truth {
         Ok(added)
     }
 
+    /// Why `block` is neither in a shard's final log up to `height`, nor built on it. A leader's blocks may go out
+    /// in another order than they were made, so a gap in the branch is no conflict.
+    pub fn conflict(&self, shard: ShardId, height: Height, block: BlockId) -> Option<String> {
+        let mut at = block;
+        while at.height > height {
+            at = self.blocks.get(&at.hash)?.header.parent_id();
+        }
+        let ours = self.log(shard).get(at.height.0 as usize).filter(|&&ours| ours != at.hash)?;
+        Some(format!("at height {} it has {:?}, where {ours:?} is final", at.height, at.hash))
+    }
+
     /// Someone honest holds this header as final. So are its ancestors then, and the sources of the slices in them.
     pub fn finalize(&mut self, FinalHeader { header, certificate }: &FinalHeader) -> Verdict {
         let shard = header.shard;

@@ -25,6 +25,7 @@ pub fn take_out(world: &mut World, victim: usize, what: &str) -> bool {
 pub fn lose(world: &mut World, victim: usize) {
     if take_out(world, victim, "loses its disk") {
         world.machines[victim].disk = MemoryDisk::default();
+        world.machines[victim].has_opening &= world.rng.bool();
     }
 }
 

@@ -6,11 +6,13 @@ mod clocks;
 mod disaster;
 mod disks;
 mod links;
+mod milestones;
 mod orders;
 mod processes;
 mod traitors;
 
 pub use budget::Taint;
+pub use milestones::Milestone;
 #[cfg(test)]
 pub use orders::{OrderAmbush, Part, Step};
 

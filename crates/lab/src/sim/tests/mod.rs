@@ -5,7 +5,7 @@ mod planted;
 mod rescues;
 mod story;
 
-use super::mix::{FIRST_SEED_WITH_CROWDS, Mix};
+use super::mix::Mix;
 use super::world::World;
 use super::{Campaign, Detail, Mark, run};
 use clap::ValueEnum;
@@ -19,14 +19,6 @@ fn the_first_seeds_pass_and_reach_every_mark() {
     let campaign = Campaign::play(0..SEEDS, threads, Detail::Silent, |_, _| ());
     assert!(campaign.failures.is_empty(), "{campaign}");
     assert_eq!(campaign.marks.len(), Mark::value_variants().len(), "{campaign}");
-}
-
-#[test]
-fn the_first_seeds_with_crowded_machines_pass() {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let seeds = FIRST_SEED_WITH_CROWDS..FIRST_SEED_WITH_CROWDS + SEEDS / 3;
-    let campaign = Campaign::play(seeds, threads, Detail::Silent, |_, _| ());
-    assert!(campaign.failures.is_empty(), "{campaign}");
 }
 
 #[test]

@@ -9,12 +9,13 @@ use crate::sim::riders::{Errand, FAVOURITE, Wish};
 use crate::sim::world::World;
 use crate::workload::Lie;
 use client::{Done, Payment, ReadToken};
-use protocol::wire::{Agreement, PeerMessage};
+use protocol::wire::{Agreement, CatchUp, MAX_FRAME_BYTES, PartId, PeerMessage, Proposal, SnapshotPart};
 use protocol::{Action, Block, Entry, Parcel, StreamEntry};
+use protocol::{AlreadyChecked, Certificate, Epoch, Now, QUORUM, Signature, View};
 use protocol::{Amount, BlockId, Hash, Height, Invalid, Kind, Moment, Seat, ShardId, Statement, fixtures};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use validator::{Input, Output};
+use validator::{Input, Output, Replay, Setup, Stored};
 
 #[track_caller]
 fn is_caught_by(invariant: &str, mix: Mix, arrange: impl Fn(&mut World)) {
@@ -71,6 +72,65 @@ fn a_second_vote_for_one_height_is_caught() {
             let (who, height) = (world.machines[world.seat(1)].who, world.checks.truth.height(ShardId(0)));
             world.checks.observe(Seen::Input(&who, &Input::SnapshotSaved(height)));
             plant_ballot(world, |it| Statement { block: BlockId { hash: Hash::ZERO, ..it.block }, ..it });
+        });
+    });
+}
+
+/// At a height that has long been final.
+const RIVAL: BlockId = BlockId { height: Height(1), hash: Hash::ZERO };
+
+#[test]
+fn signing_for_a_rival_of_a_final_block_is_caught() {
+    is_caught_by("own_log", brief(), |world| {
+        world.agenda.after(ms(250), |world| {
+            let machine = &world.machines[world.seat(1)];
+            let block = machine.validator().unwrap().chain().tip().block().unwrap().clone();
+            // A proposal need not be on disk, so no other checker objects to it.
+            let statement = Statement { kind: Kind::Propose, epoch: Epoch(0), view: View(1), block: RIVAL };
+            let ballot = statement.sign(&world.cast.genesis.scope(ShardId(0)), &machine.key);
+            let message = PeerMessage::Agreement(Agreement::Proposal(Proposal { ballot, block }));
+            world.checks.observe(Seen::Output(&machine.who, &Output::Send(Vec::new(), message)));
+        });
+    });
+}
+
+/// Shows the checkers seat 1 as it would be with a lock of view 1 on this block.
+#[track_caller]
+fn a_lock_is_caught(why: &str, block: BlockId) {
+    let plant = move |world: &mut World| {
+        let machine = &world.machines[world.seat(1)];
+        let (who, real) = (&machine.who, machine.validator().unwrap());
+        let statement = Statement { kind: Kind::Vote, epoch: Epoch(0), view: View(1), block };
+        let signatures = Seat::all().take(QUORUM).map(|seat| (seat, Signature([0; 64]))).collect();
+        let lock = Certificate { statement, signatures }.verify(real.chain().committee(), &AlreadyChecked).unwrap();
+        let (mut voting, mut replay) = (real.replica().voting().clone(), Replay::new(real.chain().clone()));
+        assert!(voting.take_lock(&lock, |_| None));
+        replay.record(&Stored::Voting(Box::new(voting)).to_record().bytes);
+        let (key, verifier) = (machine.key.clone(), world.verifier.clone());
+        let setup = Setup { key, config: Default::default(), verifier, entropy: [0; 32] };
+        let validator = &replay.finish(setup, Now { moment: Moment(0), time: world.time() });
+        world.checks.observe(Seen::Polled { who, validator, now: Moment(0), had_input: true });
+    };
+    let violation = play(&brief(), 1, |world| world.agenda.after(ms(250), plant)).next().unwrap().violation.unwrap();
+    assert!(violation.invariant == "locks" && violation.detail.contains(why), "{violation}");
+}
+
+#[test]
+fn a_lock_on_a_block_that_is_not_held_is_caught() {
+    a_lock_is_caught("does not hold", BlockId { height: Height(999), ..RIVAL });
+}
+
+#[test]
+fn taking_a_lock_on_a_rival_of_a_final_block_is_caught() {
+    a_lock_is_caught("took a lock", RIVAL);
+}
+
+#[test]
+fn a_message_that_no_link_would_carry_is_caught() {
+    is_caught_by("frames", brief(), |world| {
+        world.agenda.after(ms(200), |world| {
+            let part = SnapshotPart { id: PartId { height: Height(1), index: 1 }, bytes: vec![0; MAX_FRAME_BYTES] };
+            world.send_to_peers(0, vec![world.machines[1].who.key], &PeerMessage::CatchUp(CatchUp::Part(part)));
         });
     });
 }

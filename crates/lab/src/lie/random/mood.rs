@@ -1,0 +1,175 @@
+//! How the random liar behaves for a while. Like a seed's mix, a mood leaves most things alone and leans on a few.
+
+use crate::lie::Stage;
+use protocol::wire::{Agreement, CatchUp, PeerMessage};
+use protocol::{FAULTS, Kind, PublicKey, SEATS};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Topic {
+    Proposal,
+    Ballot,
+    Lock,
+    Finality,
+    Suspect,
+    ViewProof,
+    Report,
+    NewView,
+    Accusation,
+    Heartbeat,
+    RollCall,
+    RollAnswer,
+    Forward,
+    WantFinal,
+    WantBranch,
+    WantPart,
+    Run,
+    Branch,
+    Part,
+    Gone,
+    /// Such as what passes between shards. The move of this name replays a message of any topic.
+    Other,
+}
+
+impl Topic {
+    pub const ALL: [Self; 21] = {
+        use Topic::*;
+        [
+            Proposal, Ballot, Lock, Finality, Suspect, ViewProof, Report, NewView, Accusation, Heartbeat, RollCall,
+            RollAnswer, Forward, WantFinal, WantBranch, WantPart, Run, Branch, Part, Gone, Other,
+        ]
+    };
+
+    pub fn of(message: &PeerMessage) -> Self {
+        match message {
+            PeerMessage::Agreement(Agreement::Proposal(_)) => Self::Proposal,
+            PeerMessage::Agreement(Agreement::Ballot(_)) => Self::Ballot,
+            PeerMessage::Agreement(Agreement::Certificate(it)) if it.is_final() => Self::Finality,
+            PeerMessage::Agreement(Agreement::Certificate(it)) if it.statement.kind == Kind::Open => Self::NewView,
+            PeerMessage::Agreement(Agreement::Certificate(_)) => Self::Lock,
+            PeerMessage::Agreement(Agreement::Suspect(_)) => Self::Suspect,
+            PeerMessage::Agreement(Agreement::ViewProof(_)) => Self::ViewProof,
+            PeerMessage::Agreement(Agreement::Report(_)) => Self::Report,
+            PeerMessage::Agreement(Agreement::NewView(_)) => Self::NewView,
+            PeerMessage::Agreement(Agreement::Equivocation(_) | Agreement::Forgery(_)) => Self::Accusation,
+            PeerMessage::Agreement(Agreement::Heartbeat(_)) => Self::Heartbeat,
+            PeerMessage::Agreement(Agreement::RollCall { .. }) => Self::RollCall,
+            PeerMessage::Agreement(Agreement::RollAnswer(_)) => Self::RollAnswer,
+            PeerMessage::Forward(_) => Self::Forward,
+            PeerMessage::CatchUp(CatchUp::WantFinal { .. }) => Self::WantFinal,
+            PeerMessage::CatchUp(CatchUp::WantBranch { .. }) => Self::WantBranch,
+            PeerMessage::CatchUp(CatchUp::WantPart(_)) => Self::WantPart,
+            PeerMessage::CatchUp(CatchUp::Final(_)) => Self::Run,
+            PeerMessage::CatchUp(CatchUp::Branch(_)) => Self::Branch,
+            PeerMessage::CatchUp(CatchUp::Part(_)) => Self::Part,
+            PeerMessage::CatchUp(CatchUp::Gone) => Self::Gone,
+            _ => Self::Other,
+        }
+    }
+
+    /// What the protocol may send after hearing this.
+    pub fn answers(self) -> &'static [Self] {
+        match self {
+            Self::Proposal | Self::Lock | Self::NewView => &[Self::Ballot],
+            Self::Ballot => &[Self::Lock, Self::Finality, Self::Proposal],
+            Self::Suspect => &[Self::Suspect, Self::ViewProof],
+            Self::ViewProof => &[Self::Report],
+            Self::Report => &[Self::NewView],
+            Self::Heartbeat => &[Self::Heartbeat, Self::ViewProof, Self::Lock, Self::Finality],
+            Self::RollCall => &[Self::RollAnswer],
+            Self::WantFinal => &[Self::Run, Self::Gone],
+            Self::WantBranch => &[Self::Branch],
+            Self::WantPart => &[Self::Part],
+            _ => &[],
+        }
+    }
+
+    /// Whether its sender waits for the answer before it says more.
+    pub fn is_question(self) -> bool {
+        matches!(self, Self::RollCall | Self::WantFinal | Self::WantBranch | Self::WantPart)
+    }
+}
+
+/// What becomes of the messages of one topic.
+#[derive(Clone, Default)]
+pub struct Habit {
+    /// The members who do not get them in time...
+    pub shuns: Vec<PublicKey>,
+    /// ...but up to this much later, or never.
+    pub delay: Option<Duration>,
+    /// Whether a move takes the place of what the validator inside would say.
+    pub replaces: bool,
+}
+
+pub struct Mood {
+    pub length: Duration,
+    /// Between two moves that nothing has prompted.
+    pub pace: Duration,
+    /// One in so many of the messages that it hears prompts a move of any topic.
+    pub calm: u32,
+    /// Whether it makes even those moves that cost it the lead at once.
+    is_reckless: bool,
+    moves: Vec<Topic>,
+    habits: BTreeMap<Topic, Habit>,
+    honesty: Habit,
+}
+
+impl Default for Mood {
+    fn default() -> Self {
+        let (is_reckless, moves, habits, honesty) = Default::default();
+        Self {
+            length: Duration::from_secs(1),
+            pace: Duration::from_secs(1),
+            calm: 1,
+            is_reckless,
+            moves,
+            habits,
+            honesty,
+        }
+    }
+}
+
+impl Mood {
+    pub fn draw(stage: &mut Stage) -> Self {
+        // Topics share an audience, or a secret that is kept in one would nearly always leak in another.
+        let [few, most] = [stage.rng.usize(1..=FAULTS), SEATS - stage.rng.usize(..=3)]
+            .map(|count| (stage.some_honest(count), stage.one_in(4).then(|| doubled(stage, 20, 7))));
+        let keeps_secrets = stage.rng.bool();
+        let [shunning, replacing, moving] = [(); 3].map(|()| stage.rng.u8(1..=3));
+        let (mut moves, mut habits) = (Vec::new(), BTreeMap::new());
+        for topic in Topic::ALL {
+            let audience = match topic {
+                // It gathers signatures from a bare quorum, and hardly anyone learns what they add up to.
+                Topic::Proposal if keeps_secrets => Some(&few),
+                Topic::Lock | Topic::Finality if keeps_secrets => Some(&most),
+                _ => stage.rng.choice([&few, &most]).filter(|_| stage.rng.u8(..8) < shunning),
+            };
+            let (shuns, delay) = audience.cloned().unwrap_or_default();
+            let would_tell = keeps_secrets && matches!(topic, Topic::Report | Topic::NewView);
+            habits.insert(topic, Habit { shuns, delay, replaces: would_tell || stage.rng.u8(..4) < replacing });
+            moves.extend((stage.rng.u8(..6) < moving).then_some(topic));
+        }
+        let (length, pace, calm) = (doubled(stage, 250, 3), doubled(stage, 15, 4), 2 << stage.rng.u8(..6));
+        Self { length, pace, calm, is_reckless: stage.one_in(5), moves, habits, honesty: Habit::default() }
+    }
+
+    pub fn habit(&self, topic: Topic) -> &Habit {
+        self.habits.get(&topic).unwrap_or(&self.honesty)
+    }
+
+    /// A leader can do most harm, so it mostly takes care to remain one.
+    pub fn allows(&self, topic: Topic, stage: &Stage) -> bool {
+        let costs_lead = matches!(topic, Topic::Proposal | Topic::Suspect | Topic::RollCall | Topic::Heartbeat);
+        self.is_reckless || !costs_lead || !stage.validator.replica().is_leader()
+    }
+
+    pub fn any_move(&self, stage: &mut Stage) -> Option<Topic> {
+        stage.rng.choice(&self.moves).copied()
+    }
+}
+
+/// So many milliseconds, doubled up to so many times.
+fn doubled(stage: &mut Stage, least_ms: u64, times: u32) -> Duration {
+    Duration::from_millis(least_ms << stage.rng.u32(..=times))
+}
