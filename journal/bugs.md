@@ -380,6 +380,9 @@ The choices are in [honest-commands.md](honest-commands.md) and [payees.md](paye
   (`deploying.rs`). *Missed because* the tests wrote topologies of their own, and the checks of the example never started it.
 - **A payee off the curve burnt the money.** Such a transfer is now `invalid` everywhere (`chain/tests/chain/blocks.rs`, the
   vectors). *It was known*, and a vector pinned it as valid. We had priced the check without a cache.
+- **A client could not start once every validator of the genesis was gone.** It now saves a checkpoint, and takes contacts
+  ([checkpoints.md](checkpoints.md); `contacts.rs`, `client/tests/governed/checkpoints.rs`). *It was known*, and listed as a limit.
+  The tests replaced all of one shard or all of governance, and never both.
 
 ### Rescues, and crashes between writes
 

@@ -20,8 +20,8 @@ pub use pull::{Unavailable, pull};
 pub use source::Source;
 
 use books::Books;
-use client::{Client, Options};
-use protocol::{Directory, Genesis, SecretKey, ShardId};
+use client::{Connector, Options};
+use protocol::{Directory, Genesis, ShardId};
 use pull::{pull_cut, pull_ends};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -42,15 +42,11 @@ pub struct Progress {
 }
 
 /// [`audit`] with a client and a thread of its own. It blocks.
-pub fn run(
-    genesis: Arc<Genesis>,
-    access_key: SecretKey,
-    progress: &(dyn Fn(Progress) + Sync),
-) -> Result<Report, Unavailable> {
+pub fn run(connector: &Connector, progress: &(dyn Fn(Progress) + Sync)) -> Result<Report, Unavailable> {
     let work = || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         runtime.expect("a process can open a few files").block_on(async {
-            audit(&Client::new(&genesis, access_key, Options::default()), &genesis, PATIENCE, progress).await
+            audit(&connector.connect(Options::default()), &connector.genesis, PATIENCE, progress).await
         })
     };
     std::thread::scope(|scope| scope.spawn(work).join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))

@@ -66,7 +66,7 @@ impl DatabaseArg {
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open(&args.network.dir)?;
-    let (genesis, access_key) = (network.genesis().clone(), network.access_key()?);
+    let (genesis, connector) = (network.genesis().clone(), network.connector()?);
     let key = args.key.or(Some(network.dir().join(KEY_FILE)).filter(|path| path.exists()));
     if key.is_none() {
         terminal
@@ -84,7 +84,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         let _monitor = args.monitor.start(Watch::new(genesis.clone(), &settings))?;
         let database = settings.database.to_string();
         terminal.result(json!({ "event": "started", "database": database }), format!("Archiving into {database}."));
-        Ok(archive::follow(genesis, access_key, settings, stop).await?)
+        Ok(archive::follow(connector, settings, stop).await?)
     })?;
     terminal.result(json!({ "event": "stopped" }), "stopped");
     Ok(Code::Done)

@@ -2,14 +2,15 @@
 //!
 //! ```text
 //! read-token-NETWORK   Q2: all that this client has seen final
+//! checkpoint-NETWORK   the committees and the directory that it has verified
 //! unsettled/ID.json    M2: signed transfers whose outcome it has not learnt
 //! ```
 
-use crate::connection::connected;
+use crate::connection::connected_by;
 use crate::saving::write_synced;
 use crate::{NetworkDir, seconds};
 use anyhow::{Context, Result};
-use client::{Client, Options, ReadToken};
+use client::{Client, Connector, Options, ReadToken};
 use fleet::Network;
 use protocol::{Genesis, TransferId};
 use std::fs::{self, File};
@@ -23,7 +24,7 @@ const TOKEN_FILE: &str = "read-token";
 pub struct GateArgs {
     #[command(flatten)]
     network: NetworkDir,
-    /// Where the read token and unsettled transfers are kept [default: `client` in the network's folder]
+    /// Where the read token, the checkpoint and unsettled transfers are kept [default: `client` in the network's folder]
     #[arg(long, value_name = "DIR", env = "RIDGELINE_STATE", display_order = 99)]
     state: Option<PathBuf>,
     /// How long to wait for a proof
@@ -40,7 +41,7 @@ pub struct Gate {
 impl Gate {
     pub fn open(args: GateArgs) -> Result<Self> {
         let network = Network::open(&args.network.dir)?;
-        let state = args.state.unwrap_or_else(|| network.dir().join("client"));
+        let state = args.state.unwrap_or_else(|| network.client_folder());
         Ok(Self { network, patience: args.timeout, state })
     }
 
@@ -48,10 +49,14 @@ impl Gate {
         self.network.genesis()
     }
 
+    pub fn connector(&self) -> Result<Connector> {
+        self.network.connector_in(&self.state)
+    }
+
     pub fn connected<T>(&self, work: impl AsyncFnOnce(Client) -> T) -> Result<T> {
         // A gate gives up early on a busy or stalled shard. Here someone has said how long to wait.
         let options = Options { busy_patience: self.patience, stalled_patience: self.patience, ..Options::default() };
-        connected(&self.network, options, work)
+        connected_by(&self.connector()?, options, work)
     }
 
     pub fn token(&self) -> Result<ReadToken> {
@@ -91,7 +96,7 @@ impl Gate {
     /// The options that lead another command to this network and this state.
     pub fn as_options(&self) -> String {
         let dir = self.network.dir();
-        if self.state == dir.join("client") {
+        if self.state == self.network.client_folder() {
             format!("--dir {}", dir.display())
         } else {
             format!("--dir {} --state {}", dir.display(), self.state.display())

@@ -21,7 +21,7 @@ Examples:
 
 /// Serve the network over HTTP and JSON, until SIGTERM or Ctrl-C
 ///
-/// It needs the network's genesis.json and access.key, and keeps no state. It uses one core: run more of them for more.
+/// It needs the network's genesis.json and access.key, and keeps nothing but a checkpoint of who sits where. It uses one core: run more of them for more.
 /// Callers need a token from `ridgeline token add`.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -71,7 +71,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         return Ok(Code::Done);
     }
     let network = Network::open(&args.network.dir)?;
-    let (genesis, access_key) = (network.genesis().clone(), network.access_key()?);
+    let (genesis, connector) = (network.genesis().clone(), network.connector()?);
     let tls = args.tls_cert.zip(args.tls_key).map(|(certificates, key)| Tls::load(&certificates, &key)).transpose()?;
     ensure!(
         tls.is_some() || args.plain_http || args.listen.ip().is_loopback(),
@@ -88,7 +88,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         let listener = Listener::bind(args.listen, args.share_port, tls, args.allow_origin.as_deref());
         let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
         let (url, hash) = (listener.url()?, gateway::genesis_hash(&genesis));
-        let gateway = Gateway::new(genesis, access_key, access, archive).with_pages(pages);
+        let gateway = Gateway::new(connector, access, archive).with_pages(pages);
         let _monitor = args.monitor.start(gateway.watch())?;
         let text = format!("Listening on {url}. Ctrl-C stops it.\nClients should pin the genesis {hash}");
         terminal.result(json!({ "event": "listening", "url": url, "genesis": hash }), text);

@@ -7,6 +7,7 @@ mod audit;
 mod backup;
 mod balance;
 mod connection;
+mod contacts;
 mod demo;
 mod deploy;
 mod fresh;
@@ -87,6 +88,7 @@ enum Command {
     Audit(audit::Args),
     Admin(Box<admin::Args>),
     Standby(standby::Args),
+    Contacts(contacts::Args),
     Deploy(deploy::Args),
     Roll(roll::Args),
     Backup(backup::BackupArgs),
@@ -136,6 +138,7 @@ fn main() -> ExitCode {
         Command::Audit(args) => audit::run(args, &terminal),
         Command::Admin(args) => admin::run(*args, &terminal),
         Command::Standby(args) => standby::run(args, &terminal),
+        Command::Contacts(args) => contacts::run(args, &terminal),
         Command::Deploy(args) => deploy::run(args, &terminal),
         Command::Roll(args) => roll::run(args, &terminal),
         Command::Backup(args) => backup::back_up(args, &terminal),

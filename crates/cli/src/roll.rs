@@ -98,8 +98,8 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     fleet::allow_all_open_files()?;
     let runtime = runtime()?;
     let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
-    let access_key = network.access_key()?;
-    let client = runtime.block_on(async { Client::new(network.genesis(), access_key, Options::default()) });
+    let connector = network.connector()?;
+    let client = runtime.block_on(async { connector.connect(Options::default()) });
     let (tally, has_failed) = Default::default();
     let roll =
         Roll { args: &args, network: &network, terminal, client, runtime: runtime.handle().clone(), tally, has_failed };

@@ -11,6 +11,6 @@ mod token;
 
 pub use operation::{CommandError, Done, Governed, OpId, Operation, Payment, Question, Read, Subject, Unknown};
 pub use saved::{BadReceipt, SavedReceipt, Summary};
-pub use session::{Counters, Options, Output, Session};
-pub use shell::{Client, Lane};
+pub use session::{Checkpoint, Counters, Options, Output, Session};
+pub use shell::{Client, Connector, Lane};
 pub use token::{BadToken, ReadToken};

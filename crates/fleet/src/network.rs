@@ -3,6 +3,8 @@
 //! ```text
 //! genesis.json                 all that anyone trusts; written last, so its presence means that the rest is there
 //! access.key                   lets a client connect; it cannot move money
+//! contacts                     optional: validators that a client asks for the directory, `KEY HOST:PORT` on each line
+//! client/                      what clients keep between runs, such as their checkpoint
 //! operators/operator-0.key     commands governance, together with others; only if the keys were made with the network
 //! openings/shard-0.bin         a shard's opening balances
 //! validators/shard-0-seat-0/   one validator's config, key, data and log
@@ -10,12 +12,14 @@
 //! ```
 
 use crate::Size;
-use anyhow::{Result, ensure};
+use crate::endpoints::is_endpoint;
+use anyhow::{Context, Result, ensure};
+use client::Connector;
 use protocol::{Genesis, Member, PublicKey, Seat, SecretKey, ShardId};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fmt, fs};
+use std::{fmt, fs, io};
 
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
 pub(crate) const ACCESS_KEY_FILE: &str = "access.key";
@@ -23,6 +27,7 @@ pub(crate) const OPENINGS_FOLDER: &str = "openings";
 pub(crate) const VALIDATORS_FOLDER: &str = "validators";
 pub(crate) const OPERATORS_FOLDER: &str = "operators";
 pub(crate) const MEMBER_FILE: &str = "member.json";
+const CONTACTS_FILE: &str = "contacts";
 const LOG_FILE: &str = "node.log";
 
 pub(crate) fn opening_file(shard: ShardId) -> PathBuf {
@@ -99,6 +104,46 @@ impl Network {
 
     pub fn access_key(&self) -> Result<SecretKey> {
         Ok(node::key_file::read(&self.dir.join(ACCESS_KEY_FILE))?)
+    }
+
+    /// Where clients keep what they need between runs, unless they are given a folder of their own.
+    pub fn client_folder(&self) -> PathBuf {
+        self.dir.join("client")
+    }
+
+    pub fn connector(&self) -> Result<Connector> {
+        self.connector_in(&self.client_folder())
+    }
+
+    /// Its clients keep their checkpoint in `folder`.
+    pub fn connector_in(&self, folder: &Path) -> Result<Connector> {
+        let checkpoint_file = Some(folder.join(format!("checkpoint-{:.8}", self.genesis.network)));
+        Ok(Connector {
+            genesis: self.genesis.clone(),
+            access_key: self.access_key()?,
+            checkpoint_file,
+            contacts: self.contacts()?,
+        })
+    }
+
+    fn contacts(&self) -> Result<Vec<Member>> {
+        let path = self.dir.join(CONTACTS_FILE);
+        let text = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            text => text.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let parse = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+            [key, endpoint] if is_endpoint(endpoint) => {
+                Some(Member { key: key.parse().ok()?, endpoint: endpoint.into() })
+            }
+            _ => None,
+        };
+        let lines =
+            (1..).zip(text.lines().map(str::trim)).filter(|(_, line)| !line.is_empty() && !line.starts_with('#'));
+        let flaw = |number| {
+            format!("line {number} of {} is not `KEY HOST:PORT`, as `ridgeline contacts` prints it", path.display())
+        };
+        lines.map(|(number, line)| parse(line).with_context(|| flaw(number))).collect()
     }
 
     /// Those that are kept in this folder: none, if the operators keep their own.

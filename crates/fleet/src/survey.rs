@@ -29,12 +29,12 @@ pub(crate) struct Surveyor {
 
 impl Surveyor {
     pub fn new(network: &Network) -> Result<Self> {
-        let access_key = network.access_key()?;
+        let connector = network.connector()?;
         let runtime = Builder::new_current_thread().enable_all().build().context("cannot start a client")?;
         let (stop, stopped) = oneshot::channel();
         let client = {
             let _entered = runtime.enter();
-            Client::new(network.genesis(), access_key, Options::default())
+            connector.connect(Options::default())
         };
         let (handle, follower) = (runtime.handle().clone(), client.clone());
         // Seats may have changed hands since the genesis. Asking governance teaches the client who holds them.

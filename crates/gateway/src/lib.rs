@@ -1,6 +1,6 @@
 //! Ridgeline over HTTP and JSON. `docs/gateway.md` is the manual.
 //!
-//! A gateway keeps no state and holds no wallet's key. Every answer that matters comes with its proof, so it need not
+//! A gateway keeps nothing of its callers, and holds no wallet's key. Every answer that matters comes with its proof, so it need not
 //! be trusted either: at worst it can withhold.
 
 mod access;
@@ -20,8 +20,8 @@ pub use routes::openapi;
 pub use server::{BadTls, Listener, Tls};
 
 use archive::Archive;
-use client::{Client, Options};
-use protocol::{Genesis, Hash, SecretKey, codec};
+use client::{Client, Connector, Options};
+use protocol::{Genesis, Hash, ShardId, codec};
 use sha2::{Digest, Sha256};
 use signatures::Signatures;
 use std::sync::Arc;
@@ -51,14 +51,16 @@ pub fn genesis_hash(genesis: &Genesis) -> Hash {
 
 impl Gateway {
     /// Must be called within a tokio runtime.
-    pub fn new(genesis: Arc<Genesis>, access_key: SecretKey, access: Access, archive: Option<Archive>) -> Self {
+    pub fn new(connector: Connector, access: Access, archive: Option<Archive>) -> Self {
         let options = Options { check_signatures: false, max_pending: MOST_PENDING, ..Options::default() };
-        let [payer, reader] = [(); 2].map(|()| Client::new(&genesis, access_key.clone(), options.clone()));
+        let [payer, reader] = [(); 2].map(|()| connector.connect(options.clone()));
         // So that no rider waits for a handshake.
-        genesis.directory.shards().skip(1).for_each(|shard| payer.connect(shard));
+        payer.connect_all();
+        // So that it follows governance, and so can find every shard, however long nobody reads.
+        reader.connect(ShardId::GOVERNANCE);
         let (signatures, counters, pages) = (Signatures::start(), Arc::<watch::Counters>::default(), Pages::default());
-        let survey = Survey::new(genesis.clone(), access_key.clone(), counters.latest_waits.clone());
-        let audits = Audits::new(genesis.clone(), access_key);
+        let survey = Survey::new(connector.clone(), counters.latest_waits.clone());
+        let (genesis, audits) = (connector.genesis.clone(), Audits::new(connector));
         Self { genesis, access, signatures, payer, reader, archive, counters, survey, audits, pages }
     }
 

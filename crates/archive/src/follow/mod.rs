@@ -4,7 +4,7 @@ mod follower;
 mod source;
 
 use crate::{Database, Error, Location};
-use client::{Client, Options, ReadToken, Subject};
+use client::{Client, Connector, Options, ReadToken, Subject};
 use follower::Follower;
 use protocol::{Genesis, NetworkId, SecretKey, ShardId};
 use std::collections::BTreeSet;
@@ -85,18 +85,14 @@ impl Stop {
 }
 
 /// Follows the shards until `until` completes or one of them cannot go on. Each then writes a checkpoint.
-pub async fn follow(
-    genesis: Arc<Genesis>,
-    access_key: SecretKey,
-    settings: Settings,
-    until: impl Future<Output = ()>,
-) -> Result<(), Error> {
+pub async fn follow(connector: Connector, settings: Settings, until: impl Future<Output = ()>) -> Result<(), Error> {
+    let genesis = connector.genesis.clone();
     let mut until = std::pin::pin!(until);
     let database = tokio::select! {
         () = &mut until => return Ok(()),
         opened = open(&settings.database, genesis.network) => Arc::new(opened?),
     };
-    let client = Client::new(&genesis, access_key, Options::default());
+    let client = connector.connect(Options::default());
     let shared = Arc::new(Shared { settings, genesis, database, client, runtime: Handle::current() });
 
     let (stop, mut followers) = (Arc::<Stop>::default(), JoinSet::new());

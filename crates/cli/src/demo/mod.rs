@@ -8,7 +8,7 @@ use crate::service::serve;
 use crate::terminal::{Code, Terminal, grouped};
 use crate::up::supervise;
 use anyhow::{Context, Result, ensure};
-use client::{Client, Options};
+use client::Options;
 use fleet::Network;
 use gateway::{Access, Gateway, Listener, Pages, Scope};
 use mishaps::Mishaps;
@@ -55,7 +55,7 @@ pub struct Args {
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open(&args.network.dir)?;
-    let (genesis, access_key) = (network.genesis().clone(), network.access_key()?);
+    let (genesis, connector) = (network.genesis().clone(), network.connector()?);
     ensure!(genesis.derived_keys, "{} is not a demo network: riders need its keys", network.dir().display());
     let pages = args.console.as_deref().map(Pages::load).transpose()?.unwrap_or_default();
     let access =
@@ -68,8 +68,8 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     serve(async |stop| {
         let listener = listen(args.port).context("cannot listen on 127.0.0.1")?;
         let url = listener.url()?;
-        let client = Client::new(&genesis, access_key.clone(), Options::default());
-        let gateway = Gateway::new(genesis.clone(), access_key, access, None).with_pages(pages);
+        let client = connector.connect(Options::default());
+        let gateway = Gateway::new(connector, access, None).with_pages(pages);
         let riders = Riders::start(&genesis, &url, args.rate)?;
         announce(&args, &url, &format!("{url}/?genesis={}", gateway::genesis_hash(&genesis)), terminal);
 

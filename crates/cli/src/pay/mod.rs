@@ -105,7 +105,7 @@ impl Order {
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let gate = Gate::open(args.gate)?;
-    gate.network.access_key()?;
+    gate.connector()?;
     if let Some(path) = &args.receipt {
         ensure!(!path.exists(), "{} exists, and a receipt never replaces a file. Name another", path.display());
         let has_folder = std::path::absolute(path)?.parent().is_some_and(Path::is_dir);

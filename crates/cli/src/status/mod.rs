@@ -5,7 +5,7 @@ mod survey;
 mod tables;
 
 use crate::accounts::DEMO_KEYS;
-use crate::connection::connected;
+use crate::connection::{CONTACTS_HINT, connected};
 use crate::terminal::{Code, Terminal};
 use crate::{NetworkDir, seconds};
 use anyhow::{Result, ensure};
@@ -76,6 +76,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     if survey.shards.iter().all(|shard| shard.validators.iter().all(Option::is_none)) {
         lines.extend(link_error.map(|why| format!("The last link to fail: {why}")));
         lines.push(format!("Nobody answers. To start it: ridgeline up --dir {}", network.dir().display()));
+        lines.push(CONTACTS_HINT.into());
     }
     terminal.result(&survey, lines.join("\n"));
     Ok(if survey.shards.iter().all(|shard| shard.takes_transfers()) { Code::Done } else { Code::Unwell })

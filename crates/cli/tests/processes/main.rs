@@ -8,6 +8,7 @@ mod backups;
 mod bad_input;
 mod books;
 mod commands;
+mod contacts;
 mod crashes;
 mod deploying;
 mod disks;

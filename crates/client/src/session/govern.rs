@@ -30,7 +30,8 @@ impl Session {
         let state = state.ok_or(Unknown::BadAnswer(Invalid::BadProof))?;
         // This header's news of a directory is the very one in hand.
         self.hush_directory(now.moment);
-        let at = self.verify_reading(from, reading, now.moment).map_err(Unknown::BadAnswer)?.into_inner().at;
+        let reading = self.verify_reading(from, reading, now.moment).map_err(Unknown::BadAnswer)?;
+        let at = reading.at.clone();
         if now.time.distance(at.header.time) > self.options.max_header_age || at.header.height < self.governed_height {
             return Err(Unknown::Stale);
         }
@@ -47,7 +48,7 @@ impl Session {
             }
         }
         self.end_query(op);
-        self.adopt_directory(state.directory().clone(), now.moment);
+        self.adopt_directory(state.directory().clone(), reading, now.moment);
         self.finish(op, Done::Govern(Ok(Box::new(Governed { at, state }))));
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! A shell hands over every input that is ready, polls once, carries out the outputs in order, and sleeps until the
 //! next input or the deadline. Any number of riders can share a session, since each operation brings its own token.
 
+mod checkpoint;
 mod detour;
 mod govern;
 mod leader;
@@ -13,12 +14,14 @@ mod read;
 mod shard;
 mod trust;
 
+pub use checkpoint::Checkpoint;
+
 use crate::{Done, OpId, Operation, Unknown};
 use pay::Fare;
 use protocol::wire::{Reply, Request};
 use protocol::{
-    Committees, Directory, Genesis, Height, Member, Moment, NetworkId, Now, PublicKey, Seat, ShardId, TransferId,
-    Verifier,
+    Committees, Directory, Genesis, Height, Member, Moment, NetworkId, Now, PublicKey, Reading, Seat, ShardId,
+    TransferId, Verifier,
 };
 use query::Query;
 use shard::{Link, Shard};
@@ -129,6 +132,8 @@ pub struct Session {
     verifier: Arc<dyn Verifier>,
     committees: Committees,
     directory: Arc<Directory>,
+    /// None for the directory of the genesis.
+    directory_proof: Option<Reading>,
     /// Before this, a mere hint that the directory has changed starts no fetch.
     directory_quiet_until: Moment,
     /// How often something has waited for so long that the directory was fetched.
@@ -157,6 +162,7 @@ impl Session {
             verifier,
             committees: Committees::new(genesis),
             directory: Arc::new(genesis.directory.clone()),
+            directory_proof: None,
             directory_quiet_until: Moment(0),
             doubts: 0,
             governed_height: Height(0),

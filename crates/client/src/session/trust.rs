@@ -183,17 +183,18 @@ impl Session {
         }
         // This header's news of a directory is the very one in hand.
         self.hush_directory(now);
-        self.verify_reading(from, reading, now).map_err(Unknown::BadAnswer)?;
+        let reading = self.verify_reading(from, reading, now).map_err(Unknown::BadAnswer)?;
         self.end_query(op);
-        self.adopt_directory(Arc::new(directory), now);
+        self.adopt_directory(Arc::new(directory), reading, now);
         Ok(())
     }
 
-    /// It must be verified. An older one than ours changes nothing.
-    pub(super) fn adopt_directory(&mut self, directory: Arc<Directory>, now: Moment) {
+    /// `proof` must hold its hash. An older one than ours changes nothing.
+    pub(super) fn adopt_directory(&mut self, directory: Arc<Directory>, proof: Verified<Reading>, now: Moment) {
         if directory.version <= self.directory.version {
             return;
         }
+        self.directory_proof = Some(proof.into_inner());
         self.shards.extend(directory.committees.iter().skip(self.shards.len()).cloned().map(Shard::new));
         let before = std::mem::replace(&mut self.directory, directory.clone());
         for &Retirement { shard, .. } in &directory.notices.retired {
@@ -224,7 +225,7 @@ impl Session {
     }
 
     /// The directory may say whom to dial before the successions that prove their certificates have been fetched.
-    fn adopt_newest_committee(&mut self, shard: ShardId, now: Moment) {
+    pub(super) fn adopt_newest_committee(&mut self, shard: ShardId, now: Moment) {
         let proven = self.committees.lineage(shard).map(|lineage| lineage.latest());
         let state = &mut self.shards[shard.slot()];
         let candidates = self.directory.committee(shard).into_iter().chain(proven);

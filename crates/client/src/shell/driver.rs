@@ -78,7 +78,7 @@ impl Driver {
         }
     }
 
-    fn now(&self) -> Now {
+    pub fn now(&self) -> Now {
         Now { moment: Moment(0) + self.began.elapsed(), time: SystemTime::now().into() }
     }
 

@@ -1,6 +1,10 @@
 //! The async face of a [`Session`].
 
+mod connector;
+mod contact;
 mod driver;
+
+pub use connector::Connector;
 
 use crate::{
     CommandError, Counters, Done, Governed, Operation, Options, Payment, Question, Read, ReadToken, SavedReceipt,
@@ -46,12 +50,24 @@ pub struct Client {
 }
 
 impl Client {
-    /// Must be called within a tokio runtime. A shard's validators are dialled when it is first used.
+    /// Must be called within a tokio runtime. A shard's validators are dialled when it is first used. It knows only the
+    /// genesis, and needs one of the validators listed there: a client of a long-lived network comes from a [`Connector`].
     pub fn new(genesis: &Genesis, access_key: SecretKey, options: Options) -> Self {
+        Self::drive(Session::new(genesis, options, Arc::new(Zip215)), net::Links::client(&access_key, genesis.network))
+    }
+
+    fn drive(session: Session, links: net::Links) -> Self {
         let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
-        let session = Session::new(genesis, options, Arc::new(Zip215));
-        tokio::spawn(Driver::new(session, net::Links::client(&access_key, genesis.network)).run(inbox));
+        tokio::spawn(Driver::new(session, links).run(inbox));
         Self { commands }
+    }
+
+    /// Dials governance and every shard that it knows of. It then follows their committees even while it is idle.
+    pub fn connect_all(&self) {
+        let connect = |driver: &mut Driver| {
+            driver.session.directory().clone().shards().for_each(|shard| driver.session.connect(shard));
+        };
+        let _ = self.commands.try_send(Command::Visit(Box::new(connect)));
     }
 
     /// Dials the validators of `shard` ahead of need.

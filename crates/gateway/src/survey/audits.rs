@@ -3,7 +3,7 @@
 use crate::json::Time;
 use archive::calendar;
 use audit::{Progress, Report};
-use protocol::{Genesis, SecretKey};
+use client::Connector;
 use serde::Serialize;
 use std::sync::{Arc, Mutex, MutexGuard};
 use utoipa::ToSchema;
@@ -56,14 +56,13 @@ struct Books {
 
 #[derive(Clone)]
 pub(crate) struct Audits {
-    genesis: Arc<Genesis>,
-    access_key: SecretKey,
+    connector: Connector,
     state: Arc<Mutex<Audit>>,
 }
 
 impl Audits {
-    pub fn new(genesis: Arc<Genesis>, access_key: SecretKey) -> Self {
-        Self { genesis, access_key, state: Arc::default() }
+    pub fn new(connector: Connector) -> Self {
+        Self { connector, state: Arc::default() }
     }
 
     pub fn state(&self) -> MutexGuard<'_, Audit> {
@@ -82,7 +81,7 @@ impl Audits {
 
     fn run(&self) {
         let note = |Progress { step, done, total }| self.state().running = Some(Step { step, done, total });
-        let (verdict, remarks, books) = match audit::run(self.genesis.clone(), self.access_key.clone(), &note) {
+        let (verdict, remarks, books) = match audit::run(&self.connector, &note) {
             Ok(report) => {
                 let (verdict, remarks) = judge(&report);
                 (verdict, remarks, Some(Books::of(&report)))

@@ -11,10 +11,10 @@ pub(crate) use overview::Overview;
 pub(crate) use waits::Waits;
 
 use axum::body::Bytes;
-use client::{Client, Options};
+use client::{Client, Connector, Options};
 use futures_util::future::{OptionFuture, join_all};
 use overview::{Governance, Sample};
-use protocol::{Committee, Directory, Genesis, Seat, SecretKey, ShardId};
+use protocol::{Committee, Directory, Seat, ShardId};
 use shards::Track;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -34,8 +34,7 @@ const LINGER: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
 pub(crate) struct Survey {
-    genesis: Arc<Genesis>,
-    access_key: SecretKey,
+    connector: Connector,
     waits: Arc<Waits>,
     running: Arc<Mutex<Option<Running>>>,
 }
@@ -47,8 +46,8 @@ struct Running {
 }
 
 impl Survey {
-    pub fn new(genesis: Arc<Genesis>, access_key: SecretKey, waits: Arc<Waits>) -> Self {
-        Self { genesis, access_key, waits, running: Arc::default() }
+    pub fn new(connector: Connector, waits: Arc<Waits>) -> Self {
+        Self { connector, waits, running: Arc::default() }
     }
 
     pub async fn overview(&self) -> std::io::Result<Bytes> {
@@ -79,7 +78,7 @@ impl Survey {
     }
 
     async fn run(self, latest: watch::Sender<Bytes>) {
-        let client = Client::new(&self.genesis, self.access_key.clone(), Options::default());
+        let client = self.connector.connect(Options::default());
         let (mut tracks, mut samples, mut governed) = (BTreeMap::<ShardId, Track>::new(), VecDeque::new(), None);
         let mut ticks = tokio::time::interval(INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
