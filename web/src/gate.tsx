@@ -53,10 +53,17 @@ function unsettledOf({ genesis }: Client) {
   };
 }
 
+function useDemoAccounts({ genesis }: Client) {
+  const derive = () => ({
+    card: Wallet.demo(genesis, "wallet", 0),
+    merchant: Wallet.demo(genesis, "merchant", 0).address,
+  });
+  return useMemo(derive, [genesis]);
+}
+
 function Gate({ client, genesis, ...access }: Access & { client: Client; genesis: string }) {
   const unsettled = unsettledOf(client);
-  const card = useMemo(() => Wallet.demo(client.genesis, "wallet", 0), [client]);
-  const merchant = useMemo(() => Wallet.demo(client.genesis, "merchant", 0).address, [client]);
+  const { card, merchant } = useDemoAccounts(client);
   const [amount, setAmount] = useState(FARES.Metro);
   const [isBusy, setBusy] = useState(false);
   const [last, setLast] = useState<{ payment: Payment; ms: number; bearer: string }>();
@@ -131,6 +138,7 @@ function Outcome({ payment, idle }: { payment?: Payment; idle: string }) {
 }
 
 function Balances({ client, after }: { client: Client; after?: Payment }) {
+  const { card, merchant } = useDemoAccounts(client);
   return (
     <table aria-label="Balances">
       <tbody>
