@@ -24,6 +24,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [versions.md](versions.md) | why blocks no longer copy that tree's paths |
 | [memory-of-transfers.md](memory-of-transfers.md) | proving an old result to a resend, without a tree of its own |
 | [payees.md](payees.md) | refusing a payee that is off the curve, at next to no cost |
+| [wrong-clocks.md](wrong-clocks.md) | letting block time come back, without ever running a transfer twice |
 | [slices.md](slices.md) | how often credits cross to other shards, and what that costs |
 | [backlog.md](backlog.md) | where credits wait for a shard that is down |
 | [audit.md](audit.md) | adding up the supply of a network that does not stand still |

@@ -10,8 +10,8 @@ snapshots that cannot leave any out. At 1,250 fares a second that is 112,000 res
 - Keep the recent blocks' records with their headers. A record is already under its header, and that header is in the
   `history` of every later one. Remembering then costs no hashing. Chosen.
 
-The state certifies only `first_remembered`. Blocks are forgotten oldest first, each once block time has passed its
-latest expiry and the grace. That depends on the chain alone, never on when a block became final. A snapshot sends blocks
+Of the blocks, the state certifies only `first_remembered`. They are forgotten oldest first, each once its latest expiry and
+the grace have passed ([wrong-clocks.md](wrong-clocks.md) says by which clock). That depends on the chain alone, never on when a block became final. A snapshot sends blocks
 newest first, so each header is proven by the one before. The price: one long expiry holds back the blocks after it,
 and there is no proof that a transfer is absent.
 

@@ -1,0 +1,59 @@
+# Block time can come back
+
+**Problem.** An independent review put three clocks of a shard a year ahead for two seconds. Their three votes carried one
+block into the next view, where nobody judges a block by the clock. Block time could not go back, so the shard refused
+every fare as long expired, for a year. `status` said that it was well. We reproduced it at the first jump.
+
+Block time could not go back because replay protection rested on it: a shard forgot a transfer once block time had passed
+its grace, and only that time kept it from running again.
+
+**The difficulty.** Seven clocks that jump a month ahead look exactly like a month's outage. In the second case the shard
+must serve at once. So no rule for voters can keep a wrong time out, and the state has to survive one.
+
+**Options.** Only the last was built. The others failed on paper.
+- *Cap the step from a parent's time*, as the review suggested. With five wrong clocks, 100 blocks a second and a cap of
+  2 s, block time gains 200 s a second, and still never returns. The same cap makes a month's outage take 3.6 hours more.
+- *Let time go back, and refuse everything up to the latest forgotten expiry.* One transfer that is dated a year ahead runs
+  during the jump and is later forgotten. Then the shard is frozen for a year again.
+- *The same with several ranges, and a minimum age for forgetting.* The present stays open. But a liar who fills two
+  seconds of wrong clocks with expiries closes three minutes, and those are an outage when the true time reaches them.
+- *Ranges, a steady clock, and renewal.* Chosen. [system.md](../docs/system.md#forgetting-m3) has the rule.
+
+**Three parts, each with one job.** The closed ranges give safety, and their proof names no clock. The steady clock delays
+forgetting after a jump, so that nothing of the future is closed. Renewal lets a settlement from the future stay without
+holding back the blocks behind it, since the memory is a run of consecutive blocks. A renewed settlement is one more record
+of a later block, as an inherited one is after a move, so proofs, snapshots and the index needed no change. Neither did the
+header. A fare pays for two looks at the ranges: one when it is admitted, and one when it is forgotten.
+
+**Why 15 minutes.** Whatever the probation is, a shard that really was down remembers that much traffic afterwards, and
+clocks that are wrong for longer can close a stretch of the future. At rush hour 15 minutes are 1.1 million results, about
+180 MB by the figures in [memory-of-transfers.md](memory-of-transfers.md). That is an estimate, not a measurement. The alert
+`ShardHasWrongTime` fires within about a minute, which leaves an operator the rest.
+
+**Why a setback is more than 10 s.** If any step back were allowed, a lying leader could move block time to and fro within
+the voters' tolerance. Each step forward would count as time passed, for the steady clock and for governance's timers.
+
+**What else used block time.**
+
+| Where | Under a time that jumps and returns | Now |
+|---|---|---|
+| A moved bucket's title | waited for the sender's time: a year | carries the closed ranges, and waits for nothing |
+| A seat's next rejoin; governance's timers | waited for a date in the future | such a date counts as long ago |
+| Health reports | one from the future kept all later ones out | they are dropped at a setback |
+| A header's age (Q4), the audit, a standby's "caught up" | a header from the future stayed fresh | it is refused |
+| The archive's feed and statements | were ordered by time, so a cursor from the future skipped a year | ordered by position in the ledger |
+| The archive's "never executed" and "the day is over" | believed any block's time | need the steady clock, or the archive's own |
+
+The log's retention counts bytes and heights, and did not change.
+
+**Measured.**
+- Real processes, three clocks a year ahead for 2 s, six times, on a busy machine: a fare was paid 0.3 to 2.7 s after the
+  clocks were right.
+- The simulator with block time made monotonic again: 71 of seeds 0 to 299 fail, the first being seed 4.
+- With the check of the closed ranges taken out: 14 of those seeds run a transfer twice, the first being seed 1.
+
+**A wrong guess.** We expected the simulator's leaps of the calendar to go on exercising forgetting. A leap is a jump, so
+the steady clock now ignores it. The fault `hurry_calendar` moves time in steps of 4 s instead. Even so, only 2 of 600 seeds
+renewed a settlement, until `pay_in_the_future` put the two faults in a row; then 11 of 400 did.
+
+**What remains** is in [guarantees.md](../docs/guarantees.md#wrong-clocks).
