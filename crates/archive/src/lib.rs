@@ -13,12 +13,13 @@ mod progress;
 mod query;
 mod scribe;
 mod sql;
+mod subtrees;
 mod watch;
 
 pub use error::Error;
 pub use follow::{Settings, Share, follow};
 pub use progress::Progress;
 pub use query::{Absence, Archive, ArchivedTransfer, Cursor, Direction, Freshness, Movement, Origin, Page, Statement};
-pub use scribe::Scribe;
+pub use scribe::{IfMissing, Scribe};
 pub use sql::{Database, Location};
 pub use watch::Watch;

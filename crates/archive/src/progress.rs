@@ -14,7 +14,7 @@ pub struct Progress {
     pub shard: ShardId,
     pub height: Height,
     pub time: Time,
-    /// G2: nothing more will come of it.
+    /// G2: all its blocks that touched money are written or in a recorded gap, and nothing more will come of it.
     pub retired: bool,
     pub(crate) epoch: Epoch,
     pub(crate) directory_version: u64,
@@ -97,6 +97,13 @@ impl Coverage {
             Some((shard, gap)) => Err(Error::Gap { shard: *shard, from: gap.start, until: gap.end }),
             None => Ok(()),
         }
+    }
+
+    /// A gap that was recorded after this was loaded brings rows from beyond it, which an answer may have used.
+    pub fn require_no_new_gap(&self, sql: &mut dyn Connection) -> Result<(), Error> {
+        let gaps = sql.query("SELECT count(*) FROM gaps", &[])?.pop().expect("a count has a row").number()?;
+        let Progress { shard, time, .. } = self.slowest();
+        if gaps == self.gaps.len() as u64 { Ok(()) } else { Err(Error::Behind { shard, time }) }
     }
 
     /// The end of the last gap among the shards that `matter`.

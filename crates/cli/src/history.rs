@@ -153,12 +153,13 @@ pub struct FeedArgs {
 }
 
 pub fn feed(args: FeedArgs, terminal: &Terminal) -> Result<Code> {
-    Reader::run(args.reader, terminal, |Reader { archive, gate }| {
+    Reader::run(args.reader, terminal, |reader @ Reader { archive, gate }| {
         let account = args.account.address(gate.genesis())?;
         let mut cursor = args.cursor.or(args.from.map(Cursor::before)).unwrap_or(Cursor::START);
         let (mut left, mut was_behind) = (args.count.unwrap_or(u64::MAX), None);
         while left > 0 {
-            let Page { items, freshness, .. } = archive.feed(account, cursor, left.min(1000) as u32)?;
+            let Page { items, freshness, .. } =
+                reader.patiently(|| archive.feed(account, cursor, left.min(1000) as u32))?;
             if was_behind.replace(freshness.is_behind()) != Some(freshness.is_behind()) {
                 warn_of(freshness, terminal);
             }

@@ -7,6 +7,7 @@ use crate::error::require;
 use crate::{Hash, Invalid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::ops::Range;
 
 /// Shows that some leaves are those from `start` on, in a log of `len`.
@@ -18,6 +19,24 @@ pub struct Proof {
 }
 
 impl Proof {
+    /// Proves `run` in a log of `len` leaves that is stored anywhere. `perfect(level, index)` fetches the root of the
+    /// `index`th subtree of `2^level` leaves.
+    pub fn assemble<E>(
+        run: Range<u64>,
+        len: u64,
+        mut perfect: impl FnMut(u32, u64) -> Result<Hash, E>,
+    ) -> Result<Self, E> {
+        let (mut outside, mut spans) = (Vec::new(), Vec::from_iter((len > 0).then_some(0..len)));
+        while let Some(span) = spans.pop() {
+            if !overlap(&span, &run) {
+                outside.push(subtree(span, &mut perfect)?);
+            } else if let Some((left, right)) = halves(&span) {
+                spans.extend([right, left]);
+            }
+        }
+        Ok(Self { len, start: run.start, outside })
+    }
+
     /// The root alone does not fix `len` or `start`: a caller who relies on them must know `len` from elsewhere.
     pub fn verify(&self, leaves: &[Hash], root: &Hash) -> Result<(), Invalid> {
         let end = self.start.checked_add(leaves.len() as u64).filter(|&end| end <= self.len);
@@ -34,6 +53,16 @@ fn fold(span: Range<u64>, run: &Range<u64>, leaves: &[Hash], outside: &mut impl 
     }
     let Some((left, right)) = halves(&span) else { return Some(leaves[(span.start - run.start) as usize]) };
     Some(Hash::node(&fold(left, run, leaves, outside)?, &fold(right, run, leaves, outside)?))
+}
+
+fn subtree<E>(span: Range<u64>, perfect: &mut impl FnMut(u32, u64) -> Result<Hash, E>) -> Result<Hash, E> {
+    let width = span.end - span.start;
+    match halves(&span) {
+        Some((left, right)) if !width.is_power_of_two() => {
+            Ok(Hash::node(&subtree(left, perfect)?, &subtree(right, perfect)?))
+        }
+        _ => perfect(width.ilog2(), span.start / width),
+    }
 }
 
 fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
@@ -142,15 +171,8 @@ impl Log {
     /// Proves `run` in the log as it was when it had `len` leaves. Panics unless all of that is kept.
     pub fn prove(&self, run: Range<u64>, len: u64) -> Proof {
         assert!(self.first <= run.start && run.start <= run.end && run.end <= len && len <= self.len);
-        let (mut outside, mut spans) = (Vec::new(), Vec::from_iter((len > 0).then_some(0..len)));
-        while let Some(span) = spans.pop() {
-            if !overlap(&span, &run) {
-                outside.push(self.subtree(span));
-            } else if let Some((left, right)) = halves(&span) {
-                spans.extend([right, left]);
-            }
-        }
-        Proof { len, start: run.start, outside }
+        let Ok(proof) = Proof::assemble(run, len, |level, index| Ok::<_, Infallible>(self.perfect(level, index)));
+        proof
     }
 
     /// What came before the first leaf that is kept.
@@ -174,14 +196,12 @@ impl Log {
     }
 
     fn subtree(&self, span: Range<u64>) -> Hash {
-        let width = span.end - span.start;
-        match halves(&span) {
-            Some((left, right)) if !width.is_power_of_two() => Hash::node(&self.subtree(left), &self.subtree(right)),
-            _ => self.perfect(width.ilog2(), span.start / width),
-        }
+        let Ok(root) = subtree(span, &mut |level, index| Ok::<_, Infallible>(self.perfect(level, index)));
+        root
     }
 
-    fn perfect(&self, level: u32, index: u64) -> Hash {
+    /// The root of the `index`th subtree of `2^level` leaves. Panics unless it is kept.
+    pub fn perfect(&self, level: u32, index: u64) -> Hash {
         let hashes = &self.levels[level as usize];
         hashes[hashes.len() - ((self.len >> level) - index) as usize]
     }

@@ -2,10 +2,10 @@
 
 use super::source::Source;
 use super::{Shared, Stop};
-use crate::{Error, Scribe, calendar, scribe};
+use crate::{Error, IfMissing, Scribe, calendar};
 use chain::Chain;
 use protocol::wire::{Archived, FinalRun};
-use protocol::{Committee, Epoch, Height, Introduction, Invalid, ShardId, Time, Verified, Warrant, Zip215, codec};
+use protocol::{Committee, Epoch, Height, Introduction, Invalid, ShardId, Verified, Warrant, Zip215, codec};
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
@@ -25,7 +25,7 @@ pub(super) struct Follower<'a> {
     shard: ShardId,
     source: Source,
     checkpoint: Checkpoint,
-    retirement_noticed: Option<Time>,
+    is_retired: bool,
     complained_at: Option<Instant>,
 }
 
@@ -51,7 +51,7 @@ impl<'a> Follower<'a> {
             shard,
             source,
             checkpoint: Checkpoint::at(Height(0)),
-            retirement_noticed: None,
+            is_retired: false,
             complained_at: None,
         }
     }
@@ -75,7 +75,7 @@ impl<'a> Follower<'a> {
         tracing::info!("following shard {} from height {}", self.shard, self.checkpoint.height);
 
         while !self.stop.is_asked() {
-            if self.has_retired(scribe.as_ref())? {
+            if self.has_retired()? {
                 return Ok(());
             }
             let is_stuck = self.shared.settings.accept_gaps && self.source.has_dropped_them();
@@ -90,16 +90,14 @@ impl<'a> Follower<'a> {
     }
 
     /// G2, N3: ends a retired shard once its last blocks are written, and lets its validators go.
-    fn has_retired(&mut self, scribe: Option<&Scribe>) -> Result<bool, Error> {
+    fn has_retired(&mut self) -> Result<bool, Error> {
         let Some(directory) = self.source.retirement() else { return Ok(false) };
-        let noticed = *self.retirement_noticed.get_or_insert_with(calendar::now);
-        let is_silent = self.source.is_exhausted();
-        let is_whole = scribe.is_some_and(|it| it.chain().tip().time() >= noticed || (is_silent && it.is_drained()));
-        let gives_up = is_silent && self.shared.settings.accept_gaps;
-        if !is_whole && !gives_up && !scribe::has_retired(&self.shared.database, self.shard)? {
+        self.is_retired = true;
+        let gives_up = self.source.is_exhausted() && self.shared.settings.accept_gaps;
+        let if_missing = if gives_up { IfMissing::RecordGap } else { IfMissing::Wait };
+        if !Scribe::retire(&self.shared.database, &directory, self.shard, if_missing)? {
             return Ok(false);
         }
-        scribe::retire(&self.shared.database, self.shard, is_whole, &directory)?;
         tracing::info!("shard {} has retired", self.shard);
         for _ in 0..FAREWELLS {
             self.checkpoint = Checkpoint::at(Height(u64::MAX));
@@ -201,8 +199,14 @@ impl<'a> Follower<'a> {
     fn skip(&mut self, scribe: &mut Scribe) -> Result<(), Error> {
         match self.source.state(&self.shared.genesis) {
             Ok(chain) if chain.tip().id().height > scribe.height() => {
+                *scribe = match Scribe::skip_to(self.shared.database.clone(), chain) {
+                    Err(Error::Behind { .. }) => {
+                        self.miss(&"a validator's state is in the middle of a move");
+                        return Ok(());
+                    }
+                    skipped => skipped?,
+                };
                 self.source.succeeded();
-                *scribe = Scribe::skip_to(self.shared.database.clone(), chain)?;
                 self.checkpoint = Checkpoint::at(scribe.height());
                 tracing::warn!("shard {} has a gap: the archive goes on from height {}", self.shard, scribe.height());
             }
@@ -214,8 +218,7 @@ impl<'a> Follower<'a> {
 
     fn miss(&mut self, why: &dyn Display) {
         self.source.failed();
-        let is_lost =
-            self.source.has_dropped_them() || (self.retirement_noticed.is_some() && self.source.is_exhausted());
+        let is_lost = self.source.has_dropped_them() || (self.is_retired && self.source.is_exhausted());
         if is_lost && !self.shared.settings.accept_gaps {
             self.complain(
                 &"its validators no longer have the blocks that come next. Restore the database from an archive that \

@@ -1,13 +1,14 @@
 //! An account's movements, in the one order in which its balance changed: by its bucket's owners in turn, and within
 //! each by that shard's log. History reads them backwards, and the feed and statements forwards.
 
+use super::owners::Owners;
 use super::transfers::COLUMNS;
 use super::{Archive, ArchivedTransfer, Cursor, Freshness, Page};
 use crate::Error;
 use crate::progress::{Coverage, Progress};
 use crate::sql::{Connection, Row, values};
 use client::ReadToken;
-use protocol::{Address, Amount, Generation, ShardId, Time};
+use protocol::{Address, Amount, ShardId, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -75,9 +76,7 @@ pub(super) struct Account<'a> {
     archive: &'a Archive,
     pub coverage: &'a Coverage,
     address: Address,
-    /// G2: its bucket's owners so far. All that the earlier ones did with it is written.
-    owners: Vec<ShardId>,
-    generation: Generation,
+    owners: Owners,
 }
 
 impl Archive {
@@ -116,27 +115,19 @@ impl Archive {
         question: impl FnOnce(&mut Account) -> Result<T, Error>,
     ) -> Result<T, Error> {
         self.ask(|sql, coverage| {
-            let (mut owners, mut generation) = (vec![self.genesis.directory.shard_of(&address)], Generation(1));
-            let query = "SELECT generation, shard, after_gap FROM owners WHERE bucket = $1 ORDER BY generation";
-            for mut row in sql.query(query, &values![address.bucket()])? {
-                let (its, owner, after_gap) = (Generation(row.number()? as u32), row.shard()?, row.number()? != 0);
-                if its == generation.next() || (its > generation && after_gap) {
-                    generation = its;
-                    owners.push(owner);
-                }
-            }
-            question(&mut Account { sql, archive: self, coverage, address, owners, generation })
+            let owners = Owners::load(sql, &self.genesis, coverage, address.bucket())?;
+            question(&mut Account { sql, archive: self, coverage, address, owners })
         })
     }
 }
 
 impl Account<'_> {
     pub fn owner(&self) -> Progress {
-        self.coverage.of(*self.owners.last().expect("a bucket has an owner from the genesis on"))
+        self.coverage.of(self.owners.latest.shard)
     }
 
     pub fn was_in(&self, shard: ShardId) -> bool {
-        self.owners.contains(&shard)
+        self.owners.all.contains(&shard)
     }
 
     fn freshness(&self) -> Freshness {
@@ -152,8 +143,8 @@ impl Account<'_> {
         self.coverage.require_transfers(token)?;
         let owner = self.owner();
         owner.require(owner.directory_version >= token.directory_version())?;
-        owner.require(self.generation >= token.generation(self.address.bucket()))?;
-        for progress in self.owners.iter().map(|&shard| self.coverage.of(shard)) {
+        owner.require(self.owners.latest.generation >= token.generation(self.address.bucket()))?;
+        for progress in self.owners.all.iter().map(|&shard| self.coverage.of(shard)) {
             progress.require(token.floor(progress.shard).is_met(progress.height, &progress.counts))?;
         }
         let query = "SELECT shard, receiver, max(position) FROM forwards WHERE payee = $1 GROUP BY shard, receiver";
@@ -180,7 +171,7 @@ impl Account<'_> {
                AND (m.time, m.generation, m.height, m.step) {beyond} ($4, $5, $6, $7)
              ORDER BY m.time {order}, m.generation {order}, m.height {order}, m.step {order} LIMIT $3"
         );
-        let mut parameters = values![self.address, self.generation, limit];
+        let mut parameters = values![self.address, self.owners.latest.generation, limit];
         parameters.extend(cursor.values());
         self.sql.query(&query, &parameters)?.into_iter().map(|row| self.movement(row)).collect()
     }

@@ -2,6 +2,7 @@
 
 mod account;
 mod cursor;
+mod owners;
 mod statement;
 mod transfers;
 
@@ -12,8 +13,9 @@ pub use transfers::{Absence, ArchivedTransfer};
 
 use crate::progress::Coverage;
 use crate::sql::{Connection, values};
-use crate::{Database, Error, Location, Progress, calendar};
-use protocol::{Committees, Epoch, Genesis, Introduction, ShardId, Time, Zip215, codec};
+use crate::{Database, Error, Location, Progress, calendar, subtrees};
+use protocol::merkle::Proof;
+use protocol::{Committees, Epoch, Genesis, Height, Introduction, ShardId, Time, Zip215, codec};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -78,10 +80,29 @@ impl Archive {
         Ok(committees)
     }
 
+    /// M5: proves the block at `height` in the shard's history up to `until`. The caller checks it against the root in
+    /// the shard's retirement notice. None if there is no such block or history.
+    pub fn prove_block(&self, shard: ShardId, height: Height, until: Height) -> Result<Option<Proof>, Error> {
+        self.ask(|sql, coverage| {
+            let progress = coverage.of(shard);
+            if height > until {
+                return Ok(None);
+            }
+            progress.require(progress.height >= until)?;
+            if until <= progress.height
+                && let Some(proof) = subtrees::prove(sql, shard, height.0..height.0 + 1, until)?
+            {
+                return Ok(Some(proof));
+            }
+            coverage.require_whole(Time(0)..Time(u64::MAX), |other| other == shard).map(|()| None)
+        })
+    }
+
     fn ask<T>(&self, question: impl FnOnce(&mut dyn Connection, &Coverage) -> Result<T, Error>) -> Result<T, Error> {
         self.database.with(|sql| {
             let coverage = Coverage::load(sql, &self.genesis)?;
-            question(sql, &coverage)
+            let answer = question(sql, &coverage)?;
+            coverage.require_no_new_gap(sql).map(|()| answer)
         })
     }
 }

@@ -4,17 +4,20 @@
 //! raises that height. So after a crash, from a checkpoint, or beside another archive on the same shard, it is always
 //! safe to offer a block again.
 
+mod gaps;
 mod rows;
+
+pub use gaps::IfMissing;
 
 use crate::progress::{COLUMNS, Progress};
 use crate::sql::{Connection, Durability, Value, values};
-use crate::{Database, Error, calendar};
+use crate::{Database, Error};
 use chain::{Chain, Restore};
 use protocol::merkle::Log;
 use protocol::wire::FinalRun;
 use protocol::{
-    AlreadyChecked, Anchor, Bucket, Committee, Directory, Epoch, FinalHeader, Generation, Genesis, Height, Invalid,
-    Route, ShardId, StreamCounts, Time, Verified, Verifier, Warrant, Zip215, codec,
+    AlreadyChecked, Anchor, Committee, Epoch, FinalHeader, Genesis, Height, Invalid, ShardId, StreamCounts, Verified,
+    Verifier, Warrant, Zip215, codec,
 };
 use rows::{Rows, TABLES};
 use std::sync::Arc;
@@ -75,7 +78,7 @@ impl Scribe {
                 executed.map_err(|why| Error::Diverged { shard, height, why: why.to_string() })?;
             let ancestor = || (block.header.clone(), history.prove(height.0..height.0 + 1, last.0));
             let anchor = || Anchor { certified: certified.clone(), ancestor: (height < last).then(ancestor) };
-            self.unwritten.push(Rows::of(&block, &executed, &effects, anchor));
+            self.unwritten.push(Rows::of(&block, &executed, &effects, &history, anchor));
             parent = self.chain.insert(executed);
         }
         self.chain.finalize(&certificate);
@@ -130,45 +133,6 @@ impl Scribe {
             replace_checkpoint(sql, &self.chain, &parts)
         })
     }
-
-    /// Goes on from a verified later state, and records that the blocks up to it are lost.
-    pub fn skip_to(database: Arc<Database>, chain: Chain) -> Result<Self, Error> {
-        let parts = checkpoint_rows(&chain);
-        database.transaction(Durability::Synced, |sql| {
-            let written = lock(sql, chain.shard())?;
-            if written.height < chain.tip().id().height {
-                record_gap(sql, &written, chain.tip().time(), |bucket| chain.route(bucket))?;
-                advance(sql, &written, &chain)?;
-            }
-            replace_checkpoint(sql, &chain, &parts)
-        })?;
-        Ok(Self::new(database, chain))
-    }
-
-    /// G2: whether it has handed over every bucket that it had, and so has executed its last transfer.
-    pub fn is_drained(&self) -> bool {
-        let chain = &self.chain;
-        let has_handed_over = chain.links().any(|link| link.peer != ShardId::GOVERNANCE && link.counts.sent > 0);
-        let holds = |bucket| chain.ledger().is_some_and(|ledger| ledger.generation(bucket).is_some());
-        has_handed_over && !Bucket::all().any(holds)
-    }
-}
-
-/// G2: records that a shard which `directory` lists as retired has no more blocks to give. Unless what is written of it
-/// `is_whole`, the time up to now is a gap.
-pub(crate) fn retire(database: &Database, shard: ShardId, is_whole: bool, directory: &Directory) -> Result<(), Error> {
-    database.transaction(Durability::Synced, |sql| {
-        let written = lock(sql, shard)?;
-        if !written.retired && !is_whole {
-            record_gap(sql, &written, calendar::now(), |bucket| directory.placement.route(bucket))?;
-        }
-        sql.query("UPDATE shards SET retired = 1 WHERE shard = $1", &values![shard]).map(drop)
-    })
-}
-
-pub(crate) fn has_retired(database: &Database, shard: ShardId) -> Result<bool, Error> {
-    let query = "SELECT shard FROM shards WHERE shard = $1 AND retired = 1";
-    Ok(!database.with(|sql| sql.query(query, &values![shard]))?.is_empty())
 }
 
 /// Waits for any other writer of the shard.
@@ -195,23 +159,6 @@ fn advance(sql: &mut dyn Connection, from: &Progress, to: &Chain) -> Result<(), 
     let query = "UPDATE shards SET height = $2, time = $3, epoch = $4, directory_version = $5, counts = $6
                  WHERE shard = $1";
     sql.query(query, &values![from.shard, tip.id().height, tip.time(), epoch, to.directory().version, counts]).map(drop)
-}
-
-/// Any bucket may have left the shard during the gap, so the owners as of its end are written down.
-fn record_gap(
-    sql: &mut dyn Connection,
-    from: &Progress,
-    until: Time,
-    route: impl Fn(Bucket) -> Route,
-) -> Result<(), Error> {
-    sql.insert("gaps", &[&values![from.shard, from.time, until]])?;
-    for (bucket, route) in Bucket::all().map(|bucket| (bucket, route(bucket))) {
-        if route.generation > Generation(1) {
-            let query = "INSERT INTO owners VALUES ($1, $2, $3, 1) ON CONFLICT DO NOTHING";
-            sql.query(query, &values![bucket, route.generation, route.shard])?;
-        }
-    }
-    Ok(())
 }
 
 /// Made before the transaction begins, which other shards may be waiting for. The genesis needs none.

@@ -1,18 +1,20 @@
 //! What one executed block adds to each table of `schema.sql`.
 
 use crate::sql::{Value, values};
+use crate::subtrees;
 use chain::{Effect, Executed};
+use protocol::merkle::Log;
 use protocol::{
     Address, Amount, Anchor, Block, CreditRoute, Entry, Generation, Hash, Header, Outcome, Record, Settlement, ShardId,
     Transfer, codec,
 };
 
-pub(super) const TABLES: [&str; 6] = ["transfers", "blocks", "movements", "streams", "forwards", "owners"];
+pub(super) const TABLES: [&str; 7] = ["transfers", "blocks", "movements", "streams", "forwards", "owners", "subtrees"];
 
 pub(super) struct Rows {
     pub header: Header,
     /// In the order of [`TABLES`].
-    pub tables: [Vec<Vec<Value>>; 6],
+    pub tables: [Vec<Vec<Value>>; 7],
 }
 
 #[derive(Clone, Copy)]
@@ -23,6 +25,7 @@ enum Table {
     Streams,
     Forwards,
     Owners,
+    Subtrees,
 }
 
 #[derive(Clone, Copy)]
@@ -41,9 +44,17 @@ struct Change {
 }
 
 impl Rows {
-    pub fn of(block: &Block, executed: &Executed, effects: &[Effect], anchor: impl FnOnce() -> Anchor) -> Self {
+    /// `history` is a log of block hashes that holds this block's.
+    pub fn of(
+        block: &Block,
+        executed: &Executed,
+        effects: &[Effect],
+        history: &Log,
+        anchor: impl FnOnce() -> Anchor,
+    ) -> Self {
         let mut rows = Self { header: block.header.clone(), tables: Default::default() };
         let Header { shard, height, .. } = block.header;
+        subtrees::of_block(shard, height, history).for_each(|row| rows.add(Table::Subtrees, row));
         for effect in effects {
             match *effect {
                 Effect::Settled { settlement, payee_balance } => {
@@ -61,7 +72,7 @@ impl Rows {
                     rows.add(Table::Forwards, values![shard, to, onward, credit.payee, sender, position]);
                 }
                 Effect::HandedOver { bucket, route } => {
-                    rows.add(Table::Owners, values![bucket, route.generation, route.shard, false]);
+                    rows.add(Table::Owners, values![bucket, route.generation, route.shard]);
                 }
             }
         }

@@ -14,7 +14,7 @@ CREATE TABLE shards (
     epoch BIGINT NOT NULL,
     directory_version BIGINT NOT NULL,
     counts BYTEA NOT NULL,          -- encoded: how far its streams have come
-    retired BIGINT NOT NULL
+    retired BIGINT NOT NULL         -- and all its blocks that touched money are written, or are in a gap
 );
 
 -- Every transfer that was executed, at its position in the payer's shard.
@@ -85,13 +85,32 @@ CREATE TABLE forwards (
 ) /* clustered */;
 CREATE INDEX forwards_by_payee ON forwards (payee, shard, receiver, position);
 
--- A bucket's later owners, each written with the last block of the one before, or after a gap.
+-- A bucket's later owners, each written with the block in which the one before handed it over.
 CREATE TABLE owners (
     bucket BIGINT NOT NULL,
     generation BIGINT NOT NULL,
     shard BIGINT NOT NULL,
-    after_gap BIGINT NOT NULL,
-    PRIMARY KEY (bucket, generation, after_gap)
+    PRIMARY KEY (bucket, generation)
+) /* clustered */;
+
+-- Where each bucket that has ever moved was at the end of a gap. It says that `gap_shard` is done with the bucket's
+-- earlier generations, and nothing about how far any other shard is written.
+CREATE TABLE owners_after_gaps (
+    bucket BIGINT NOT NULL,
+    gap_shard BIGINT NOT NULL,
+    generation BIGINT NOT NULL,
+    shard BIGINT NOT NULL,
+    directory_version BIGINT NOT NULL,
+    PRIMARY KEY (bucket, gap_shard, generation)
+) /* clustered */;
+
+-- The Merkle log of a shard's block hashes: the root of each run of 2^level blocks from height position * 2^level.
+CREATE TABLE subtrees (
+    shard BIGINT NOT NULL,
+    level BIGINT NOT NULL,
+    position BIGINT NOT NULL,
+    hash BYTEA NOT NULL,
+    PRIMARY KEY (shard, level, position)
 ) /* clustered */;
 
 CREATE TABLE committees (

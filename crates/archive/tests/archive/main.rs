@@ -1,6 +1,8 @@
 //! The archive against chains that the tests drive block by block, and against real databases of both kinds.
 
 mod answers;
+mod gaps;
 mod model;
+mod retirements;
 mod world;
 mod writing;

@@ -15,6 +15,8 @@ pub const WALLETS: u64 = 12;
 pub const OPENING: u64 = 1_000;
 /// In the past wherever this runs, so its days are over.
 pub const FIRST_DAY: &str = "2020-03-01";
+pub const SECOND_DAY: &str = "2020-03-02";
+pub const DAY: Duration = Duration::from_secs(86_400);
 
 pub fn day(date: &str) -> Range<Time> {
     calendar::day(date, "UTC").unwrap()
@@ -107,10 +109,30 @@ impl World {
 
     /// Every shard takes all that every other has sent it.
     pub fn deliver(&mut self) {
+        self.deliver_only(|_, _| true);
+    }
+
+    /// The same, for the streams that are `open` from one shard to another.
+    pub fn deliver_only(&mut self, open: impl Fn(ShardId, ShardId) -> bool) {
         for to in (0..4).map(ShardId::from_slot) {
-            let slices: Vec<_> = (0..4).filter_map(|from| self.slice(ShardId::from_slot(from), to)).collect();
+            let senders = (0..4).map(ShardId::from_slot).filter(|&from| open(from, to));
+            let slices: Vec<_> = senders.filter_map(|from| self.slice(from, to)).collect();
             self.block(to, slices);
         }
+    }
+
+    pub fn deliver_until(&mut self, open: impl Fn(ShardId, ShardId) -> bool, is_done: impl Fn(&Directory) -> bool) {
+        for _ in 0..200 {
+            if is_done(self.directory()) {
+                return;
+            }
+            self.deliver_only(&open);
+        }
+        panic!("governance did not get there in 200 rounds");
+    }
+
+    pub fn directory(&self) -> &Directory {
+        self.chain(ShardId::GOVERNANCE).directory()
     }
 
     pub fn transfer(&mut self, payer: u64, payee: u64, amount: u64, reference: &str) -> SignedTransfer {
@@ -139,7 +161,19 @@ impl World {
 
     /// Has governance order a wallet's bucket to `to`. Returns whether it did.
     pub fn order_move(&mut self, wallet: u64, to: ShardId) -> bool {
-        let action = Action::MoveRun { run: Run::of(fixtures::address(wallet).bucket()), to };
+        self.order(Action::MoveRun { run: Run::of(fixtures::address(wallet).bucket()), to })
+    }
+
+    /// Until the directory names the new owner, and every shard has heard so.
+    pub fn move_to(&mut self, wallet: u64, to: ShardId) {
+        self.deliver();
+        assert!(self.order_move(wallet, to));
+        self.deliver_until(|_, _| true, |directory| directory.shard_of(&fixtures::address(wallet)) == to);
+        self.deliver();
+    }
+
+    /// Returns whether governance accepted it.
+    pub fn order(&mut self, action: Action) -> bool {
         let governance = self.chain(ShardId::GOVERNANCE).governance().unwrap();
         let is_possible = governance.plan(&action).is_ok();
         let mut signed = SignedCommand::unsigned(governance.draft(action, self.time + DEFAULT_LIFETIME));
@@ -216,6 +250,12 @@ impl Books {
         }
     }
 
+    /// The shard's blocks up to now are lost.
+    pub fn skip(&mut self, world: &World, shard: ShardId) -> Result<(), Error> {
+        *self.scribe(shard) = Scribe::skip_to(self.database.clone(), world.chain(shard).clone())?;
+        Ok(())
+    }
+
     /// The process dies, and another starts on the same database.
     pub fn crash(&mut self, world: &World, shard: ShardId) {
         let resumed = Scribe::resume(self.database.clone(), world.genesis.clone(), shard).unwrap();
@@ -239,5 +279,11 @@ impl Books {
         let mut statement = self.archive.statement(fixtures::address(wallet), day(date), &ReadToken::default())?;
         let text = std::iter::from_fn(|| statement.next_piece().transpose()).collect::<Result<String, _>>()?;
         Ok(text.lines().skip(1).map(String::from).collect())
+    }
+
+    /// The kind, debit, credit and balance of each line of a statement.
+    pub fn money(&self, wallet: u64, date: &str) -> Result<Vec<String>, Error> {
+        let columns = |line: String| line.split(',').skip(1).take(4).collect::<Vec<_>>().join(",");
+        Ok(self.statement(wallet, date)?.into_iter().map(columns).collect())
     }
 }

@@ -178,7 +178,8 @@ pub async fn feed(
     caller.require(Scope::History(Some(account)))?;
     let ((cursor, limit), deadline) = (paging.parse(Cursor::START)?, Instant::now() + patience);
     loop {
-        let page = ask_archive(&gateway, Duration::ZERO, move |archive| archive.feed(account, cursor, limit)).await?;
+        let left = deadline.saturating_duration_since(Instant::now());
+        let page = ask_archive(&gateway, left, move |archive| archive.feed(account, cursor, limit)).await?;
         if !page.items.is_empty() || Instant::now() + POLL_INTERVAL > deadline {
             return Ok(list(page));
         }

@@ -1,0 +1,96 @@
+//! The two ways in which a shard's rows stop following its blocks: some blocks are lost, or the shard retires.
+
+use super::{Scribe, advance, checkpoint_rows, lock, replace_checkpoint};
+use crate::progress::Progress;
+use crate::sql::{Connection, Durability, values};
+use crate::{Database, Error, calendar, subtrees};
+use chain::Chain;
+use protocol::{Bucket, Directory, Generation, Height, Retirement, Route, ShardId, Time, codec};
+use std::sync::Arc;
+
+/// What to do about a retired shard whose last blocks are not written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IfMissing {
+    Wait,
+    RecordGap,
+}
+
+impl Scribe {
+    /// Goes on from a verified later state, and records that the blocks up to it are lost.
+    ///
+    /// It fails as behind if the shard holds a bucket whose last owner its directory does not name yet. Readers could
+    /// not follow that bucket across the gap, and a state from a moment later will do.
+    pub fn skip_to(database: Arc<Database>, chain: Chain) -> Result<Self, Error> {
+        let (shard, time, ledger) = (chain.shard(), chain.tip().time(), chain.ledger());
+        let held = |bucket| ledger.as_ref()?.generation(bucket);
+        if Bucket::all().any(|bucket| held(bucket) > Some(chain.route(bucket).generation.next())) {
+            return Err(Error::Behind { shard, time });
+        }
+        let parts = checkpoint_rows(&chain);
+        database.transaction(Durability::Synced, |sql| {
+            let written = lock(sql, shard)?;
+            if written.height < chain.tip().id().height {
+                record_gap(sql, &written, time, chain.directory().version, |bucket| chain.route(bucket))?;
+                subtrees::write_peaks(sql, shard, chain.history())?;
+                advance(sql, &written, &chain)?;
+            }
+            replace_checkpoint(sql, &chain, &parts)
+        })?;
+        Ok(Self::new(database, chain))
+    }
+
+    /// G2: records that a shard has no more blocks to give, and says whether it did.
+    ///
+    /// That takes a verified directory which lists the shard as retired, and every block up to the height in its
+    /// notice. Readers then stop waiting for the shard, so whatever is missing must be recorded as a gap.
+    pub fn retire(
+        database: &Database,
+        directory: &Directory,
+        shard: ShardId,
+        if_missing: IfMissing,
+    ) -> Result<bool, Error> {
+        let Some(&Retirement { history, .. }) = directory.retirement(shard) else { return Ok(false) };
+        database.transaction(Durability::Synced, |sql| {
+            let written = lock(sql, shard)?;
+            if written.retired {
+                return Ok(true);
+            }
+            if written.height < history.height {
+                if if_missing == IfMissing::Wait {
+                    return Ok(false);
+                }
+                let route = |bucket| directory.placement.route(bucket);
+                record_gap(sql, &written, calendar::now(), directory.version, route)?;
+                // Readers learn from these counts which shards exist, and it may have filled a new one during the gap.
+                let counts: Vec<_> = directory.committees.iter().map(|peer| written.counts(peer.shard())).collect();
+                sql.query("UPDATE shards SET counts = $2 WHERE shard = $1", &values![shard, codec::encode(&counts)])?;
+            } else if history.height > Height(0)
+                && subtrees::root(sql, shard, history.height)?.is_some_and(|root| root != history.root)
+            {
+                return Err(Error::Damaged(format!(
+                    "its blocks of shard {shard} are not those that governance recorded when the shard retired, so \
+                     someone has signed others with the retired keys"
+                )));
+            }
+            sql.query("UPDATE shards SET retired = 1 WHERE shard = $1", &values![shard]).map(|_| true)
+        })
+    }
+}
+
+/// Any bucket may have left the shard during the gap, so the owners as of its end are written down.
+fn record_gap(
+    sql: &mut dyn Connection,
+    from: &Progress,
+    until: Time,
+    directory_version: u64,
+    route: impl Fn(Bucket) -> Route,
+) -> Result<(), Error> {
+    sql.insert("gaps", &[&values![from.shard, from.time, until]])?;
+    for (bucket, route) in Bucket::all().map(|bucket| (bucket, route(bucket))) {
+        if route.generation > Generation(1) {
+            let query = "INSERT INTO owners_after_gaps VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING";
+            sql.query(query, &values![bucket, from.shard, route.generation, route.shard, directory_version])?;
+        }
+    }
+    Ok(())
+}

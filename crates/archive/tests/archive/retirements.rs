@@ -1,0 +1,138 @@
+//! G2: readers stop waiting for a retired shard only when all that it did with money is written, or is in a gap.
+
+use crate::world::*;
+use client::ReadToken;
+use protocol::{Action, Invalid, Receipt, ShardId, Verified};
+use ridgeline_archive::fixtures::Postgres;
+use ridgeline_archive::{Absence, ArchivedTransfer, Error, IfMissing, Origin, Scribe};
+
+const RETIRING: ShardId = SHARDS[0];
+const OTHERS: [ShardId; 2] = [SHARDS[1], SHARDS[2]];
+
+fn drain(world: &mut World, open: impl Fn(ShardId, ShardId) -> bool) {
+    world.deliver_only(&open);
+    assert!(world.order(Action::Drain { shard: RETIRING }));
+    world.deliver_until(open, |directory| directory.placement.count_of(RETIRING) == 0);
+}
+
+/// And a day passes, so that every transfer is past its grace.
+fn retire(world: &mut World) {
+    world.deliver();
+    assert!(world.order(Action::Retire { shard: RETIRING }));
+    world.deliver_until(|_, _| true, |directory| directory.is_retired(RETIRING));
+    world.time += DAY;
+    world.deliver();
+}
+
+fn close(books: &Books, world: &World, if_missing: IfMissing) -> Result<bool, Error> {
+    Scribe::retire(&books.database, world.directory(), RETIRING, if_missing)
+}
+
+fn look_up(books: &Books, receipt: &Verified<Receipt>) -> Result<Option<ArchivedTransfer>, Error> {
+    books.archive.transfer(receipt.settlement.id, Absence::Expired(receipt.transfer.expiry), &ReadToken::default())
+}
+
+#[test]
+fn a_shard_that_was_last_seen_drained_may_have_been_refilled_before_it_retired() {
+    let mut world = World::new();
+    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(RETIRING));
+    drain(&mut world, |_, _| true);
+    books.catch_up(&world, SHARDS);
+    assert!(world.order(Action::Refill { shard: RETIRING }));
+    world.deliver_until(|_, _| true, |directory| directory.shard_of(&protocol::fixtures::address(rider)) == RETIRING);
+    let paid = world.pay(rider, WALLETS, 250, "");
+    assert_eq!(paid.settlement.position.shard, RETIRING);
+    retire(&mut world);
+    books.catch_up(&world, OTHERS);
+
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
+    assert!(matches!(look_up(&books, &paid), Err(Error::Behind { shard: RETIRING, .. })));
+    assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));
+    assert!(matches!(look_up(&books, &paid), Err(Error::Gap { shard: RETIRING, .. })));
+    assert!(matches!(books.money(rider, FIRST_DAY), Err(Error::Gap { shard: RETIRING, .. })));
+}
+
+#[test]
+fn a_drained_shard_is_not_complete_without_the_credits_that_it_forwarded_later() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let [shop, rider, _] = SHARDS.map(|shard| world.wallet_in(shard));
+    let paid = world.pay(rider, shop, 5, "");
+    drain(&mut world, |from, to| (from, to) != (SHARDS[1], RETIRING));
+    books.catch_up(&world, SHARDS);
+    retire(&mut world);
+    books.catch_up(&world, OTHERS);
+
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
+    assert!(matches!(books.history(shop, &token_of(&paid)), Err(Error::Behind { shard: RETIRING, .. })));
+    books.catch_up(&world, [RETIRING]);
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
+    let credit = books.history(shop, &token_of(&paid)).unwrap().remove(0);
+    assert!(matches!(credit.origin, Origin::Known(archived) if archived.transfer == paid.transfer));
+}
+
+#[test]
+fn the_empty_blocks_of_a_drained_shard_are_not_needed() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let never_sent = world.transfer(0, 1, 5, "").transfer;
+    drain(&mut world, |_, _| true);
+    books.catch_up(&world, SHARDS);
+    assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(false), "it has not retired yet");
+    retire(&mut world);
+    books.catch_up(&world, OTHERS);
+
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
+    let absence = Absence::Expired(never_sent.expiry);
+    assert_eq!(books.archive.transfer(never_sent.id(), absence, &ReadToken::default()), Ok(None));
+}
+
+#[test]
+fn a_history_that_the_retired_keys_signed_instead_of_the_true_one_is_not_taken_for_it() {
+    let [mut world, mut forged] = [World::new(), World::new()];
+    let mut books = Books::in_sqlite(&world);
+    let paid = world.pay(world.wallet_in(RETIRING), WALLETS, 250, "");
+    retire(&mut world);
+    while forged.chain(RETIRING).tip().id().height < world.chain(RETIRING).tip().id().height {
+        forged.block(RETIRING, []);
+    }
+    books.catch_up(&forged, [RETIRING]);
+    books.catch_up(&world, OTHERS);
+
+    assert!(matches!(close(&books, &world, IfMissing::RecordGap), Err(Error::Damaged(_))));
+    assert!(matches!(look_up(&books, &paid), Err(Error::Behind { shard: RETIRING, .. })));
+}
+
+fn proves_old_receipts(books: impl FnOnce(&World) -> Books) {
+    let mut world = World::new();
+    let (mut books, rider) = (books(&world), world.wallet_in(RETIRING));
+    let pay = |world: &mut World, times| Vec::from_iter((0..times).map(|_| world.pay(rider, WALLETS, 1, "")));
+    let lost = pay(&mut world, 5);
+    books.skip(&world, RETIRING).unwrap();
+    let kept = pay(&mut world, 30);
+    retire(&mut world);
+    let notice = *world.directory().retirement(RETIRING).unwrap();
+    let prove = |books: &Books, receipt: &Receipt| {
+        books.archive.prove_block(RETIRING, receipt.anchor.header().height, notice.history.height)
+    };
+
+    assert!(matches!(prove(&books, &kept[0]), Err(Error::Behind { .. })));
+    books.catch_up(&world, SHARDS);
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
+    for receipt in &kept {
+        let proof = prove(&books, receipt).unwrap().unwrap();
+        assert_eq!(notice.includes(receipt.anchor.header(), &proof), Ok(()));
+        let forged = protocol::Header { records: protocol::Hash::ZERO, ..receipt.anchor.header().clone() };
+        assert_eq!(notice.includes(&forged, &proof), Err(Invalid::BadProof));
+    }
+    assert!(matches!(prove(&books, &lost[0]), Err(Error::Gap { .. })));
+    let after_the_end = notice.history.height.next();
+    assert_eq!(books.archive.prove_block(RETIRING, after_the_end, notice.history.height), Ok(None));
+}
+
+#[test]
+fn the_block_of_every_archived_receipt_is_proven_in_the_retired_shards_history() {
+    let server = Postgres::start();
+    proves_old_receipts(Books::in_sqlite);
+    proves_old_receipts(|world| Books::at(server.location(), world));
+}
