@@ -1,39 +1,84 @@
 //! `ridgeline verify`, and how a receipt is shown.
 
-use crate::NetworkDir;
+use crate::archive::DatabaseArg;
+use crate::connection::{connected, explain};
 use crate::terminal::{Code, Terminal, grouped};
+use crate::{NetworkDir, seconds};
 use anyhow::{Context, Result};
-use client::{SavedReceipt, Summary};
+use archive::Archive;
+use client::{Options, SavedReceipt, Summary};
 use fleet::Network;
-use protocol::{Genesis, Outcome, Receipt, SEATS, Strength, Verified};
+use protocol::{Genesis, Header, Invalid, Outcome, Receipt, SEATS, Strength, Verified};
 use serde_json::json;
 use std::path::PathBuf;
+use std::time::Duration;
 
-/// Check a saved receipt, offline
+/// Check a saved receipt
 ///
 /// It needs only the network's genesis.json. It exits as `pay` would have: 0 for paid, 3 for declined, 4 for expired;
-/// and with 5 if the receipt proves nothing.
+/// and with 5 if the receipt proves nothing. Offline, it cannot know that a shard has retired, and believes whoever has
+/// gathered that shard's keys since. So check a stranger's receipt with --online.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  ridgeline verify fare.json")]
+#[command(after_help = "Examples:\n  ridgeline verify fare.json\n  ridgeline verify fare.json --online")]
 pub struct Args {
     /// A receipt saved by `ridgeline pay --receipt`
     file: PathBuf,
+    /// Ask governance whether the receipt's shard has retired, and if so, find its block in the archive. It exits
+    /// with 6 if either cannot tell
+    #[arg(long)]
+    online: bool,
+    /// How long to wait for governance
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds, requires = "online")]
+    timeout: Duration,
+    #[command(flatten)]
+    database: DatabaseArg,
     #[command(flatten)]
     network: NetworkDir,
+}
+
+/// Why a receipt is not shown.
+enum Doubt {
+    Invalid(String),
+    Unknown(String),
 }
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open(&args.network.dir)?;
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
     let saved = serde_json::from_slice::<SavedReceipt>(&bytes).map_err(|why| format!("it is not a receipt: {why}"));
-    match saved.and_then(|saved| saved.verify(network.genesis()).map_err(|why| why.to_string())) {
-        Ok(receipt) => Ok(show(&receipt, network.genesis(), terminal)),
-        Err(why) => {
-            let text = format!("invalid: {} proves nothing: {why}", args.file.display());
-            terminal.result(json!({ "outcome": "invalid", "reason": why }), text);
-            Ok(Code::Invalid)
+    let verified = saved.and_then(|saved| saved.verify(network.genesis()).map_err(|why| why.to_string()));
+    let verdict = match verified {
+        Ok(receipt) if args.online => {
+            let archive = Archive::new(args.database.location(&network), network.genesis().clone());
+            check_retirement(receipt.anchor.header(), &network, &archive, args.timeout).map(|()| receipt)
         }
+        offline => offline.map_err(Doubt::Invalid),
+    };
+    let (outcome, code, summary, why) = match verdict {
+        Ok(receipt) => return Ok(show(&receipt, network.genesis(), terminal)),
+        Err(Doubt::Invalid(why)) => ("invalid", Code::Invalid, "proves nothing", why),
+        Err(Doubt::Unknown(why)) => ("unknown", Code::Unknown, "could not be checked", why),
+    };
+    let text = format!("{outcome}: {} {summary}: {why}", args.file.display());
+    terminal.result(json!({ "outcome": outcome, "reason": why }), text);
+    Ok(code)
+}
+
+/// M5: a retired shard's header counts only if it is in the history that governance has recorded.
+fn check_retirement(header: &Header, network: &Network, archive: &Archive, patience: Duration) -> Result<(), Doubt> {
+    let governed = connected(network, Options::default(), async |client| match client.governance(patience).await {
+        Ok(governed) => Ok(governed),
+        Err(why) => Err(Doubt::Unknown(format!("governance gave no answer: {}", explain(why, &client).await))),
+    });
+    let governed = governed.map_err(|why| Doubt::Unknown(format!("{why:#}")))??;
+    let shard = header.shard;
+    let Some(notice) = governed.state.directory().retirement(shard) else { return Ok(()) };
+    let proof = archive.prove_block(shard, header.height, notice.history.height);
+    let proof = proof.map_err(|why| Doubt::Unknown(format!("shard {shard} has retired, and {why}")))?;
+    if proof.is_some_and(|proof| notice.includes(header, &proof).is_ok()) {
+        return Ok(());
     }
+    Err(Doubt::Invalid(format!("{}, and its block is not in that shard's history", Invalid::RetiredKeys(shard))))
 }
 
 pub fn show(receipt: &Verified<Receipt>, genesis: &Genesis, terminal: &Terminal) -> Code {

@@ -36,6 +36,8 @@ pub enum Invalid {
     BadReport,
     #[error("the two statements do not contradict each other")]
     NoConflict,
+    #[error("it is signed with keys of shard {0} that have been retired")]
+    RetiredKeys(ShardId),
 }
 
 pub(crate) fn require(holds: bool, otherwise: Invalid) -> Result<(), Invalid> {

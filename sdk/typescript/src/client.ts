@@ -12,6 +12,10 @@ import { ReadToken } from "./token.js";
 import { type Fare, GRACE_MS, millisOf, SignedTransfer, signTransfer, transferId, verifyTransfer } from "./transfer.js";
 import { Trust } from "./trust.js";
 
+/** The directory changes with every step of a move, and is tens of kilobytes. */
+const DIRECTORY_INTERVAL_MS = 10_000;
+const DIRECTORY_PATIENCE_MS = 1_000;
+
 /** M4: a client learns exactly one of these. Only `paid` means that money moved. */
 export type Payment =
   | { outcome: "paid"; receipt: Receipt }
@@ -40,6 +44,7 @@ export class Client {
   readonly #trust: Trust;
   readonly #now: () => number;
   readonly #maxHeaderAgeMs: number;
+  #directoryDue = 0;
 
   /** It sends nothing yet, so a gate can start while the network is down. */
   constructor(
@@ -79,6 +84,7 @@ export class Client {
       verifyTransfer(signed, this.genesis.network);
       const receipt = await this.#gateways.persist(patience, (gateway) => this.#settle(signed, gateway));
       this.readToken.observeReceipt(receipt);
+      this.#followDirectory(receipt);
       return { outcome: receipt.settlement.outcome.kind, receipt };
     } catch (error) {
       if (error instanceof Invalid) return { outcome: "invalid", reason: error.verdict, detail: error.message };
@@ -95,8 +101,8 @@ export class Client {
   }
 
   /**
-   * A receipt from anywhere, as bytes. Gateways are asked only for committees that are not known yet. Throws `Invalid`
-   * if it is forged. See for yourself what it proves, and of which transfer.
+   * A receipt from anywhere, as bytes. Throws `Invalid` if it is forged, and `Unknown` if its shard has retired and no
+   * archive ties it to that shard's history. See for yourself what it proves, and of which transfer.
    */
   async verify(receipt: Uint8Array, patience: Patience = {}): Promise<Receipt> {
     const decoded = decode(Receipt, receipt);
@@ -104,6 +110,10 @@ export class Client {
       this.#trust.meetSigners(decoded.anchor.certified.header, gateway),
     );
     this.#trust.verifyReceipt(decoded);
+    await this.#gateways.persist(patience, async (gateway) => {
+      await this.#trust.fetchDirectory(gateway);
+      await this.#trust.checkRetirement(decoded, gateway);
+    });
     this.readToken.observeReceipt(decoded);
     return decoded;
   }
@@ -111,6 +121,15 @@ export class Client {
   /** The newest that is proven. Throws `Unknown` if no gateway has a proof. */
   directory(patience: Patience = {}): Promise<Directory> {
     return this.#gateways.persist(patience, (gateway) => this.#trust.fetchDirectory(gateway));
+  }
+
+  /** A client that only pays must hear of retirements too. No fare waits for this. */
+  #followDirectory({ anchor }: Receipt): void {
+    const isNews = anchor.certified.header.directoryVersion > this.#trust.directory.version;
+    if (!isNews || performance.now() < this.#directoryDue) return;
+    this.#directoryDue = performance.now() + DIRECTORY_INTERVAL_MS;
+    // If it fails, a later receipt brings the same news.
+    this.directory({ patienceMs: DIRECTORY_PATIENCE_MS }).catch(() => {});
   }
 
   /** The gateway's status and `outcome` are never looked at: only a receipt says what happened. */

@@ -15,6 +15,7 @@ const REASONS = {
   BadProof: "a Merkle proof does not lead to the certified root",
   WrongSubject: "the proof is about something else",
   TooLong: "it is longer than the protocol allows",
+  RetiredKeys: "it is signed with keys that have been retired",
 } as const;
 
 export type Verdict = keyof typeof REASONS;
@@ -69,6 +70,8 @@ export type Reason =
   | "past-grace"
   /** Past its grace, and the archive says that it was never executed. That is the archive's word: nothing proves it. */
   | "not-in-archive"
+  /** The receipt is signed with retired keys, and no archive has shown that its block is a true one. */
+  | "retired-keys"
   | "other";
 
 /** No proof came. The reason is the last thing that stood in the way, and proves nothing. */

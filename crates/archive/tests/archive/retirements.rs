@@ -136,3 +136,23 @@ fn the_block_of_every_archived_receipt_is_proven_in_the_retired_shards_history()
     proves_old_receipts(Books::in_sqlite);
     proves_old_receipts(|world| Books::at(server.location(), world));
 }
+
+/// X5: an archive executes blocks as validators do.
+#[test]
+fn no_block_takes_a_slice_from_a_shard_that_it_knows_to_have_retired() {
+    let [mut world, mut forged] = [World::new(), World::new()];
+    let [payer, payee, _] = SHARDS.map(|shard| world.wallet_in(shard));
+    drain(&mut world, |_, _| true);
+    let applied = world.chain(SHARDS[1]).tip().counts(RETIRING).received;
+    (0..=applied).for_each(|_| drop(forged.pay(payer, payee, 1, "")));
+    let slice = forged.chain(RETIRING).slice(SHARDS[1], applied, protocol::Epoch(0)).unwrap();
+    let offer = |world: &World| {
+        let chain = world.chain(SHARDS[1]);
+        let mut draft = chain.draft(chain.tip(), world.time, protocol::Seat::new(0));
+        draft.add(protocol::Entry::Slice(Box::new(slice.clone())), &protocol::Zip215)
+    };
+
+    assert_eq!(offer(&world), Ok(()), "while the shard serves, its keys are believed");
+    retire(&mut world);
+    assert_eq!(offer(&world), Err(chain::Rejected::Stale));
+}

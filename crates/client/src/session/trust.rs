@@ -53,6 +53,10 @@ impl Session {
         if claim.header.shard != from.shard {
             return Err(Invalid::WrongCommittee);
         }
+        // G2: its buckets' new owners answer for all that it remembered.
+        if self.directory.is_retired(from.shard) {
+            return Err(Invalid::RetiredKeys(from.shard));
+        }
         let state = &mut self.shards[from.shard.slot()];
         if !self.options.verify_each && state.verified.contains(&claim) {
             return verify(&self.committees, &AlreadyChecked);

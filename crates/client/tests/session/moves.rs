@@ -4,7 +4,7 @@ use crate::forge::*;
 use crate::stage::Stage;
 use protocol::wire::{Refusal, Reply, Request};
 use protocol::*;
-use ridgeline_client::{Payment, ReadToken};
+use ridgeline_client::{Operation, Payment, Question, ReadToken};
 
 fn pays_to(stage: &mut Stage, shard: ShardId) -> Vec<usize> {
     let pays = stage.sent().into_iter().filter(|sent| sent.shard == shard && matches!(sent.request, Request::Pay(_)));
@@ -65,4 +65,22 @@ fn a_retired_owner_is_skipped_only_for_an_answer_that_knows_of_its_retirement() 
     assert_eq!(stage.done(op), None, "the credit was still on its way through B");
     stage.answer(&State::of(C, 20).knowing(&retired).inheriting(account, 250, &[B, C]));
     assert_eq!(stage.result(op).balance(), Amount(250));
+}
+
+#[test]
+fn the_keys_of_a_shard_that_is_known_to_have_retired_settle_no_fare() {
+    let mut stage = Stage::new();
+    let mut directory = genesis().directory;
+    directory.apply(&Change::Retire(C, HistoryRoot { height: Height(70), root: Hash([7; 32]) }));
+    let op = stage.pay(&fare(0));
+    stage.refuse_fare(0, &fare(0), Refusal::Moved(B));
+    stage.show_directory(&directory, &directory);
+
+    // A question, such as an archive asks, opens the links to the retired shard again.
+    stage.start(Operation::Ask(C, Seat::new(0), Question::Status));
+    let route = CreditRoute { shard: B, position: Some(0), generation: Generation(1) };
+    stage.reply(C, 0, Settled::new(header(C, 5), &[fare(0)], |_| Outcome::Paid(route)).fast());
+    assert_eq!((stage.done(op), stage.session.counters().bad_replies), (None, 1));
+    stage.reply(A, 0, Settled::paying(&[fare(0)]).fast());
+    assert!(matches!(stage.payment(op), Payment::Paid(_)));
 }

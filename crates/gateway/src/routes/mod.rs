@@ -2,6 +2,7 @@
 
 mod balances;
 mod history;
+mod history_proofs;
 mod network;
 mod operate;
 mod transfers;
@@ -40,6 +41,7 @@ fn api() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(network::genesis))
         .routes(routes!(network::directory))
         .routes(routes!(network::committees))
+        .routes(routes!(history_proofs::prove_block))
         .routes(routes!(history::history))
         .routes(routes!(history::feed))
         .routes(routes!(history::by_reference))

@@ -101,6 +101,10 @@ impl Bulletins {
         if was_asked.is_none() || self.latest.as_deref().is_some_and(|latest| rank(latest) >= rank(&bulletin)) {
             return false;
         }
+        // G2: nobody guards a retired shard's keys.
+        if self.directory(chain).is_retired(bulletin.at.header.shard) {
+            return false;
+        }
         let committees = self.committees.get_or_insert_with(|| Committees::new(chain.genesis()));
         bulletin.verify(committees, verifier).map(|verified| self.latest = Some(verified)).is_ok()
     }
@@ -120,5 +124,40 @@ impl Bulletins {
 
     pub fn deadline(&self) -> Moment {
         self.due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{Amount, Change, Hash, HistoryRoot, Opening, StateRoots, Zip215, fixtures};
+    use std::sync::Arc;
+
+    #[test]
+    fn the_keys_of_a_shard_that_is_known_to_have_retired_prove_no_directory() {
+        let (retired, serving) = (ShardId(1), ShardId(2));
+        let opening = Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO };
+        let genesis = Arc::new(fixtures::genesis(vec![opening; 3]));
+        let governance = Chain::from_genesis(genesis.clone(), ShardId::GOVERNANCE, &[]).unwrap();
+        let first = governance.draft(governance.tip(), genesis.time, Seat::new(0)).finish();
+        let (chain, mut bulletins) = (Chain::stateless(genesis.clone(), ShardId(0)), Bulletins::default());
+        let mut is_believed = |signer: ShardId, directory: &Directory| {
+            let zero = Hash::ZERO;
+            let roots = StateRoots { machine: zero, counts: zero, directory: directory.hash(), bookkeeping: zero };
+            let mut header = first.block().unwrap().header.clone();
+            (header.shard, header.state) = (signer, roots.hash());
+            let (at, from) = (fixtures::finalize(&header), fixtures::committee(signer).key(Seat::new(0)));
+            bulletins.send_question(from, 0, &mut Outbox::default());
+            let bulletin = Bulletin { introductions: Vec::new(), at, roots, directory: directory.clone() };
+            bulletins.on_bulletin(from, bulletin, &chain, &Zip215)
+        };
+
+        let mut directory = genesis.directory.clone();
+        directory.apply(&Change::Retire(retired, HistoryRoot::default()));
+        assert!(is_believed(serving, &directory));
+        // A validator that believed this one would erase its key.
+        directory.apply(&Change::Retire(chain.shard(), HistoryRoot::default()));
+        assert!(!is_believed(retired, &directory));
+        assert!(is_believed(serving, &directory));
     }
 }
