@@ -23,6 +23,11 @@ pub enum Error {
     Forged(protocol::Invalid),
     #[error("block {height} of shard {shard} is final, and this build cannot execute it: {why}. Is it out of date?")]
     Diverged { shard: ShardId, height: Height, why: String },
+    #[error(
+        "block {height} of shard {shard} is final, and holds a forged signature. More than two of that shard's \
+         validators lie: stop trusting it, and keep their logs as evidence"
+    )]
+    ForgeryIsFinal { shard: ShardId, height: Height },
     #[error("{0}")]
     Setup(String),
 }

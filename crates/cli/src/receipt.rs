@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use archive::Archive;
 use client::{Options, SavedReceipt, Summary};
 use fleet::Network;
-use protocol::{Genesis, Header, Invalid, Outcome, Receipt, SEATS, Strength, Verified};
+use protocol::{Anchor, Genesis, Invalid, Outcome, Receipt, SEATS, Strength, Verified};
 use serde_json::json;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -50,7 +50,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let verdict = match verified {
         Ok(receipt) if args.online => {
             let archive = Archive::new(args.database.location(&network), network.genesis().clone());
-            check_retirement(receipt.anchor.header(), &network, &archive, args.timeout).map(|()| receipt)
+            check_retirement(&receipt.anchor, &network, &archive, args.timeout).map(|()| receipt)
         }
         offline => offline.map_err(Doubt::Invalid),
     };
@@ -65,13 +65,14 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 }
 
 /// M5: a retired shard's header counts only if it is in the history that governance has recorded.
-fn check_retirement(header: &Header, network: &Network, archive: &Archive, patience: Duration) -> Result<(), Doubt> {
+fn check_retirement(anchor: &Anchor, network: &Network, archive: &Archive, patience: Duration) -> Result<(), Doubt> {
     let governed = connected(network, Options::default(), async |client| match client.governance(patience).await {
         Ok(governed) => Ok(governed),
         Err(why) => Err(Doubt::Unknown(format!("governance gave no answer: {}", explain(why, &client).await))),
     });
     let governed = governed.map_err(|why| Doubt::Unknown(format!("{why:#}")))??;
-    let shard = header.shard;
+    // The signers choose all that their ancestor's header says, its shard too.
+    let (shard, header) = (anchor.certified.header.shard, anchor.header());
     let Some(notice) = governed.state.directory().retirement(shard) else { return Ok(()) };
     let proof = archive.prove_block(shard, header.height, notice.history.height);
     let proof = proof.map_err(|why| Doubt::Unknown(format!("shard {shard} has retired, and {why}")))?;

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { bucketOf } from "../src/account.js";
 import { routeOf } from "../src/directory.js";
-import { Client, genesisFromJson, type Options, ReadToken, type Receipt, Wallet } from "../src/index.js";
+import { Client, encode, genesisFromJson, type Options, ReadToken, Receipt, Wallet } from "../src/index.js";
 import { Network, PATIENT } from "./processes.js";
 import { GENESIS } from "./stage.js";
 
@@ -13,10 +13,11 @@ let options: Options;
 let client: Client;
 
 before(async () => {
-  await network.init("--shards 2 --standbys 8 --policy paused=true");
+  await network.init("--shards 2 --standbys 8 --archive --policy paused=true");
   const bearer = await network.token("app", "pay,balance:all");
   await network.up();
-  const { url, genesis } = await network.gateway("--allow-origin *");
+  network.start("archive");
+  const { url, genesis } = await network.gateway("--allow-origin * --archive network/archive.sqlite");
   options = { gateways: url, bearer };
   client = await Client.connect(genesis, options, PATIENT);
 });
@@ -70,6 +71,7 @@ test("whoever holds the token sees the credit on the other shard at once", async
 
 test("fares and balances stay exact while a seat changes hands, a shard is founded and another retires", async () => {
   const [riders, merchant] = [[walletOf(0), walletOf(1)], walletOf(0).address];
+  const early = await pay(walletOf(0), riders[0]?.address ?? "", 1n);
   const signers = new Set<string>();
   let expected = 10_000n;
   const ride = async () => {
@@ -99,4 +101,6 @@ test("fares and balances stay exact while a seat changes hands, a shard is found
   assert.equal(reading.account?.owners[0], 0);
   assert.notEqual(reading.at.header.shard, 0);
   assert.equal((await client.directory(PATIENT)).retired[0]?.shard, 0);
+  assert.equal(early.anchor.certified.header.shard, 0);
+  assert.deepEqual(await client.verify(encode(Receipt, early), PATIENT), early);
 });

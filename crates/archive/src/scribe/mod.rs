@@ -12,9 +12,9 @@ pub use gaps::IfMissing;
 use crate::progress::{COLUMNS, Progress};
 use crate::sql::{Connection, Durability, Value, values};
 use crate::{Database, Error};
-use chain::{Chain, Restore};
+use chain::{BadBlock, Chain, Restore};
 use protocol::merkle::Log;
-use protocol::wire::FinalRun;
+use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
 use protocol::{
     AlreadyChecked, Anchor, Committee, Epoch, FinalHeader, Genesis, Height, Invalid, ShardId, StreamCounts, Verified,
     Verifier, Warrant, Zip215, codec,
@@ -59,7 +59,7 @@ impl Scribe {
         self.chain.expect(warrant);
     }
 
-    /// Verifies and executes the blocks that follow the tip. `committee` is trusted to be that of their certificate's
+    /// Executes the blocks that follow the tip, and checks every signature in them. `committee` is trusted to be that of their certificate's
     /// epoch. Blocks that do not verify change nothing.
     pub fn take(&mut self, run: FinalRun, committee: &Committee) -> Result<(), Error> {
         let certified = self.certified(&run, committee).map_err(Error::Forged)?;
@@ -72,10 +72,11 @@ impl Scribe {
         let mut parent = self.chain.tip().clone();
         for block in run.blocks {
             let (shard, height) = (block.header.shard, block.header.height);
-            // Three honest validators have checked the signatures in a final block.
-            let executed = self.chain.execute_with_effects(&parent, block.clone(), &AlreadyChecked);
-            let (executed, effects) =
-                executed.map_err(|why| Error::Diverged { shard, height, why: why.to_string() })?;
+            let executed = self.chain.execute_with_effects(&parent, block.clone(), &Zip215);
+            let (executed, effects) = executed.map_err(|why| match why {
+                BadBlock::BadSignature => Error::ForgeryIsFinal { shard, height },
+                _ => Error::Diverged { shard, height, why: why.to_string() },
+            })?;
             let ancestor = || (block.header.clone(), history.prove(height.0..height.0 + 1, last.0));
             let anchor = || Anchor { certified: certified.clone(), ancestor: (height < last).then(ancestor) };
             self.unwritten.push(Rows::of(&block, &executed, &effects, &history, anchor));
@@ -87,6 +88,10 @@ impl Scribe {
 
     /// Ties every byte of the run to its certificate, before any of it is executed.
     fn certified(&self, run: &FinalRun, committee: &Committee) -> Result<FinalHeader, Invalid> {
+        // L4: a run is held in memory until its last block, each block with a list of those before it.
+        if run.blocks.len() > MAX_RUN_BLOCKS {
+            return Err(Invalid::TooLong);
+        }
         let mut parent = self.chain.tip().id();
         for block in &run.blocks {
             if block.header.parent_id() != parent || block.header.body != block.body.hash() {

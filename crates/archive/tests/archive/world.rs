@@ -2,7 +2,7 @@
 
 use chain::Chain;
 use client::ReadToken;
-use protocol::wire::FinalRun;
+use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
 use protocol::*;
 use ridgeline_archive::{Archive, Cursor, Database, Error, Location, Movement, Scribe, calendar};
 use std::ops::Range;
@@ -243,7 +243,7 @@ impl Books {
     pub fn catch_up(&mut self, world: &World, shards: impl IntoIterator<Item = ShardId>) {
         for shard in shards {
             let scribe = self.scribe(shard);
-            while let Some(run) = world.run_for(scribe, usize::MAX) {
+            while let Some(run) = world.run_for(scribe, MAX_RUN_BLOCKS) {
                 take(scribe, run).unwrap();
             }
             scribe.write().unwrap();

@@ -2,8 +2,8 @@
 
 use crate::world::*;
 use client::ReadToken;
-use protocol::wire::FinalRun;
-use protocol::{Amount, Entry, Invalid, Kind, NetworkId, Statement, Time, fixtures};
+use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
+use protocol::{Amount, Entry, Invalid, Kind, NetworkId, Signature, Statement, Time, fixtures};
 use ridgeline_archive::fixtures::Postgres;
 use ridgeline_archive::{Absence, Database, Error, Location, Scribe};
 use std::sync::Arc;
@@ -46,6 +46,45 @@ fn a_liars_blocks_change_nothing() {
     books.catch_up(&world, SHARDS);
     let amounts = books.history(payer, &ReadToken::default()).unwrap().into_iter().map(|movement| movement.amount);
     assert!(amounts.eq([Amount(5); 6]));
+}
+
+#[test]
+fn a_run_of_true_blocks_that_is_longer_than_any_honest_one_is_not_executed() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    (0..=MAX_RUN_BLOCKS).for_each(|_| world.block(SHARDS[0], []));
+    let run = world.run_for(&books.scribes[0], usize::MAX).unwrap();
+    assert_eq!(take(&mut books.scribes[0], run), Err(Error::Forged(Invalid::TooLong)));
+
+    books.catch_up(&world, SHARDS);
+    assert_eq!(books.scribes[0].height(), world.chain(SHARDS[0]).tip().id().height);
+}
+
+/// It takes more liars than a shard tolerates to make such a block final.
+#[test]
+fn a_final_block_with_a_forged_payment_or_credit_is_not_archived() {
+    let forged_payment = |world: &mut World, [payer, _, thief]: [u64; 3]| {
+        let signed = world.transfer(payer, thief, 900, "");
+        Entry::Transfer(signed.transfer.sign(&fixtures::wallet(thief)))
+    };
+    let forged_credit = |world: &mut World, [payee, payer, _]: [u64; 3]| {
+        world.pay(payer, payee, 900, "");
+        let Some(Entry::Slice(mut slice)) = world.slice(SHARDS[1], SHARDS[0]) else { panic!("a credit is waiting") };
+        slice.source.certificate.signatures[6].1 = Signature([1; 64]);
+        Entry::Slice(slice)
+    };
+    for forge in [forged_payment, forged_credit] {
+        let mut world = World::new();
+        let (mut books, wallets) = (Books::in_sqlite(&world), SHARDS.map(|shard| world.wallet_in(shard)));
+        let entry = forge(&mut world, wallets);
+        world.block(SHARDS[0], [entry]);
+        assert_ne!(world.balance(wallets[0]), Amount(OPENING));
+
+        let run = world.run_for(&books.scribes[0], 1).unwrap();
+        assert!(matches!(take(&mut books.scribes[0], run), Err(Error::ForgeryIsFinal { .. })));
+        books.scribes[0].write().unwrap();
+        assert_eq!(books.history(wallets[0], &ReadToken::default()), Ok(Vec::new()));
+    }
 }
 
 #[test]

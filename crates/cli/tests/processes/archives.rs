@@ -35,7 +35,7 @@ fn history(api: &Caller, merchant: u64) -> Vec<Value> {
 }
 
 /// Each merchant's history is exactly the fares that were paid to it, and ends at its proven balance.
-fn assert_archived(rig: &Rig, database: &str, payments: &[Payment]) {
+pub fn assert_archived(rig: &Rig, database: &str, payments: &[Payment]) {
     let (_gateway, api) = gateway(rig, &format!("--anonymous history:all,balance:all --archive {database}"));
     let api = api.with("Read-Token", token_of(payments));
     for merchant in 0..MERCHANTS {
@@ -246,7 +246,7 @@ fn assert_receipts(rig: &Rig, payments: &[Payment]) {
 }
 
 /// N3: two shards, whose validators stay after a retirement until the archive has their last blocks.
-fn start_awaiting_an_archive(standbys: usize) -> Rig {
+pub fn start_awaiting_an_archive(standbys: usize) -> Rig {
     let key = SecretKey::derived("archive", 0);
     let rig = admin::start_tuned(2, standbys, |tuning| tuning.validator.archives = vec![key.public()]);
     node::key_file::write(&rig.shell.path("network/archive.key"), &key).unwrap();

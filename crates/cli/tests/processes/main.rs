@@ -16,6 +16,7 @@ mod example_gate;
 mod gateway;
 mod hostile_peers;
 mod monitoring;
+mod retirements;
 mod rig;
 mod rolling;
 mod service;

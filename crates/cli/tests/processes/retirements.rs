@@ -1,0 +1,123 @@
+//! What is left of a retired shard: what an archive may say of it, and what its keys can still sign.
+
+use crate::admin::{self, admin};
+use crate::archives::{assert_archived, start_awaiting_an_archive};
+use crate::rig::{DEADLINE, Rig, SHARD, eventually, seats_of};
+use crate::service::{Service, decode, gateway};
+use archive::{Absence, Archive, Error, Location};
+use client::{Payment, ReadToken, SavedReceipt};
+use fleet::Derived::{Merchant, Wallet};
+use protocol::merkle::{Log, Proof};
+use protocol::*;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+fn retire_and_see_off(rig: &Rig) {
+    admin(rig, "retire 0");
+    eventually("its validators have erased their keys", || seats_of(SHARD).all(|id| !rig.network.can_run(id)));
+}
+
+/// A receipt from the shard that is to retire.
+fn pay_in_the_shard(rig: &Rig) -> Verified<Receipt> {
+    let payments = rig.pay(&rig.fares(40));
+    let mut receipts = payments.iter().filter_map(Payment::receipt);
+    receipts.find(|receipt| receipt.anchor.header().shard == SHARD).unwrap().clone()
+}
+
+#[test]
+fn an_archive_that_last_saw_a_shard_drained_does_not_deny_what_it_paid_after_a_refill() {
+    let rig = admin::start(2, 0);
+    let archive = Service::start(&rig, "archive");
+    admin(&rig, "drain 0");
+    // "Not found" is said only once every shard is archived up to now.
+    rig.shell.json(&format!("lookup {} --timeout 100", "0".repeat(64)), 9);
+    archive.stop();
+    admin(&rig, "refill 0");
+    let missed = pay_in_the_shard(&rig).settlement.id;
+    retire_and_see_off(&rig);
+
+    let _archive = Service::start(&rig, "archive --accept-gaps");
+    assert_eq!(rig.shell.json(&format!("lookup {missed} --timeout 100"), 6)["problem"], "gap");
+}
+
+/// N3 promises such an archive nothing, so it may miss the last blocks. But it must know whether it did.
+#[test]
+fn an_archive_that_nobody_waits_for_is_complete_after_a_retirement_under_load_or_says_that_it_is_not() {
+    let rig = admin::start(2, 0);
+    let _archive = Service::start(&rig, "archive --accept-gaps");
+    let (retiring, mut payments) = (AtomicBool::new(true), rig.pay(&rig.fares(300)));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while retiring.load(Ordering::Relaxed) {
+                payments.extend(rig.pay(&rig.further_fares(40)));
+            }
+        });
+        let retired = scope.spawn(|| retire_and_see_off(&rig)).join();
+        retiring.store(false, Ordering::Relaxed);
+        retired.unwrap();
+    });
+
+    let location = Location::Sqlite(rig.shell.path("network/archive.sqlite"));
+    let (archive, now) = (Archive::new(location, rig.network.genesis().clone()), crate::rig::now());
+    let look_up = |id| archive.transfer(id, Absence::AsOf(now), &ReadToken::default());
+    let nothing = TransferId([0; 32]);
+    eventually("the archive can answer", || matches!(look_up(nothing), Ok(_) | Err(Error::Gap { .. })));
+    for receipt in payments.iter().filter_map(Payment::receipt) {
+        match look_up(receipt.settlement.id) {
+            Err(Error::Gap { shard, .. }) => assert_eq!((shard, receipt.settlement.position.shard), (SHARD, SHARD)),
+            found => assert_eq!(found.unwrap().map(|it| it.settlement), Some(receipt.settlement)),
+        }
+    }
+    if look_up(nothing) == Ok(None) {
+        assert_archived(&rig, "network/archive.sqlite", &payments);
+    }
+}
+
+/// A receipt for a fare that was never sent, at the height and time of a true one. Its block claims to be of `shard`.
+fn forge(rig: &Rig, keys: &[SecretKey], model: &Receipt, shard: ShardId) -> Receipt {
+    let transfer = rig.transfer(Wallet(0), Merchant(0), 9_000);
+    let settlement = Settlement { id: transfer.id(), ..model.settlement };
+    let records = Log::from_iter([Record::Settlement(settlement).hash()]);
+    let block = Header { shard, records: records.root(), ..model.anchor.header().clone() };
+    let history = Log::from_iter([block.hash()]);
+    let header = Header { history: history.root(), ..model.anchor.certified.header.clone() };
+    let statement = Statement { kind: Kind::Vote, block: header.id(), ..model.anchor.certified.certificate.statement };
+    let digest = statement.digest(&rig.network.genesis().scope(SHARD));
+    let signatures = Seat::all().zip(keys).map(|(seat, key)| (seat, key.sign(&digest))).collect();
+    let certified = FinalHeader { header, certificate: Certificate { statement, signatures } };
+    let anchor = Anchor { certified, ancestor: Some((block, history.prove(0..1, 1))) };
+    Receipt { transfer, settlement, proof: records.prove(0..1, 1), anchor }
+}
+
+#[test]
+fn only_the_true_receipts_of_a_retired_shard_are_found_in_its_history() {
+    let rig = start_awaiting_an_archive(0);
+    let _archive = Service::start(&rig, "archive");
+    let read_key = |id| node::key_file::read(&rig.network.folder(id).join(node::KEY_FILE)).unwrap();
+    let (keys, old) = (Vec::from_iter(seats_of(SHARD).map(read_key)), pay_in_the_shard(&rig));
+    let committees = rig.block_on(rig.client.committees()).unwrap();
+    let save = |name: &str, receipt: Receipt| {
+        let saved = SavedReceipt::new(&receipt.verify(&committees, &Zip215).unwrap(), &committees);
+        rig.shell.write(name, &serde_json::to_string(&saved).unwrap());
+    };
+    save("true.json", Receipt::clone(&old));
+    save("forged.json", forge(&rig, &keys, &old, SHARD));
+    save("disguised.json", forge(&rig, &keys, &old, ShardId(1)));
+    rig.shell.json("verify true.json --online --timeout 100", 0);
+    retire_and_see_off(&rig);
+
+    assert_eq!(rig.shell.json("verify true.json --online --timeout 100", 0)["outcome"], "paid");
+    rig.shell.says("verify true.json --online --timeout 100 --database none.sqlite", 6, "shard 0 has retired");
+    for name in ["forged.json", "disguised.json"] {
+        assert_eq!(rig.shell.json(&format!("verify {name}"), 0)["outcome"], "paid", "the genesis alone cannot tell");
+        rig.shell.says(&format!("verify {name} --online --timeout 100"), 5, "not in that shard's history");
+    }
+
+    let governed = rig.block_on(rig.client.governance(DEADLINE)).unwrap();
+    let (notice, header) = (*governed.state.directory().retirement(SHARD).unwrap(), old.anchor.header());
+    let (_gateway, api) = gateway(&rig, "--anonymous pay --archive network/archive.sqlite");
+    let until = notice.history.height;
+    let ask = |height| api.get_patiently(&format!("/v1/shards/0/history-proof?height={height}&until={until}"));
+    assert_eq!(notice.includes(header, &decode::<Proof>(&ask(header.height).json)), Ok(()));
+    assert_eq!(ask(until.next()).kind(), (404, "not-found"));
+}
