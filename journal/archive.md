@@ -5,8 +5,9 @@ from 48 shards, which several archives write in no common order. A block holds n
 its transfer, and buckets move while credits chase them.
 
 **It executes the blocks.** The other way was to have validators keep and serve each block's records, which is work and disk
-on every validator for every block. Executing costs the archive the shard's state in memory, and needs no signature checks
-but one certificate for each run of blocks. `Chain::execute_with_effects` lists what happened to each balance; a validator
+on every validator for every block. Executing costs the archive the shard's state in memory. At first it checked only one
+certificate for each run of blocks; it now checks every signature, so that it witnesses even a shard with too many liars.
+`Chain::execute_with_effects` lists what happened to each balance; a validator
 pays one test of an `Option` for each entry. We first meant to work that out from outside, by matching the credits that came
 in against those that went out. Two equal credits on either side of a handover in one block cannot be told apart that way.
 

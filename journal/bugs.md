@@ -295,8 +295,9 @@ of 7 with it. The retired validators still left under load, within 0.52 s.
 
 **Repeating tests was the wrong way to look.** This was the latest of several rare failures in CI, each of another test. Another 690
 runs, spread over the tests that use sockets, clocks or chance, found nothing. Reading each assertion for what makes it certain, and then slowing one step to
-prove the doubt, found all that follows in an hour. An independent review accepted each changed test as no less strict. One case is no
-longer run: a retirement under load beside an archive that nobody waits for, to which N3 promises nothing.
+prove the doubt, found all that follows in an hour. An independent review accepted each changed test as no less strict. One case was
+dropped: a retirement under load beside an archive that nobody waits for, to which N3 promises nothing. It is back, now that
+such an archive [knows whether it is complete](retired-shards.md).
 
 ## A validator played by hand did not expect a patient client
 
@@ -358,6 +359,32 @@ The tests are stories in `crates/validator/tests/stories/`. `model/weaken.py` ta
 | Found while mending the freeze: clients took a header from the future as fresh | Q4 holds in both directions. `a_new_client_is_not_fed_a_header_from_the_future` | Tests of a header's age only made it older |
 
 ### The archive, and retired shards
+
+The choices are in [retired-shards.md](retired-shards.md). Tests without a path are in `crates/archive/tests/archive/`.
+
+- **The archive said that a paid transfer was never executed.** It had seen a shard drained, and then found it retired and
+  silent. It took that for complete, although the shard had been refilled in between. It now needs every block up to the height in
+  the retirement notice (`retirements.rs`, here and in `crates/cli/tests/processes/`). *Missed because* the guess was made in the
+  follower's thread, which the tests in memory never ran, and they had no retirement. The one test with processes was written to
+  show that the guess saves a gap, and nobody wrote the one in which it is wrong.
+- **The same guess lost credits that the drained shard forwarded later.** The payee's history showed a credit from nowhere, and
+  no gap. The fix is the same (`retirements.rs`). *Missed because* that test first waited for every credit to land. The case under
+  load had been dropped as a race in the test, when it was the archive that could not tell.
+- **A gap in an unrelated shard made a feed skip a debit, and a statement open at a wrong balance.** A gap's list of owners now
+  speaks only for the shard that had the gap (`gaps.rs`). *Missed because* the random stories had moves and no gaps, and the one
+  test of a gap let every shard catch up before it asked. Random stories with gaps are now compared with a complete archive.
+- **One lying validator could exhaust the archive's memory** with a long run of true blocks: 441 MiB for 10,000 empty ones. The
+  archive now refuses a run above the protocol's 1,024 blocks (`writing.rs`). Such a run of empty blocks takes 10 MiB, so the lists
+  of ancestors, which grow with the square, were left as they are. *Missed because* the archive's liar only altered blocks, and
+  the tests' own validator sent runs of any length.
+- **The archive took a final block's signatures on trust.** It now checks those of payers and slices, and stops at a forgery
+  (`writing.rs`). *It was a choice*, which made the archive no witness against a shard with more than two liars.
+- **The SDK took a "paid" receipt, a balance and a directory that were signed with a retired shard's keys**
+  (`sdk/typescript/test/retired.test.ts`). So did the Rust client, once it had asked that shard a question
+  (`crates/client/tests/session/moves.rs`). A validator took such a directory in a bulletin, which could have told it to erase its
+  key (`validator/src/oversight/bulletins.rs`). All now refuse. `ridgeline verify` cannot know offline, and gained `--online`.
+  Slices were refused already, and now have a test. *Missed because* the only test of old keys forged a block *above* its
+  committee's end, and a retired shard's last committee has no end.
 
 ### Reads after moves
 

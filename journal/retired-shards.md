@@ -1,0 +1,58 @@
+# What is left of a retired shard
+
+**The problem.** The directory said only that a shard had retired, and in which version. An independent review showed two
+things that this cannot settle. An archive could not know whether it had all of the shard's blocks, so it guessed, and said
+of a paid transfer that it was never executed. And a client could not tell the shard's true receipts from new ones that
+someone had signed with its keys, which nobody guards any more.
+
+**The notice now holds a Merkle root of the shard's block hashes, and the height up to which it goes.** The shard puts both in
+each flush, so they reach governance in a certified stream while its committee still sits. An archive is complete when it
+has that height, and its own root is the same. A receipt is true when its header is under that root.
+
+## What the notice could have held
+
+Weighed on paper.
+
+| The notice holds | Why not |
+|---|---|
+| A height alone | A forger signs a block of a lower height |
+| The time of the retirement, against the transfer's expiry | The payer chooses the expiry, and may be the forger. Governance's clock may have been wrong just then |
+| The hash of the last header | Its history root would serve, but every proof would carry that header too |
+| A root, up to the block of the last flush | Validators leave a moment after that block. An archive that had every transfer would often miss it, and have to report a gap |
+| A root, up to the last block that handed a bucket over or forwarded a credit | Chosen |
+
+A shard that ends up empty has passed on all the money that it ever took in. So the last block that passed money on is also
+the last that touched any. Both events are rare, so a fare pays only for 41 more bytes in each block's hash of its bookkeeping.
+
+## Old receipts
+
+A gate's receipt was made before the notice, and cannot name it. So somebody has to supply the path from its header to the
+root. We did not put that path in the receipt's format, since the receipts that matter are saved already. The archive keeps
+the root of every perfect subtree of each shard's history, about two rows a block, and the gateway serves the path to anyone.
+
+Three things follow, and we accepted them.
+
+- Without an archive, a client that knows of the retirement says `unknown` of an old receipt. It cannot say `invalid`.
+- A gap hides the blocks in it, and so the paths of most blocks before it. Blocks after the last gap can be proven.
+- Offline, with the genesis alone, a true and a forged receipt look the same. `ridgeline verify --online` tells them apart.
+
+A fare never waits for any of this. A transfer that can still be resent has moved with its bucket, and the new owner proves it.
+
+## Gaps and moves
+
+A gap used to write down the owner of every bucket that had moved, and readers took any such row to mean that all earlier
+owners were written. Now a row speaks only for the shard that had the gap. Working that through showed three more cases.
+
+- A bucket may move twice during one gap, through an owner that no row names. Readers then wait until every shard holds the
+  directory of the gap's end.
+- A bucket may have left and come back before the shard's directory has heard of either move. No row would have led on from
+  it, so its later movements would have stayed hidden for good. The archive now ends a gap only on a later state.
+- A gap could be recorded between the queries of one answer. The answer is now refused as behind, and asked for again. This
+  one was found by reading, and has no test.
+
+## What it does not mend
+
+The keys of a shard's *earlier* committees have the same power as a retired shard's had: they are held only to a height.
+[The guarantees](../docs/guarantees.md#retired-keys) claimed more, and now say so. The same proofs could tie such a receipt to
+a recent header. But old keys can also sign a false succession, and governance's old keys a false warrant, so that needs a
+design of its own.
