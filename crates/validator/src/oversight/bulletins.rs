@@ -145,7 +145,8 @@ mod tests {
             let zero = Hash::ZERO;
             let roots = StateRoots { machine: zero, counts: zero, directory: directory.hash(), bookkeeping: zero };
             let mut header = first.block().unwrap().header.clone();
-            (header.shard, header.state) = (signer, roots.hash());
+            (header.shard, header.signers, header.state) =
+                (signer, fixtures::committee(signer).signers(), roots.hash());
             let (at, from) = (fixtures::finalize(&header), fixtures::committee(signer).key(Seat::new(0)));
             bulletins.send_question(from, 0, &mut Outbox::default());
             let bulletin = Bulletin { introductions: Vec::new(), at, roots, directory: directory.clone() };
