@@ -388,6 +388,29 @@ The choices are in [retired-shards.md](retired-shards.md). Tests without a path 
 
 ### Reads after moves
 
+[settling.md](settling.md) has the design. The tests are in `crates/client/tests/governed/`.
+
+**A read depended for ever on every past owner of its bucket.** The list of owners only grew, and a reader visited each.
+So an emptied shard that died made its former accounts unreadable, and a read took 803 ms after 400 moves. The token grew
+with every moved bucket that it saw. *Fix:* moves settle after two rounds of flushes, the owner then forgets the earlier
+ones, and the token has no entry for a bucket. *Tests:* `an_emptied_shard_that_dies…`, `a_read_after_many_settled_moves…`
+and `a_token_does_not_grow…`, in `reads.rs`. *Missed because* the tests asked whether a read was right, and never what it
+cost or whom it needed. No bucket moved more than a few dozen times. The simulator brings every shard back before it asks
+for answers, and the only old owners that stayed away were retired, which readers skipped.
+
+**A reader could miss the other half of a transfer that it had seen in a balance,** in four ways, all after a move. We knew
+of one. Another needed no faulty validator: read a moved payer's balance, and then its payee's, while the credit is still
+on its way from the old owner. *Fix:* headers list dependencies (Q5), and a reader visits every earlier owner. *Tests:* the
+three `whoever_has_read…` in `reads.rs`, and the simulator's invariant `reads`. *Missed because* we had written the one case
+down as a limit, and left every inferred transfer out of the invariant on its account. The lab's checker does look at
+balances, but by the counts of the shard that answered, which is the very reasoning that a move breaks.
+
+**Any move anywhere set a retirement back.** *Fix:* only a bucket's own move delays its settling. *Test:*
+`a_shard_settles_and_retires_while_other_buckets_never_stop_moving`. *Missed because* every test's moves came to an end.
+
+**Transfers from keys with no money had buckets moved.** *Fix:* only paid transfers are load. *Test:*
+`declined_transfers_are_no_load`, in `policy.rs`. *Missed because* the tests of the policy drew their load from riders with money.
+
 ### Epochs that pile up
 
 ### Commands, payees and contacts

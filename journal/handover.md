@@ -21,7 +21,8 @@ a copy follows the hint.
 
 **Retiring.** The first idea was to certify, owner by owner, that the credits of each generation had landed. That is a
 table for each bucket. Two rounds in which every shard confirms that what it has sent is acknowledged prove the same for all
-buckets at once, provided that none moves meanwhile. The price: a stalled shard anywhere holds a retirement up.
+buckets at once, provided that none moves meanwhile. The price: a stalled shard anywhere holds a retirement up. The same
+rounds now follow every move, and only a bucket's own move sets it back: see [settling.md](settling.md).
 
 **A trap.** A follower checks a block's signatures against the state before it, and a leader checks each entry against the
 state so far. A slice from governance can introduce a shard whose own slice comes next in the same block: the leader would

@@ -23,24 +23,16 @@ for all earlier credits too.
 
 The validator is told the floor so that it can wait for it, but the client checks the proof against the floor itself.
 
-**Size.** After one cross-shard fare a token has two entries, and 68 characters as text. A reading among 48 busy shards
+**Size.** After one cross-shard fare a token has two entries, and 62 characters as text. A reading among 48 busy shards
 adds 94 entries of 12 bytes. The entries are sorted lists, not trees, because one process may hold millions of tokens.
 
 **The price.** Someone who has read one shard and then reads another may wait for a slice between the two, even if none
 of its credits concerns that account. The client cannot know which do.
 
-**Buckets that move (Q3).** The first plan kept, for each payee's bucket, the oldest generation with a credit not yet seen
-applied. We need less. A proof lists the bucket's owners, and the token already says which shards have credits that it
-has not seen applied. For each such earlier owner in order, the client reads its counts, which waits until the credit
-has been applied or forwarded there, and adds what that owner has sent. Then it reads the present owner again. It may
-visit an owner for the sake of a credit to some other bucket; in return the token holds nothing per bucket, except the
-generations of those that have moved.
-
-Generations alone leave a gap. A reading of a third shard can show a debit whose credit went to a bucket's *new* owner,
-without naming the bucket. A client with an old directory would then accept one of the old owner's last headers. So the
-token also keeps the highest directory version that it has seen, and a reading counts only if the shard or the client
-holds a directory as new as that.
+**Buckets that move (Q3, Q5).** A proof lists the bucket's earlier owners, and the client reads the counts of each in
+order before it reads the present owner again. The token holds nothing for any one bucket.
+[settling.md](settling.md) tells how that list is kept short, and what the first design missed.
 
 **How we know.** `crates/client/tests/session/reads.rs` plays each case with readings made by hand. Removing the check
-of the floor, of the generation, or of the directory's version, skipping the visits, or being off by one in a credit's
-position each makes at least one of those tests fail.
+of the floor or of the directory's version, skipping the visits, or being off by one in a credit's position each makes at
+least one of those tests fail.

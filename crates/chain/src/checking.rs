@@ -81,6 +81,7 @@ fn compare(claimed: &Header, found: Header) -> Result<(), BadBlock> {
     agree("links", claimed.links, links)?;
     agree("history", claimed.history, history)?;
     agree("directory_version", claimed.directory_version, directory_version)?;
+    agree("dependencies", &claimed.dependencies, &found.dependencies)?;
     agree("successor", claimed.successor, successor)?;
     agree("hash", claimed, &found)
 }

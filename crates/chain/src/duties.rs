@@ -1,7 +1,7 @@
 //! What governance's orders have left a shard to remember, or to confirm.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Bucket, Directory, HistoryRoot, Route};
+use protocol::{Bucket, Directory, Height, HistoryRoot, Route, ShardId};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -10,6 +10,8 @@ pub(crate) struct Duties {
     pub departed: BTreeMap<Bucket, Route>,
     /// G2: the round of a flush, and the length that each stream had then, by slot.
     pub flush: Option<(u64, Vec<u64>)>,
+    /// Q5: what the header lists.
+    pub dependencies: BTreeMap<ShardId, Height>,
     /// G3: the members have changed, and the next block is to tell governance.
     pub confirm_committee: bool,
     /// G2: this block has handed a bucket over or forwarded a credit, and the next is to note that in `passed_on_until`.

@@ -214,8 +214,10 @@ impl<'a> Execution<'a> {
             }
             Checked::Slice(slice) => {
                 let cursor = self.state.streams.counts(slice.sender()).received;
+                let source = &slice.source.header;
+                source.dependencies.iter().for_each(|&(shard, height)| self.state.depend_on(shard, height));
                 for (position, entry) in (cursor..).zip(self.state.streams.receive(slice)) {
-                    self.receive(slice.sender(), entry);
+                    self.receive(slice.sender(), source.height, entry);
                     self.note_received(slice.sender(), position, entry);
                 }
             }
@@ -252,6 +254,7 @@ impl<'a> Execution<'a> {
             links: state.streams.links_root(),
             history: state.history.root(),
             directory_version: state.directory.version,
+            dependencies: state.duties.dependencies.iter().map(|(&shard, &height)| (shard, height)).collect(),
             successor: ends_epoch.then(|| state.committee.hash()),
         });
         (minutes.header.clone(), self.into_executed(minutes, Some(roots)))

@@ -3,9 +3,7 @@
 
 use crate::execution::Execution;
 use ledger::Account;
-use protocol::{
-    Bucket, Confirmation, Generation, Height, Parcel, Record, Route, Run, Settlement, ShardId, StreamEntry,
-};
+use protocol::{Bucket, Confirmation, Height, Owners, Parcel, Record, Route, Run, Settlement, ShardId, StreamEntry};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -14,8 +12,8 @@ impl Execution<'_> {
         let (mut accounts, mut buckets) = (Vec::new(), Vec::new());
         for bucket in run.buckets() {
             let (mut owners, balances) = self.state.machine.ledger_mut().rearrange(|ledger| ledger.give_up(bucket));
-            owners.push(to);
-            let route = Route { shard: to, generation: generation(&owners) };
+            owners.hand_to(to);
+            let route = Route { shard: to, generation: owners.generation };
             Arc::make_mut(&mut self.state.duties).departed.insert(bucket, route);
             accounts.extend(balances);
             buckets.push((bucket, owners));
@@ -64,13 +62,20 @@ impl Execution<'_> {
                     version.rearrange(|ledger| ledger.take_title(*bucket, owners));
                     Arc::make_mut(&mut self.state.duties).departed.remove(bucket);
                 }
-                let held = |(bucket, owners): &(Bucket, Vec<ShardId>)| (*bucket, generation(owners));
+                let held = |(bucket, owners): &(Bucket, Owners)| (*bucket, owners.generation);
                 self.confirm(Confirmation::Holds(buckets.iter().map(held).collect()));
             }
         }
     }
-}
 
-fn generation(owners: &[ShardId]) -> Generation {
-    Generation(owners.len() as u32)
+    /// Q3: only the owner that our directory names forgets the earlier ones. If we hold such a bucket otherwise, it has
+    /// moved again since, and its title has overtaken governance's stream.
+    pub(crate) fn settle(&mut self, runs: &[Run]) {
+        let (shard, placement) = (self.chain.shard(), &self.state.directory.placement);
+        let buckets = runs.iter().flat_map(|run| run.buckets());
+        let ours: Vec<_> = buckets.filter(|&bucket| placement.route(bucket).shard == shard).collect();
+        if !ours.is_empty() {
+            self.state.machine.ledger_mut().rearrange(|ledger| ours.into_iter().for_each(|it| ledger.settle(it)));
+        }
+    }
 }

@@ -10,6 +10,7 @@ mod backlog;
 mod chain;
 mod charters;
 mod checking;
+mod dependencies;
 mod draft;
 mod duties;
 mod effects;

@@ -7,7 +7,7 @@ use crate::TOO_MANY_REJOINS;
 use crate::execution::Execution;
 use crate::machine::Machine;
 use ledger::Account;
-use protocol::{Change, Committee, Confirmation, Height, HistoryRoot, Order, Seat, ShardId, StreamEntry};
+use protocol::{Change, Committee, Confirmation, Height, HistoryRoot, Order, Parcel, Seat, ShardId, StreamEntry};
 use std::sync::Arc;
 
 impl Execution<'_> {
@@ -48,22 +48,29 @@ impl Execution<'_> {
     /// Governance has no stream to itself: what it tells itself takes effect at once.
     fn send(&mut self, to: ShardId, entry: StreamEntry) {
         if to == self.chain.shard() {
-            self.receive(to, &entry);
+            self.receive(to, self.height(), &entry);
         } else if !self.state.directory.is_retired(to) {
             self.state.streams.send(to, entry);
         }
     }
 
-    /// X2, X4: applies the next entry of a stream. It cannot fail.
-    pub(crate) fn receive(&mut self, sender: ShardId, entry: &StreamEntry) {
+    /// X2, X4: applies the next entry of a stream. It cannot fail. The sender had sent it by `height`.
+    pub(crate) fn receive(&mut self, sender: ShardId, height: Height, entry: &StreamEntry) {
         match entry {
             StreamEntry::Credit(credit) => {
                 let (machine, mut outbox) = self.state.machine_and_outbox();
-                if machine.credit(&Account::new(credit.payee), *credit, &mut outbox).position.is_some() {
+                let is_forwarded = machine.credit(&Account::new(credit.payee), *credit, &mut outbox).position.is_some();
+                if is_forwarded {
                     Arc::make_mut(&mut self.state.duties).is_passing_on = true;
+                    self.state.depend_on(sender, height);
                 }
             }
-            StreamEntry::Parcel(parcel) => self.take_in(parcel),
+            StreamEntry::Parcel(parcel) => {
+                self.take_in(parcel);
+                if let Parcel::Title { .. } = **parcel {
+                    self.state.depend_on(sender, height);
+                }
+            }
             StreamEntry::Change(change) => self.follow(change),
             StreamEntry::Order(order) => self.obey(order),
             StreamEntry::Confirmation(confirmation) => {
@@ -75,9 +82,11 @@ impl Execution<'_> {
     fn follow(&mut self, change: &Change) {
         Arc::make_mut(&mut self.state.directory).apply(change);
         self.directory_changed();
-        // Only now may a new shard be given buckets: the directory of the genesis would misroute its credits.
-        if let Change::Whole(_) = change {
-            self.confirm_committee();
+        match change {
+            // Only now may a new shard be given buckets: the directory of the genesis would misroute its credits.
+            Change::Whole(_) => self.confirm_committee(),
+            Change::Flushed { settled, .. } => self.settle(settled),
+            _ => {}
         }
     }
 
@@ -88,6 +97,7 @@ impl Execution<'_> {
         let placement = &state.directory.placement;
         let departed = &mut Arc::make_mut(&mut state.duties).departed;
         departed.retain(|&bucket, route| placement.route(bucket).generation < route.generation);
+        state.drop_dependencies_known_to_all();
     }
 
     fn obey(&mut self, order: &Order) {
@@ -110,7 +120,8 @@ impl Execution<'_> {
         if let Some((round, lengths)) = &self.state.duties.flush
             && self.state.streams.peers().zip(lengths).all(|(peer, &length)| peer.acknowledged.entries >= length)
         {
-            self.confirm(Confirmation::Flushed { round: *round, history: self.state.duties.passed_on_until });
+            let (height, history) = (self.height(), self.state.duties.passed_on_until);
+            self.confirm(Confirmation::Flushed { round: *round, height, history });
             Arc::make_mut(&mut self.state.duties).flush = None;
         }
         if let Machine::Governance(governance) = &mut self.state.machine {

@@ -55,7 +55,7 @@ impl Holdings<'_> {
                 Parcel::Accounts(accounts) => accounts.iter().all(|(it, _)| self.generation(it.bucket()).is_none()),
                 Parcel::Memory(_) => true,
                 Parcel::Title { buckets, .. } => {
-                    buckets.iter().all(|(bucket, owners)| !self.change(*bucket, Some(Generation(owners.len() as u32))))
+                    buckets.iter().all(|(bucket, owners)| !self.change(*bucket, Some(owners.generation)))
                 }
             },
             StreamEntry::Order(order) if let Order::HandOver { run, .. } = **order => {

@@ -58,7 +58,6 @@ pub fn pending(state: &Governance) -> Vec<Order> {
                 ("drain", "a healthy shard to take its buckets".into())
             }
             Role::Retiring if !is_empty => ("retire", "its buckets to leave".into()),
-            Role::Retiring if state.awaited_flushes().is_empty() => ("retire", "all moves to end".into()),
             Role::Retiring => ("retire", format!("{:?} to flush their streams", state.awaited_flushes())),
             _ => return None,
         };

@@ -1,8 +1,8 @@
-//! Q2, Q3: all that a client has seen final, in brief, so that no later read can leave any of it out.
+//! Q2, Q5: all that a client has seen final, in brief, so that no later read can leave any of it out.
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Bucket, Floor, Generation, Height, Outcome, Reading, Receipt, ShardId, StreamCounts, Verified, codec};
+use protocol::{Floor, Header, Height, Outcome, Reading, Receipt, ShardId, StreamCounts, Verified, codec};
 use std::fmt;
 
 const PREFIX: &str = "seen1.";
@@ -15,8 +15,6 @@ pub struct ReadToken {
     sent: Least<(ShardId, ShardId), u64>,
     /// By shard and peer: how much of the peer's stream the shard must have applied.
     received: Least<(ShardId, ShardId), u64>,
-    /// Only of buckets that have moved.
-    generations: Least<Bucket, Generation>,
     directory_version: u64,
 }
 
@@ -26,13 +24,11 @@ impl ReadToken {
         let settlement = &receipt.settlement;
         let shard = settlement.position.shard;
         self.heights.raise(shard, settlement.position.height);
-        self.observe_generation(settlement.bucket, settlement.generation);
-        self.directory_version = self.directory_version.max(receipt.anchor.header().directory_version);
-        if let Outcome::Paid(credit) = settlement.outcome {
-            self.observe_generation(receipt.transfer.payee.bucket(), credit.generation);
-            if let Some(position) = credit.position {
-                self.received.raise((credit.shard, shard), position.saturating_add(1));
-            }
+        self.observe_causes(receipt.anchor.header());
+        if let Outcome::Paid(credit) = settlement.outcome
+            && let Some(position) = credit.position
+        {
+            self.received.raise((credit.shard, shard), position.saturating_add(1));
         }
     }
 
@@ -41,10 +37,7 @@ impl ReadToken {
     pub fn observe_reading(&mut self, reading: &Verified<Reading>) {
         let header = &reading.at.header;
         self.heights.raise(header.shard, header.height);
-        self.directory_version = self.directory_version.max(header.directory_version);
-        if let Some(proof) = &reading.account {
-            self.observe_generation(proof.account.bucket(), proof.generation());
-        }
+        self.observe_causes(header);
 
         // Counts only grow, so the height now implies those that the shard had reached by then.
         let reached = |peer: ShardId| reading.counts.get(peer.slot()).copied().unwrap_or_default();
@@ -63,7 +56,6 @@ impl ReadToken {
         self.heights.merge(&other.heights);
         self.sent.merge(&other.sent);
         self.received.merge(&other.received);
-        self.generations.merge(&other.generations);
         self.directory_version = self.directory_version.max(other.directory_version);
     }
 
@@ -77,29 +69,19 @@ impl ReadToken {
         Floor { height: self.heights.get(shard), counts: peers.into_iter().map(|peer| (peer, least(peer))).collect() }
     }
 
-    pub(crate) fn observe_generation(&mut self, bucket: Bucket, generation: Generation) {
-        if generation > Generation(1) {
-            self.generations.raise(bucket, generation);
-        }
-    }
-
-    /// Q3: the latest that it has seen. Zero unless it has seen the bucket moved.
-    pub fn generation(&self, bucket: Bucket) -> Generation {
-        self.generations.get(bucket)
+    /// Q5: a verified header follows these in other shards. So no earlier owner's word on a bucket is taken any more.
+    pub(crate) fn observe_causes(&mut self, header: &Header) {
+        header.dependencies.iter().for_each(|&(shard, height)| self.heights.raise(shard, height));
+        self.directory_version = self.directory_version.max(header.directory_version);
     }
 
     pub fn directory_version(&self) -> u64 {
         self.directory_version
     }
 
-    /// Those of which it has seen a header.
+    /// Those of which it knows a final height.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.heights.0.iter().map(|&(shard, _)| shard)
-    }
-
-    /// Whether it knows of credits to `shard` that it has not seen applied.
-    pub(crate) fn awaits_credits(&self, shard: ShardId) -> bool {
-        self.received.peers_of(shard).next().is_some()
     }
 }
 

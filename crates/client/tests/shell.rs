@@ -45,6 +45,7 @@ fn decline(transfer: &Transfer) -> Reply {
         links: Hash::ZERO,
         history: Hash::ZERO,
         directory_version: 0,
+        dependencies: Vec::new(),
         successor: None,
     };
     let anchor = Box::new(Anchor { certified: fixtures::finalize(&header), ancestor: None });

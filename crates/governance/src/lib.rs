@@ -2,7 +2,7 @@
 //!
 //! Two things make [`Decision`]s: operators' commands, through [`Governance::plan`], and the [`policy`]. Both are pure
 //! functions from the state to [`Act`]s. What an act begins is then seen through, block by block and confirmation by
-//! confirmation, in `moves` (G2), `seats` (G3), `shards` and `rescue` (G5).
+//! confirmation, in `moves` and `settling` (G2), `seats` (G3), `shards` and `rescue` (G5).
 
 mod act;
 mod commands;
@@ -15,6 +15,7 @@ pub mod policy;
 mod refusal;
 mod rescue;
 mod seats;
+mod settling;
 mod shards;
 
 pub use act::Act;
@@ -34,7 +35,8 @@ use protocol::{
     Change, Confirmation, Directory, Domain, Genesis, Hash, Operators, Order, Policy, PublicKey, ShardId, StreamEntry,
     Time,
 };
-use shards::{Settling, Shard};
+use settling::{Flush, Settling};
+use shards::Shard;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -120,7 +122,9 @@ impl Governance {
             Confirmation::Holds(buckets) => self.on_holds(shard, buckets),
             Confirmation::Sits(committee) => self.on_sits(committee),
             Confirmation::KeepsRejoining { validator, rejoins } => self.on_rejoins(shard, *validator, *rejoins),
-            Confirmation::Flushed { round, history } => self.on_flushed(shard, *round, *history),
+            &Confirmation::Flushed { round, height, history } => {
+                self.settling.on_flushed(shard, Flush { round, height, history })
+            }
         }
     }
 
@@ -134,6 +138,7 @@ impl Governance {
         }
         self.advance_rescues();
         self.advance_seatings();
+        self.advance_settling();
         self.advance_shards();
         self.advance_moves();
         self.forget_those_who_left();

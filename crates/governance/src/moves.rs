@@ -82,7 +82,6 @@ impl Governance {
             let most = self.buckets_per_step(from);
             if let Some(run) = self.moves[index].take_step(most) {
                 self.order(from, Order::HandOver { run, to });
-                self.settling.interrupt();
             }
         }
     }
@@ -92,6 +91,7 @@ impl Governance {
         let steps = || self.moves.iter().filter(|it| it.under_way.is_some());
         let at_once = if self.is_hurried(from) { HURRIED_STEPS_AT_ONCE } else { 1 };
         !matches!(self.shard(to).verdict, Verdict::Unheard | Verdict::Stalled)
+            && self.settling.has_caught_up(to)
             && steps().filter(|it| it.from == from).count() < at_once
             && steps().all(|it| it.to != to || it.from != from && self.directory.is_stalled(it.from))
     }
@@ -123,7 +123,10 @@ impl Governance {
         self.change(Change::Routes(neighbours.map(route).collect()));
         self.totals.buckets_moved += buckets.len() as u64;
         for planned in &mut self.moves {
-            planned.under_way.take_if(|run| buckets.first().is_some_and(|&(first, _)| run.first == first));
+            let is_confirmed = |run: &mut Run| buckets.first().is_some_and(|&(first, _)| run.first == first);
+            if let Some(run) = planned.under_way.take_if(is_confirmed) {
+                self.settling.add_step(run, planned.from);
+            }
         }
         self.moves.retain(|it| it.left() > 0);
     }

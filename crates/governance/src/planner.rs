@@ -104,8 +104,7 @@ impl<'a> Planner<'a> {
     pub fn acts(self) -> Vec<Act> {
         let act = |((from, to), mut buckets): (_, Vec<Bucket>)| {
             buckets.sort_unstable();
-            let neighbours = buckets.chunk_by(|a, b| a.index() + 1 == b.index());
-            Act::Move { from, to, runs: neighbours.map(|run| Run { first: run[0], len: run.len() as u16 }).collect() }
+            Act::Move { from, to, runs: Run::covering(buckets) }
         };
         self.sent.into_iter().map(act).collect()
     }

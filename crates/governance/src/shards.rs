@@ -4,9 +4,7 @@ use crate::planner::Planner;
 use crate::policy::STALLS_TOO_MANY;
 use crate::{Act, Cause, Governance, Verdict};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{
-    Change, Charter, Committee, HistoryRoot, Member, Order, PublicKey, SEATS, Scope, Seat, ShardId, StreamEntry, Time,
-};
+use protocol::{Change, Charter, Committee, Member, PublicKey, SEATS, Scope, Seat, ShardId, StreamEntry, Time};
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -53,8 +51,6 @@ pub(crate) struct Shard {
     pub rejoiners: BTreeMap<PublicKey, u32>,
     /// When it last gained or lost a bucket.
     pub moved_at: Time,
-    /// What its latest flush said of its history.
-    pub history: HistoryRoot,
 }
 
 impl Shard {
@@ -70,25 +66,7 @@ impl Shard {
             seated_at: None,
             rejoiners: BTreeMap::new(),
             moved_at: time,
-            history: HistoryRoot::default(),
         }
-    }
-}
-
-/// Before an empty shard retires, every shard flushes its streams twice, while no bucket moves. After the first round
-/// no credit is on its way under an old generation. After the second, all that old owners sent on has landed.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Settling {
-    /// The latest that was ordered.
-    round: u64,
-    /// How many of the two have been ordered.
-    rounds: u8,
-    awaited: Vec<ShardId>,
-}
-
-impl Settling {
-    pub fn interrupt(&mut self) {
-        (self.rounds, self.awaited) = (0, Vec::new());
     }
 }
 
@@ -96,11 +74,6 @@ impl Governance {
     /// None for a shard that has never existed.
     pub fn role(&self, shard: ShardId) -> Option<Role> {
         self.shards.get(shard.slot()).map(|state| state.role)
-    }
-
-    /// The shards whose flushes a retirement is waiting for.
-    pub fn awaited_flushes(&self) -> &[ShardId] {
-        &self.settling.awaited
     }
 
     pub(crate) fn shard(&self, shard: ShardId) -> &Shard {
@@ -143,6 +116,7 @@ impl Governance {
         let scope = Scope { network: self.network(), shard };
         let committee = Committee { scope, epoch: Charter::FOUNDING_EPOCH, members, first_leader: Seat::default() };
         self.shards.push(Shard { decision, ..Shard::new(Role::Founding, self.time) });
+        self.settling.add_shard(shard);
         self.change(Change::Charter(Charter { number: self.directory.version + 1, committee, start: None }));
         self.outbox.push((shard, StreamEntry::Change(Box::new(Change::Whole((*self.directory).clone())))));
     }
@@ -152,7 +126,7 @@ impl Governance {
         self.rescues.retain(|rescue| rescue.shard != shard);
         self.dismiss_followers(shard, &[]);
         self.shard_mut(shard).role = Role::Retired;
-        self.change(Change::Retire(shard, self.shard(shard).history));
+        self.change(Change::Retire(shard, self.settling.flush(shard).history));
     }
 
     pub(crate) fn advance_shards(&mut self) {
@@ -165,7 +139,7 @@ impl Governance {
             };
             acts.iter().for_each(|act| self.carry_out(act, decision));
         }
-        self.settle();
+        self.retire_the_emptied();
     }
 
     fn fill(&self, shard: ShardId) -> Vec<Act> {
@@ -188,30 +162,11 @@ impl Governance {
         planner.acts()
     }
 
-    fn settle(&mut self) {
-        let is_due = |&shard: &ShardId| self.shard(shard).role == Role::Retiring && self.is_empty(shard);
+    fn retire_the_emptied(&mut self) {
+        let is_due = |&shard: &ShardId| {
+            self.shard(shard).role == Role::Retiring && self.is_empty(shard) && !self.may_carry_credits(shard)
+        };
         let due: Vec<_> = self.ledger_shards().filter(is_due).collect();
-        if due.is_empty() || self.moves.iter().any(|it| it.under_way.is_some()) {
-            return self.settling.interrupt();
-        }
-        if !self.settling.awaited.is_empty() {
-            return;
-        }
-        if self.settling.rounds == 2 {
-            due.into_iter().for_each(|shard| self.decide(Cause::Settled { shard }, Ok(vec![Act::Retire(shard)])));
-            return self.settling.interrupt();
-        }
-        // A shard that is still being founded has never held a bucket.
-        let awaited: Vec<_> = self.ledger_shards().filter(|&shard| self.shard(shard).role != Role::Founding).collect();
-        let round = self.settling.round + 1;
-        awaited.iter().for_each(|&shard| self.order(shard, Order::Flush { round }));
-        self.settling = Settling { round, rounds: self.settling.rounds + 1, awaited };
-    }
-
-    pub(crate) fn on_flushed(&mut self, shard: ShardId, round: u64, history: HistoryRoot) {
-        self.shard_mut(shard).history = history;
-        if round == self.settling.round {
-            self.settling.awaited.retain(|&other| other != shard);
-        }
+        due.into_iter().for_each(|shard| self.decide(Cause::Settled { shard }, Ok(vec![Act::Retire(shard)])));
     }
 }

@@ -1,14 +1,13 @@
 //! The tree's first 14 levels, which are fixed and end in the buckets that a shard holds.
 
 use crate::{Account, Accounts};
-use protocol::{AccountProof, Bucket, BucketHead, Hash, ShardId};
+use protocol::{AccountProof, Bucket, BucketHead, Hash, Owners};
 use triomphe::Arc;
 
 /// A bucket in its owner's hands.
 #[derive(Clone)]
 pub(crate) struct Holding {
-    /// Q3: every shard that has owned it, in order. G2: none while its accounts are still arriving.
-    pub owners: Arc<[ShardId]>,
+    pub owners: Arc<Owners>,
     pub accounts: Accounts,
 }
 
@@ -16,7 +15,7 @@ impl Holding {
     /// None while it is still arriving. Panics unless it is sealed, and every sibling is there.
     pub fn prove(&self, account: &Account, siblings: [Option<Hash>; Bucket::BITS]) -> Option<AccountProof> {
         let above_bucket = siblings.map(|hash| hash.expect("the ledger has changed since it was sealed"));
-        let ((page, within_bucket), owners) = (self.accounts.prove(account), self.owners.to_vec());
+        let ((page, within_bucket), owners) = (self.accounts.prove(account), Owners::clone(&self.owners));
         (!owners.is_empty()).then_some(AccountProof {
             account: account.address,
             page,
@@ -128,7 +127,7 @@ impl Buckets {
     pub fn entry(&mut self, bucket: Bucket) -> &mut Holding {
         let leaf = self.leaf_mut(bucket, |_, _| ());
         if matches!(leaf, Node::Vacant) {
-            *leaf = Node::Held(Arc::new(Holding { owners: Arc::from_iter([]), accounts: Accounts::empty() }));
+            *leaf = Node::Held(Arc::new(Holding { owners: Arc::default(), accounts: Accounts::empty() }));
         }
         let Node::Held(holding) = leaf else { unreachable!("the last level holds only buckets") };
         Arc::make_mut(holding)
@@ -195,7 +194,7 @@ impl Buckets {
             }
             Node::Held(holding) => {
                 let Holding { owners, accounts } = Arc::make_mut(holding);
-                BucketHead { owners: owners.to_vec(), accounts: accounts.seal() }.hash()
+                BucketHead { owners: Owners::clone(owners), accounts: accounts.seal() }.hash()
             }
         })
     }

@@ -2,13 +2,14 @@
 //! owners, so that snapshots and audits need know nothing of them.
 
 use crate::{Account, Ledger};
-use protocol::{Address, Amount, Bucket, ShardId};
+use protocol::{Address, Amount, Bucket, Owners};
+use triomphe::Arc;
 
 impl Ledger {
-    /// Removes a bucket, and returns its owners so far and its accounts. Panics unless it is held here.
-    pub fn give_up(&mut self, bucket: Bucket) -> (Vec<ShardId>, Vec<(Address, Amount)>) {
+    /// Removes a bucket, and returns its owners and its accounts. Panics unless it is held here.
+    pub fn give_up(&mut self, bucket: Bucket) -> (Owners, Vec<(Address, Amount)>) {
         let holding = self.served(bucket).expect("only its owner is told to hand a bucket over");
-        let contents = (holding.owners.to_vec(), holding.accounts.iter().collect());
+        let contents = (Owners::clone(&holding.owners), holding.accounts.iter().collect());
         self.buckets.remove(bucket);
         contents
     }
@@ -21,10 +22,17 @@ impl Ledger {
     }
 
     /// From now on the bucket is held here, with the accounts that were stowed.
-    pub fn take_title(&mut self, bucket: Bucket, owners: &[ShardId]) {
+    pub fn take_title(&mut self, bucket: Bucket, owners: &Owners) {
         let holding = self.buckets.entry(bucket);
         assert!(holding.owners.is_empty(), "bucket {bucket} has two owners");
-        holding.owners = owners.into();
+        holding.owners = Arc::new(owners.clone());
+    }
+
+    /// Q3: forgets the bucket's earlier owners, if it is held here.
+    pub fn settle(&mut self, bucket: Bucket) {
+        if self.served(bucket).is_some() {
+            Arc::make_mut(&mut self.buckets.entry(bucket).owners).settle();
+        }
     }
 
     /// How many buckets are here, held or arriving.

@@ -47,7 +47,7 @@ pub struct Ledger {
 impl Ledger {
     /// Q3: how many owners the bucket has had. None if it is not held here.
     pub fn generation(&self, bucket: Bucket) -> Option<Generation> {
-        self.served(bucket).map(|holding| Generation(holding.owners.len() as u32))
+        self.served(bucket).map(|holding| holding.owners.generation)
     }
 
     /// None if its bucket is not held here.

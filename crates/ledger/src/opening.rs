@@ -6,7 +6,7 @@
 use crate::accounts::by_place;
 use crate::{Account, Accounts, Holding, Ledger};
 use protocol::codec::VERSION;
-use protocol::{Address, Amount, Bucket, Opening, Placement, PublicKey, ShardId};
+use protocol::{Address, Amount, Bucket, Opening, Owners, Placement, PublicKey, ShardId};
 use triomphe::Arc;
 
 pub const MAGIC: &[u8; 16] = b"ridgeline-opens\n";
@@ -82,7 +82,7 @@ fn build(
     sorted: impl Iterator<Item = (Account, Amount)>,
     between: impl Fn(),
 ) -> Result<(Ledger, Opening), OpeningError> {
-    let owners: Arc<[ShardId]> = Arc::from_iter([shard]);
+    let owners = Arc::new(Owners::of(&[shard]));
     let (mut sorted, mut total) = (sorted.peekable(), Amount::ZERO);
     let (mut holdings, mut members) = (Vec::new(), Vec::<(Account, Amount)>::new());
     for bucket in placement.buckets_of(shard) {

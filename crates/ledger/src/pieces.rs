@@ -8,8 +8,9 @@ use crate::accounts::by_place;
 use crate::buckets::root_over;
 use crate::{Accounts, Holding, Ledger};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Address, Amount, Bucket, BucketHead, Hash, ShardId, page_hash};
+use protocol::{Address, Amount, Bucket, BucketHead, Hash, Owners, page_hash};
 use std::collections::VecDeque;
+use triomphe::Arc;
 
 /// The most accounts in one piece: 160 KiB.
 pub const PIECE_ACCOUNTS: usize = 4096;
@@ -26,7 +27,7 @@ pub enum BadPiece {
 
 /// Every bucket held, in ascending order: its owners, and the root of its accounts unless it has none.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Outline(Vec<(Bucket, Vec<ShardId>, Option<Hash>)>);
+pub struct Outline(Vec<(Bucket, Owners, Option<Hash>)>);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Piece {
@@ -55,7 +56,7 @@ impl Cutting {
 impl Ledger {
     pub fn outline(&self) -> Outline {
         let line = |(bucket, Holding { owners, accounts }): (Bucket, &Holding)| {
-            (bucket, owners.to_vec(), (accounts.len() > 0).then(|| accounts.hash()))
+            (bucket, Owners::clone(owners), (accounts.len() > 0).then(|| accounts.hash()))
         };
         Outline(self.holdings().map(line).collect())
     }
@@ -151,7 +152,7 @@ impl Import {
         let (mut heads, mut holdings, mut missing) = (Vec::new(), Vec::new(), VecDeque::new());
         for (bucket, owners, accounts) in lines {
             missing.extend(accounts.map(|root| (holdings.len(), BucketImport::new(root))));
-            holdings.push((bucket, Holding { owners: owners.as_slice().into(), accounts: Accounts::empty() }));
+            holdings.push((bucket, Holding { owners: Arc::new(owners.clone()), accounts: Accounts::empty() }));
             heads.push((bucket, BucketHead { owners, accounts: accounts.unwrap_or(nobody) }.hash()));
         }
         if root_over(&heads, 0) == *root { Ok(Self { holdings, missing }) } else { Err(BadPiece::Outline) }

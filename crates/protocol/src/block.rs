@@ -40,6 +40,9 @@ pub struct Header {
     pub history: Hash,
     /// The version of the directory that the shard holds after this block.
     pub directory_version: u64,
+    /// Q5: the heights of shards that a reader who has seen this block must reach, in order of shard. Only moves cause
+    /// any, and they go once the moves have settled.
+    pub dependencies: Vec<(ShardId, Height)>,
     /// S8: the hash of the next committee, if this block ends its epoch.
     pub successor: Option<Hash>,
 }

@@ -2,8 +2,8 @@
 
 use crate::merkle::Frontier;
 use crate::{
-    Address, Charter, Committee, Domain, Hash, HistoryRoot, Member, Placement, PublicKey, Retirement, Route, Run, Seat,
-    ShardId,
+    Address, Charter, Committee, Domain, Hash, Height, HistoryRoot, Member, Placement, PublicKey, Retirement, Route,
+    Run, Seat, ShardId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,10 @@ pub struct Notices {
     pub retired: Vec<Retirement>,
     pub halts: Vec<Halt>,
     pub charters: Vec<Charter>,
+    /// Q5: by slot, the height at which each shard had last flushed when the latest round ended (G2).
+    pub flushed: Vec<Height>,
+    /// The same of the round before. Every shard that can carry a credit holds a directory with these, or higher ones.
+    pub flushed_before: Vec<Height>,
 }
 
 /// G5: these validators are to stop signing, and to tell governance what they hold.
@@ -70,6 +74,11 @@ pub enum Change {
     Stalled(ShardId, bool),
     Halt(Halt),
     Retire(ShardId, HistoryRoot),
+    /// G2: a round of flushes has ended. No credit is on its way through an earlier owner of the `settled` buckets.
+    Flushed {
+        heights: Vec<Height>,
+        settled: Vec<Run>,
+    },
 }
 
 impl Directory {
@@ -136,9 +145,14 @@ impl Directory {
         self.notices.retired.iter().find(|retirement| retirement.shard == shard)
     }
 
-    /// The version that retired it.
-    pub fn retired_in(&self, shard: ShardId) -> Option<u64> {
-        self.retirement(shard).map(|retirement| retirement.version)
+    /// Q5: a reader who holds this directory takes no header of `shard` from below this height.
+    pub fn flushed_height(&self, shard: ShardId) -> Height {
+        self.notices.flushed.get(shard.slot()).copied().unwrap_or_default()
+    }
+
+    /// Q5: no header need list a dependency up to this height, since every shard's directory implies it.
+    pub fn height_known_to_all(&self, shard: ShardId) -> Height {
+        self.notices.flushed_before.get(shard.slot()).copied().unwrap_or_default()
     }
 
     /// Only for changes that governance has made, in its order.
@@ -172,6 +186,9 @@ impl Directory {
             Change::Halt(halt) => {
                 notices.halts.retain(|earlier| earlier.shard != halt.shard);
                 notices.halts.push(halt.clone());
+            }
+            Change::Flushed { heights, .. } => {
+                notices.flushed_before = std::mem::replace(&mut notices.flushed, heights.clone());
             }
             Change::Retire(shard, history) => {
                 notices.stalled.retain(|other| other != shard);

@@ -58,7 +58,7 @@ pub use keys::{PublicKey, SecretKey, Signature};
 pub use order::{Confirmation, Order, Parcel};
 pub use placement::{Placement, Route, Run};
 pub use process::{BuildId, Process, ProcessId};
-pub use reading::{AccountProof, BucketHead, Floor, PAGE_CAPACITY, Reading, page_hash};
+pub use reading::{AccountProof, BucketHead, Floor, Owners, PAGE_CAPACITY, Reading, page_hash};
 pub use receipt::{Anchor, CreditRoute, Outcome, Position, Receipt, Record, Settlement};
 pub use retirement::{HistoryRoot, Retirement};
 pub use stream::{Credit, Link, MAX_SLICE_BYTES, MAX_SLICE_ENTRIES, Slice, StreamCounts, StreamEntry};

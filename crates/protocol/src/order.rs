@@ -2,8 +2,8 @@
 //! takes effect exactly once, and waits for a shard that has stalled.
 
 use crate::{
-    Address, Amount, Bucket, ClosedExpiries, Committee, Generation, HistoryRoot, Member, PublicKey, Run, SEATS, Seat,
-    Settlement, ShardId,
+    Address, Amount, Bucket, ClosedExpiries, Committee, Generation, Height, HistoryRoot, Member, Owners, PublicKey,
+    Run, SEATS, Seat, Settlement, ShardId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -25,9 +25,9 @@ pub enum Confirmation {
     Holds(Vec<(Bucket, Generation)>),
     /// S8: a block of this committee is final, so those who have left are no longer needed.
     Sits(Box<Committee>),
-    /// G2: all that it had sent when the flush was ordered is acknowledged. `history` ends with the last block that
-    /// handed a bucket over or forwarded a credit, and goes into the notice if the shard retires.
-    Flushed { round: u64, history: HistoryRoot },
+    /// G2: all that it had sent when the flush was ordered is acknowledged, as of its block at `height`. `history` ends
+    /// with the last block that handed a bucket over or forwarded a credit, and goes into the notice if the shard retires.
+    Flushed { round: u64, height: Height, history: HistoryRoot },
     /// G4: a validator has signed this many final rejoins that are not forgiven yet, which is too many.
     KeepsRejoining { validator: PublicKey, rejoins: u32 },
 }
@@ -42,8 +42,8 @@ pub enum Parcel {
     Title {
         /// M3: these cover every transfer of the buckets that has run and is in no `Memory`. The receiver closes them too.
         closed: ClosedExpiries,
-        /// Each with all its owners, of which the receiver is the last.
-        buckets: Vec<(Bucket, Vec<ShardId>)>,
+        /// Each with its owners, of which the receiver is the last.
+        buckets: Vec<(Bucket, Owners)>,
     },
 }
 

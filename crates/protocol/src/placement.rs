@@ -23,6 +23,18 @@ impl Run {
         Self { first: bucket, len: 1 }
     }
 
+    /// The fewest runs that hold just these buckets, which must ascend.
+    pub fn covering(buckets: impl IntoIterator<Item = Bucket>) -> Vec<Self> {
+        let mut runs: Vec<Self> = Vec::new();
+        for bucket in buckets {
+            match runs.last_mut() {
+                Some(run) if run.end() == bucket.index() => run.len += 1,
+                _ => runs.push(Self::of(bucket)),
+            }
+        }
+        runs
+    }
+
     /// The index after its last.
     pub fn end(self) -> usize {
         self.first.index() + usize::from(self.len)

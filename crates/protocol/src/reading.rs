@@ -17,11 +17,47 @@ pub fn page_hash(accounts: &[(Address, Amount)]) -> Hash {
     Hash::of(Domain::Page, accounts)
 }
 
+/// Q3: the shards through which a credit to a bucket may still pass. G2: there are none while its accounts are arriving.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Owners {
+    /// How many owners the bucket has ever had.
+    pub generation: Generation,
+    /// Its owner when it last settled, and each one since, in order. The last holds it.
+    pub shards: Vec<ShardId>,
+}
+
+impl Owners {
+    /// Of a bucket that has never settled in any but the first of these.
+    pub fn of(shards: &[ShardId]) -> Self {
+        Self { generation: Generation(shards.len() as u32), shards: shards.to_vec() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.shards.is_empty()
+    }
+
+    pub fn hand_to(&mut self, next: ShardId) {
+        self.generation = self.generation.next();
+        self.shards.push(next);
+    }
+
+    /// Forgets all but the present owner.
+    pub fn settle(&mut self) {
+        self.shards = Vec::from_iter(self.shards.last().copied());
+    }
+
+    /// All but the present owner, each with the generation in which it held the bucket, oldest first.
+    pub fn earlier(&self) -> impl Iterator<Item = (Generation, ShardId)> {
+        let generations = (0..self.generation.0).rev().map(Generation);
+        let newest_first: Vec<_> = generations.zip(self.shards.iter().rev().skip(1).copied()).collect();
+        newest_first.into_iter().rev()
+    }
+}
+
 /// What a shard certifies of a bucket that it holds.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BucketHead {
-    /// Q3: every shard that has owned it, in order. The last is this one.
-    pub owners: Vec<ShardId>,
+    pub owners: Owners,
     /// The root of its accounts.
     pub accounts: Hash,
 }
@@ -39,7 +75,7 @@ pub struct AccountProof {
     pub page: Vec<(Address, Amount)>,
     /// The siblings on the way down from the bucket's accounts to the page.
     pub within_bucket: Vec<Hash>,
-    pub owners: Vec<ShardId>,
+    pub owners: Owners,
     /// The siblings on the way down from the root to the bucket.
     pub above_bucket: [Hash; Bucket::BITS],
 }
@@ -51,7 +87,7 @@ impl AccountProof {
     }
 
     pub fn generation(&self) -> Generation {
-        Generation(self.owners.len() as u32)
+        self.owners.generation
     }
 
     pub fn verify(&self, root: &Hash) -> Result<(), Invalid> {

@@ -1,11 +1,11 @@
-// Q1 to Q4: accepts a reading only if it is proven, covers the token, and is recent.
+// Q1 to Q5: accepts a reading only if it is proven, covers the token, and is recent.
 
 import { type Address, bucketOf } from "./account.js";
-import { shardName } from "./certificate.js";
+import { type Header, shardName, slotOf } from "./certificate.js";
 import { retirementOf, routeOf } from "./directory.js";
 import { ensure, Unknown } from "./errors.js";
 import type { Gateway } from "./gateway.js";
-import { balanceIn, type Reading } from "./reading.js";
+import { balanceIn, type Owners, type Reading } from "./reading.js";
 import { ReadToken } from "./token.js";
 import { millisOf } from "./transfer.js";
 import type { Trust } from "./trust.js";
@@ -21,10 +21,8 @@ export interface Balance {
 export class BalanceRead {
   /** A copy: what the client sees meanwhile is no reason to refuse an answer. */
   readonly #token: ReadToken;
-  /** Q3: how many of the bucket's owners have been dealt with. */
-  #ownersPassed = 0;
-  /** Q3: the answer must hold this version of the directory, in which the retired owners' credits have all landed. */
-  #settledIn = 0n;
+  /** Q3: the generation of the last earlier owner that has been visited. */
+  #visited = 0;
 
   constructor(
     private readonly account: Address,
@@ -40,12 +38,13 @@ export class BalanceRead {
       const reading = await this.#freshReading(`/v1/accounts/${this.account}/balance`, gateway);
       const { account: proof, at } = reading;
       ensure(proof?.account === this.account, "WrongSubject");
-      await this.#checkOwnership(proof.owners.length, at.header.directoryVersion, gateway);
+      await this.#checkAgainstDirectory(at.header, gateway);
+      if (proof.owners.generation < routeOf(this.trust.directory, bucketOf(this.account)).generation) {
+        throw new Unknown("stale", "the account has moved since that shard held it");
+      }
+      this.#token.observeCauses(at.header);
       if (await this.#visitEarlierOwners(proof.owners, gateway)) continue;
 
-      if (at.header.directoryVersion < this.#settledIn) {
-        throw new Unknown("stale", "the reading may lack credits that went through a shard that has retired");
-      }
       this.seen.observeReading(reading);
       return { balance: balanceIn(proof), reading };
     }
@@ -61,47 +60,42 @@ export class BalanceRead {
     return reading;
   }
 
-  /** Q3: an old owner's last headers still prove the account as it was before the bucket moved. */
-  async #checkOwnership(generation: number, itsDirectory: bigint, gateway: Gateway): Promise<void> {
-    const bucket = bucketOf(this.account);
-    // The token may have seen the bucket's new owner at work without having seen the bucket. Either the shard or we
-    // must therefore hold a directory as new as the token's, which would name that owner.
+  /**
+   * Q5: what the token has seen of moves that have settled, it holds only as a version of the directory. So either the
+   * header is from after that version, or we hold as new a one, and the header is from after the flush that it lists.
+   */
+  async #checkAgainstDirectory({ shard, height, directoryVersion }: Header, gateway: Gateway): Promise<void> {
     const isInformed = () =>
-      [itsDirectory, this.trust.directory.version].some((it) => it >= this.#token.directoryVersion);
-    const mayHaveRetiredOwners = generation > 1 && itsDirectory > this.trust.directory.version;
-    if (!isInformed() || mayHaveRetiredOwners) await this.trust.fetchDirectory(gateway);
-
-    const least = Math.max(routeOf(this.trust.directory, bucket).generation, this.#token.generation(bucket));
-    if (generation < least || !isInformed()) {
-      throw new Unknown("stale", "the account has moved, or may have, since that shard held it");
+      [directoryVersion, this.trust.directory.version].some((it) => it >= this.#token.directoryVersion);
+    if (!isInformed()) await this.trust.fetchDirectory(gateway);
+    if (!isInformed() || height < (this.trust.directory.flushed[slotOf(shard)] ?? 0n)) {
+      throw new Unknown("stale", "the reading may be from before a move that the read token has seen");
     }
-    this.#token.observeGeneration(bucket, generation);
   }
 
   /**
-   * Q3: a credit that the token knows of may still be on its way through an earlier owner. Reading that owner's counts
-   * waits until it has dealt with the credit, and tells the token how much the next owner must have applied.
+   * Q3: until a move has settled, a credit may be on its way through an earlier owner, and the balance may reflect
+   * transfers of which only that owner's counts tell. Reading them waits until the owner has dealt with the credits
+   * that the token knows of, and tells the token how much the next owner must have applied.
    */
-  async #visitEarlierOwners(owners: number[], gateway: Gateway): Promise<boolean> {
-    let visited = false;
-    for (const owner of owners.slice(this.#ownersPassed, -1)) {
-      if (this.#token.awaitsCredits(owner)) {
-        const retiredIn = retirementOf(this.trust.directory, owner)?.version;
-        if (retiredIn === undefined) {
-          await this.#visit(owner, gateway);
-          visited = true;
-        } else if (retiredIn > this.#settledIn) {
-          this.#settledIn = retiredIn;
-        }
+  async #visitEarlierOwners({ generation, shards }: Owners, gateway: Gateway): Promise<boolean> {
+    const before = this.#visited;
+    for (const [index, owner] of shards.slice(0, -1).entries()) {
+      const itsGeneration = generation - shards.length + index + 1;
+      if (itsGeneration <= this.#visited) continue;
+      if (retirementOf(this.trust.directory, owner) !== undefined) {
+        throw new Unknown("stale", "the reading is from before an earlier owner of the account retired");
       }
-      this.#ownersPassed++;
+      await this.#visit(owner, gateway);
+      this.#visited = itsGeneration;
     }
-    return visited;
+    return this.#visited > before;
   }
 
   async #visit(owner: number, gateway: Gateway): Promise<void> {
     const reading = await this.#freshReading(`/v1/shards/${shardName(owner)}/reading`, gateway);
     ensure(reading.at.header.shard === owner, "WrongSubject");
+    await this.#checkAgainstDirectory(reading.at.header, gateway);
     this.#token.observeReading(reading);
     this.seen.observeReading(reading);
   }

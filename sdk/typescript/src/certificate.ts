@@ -37,6 +37,8 @@ export const Header = struct({
   links: Hash,
   history: Hash,
   directoryVersion: u64,
+  /** Q5: the heights of shards that a reader who has seen this block must reach. */
+  dependencies: list(pair(Shard, u64)),
   successor: option(Hash),
 });
 export type Header = Value<typeof Header>;

@@ -39,6 +39,9 @@ export const Directory = struct({
   retired: list(Retirement),
   halts: list(struct({ number: u64, shard: Shard, survivors: list(Key) })),
   charters: list(Charter),
+  /** Q5: by slot, the height below which no header of a shard is taken. */
+  flushed: list(u64),
+  flushedBefore: list(u64),
 });
 export type Directory = Value<typeof Directory>;
 

@@ -99,5 +99,7 @@ function directoryOf({ directory }: GenesisFile): Directory {
     retired: [],
     halts: [],
     charters: [],
+    flushed: [],
+    flushedBefore: [],
   };
 }

@@ -1,7 +1,7 @@
 // Q1: a balance, or its absence, proven against a final header.
 
 import { Address, BUCKET_BITS, placeOf } from "./account.js";
-import { array, type Hex, list, option, pair, struct, u64, type Value } from "./borsh.js";
+import { array, type Hex, list, option, pair, struct, u32, u64, type Value } from "./borsh.js";
 import { FinalHeader, Shard, StateRoots } from "./certificate.js";
 import type { Committees } from "./committees.js";
 import { ensure } from "./errors.js";
@@ -10,14 +10,16 @@ import { Hash, hashOf, node } from "./hash.js";
 /** With every peer, by slot. */
 export const Counts = list(struct({ sent: u64, received: u64 }));
 const Page = list(pair(Address, u64));
-const BucketHead = struct({ owners: list(Shard), accounts: Hash });
+/** Q3: how many owners a bucket has ever had; and its owner when it last settled, with each one since. */
+const Owners = struct({ generation: u32, shards: list(Shard) });
+export type Owners = Value<typeof Owners>;
+const BucketHead = struct({ owners: Owners, accounts: Hash });
 
 const AccountProof = struct({
   account: Address,
   page: Page,
   withinBucket: list(Hash),
-  /** Q3: every shard that has owned the bucket, in order. Their number is its generation. */
-  owners: list(Shard),
+  owners: Owners,
   aboveBucket: array(Hash, BUCKET_BITS),
 });
 export type AccountProof = Value<typeof AccountProof>;
@@ -41,7 +43,7 @@ export function verifyReading({ at, roots, counts, account }: Reading, committee
 export function rootAbove({ account, page, withinBucket, owners, aboveBucket }: AccountProof): Hex {
   ensure(BUCKET_BITS + withinBucket.length <= 256, "TooLong");
   // G2: a bucket has no owners while its parcels are still arriving.
-  ensure(owners.length > 0, "WrongSubject");
+  ensure(owners.shards.length > 0, "WrongSubject");
   const place = placeOf(account);
   const climb = (from: Hex, siblings: Hex[], top: number) =>
     siblings.reduceRight((hash, sibling, depth) => {

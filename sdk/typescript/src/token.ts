@@ -1,10 +1,8 @@
-// Q2, Q3: all that a client has seen final, in brief, so that no later read can leave any of it out.
+// Q2, Q5: all that a client has seen final, in brief, so that no later read can leave any of it out.
 
 import { base64urlnopad } from "@scure/base";
-import { bucketOf } from "./account.js";
-import { converted, decode, encode, list, pair, struct, u32, u64 } from "./borsh.js";
-import { Shard, shardAt, slotOf } from "./certificate.js";
-import { Bucket } from "./directory.js";
+import { converted, decode, encode, list, pair, struct, u64 } from "./borsh.js";
+import { type Header, Shard, shardAt, slotOf } from "./certificate.js";
 import { ensure, parsing } from "./errors.js";
 import type { Reading } from "./reading.js";
 import { anchoredHeader, type Receipt } from "./receipt.js";
@@ -20,10 +18,9 @@ const Encoded = struct({
   heights: list(pair(Shard, u64)),
   sent: list(pair(Link, u64)),
   received: list(pair(Link, u64)),
-  generations: list(pair(Bucket, converted(u32, BigInt, Number))),
   directoryVersion: u64,
 });
-const TABLES = ["heights", "sent", "received", "generations"] as const;
+const TABLES = ["heights", "sent", "received"] as const;
 
 /** Lower bounds, with zeros left out. */
 class Least extends Map<number, bigint> {
@@ -42,7 +39,7 @@ class Least extends Map<number, bigint> {
 
 /** It holds nothing secret, and needs no signature: a false token can only hold up its own reader. */
 export class ReadToken {
-  readonly #least = { heights: new Least(), sent: new Least(), received: new Least(), generations: new Least() };
+  readonly #least = { heights: new Least(), sent: new Least(), received: new Least() };
   #directoryVersion = 0n;
 
   static parse(text: string): ReadToken {
@@ -55,12 +52,11 @@ export class ReadToken {
   }
 
   toString(): string {
-    const { heights, sent, received, generations } = this.#least;
+    const { heights, sent, received } = this.#least;
     const bytes = encode(Encoded, {
       heights: heights.sorted(),
       sent: sent.sorted(),
       received: received.sorted(),
-      generations: generations.sorted(),
       directoryVersion: this.#directoryVersion,
     });
     return PREFIX + base64urlnopad.encode(bytes);
@@ -78,22 +74,18 @@ export class ReadToken {
 
   /** It must be verified. From now on, reads show its debit and its credit. */
   observeReceipt(receipt: Receipt): void {
-    const { position, outcome, bucket, generation } = receipt.settlement;
+    const { position, outcome } = receipt.settlement;
     this.#least.heights.raise(position.shard, position.height);
-    this.#observeDirectory(anchoredHeader(receipt).directoryVersion);
-    this.observeGeneration(bucket, generation);
-    if (outcome.kind !== "paid") return;
-    this.observeGeneration(bucketOf(receipt.transfer.payee), outcome.generation);
-    if (outcome.position !== null)
+    this.observeCauses(anchoredHeader(receipt));
+    if (outcome.kind === "paid" && outcome.position !== null)
       this.#least.received.raise(link(outcome.shard, position.shard), outcome.position + 1n);
   }
 
   /** It must be verified. From now on, reads show the other half of every debit and credit that it reflects. */
-  observeReading({ at: { header }, counts, account }: Reading): void {
+  observeReading({ at: { header }, counts }: Reading): void {
     const { heights, sent, received } = this.#least;
     heights.raise(header.shard, header.height);
-    this.#observeDirectory(header.directoryVersion);
-    if (account !== null) this.observeGeneration(bucketOf(account.account), account.owners.length);
+    this.observeCauses(header);
 
     for (const [slot, reached] of counts.entries()) {
       const [ours, theirs] = [link(header.shard, shardAt(slot)), link(shardAt(slot), header.shard)];
@@ -105,8 +97,10 @@ export class ReadToken {
     }
   }
 
-  observeGeneration(bucket: number, generation: number): void {
-    if (generation > 1) this.#least.generations.raise(bucket, BigInt(generation));
+  /** Q5: a verified header follows these in other shards. So no earlier owner's word on a bucket is taken any more. */
+  observeCauses({ dependencies, directoryVersion }: Header): void {
+    for (const [shard, height] of dependencies) this.#least.heights.raise(shard, height);
+    this.#observeDirectory(directoryVersion);
   }
 
   /** Q2: whether the reading's shard had come far enough to include all that this token has seen. */
@@ -117,16 +111,6 @@ export class ReadToken {
         return shard !== header.shard || (counts[slotOf(peer)]?.[way] ?? 0n) >= least;
       });
     return header.height >= this.#least.heights.at(header.shard) && reaches("sent") && reaches("received");
-  }
-
-  /** Whether it knows of credits to `shard` that it has not seen applied. */
-  awaitsCredits(shard: number): boolean {
-    return [...this.#least.received.keys()].some((key) => ends(key)[0] === shard);
-  }
-
-  /** The latest that it has seen. Zero unless it has seen the bucket moved. */
-  generation(bucket: number): number {
-    return Number(this.#least.generations.at(bucket));
   }
 
   get directoryVersion(): bigint {

@@ -1,8 +1,8 @@
-// Q2 to Q4 against a gateway whose proofs are all true, and chosen to mislead.
+// Q2 to Q5 against a gateway whose proofs are all true, and chosen to mislead.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Directory, Reading, ReadToken, Wallet } from "../src/index.js";
+import { type Directory, GOVERNANCE, Reading, ReadToken, Wallet } from "../src/index.js";
 import { type Call, FARE, GENESIS, json, listed, reading, receipt, type Scene, shown, stage } from "./stage.js";
 
 /** By the genesis its bucket is shard 0's. */
@@ -71,7 +71,7 @@ test("an old owner's last word is refused, once the token has seen the move or a
   const sawDirectory = () => afterReading({ shard: 1, directory: movedTo(1) });
   const unmoved = { ...GENESIS.directory, version: 5n };
 
-  assert.equal(await read(afterReading({ shard: 1, account: holding(2n, 0, 1) }), oldOwner(null)), "stale");
+  assert.equal(await read(afterReading({ shard: 1, dependencies: [[0, 101n]] }), oldOwner(null)), "stale");
   assert.equal(await read(sawDirectory(), oldOwner(listed(movedTo(1)))), "stale");
   assert.equal(await read(sawDirectory(), oldOwner(listed(GENESIS.directory))), "stale");
   assert.equal(await read(sawDirectory(), oldOwner(listed(unmoved, movedTo(1)))), "bad-answer");
@@ -91,11 +91,33 @@ test("a credit on its way through an old owner is waited for", async () => {
   assert.equal(await read(afterFare(), gateway({ shard: 0 }, 7n)), "bad-answer");
 });
 
-test("a retired owner is not visited, and the answer must be from after it retired", async () => {
+test("an earlier owner is heard only from after the handover, and its debits join the token", async () => {
+  const gateway = (height: bigint) => (call: Call) =>
+    call.path === "/v1/shards/1/reading"
+      ? shown({ shard: 1, height, counts: { [GOVERNANCE]: [8n, 0n] } })
+      : shown({ shard: 0, dependencies: [[1, 20n]], account: holding(750n, 1, 0) });
+  const token = new ReadToken();
+  assert.equal(await read(token, gateway(19n)), "stale");
+  assert.equal(await read(token, gateway(20n)), 750n);
+  assert.ok(!token.isCoveredBy(reading({ shard: GOVERNANCE, counts: { 1: [0n, 7n] } })));
+});
+
+test("once a move has settled no earlier owner is visited, and a reading that lists a retired one is refused", async () => {
   const history = { height: 70n, root: "b0".repeat(32) };
   const retired = movedTo(0, { version: 9n, retired: [{ shard: 1, version: 9n, history }] });
-  const gateway = (directory: Directory) => (call: Call) =>
-    call.path === "/v1/directory" ? listed(retired) : shown({ shard: 0, directory, account: holding(250n, 1, 0) });
-  assert.equal(await read(afterFare(), gateway(retired)), 250n);
-  assert.equal(await read(afterFare(), gateway(movedTo(0))), "stale");
+  const gateway = (account: Scene["account"]) => (call: Call) => {
+    assert.ok(!call.path.startsWith("/v1/shards"));
+    return call.path === "/v1/directory" ? listed(retired) : shown({ shard: 0, account });
+  };
+  const token = () => afterFare().merge(afterReading({ shard: GOVERNANCE, directory: retired }));
+  assert.equal(await read(token(), gateway({ ...holding(250n, 0), generation: 2 })), 250n);
+  assert.equal(await read(token(), gateway(holding(0n, 1, 0))), "stale");
+});
+
+test("a header from before the flush that the directory lists is refused", async () => {
+  const flushed = { ...GENESIS.directory, version: 5n, flushed: [0n, 20n, 0n] };
+  const gateway = (height: bigint) => (call: Call) =>
+    call.path === "/v1/directory" ? listed(flushed) : shown({ shard: 0, height, account: holding(1n, 0) });
+  assert.equal(await read(afterReading({ shard: 1, directory: flushed }), gateway(19n)), "stale");
+  assert.equal(await read(afterReading({ shard: 1, directory: flushed }), gateway(20n)), 1n);
 });

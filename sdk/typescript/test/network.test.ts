@@ -98,7 +98,7 @@ test("fares and balances stay exact while a seat changes hands, a shard is found
   assert.ok(signers.has("shard 1, epoch 1") && signers.has("shard 2, epoch 1"), [...signers].join("; "));
 
   const { reading } = await new Client(client.genesis, options).balance(merchant, PATIENT);
-  assert.equal(reading.account?.owners[0], 0);
+  assert.ok(reading.account?.owners.generation !== 1 && !reading.account?.owners.shards.includes(0));
   assert.notEqual(reading.at.header.shard, 0);
   assert.equal((await client.directory(PATIENT)).retired[0]?.shard, 0);
   assert.equal(early.anchor.certified.header.shard, 0);

@@ -143,7 +143,6 @@ impl Account<'_> {
         self.coverage.require_transfers(token)?;
         let owner = self.owner();
         owner.require(owner.directory_version >= token.directory_version())?;
-        owner.require(self.owners.latest.generation >= token.generation(self.address.bucket()))?;
         for progress in self.owners.all.iter().map(|&shard| self.coverage.of(shard)) {
             progress.require(token.floor(progress.shard).is_met(progress.height, &progress.counts))?;
         }

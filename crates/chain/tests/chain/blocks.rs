@@ -88,6 +88,7 @@ fn every_field_of_the_header_is_checked() {
     assert_eq!(refusal(|header| header.links.0[0] ^= 1), BadBlock::Header("links"));
     assert_eq!(refusal(|header| header.history.0[0] ^= 1), BadBlock::Header("history"));
     assert_eq!(refusal(|header| header.directory_version += 1), BadBlock::Header("directory_version"));
+    assert_eq!(refusal(|header| header.dependencies.push((B, Height(1)))), BadBlock::Header("dependencies"));
     assert_eq!(refusal(|header| header.successor = Some(Hash::ZERO)), BadBlock::Header("successor"));
     let too_late = BadBlock::Entry { index: 0, why: Rejected::Refused(Refusal::PastGrace) };
     assert_eq!(refusal(|header| header.time = Time::NEVER), too_late);

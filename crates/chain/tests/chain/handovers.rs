@@ -70,7 +70,7 @@ fn the_directory_names_the_new_owner_only_after_it_has_confirmed_and_credits_fol
     deliver(&all.b, &mut all.a, START);
     deliver(&all.a, &mut all.b, START);
     assert_eq!(all.b.holds(RIDER), OPENING + 12);
-    assert_eq!(all.b.read(Some(&address(RIDER))).unwrap().account.unwrap().owners, [A, B]);
+    assert_eq!(all.b.read(Some(&address(RIDER))).unwrap().account.unwrap().owners.shards, [A, B]);
     assert_eq!(all.governance.directory().shard_of(&address(RIDER)), A);
     deliver(&all.b, &mut all.governance, START);
     let route = all.governance.directory().placement.route(address(RIDER).bucket());

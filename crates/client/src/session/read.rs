@@ -1,21 +1,21 @@
-//! Q1 to Q4: accepts a reading only if it is proven, covers the token, and is recent.
+//! Q1 to Q5: accepts a reading only if it is proven, covers the token, and is recent.
 
 use super::query::Purpose;
 use super::{Sender, Session};
 use crate::{Done, OpId, Read, ReadToken, Subject, Unknown};
 use protocol::wire::Request;
-use protocol::{AccountProof, Address, BACKING, Directory, Invalid, Moment, Now, Reading, Route, SEATS, Seat, ShardId};
+use protocol::{
+    Address, BACKING, Directory, Generation, Invalid, Moment, Now, Owners, Reading, Route, SEATS, Seat, ShardId,
+};
 
 pub(super) struct Reader {
     subject: Subject,
     token: ReadToken,
     /// What is being read now: the subject, or the counts of one of its earlier owners.
     step: Subject,
-    /// Q3: the owners of the account's bucket, and how many of them have been dealt with.
-    owners: Vec<ShardId>,
-    owners_passed: usize,
-    /// Q3: the answer must hold this version of the directory, in which the retired owners' credits have all landed.
-    settled_in: u64,
+    /// Q3: the owners of the account's bucket, and the generation of the last that has been visited.
+    owners: Owners,
+    visited: Generation,
     /// G2: where each seat of the shard that is being asked says that the account has gone.
     pointers: [Option<ShardId>; SEATS],
     hops: u32,
@@ -36,19 +36,11 @@ impl Reader {
         }
     }
 
-    /// Q3: a credit that the token knows of may still be on its way through an earlier owner. Reading that owner's
-    /// counts waits until it has dealt with the credit, and tells the token how much the next owner must have applied.
-    fn next_owner_to_visit(&mut self, directory: &Directory) -> Option<ShardId> {
-        while self.owners_passed + 1 < self.owners.len() {
-            let owner = self.owners[self.owners_passed];
-            self.owners_passed += 1;
-            match directory.retired_in(owner) {
-                _ if !self.token.awaits_credits(owner) => {}
-                Some(version) => self.settled_in = self.settled_in.max(version),
-                None => return Some(owner),
-            }
-        }
-        None
+    /// Q3: until a move has settled, a credit may be on its way through an earlier owner, and the balance may reflect
+    /// transfers of which only that owner's counts tell. Reading them waits until the owner has dealt with the credits
+    /// that the token knows of, and tells the token how much the next owner must have applied.
+    fn next_owner_to_visit(&self) -> Option<(Generation, ShardId)> {
+        self.owners.earlier().find(|&(generation, _)| generation > self.visited)
     }
 
     /// The shard that three seats point to, so an honest one among them.
@@ -67,8 +59,8 @@ impl Session {
     }
 
     pub(super) fn start_read(&mut self, op: OpId, subject: Subject, token: ReadToken, give_up: Moment, now: Moment) {
-        let (owners, owners_passed, settled_in, pointers, hops) = Default::default();
-        let reader = Reader { subject, token, step: subject, owners, owners_passed, settled_in, pointers, hops };
+        let (owners, visited, pointers, hops) = Default::default();
+        let reader = Reader { subject, token, step: subject, owners, visited, pointers, hops };
         self.start_query(op, Purpose::Read(Box::new(reader)), self.first_to_ask(self.shard_of(subject)), give_up, now);
     }
 
@@ -78,13 +70,12 @@ impl Session {
         let reads = self.queries.iter().filter(|(_, query)| matches!(query.purpose, Purpose::Read(_)));
         for (op, shard) in reads.map(|(&op, query)| (op, query.shard)).collect::<Vec<_>>() {
             let reader = self.reader(op);
-            let (subject, retired_in) = (reader.subject, directory.retired_in(shard));
+            let subject = reader.subject;
             let has_moved = reader.account().is_some_and(|account| {
                 let owner = directory.shard_of(&account);
                 owner != shard && owner != before.shard_of(&account)
             });
-            if has_moved || retired_in.is_some() {
-                reader.settled_in = reader.settled_in.max(retired_in.unwrap_or_default());
+            if has_moved || directory.is_retired(shard) {
                 self.take_step(op, subject, now);
             }
         }
@@ -101,26 +92,26 @@ impl Session {
         {
             return Err(Unknown::Stale);
         }
-        if let Some(proof) = &reading.account {
-            self.check_ownership(op, proof, header.directory_version, now.moment)?;
-        }
+        self.check_against_directory(op, &reading, now.moment)?;
 
-        let directory = self.directory.clone();
         let reader = self.reader(op);
-        let visiting = reader.step != reader.subject;
+        let (subject, visiting) = (reader.subject, reader.step != reader.subject);
         if let Some(proof) = &reading.account {
-            reader.token.observe_generation(proof.account.bucket(), proof.generation());
+            reader.token.observe_causes(header);
             reader.owners.clone_from(&proof.owners);
         } else if visiting {
             reader.token.observe_reading(&reading);
+            reader.visited = reader.next_owner_to_visit().map_or(reader.visited, |(generation, _)| generation);
         }
-        let subject = reader.subject;
-        match reader.next_owner_to_visit(&directory) {
-            Some(owner) => self.take_step(op, Subject::Counts(owner), now.moment),
-            None if visiting => self.take_step(op, subject, now.moment),
-            None if header.directory_version < reader.settled_in => return Err(Unknown::Stale),
-            None => {
-                let mut token = std::mem::take(&mut reader.token);
+        match reader.next_owner_to_visit() {
+            // A shard retires only after its buckets have settled, so this is from before that.
+            Some((_, owner)) if self.directory.is_retired(owner) && !visiting => return Err(Unknown::Stale),
+            Some((_, owner)) if !self.directory.is_retired(owner) => {
+                self.take_step(op, Subject::Counts(owner), now.moment)
+            }
+            _ if visiting => self.take_step(op, subject, now.moment),
+            _ => {
+                let mut token = std::mem::take(&mut self.reader(op).token);
                 token.observe_reading(&reading);
                 self.end_query(op);
                 self.finish(op, Done::Read(Ok(Box::new(Read { reading, token }))));
@@ -129,23 +120,18 @@ impl Session {
         Ok(())
     }
 
-    /// Q3: an old owner's last headers still prove the account as it was before the bucket moved.
-    fn check_ownership(
-        &mut self,
-        op: OpId,
-        proof: &AccountProof,
-        its_directory: u64,
-        now: Moment,
-    ) -> Result<(), Unknown> {
-        let bucket = proof.account.bucket();
-        let (our_directory, routed) = (self.directory.version, self.directory.placement.route(bucket).generation);
-        let knows_owners = proof.owners.iter().all(|owner| owner.slot() < self.shards.len());
+    /// Q5: what the token has seen of moves that have settled, it holds only as a version of the directory. So either the
+    /// header is from after that version, or we hold as new a one, and the header is from after the flush that it lists.
+    fn check_against_directory(&mut self, op: OpId, reading: &Reading, now: Moment) -> Result<(), Unknown> {
+        let (header, directory, slots) = (&reading.at.header, self.directory.clone(), self.shards.len());
+        let is_from_owner = reading.account.as_ref().is_none_or(|proof| {
+            proof.generation() >= self.routed(&proof.account).generation
+                && proof.owners.shards.iter().all(|owner| owner.slot() < slots)
+        });
         let token = &self.reader(op).token;
-        // The token may have seen the bucket's new owner at work without having seen the bucket. Either the shard or
-        // we must therefore hold a directory as new as the token's, which would name that owner.
-        if proof.generation() >= routed.max(token.generation(bucket))
-            && its_directory.max(our_directory) >= token.directory_version()
-            && knows_owners
+        if header.directory_version.max(directory.version) >= token.directory_version()
+            && header.height >= directory.flushed_height(header.shard)
+            && is_from_owner
         {
             return Ok(());
         }
@@ -156,10 +142,9 @@ impl Session {
 
     fn take_step(&mut self, op: OpId, step: Subject, now: Moment) {
         // The directory names a new owner later than the bucket itself does.
-        let shard = match (step, self.reader(op).owners.clone()) {
-            (Subject::Account(account), owners) if owners.len() > self.routed(&account).generation.0 as usize => {
-                owners[owners.len() - 1]
-            }
+        let Owners { generation, shards } = self.reader(op).owners.clone();
+        let shard = match (step, shards.last()) {
+            (Subject::Account(account), Some(&owner)) if generation > self.routed(&account).generation => owner,
             _ => self.shard_of(step),
         };
         if !self.knows(shard) {

@@ -7,7 +7,7 @@ use protocol::{
     Action, Address, Amount, DEFAULT_LIFETIME, Genesis, Moment, Outcome, PublicKey, Receipt, SignedCommand,
     SignedTransfer, Transfer, Verified, Verifier, fixtures,
 };
-use ridgeline_client::{CommandError, Done, OpId, Operation, Options, Output, ReadToken, Session, Subject};
+use ridgeline_client::{CommandError, Done, OpId, Operation, Options, Output, Read, ReadToken, Session, Subject};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
@@ -106,6 +106,26 @@ impl Network {
             Done::Read(Ok(read)) => read.balance().0,
             other => panic!("{other:?}"),
         }
+    }
+
+    /// As `balance`, but the gate's token remembers the reading.
+    pub fn read(&mut self, account: u64) -> Read {
+        match self.perform(Operation::Read(Subject::Account(address(account)), self.gate.token.clone())) {
+            Done::Read(Ok(read)) => {
+                self.gate.token.merge(&read.token);
+                *read
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn wait_until_settled(&mut self) {
+        self.until("every move has settled, and every shard knows", |network| {
+            let (state, directory) = (network.state(), network.state().directory());
+            let is_informed = |shard| network.foremost(shard).chain().directory().version == directory.version;
+            let mut owners = directory.placement.routes().map(|route| route.shard);
+            state.has_settled() && owners.all(is_informed)
+        });
     }
 
     pub fn submit(&mut self, signed: &SignedCommand) -> Result<Decision, CommandError> {

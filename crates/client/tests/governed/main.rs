@@ -6,6 +6,7 @@ mod gate;
 mod moves;
 mod network;
 mod policy;
+mod reads;
 mod rejoins;
 mod rescue;
 mod seats;

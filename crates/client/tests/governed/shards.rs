@@ -59,7 +59,7 @@ fn a_shard_does_not_retire_while_a_credit_is_on_its_way_to_it() {
     network.carry_out(Action::Move { from: A, to: Some(C), buckets: Bucket::COUNT as u32 / 3 });
     let decision = network.order(Action::Retire { shard: A });
     network.wait(secs(15));
-    assert_eq!((network.state().role(A), network.state().awaited_flushes()), (Some(Role::Retiring), &[B][..]));
+    assert_eq!((network.state().role(A), network.state().awaited_flushes()), (Some(Role::Retiring), vec![B]));
 
     network.meddle(|_, _, _| true);
     let keys = network.committee(A).keys();

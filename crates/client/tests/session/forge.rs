@@ -41,6 +41,7 @@ pub fn header(shard: ShardId, height: u64) -> Header {
         links: Hash::ZERO,
         history: Hash::ZERO,
         directory_version: 0,
+        dependencies: Vec::new(),
         successor: None,
     }
 }
@@ -111,7 +112,7 @@ impl Settled {
 pub struct State {
     pub header: Header,
     counts: Vec<StreamCounts>,
-    account: Option<AccountProof>,
+    pub account: Option<AccountProof>,
     directory: Hash,
 }
 
@@ -145,9 +146,21 @@ impl State {
             account,
             page: vec![(account, Amount(balance))],
             within_bucket: Vec::new(),
-            owners: owners.to_vec(),
+            owners: Owners::of(owners),
             above_bucket: [Hash::ZERO; Bucket::BITS],
         });
+        self
+    }
+
+    /// The bucket has settled with this shard, after so many owners.
+    pub fn settled(self, account: Address, balance: u64, generation: u32) -> Self {
+        let mut state = self.holding(account, balance);
+        state.account.iter_mut().for_each(|proof| proof.owners.generation = Generation(generation));
+        state
+    }
+
+    pub fn depending_on(mut self, shard: ShardId, height: u64) -> Self {
+        self.header.dependencies.push((shard, Height(height)));
         self
     }
 

@@ -41,12 +41,12 @@ fn a_read_follows_a_hint_only_from_three() {
         assert_eq!((read.shard, read.seat), (B, seat));
         stage.reply(B, seat, Reply::Refused { ticket: read.ticket(), why: Refusal::Moved(C) });
     }
-    stage.answer(&State::of(C, 9).inheriting(account, 7, &[B, C]));
+    stage.answer(&State::of(C, 9).settled(account, 7, 2));
     assert_eq!(stage.result(op).balance(), Amount(7));
 }
 
 #[test]
-fn a_retired_owner_is_skipped_only_for_an_answer_that_knows_of_its_retirement() {
+fn an_answer_that_still_lists_a_retired_owner_is_refused() {
     let (mut stage, account, mut token) = (Stage::new(), account_in(B), ReadToken::default());
     let moved = directory_moving(account, C, 2);
     let mut retired = moved.clone();
@@ -63,7 +63,7 @@ fn a_retired_owner_is_skipped_only_for_an_answer_that_knows_of_its_retirement() 
     let op = stage.read(account, &token);
     stage.answer(&State::of(C, 9).knowing(&moved).inheriting(account, 0, &[B, C]));
     assert_eq!(stage.done(op), None, "the credit was still on its way through B");
-    stage.answer(&State::of(C, 20).knowing(&retired).inheriting(account, 250, &[B, C]));
+    stage.answer(&State::of(C, 20).knowing(&retired).settled(account, 250, 2));
     assert_eq!(stage.result(op).balance(), Amount(250));
 }
 

@@ -1,4 +1,4 @@
-//! Q1 to Q4, and the token.
+//! Q1 to Q5, and the token.
 
 use crate::forge::*;
 use crate::stage::{PATIENCE_MS, Stage};
@@ -104,7 +104,7 @@ fn forged_readings_are_refused() {
     };
     forged(Invalid::BadProof, |reading| reading.account.as_mut().unwrap().page[0].1 = Amount(11));
     forged(Invalid::BadProof, |reading| reading.account.as_mut().unwrap().page.clear());
-    forged(Invalid::BadProof, |reading| reading.account.as_mut().unwrap().owners.push(A));
+    forged(Invalid::BadProof, |reading| reading.account.as_mut().unwrap().owners.hand_to(A));
     forged(Invalid::BadProof, |reading| reading.counts[B.slot()].received = 41);
     forged(Invalid::BadProof, |reading| reading.roots.bookkeeping = Hash([1; 32]));
     forged(Invalid::WrongBlock, |reading| reading.at.header.height = Height(6));
@@ -176,7 +176,7 @@ fn stage_knowing(directory: &Directory) -> Stage {
     stage.reply(B, 0, Reply::Refused { ticket, why: Refusal::Moved(C) });
     stage.show_directory(directory, directory);
     let last = stage.sent().pop().unwrap();
-    let state = State::of(last.shard, 1).inheriting(account_in(B), 0, &[last.shard; 9]);
+    let state = State::of(last.shard, 1).settled(account_in(B), 0, 9);
     stage.reply(last.shard, last.seat, Reply::Reading { ticket, reading: Box::new(state.reading()) });
     stage.result(op);
     stage
@@ -216,31 +216,70 @@ fn a_credit_is_followed_through_a_bucket_that_moves_back() {
 }
 
 #[test]
-fn an_earlier_owner_that_is_owed_nothing_is_not_visited() {
+fn an_earlier_owner_is_not_visited_once_the_move_has_settled() {
     let payee = account_in(B);
     let mut stage = stage_knowing(&directory_moving(payee, C, 2));
-    let op = stage.read(payee, &token_after_paying(C, 2));
-    stage.answer(&State::of(C, 9).received(A, 41).inheriting(payee, 250, &[B, C]));
+    let op = stage.read(payee, &token_after_paying(B, 1));
+    stage.answer(&State::of(C, 9).settled(payee, 250, 2));
     assert_eq!(stage.result(op).balance(), Amount(250));
+}
+
+#[test]
+fn an_earlier_owner_is_heard_only_from_after_the_handover_and_its_debits_join_the_token() {
+    let payer = account_in(B);
+    let mut stage = stage_knowing(&directory_moving(payer, C, 2));
+    let op = stage.read(payer, &ReadToken::default());
+    let new_owner = State::of(C, 9).depending_on(B, 20).inheriting(payer, 750, &[B, C]);
+    stage.answer(&new_owner);
+    stage.answer(&State::of(B, 19));
+    stage.answer(&State::of(B, 20).sent(A, 8));
+    stage.answer(&new_owner);
+    assert_eq!(stage.result(op).token.floor(A).counts, [needing(B, 0, 8)]);
+}
+
+#[test]
+fn a_bucket_that_settles_and_moves_again_during_a_read_has_its_new_earlier_owner_visited() {
+    let payee = account_in(B);
+    let mut stage = stage_knowing(&directory_moving(payee, C, 2));
+    let op = stage.read(payee, &ReadToken::default());
+    stage.answer(&State::of(C, 9).inheriting(payee, 0, &[B, C]));
+    stage.answer(&State::of(B, 20));
+    let mut moved_again = State::of(C, 30).inheriting(payee, 0, &[C, A, C]);
+    moved_again.account.as_mut().unwrap().owners.generation = Generation(4);
+    stage.answer(&moved_again);
+    [State::of(C, 30), State::of(A, 5), moved_again].iter().for_each(|state| _ = stage.answer(state));
+    stage.result(op);
+}
+
+#[test]
+fn an_old_owner_is_refused_by_whoever_has_seen_a_header_that_depends_on_its_handover() {
+    let token = token_after_reading(ReadToken::default(), &State::of(C, 5).depending_on(A, 20));
+    let at = |height| State::of(A, height).holding(account_in(A), 10);
+    assert_refused(Unknown::Stale, &token, at(19).reading(), &at(20));
+}
+
+#[test]
+fn a_header_from_before_the_flush_that_the_directory_lists_is_refused() {
+    let mut directory = directory_moving(account_in(B), C, 2);
+    directory.apply(&Change::Flushed { heights: [0, 20, 0, 0].map(Height).into(), settled: Vec::new() });
+    let mut stage = stage_knowing(&directory);
+    let op = stage.read(account_in(A), &ReadToken::default());
+    stage.answer(&State::of(A, 19).holding(account_in(A), 10));
+    assert_eq!(stage.done(op), None);
 }
 
 #[test]
 fn an_old_owner_is_refused_when_the_directory_is_older_than_the_token() {
     let (payee, directory) = (account_in(B), directory_moving(account_in(B), C, 2));
-    let knows_the_generation = token_after_paying(C, 2);
-    let knows_only_the_directory =
-        token_after_reading(ReadToken::default(), &State::of(A, 5).sent(C, 41).knowing(&directory));
+    let token = token_after_reading(ReadToken::default(), &State::of(A, 5).sent(C, 41).knowing(&directory));
+    let mut stage = Stage::new();
+    let op = stage.read(payee, &token);
+    stage.answer(&State::of(B, 19).holding(payee, 0));
+    assert_eq!(stage.done(op), None);
 
-    for token in [knows_the_generation, knows_only_the_directory] {
-        let mut stage = Stage::new();
-        let op = stage.read(payee, &token);
-        stage.answer(&State::of(B, 19).holding(payee, 0));
-        assert_eq!(stage.done(op), None);
-
-        stage.show_directory(&directory, &directory);
-        let sent = stage.sent().pop().unwrap();
-        assert_eq!((sent.shard, &sent.floor().counts[..]), (C, &[needing(A, 0, 41)][..]));
-    }
+    stage.show_directory(&directory, &directory);
+    let sent = stage.sent().pop().unwrap();
+    assert_eq!((sent.shard, &sent.floor().counts[..]), (C, &[needing(A, 0, 41)][..]));
 }
 
 #[test]
@@ -282,7 +321,7 @@ fn a_token_travels_as_text_and_no_part_of_one_passes_for_a_token() {
     assert_eq!(text.parse(), Ok(token.clone()));
     assert_eq!(serde_json::from_value::<ReadToken>(serde_json::to_value(&token).unwrap()).unwrap(), token);
     assert!((0..text.len()).all(|len| text[..len].parse::<ReadToken>() == Err(BadToken)));
-    assert_eq!(token_after_paying(B, 1).to_string().len(), 68);
+    assert_eq!(token_after_paying(B, 1).to_string().len(), 62);
 }
 
 /// A validator closes the link on a request that is too large, and at a gateway that link carries everybody's reads.
@@ -290,7 +329,7 @@ fn a_token_travels_as_text_and_no_part_of_one_passes_for_a_token() {
 fn a_false_token_that_fits_no_request_is_not_sent() {
     let no_bounds = Vec::<u8>::new;
     let received: Vec<_> = (0..2_000).map(|peer| ((A, ShardId(peer)), 1u64)).collect();
-    let bytes = codec::encode(&(no_bounds(), no_bounds(), received, no_bounds(), 0u64));
+    let bytes = codec::encode(&(no_bounds(), no_bounds(), received, 0u64));
     let token: ReadToken = format!("seen1.{}", BASE64.encode(bytes)).parse().unwrap();
 
     let mut stage = Stage::new();

@@ -54,6 +54,7 @@ pub fn header(shard: ShardId, epoch: u64, height: u64) -> Header {
         links,
         history,
         directory_version,
+        dependencies: Vec::new(),
         successor,
     }
 }

@@ -14,7 +14,7 @@ fn account(page: &[(u64, u64)], depth: usize, owners: &[ShardId]) -> AccountProo
         account: address(0),
         page: page.iter().map(|&(wallet, balance)| (address(wallet), Amount(balance))).collect(),
         within_bucket: (0..depth).map(|depth| Hash([0xd0 ^ depth as u8; 32])).collect(),
-        owners: owners.into(),
+        owners: Owners::of(owners),
         above_bucket: std::array::from_fn(|depth| Hash([depth as u8; 32])),
     }
 }
@@ -60,7 +60,8 @@ pub fn readings() -> Vec<Value> {
         forged("another balance", "BadProof", altered(&|it| it.page[1].1.0 += 1)),
         forged("the account left out of its page", "BadProof", altered(&|it| it.page.truncate(1))),
         forged("another account's page, to show a zero", "BadProof", altered(&|it| it.account = address(1))),
-        forged("an earlier owner left out", "BadProof", altered(&|it| it.owners = vec![SHARD])),
+        forged("an earlier owner left out", "BadProof", altered(&|it| it.owners.settle())),
+        forged("a later generation", "BadProof", altered(&|it| it.owners.generation = Generation(3))),
         forged("siblings from the bottom up", "BadProof", altered(&|it| it.within_bucket.reverse())),
         forged("a page too deep", "TooLong", altered(&|it| it.within_bucket.resize(243, Hash::ZERO))),
         forged("a bucket that is still arriving", "WrongSubject", shown(account(&[], 0, &[]))),
@@ -83,6 +84,8 @@ pub fn directories() -> Vec<Value> {
         Change::Charter(charter(PEER, 2, Some(40))),
         Change::Stalled(SHARD, true),
         Change::Halt(Halt { number: 8, shard: SHARD, survivors: committee(SHARD, 0).keys()[..3].into() }),
+        Change::Flushed { heights: [0, 20, 30].map(Height).into(), settled: Vec::new() },
+        Change::Flushed { heights: [0, 25, 35].map(Height).into(), settled: vec![moved.0] },
         Change::Retire(ShardId(2), HistoryRoot { height: Height(70), root: Hash([0xb0; 32]) }),
     ];
     changes.iter().for_each(|change| directory.apply(change));
@@ -102,16 +105,20 @@ pub fn tokens() -> Vec<Value> {
     let (committees, mut token, mut steps) = (Committees::new(&genesis()), ReadToken::default(), Vec::new());
     let route = CreditRoute { shard: SHARD, position: None, generation: Generation(3) };
     let moved = Settlement { outcome: Outcome::Paid(route), generation: Generation(2), ..paid(SHARD, 4) };
+    let dependencies = vec![(SHARD, Height(6)), (ShardId(2), Height(30))];
     let receipts = [
         ("a fare to another shard", prove(paid(SHARD, 5), header(SHARD, 0, 5))),
-        ("one between moved buckets", prove(moved, Header { directory_version: 6, ..header(PEER, 0, 77) })),
+        (
+            "one between moved buckets",
+            prove(moved, Header { directory_version: 6, dependencies, ..header(PEER, 0, 77) }),
+        ),
     ];
     for (name, receipt) in receipts {
         token.observe_receipt(&receipt.clone().verify(&committees, &Zip215).unwrap());
         steps.push(json!({ "name": name, "receipt": hex(&receipt), "token": token }));
     }
     let (directory, proof) = (genesis().directory, account(&[], 0, &[SHARD, PEER, SHARD, PEER]));
-    let later = Header { directory_version: 9, ..header(PEER, 0, 81) };
+    let later = Header { directory_version: 9, dependencies: vec![(SHARD, Height(12))], ..header(PEER, 0, 81) };
     let readings = [
         ("the credit has not landed", reading(header(PEER, 0, 80), &[(2, 0), (7, 4)], None, &directory)),
         ("it has", reading(later, &[(2, 1), (8, 5)], Some(proof), &directory)),

@@ -52,7 +52,7 @@ pub struct ShardReading {
 
 /// Read how far a shard and its streams have come
 ///
-/// A verifier needs this of an account's earlier shards, when a credit may still be on its way through them.
+/// A verifier needs this of an account's earlier shards, until its move has settled.
 #[utoipa::path(get, path = "/v1/shards/{shard}/reading", tag = "read",
     params(("shard" = Shard, Path), Wait, SeenHeader),
     responses(

@@ -20,6 +20,8 @@ pub struct Bench {
     pub state: Governance,
     /// Every order so far.
     pub orders: Vec<(ShardId, Order)>,
+    /// The buckets of which shard A has been told that they have settled.
+    pub settled: Vec<Run>,
 }
 
 impl Bench {
@@ -27,7 +29,7 @@ impl Bench {
         let mut genesis =
             fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }; shards]);
         amend(&mut genesis);
-        let mut bench = Self { state: Governance::from_genesis(&genesis), orders: Vec::new() };
+        let mut bench = Self { state: Governance::from_genesis(&genesis), orders: Vec::new(), settled: Vec::new() };
         bench.run(1, |_, _, _| ());
         bench
     }
@@ -54,6 +56,11 @@ impl Bench {
     fn end_block(&mut self) -> bool {
         let mut confirmed = false;
         for (shard, entry) in self.state.end_block() {
+            if let (A, StreamEntry::Change(change)) = (shard, &entry)
+                && let Change::Flushed { settled, .. } = &**change
+            {
+                self.settled.extend(settled);
+            }
             let StreamEntry::Order(order) = entry else { continue };
             if let Order::HandOver { run, to } = *order {
                 let placement = &self.state.directory().placement;

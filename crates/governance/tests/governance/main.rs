@@ -4,3 +4,4 @@ mod bench;
 mod placing;
 mod policy;
 mod rescue;
+mod settling;

@@ -1,13 +1,13 @@
 //! G2: which buckets one shard holds at one height of its replay, with their balances, and where it sends the rest.
 
 use super::opening;
-use protocol::{Address, Amount, Bucket, Generation, Placement, Route, Run, ShardId};
+use protocol::{Address, Amount, Bucket, Generation, Owners, Placement, Route, Run, ShardId};
 use std::collections::{BTreeMap, HashMap};
 
 #[derive(Default)]
 struct Holding {
     /// Q3: this shard is the last.
-    owners: Vec<ShardId>,
+    owners: Owners,
     /// In a bucket that has never moved, the other accounts still have their opening balances.
     changed: HashMap<Address, Account>,
 }
@@ -20,7 +20,7 @@ struct Account {
 /// A bucket on its way out.
 pub struct Released {
     /// With the receiver as the last.
-    pub owners: Vec<ShardId>,
+    pub owners: Owners,
     pub accounts: BTreeMap<Address, Amount>,
 }
 
@@ -36,13 +36,14 @@ pub struct Holdings<'a> {
 
 impl<'a> Holdings<'a> {
     pub fn new(shard: ShardId, placement: Placement, opening: &'a opening::Balances) -> Self {
-        let held = placement.buckets_of(shard).map(|it| (it, Holding { owners: vec![shard], ..Holding::default() }));
+        let held =
+            placement.buckets_of(shard).map(|it| (it, Holding { owners: Owners::of(&[shard]), ..Holding::default() }));
         Self { shard, opening, held: held.collect(), handed_over: HashMap::new(), placement }
     }
 
     /// None for a bucket that is not held here.
     pub fn generation(&self, bucket: Bucket) -> Option<Generation> {
-        self.held.get(&bucket).map(|holding| Generation(holding.owners.len() as u32))
+        self.held.get(&bucket).map(|holding| holding.owners.generation)
     }
 
     /// Where a credit goes: by the directory, unless this shard knows better. Nothing else in the checker routes.
@@ -63,7 +64,7 @@ impl<'a> Holdings<'a> {
         let holding = self.held.get(&account.bucket())?;
         Some(match holding.changed.get(account) {
             Some(account) => account.balance,
-            None if holding.owners.len() == 1 => self.opening.of(account),
+            None if holding.owners.generation == Generation(1) => self.opening.of(account),
             None => Amount::ZERO,
         })
     }
@@ -92,18 +93,26 @@ impl<'a> Holdings<'a> {
         let mut released = BTreeMap::new();
         for bucket in run.buckets() {
             let Some(Holding { mut owners, changed }) = self.held.remove(&bucket) else { continue };
-            let mut accounts: BTreeMap<_, _> = self.opening.within(bucket).filter(|_| owners.len() == 1).collect();
+            let is_first = owners.generation == Generation(1);
+            let mut accounts: BTreeMap<_, _> = self.opening.within(bucket).filter(|_| is_first).collect();
             accounts.extend(changed.into_iter().map(|(address, account)| (address, account.balance)));
             accounts.retain(|_, balance| *balance > Amount::ZERO);
-            owners.push(to);
-            self.handed_over.insert(bucket, Route { shard: to, generation: Generation(owners.len() as u32) });
+            owners.hand_to(to);
+            self.handed_over.insert(bucket, Route { shard: to, generation: owners.generation });
             released.insert(bucket, Released { owners, accounts });
         }
         released
     }
 
+    /// Q3: governance has said that these have settled with the owners that the directory names.
+    pub fn settle(&mut self, run: Run) {
+        for bucket in run.buckets().filter(|&bucket| self.placement.route(bucket).shard == self.shard) {
+            self.held.entry(bucket).and_modify(|holding| holding.owners.settle());
+        }
+    }
+
     /// Returns whether it was new here.
-    pub fn acquire(&mut self, bucket: Bucket, owners: Vec<ShardId>) -> bool {
+    pub fn acquire(&mut self, bucket: Bucket, owners: Owners) -> bool {
         self.held.insert(bucket, Holding { owners, ..Holding::default() }).is_none()
     }
 }

@@ -283,6 +283,7 @@ impl Books<'_> {
                 Change::Routes(routes) => {
                     routes.iter().for_each(|&(run, route)| self.holdings.placement.set(run, route))
                 }
+                Change::Flushed { settled, .. } => settled.iter().for_each(|&run| self.holdings.settle(run)),
                 _ => {}
             },
             StreamEntry::Order(order) if is_word_of_governance => {
@@ -325,11 +326,7 @@ impl Books<'_> {
             }
             Parcel::Title { buckets, .. } => {
                 for (bucket, owners) in buckets {
-                    self.replay
-                        .acquired
-                        .entry(*bucket)
-                        .or_default()
-                        .push((self.height, Generation(owners.len() as u32)));
+                    self.replay.acquired.entry(*bucket).or_default().push((self.height, owners.generation));
                     if !self.holdings.acquire(*bucket, owners.clone()) {
                         self.violation(Promise::Money, format!("it takes over bucket {bucket}, which it has already"));
                     }

@@ -148,7 +148,7 @@ impl Marks {
             Seen::Output(who, Output::Send(_, message)) if who.role == Role::Honest => self.sent(who, message, truth),
             Seen::Answered(_, Errand { wish: Wish::Pay(_), .. }, Done::Pay(payment)) => self.paid(payment),
             Seen::Answered(_, _, Done::Read(Ok(read))) => {
-                self.mark(Mark::ReadAtNewOwner, read.reading.account.as_ref().is_some_and(|it| it.owners.len() > 1));
+                self.mark(Mark::ReadAtNewOwner, read.reading.account.as_ref().is_some_and(|it| it.generation().0 > 1));
             }
             Seen::Governed(signed, governed) => {
                 self.mark(Mark::CommandRejected, governed.state.decision_on(&signed.command).is_none());

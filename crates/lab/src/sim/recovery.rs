@@ -131,7 +131,8 @@ impl World {
                 && (calm || machine.who.role == Role::Honest)
         };
         let leaver = || self.machines.iter().find(stays).map(|it| format!("{:?} has not retired", it.who));
-        command.or_else(rescue).or_else(decision).or_else(mark).or_else(leaver)
+        let settling = || (!state.has_settled()).then(|| format!("{:?} have not flushed", state.awaited_flushes()));
+        command.or_else(rescue).or_else(decision).or_else(settling).or_else(mark).or_else(leaver)
     }
 
     fn shard_lacks(&self, shard: ShardId, outset: Height) -> Option<String> {
@@ -142,7 +143,11 @@ impl World {
         let calm = self.phase == Phase::Calm;
         let seated = self.directory().committee(shard)?.keys().into_iter().flat_map(|key| &self.holders[&key]);
         for machine in seated.map(|&it| &self.machines[it]).filter(|it| calm || it.who.role == Role::Honest) {
-            let Some(status) = machine.validator().map(|validator| validator.status()) else { continue };
+            let Some(validator) = machine.validator() else { continue };
+            if calm && validator.chain().read(None).is_ok_and(|it| !it.at.header.dependencies.is_empty()) {
+                return Some("still lists dependencies (Q5)".into());
+            }
+            let status = validator.status();
             if status.standing != Standing::Active || status.final_height <= outset || status.backlog > 0 {
                 return Some(format!("waits for {}: {status:?}", self.trace.names(&[machine.who.machine])));
             }

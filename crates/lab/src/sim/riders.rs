@@ -135,7 +135,10 @@ impl World {
         self.service.hear(number, &done);
         let token = &mut self.riders.tokens[errand.rider];
         match (done, errand.wish) {
-            (Done::Read(Ok(read)), _) => token.merge(&read.token),
+            (Done::Read(Ok(read)), Wish::Read(account)) => {
+                token.merge(&read.token);
+                self.read_the_other_half(number, errand.rider, account);
+            }
             (Done::Pay(Payment::Invalid(_)), _) => {}
             (Done::Pay(payment), Wish::Pay(signed)) if payment.receipt().is_some() => {
                 payment.receipt().inspect(|receipt| token.observe_receipt(receipt));
@@ -173,6 +176,16 @@ impl World {
             3 => self.begin_later(rider, Wish::Read(signed.transfer.payee), ms(200)),
             4 => self.begin_later(rider, Wish::Pay(signed), ms(4000)),
             _ => {}
+        }
+    }
+
+    /// Q5: a read that would miss a transfer which the rider knows only from a balance, if a move could hide it.
+    fn read_the_other_half(&mut self, number: u64, rider: usize, account: Address) {
+        let books = &self.checks.truth.books;
+        let has_moved = |account| books.owners(&account).len() > 1;
+        let other = books.last_counterparty(account).filter(|&other| has_moved(account) || has_moved(other));
+        if let Some(other) = other.filter(|_| self.now() <= self.riders.last_tap && !number.is_multiple_of(3)) {
+            self.begin_errand(rider, Wish::Read(other));
         }
     }
 

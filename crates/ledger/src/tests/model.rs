@@ -20,7 +20,11 @@ fn defined_root(accounts: &[(Address, Amount)], depth: usize, first: usize) -> H
         let middle = first + (Bucket::COUNT >> (depth + 1));
         Hash::node(&defined_root(&left, depth + 1, first), &defined_root(&right, depth + 1, middle))
     };
-    if depth == Bucket::BITS { BucketHead { owners: vec![SHARD], accounts: hash }.hash() } else { hash }
+    if depth == Bucket::BITS {
+        BucketHead { owners: protocol::Owners::of(&[SHARD]), accounts: hash }.hash()
+    } else {
+        hash
+    }
 }
 
 fn assert_matches(version: &mut Version, model: &Model) {

@@ -75,7 +75,7 @@ pub fn account_proof() -> AccountProof {
         account: address(0),
         page: vec![(address(0), Amount(9750))],
         within_bucket: vec![filler(0xd0), filler(0xd1)],
-        owners: vec![PEER, SHARD],
+        owners: Owners { generation: Generation(3), shards: vec![PEER, SHARD] },
         above_bucket: std::array::from_fn(|depth| filler(depth as u8)),
     }
 }
@@ -119,6 +119,7 @@ pub fn header() -> Header {
         links: links().root(),
         history: filler(0xf1),
         directory_version: 9,
+        dependencies: vec![(PEER, Height(8))],
         successor: None,
     }
 }

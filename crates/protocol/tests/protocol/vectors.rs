@@ -143,8 +143,9 @@ fn stream_entries() -> Vec<(&'static str, StreamEntry)> {
     vec![
         ("accounts", parcel(Parcel::Accounts(vec![(fixtures::address(0), Amount(5))]))),
         ("memory", parcel(Parcel::Memory(vec![settlement()]))),
-        ("title", parcel(Parcel::Title { closed, buckets: vec![(run.first, vec![SHARD, PEER])] })),
+        ("title", parcel(Parcel::Title { closed, buckets: vec![(run.first, Owners::of(&[SHARD, PEER]))] })),
         ("routes", StreamEntry::Change(Box::new(Change::Routes(vec![(run, Route { shard: PEER, generation })])))),
+        ("flushed", StreamEntry::Change(Box::new(Change::Flushed { heights: vec![Height(7)], settled: vec![run] }))),
         ("hand_over", StreamEntry::Order(Box::new(Order::HandOver { run, to: PEER }))),
         ("holds", StreamEntry::Confirmation(Box::new(Confirmation::Holds(vec![(run.first, generation)])))),
     ]
@@ -210,6 +211,7 @@ fn vectors() -> Value {
             "parent": header.parent,
             "time": header.time, "body": header.body, "records": header.records, "state": header.state,
             "links": header.links, "history": header.history, "directory_version": header.directory_version,
+            "dependencies": header.dependencies,
             "successor": header.successor,
         },
         "genesis": genesis,

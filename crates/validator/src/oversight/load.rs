@@ -1,7 +1,7 @@
-//! G4: how many transfers the shard executes, and for whom.
+//! G4: how many transfers the shard pays, and for whom.
 
 use chain::Executed;
-use protocol::{Bucket, HOT_BUCKETS, Moment};
+use protocol::{Bucket, HOT_BUCKETS, Moment, Outcome};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,12 +21,14 @@ pub struct Load {
 }
 
 impl Load {
-    /// Settlements that came with a handover were executed elsewhere.
+    /// Settlements that came with a handover were executed elsewhere. Those that are not paid do not count, since
+    /// anyone can make them, with keys that hold nothing.
     pub fn count(&mut self, block: &Executed) {
         let Some(header) = block.block().map(|block| &block.header) else { return };
         let here =
             block.settlements().filter(|it| (it.position.shard, it.position.height) == (header.shard, header.height));
-        here.for_each(|settlement| *self.counted.entry(settlement.bucket).or_default() += 1);
+        let paid = here.filter(|settlement| matches!(settlement.outcome, Outcome::Paid(_)));
+        paid.for_each(|settlement| *self.counted.entry(settlement.bucket).or_default() += 1);
     }
 
     pub fn close_window(&mut self, now: Moment) {

@@ -52,7 +52,8 @@ pub struct Fate {
     pub credited: Option<usize>,
     /// How often an old owner has sent its credit on.
     pub forwardings: u32,
-    payer: Address,
+    pub payer: Address,
+    pub payee: Address,
     expiry: Time,
 }
 
@@ -125,6 +126,23 @@ impl Books {
         self.memories.values()
     }
 
+    /// The paid transfers that an account's balance reflects at a stage of its life.
+    pub fn reflected_in(&self, account: Address, stage: usize) -> impl Iterator<Item = (&TransferId, &Fate)> {
+        self.fates.iter().filter(move |(_, fate)| {
+            let is_debited = fate.payer == account && fate.outcome == "paid" && fate.debited <= stage;
+            is_debited || fate.payee == account && fate.credited.is_some_and(|credited| credited <= stage)
+        })
+    }
+
+    /// The other party to the transfer that last changed an account's balance.
+    pub fn last_counterparty(&self, account: Address) -> Option<Address> {
+        let stage_and_party = |(_, fate): (_, &Fate)| match fate.payer == account {
+            true => (Some(fate.debited), fate.payee),
+            false => (fate.credited, fate.payer),
+        };
+        self.reflected_in(account, usize::MAX).map(stage_and_party).max().map(|(_, party)| party)
+    }
+
     pub fn stream(&self, from: ShardId, to: ShardId) -> &Stream {
         static UNUSED: Stream = Stream { sent: Vec::new(), landed: Vec::new() };
         self.streams.get(&(from, to)).unwrap_or(&UNUSED)
@@ -159,7 +177,7 @@ impl Books {
 
     fn settle(&mut self, signed: &SignedTransfer, header: &Header, index: u32) -> Verdict {
         let (&Header { shard, height, time, .. }, transfer, id) = (header, &signed.transfer, signed.transfer.id());
-        let (payer, expiry) = (transfer.payer, transfer.expiry);
+        let (payer, payee, expiry) = (transfer.payer, transfer.payee, transfer.expiry);
         let verified = signed.clone().verify(self.genesis.network, &*self.verifier);
         verified.map_err(|why| format!("{id:?} is invalid: {why}"))?;
         let (_, before) =
@@ -170,12 +188,12 @@ impl Books {
             None => ("declined", (None, None)),
             Some(rest) => {
                 self.set(&payer, shard, height, Some(rest));
-                ("paid", self.deliver(Credit { payee: transfer.payee, amount: transfer.amount }, id, header))
+                ("paid", self.deliver(Credit { payee, amount: transfer.amount }, id, header))
             }
         };
         let (debited, balance) = self.holding(&payer, shard, height).expect("it was just debited");
         let position = Position { shard, height, index };
-        let fate = Fate { position, outcome, balance, credit, debited, credited, forwardings: 0, payer, expiry };
+        let fate = Fate { position, outcome, balance, credit, debited, credited, forwardings: 0, payer, payee, expiry };
         self.memory(header).note(expiry, id);
         self.fates.insert(id, fate).map_or(Ok(()), |first| Err(format!("{id:?} executes again, after {first:?}")))
     }

@@ -1,12 +1,13 @@
 //! A read gives the true balance at a final height, and includes all that its rider had seen final when it asked. This
 //! keeps its own account of what each rider has seen, and makes no use of the read token. An account has one
-//! life through all its owners, and no read goes back in it (Q3).
+//! life through all its owners, and no read goes back in it (Q3). Whoever has read a balance has seen every transfer
+//! that it reflects, and must find the other half of each (Q5).
 
 use super::{Checker, Seen, Truth, Verdict, ensure};
 use crate::sim::riders::{Errand, Wish};
 use client::Done;
 use protocol::{Address, Height, ShardId, TransferId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Reads {
@@ -23,7 +24,7 @@ struct Knowledge {
     /// The latest stage of each account's life that it has seen.
     stages: BTreeMap<Address, usize>,
     /// Those that it has seen paid, by payee.
-    paid: BTreeMap<Address, Vec<TransferId>>,
+    paid: BTreeMap<Address, BTreeSet<TransferId>>,
 }
 
 fn raise<K: Ord, V: Ord + Copy>(known: &mut BTreeMap<K, V>, key: K, value: V) {
@@ -43,7 +44,7 @@ impl Checker for Reads {
                     fate.credit.inspect(|&(to, position)| raise(&mut known.credits, (from, to), position));
                     raise(&mut known.stages, signed.transfer.payer, fate.debited);
                     if fate.outcome == "paid" {
-                        known.paid.entry(signed.transfer.payee).or_default().push(signed.transfer.id());
+                        known.paid.entry(signed.transfer.payee).or_default().insert(signed.transfer.id());
                     }
                 }
             }
@@ -66,7 +67,7 @@ impl Checker for Reads {
                     })?;
                 }
                 ensure(known.stages.get(account) <= Some(&stage), || {
-                    format!("{errand} went back to an earlier owner, at height {height} of {shard:?}")
+                    format!("{errand} lacks a debit or a balance that it had seen, at height {height} of {shard:?}")
                 })?;
                 for id in known.paid.get(account).into_iter().flatten() {
                     let has_landed = truth.books.fate(id).and_then(|fate| fate.credited).is_some_and(|it| it <= stage);
@@ -75,6 +76,10 @@ impl Checker for Reads {
                 let known = self.by_rider.entry(errand.rider).or_default();
                 raise(&mut known.heights, shard, height);
                 raise(&mut known.stages, *account, stage);
+                for (id, fate) in truth.books.reflected_in(*account, stage) {
+                    raise(&mut known.stages, fate.payer, fate.debited);
+                    known.paid.entry(fate.payee).or_default().insert(*id);
+                }
             }
             _ => {}
         }

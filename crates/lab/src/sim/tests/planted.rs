@@ -10,7 +10,7 @@ use crate::sim::world::World;
 use crate::workload::Lie;
 use client::{Done, Payment, ReadToken};
 use protocol::wire::{Agreement, CatchUp, MAX_FRAME_BYTES, PartId, PeerMessage, Proposal, SnapshotPart};
-use protocol::{Action, Block, Entry, Parcel, StreamEntry};
+use protocol::{Action, Block, Entry, Parcel, StreamEntry, Transfer};
 use protocol::{AlreadyChecked, Certificate, Epoch, Now, QUORUM, Signature, View};
 use protocol::{Amount, BlockId, Hash, Height, Invalid, Kind, Moment, Seat, ShardId, Statement, fixtures};
 use std::collections::BTreeSet;
@@ -256,21 +256,62 @@ fn an_order_that_is_never_carried_out_is_caught() {
     assert!(runs.next().unwrap().violation.unwrap().detail.ends_with("not done"));
 }
 
-#[test]
-fn riders_who_lose_their_tokens_miss_credits_that_chase_an_account() {
-    fn lose_tokens(world: &mut World) {
-        world.riders.tokens.fill(ReadToken::default());
-        world.agenda.after(ms(1), lose_tokens);
-    }
-    let mix = Mix { between_taps: ms(4), ..governed(3, 0, ms(2000)) };
-    let mut runs = play(&mix, 200, |world| {
-        world.riders.favour_one_payee = true;
-        world.in_turn(12, |world, _| world.move_favourite_to(ShardId((world.favourites_owner().0 + 1) % 3)));
-        world.agenda.after(ms(600), lose_tokens);
-    });
+/// A rider pays the favourite from another shard, and the credit is held up until the lull. Nobody else taps. Returns
+/// that rider, and the third shard.
+fn hold_up_a_credit(world: &mut World) -> (usize, ShardId) {
+    let (cast, to) = (world.cast.clone(), world.favourites_owner());
+    let [from, third] = [1, 2].map(|step| ShardId((to.0 + step) % 3));
+    let rider = (0..).find(|&rider| cast.genesis.directory.shard_of(&cast.address(rider)) == from).unwrap();
+    let [senders, receivers] = [from, to].map(|it| Parties::machines(world.members(it).map(|it| it.who.machine)));
+    world.cut(senders, receivers, None);
+    world.riders.last_tap = world.now();
+    let (network, payer, payee) = (cast.genesis.network, cast.address(rider), cast.address(FAVOURITE));
+    let transfer = Transfer { network, payer, payee, ..fixtures::transfer(0, 0, 1, 0).transfer };
+    let signed = Box::new(transfer.sign(&cast.accounts[rider].0));
+    world.agenda.after(ms(200), move |world| world.begin_errand(rider, Wish::Pay(signed)));
+    (rider, third)
+}
+
+/// Once the story's move is done, the rider reads the favourite's balance. That must be caught just if it loses its token.
+fn is_caught_only_without_a_token(arrange: fn(&mut World) -> usize) {
+    let story = |loses_token: bool| {
+        move |world: &mut World| {
+            let rider = arrange(world);
+            world.agenda.after(ms(1800), move |world| {
+                if loses_token {
+                    world.riders.tokens[rider] = ReadToken::default();
+                }
+                world.begin_errand(rider, Wish::Read(world.cast.address(FAVOURITE)));
+            });
+        }
+    };
+    holds(governed(3, 0, ms(2200)), story(false));
     // Only what follows an account through its owners names both the shard and the transfer.
     let follows_owners = |detail: &str| detail.contains(" of shard ") && detail.contains(", lacks ");
-    assert!(runs.any(|run| run.violation.is_some_and(|it| it.invariant == "reads" && follows_owners(&it.detail))));
+    for violation in play(&governed(3, 0, ms(2200)), 4, story(true)).map(|run| run.violation.unwrap()) {
+        assert!(violation.invariant == "reads" && follows_owners(&violation.detail), "{violation:?}");
+    }
+}
+
+#[test]
+fn a_rider_who_loses_its_token_misses_a_credit_that_chases_an_account() {
+    is_caught_only_without_a_token(|world| {
+        let (payer, third) = hold_up_a_credit(world);
+        world.agenda.after(ms(500), move |world| world.in_turn(1, move |world, _| world.move_favourite_to(third)));
+        payer
+    });
+}
+
+#[test]
+fn a_rider_who_loses_its_token_misses_the_credit_of_a_debit_that_it_has_read_in_a_moved_account() {
+    is_caught_only_without_a_token(|world| {
+        let (payer, to) = hold_up_a_credit(world);
+        let payer = world.cast.address(payer);
+        let action = Action::MoveRun { run: protocol::Run::of(payer.bucket()), to };
+        world.agenda.after(ms(500), move |world| world.in_turn(1, move |_, _| action.clone()));
+        world.agenda.after(ms(1400), move |world| world.begin_errand(FAVOURITE, Wish::Read(payer)));
+        FAVOURITE
+    });
 }
 
 /// After a move, shows the books a block of the new owner that is made from the entries that `forge` gives.
