@@ -355,7 +355,8 @@ The tests are stories in `crates/validator/tests/stories/`. `model/weaken.py` ta
 |---|---|---|
 | **Three clocks that were a year ahead for two seconds froze a shard for a year.** Their block was carried into the next view, and block time never went back | [Block time can come back](wrong-clocks.md). `clocks.rs` among the tests of the chain, the simulator and the archive; the run `clocks_that_are_a_year_out_…` | The simulator had met the freeze. It was taken for a limit, and recovery moved the calendar on to meet the block time. Its clocks were never more than five minutes out. The test on real processes put all seven an hour behind, but only 3 s ahead |
 | `status` called that shard well, and no alert fired | `status` shows `WRONG TIME` or `REFUSING` and exits with 7, and there is an alert for each. `a_shard_that_cannot_take_transfers_is_not_well_…` | Health meant that validators take part and blocks become final. Nothing asked whether a fare could be paid |
-| `status` printed `SLOW` for a shard without a quorum | The worst word comes first. `a_missing_quorum_is_shown_whatever_governance_last_believed` | The one test of `NO QUORUM` had governance down too, so there was no verdict to outrank it |
+| `status` printed `SLOW` for a shard without a quorum | The worst word comes first. `a_missing_quorum_is_shown_whatever_governance_last_believed` | The one test of `NO QUORUM` asks a well shard right after the kill, so there is no verdict to outrank it |
+| Found while mending the freeze: the archive ordered an account's movements by time, and took any block's time as proof that a transfer would never run | They are ordered by their places in the ledger, and such proof needs the steady clock. The archive's `clocks.rs` | Both were right while block time could not go back. Its tests gave all shards one clock |
 | Found while mending the freeze: clients took a header from the future as fresh | Q4 holds in both directions. `a_new_client_is_not_fed_a_header_from_the_future` | Tests of a header's age only made it older |
 
 ### The archive, and retired shards

@@ -1,19 +1,23 @@
 //! How far the archive has each shard, and so what it may say that it has not found.
 
-use crate::Error;
 use crate::sql::{Connection, Row};
+use crate::{Error, calendar};
 use client::ReadToken;
-use protocol::{Epoch, Genesis, Height, ShardId, StreamCounts, Time, codec};
+use protocol::{CLOCK_TOLERANCE, Epoch, Genesis, Height, ShardId, StreamCounts, Time, codec};
 use std::ops::Range;
 
-pub(crate) const COLUMNS: &str = "shard, height, time, epoch, directory_version, counts, retired";
+pub(crate) const COLUMNS: &str = "shard, height, time, steady_time, epoch, directory_version, counts, retired";
 
 /// The last block of a shard that is written. All before it are written too, or are in a recorded gap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Progress {
     pub shard: ShardId,
     pub height: Height,
+    /// The time up to which the shard is written. It is that block's time, if our own clock bears it out. Otherwise the
+    /// block may be from clocks that were ahead, and blocks of earlier times may follow (L6). Then it is `steady_time`.
     pub time: Time,
+    /// The earlier of that block's time and its steady clock's (M3).
+    pub(crate) steady_time: Time,
     /// G2: all its blocks that touched money are written or in a recorded gap, and nothing more will come of it.
     pub retired: bool,
     pub(crate) epoch: Epoch,
@@ -24,14 +28,17 @@ pub struct Progress {
 impl Progress {
     fn none(shard: ShardId) -> Self {
         let (height, time, epoch, directory_version, counts) = Default::default();
-        Self { shard, height, time, retired: false, epoch, directory_version, counts }
+        Self { shard, height, time, steady_time: time, retired: false, epoch, directory_version, counts }
     }
 
     pub(crate) fn from_row(mut row: Row) -> Result<Self, Error> {
+        let (shard, height) = (row.shard()?, Height(row.number()?));
+        let (time, steady_time) = (Time(row.number()?), Time(row.number()?));
         Ok(Self {
-            shard: row.shard()?,
-            height: Height(row.number()?),
-            time: Time(row.number()?),
+            shard,
+            height,
+            time: if time.distance(calendar::now()) <= 2 * CLOCK_TOLERANCE { time } else { steady_time },
+            steady_time,
             epoch: Epoch(row.number()?),
             directory_version: row.number()?,
             counts: codec::decode(&row.bytes()?)?,

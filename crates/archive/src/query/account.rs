@@ -6,7 +6,7 @@ use super::transfers::COLUMNS;
 use super::{Archive, ArchivedTransfer, Cursor, Freshness, Page};
 use crate::Error;
 use crate::progress::{Coverage, Progress};
-use crate::sql::{Connection, Row, values};
+use crate::sql::{Connection, Row, Value, values};
 use client::ReadToken;
 use protocol::{Address, Amount, ShardId, Time};
 
@@ -154,10 +154,22 @@ impl Account<'_> {
         Ok(())
     }
 
+    /// Where `time` divides the account's movements: at the last that is dated before it, or else at the start. So one
+    /// that clocks ahead have dated goes with the next that is dated rightly. This reads back through all later ones.
+    pub fn last_before(&mut self, time: Time) -> Result<Cursor, Error> {
+        let query = "SELECT time, generation, height, step FROM movements
+                     WHERE account = $1 AND generation <= $2 AND time < $3
+                     ORDER BY generation DESC, height DESC, step DESC LIMIT 1";
+        let parameters = values![self.address, self.owners.latest.generation, Cursor::before(time).time()];
+        self.sql.query(query, &parameters)?.pop().map_or(Ok(Cursor::START), |mut row| Cursor::from_row(&mut row))
+    }
+
     pub fn movements(&mut self, walk: Walk, limit: u32) -> Result<Vec<Movement>, Error> {
         let (cursor, beyond, order) = match walk {
-            Walk::After(cursor) => (cursor, ">", "ASC"),
-            Walk::Before(cursor) => (cursor, "<", "DESC"),
+            Walk::After(cursor) if cursor.has_position() => (cursor, ">", "ASC"),
+            Walk::After(date) => (self.last_before(date.time())?, ">", "ASC"),
+            Walk::Before(cursor) if cursor.has_position() => (cursor, "<", "DESC"),
+            Walk::Before(date) => (self.last_before(date.time())?, "<=", "DESC"),
         };
         let query = format!(
             "SELECT m.time, m.generation, m.height, m.step, m.is_credit, m.amount, m.balance,
@@ -167,11 +179,11 @@ impl Account<'_> {
              LEFT JOIN transfers t ON t.shard = m.sender
                   AND t.height = coalesce(s.height, m.height) AND t.entry = coalesce(s.entry, m.entry)
              WHERE m.account = $1 AND m.generation <= $2
-               AND (m.time, m.generation, m.height, m.step) {beyond} ($4, $5, $6, $7)
-             ORDER BY m.time {order}, m.generation {order}, m.height {order}, m.step {order} LIMIT $3"
+               AND (m.generation, m.height, m.step) {beyond} ($4, $5, $6)
+             ORDER BY m.generation {order}, m.height {order}, m.step {order} LIMIT $3"
         );
         let mut parameters = values![self.address, self.owners.latest.generation, limit];
-        parameters.extend(cursor.values());
+        parameters.extend(cursor.position().map(Value::from));
         self.sql.query(&query, &parameters)?.into_iter().map(|row| self.movement(row)).collect()
     }
 

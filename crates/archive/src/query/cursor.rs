@@ -3,8 +3,9 @@ use crate::sql::{Row, Value};
 use protocol::Time;
 use std::fmt;
 
-/// A place in a list: a block time, and what tells apart the items of that time. It comes from the ledger and not from
-/// the database, so it is as good in any other archive of the network, or after a restore.
+/// A place in a list: a block time, and a position in the ledger. It comes from the ledger and not from the database, so
+/// it is as good in any other archive of the network, or after a restore. Block time can go back (L6), so an account's
+/// movements are ordered by their positions alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cursor([u64; 4]);
 
@@ -22,6 +23,17 @@ impl Cursor {
 
     pub fn time(&self) -> Time {
         Time(self.0[0])
+    }
+
+    /// False for one that names only a time.
+    pub(crate) fn has_position(&self) -> bool {
+        self.position() != [0; 3] || *self == Self::START
+    }
+
+    /// Of a movement: its generation, height and step.
+    pub(crate) fn position(&self) -> [u64; 3] {
+        let [_, position @ ..] = self.0;
+        position
     }
 
     pub(crate) fn from_row(row: &mut Row) -> Result<Self, Error> {

@@ -22,8 +22,10 @@ pub struct Statement {
     /// The day's end, or as much of it as there is so far.
     end: Time,
     last_line: &'static str,
-    /// Of the last movement that was listed. None before the first piece.
-    cursor: Option<Cursor>,
+    /// The movements after the first of these are still to be listed, up to and with the second.
+    cursor: Cursor,
+    last: Cursor,
+    begun: bool,
     /// None if the archive has never seen the account's balance change, and so does not know it.
     balance: Option<Amount>,
     debits: u128,
@@ -37,9 +39,9 @@ impl Archive {
         self.account(address, |account| {
             account.require(token)?;
             let (owner, now) = (account.owner(), calendar::now());
-            let is_over = owner.time >= day.end;
+            let is_over = owner.time.min(now) >= day.end;
             owner.require(is_over || (now < day.end && now.since(owner.time) <= BEHIND_AFTER))?;
-            let end = if is_over { day.end } else { Time(owner.time.0 + 1) };
+            let end = if is_over { day.end } else { Time(owner.time.0 + 1).min(day.end) };
             let start = day.start.min(end);
             Ok(Statement {
                 archive: self.clone(),
@@ -47,7 +49,9 @@ impl Archive {
                 start,
                 end,
                 last_line: if is_over { "closing" } else { "so far" },
-                cursor: None,
+                cursor: account.last_before(start)?,
+                last: account.last_before(if is_over { end } else { Time::NEVER })?,
+                begun: false,
                 balance: opening_balance(account, start..end)?,
                 debits: 0,
                 credits: 0,
@@ -75,9 +79,8 @@ impl Statement {
             return Ok(None);
         }
         let movements = self.archive.account(self.account, |account| {
-            let after = self.cursor.unwrap_or(Cursor::before(self.start));
-            let mut movements = account.movements(Walk::After(after), LINES_PER_PIECE)?;
-            movements.retain(|movement| movement.time() < self.end);
+            let mut movements = account.movements(Walk::After(self.cursor), LINES_PER_PIECE)?;
+            movements.retain(|movement| movement.cursor.position() <= self.last.position());
             let mut balance = self.balance;
             for movement in &movements {
                 if let Origin::Awaited(shard) = movement.origin {
@@ -93,7 +96,7 @@ impl Statement {
 
         let mut text = String::new();
         let known = |balance: Option<Amount>| balance.map(|balance| balance.to_string()).unwrap_or_default();
-        if self.cursor.is_none() {
+        if !std::mem::replace(&mut self.begun, true) {
             text = format!("{HEADING}{},opening,,,{},,,,\r\n", calendar::show(self.start), known(self.balance));
         }
         movements.iter().for_each(|movement| self.list(movement, &mut text));
@@ -108,7 +111,7 @@ impl Statement {
 
     fn list(&mut self, movement: &Movement, text: &mut String) {
         let Movement { direction, amount, balance, .. } = *movement;
-        (self.cursor, self.balance) = (Some(movement.cursor), Some(balance));
+        (self.cursor, self.balance) = (movement.cursor, Some(balance));
         let (total, amounts) = match direction {
             Direction::Debit => (&mut self.debits, format!("{amount},")),
             Direction::Credit => (&mut self.credits, format!(",{amount}")),

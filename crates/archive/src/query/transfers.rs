@@ -1,8 +1,8 @@
 //! Transfers by id and by reference, whatever their outcome, and their receipts.
 
 use super::{Archive, Cursor, Freshness, Page};
-use crate::Error;
 use crate::sql::{Row, values};
+use crate::{Error, Progress, calendar};
 use client::ReadToken;
 use protocol::merkle::Log;
 use protocol::{
@@ -60,6 +60,11 @@ impl Archive {
             let slowest = coverage.slowest();
             coverage.require_transfers(token)?;
             slowest.require(slowest.time > until)?;
+            if let Absence::Expired(_) = absence {
+                // Block time alone may yet come back to when the transfer is live (L6).
+                let has_passed = |shard: &Progress| shard.steady_time.min(calendar::now()) > until;
+                coverage.shards.iter().try_for_each(|shard| shard.require(has_passed(shard)))?;
+            }
             coverage.require_whole(from..Time(until.0.saturating_add(1)), |_| true)?;
             Ok(None)
         })

@@ -1,5 +1,6 @@
 //! The two ways in which a shard's rows stop following its blocks: some blocks are lost, or the shard retires.
 
+use super::rows::date_of;
 use super::{Scribe, advance, checkpoint_rows, lock, replace_checkpoint};
 use crate::progress::Progress;
 use crate::sql::{Connection, Durability, values};
@@ -19,11 +20,14 @@ impl Scribe {
     /// Goes on from a verified later state, and records that the blocks up to it are lost.
     ///
     /// It fails as behind if the shard holds a bucket whose last owner its directory does not name yet. Readers could
-    /// not follow that bucket across the gap, and a state from a moment later will do.
+    /// not follow that bucket across the gap, and a state from a moment later will do. So it does if the state is
+    /// dated in the future, or the gap would last until then.
     pub fn skip_to(database: Arc<Database>, chain: Chain) -> Result<Self, Error> {
-        let (shard, time, ledger) = (chain.shard(), chain.tip().time(), chain.ledger());
+        let (shard, time, ledger) = (chain.shard(), date_of(chain.tip()), chain.ledger());
         let held = |bucket| ledger.as_ref()?.generation(bucket);
-        if Bucket::all().any(|bucket| held(bucket) > Some(chain.route(bucket).generation.next())) {
+        if time.is_in_future(calendar::now())
+            || Bucket::all().any(|bucket| held(bucket) > Some(chain.route(bucket).generation.next()))
+        {
             return Err(Error::Behind { shard, time });
         }
         let parts = checkpoint_rows(&chain);
@@ -85,7 +89,7 @@ fn record_gap(
     directory_version: u64,
     route: impl Fn(Bucket) -> Route,
 ) -> Result<(), Error> {
-    sql.insert("gaps", &[&values![from.shard, from.time, until]])?;
+    sql.insert("gaps", &[&values![from.shard, from.steady_time, until]])?;
     for (bucket, route) in Bucket::all().map(|bucket| (bucket, route(bucket))) {
         if route.generation > Generation(1) {
             let query = "INSERT INTO owners_after_gaps VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING";

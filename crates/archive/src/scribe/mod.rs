@@ -143,7 +143,7 @@ impl Scribe {
 /// Waits for any other writer of the shard.
 fn lock(sql: &mut dyn Connection, shard: ShardId) -> Result<Progress, Error> {
     let query = format!(
-        "INSERT INTO shards VALUES ($1, 0, 0, 0, 0, $2, 0)
+        "INSERT INTO shards VALUES ($1, 0, 0, 0, 0, 0, $2, 0)
          ON CONFLICT (shard) DO UPDATE SET shard = excluded.shard RETURNING {COLUMNS}"
     );
     let no_counts = codec::encode::<[StreamCounts]>(&[]);
@@ -161,9 +161,15 @@ fn advance(sql: &mut dyn Connection, from: &Progress, to: &Chain) -> Result<(), 
         sql.insert("committees", &[&values![from.shard, epoch, codec::encode(introduction)]])?;
     }
     let (tip, counts) = (to.tip(), codec::encode(&to.counts()));
-    let query = "UPDATE shards SET height = $2, time = $3, epoch = $4, directory_version = $5, counts = $6
+    let steady_time = tip.steady_time().min(tip.time());
+    let query = "UPDATE shards SET height = $2, time = $3, steady_time = $4, epoch = $5, directory_version = $6,
+                 counts = $7
                  WHERE shard = $1";
-    sql.query(query, &values![from.shard, tip.id().height, tip.time(), epoch, to.directory().version, counts]).map(drop)
+    sql.query(
+        query,
+        &values![from.shard, tip.id().height, tip.time(), steady_time, epoch, to.directory().version, counts],
+    )
+    .map(drop)
 }
 
 /// Made before the transaction begins, which other shards may be waiting for. The genesis needs none.

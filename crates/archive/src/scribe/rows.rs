@@ -6,13 +6,15 @@ use chain::{Effect, Executed};
 use protocol::merkle::Log;
 use protocol::{
     Address, Amount, Anchor, Block, CreditRoute, Entry, Generation, Hash, Header, Outcome, Record, Settlement, ShardId,
-    Transfer, codec,
+    Time, Transfer, codec,
 };
 
 pub(super) const TABLES: [&str; 7] = ["transfers", "blocks", "movements", "streams", "forwards", "owners", "subtrees"];
 
 pub(super) struct Rows {
     pub header: Header,
+    /// Of its movements.
+    date: Time,
     /// In the order of [`TABLES`].
     pub tables: [Vec<Vec<Value>>; 7],
 }
@@ -43,6 +45,11 @@ struct Change {
     balance: Amount,
 }
 
+/// Clocks that are behind (L6) must not put a movement into a day that is over.
+pub(super) fn date_of(block: &Executed) -> Time {
+    block.time().max(block.steady_time())
+}
+
 impl Rows {
     /// `history` is a log of block hashes that holds this block's.
     pub fn of(
@@ -52,7 +59,7 @@ impl Rows {
         history: &Log,
         anchor: impl FnOnce() -> Anchor,
     ) -> Self {
-        let mut rows = Self { header: block.header.clone(), tables: Default::default() };
+        let mut rows = Self { header: block.header.clone(), date: date_of(executed), tables: Default::default() };
         let Header { shard, height, .. } = block.header;
         subtrees::of_block(shard, height, history).for_each(|row| rows.add(Table::Subtrees, row));
         for effect in effects {
@@ -107,14 +114,14 @@ impl Rows {
     }
 
     fn add_movement(&mut self, change: Change, source: Source) {
-        let Header { shard, height, time, .. } = self.header;
+        let Header { shard, height, .. } = self.header;
         let Change { account, generation, is_credit, amount, balance } = change;
         let (sender, entry, position) = match source {
             Source::Entry(entry) => (shard, Some(u64::from(entry)), None),
             Source::Stream(sender, position) => (sender, None, Some(position)),
         };
         let step = self.tables[Table::Movements as usize].len() as u64;
-        let mut row = values![account, time, generation, height, step];
+        let mut row = values![account, self.date, generation, height, step];
         row.extend(values![shard, is_credit, amount, balance, sender, entry, position]);
         self.add(Table::Movements, row);
     }

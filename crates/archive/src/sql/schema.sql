@@ -11,6 +11,7 @@ CREATE TABLE shards (
     shard BIGINT NOT NULL PRIMARY KEY,
     height BIGINT NOT NULL,
     time BIGINT NOT NULL,
+    steady_time BIGINT NOT NULL,    -- the same, or its steady clock's (M3) if that is earlier
     epoch BIGINT NOT NULL,
     directory_version BIGINT NOT NULL,
     counts BYTEA NOT NULL,          -- encoded: how far its streams have come
@@ -49,7 +50,7 @@ CREATE TABLE blocks (
 -- Every change of a balance, in the order in which the account's own shard made them.
 CREATE TABLE movements (
     account BYTEA NOT NULL,
-    time BIGINT NOT NULL,
+    time BIGINT NOT NULL,           -- its block's, or the steady clock's (M3) if that is later. It may go back
     generation BIGINT NOT NULL,     -- of the account's bucket
     height BIGINT NOT NULL,
     step BIGINT NOT NULL,
@@ -60,7 +61,7 @@ CREATE TABLE movements (
     sender BIGINT NOT NULL,         -- the shard that it came from. If that is `shard` itself...
     entry BIGINT,                   -- ...this is its transfer's place in the block...
     position BIGINT,                -- ...and if not, this is its place in the stream
-    PRIMARY KEY (account, time, generation, height, step)
+    PRIMARY KEY (account, generation, height, step)
 ) /* clustered */;
 
 -- A credit does not name its transfer, so the payer's shard says which one is at each place of its streams.

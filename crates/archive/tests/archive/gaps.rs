@@ -18,7 +18,7 @@ fn amounts(page: &Page<Movement>) -> Vec<u64> {
 }
 
 fn end_day(world: &mut World) {
-    world.time += DAY;
+    world.pass(DAY);
     world.deliver();
 }
 

@@ -95,7 +95,7 @@ impl Story {
     }
 
     fn finish(mut self) -> Tally {
-        self.world.time += Duration::from_secs(86_400);
+        self.world.pass(Duration::from_secs(86_400));
         (0..40).for_each(|_| self.world.deliver());
         self.books.catch_up(&self.world, SHARDS);
         for wallet in 0..WALLETS {

@@ -20,7 +20,7 @@ fn retire(world: &mut World) {
     world.deliver();
     assert!(world.order(Action::Retire { shard: RETIRING }));
     world.deliver_until(|_, _| true, |directory| directory.is_retired(RETIRING));
-    world.time += DAY;
+    world.pass(DAY);
     world.deliver();
 }
 

@@ -84,6 +84,17 @@ impl World {
         self.logs[shard.slot()].push(block);
     }
 
+    /// Time passes for so long, and then until the ledger shards' steady clocks (M3) have followed.
+    pub fn pass(&mut self, span: Duration) {
+        self.time += span;
+        let is_steady = |chain: &Chain| chain.tip().steady_time() == chain.tip().time();
+        SHARDS.into_iter().for_each(|shard| self.block(shard, []));
+        while !self.chains[1..].iter().all(is_steady) {
+            self.time += Duration::from_secs(4);
+            SHARDS.into_iter().for_each(|shard| self.block(shard, []));
+        }
+    }
+
     /// G4: buckets go only to shards that are known to be well.
     fn reports(&self) -> Vec<Entry> {
         let report = |shard, seat| {

@@ -102,6 +102,7 @@ fn a_restarted_leader_proposes_no_more_in_its_view() {
 fn a_leader_whose_disk_is_nearly_full_steps_down_but_seven_do_not_take_turns_for_ever() {
     let mut shard = Shard::honest();
     shard.flood(0, [Input::DiskLow(true)]);
+    assert!(shard.status(0).refuses_transfers && !shard.status(1).refuses_transfers);
     shard.wait(Duration::from_millis(200));
     assert_eq!(shard.status(2).leadership.view, View(1));
 

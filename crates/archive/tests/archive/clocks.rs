@@ -1,0 +1,82 @@
+//! L6: block time that jumps and comes back leaves every answer true.
+
+use crate::world::*;
+use client::ReadToken;
+use protocol::{Entry, ShardId, Time, fixtures};
+use ridgeline_archive::{Absence, Cursor, Error};
+use std::time::Duration;
+
+const YEAR: Duration = Duration::from_secs(365 * 86_400);
+
+impl World {
+    /// All clocks show `time` for that while, and then go on from where they were.
+    fn at<T>(&mut self, time: Time, meanwhile: impl FnOnce(&mut Self) -> T) -> T {
+        let true_time = std::mem::replace(&mut self.time, time);
+        let result = meanwhile(self);
+        self.time = true_time;
+        result
+    }
+}
+
+#[test]
+fn the_feed_and_statements_keep_the_order_in_which_a_balance_changed() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let [payer, shop, _] = SHARDS.map(|shard| world.wallet_in(shard));
+    let (mut fed, mut cursor) = (Vec::new(), Cursor::START);
+    let now = world.time;
+    // Each fare is paid at the true time, and its credit lands under the clocks given.
+    for (amount, landing) in [(1, now), (2, now + YEAR), (3, now), (4, now - YEAR), (5, now)] {
+        world.pay(payer, shop, amount, "");
+        world.at(landing, |world| world.block(SHARDS[1], world.slice(SHARDS[0], SHARDS[1])));
+        books.catch_up(&world, SHARDS);
+        let page = books.archive.feed(fixtures::address(shop), cursor, 9).unwrap();
+        fed.extend(page.items.iter().map(|movement| movement.amount.0));
+        cursor = page.next.unwrap();
+    }
+    assert_eq!(fed, [1, 2, 3, 4, 5]);
+    assert!(books.history(shop, &ReadToken::default()).unwrap().iter().map(|it| it.amount.0).eq(fed));
+
+    world.pass(2 * DAY);
+    books.catch_up(&world, SHARDS);
+    let first_day = books.money(shop, FIRST_DAY).unwrap();
+    assert_eq!((first_day.len(), &*first_day[0], &*first_day[6]), (7, "opening,,,1000", "closing,0,15,1015"));
+    assert_eq!(books.money(shop, SECOND_DAY).unwrap(), ["opening,,,1015", "closing,0,0,1015"]);
+}
+
+#[test]
+fn blocks_from_clocks_that_were_ahead_neither_end_a_day_nor_show_that_a_transfer_will_never_run() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let payer = world.wallet_in(ShardId(0));
+    let late = world.transfer(payer, payer, 5, "");
+    let look = |books: &Books, absence| books.archive.transfer(late.transfer.id(), absence, &ReadToken::default());
+    world.deliver();
+    world.at(world.time + YEAR, World::deliver);
+    books.catch_up(&world, SHARDS);
+
+    for absence in [Absence::Expired(late.transfer.expiry), Absence::AsOf(world.time + DAY)] {
+        assert!(matches!(look(&books, absence), Err(Error::Behind { .. })));
+    }
+    assert!(matches!(books.statement(payer, FIRST_DAY), Err(Error::Behind { .. })));
+
+    world.block(ShardId(0), [Entry::Transfer(late.clone())]);
+    books.catch_up(&world, SHARDS);
+    assert!(look(&books, Absence::Expired(late.transfer.expiry)).unwrap().is_some());
+}
+
+#[test]
+fn movements_keep_their_order_when_an_account_moves_to_a_shard_whose_clocks_are_behind() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let rider = world.wallet_in(SHARDS[0]);
+    world.deliver();
+    world.at(world.time + Duration::from_secs(4), |world| world.pay(rider, rider, 1, ""));
+    world.move_to(rider, SHARDS[1]);
+    world.pay(rider, rider, 2, "");
+    books.catch_up(&world, SHARDS);
+
+    let history = books.history(rider, &ReadToken::default()).unwrap();
+    assert!(history[0].time() > history[3].time());
+    assert!(history.iter().map(|movement| movement.amount.0).eq([1, 1, 2, 2]));
+}
