@@ -7,6 +7,7 @@ use crate::record::Attempt;
 use client::ReadToken;
 use protocol::{Committees, DEFAULT_LIFETIME, Epoch, GRACE, Hash, Outcome, Seat, ShardId, Zip215};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 #[test]
 fn a_true_record_passes_and_all_of_it_is_looked_at() {
@@ -33,6 +34,25 @@ fn colluding_on_a_true_story_changes_nothing() {
     let hashes = story.hashes.clone();
     story.collude();
     assert_eq!(story.hashes, hashes);
+    assert_passes(&story);
+}
+
+/// M3, L6.
+#[test]
+fn a_transfer_that_ran_under_clocks_a_year_ahead_may_be_proven_by_a_later_block() {
+    let mut story = Story::new(2);
+    let ([payer, payee], true_time) = (story.wallets(EAST), story.time);
+    story.time += Duration::from_secs(365 * 86_400);
+    let fare = story.pay(payer, payee, 5);
+    let paid_at = story.chain(EAST).tip().id().height;
+    story.time = true_time;
+    for _ in 0..20 {
+        story.time += Duration::from_secs(4);
+        story.block(EAST, []);
+    }
+    assert!(story.chain(EAST).first_remembered() > paid_at);
+    story.resend(fare);
+    story.close();
     assert_passes(&story);
 }
 
