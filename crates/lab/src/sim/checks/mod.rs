@@ -12,6 +12,7 @@ mod money;
 mod own_log;
 mod reads;
 mod receipts;
+pub mod retirements;
 mod slander;
 mod truth;
 
@@ -106,6 +107,7 @@ impl Checks {
             ("receipts", Box::new(receipts::Receipts)),
             ("reads", Box::<reads::Reads>::default()),
             ("commands", Box::<commands::Commands>::default()),
+            ("retirements", Box::<retirements::Retirements>::default()),
             ("slander", Box::<slander::Slander>::default()),
             ("durability", Box::<durability::Durability>::default()),
             ("equivocation", Box::<equivocation::Equivocation>::default()),

@@ -2,6 +2,7 @@
 
 use super::story::{fair_weather, governed, holds, play};
 use crate::sim::checks::Seen;
+use crate::sim::checks::retirements::check_notice;
 use crate::sim::mix::{Mix, Traitor, ms};
 use crate::sim::network::{Class, Parties};
 use crate::sim::recovery::Phase;
@@ -359,5 +360,21 @@ fn a_parcel_with_too_much_money_is_caught() {
 fn a_parcel_that_forgets_a_transfer_is_caught() {
     is_refused_after_a_move("where the books have", |entry| {
         with_parcel(entry, |parcel| if let Parcel::Memory(memory) = parcel { memory.pop().is_some() } else { false })
+    });
+}
+
+#[test]
+fn a_retirement_notice_that_leaves_a_block_out_or_has_another_root_is_caught() {
+    holds(governed(2, 0, ms(12_000)), |world| {
+        world.in_turn(1, |_, _| Action::Retire { shard: ShardId(0) });
+        world.agenda.after(ms(11_000), |world| {
+            let (truth, notice) = (&world.checks.truth, *world.directory().retirement(ShardId(0)).unwrap());
+            let height = Height(notice.history.height.0 - 1);
+            let shorter = protocol::merkle::Frontier::from_iter(truth.log(ShardId(0))[..=height.0 as usize].to_vec());
+            for height in [height, notice.history.height] {
+                let history = protocol::HistoryRoot { height, root: shorter.root() };
+                assert!(check_notice(&protocol::Retirement { history, ..notice }, truth).is_err());
+            }
+        });
     });
 }
