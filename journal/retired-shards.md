@@ -24,6 +24,8 @@ Weighed on paper.
 A shard that ends up empty has passed on all the money that it ever took in. So the last block that passed money on is also
 the last that touched any. Both events are rare, so a fare pays only for 41 more bytes in each block's hash of its bookkeeping.
 
+The simulator's invariant `retirements` holds every notice to this, by books that it keeps without the ledger's code.
+
 ## Old receipts
 
 A gate's receipt was made before the notice, and cannot name it. So somebody has to supply the path from its header to the
