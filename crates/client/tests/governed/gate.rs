@@ -47,6 +47,8 @@ pub struct Gate {
     /// Who taps, in turn, and how often.
     pub traffic: Option<(Vec<u64>, Duration)>,
     pub reads_after_paying: bool,
+    /// How many requests it has sent, and how many bytes of replies it has had.
+    pub exchanged: (usize, usize),
     links: BTreeSet<PublicKey>,
     errands: BTreeMap<OpId, Errand>,
     done: BTreeMap<OpId, Done>,
@@ -61,7 +63,11 @@ impl Gate {
     pub fn new(genesis: &Genesis, verifier: Arc<dyn Verifier>) -> Self {
         let (token, fares, traffic, links, errands, done, earned) = Default::default();
         let session = Session::new(genesis, patient(), verifier);
-        Self { session, token, fares, traffic, reads_after_paying: true, links, errands, done, earned }
+        Self { session, token, fares, traffic, reads_after_paying: true, exchanged: (0, 0), links, errands, done, earned }
+    }
+
+    pub fn take_exchanged(&mut self) -> (usize, usize) {
+        std::mem::take(&mut self.exchanged)
     }
 
     /// Of the fares tapped since then, answered or not.
@@ -225,7 +231,10 @@ impl Network {
                     self.redial(member.key);
                 }
                 Output::Disconnect(key) => drop(self.gate.links.remove(&key)),
-                Output::Send(key, request) => self.give(key, Input::Request(GATE, request), millis(1)),
+                Output::Send(key, request) => {
+                    self.gate.exchanged.0 += 1;
+                    self.give(key, Input::Request(GATE, request), millis(1));
+                }
                 Output::Done(op, done) => self.on_done(op, done),
             }
         }

@@ -3,6 +3,7 @@
 mod checkpoints;
 mod commands;
 mod gate;
+mod long_life;
 mod moves;
 mod network;
 mod policy;

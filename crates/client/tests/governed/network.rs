@@ -106,6 +106,10 @@ pub struct Network {
     agenda: BTreeMap<(Moment, u64), Happening>,
     scheduled: u64,
     moment: Moment,
+    /// How far the calendar has leapt ahead of the stopwatches.
+    leapt: Duration,
+    /// Whether validators' events go unprinted.
+    pub is_quiet: bool,
     meddler: Meddler,
     pub gate: Gate,
 }
@@ -133,6 +137,8 @@ impl Network {
             agenda: BTreeMap::new(),
             scheduled: 0,
             moment: Moment(0),
+            leapt: Duration::ZERO,
+            is_quiet: false,
             meddler: Box::new(|_, _, _| true),
         };
         for shard in genesis.directory.shards() {
@@ -241,7 +247,12 @@ impl Network {
     }
 
     pub fn now(&self) -> Now {
-        Now { moment: self.moment, time: fixtures::START + self.moment.since(Moment(0)) }
+        Now { moment: self.moment, time: fixtures::START + self.moment.since(Moment(0)) + self.leapt }
+    }
+
+    /// Every calendar moves on at once, and nothing happens meanwhile.
+    pub fn leap(&mut self, span: Duration) {
+        self.leapt += span;
     }
 
     pub fn wait(&mut self, span: Duration) {
@@ -275,6 +286,7 @@ impl Network {
                 Happening::Input(key, life, input) => (key, life, *input, Vec::new()),
                 Happening::Written(key, life, write, records) => (key, life, Input::Synced(write), records),
                 Happening::Reply(from, reply) => {
+                    self.gate.exchanged.1 += protocol::codec::encoded_len(&reply);
                     self.gate.session.handle_reply(from, *reply, now);
                     continue;
                 }
@@ -323,6 +335,7 @@ impl Network {
                     machine.retired = true;
                     return self.kill([key]);
                 }
+                Output::Event(_) if self.is_quiet => {}
                 Output::Event(event) => println!("{:?} {key:?}: {event}", now.moment.since(Moment(0))),
             }
         }
