@@ -126,7 +126,7 @@ pub fn lookup(args: LookupArgs, terminal: &Terminal) -> Result<Code> {
             return Ok(Code::NotFound);
         };
         let (receipt, committees) = archive.receipt(&archived)?;
-        args.receipt.iter().try_for_each(|path| save_new(path, &SavedReceipt::new(&receipt, &committees)))?;
+        args.receipt.iter().try_for_each(|path| save_new(path, &SavedReceipt::whole(&receipt, &committees)))?;
         Ok(crate::receipt::show(&receipt, gate.genesis(), terminal))
     })
 }

@@ -6,9 +6,9 @@ use crate::terminal::{Code, Terminal, grouped};
 use crate::{NetworkDir, seconds};
 use anyhow::{Context, Result};
 use archive::Archive;
-use client::{Options, SavedReceipt, Summary};
+use client::{BadReceipt, Checkpoint, Options, SavedReceipt, Summary};
 use fleet::Network;
-use protocol::{Anchor, Genesis, Invalid, Outcome, Receipt, SEATS, Strength, Verified};
+use protocol::{Anchor, Committees, Genesis, Invalid, Outcome, Receipt, SEATS, Strength, Verified, codec};
 use serde_json::json;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -18,6 +18,9 @@ use std::time::Duration;
 /// It needs only the network's genesis.json. It exits as `pay` would have: 0 for paid, 3 for declined, 4 for expired;
 /// and with 5 if the receipt proves nothing. Offline, it cannot know that a shard has retired, and believes whoever has
 /// gathered that shard's keys since. So check a stranger's receipt with --online.
+///
+/// Once a shard has replaced more than twelve validators, its receipts leave the oldest changes out. It then takes those
+/// from the checkpoint in the network's folder, and exits with 6 if they are not there.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  ridgeline verify fare.json\n  ridgeline verify fare.json --online")]
 pub struct Args {
@@ -46,13 +49,12 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open(&args.network.dir)?;
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
     let saved = serde_json::from_slice::<SavedReceipt>(&bytes).map_err(|why| format!("it is not a receipt: {why}"));
-    let verified = saved.and_then(|saved| saved.verify(network.genesis()).map_err(|why| why.to_string()));
-    let verdict = match verified {
+    let verdict = match saved.map_err(Doubt::Invalid).and_then(|saved| verify_offline(&saved, &network)) {
         Ok(receipt) if args.online => {
             let archive = Archive::new(args.database.location(&network), network.genesis().clone());
             check_retirement(&receipt.anchor, &network, &archive, args.timeout).map(|()| receipt)
         }
-        offline => offline.map_err(Doubt::Invalid),
+        offline => offline,
     };
     let (outcome, code, summary, why) = match verdict {
         Ok(receipt) => return Ok(show(&receipt, network.genesis(), terminal)),
@@ -62,6 +64,20 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let text = format!("{outcome}: {} {summary}: {why}", args.file.display());
     terminal.result(json!({ "outcome": outcome, "reason": why }), text);
     Ok(code)
+}
+
+/// By the genesis, and by whatever verifies of the checkpoint, if there is one.
+fn verify_offline(saved: &SavedReceipt, network: &Network) -> Result<Verified<Receipt>, Doubt> {
+    let (genesis, path) = (network.genesis(), network.checkpoint_file());
+    let checkpoint = std::fs::read(&path).ok().and_then(|bytes| codec::decode::<Checkpoint>(&bytes).ok());
+    let mut committees = checkpoint.map_or_else(|| Committees::new(genesis), |it| it.committees(genesis));
+    saved.verify_knowing(genesis.network, &mut committees).map_err(|why| match why {
+        BadReceipt::NeedsCheckpoint(..) => Doubt::Unknown(format!(
+            "{why}. Copy the payer's checkpoint to {}, or get a whole receipt with `ridgeline lookup --receipt`",
+            path.display()
+        )),
+        _ => Doubt::Invalid(why.to_string()),
+    })
 }
 
 /// M5: a retired shard's header counts only if it is in the history that governance has recorded.

@@ -10,7 +10,7 @@ mod shell;
 mod token;
 
 pub use operation::{CommandError, Done, Governed, OpId, Operation, Payment, Question, Read, Subject, Unknown};
-pub use saved::{BadReceipt, SavedReceipt, Summary};
+pub use saved::{BadReceipt, MAX_INTRODUCTION_BYTES, SavedReceipt, Summary};
 pub use session::{Checkpoint, Counters, Options, Output, Session};
 pub use shell::{Client, Connector, Lane};
 pub use token::{BadToken, ReadToken};

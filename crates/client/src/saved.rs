@@ -1,4 +1,8 @@
-//! M5: a receipt as a file, which anyone can verify offline from the genesis alone.
+//! M5: a receipt as a file, which anyone can verify offline.
+//!
+//! It carries the introductions that lead from the genesis to the keys that signed it, one for each change of keys in its
+//! shard. When those become too many, it carries only the newest. The rest are the same for every receipt of the shard,
+//! and any client's [`Checkpoint`](crate::Checkpoint) has them.
 
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use protocol::codec::{self, VERSION};
@@ -7,6 +11,9 @@ use protocol::{
     Strength, Time, TransferId, Verified, View, Zip215,
 };
 use serde::{Deserialize, Serialize};
+
+/// Enough for twelve changes of keys.
+pub const MAX_INTRODUCTION_BYTES: usize = 16 << 10;
 
 /// Nothing in it is to be believed until [`verify`](Self::verify) has passed. Unknown fields are refused, since a
 /// reader might take them for proven.
@@ -17,6 +24,9 @@ pub struct SavedReceipt {
     pub summary: Summary,
     /// Base64 of the canonical bytes of the receipt, followed by the introductions that lead to its committee.
     pub proof: String,
+    /// If older introductions are left out, the epoch of the last of them. A verifier must know that one already.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub needs_epoch: Option<Epoch>,
 }
 
 #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -92,16 +102,33 @@ pub enum BadReceipt {
     Invalid(#[from] Invalid),
     #[error("the receipt's summary has been altered: it is not what its proof shows")]
     Altered,
+    /// It may be good or forged.
+    #[error("the receipt leaves out the committees of shard {0} up to epoch {1}, which are not known here")]
+    NeedsCheckpoint(ShardId, Epoch),
 }
 
 impl SavedReceipt {
     /// `committees` must be those by which it was verified, or a later state of them.
     pub fn new(receipt: &Verified<Receipt>, committees: &Committees) -> Self {
+        Self::within(MAX_INTRODUCTION_BYTES, receipt, committees)
+    }
+
+    /// One that verifies from the genesis alone, however large that makes it.
+    pub fn whole(receipt: &Verified<Receipt>, committees: &Committees) -> Self {
+        Self::within(usize::MAX, receipt, committees)
+    }
+
+    /// With as many of the newest introductions as fit in `room` bytes.
+    pub fn within(mut room: usize, receipt: &Verified<Receipt>, committees: &Committees) -> Self {
         let header = &receipt.anchor.certified.header;
         let needed = committees.lineage(header.shard).map_or(&[][..], |lineage| lineage.path_to(header.epoch));
-        let proof = ReceiptProof { receipt: (**receipt).clone(), introductions: needed.to_vec() };
+        let overflows =
+            |introduction| room.checked_sub(codec::encoded_len(introduction)).map(|rest| room = rest).is_none();
+        let (left_out, carried) = needed.split_at(needed.iter().rposition(overflows).map_or(0, |last| last + 1));
+        let needs_epoch = left_out.last().map(|introduction| introduction.committee().epoch);
+        let proof = ReceiptProof { receipt: (**receipt).clone(), introductions: carried.to_vec() };
         let proof = BASE64.encode(codec::encode(&proof));
-        Self { version: VERSION, summary: Summary::of(receipt), proof }
+        Self { version: VERSION, summary: Summary::of(receipt), proof, needs_epoch }
     }
 
     /// Checks the proof, and that the summary says exactly what is proven.
@@ -109,8 +136,8 @@ impl SavedReceipt {
         self.verify_knowing(genesis.network, &mut Committees::new(genesis))
     }
 
-    /// As [`verify`](Self::verify), for someone who knows more than the genesis: where an epoch is known to have
-    /// ended, nothing above it is accepted from the retired keys. `committees` learns the receipt's successions.
+    /// As [`verify`](Self::verify), for someone who knows more than the genesis: where keys are known to have
+    /// been replaced, nothing above their last block is accepted. `committees` learns the receipt's successions.
     pub fn verify_knowing(
         &self,
         network: NetworkId,
@@ -124,6 +151,11 @@ impl SavedReceipt {
             codec::decode(&bytes).map_err(|error| BadReceipt::Malformed(error.to_string()))?;
         if receipt.transfer.network != network {
             return Err(Invalid::WrongNetwork.into());
+        }
+        let shard = receipt.anchor.certified.header.shard;
+        let known = committees.lineage(shard).map(|lineage| lineage.latest().epoch);
+        if let Some(needed) = self.needs_epoch.filter(|&needed| Some(needed) > known) {
+            return Err(BadReceipt::NeedsCheckpoint(shard, needed));
         }
         for introduction in &introductions {
             committees.admit(introduction, &Zip215)?;

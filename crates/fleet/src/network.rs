@@ -117,13 +117,22 @@ impl Network {
 
     /// Its clients keep their checkpoint in `folder`.
     pub fn connector_in(&self, folder: &Path) -> Result<Connector> {
-        let checkpoint_file = Some(folder.join(format!("checkpoint-{:.8}", self.genesis.network)));
+        let checkpoint_file = Some(self.checkpoint_in(folder));
         Ok(Connector {
             genesis: self.genesis.clone(),
             access_key: self.access_key()?,
             checkpoint_file,
             contacts: self.contacts()?,
         })
+    }
+
+    /// Where commands keep their checkpoint.
+    pub fn checkpoint_file(&self) -> PathBuf {
+        self.checkpoint_in(&self.client_folder())
+    }
+
+    fn checkpoint_in(&self, folder: &Path) -> PathBuf {
+        folder.join(format!("checkpoint-{:.8}", self.genesis.network))
     }
 
     fn contacts(&self) -> Result<Vec<Member>> {

@@ -184,7 +184,7 @@ impl Sending<'_> {
         let (id, absence, token) = (self.transfer.id(), Absence::Expired(self.transfer.expiry), self.gate.token()?);
         if let Some(archived) = patiently(patience, || archive.transfer(id, absence, &token))? {
             let (receipt, committees) = archive.receipt(&archived)?;
-            return Ok(self.settled(&receipt, Ok(SavedReceipt::new(&receipt, &committees))));
+            return Ok(self.settled(&receipt, Ok(SavedReceipt::whole(&receipt, &committees))));
         }
         let text = "never executed: no shard has run this transfer, and none can any more. No money moved, so you may pay \
                     again.\nThat is the archive's word: there is no receipt.";

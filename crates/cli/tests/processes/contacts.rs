@@ -3,6 +3,7 @@
 use crate::admin::{self, admin};
 use crate::rig::{Rig, eventually, seats_of};
 use crate::service::{Service, gateway};
+use client::SavedReceipt;
 use fleet::Derived::{Merchant, Wallet};
 use protocol::{PublicKey, ShardId};
 use std::fs;
@@ -50,6 +51,13 @@ fn commands_gateways_and_archives_start_from_their_checkpoints_or_from_contacts(
         let id = rig.pay(&[rig.fare(Wallet(2), Merchant(2), 1)])[0].receipt().unwrap().settlement.id;
         shell.command(&format!("lookup {id} --dir back --timeout 2")).output().unwrap().status.success()
     });
+
+    // As if the shard had replaced more validators than a saved receipt has room for.
+    let receipt = rig.pay(&[rig.fare(Wallet(2), Merchant(2), 1)])[0].receipt().unwrap().clone();
+    let saved = SavedReceipt::within(3000, &receipt, &rig.block_on(rig.client.committees()).unwrap());
+    shell.write("short.json", &serde_json::to_string(&saved).unwrap());
+    shell.says("verify short.json --dir newcomer", 6, "Copy the payer's checkpoint");
+    assert_eq!(shell.json("verify short.json", 0)["outcome"], "paid");
 
     let balance = |timeout| format!("balance w0 --dir newcomer --timeout {timeout}");
     shell.says(&balance(1), 6, "ridgeline contacts");

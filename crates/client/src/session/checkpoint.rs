@@ -3,7 +3,7 @@
 
 use super::Session;
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Directory, Epoch, Introduction, Invalid, Moment, Reading, ShardId};
+use protocol::{Committees, Directory, Epoch, Genesis, Introduction, Invalid, Moment, Reading, ShardId, Zip215};
 use std::sync::Arc;
 
 /// It is all proofs that lead back to the genesis, so it may come from anywhere.
@@ -13,6 +13,15 @@ pub struct Checkpoint {
     pub introductions: Vec<Introduction>,
     /// With a reading whose roots hold its hash. None if the directory of the genesis is the newest that is known.
     pub directory: Option<(Directory, Reading)>,
+}
+
+impl Checkpoint {
+    /// The committees that it proves, up to its first flaw.
+    pub fn committees(&self, genesis: &Genesis) -> Committees {
+        let mut committees = Committees::new(genesis);
+        let _ = self.introductions.iter().try_for_each(|introduction| committees.admit(introduction, &Zip215));
+        committees
+    }
 }
 
 impl Session {

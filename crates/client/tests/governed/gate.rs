@@ -63,7 +63,18 @@ impl Gate {
     pub fn new(genesis: &Genesis, verifier: Arc<dyn Verifier>) -> Self {
         let (token, fares, traffic, links, errands, done, earned) = Default::default();
         let session = Session::new(genesis, patient(), verifier);
-        Self { session, token, fares, traffic, reads_after_paying: true, exchanged: (0, 0), links, errands, done, earned }
+        Self {
+            session,
+            token,
+            fares,
+            traffic,
+            reads_after_paying: true,
+            exchanged: (0, 0),
+            links,
+            errands,
+            done,
+            earned,
+        }
     }
 
     pub fn take_exchanged(&mut self) -> (usize, usize) {

@@ -139,7 +139,9 @@ impl Life {
             assert!(tries < 1000, "no rejoin becomes final in {waiting:?}");
             waiting.iter().for_each(|committee| self.network.rejoin_needlessly(committee.shard(), committee.key(seat)));
             self.network.wait(millis(20));
-            waiting.retain(|committee| self.network.foremost(committee.shard()).chain().committee().epoch == committee.epoch);
+            waiting.retain(|committee| {
+                self.network.foremost(committee.shard()).chain().committee().epoch == committee.epoch
+            });
             if waiting.is_empty() {
                 break;
             }
@@ -148,7 +150,8 @@ impl Life {
 
     fn wait_until_all_are_heard(&mut self) {
         let shards = self.shards();
-        self.network.until("governance has heard from all", |it| shards.iter().all(|&shard| it.state().is_beating(shard)));
+        self.network
+            .until("governance has heard from all", |it| shards.iter().all(|&shard| it.state().is_beating(shard)));
     }
 
     fn lose_a_disk(&mut self, week: usize) {
@@ -266,7 +269,10 @@ impl Network {
     pub fn read(&mut self, account: u64) -> ridgeline_client::Read {
         use ridgeline_client::*;
         match self.perform(Operation::Read(Subject::Account(address(account)), self.gate.token.clone())) {
-            Done::Read(Ok(read)) => { self.gate.token.merge(&read.token); *read }
+            Done::Read(Ok(read)) => {
+                self.gate.token.merge(&read.token);
+                *read
+            }
             other => panic!("{other:?}"),
         }
     }

@@ -3,6 +3,7 @@
 use crate::following::show_successions;
 use crate::forge::*;
 use crate::stage::Stage;
+use protocol::wire::Reply;
 use protocol::*;
 use ridgeline_client::*;
 use serde_json::Value;
@@ -64,4 +65,31 @@ fn a_verifier_that_knows_where_the_epoch_ended_accepts_nothing_above_it() {
     committees.extend(&succession(&committee_in(2), 4), &Zip215).unwrap();
     let verdict = saved().1.verify_knowing(fixtures::NETWORK, &mut committees);
     assert_eq!(verdict, Err(Invalid::OutsideEpoch(Height(4)).into()));
+}
+
+#[test]
+fn a_receipt_after_many_changes_of_keys_stays_small_and_needs_a_checkpoint_that_is_not_too_old() {
+    let knowing = |changes: u64| {
+        let mut committees = Committees::new(&genesis());
+        (1..=changes).for_each(|epoch| committees.extend(&succession(&committee_in(epoch), 1), &Zip215).unwrap());
+        committees
+    };
+    let receipt_after = |changes| {
+        let Reply::Settled { anchor, mut settlements } = Settled::paying(&[fare(0)]).in_epoch(changes).fast() else {
+            unreachable!()
+        };
+        let (settlement, proof) = settlements.remove(0);
+        let receipt = Receipt { transfer: fare(0).transfer, settlement, proof, anchor: *anchor };
+        receipt.verify(&knowing(changes), &Zip215).unwrap()
+    };
+    let (young, old) = (receipt_after(12), receipt_after(100));
+    let (fits, cut) = (SavedReceipt::new(&young, &knowing(12)), SavedReceipt::new(&old, &knowing(100)));
+    assert_eq!((fits.verify(&genesis()), cut.proof.len()), (Ok(young), fits.proof.len()));
+    assert_eq!(SavedReceipt::whole(&old, &knowing(100)).verify(&genesis()), Ok(old.clone()));
+
+    let verdict = |saved: &SavedReceipt, changes| saved.verify_knowing(fixtures::NETWORK, &mut knowing(changes));
+    assert_eq!(verdict(&cut, 87), Err(BadReceipt::NeedsCheckpoint(A, Epoch(88))));
+    assert_eq!(verdict(&cut, 88), Ok(old));
+    // What it says that it needs is only advice.
+    assert_eq!(verdict(&SavedReceipt { needs_epoch: None, ..cut }, 87), Err(Invalid::WrongCommittee.into()));
 }
