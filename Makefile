@@ -1,6 +1,6 @@
 # Needs Linux, the Rust toolchain, a C compiler and make; and for the SDK and the console, Node.js. See README.md.
 
-.PHONY: build console demo test test-web lint model independent campaign soak fuzz fuzz-gateway licences components test-deploy clean
+.PHONY: build console demo test test-web lint model independent campaign long-life soak fuzz fuzz-gateway licences components test-deploy clean
 
 build:
 	cargo build --release --locked
@@ -61,6 +61,10 @@ test-deploy:
 SEEDS ?= 0..200000
 campaign:
 	cargo run --release --locked --package ridgeline-lab -- sim --seeds $(SEEDS)
+
+# A year of rejoins, moves and replacements in simulated time, with the sizes before and after. `make test` plays a short one.
+long-life:
+	WHOLE_YEAR=1 cargo test --locked --package ridgeline-client --test governed long_life -- --nocapture
 
 # The full network under random faults for 30 minutes. Needs about 25 GB of memory and 12 of disk. make soak SOAK="--seed 2"
 soak: build

@@ -18,14 +18,20 @@ use crate::gate::{MERCHANTS, RIDERS, address, patient};
 use crate::network::{A, B, C, GOV, Network, Setting, millis, secs, standby};
 use chain::{Chain, PROBATION};
 use protocol::codec::encoded_len;
-use protocol::{Action, Epoch, GRACE, Run, SEATS, Seat, ShardId};
-use ridgeline_client::SavedReceipt;
+use protocol::{Action, DEFAULT_LIFETIME, Epoch, GRACE, Height, Run, SEATS, Seat, ShardId};
+use ridgeline_client::{MAX_INTRODUCTION_BYTES, SavedReceipt};
 use std::time::Duration;
 
 const HOUR: Duration = secs(3600);
 const LIARS: [Seat; 2] = [Seat::new(4), Seat::new(5)];
-/// One succession, with the fixtures' endpoints.
-const SUCCESSION_BYTES: usize = 1320;
+
+// In bytes, with the fixtures' endpoints.
+const SUCCESSION: usize = 1320;
+/// Its committee, its charter and the notice of its retirement.
+const SHARD_IN_DIRECTORY: usize = 1050;
+/// What another shard keeps of it: its committee, and the state of the streams.
+const PEER: usize = 1000;
+const COUNTS: usize = 16;
 
 struct Calendar {
     weeks: usize,
@@ -42,8 +48,8 @@ const SHORT: Calendar = Calendar { weeks: 8, weeks_a_quarter: 4, days_a_week: 5,
 fn nothing_grows_with_age() {
     let calendar = if std::env::var_os("WHOLE_YEAR").is_some() { YEAR } else { SHORT };
     let mut life = Life::begin();
-    life.pass_day(1);
-    life.pass_day(1);
+    life.rejoin_everywhere(LIARS[0]);
+    life.pass_day(0);
     let early = life.measure();
     for week in 0..calendar.weeks {
         (0..calendar.days_a_week).for_each(|_| life.pass_day(calendar.hours_a_day));
@@ -53,11 +59,12 @@ fn nothing_grows_with_age() {
             life.exchange_a_shard();
         }
     }
+    life.rest();
     let late = life.measure();
 
     let (network, totals) = (&life.network, life.network.state().totals());
     let (epochs, moved) = (network.committee(A).epoch, totals.buckets_moved);
-    println!("{epochs} epochs in shard {A}, {} seats replaced, {moved} buckets moved", totals.seats_replaced);
+    println!("\n{epochs} epochs in shard {A}, {} seats replaced, {moved} buckets moved", totals.seats_replaced);
     println!("{:<44}{:>9}{:>9}{:>9}", "", "early", "late", "limit");
     let (replaced, added) = (calendar.weeks / 4, calendar.weeks / calendar.weeks_a_quarter);
     let mut grown = Vec::new();
@@ -187,6 +194,16 @@ impl Life {
         self.network.until("it is paid", |network| network.gate.fares[fare].answer.is_some());
     }
 
+    /// Until the validators that have left are forgotten, and the shards' steady clocks have followed the leaps (M3).
+    fn rest(&mut self) {
+        self.network.leap(HOUR);
+        // Steps as short as these count as time that has really passed.
+        for _ in 0..2 * PROBATION.as_secs() / 4 {
+            self.network.leap(secs(3));
+            self.network.wait(secs(1));
+        }
+    }
+
     /// With the rider in shard B and the merchant in A, once all that is only remembered for a while has been forgotten.
     fn measure(&mut self) -> Vec<Size> {
         for (account, to) in [(self.rider, B), (self.merchant, A)] {
@@ -195,13 +212,7 @@ impl Life {
             }
         }
         self.network.wait_until_settled();
-        self.network.leap(HOUR);
-        // M3: after a leap, a shard forgets by its old time for up to two probations. Steps like these are no leaps.
-        for _ in 0..2 * PROBATION.as_secs() / 4 {
-            self.network.leap(secs(3));
-            self.network.wait(secs(1));
-        }
-        self.network.wait(GRACE + secs(5));
+        self.network.wait(GRACE + DEFAULT_LIFETIME * 3 + secs(5));
 
         let mut sizes = self.measure_state();
         // The old client has one errand first, in which to hear of the latest directory.
@@ -215,17 +226,33 @@ impl Life {
     }
 
     fn measure_state(&self) -> Vec<Size> {
-        let [governance, a, b, third] = self.shards().map(|shard| self.network.foremost(shard).chain());
+        let chains @ [governance, a, b, _] = self.shards().map(|shard| self.network.foremost(shard).chain());
         let (state, slice) = (self.network.state(), b.slice(A, u64::MAX, b.acknowledged(A).epoch).unwrap());
-        // The log of decisions has a limit of its own, and is not full yet when the network is young.
+        // The log of decisions keeps the last 256, and is not full yet when the network is young.
         let decisions: usize = state.decisions().map(encoded_len).sum();
+        let remembered = |chain: &Chain| chain.tip().time().since(chain.anchor(chain.first_remembered()).header().time);
+        let remembered_s = chains.map(|chain| remembered(chain).as_secs() as usize).into_iter().max().unwrap();
+        // A retired key takes 40 bytes. Each committee retires one, and so does each seat of a retired shard.
+        let (keys_replaced, keys_of_a_shard) = (4 * 40, SEATS * 40 + 150);
+        let bytes_a_bucket = encoded_len(&a.ledger().unwrap().outline()) / a.directory().placement.count_of(A);
+        let in_a_snapshot = SHARD_IN_DIRECTORY + PEER;
         vec![
-            size("the ledger shards' snapshots", [a, b, third].map(snapshot_bytes).iter().sum(), [0, 0, 0]),
-            size("governance's snapshot, less decisions", snapshot_bytes(governance) - decisions, [0, 0, 0]),
-            size("governance's state, less decisions", encoded_len(state) - decisions, [0, 0, 0]),
-            size("the directory", encoded_len(state.directory()), [0, 0, 0]),
-            size("a bulletin", encoded_len(&governance.bulletin()), [0, SUCCESSION_BYTES, 0]),
-            size("an empty slice", encoded_len(&slice), [0, 0, 0]),
+            size("seconds of blocks remembered", remembered_s, [5, 0, 0]),
+            size("a bucket in a snapshot", bytes_a_bucket, [1, 0, 0]),
+            size("a ledger shard's snapshot", snapshot_bytes(a), [4096, SUCCESSION, in_a_snapshot]),
+            size(
+                "governance's snapshot, less decisions",
+                snapshot_bytes(governance) - decisions,
+                [4096, SUCCESSION + keys_replaced, in_a_snapshot + SHARD_IN_DIRECTORY + keys_of_a_shard],
+            ),
+            size(
+                "governance's state, less decisions",
+                encoded_len(state) - decisions,
+                [512, keys_replaced, SHARD_IN_DIRECTORY + keys_of_a_shard],
+            ),
+            size("the directory", encoded_len(state.directory()), [256, 0, SHARD_IN_DIRECTORY]),
+            size("a bulletin", encoded_len(&governance.bulletin()), [512, SUCCESSION, SHARD_IN_DIRECTORY]),
+            size("an empty slice", encoded_len(&slice), [256, 0, 0]),
         ]
     }
 
@@ -234,47 +261,46 @@ impl Life {
         self.network.wait(secs(1));
         self.network.gate.take_exchanged();
         self.pay();
-        let (fare_requests, fare_bytes) = self.network.gate.take_exchanged();
+        // With the answers that it did not wait for.
         self.network.wait(secs(2));
-        self.network.gate.take_exchanged();
+        let (fare_requests, fare_bytes) = self.network.gate.take_exchanged();
         let reading = self.network.read(self.merchant).reading;
+        self.network.wait(secs(2));
         let (read_requests, read_bytes) = self.network.gate.take_exchanged();
 
         let gate = &self.network.gate;
         let receipt = &gate.fares.last().unwrap().answer.as_ref().unwrap().0;
         let saved = SavedReceipt::new(receipt, gate.session.committees());
-        saved.verify(&self.network.genesis).unwrap();
-        let successions = SUCCESSION_BYTES * is_new;
+        saved.verify_knowing(self.network.genesis.network, &mut gate.session.committees().clone()).unwrap();
+        let whole = SavedReceipt::whole(receipt, gate.session.committees());
+        whole.verify(&self.network.genesis).unwrap();
+        // A client that knows only the genesis asks all seven for their shard's successions, and fetches the directory.
+        let catching_up = [256, SEATS * SUCCESSION * is_new, 2 * SHARD_IN_DIRECTORY * is_new + COUNTS];
         let sizes = [
-            size("requests for a fare", fare_requests, [0, 0, 0]),
-            size("bytes received for a fare", fare_bytes, [0, successions, 0]),
-            size("requests for a read", read_requests, [0, 0, 0]),
-            size("bytes received for a read", read_bytes, [0, successions, 0]),
+            size("requests for a fare", fare_requests, [3 * is_new, 0, 0]),
+            size("bytes received for a fare", fare_bytes, catching_up),
+            size("requests for a read", read_requests, [3 * is_new, 0, 0]),
+            size("bytes received for a read", read_bytes, catching_up),
             size("the receipt", encoded_len(&**receipt), [0, 0, 0]),
-            size("the saved receipt", serde_json::to_vec(&saved).unwrap().len(), [0, SUCCESSION_BYTES * 4 / 3, 0]),
-            size("the reading", encoded_len(&*reading), [0, 0, 0]),
-            size("the token", gate.token.to_string().len(), [0, 0, 0]),
+            size("the saved receipt", file_bytes(&saved), [MAX_INTRODUCTION_BYTES * 4 / 3, 0, 0]),
+            size("the whole receipt", file_bytes(&whole), [32, SUCCESSION * 4 / 3, 0]),
+            size("the reading", encoded_len(&*reading), [0, 0, COUNTS]),
+            size("the token", gate.token.to_string().len(), [64, 0, 80]),
         ];
         sizes.into_iter().map(|size| Size { name: format!("{who}: {}", size.name), ..size }).collect()
     }
 }
 
-fn snapshot_bytes(chain: &Chain) -> usize {
-    let snapshot = chain.snapshot().unwrap();
-    (0..snapshot.parts()).map(|index| snapshot.part(index).unwrap().len()).sum()
+fn file_bytes(saved: &SavedReceipt) -> usize {
+    serde_json::to_vec(saved).unwrap().len()
 }
 
-// SHIM
-impl Network {
-    pub fn read(&mut self, account: u64) -> ridgeline_client::Read {
-        use ridgeline_client::*;
-        match self.perform(Operation::Read(Subject::Account(address(account)), self.gate.token.clone())) {
-            Done::Read(Ok(read)) => {
-                self.gate.token.merge(&read.token);
-                *read
-            }
-            other => panic!("{other:?}"),
-        }
-    }
-    pub fn wait_until_settled(&mut self) {}
+/// Less its remembered blocks, whose number depends on the pace of the last minute; and less its buckets, whose number
+/// depends on the shard's share.
+fn snapshot_bytes(chain: &Chain) -> usize {
+    let snapshot = chain.snapshot().unwrap();
+    let heights = (chain.first_remembered().0..=snapshot.height().0).map(Height);
+    let blocks: usize = heights.map(|height| encoded_len(chain.anchor(height).header())).sum();
+    let buckets = chain.ledger().map_or(0, |ledger| encoded_len(&ledger.outline()));
+    (0..snapshot.parts()).map(|index| snapshot.part(index).unwrap().len()).sum::<usize>() - blocks - buckets
 }
