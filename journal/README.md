@@ -34,6 +34,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [health-reports.md](health-reports.md) | what governance believes, and from whom |
 | [handover.md](handover.md) | moving buckets, with never two owners |
 | [charters.md](charters.md) | trusting the committee of a new or rescued shard |
+| [epochs.md](epochs.md) | why rejoins make nothing grow, who is evicted for them, and the sizes after a simulated year |
 | [retired-shards.md](retired-shards.md) | what an archive and a client may believe of a shard that has retired |
 | [rescue-from-genesis.md](rescue-from-genesis.md) | rescuing a shard whose survivors hold no final certificate |
 | [governance-on-real-processes.md](governance-on-real-processes.md) | moves, replacements and drains under load and faults |

@@ -24,7 +24,5 @@ chunks of 256, so a snapshot copies pointers.
 can credit enough to overflow a balance, which stops the process. So every signature is verified before any entry is
 applied; `forged_slices_are_refused` sends such a slice.
 
-**Known limit.** A slice carries all the successions that its receiver lacks, at about 1.2 KB each. A receiver that
-misses some 1,700 epochs of one sender would need a slice larger than a block, and that stream would stay stuck. Two liars
-that rejoin as often as they may could bring that about during a half-hour stall of the receiver. The remedy is an
-entry that carries successions alone.
+**Known limit.** A slice carries all the changes of keys that its receiver lacks, at about 1.3 KB each, and a block holds
+about 1,600 of them. Rejoins no longer count towards that: see [epochs.md](epochs.md).

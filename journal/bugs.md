@@ -56,7 +56,7 @@ governance's leader kept health reports of any size until its next block.
   hour. A seat that tries its hardest gets 29 in the first minute, 155 in half an hour, 345 on the first day and 42 on the
   second, tending to 24 (`chain/tests/chain/epochs.rs`). *This bounds the rate, not the sum:* successions still travel all
   at once. By that rate, two liars that nobody evicts need some three weeks of a receiver's stall to outgrow a slice, and
-  nine months to outgrow a snapshot's first part. It was half an hour and four hours.
+  nine months to outgrow a snapshot's first part. It was half an hour and four hours. The sum is [bounded now](epochs.md).
 - **A leader that ignores clients** but takes all that followers forward is never deposed, and its victims got through at
   the hedge budget: 17 of 1,275 fares in the first second. Followers cannot tell this from clients that write only to
   them, so deposing on it would let any access key depose any leader. The client goes round it instead: a hedge that
@@ -441,6 +441,17 @@ The choices are in [honest-commands.md](honest-commands.md) and [payees.md](paye
 - **A client could not start once every validator of the genesis was gone.** It now saves a checkpoint, and takes contacts
   ([checkpoints.md](checkpoints.md); `contacts.rs`, `client/tests/governed/checkpoints.rs`). *It was known*, and listed as a limit.
   The tests replaced all of one shard or all of governance, and never both.
+
+### Rejoins without end
+
+**Two liars in governance broke `add-shard` for good in three weeks.** Each of their rejoins added a succession. A new shard
+knew only the genesis's governance, so its first slice had to carry them all, and outgrew a block. Saved receipts, snapshots
+and bulletins grew alike. Now an epoch that changes no key leaves no succession behind, a new shard starts from the committee
+that its warrant proves, and a validator that keeps rejoining is replaced ([epochs.md](epochs.md)). The tests are
+`a_shard_can_be_added_after_two_seats_of_governance_have_rejoined_for_weeks`, and `rejoins.rs` and `long_life.rs` in
+`crates/client/tests/governed/`. *Why it was missed:* we knew of the growth, and had listed it as a limit that takes weeks of a
+receiver's stall. We did not see that a new shard is a receiver that has been stalled since the genesis. No test could
+show it: a seed lasts seconds, and nothing compared a size early and late.
 
 ### Rescues, and crashes between writes
 

@@ -153,7 +153,8 @@ fn lock(sql: &mut dyn Connection, shard: ShardId) -> Result<Progress, Error> {
 fn advance(sql: &mut dyn Connection, from: &Progress, to: &Chain) -> Result<(), Error> {
     let mut epoch = from.epoch;
     // M5: a succession that changes no key is kept only until the next.
-    if from.epoch > Epoch(0) && to.lineage().since(Epoch(0)).iter().all(|kept| kept.committee().epoch != from.epoch) {
+    let is_kept = to.lineage().since(Epoch(0)).iter().any(|kept| kept.committee().epoch == from.epoch);
+    if to.lineage().latest().epoch > from.epoch && !is_kept {
         sql.query("DELETE FROM committees WHERE shard = $1 AND epoch = $2", &values![from.shard, from.epoch])?;
     }
     for introduction in to.lineage().since(from.epoch) {

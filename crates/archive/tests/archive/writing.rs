@@ -159,3 +159,15 @@ fn another_networks_database_is_refused() {
     let refusal = Database::for_writing(books.location.clone(), NetworkId([9; 16])).err().unwrap();
     assert!(matches!(refusal, Error::Unfit(why) if why.contains(&fixtures::NETWORK.to_string())));
 }
+
+#[test]
+fn of_many_rejoins_only_the_latest_succession_is_kept() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    for _ in 0..3 {
+        world.end_epoch(SHARDS[0]);
+        books.catch_up(&world, [SHARDS[0]]);
+    }
+    let kept = books.archive.introductions(SHARDS[0], protocol::Epoch(0)).unwrap();
+    assert_eq!(kept.iter().map(|it| it.committee()).collect::<Vec<_>>(), [world.chain(SHARDS[0]).committee()]);
+}

@@ -1,0 +1,53 @@
+# Epochs without growth
+
+**Problem.** A validator that has lost its disk ends the epoch to take part again (R3). Every epoch added a succession of
+1.3 KB, which every verifier needed. A liar may rejoin once an hour for ever. An independent review showed where that
+ends: after 25 days, the first slice to a new shard held 1,902 successions and was larger than a block.
+
+**Options.**
+- Page the successions in slices, snapshots, bulletins and warrants. That is four new exchanges, and mends only the
+  breakage. After a year of two such liars, a saved receipt and a new client would still need 17,520 successions: 23 MB.
+- Evict whoever keeps rejoining. That is needed anyway, but it is not enough: there may be no standby, and a liar can stay
+  just below any threshold.
+- Let an epoch that changes no key need no succession. Chosen.
+
+"A superseded committee counts only up to its end" protects against keys that have left. After a rejoin none has left. Five
+of the same keys could sign in the new epoch what they may no longer sign in the old one, so that link protected nothing.
+
+**The first idea was unsafe.** It was to accept any later epoch under the last known keys. But seats change one at a time, so
+an old committee shares most of its keys with the present one. Take a verifier that has missed three evictions. The three
+evicted liars could add their signatures to two honest commits, of a block that never becomes final. It would take three bad
+keys where it had taken five. So a header now names its signers, by a hash of the seven keys, and an honest validator signs
+only headers that name the keys which sit. This costs 32 bytes a header and one hash a block. In return, a client verifies a
+receipt straight after a rejoin, where it used to wait a round trip for the succession.
+
+A lineage still keeps its *latest* succession, even if it changes no key. That one says who leads and where the epoch began,
+so slices, snapshots and acknowledgements work as before.
+
+**A new shard** starts with governance's committee from its warrant. Its seven validators may hold different warrants, and that
+committee is replicated state. So they take the last change of keys before the charter, which all their warrants share.
+
+## Evicting
+
+A shard counts each seat's rejoins, and forgives one an hour. At 32 it tells governance through its stream. A rejoin bears the
+validator's own signature, so this needs no witnesses.
+
+That alone would have let one liar evict an honest validator. A leader that shows it another block than the rest makes it stop
+voting (S2), and two seconds later it rejoins, to vote again. A test does so in every epoch, and had its victim replaced. A
+rejoin could say why it is made, but a liar would always give the harmless reason. So the restraint is on the honest side:
+with 8 unforgiven, a validator rejoins only for a lost disk, and otherwise waits for the next view.
+
+## Receipts
+
+Whoever knows only the genesis needs a link for each change of keys. Nothing shorter exists without long-lived keys or
+recursive proofs, since the keys of the genesis are erased and cannot vouch for anyone later. Going through governance does
+not help, because its keys change as often as any shard's.
+
+But those links are the same for all of a shard's receipts. So a saved receipt carries the newest twelve, and the verifier
+takes older ones from a client's checkpoint. An archive still gives a whole receipt, for someone who has only the genesis.
+
+## A year
+
+`make long-life` plays a year on real validators in memory: three shards and governance. In every committee two seats rejoin
+every hour, and a seat is replaced every four weeks. A disk is lost every week, 17 buckets move every day, and every quarter a
+shard is added and another retires. The calendar leaps over the idle time. The test fails if a size outgrows its limit.
