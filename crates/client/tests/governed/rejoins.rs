@@ -5,7 +5,8 @@ use chain::{MAX_OPTIONAL_REJOINS, TOO_MANY_REJOINS};
 use governance::Cause;
 use protocol::wire::{Agreement, PeerMessage};
 use protocol::{Entry, PublicKey, Rejoin, Seat, ShardId, Statement, fixtures};
-use std::sync::Arc;
+use std::cell::RefCell;
+use std::rc::Rc;
 use validator::Input;
 
 const SEAT: Seat = Seat::new(5);
@@ -55,21 +56,30 @@ fn a_lying_leader_and_a_few_lost_disks_get_no_honest_validator_replaced() {
     let mut network = Network::start(Setting::unpaused(1, 1));
     let (liar, victim) = (fixtures::validator_key(A, Seat::new(0)), network.committee(A).key(SEAT));
     let (scope, mut fooled_in) = (network.genesis.scope(A), None);
+    let chain = Rc::new(RefCell::new(network.foremost(A).chain().clone()));
+    let liars_copy = chain.clone();
     network.meddle(move |_, to, message| {
         match message {
             PeerMessage::Agreement(Agreement::Heartbeat(heartbeat)) => heartbeat.proposal = None,
             PeerMessage::Agreement(Agreement::Proposal(proposal)) if to == victim => {
-                let (block, statement) = (Arc::make_mut(&mut proposal.block), proposal.ballot.statement);
-                if fooled_in.replace(statement.epoch) != Some(statement.epoch) {
-                    block.header.time.0 += 1;
-                    proposal.ballot = Statement { block: block.header.id(), ..statement }.sign(&scope, &liar);
+                let (header, statement, chain) =
+                    (&proposal.block.header, proposal.ballot.statement, liars_copy.borrow());
+                if let Some(parent) = chain.get(&header.parent)
+                    && fooled_in.replace(statement.epoch) != Some(statement.epoch)
+                {
+                    let rival = chain.draft(parent, header.time + millis(1), Seat::new(0)).finish();
+                    proposal.ballot = Statement { block: rival.id(), ..statement }.sign(&scope, &liar);
+                    proposal.block = rival.block().unwrap().clone();
                 }
             }
             _ => {}
         }
         true
     });
-    network.wait(secs(150));
+    for _ in 0..300 {
+        network.wait(millis(500));
+        chain.replace(network.foremost(A).chain().clone());
+    }
     assert_eq!((unforgiven(&network), network.state().totals().decisions), (MAX_OPTIONAL_REJOINS, 0));
 
     (0..5).for_each(|_| network.lose_disk(victim));
