@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Makes each weakening of the model in the real code, one at a time, and shows that a story catches it.
+"""Weakens the rules in the real code, one at a time, and shows that a story catches it.
 
 It works on a copy of the sources under target/, so no such switch is ever in the code that ships.
 
