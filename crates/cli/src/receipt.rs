@@ -16,8 +16,8 @@ use std::time::Duration;
 /// Check a saved receipt
 ///
 /// It needs only the network's genesis.json. It exits as `pay` would have: 0 for paid, 3 for declined, 4 for expired;
-/// and with 5 if the receipt proves nothing. Offline, it cannot know that a shard has retired, and believes whoever has
-/// gathered that shard's keys since. So check a stranger's receipt with --online.
+/// and with 5 if the receipt proves nothing. Offline, it believes whoever has gathered a retired shard's keys, and at
+/// most warns of it. So check a stranger's receipt with --online.
 ///
 /// Once a shard has replaced more than twelve validators, its receipts leave the oldest changes out. It then takes those
 /// from the checkpoint in the network's folder, and exits with 6 if they are not there.
@@ -49,12 +49,14 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open(&args.network.dir)?;
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
     let saved = serde_json::from_slice::<SavedReceipt>(&bytes).map_err(|why| format!("it is not a receipt: {why}"));
-    let verdict = match saved.map_err(Doubt::Invalid).and_then(|saved| verify_offline(&saved, &network)) {
+    let checkpoint = std::fs::read(network.checkpoint_file()).ok().and_then(|bytes| codec::decode(&bytes).ok());
+    let offline = saved.map_err(Doubt::Invalid).and_then(|saved| verify_offline(&saved, &network, checkpoint.as_ref()));
+    let verdict = match offline {
         Ok(receipt) if args.online => {
             let archive = Archive::new(args.database.location(&network), network.genesis().clone());
             check_retirement(&receipt.anchor, &network, &archive, args.timeout).map(|()| receipt)
         }
-        offline => offline,
+        offline => offline.inspect(|receipt| warn_of_retirement(&receipt.anchor, checkpoint.as_ref(), terminal)),
     };
     let (outcome, code, summary, why) = match verdict {
         Ok(receipt) => return Ok(show(&receipt, network.genesis(), terminal)),
@@ -67,9 +69,12 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 }
 
 /// By the genesis, and by whatever verifies of the checkpoint, if there is one.
-fn verify_offline(saved: &SavedReceipt, network: &Network) -> Result<Verified<Receipt>, Doubt> {
+fn verify_offline(
+    saved: &SavedReceipt,
+    network: &Network,
+    checkpoint: Option<&Checkpoint>,
+) -> Result<Verified<Receipt>, Doubt> {
     let (genesis, path) = (network.genesis(), network.checkpoint_file());
-    let checkpoint = std::fs::read(&path).ok().and_then(|bytes| codec::decode::<Checkpoint>(&bytes).ok());
     let mut committees = checkpoint.map_or_else(|| Committees::new(genesis), |it| it.committees(genesis));
     saved.verify_knowing(genesis.network, &mut committees).map_err(|why| match why {
         BadReceipt::NeedsCheckpoint(..) => Doubt::Unknown(format!(
@@ -78,6 +83,16 @@ fn verify_offline(saved: &SavedReceipt, network: &Network) -> Result<Verified<Re
         )),
         _ => Doubt::Invalid(why.to_string()),
     })
+}
+
+fn warn_of_retirement(anchor: &Anchor, checkpoint: Option<&Checkpoint>, terminal: &Terminal) {
+    let (shard, known) = (anchor.certified.header.shard, checkpoint.and_then(|it| it.directory.as_ref()));
+    if known.is_some_and(|(directory, _)| directory.is_retired(shard)) {
+        terminal.warn(format!(
+            "shard {shard} has retired, so anyone may hold its keys by now. Unless you have had this receipt since \
+             before that, check it with --online"
+        ));
+    }
 }
 
 /// M5: a retired shard's header counts only if it is in the history that governance has recorded.

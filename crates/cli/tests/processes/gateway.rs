@@ -1,6 +1,7 @@
 //! The gateway, as a gate or an app meets it.
 
-use crate::rig::{Rig, SHARD, eventually, now, seat, seats_of};
+use crate::admin::{self, admin};
+use crate::rig::{Rig, SHARD, eventually, now, seats_of};
 use crate::service::{Service, add_token, decode, gateway};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use fleet::Derived::{Merchant, Wallet};
@@ -63,15 +64,12 @@ fn each_outcome_has_its_own_status_and_the_final_ones_verify() {
 
 #[test]
 fn the_directory_and_later_committees_verify_from_the_genesis() {
-    let rig = Rig::start(1);
+    let rig = admin::start(1, 1);
     let (_service, app) = gateway(&rig, "--anonymous pay");
     assert_eq!(decode::<Genesis>(&app.get("/v1/genesis").json), **rig.network.genesis());
     let mut committees = Committees::new(rig.network.genesis());
 
-    rig.kill([seat(3)]);
-    std::fs::remove_dir_all(rig.network.data(seat(3))).unwrap();
-    rig.restart([seat(3)]);
-    rig.wait_ready();
+    admin(&rig, "replace 0/3");
     let receipt: Receipt = decode(&app.pay(&rig.fare(Wallet(0), Merchant(0), 1)).json["receipt"]);
     assert!(matches!(receipt.clone().verify(&committees, &Zip215), Err(Invalid::UnknownCommittee(..))));
 

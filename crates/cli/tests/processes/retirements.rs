@@ -109,7 +109,8 @@ fn only_the_true_receipts_of_a_retired_shard_are_found_in_its_history() {
     assert_eq!(rig.shell.json("verify true.json --online --timeout 100", 0)["outcome"], "paid");
     rig.shell.says("verify true.json --online --timeout 100 --database none.sqlite", 6, "shard 0 has retired");
     for name in ["forged.json", "disguised.json"] {
-        assert_eq!(rig.shell.json(&format!("verify {name}"), 0)["outcome"], "paid", "the genesis alone cannot tell");
+        // Offline, it can only warn.
+        rig.shell.says(&format!("verify {name}"), 0, "shard 0 has retired");
         rig.shell.says(&format!("verify {name} --online --timeout 100"), 5, "not in that shard's history");
     }
 

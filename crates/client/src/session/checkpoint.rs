@@ -50,6 +50,7 @@ impl Session {
             if directory.hash() != reading.roots.directory {
                 return Err(Invalid::BadProof);
             }
+            self.require_not_retired(reading.at.header.shard)?;
             let reading = reading.verify(&self.committees, &*self.verifier)?;
             self.adopt_directory(Arc::new(directory), reading, now);
         }

@@ -53,10 +53,7 @@ impl Session {
         if claim.header.shard != from.shard {
             return Err(Invalid::WrongCommittee);
         }
-        // G2: its buckets' new owners answer for all that it remembered.
-        if self.directory.is_retired(from.shard) {
-            return Err(Invalid::RetiredKeys(from.shard));
-        }
+        self.require_not_retired(from.shard)?;
         let state = &mut self.shards[from.shard.slot()];
         if !self.options.verify_each && state.verified.contains(&claim) {
             return verify(&self.committees, &AlreadyChecked);
@@ -73,6 +70,11 @@ impl Session {
             self.fetch_directory(from.shard, now);
         }
         Ok(verified)
+    }
+
+    /// G2: nobody guards a retired shard's keys, and its buckets' new owners answer for all that it remembered.
+    pub(super) fn require_not_retired(&self, signer: ShardId) -> Result<(), Invalid> {
+        if self.directory.is_retired(signer) { Err(Invalid::RetiredKeys(signer)) } else { Ok(()) }
     }
 
     /// Returns the reply unless it has to wait for successions. Whoever shows a new committee is the one asked for

@@ -4,7 +4,7 @@ use crate::forge::*;
 use crate::stage::Stage;
 use protocol::wire::{Refusal, Reply, Request};
 use protocol::*;
-use ridgeline_client::{Operation, Payment, Question, ReadToken};
+use ridgeline_client::{Checkpoint, Operation, Payment, Question, ReadToken};
 
 fn pays_to(stage: &mut Stage, shard: ShardId) -> Vec<usize> {
     let pays = stage.sent().into_iter().filter(|sent| sent.shard == shard && matches!(sent.request, Request::Pay(_)));
@@ -68,7 +68,7 @@ fn an_answer_that_still_lists_a_retired_owner_is_refused() {
 }
 
 #[test]
-fn the_keys_of_a_shard_that_is_known_to_have_retired_settle_no_fare() {
+fn the_keys_of_a_shard_that_is_known_to_have_retired_prove_no_fare_and_no_directory() {
     let mut stage = Stage::new();
     let mut directory = genesis().directory;
     directory.apply(&Change::Retire(C, HistoryRoot { height: Height(70), root: Hash([7; 32]) }));
@@ -81,6 +81,10 @@ fn the_keys_of_a_shard_that_is_known_to_have_retired_settle_no_fare() {
     let route = CreditRoute { shard: B, position: Some(0), generation: Generation(1) };
     stage.reply(C, 0, Settled::new(header(C, 5), &[fare(0)], |_| Outcome::Paid(route)).fast());
     assert_eq!((stage.done(op), stage.session.counters().bad_replies), (None, 1));
+    let revived = Directory { version: 99, ..genesis().directory };
+    let proof = State::of(C, 5).knowing(&revived).reading();
+    let checkpoint = Checkpoint { introductions: Vec::new(), directory: Some((revived, proof)) };
+    assert_eq!(stage.session.restore(checkpoint, stage.now().moment), Err(Invalid::RetiredKeys(C)));
     stage.reply(A, 0, Settled::paying(&[fare(0)]).fast());
     assert!(matches!(stage.payment(op), Payment::Paid(_)));
 }
