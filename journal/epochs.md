@@ -43,7 +43,7 @@ Whoever knows only the genesis needs a link for each change of keys. Nothing sho
 recursive proofs, since the keys of the genesis are erased and cannot vouch for anyone later. Going through governance does
 not help, because its keys change as often as any shard's.
 
-But those links are the same for all of a shard's receipts. So a saved receipt carries the newest twelve, and the verifier
+But those links are the same for all of a shard's receipts. So a saved receipt carries the newest 16 KiB of them, and the verifier
 takes older ones from a client's checkpoint. An archive still gives a whole receipt, for someone who has only the genesis.
 
 ## A year

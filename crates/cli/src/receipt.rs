@@ -19,7 +19,7 @@ use std::time::Duration;
 /// and with 5 if the receipt proves nothing. Offline, it believes whoever has gathered a retired shard's keys, and at
 /// most warns of it. So check a stranger's receipt with --online.
 ///
-/// Once a shard has replaced more than twelve validators, its receipts leave the oldest changes out. It then takes those
+/// Once a shard has replaced more than about twelve validators, its receipts leave the oldest changes out. It then takes those
 /// from the checkpoint in the network's folder, and exits with 6 if they are not there.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  ridgeline verify fare.json\n  ridgeline verify fare.json --online")]

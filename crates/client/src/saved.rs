@@ -12,7 +12,7 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-/// Enough for twelve changes of keys.
+/// Enough for about twelve changes of keys.
 pub const MAX_INTRODUCTION_BYTES: usize = 16 << 10;
 
 /// Nothing in it is to be believed until [`verify`](Self::verify) has passed. Unknown fields are refused, since a

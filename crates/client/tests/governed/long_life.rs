@@ -18,8 +18,8 @@ use crate::gate::{MERCHANTS, RIDERS, address, patient};
 use crate::network::{A, B, C, GOV, Network, Setting, millis, secs, standby};
 use chain::{Chain, PROBATION};
 use protocol::codec::encoded_len;
-use protocol::{Action, DEFAULT_LIFETIME, Epoch, GRACE, Height, Run, SEATS, Seat, ShardId};
-use ridgeline_client::{MAX_INTRODUCTION_BYTES, SavedReceipt};
+use protocol::{Action, DEFAULT_LIFETIME, Directory, Epoch, GRACE, Height, Run, SEATS, Seat, ShardId};
+use ridgeline_client::{MAX_INTRODUCTION_BYTES, ReadToken, SavedReceipt};
 use std::time::Duration;
 
 const HOUR: Duration = secs(3600);
@@ -32,6 +32,8 @@ const SHARD_IN_DIRECTORY: usize = 1050;
 /// What another shard keeps of it: its committee, and the state of the streams.
 const PEER: usize = 1000;
 const COUNTS: usize = 16;
+const TOKEN_HEIGHT: usize = 10;
+const TOKEN_COUNT: usize = 12;
 
 struct Calendar {
     weeks: usize,
@@ -65,12 +67,12 @@ fn nothing_grows_with_age() {
     let (network, totals) = (&life.network, life.network.state().totals());
     let (epochs, moved) = (network.committee(A).epoch, totals.buckets_moved);
     println!("\n{epochs} epochs in shard {A}, {} seats replaced, {moved} buckets moved", totals.seats_replaced);
-    println!("{:<44}{:>9}{:>9}{:>9}", "", "early", "late", "limit");
+    println!("{:<48}{:>9}{:>9}{:>9}", "", "early", "late", "limit");
     let (replaced, added) = (calendar.weeks / 4, calendar.weeks / calendar.weeks_a_quarter);
     let mut grown = Vec::new();
     for (early, late) in early.iter().zip(&late) {
         let limit = early.value + late.slack + late.per_key_change * replaced + late.per_shard_added * added;
-        println!("{:<44}{:>9}{:>9}{limit:>9}", late.name, early.value, late.value);
+        println!("{:<48}{:>9}{:>9}{limit:>9}", late.name, early.value, late.value);
         grown.extend((late.value > limit).then_some(&late.name));
     }
     assert!(grown.is_empty(), "these have grown: {grown:?}");
@@ -274,6 +276,8 @@ impl Life {
         saved.verify_knowing(self.network.genesis.network, &mut gate.session.committees().clone()).unwrap();
         let whole = SavedReceipt::whole(receipt, gate.session.committees());
         whole.verify(&self.network.genesis).unwrap();
+        let directory = self.network.state().directory();
+        let (slots, about_retired) = (directory.committees.len(), bytes_about_retired_shards(&gate.token, directory));
         // A client that knows only the genesis asks all seven for their shard's successions, and fetches the directory.
         let catching_up = [256, SEATS * SUCCESSION * is_new, 2 * SHARD_IN_DIRECTORY * is_new + COUNTS];
         let sizes = [
@@ -282,13 +286,28 @@ impl Life {
             size("requests for a read", read_requests, [3 * is_new, 0, 0]),
             size("bytes received for a read", read_bytes, catching_up),
             size("the receipt", encoded_len(&**receipt), [0, 0, 0]),
-            size("the saved receipt", file_bytes(&saved), [MAX_INTRODUCTION_BYTES * 4 / 3, 0, 0]),
+            size("the saved receipt", file_bytes(&saved), [MAX_INTRODUCTION_BYTES * 4 / 3 + 64, 0, 0]),
             size("the whole receipt", file_bytes(&whole), [32, SUCCESSION * 4 / 3, 0]),
             size("the reading", encoded_len(&*reading), [0, 0, COUNTS]),
-            size("the token", gate.token.to_string().len(), [64, 0, 80]),
+            size("the token, less retired shards", encoded_len(&gate.token) - about_retired, [96, 0, 0]),
+            // A shard has a height in it, and two counts with each other shard that has been read.
+            size("the token", encoded_len(&gate.token), [96, 0, TOKEN_HEIGHT + 2 * TOKEN_COUNT * slots]),
         ];
         sizes.into_iter().map(|size| Size { name: format!("{who}: {}", size.name), ..size }).collect()
     }
+}
+
+/// An archive needs these to know whether it has all that the token has seen.
+fn bytes_about_retired_shards(token: &ReadToken, directory: &Directory) -> usize {
+    let mut bytes = 0;
+    for shard in (0..directory.committees.len()).map(ShardId::from_slot) {
+        let floor = token.floor(shard);
+        bytes += TOKEN_HEIGHT * usize::from(directory.is_retired(shard) && floor.height > Height(0));
+        for (_, least) in floor.counts.iter().filter(|it| directory.is_retired(shard) || directory.is_retired(it.0)) {
+            bytes += TOKEN_COUNT * (usize::from(least.sent > 0) + usize::from(least.received > 0));
+        }
+    }
+    bytes
 }
 
 fn file_bytes(saved: &SavedReceipt) -> usize {

@@ -89,7 +89,8 @@ impl Scene {
             self.findings.newcomers.push(Newcomer { seat, seated: seen, signing: None });
             (self.statuses[seat.index()], self.told[seat.index()], self.fast_height) = (None, Height(0), Height(0));
         }
-        self.findings.epochs += 1;
+        // The successions of epochs that changed no key may have been dropped before we asked for them (M5).
+        self.findings.epochs += committee.epoch.0 - self.committee.epoch.0;
         (self.committee, self.view) = (committee, View(0));
     }
 
