@@ -51,3 +51,30 @@ takes older ones from a client's checkpoint. An archive still gives a whole rece
 `make long-life` plays a year on real validators in memory: three shards and governance. In every committee two seats rejoin
 every hour, and a seat is replaced every four weeks. A disk is lost every week, 17 buckets move every day, and every quarter a
 shard is added and another retires. The calendar leaps over the idle time. The test fails if a size outgrows its limit.
+
+The year took six minutes. Shard 0 went through 17,499 epochs and 13 changes of keys. In all, 52 seats were replaced, 38,975
+buckets moved, and four shards were added and four retired. Sizes are in bytes.
+
+| | Early | Late | It grows with |
+|---|---|---|---|
+| requests for a fare, and for a read | 1 | 1 | nothing |
+| a receipt | 1,000 | 1,000 | nothing |
+| an empty slice | 1,013 | 1,045 | the logarithm of the number of shards |
+| a reading | 1,514 | 1,578 | shards added |
+| a token | 112 | 478 | shards added. Without its retired shards it has 148 |
+| a saved receipt, as JSON | 1,875 | 23,717 | changes of keys, up to this: its 13 successions just fit |
+| the directory | 2,086 | 5,920 | shards added |
+| a bulletin | 4,292 | 24,451 | changes of keys, and shards added |
+| governance's state, less its last 256 decisions | 6,533 | 14,035 | the same |
+| a ledger shard's snapshot, less buckets and the last minute's blocks | 8,354 | 31,844 | the same |
+| a new client's first read of a shard: requests | 8 | 8 | one more round for every 64 changes of keys |
+| the same: bytes received | 10,700 | 125,186 | changes of keys. All seven validators send them |
+
+**A wrong guess.** We expected a token to grow by 60 bytes for each retired shard, and the first run of the year failed on
+that. It grows by 24 bytes for each *pair* of shards of which the client has read one, just as if the shard were still there.
+Reads no longer need those counts, but an archive does: they tell it whether it has every debit that the token has seen. So
+they stay, and the test holds the rest of the token to a fixed size.
+
+**What is left to grow,** with operators' acts alone. Retired keys stay in governance's state, because a key that came back could
+sign twice in one life. A retired shard keeps its slot, its committee and its charter, because its receipts must still verify
+and every table is by slot.

@@ -49,7 +49,7 @@ impl Warrant {
     /// warrant of one charter gives the same, whichever later header it rests on.
     pub fn author(&self) -> Option<&Committee> {
         let earlier = |succession: &&Succession| succession.end.header.directory_version < self.charter.number;
-        self.successions.iter().rfind(earlier).map(|succession| &succession.next)
+        self.successions.iter().filter(|it| it.changes_keys()).rfind(earlier).map(|succession| &succession.next)
     }
 
     /// Ties the charter to the header. That the header is final is for the caller to see.
