@@ -176,6 +176,28 @@ fn a_move_does_not_settle_while_a_shard_that_has_accounts_is_stalled() {
     network.wait_until_settled();
 }
 
+#[test]
+fn a_header_lists_a_dependency_until_the_directory_of_every_shard_covers_it() {
+    let mut network = quiet_network(3);
+    let rider = held_by(&network, A, RIDERS);
+    let listed_by =
+        |network: &Network, shard| network.foremost(shard).chain().read(None).unwrap().at.header.dependencies;
+    // Shard C never hears that the first round has ended.
+    network.meddle(|_, _, message| {
+        let ends_round = |entry: &_| matches!(entry, StreamEntry::Change(it) if matches!(**it, Change::Flushed { .. }));
+        !matches!(message, PeerMessage::Relay(Relay::Slice(it)) if it.link.peer == C && it.entries.iter().any(ends_round))
+    });
+    network.carry_out(move_account(rider, B));
+    network.wait(secs(5));
+    let [(A, handover)] = listed_by(&network, B)[..] else { panic!("{:?}", listed_by(&network, B)) };
+    let covers = |shard| network.foremost(shard).chain().directory().flushed_height(A) >= handover;
+    assert!(covers(B) && !covers(C));
+
+    network.meddle(|_, _, _| true);
+    network.wait_until_settled();
+    assert!([GOV, A, B, C].into_iter().all(|shard| listed_by(&network, shard).is_empty()));
+}
+
 /// Shard C gets the bucket from B before it hears that the bucket had settled in B.
 #[test]
 fn late_news_of_an_earlier_settling_does_not_make_a_new_owner_forget_the_last() {
