@@ -58,7 +58,10 @@ pub fn pending(state: &Governance) -> Vec<Order> {
                 ("drain", "a healthy shard to take its buckets".into())
             }
             Role::Retiring if !is_empty => ("retire", "its buckets to leave".into()),
-            Role::Retiring => ("retire", format!("{:?} to flush their streams", state.awaited_flushes())),
+            role if role.is_draining() && is_empty && state.may_carry_credits(shard) => {
+                let verb = if role == Role::Retiring { "retire" } else { "drain" };
+                (verb, format!("{:?} to flush their streams, so that its buckets settle", state.awaited_flushes()))
+            }
             _ => return None,
         };
         Some(order(None, vec![shard], format!("{verb} shard {shard}"), waits_for))

@@ -97,7 +97,7 @@ impl Governance {
 
     /// It holds buckets, may be about to, or is an earlier owner of some that have not settled. Any other shard sends no
     /// credit and is sent none.
-    pub(crate) fn may_carry_credits(&self, shard: ShardId) -> bool {
+    pub fn may_carry_credits(&self, shard: ShardId) -> bool {
         self.directory.placement.routes().any(|route| route.shard == shard)
             || self.moves.iter().any(|it| it.to == shard && it.under_way.is_some())
             || self.settling.unsettled.iter().any(|step| step.from == shard)

@@ -88,13 +88,14 @@ impl Governance {
     pub(crate) fn is_at_rest(&self, shard: ShardId) -> bool {
         match self.shard(shard).role {
             Role::Serving | Role::Retired => true,
-            Role::Resting | Role::Drained => self.is_empty(shard),
+            Role::Resting | Role::Drained => self.is_unneeded(shard),
             Role::Founding | Role::Filling | Role::Retiring => false,
         }
     }
 
-    fn is_empty(&self, shard: ShardId) -> bool {
-        self.directory.placement.count_of(shard) == 0 && !self.is_moving(shard)
+    /// It is empty, and its former buckets have settled: no fare, credit or read needs it.
+    fn is_unneeded(&self, shard: ShardId) -> bool {
+        !self.is_moving(shard) && !self.may_carry_credits(shard)
     }
 
     pub(crate) fn set_role(&mut self, shard: ShardId, role: Role, decision: u64) {
@@ -163,9 +164,7 @@ impl Governance {
     }
 
     fn retire_the_emptied(&mut self) {
-        let is_due = |&shard: &ShardId| {
-            self.shard(shard).role == Role::Retiring && self.is_empty(shard) && !self.may_carry_credits(shard)
-        };
+        let is_due = |&shard: &ShardId| self.shard(shard).role == Role::Retiring && self.is_unneeded(shard);
         let due: Vec<_> = self.ledger_shards().filter(is_due).collect();
         due.into_iter().for_each(|shard| self.decide(Cause::Settled { shard }, Ok(vec![Act::Retire(shard)])));
     }

@@ -116,7 +116,7 @@ impl Source {
                 encoded_len(proof) + entries.run(run.clone()).map(encoded_len).sum::<usize>()
             }
             Self::Accounts(cutting) => cutting.encoded_len(),
-            Self::Block(minutes) => size_of::<Header>() + size_of_val(&*minutes.records),
+            Self::Block(minutes) => encoded_len(&minutes.header) + size_of_val(&*minutes.records),
         }
     }
 

@@ -4,7 +4,7 @@ use crate::gate::{MERCHANTS, RIDERS, address, patient};
 use crate::moves::{cut_stream, held_by, holds, move_account};
 use crate::network::{A, B, C, GOV, Network, Setting, secs};
 use protocol::wire::{PeerMessage, Relay};
-use protocol::{Action, Change, PublicKey, ShardId, StreamEntry, codec};
+use protocol::{Action, Change, Height, PublicKey, ShardId, StreamEntry, codec};
 use ridgeline_client::ReadToken;
 
 const D: ShardId = ShardId(3);
@@ -24,6 +24,10 @@ fn pay(network: &mut Network, rider: u64, merchant: u64) {
 fn wait_for_credit(network: &mut Network, shard: ShardId, merchant: u64) {
     let address = address(merchant);
     network.until("the credit lands", |it| it.foremost(shard).chain().balance(&address).is_some_and(|it| it.0 > 0));
+}
+
+fn listed_by(network: &Network, shard: ShardId) -> Vec<(ShardId, Height)> {
+    network.foremost(shard).chain().read(None).unwrap().at.header.dependencies
 }
 
 /// Cuts a validator off from all others, and loses the slices of some streams. Clients still reach that validator, and
@@ -76,6 +80,10 @@ fn whoever_has_read_a_credit_in_a_payee_that_has_moved_sees_the_debit() {
         wait_for_credit(&mut network, B, merchant);
         if has_settled {
             network.wait_until_settled();
+        } else if is_forwarded {
+            // The reader's visit to the old owner may come before the credit does.
+            let debited = network.gate.fares[0].answer.as_ref().unwrap().0.settlement.position.height;
+            assert!(listed_by(&network, B).iter().any(|&(shard, height)| shard == C && height >= debited));
         }
 
         become_a_stranger(&mut network);
@@ -146,7 +154,6 @@ fn an_emptied_shard_that_dies_holds_up_no_read_no_later_move_and_not_its_own_ret
     let (rider, merchant) = (held_by(&network, B, RIDERS), held_by(&network, A, MERCHANTS));
     pay(&mut network, rider, merchant);
     network.carry_out(Action::Drain { shard: A });
-    network.wait_until_settled();
     network.kill(network.committee(A).keys());
 
     // The token still awaits the credit that it saw leave for the dead shard.
@@ -180,8 +187,6 @@ fn a_move_does_not_settle_while_a_shard_that_has_accounts_is_stalled() {
 fn a_header_lists_a_dependency_until_the_directory_of_every_shard_covers_it() {
     let mut network = quiet_network(3);
     let rider = held_by(&network, A, RIDERS);
-    let listed_by =
-        |network: &Network, shard| network.foremost(shard).chain().read(None).unwrap().at.header.dependencies;
     // Shard C never hears that the first round has ended.
     network.meddle(|_, _, message| {
         let ends_round = |entry: &_| matches!(entry, StreamEntry::Change(it) if matches!(**it, Change::Flushed { .. }));
