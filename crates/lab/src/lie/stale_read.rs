@@ -1,5 +1,6 @@
 //! Answers every read at once and badly: with a proof that was true a while ago, with what it has though the reader's
-//! token asks for more, with another account's proof, or with a balance of its own invention.
+//! token asks for more, with another account's proof, or with a balance of its own invention. Of an account that has
+//! moved away, it goes on showing the last proof that it kept.
 
 use super::{Stage, Tactic};
 use protocol::wire::{Reply, Request};
@@ -46,7 +47,8 @@ impl StaleRead {
     }
 
     fn answer(&self, account: Option<Address>, stage: &mut Stage) -> Option<Reading> {
-        let (mut fresh, old) = (stage.chain().read(account.as_ref()).ok()?, self.kept.get(&account).cloned());
+        let old = self.kept.get(&account).cloned();
+        let Ok(mut fresh) = stage.chain().read(account.as_ref()) else { return old };
         match (stage.rng.u8(..8), old) {
             (0, _) => fresh.account.iter_mut().for_each(|proof| proof.page = vec![(proof.account, Amount(1))]),
             (1, _) => return self.kept.values().next().cloned(),
