@@ -59,3 +59,14 @@ The review's read now takes 3 ms after 2 moves, and 3 ms after 400.
 
 In memory, at a millisecond a message, a move settled 0.35 s after it was done with 4 busy shards, 0.93 s with 4 idle ones,
 and 1.13 s with 16. Nearly all of that is the wait for acknowledgements, which ride with later slices.
+
+We did not measure what the dependencies cost at rush hour. A drain there can put one for each shard in every header, 480 bytes
+in all, until it has settled.
+
+**Whether the tests can fail.** We took out nine rules, one at a time: each of the two causes of a dependency, their spreading,
+the round's delay in dropping them, the directory's heights, the second round, the check of who may forget, the wait of an empty
+shard that has missed a round, and the visit to an owner that is owed nothing. Eight failed a story at once. The dependency of a
+forwarded credit did not, because the visit hid its absence; a story now looks at the header itself.
+
+With visits as they were before, the simulator found a missing credit by itself, in 2 of 600 seeds (the first was 90). It did
+not find the absence of dependencies in 600 seeds. That needs a stale validator, and a directory that is late, at one moment.
