@@ -463,3 +463,31 @@ simulator called its disaster off unless a survivor was above height 1, with the
 The harness had been fitted to the limit. One seed in 30,000 got round that by power cuts. The exception is gone.
 
 ### What the stricter simulator found
+
+### What a second review found in the fixes
+
+**One liar and one crash could halt a shard for good, after a snapshot.** The leader showed the certificate that ended an epoch to
+one follower. A second took a snapshot from it, and the first died. The second was now in the next epoch, and had no blocks to
+give. The other four were too few to change their view, and one peer's `Gone` sends nobody for a snapshot. They held the block, and
+lacked only its certificate. A validator now sends its newest final certificate with a `Gone`
+(`a_certificate_that_only_a_snapshot_holds_still_reaches_the_others`). *Missed because* in every story the validator that gave a
+snapshot stayed alive, and could serve its newest blocks.
+
+**A snapshot could leave 19 MB between two certificates of a log.** The log had the blocks below the snapshot, but not the
+snapshot's certificate. The run that covered them fitted no frame. That certificate is now logged
+(`a_snapshot_leaves_no_stretch_of_the_log_that_is_too_long_to_serve`). *Missed because* the stories of long runs had no snapshot,
+and those of snapshots served no log.
+
+**A forger could escape eviction in two ways.** Each member may accuse each leader once an epoch, and a follower's own look at a
+block counted as its accusation. So a leader first proposed a block with a wrong root, and could then forge for the rest of the
+epoch (`a_leader_cannot_buy_impunity_with_a_bad_block_that_holds_no_forgery`). And the end of an epoch wiped out all evidence, of
+equivocation too, before the next health report could take it (`ending_the_epoch_wipes_out_no_evidence`). Only others' accusations
+are now counted, and evidence lasts as long as the liar's seat. No forgery got a vote either way. *Missed because* each test's
+liar told one kind of lie, and no check demanded that a liar who was caught is also reported.
+
+**A proposal could be 16 MiB long.** Only its body was measured, and the header had just gained a list. Followers kept dozens of
+such proposals, and passed one on as proof of a forgery. The list is now bounded too
+(`a_block_with_a_swollen_header_is_not_passed_on_as_proof`). *Missed because* the list and the proof were added side by side.
+
+**Nothing showed any more that the roll call needs all four kinds of signature.** The bounded model had, and the inductive proof has
+no roll call. A story does now (`each_kind_of_signature_is_enough_to_expose_an_old_disk`), and `model/weaken.py` leaves out each kind.

@@ -22,8 +22,11 @@ have gaps 256 KB wider than the one that it was copied from.
   certificate which that voter has.
 - Nobody takes a longer run, or holds more by hash. It gets the nearer certificate first.
 - A run ends at the last certificate within 256 KB, or else at the first. So it is never longer than the server's own gap.
+- The certificate of a snapshot is logged too, because the log may hold blocks below it.
 
-The room between 8 and 15 MiB is for rescues, whose start becomes final only with its first child. An honest leader has at
+The room between 8 and 15 MiB is for rescues, whose start becomes final only with its first child. That child is the one
+exception to the rule: it gets a vote however far the start is above the voter's final block, since nothing else could end
+the rescue. A voter that was over 13 MiB behind the start may thus have one run in its log that it cannot serve. An honest leader has at
 most 4,096 transfers in flight, which is under 1 MB. It tells its followers of finality with every block over 512 KB, so that
 the bound does not slow it.
 

@@ -25,6 +25,7 @@ TREE = "crates/validator/src/block_tree.rs"
 REPLICA = "crates/consensus/src/replica/mod.rs"
 SERVER = "crates/validator/src/server/mod.rs"
 CATCH_UP = "crates/validator/src/catch_up/mod.rs"
+RESTART = "crates/consensus/src/restart.rs"
 REPLAY = "crates/validator/src/replay.rs"
 
 FAST = "(Kind::Vote, SEATS) => Some(Strength::Fast)"
@@ -85,6 +86,10 @@ WEAKENINGS |= {
     ],
     "runs are taken unasked": [(CATCH_UP, "|&asked| asked == from) else { return false };", "|&asked| asked == from).or(Some(99)) else { return false };")],
     "one peer's height is always believed": [(CATCH_UP, "let is_stuck = ", "let is_stuck = true || ")],
+    "the roll call leaves out votes": [(RESTART, "> self.found.vote,", "> self.found.vote && false,")],
+    "the roll call leaves out opens": [(RESTART, "> self.found.open,", "> self.found.open && false,")],
+    "the roll call leaves out commits": [(RESTART, "> self.found.commit,", "> self.found.commit && false,")],
+    "the roll call leaves out reports": [(RESTART, "> self.found.report)", "> self.found.report && false)")],
 }
 
 

@@ -64,9 +64,7 @@ impl Chain {
             Entry::Transfer(signed) => Some(signed.check()),
             _ => None,
         });
-        fits(body.entries.len(), encoded_len(body))
-            && body.hash() == header.body
-            && !verifier.all_valid(&all().unwrap_or_else(|| payers.collect()))
+        body.hash() == header.body && !verifier.all_valid(&all().unwrap_or_else(|| payers.collect()))
     }
 }
 

@@ -3,13 +3,15 @@
 use crate::error::require;
 use crate::{
     Check, Committee, Domain, Epoch, Hash, Height, Invalid, Seat, SecretKey, ShardId, Signature, SignedCommand,
-    SignedHealth, SignedTransfer, Slice, Time,
+    SignedHealth, SignedTransfer, Slice, Time, codec,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub const MAX_BLOCK_ENTRIES: usize = 8192;
 /// Of the encoded body.
 pub const MAX_BLOCK_BYTES: usize = 2 << 20;
+/// One for each number that a shard can have.
+const MAX_DEPENDENCIES: usize = 1 << u16::BITS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct BlockId {
@@ -108,6 +110,15 @@ pub enum Entry {
 pub struct Block {
     pub header: Header,
     pub body: Body,
+}
+
+impl Block {
+    /// A block that is not within them can never be executed, so it is not worth keeping, checking or passing on.
+    pub fn is_within_limits(&self) -> bool {
+        self.body.entries.len() <= MAX_BLOCK_ENTRIES
+            && codec::encoded_len(&self.body) <= MAX_BLOCK_BYTES
+            && self.header.dependencies.len() <= MAX_DEPENDENCIES
+    }
 }
 
 /// R3: a validator that may have forgotten what it signed asks for a new epoch, in which it cannot have signed anything.

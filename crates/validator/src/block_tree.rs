@@ -77,6 +77,8 @@ impl BlockTree {
     /// Goes on from a snapshot that is ahead of us, or from any if we have no state.
     pub fn install(&mut self, chain: Chain) {
         self.chain.jump_to(chain);
+        // L4: the log may have blocks up to the snapshot. Without a certificate, they would lengthen the run after it.
+        self.unwritten.extend(self.tip_certificate().cloned().map(Stored::Final));
     }
 
     pub fn hold(&mut self, executed: Executed) -> Arc<Block> {
@@ -88,7 +90,7 @@ impl BlockTree {
 
     /// Says whether it is small enough to be a block at all.
     pub fn keep_proposed(&mut self, block: &Arc<Block>) -> bool {
-        let fits = codec::encoded_len(&block.body) <= MAX_BLOCK_BYTES;
+        let fits = block.is_within_limits();
         // One far above the tip would never be cleared away, and would push out those that we need.
         let above_tip = block.header.height.0.saturating_sub(self.tip().height.0);
         if fits && (1..=2 * MOST_PROPOSED as u64).contains(&above_tip) {

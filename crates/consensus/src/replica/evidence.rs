@@ -7,18 +7,29 @@ use protocol::wire::{Agreement, Proposal};
 use protocol::{Equivocation, Kind, SEATS, Seat, Verified};
 use std::collections::BTreeSet;
 
-/// What has been proven in this epoch.
+/// What has been proven against the members. It outlasts the epoch, which a liar can end at will.
 #[derive(Default)]
 pub(super) struct Evidence {
     equivocations: [Option<Verified<Equivocation>>; SEATS],
     forgers: BTreeSet<Seat>,
-    /// Who has accused whom of a forgery. Judging that takes a whole block's signatures, so each pair is heard once.
+    /// Who has accused whom of a forgery in this epoch. Judging that takes a whole block's signatures, so each pair is
+    /// heard once.
     accusations: BTreeSet<(Seat, Seat)>,
 }
 
 impl Evidence {
     pub fn convicts(&self, seat: Seat) -> bool {
         self.equivocations[seat.index()].is_some() || self.forgers.contains(&seat)
+    }
+
+    /// The seat has changed hands.
+    pub fn forget(&mut self, seat: Seat) {
+        self.equivocations[seat.index()] = None;
+        self.forgers.remove(&seat);
+    }
+
+    pub fn begin_epoch(&mut self) {
+        self.accusations.clear();
     }
 }
 
@@ -34,13 +45,22 @@ impl Replica {
         }
     }
 
-    /// An honest leader checks every signature before it proposes a block (S1).
     pub(super) fn on_forgery(&mut self, accuser: Seat, proposal: Proposal, blocks: &impl Blocks) {
+        let proposed = proposal.ballot.statement;
+        if proposed.epoch == self.committee.epoch
+            && self.evidence.accusations.insert((accuser, self.committee.leader(proposed.view)))
+        {
+            self.look_for_forgery(proposal, blocks);
+        }
+    }
+
+    /// The proposal must be of this epoch. An honest leader checks every signature before it proposes a block (S1).
+    pub(super) fn look_for_forgery(&mut self, proposal: Proposal, blocks: &impl Blocks) {
         let Proposal { ballot, block } = &proposal;
         let (proposed, leader) = (ballot.statement, self.committee.leader(ballot.statement.view));
-        if (proposed.kind, proposed.epoch, proposed.block) == (Kind::Propose, self.committee.epoch, block.header.id())
-            && !self.evidence.forgers.contains(&leader)
-            && self.evidence.accusations.insert((accuser, leader))
+        if !self.evidence.forgers.contains(&leader)
+            && block.is_within_limits()
+            && (proposed.kind, proposed.block) == (Kind::Propose, block.header.id())
             && self.verifier.all_valid(&[ballot.check(&self.committee.scope, self.committee.key(leader))])
             && blocks.holds_forgery(block, &*self.verifier)
         {
@@ -54,7 +74,7 @@ impl Replica {
         self.evidence.equivocations.iter().flatten()
     }
 
-    /// Those who have proposed a block with a forged signature in this epoch.
+    /// Those who have proposed a block with a forged signature.
     pub fn forgers(&self) -> impl Iterator<Item = Seat> {
         self.evidence.forgers.iter().copied()
     }

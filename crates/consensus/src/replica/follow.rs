@@ -69,8 +69,7 @@ impl Replica {
             let batch = Along::new(&*self.verifier, ballot.check(&self.committee.scope, self.committee.key(leader)));
             let well_formed = header.id() == ballot.statement.block && block.body.proposer == leader;
             if !(well_formed && blocks.execute(&block, &batch) && batch.finish()) {
-                let us = self.seat.expect("only a seated validator is active");
-                self.on_forgery(us, Proposal { ballot, block }, blocks);
+                self.look_for_forgery(Proposal { ballot, block }, blocks);
                 return self.convict_leader();
             }
             let vote = self.voting.vote(ballot.statement.block, parent);

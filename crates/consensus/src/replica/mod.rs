@@ -160,10 +160,11 @@ impl Replica {
             for seat in Seat::all().filter(|&seat| next.key(seat) != self.committee.key(seat)) {
                 self.witness.forget(seat);
                 self.peers.forget(seat, now);
+                self.evidence.forget(seat);
             }
             self.committee = next.clone();
             self.seat = next.seat_of(&self.key.public());
-            self.evidence = Evidence::default();
+            self.evidence.begin_epoch();
             self.pending.clear();
         }
         if next.epoch > self.voting.epoch() {

@@ -10,7 +10,9 @@ use crate::{ClientId, Output, ReadId};
 use chain::{Chain, Finalized};
 use consensus::Blocks;
 use history::{NoRun, RUN_BYTES, Recent};
-use protocol::wire::{CatchUp, FinalRun, MAX_FRAME_BYTES, PartId, PeerMessage, Refusal, Reply, SnapshotPart};
+use protocol::wire::{
+    Agreement, CatchUp, FinalRun, MAX_FRAME_BYTES, PartId, PeerMessage, Refusal, Reply, SnapshotPart,
+};
 use protocol::{BlockId, Certificate, Height, Moment, PublicKey, codec};
 use shelf::Shelf;
 use std::collections::{BTreeMap, VecDeque};
@@ -154,7 +156,8 @@ impl Server {
         self.reading.insert(id, reading);
     }
 
-    pub fn on_log_read(&mut self, id: ReadId, records: &[Vec<u8>], out: &mut Outbox) {
+    /// `newest` is the certificate of our newest final block.
+    pub fn on_log_read(&mut self, id: ReadId, records: &[Vec<u8>], newest: Option<&Certificate>, out: &mut Outbox) {
         let Some(reading @ Reading { asker, from, max_bytes }) = self.reading.remove(&id) else { return };
         let was_cut_short = records.iter().map(Vec::len).sum::<usize>() >= max_bytes;
         match history::run_in_records(records, from) {
@@ -163,7 +166,14 @@ impl Server {
                 self.rested_at += PAUSE_PER_BYTE * (4 * max_bytes) as u32;
                 self.read_log(Reading { max_bytes: 4 * max_bytes, ..reading }, out);
             }
-            Err(_) => asker.refuse(Refusal::Gone, out),
+            Err(_) => {
+                // L4: we may have it from a snapshot, and be the only honest validator who does. Those who committed to
+                // its block still hold that block, and lack only the certificate.
+                if let (Asker::Peer { key, is_member: true }, Some(certificate)) = (asker, newest) {
+                    out.send(key, PeerMessage::Agreement(Agreement::Certificate(certificate.clone())));
+                }
+                asker.refuse(Refusal::Gone, out);
+            }
         }
     }
 
@@ -251,7 +261,7 @@ mod tests {
             match out.take().pop() {
                 Some(Output::ReadLog { id, max_bytes, .. }) => {
                     sizes.push(max_bytes);
-                    server.on_log_read(id, &[vec![0; max_bytes]], &mut out);
+                    server.on_log_read(id, &[vec![0; max_bytes]], None, &mut out);
                 }
                 other => break other,
             }

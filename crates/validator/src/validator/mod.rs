@@ -95,7 +95,9 @@ impl Core for Validator {
                 self.retention.on_snapshot_saved(self.blocks.chain().shard(), height, &mut self.out);
             }
             Input::SnapshotFailed(_) => self.durability.on_snapshot_failed(now.moment),
-            Input::LogRead(read, records) => self.server.on_log_read(read, &records, &mut self.out),
+            Input::LogRead(read, records) => {
+                self.server.on_log_read(read, &records, self.blocks.tip_certificate(), &mut self.out)
+            }
             Input::DiskLow(low) => {
                 if std::mem::replace(&mut self.desk.disk_low, low) != low {
                     self.out.event(Event::DiskLow(low));

@@ -4,7 +4,7 @@ use crate::stage::{Block, HONEST, Shard, fare, key, neighbour, own_transfer};
 use protocol::Kind::{Commit, Vote};
 use protocol::wire::{Agreement, CatchUp, FinalRun, PeerMessage, Reply, Request};
 use protocol::{Certificate, Height, MAX_BLOCK_ENTRIES, Seat};
-use ridgeline_validator::{ClientId, Input};
+use ridgeline_validator::{ClientId, Config, Input};
 use std::time::Duration;
 
 /// 1.5 MB, so that eleven outgrow a frame.
@@ -66,6 +66,42 @@ fn liars_cannot_feed_a_validator_more_under_one_certificate_than_it_can_pass_on(
     shard.set_network(|_, _, _| true);
     shard.wait_until("it has caught up", |shard| shard.status(6).final_height >= head.id().height);
     shard.restart(6, shard.disk(6));
+    assert_serves_all_blocks(&mut shard, 6);
+}
+
+/// Seat 6 holds 13 MB of blocks for a lock, and learns from a snapshot that they are final. Then come 6 MB more under one
+/// certificate. An archive keeps it from pruning any of them.
+#[test]
+fn a_snapshot_leaves_no_stretch_of_the_log_that_is_too_long_to_serve() {
+    let config = Config { recent_blocks_bytes: 0, archives: vec![neighbour(0)], ..Config::default() };
+    let mut shard = Shard::with_liars(&[0, 1], config);
+    shard.separate();
+    let mut head = shard.origin();
+    for height in 1..=18 {
+        head = if height <= 9 { full_block(&mut shard, &head) } else { shard.block(0, &head, []) };
+        shard.finalize(0, &head, [2, 3, 4]);
+    }
+    shard.show(Vote, 0, &head, [6]);
+    shard.wait_until("it has the lock", |shard| shard.signers(Commit, 0, &head).contains(&6));
+
+    shard.meddling.logs_pruned = true;
+    shard.set_network(|from, to, message| match message {
+        PeerMessage::CatchUp(_) => from == 6 || to == 6,
+        _ => to == 6 && matches!(message, PeerMessage::Agreement(Agreement::Heartbeat(_))),
+    });
+    shard.wait_until("it has a snapshot", |shard| shard.snapshots_installed == 1);
+    shard.meddling.logs_pruned = false;
+    shard.wait(Duration::from_millis(50));
+    shard.separate();
+
+    for _ in 0..4 {
+        head = full_block(&mut shard, &head);
+        shard.offer(0, &head, [2, 3, 6]);
+    }
+    shard.show(Vote, 0, &head, [2, 3, 6]);
+    shard.show(Commit, 0, &head, [6]);
+    assert_eq!(shard.status(6).final_height, head.id().height);
+    shard.wait(Duration::from_secs(3));
     assert_serves_all_blocks(&mut shard, 6);
 }
 

@@ -1,10 +1,10 @@
 //! S1, L3: every validator checks every signature before it votes, and a forgery is proof against its leader.
 
-use crate::stage::{HONEST, NOBODY, OPENING_BALANCE, Shard, fare, key};
+use crate::stage::{HONEST, NOBODY, OPENING_BALANCE, SHARD, Shard, fare, key};
 use consensus::Note;
 use protocol::Kind::{Open, Vote};
 use protocol::wire::{Agreement, PeerMessage, Proposal};
-use protocol::{Amount, Seat, SignedTransfer, fixtures};
+use protocol::{Amount, Epoch, Hash, Height, MAX_BLOCK_BYTES, Seat, SignedTransfer, codec, fixtures};
 use ridgeline_validator::Input;
 use std::sync::Arc;
 
@@ -87,6 +87,47 @@ fn a_forgery_that_one_follower_sees_convicts_its_leader_everywhere() {
 
     assert_eq!(convictions(&shard), [Seat::new(0); 5]);
     assert_eq!(shard.status(3).leadership.view.0, 1, "no time has passed, so this was no timeout");
+}
+
+/// A follower looks for a forgery in every block that it refuses. Finding none must not use up its one accusation.
+#[test]
+fn a_leader_cannot_buy_impunity_with_a_bad_block_that_holds_no_forgery() {
+    let mut shard = Shard::with_two_liars();
+    let mut spoiled = protocol::Block::clone(shard.block(0, &shard.origin(), []).block().unwrap());
+    spoiled.header.state = Hash::ZERO;
+    shard.offer_raw(0, spoiled, HONEST);
+    assert_eq!(convictions(&shard), []);
+
+    shard.skip_to_view(7);
+    shard.new_view(shard.five_reports(shard.forged_reports(7, None, &[]), [2, 3, 4]), HONEST);
+    shard.try_to_build_on(7, &shard.origin(), theft());
+
+    assert_eq!(convictions(&shard), [Seat::new(0); 5]);
+}
+
+/// Health reports take their evidence from the replica only four times a second, and an epoch can end sooner than that.
+#[test]
+fn ending_the_epoch_wipes_out_no_evidence() {
+    let mut shard = Shard::with_two_liars();
+    shard.propose(0, &shard.origin(), [theft()], HONEST);
+    shard.end_epoch(0, &shard.origin());
+
+    for replica in HONEST.map(|seat| shard.validator(seat).replica()) {
+        assert_eq!(replica.committee().epoch, Epoch(1));
+        assert_eq!(replica.forgers().collect::<Vec<_>>(), [Seat::new(0)]);
+        assert_eq!(replica.equivocations().count(), 1);
+    }
+}
+
+#[test]
+fn a_block_with_a_swollen_header_is_not_passed_on_as_proof() {
+    let mut shard = Shard::with_two_liars();
+    let mut swollen = protocol::Block::clone(shard.block(0, &shard.origin(), [theft()]).block().unwrap());
+    swollen.header.dependencies = vec![(SHARD, Height(0)); 1 << 20];
+    let proposal = shard.offer_raw(0, swollen, [2]);
+    shard.flood(3, [accusation(1, proposal)]);
+
+    assert!(shard.meddling.sent.iter().all(|(_, _, message)| codec::encoded_len(message) < MAX_BLOCK_BYTES));
 }
 
 #[test]

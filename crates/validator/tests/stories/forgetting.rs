@@ -1,8 +1,9 @@
 //! R1 to R3: two liars and one validator that forgot could fork a shard, so none may sign from a disk that forgot.
 
 use crate::stage::{Disk, HONEST, Shard, fare};
-use protocol::Kind::{Commit, Open, Vote};
-use protocol::wire::Standing;
+use protocol::Kind::{self, Commit, Open, Vote};
+use protocol::wire::{Agreement, PeerMessage, Standing};
+use std::time::Duration;
 
 /// Seats 2, 3 and 4 commit to a block, and only a client sees the certificate. Seat 2 then comes back on `disk`.
 fn commit_and_forget(shard: &mut Shard, disk: Disk) {
@@ -38,6 +39,31 @@ fn a_validator_on_an_old_disk_learns_so_from_its_peers() {
     shard.assert_one_history();
     assert!(shard.report(2, 1).is_none());
     assert_eq!(shard.status(2).standing, Standing::Recovering);
+}
+
+/// Any one kind of signature may be all that the peers have seen since the backup.
+#[test]
+fn each_kind_of_signature_is_enough_to_expose_an_old_disk() {
+    let is_exposed_by = |kind: Option<Kind>, report: bool| {
+        let mut shard = Shard::honest();
+        let old = shard.disk(3);
+        shard.kill(0);
+        shard.kill(6);
+        shard.heal();
+        shard.tamper(move |_, _, message| {
+            if let PeerMessage::Agreement(Agreement::RollAnswer(answer)) = message {
+                answer.ballots.retain(|ballot| Some(ballot.statement.kind) == kind);
+                answer.report.take_if(|_| !report);
+            }
+            Some(Duration::ZERO)
+        });
+        shard.restart(3, old);
+        shard.status(3).standing == Standing::Recovering
+    };
+
+    assert_eq!([Vote, Open, Commit].map(|kind| is_exposed_by(Some(kind), false)), [true; 3]);
+    assert!(is_exposed_by(None, true));
+    assert!(!is_exposed_by(None, false), "R4");
 }
 
 #[test]

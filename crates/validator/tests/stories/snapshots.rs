@@ -104,8 +104,10 @@ fn a_long_run_under_one_certificate_sends_nobody_for_a_snapshot() {
 fn leave_a_lock_above_a_run(shard: &mut Shard, transfers_a_block: u64) -> Block {
     let (all, told, others) = ([1, 2, 3, 4, 5, 6], [1, 2], [3, 4, 5, 6]);
     shard.meddling.liars_withhold = true;
-    let keeps_the_view =
-        |_, _, message: &PeerMessage| !matches!(message, PeerMessage::Agreement(Agreement::Suspect(_)));
+    // The run's certificate alone would spare the four any fetching, so that is lost too.
+    let keeps_the_view = |_, _, message: &PeerMessage| {
+        !matches!(message, PeerMessage::Agreement(Agreement::Suspect(_) | Agreement::Certificate(_)))
+    };
     shard.set_network(keeps_the_view);
     let mut run = shard.origin();
     for block in 0..LONG_RUN {
@@ -139,4 +141,35 @@ fn leave_a_lock_above_a_run(shard: &mut Shard, transfers_a_block: u64) -> Block 
         shard.wait(Duration::from_millis(20));
     }
     panic!("the four have not caught up with the run");
+}
+
+/// The liar leads, and tells only seat 1 that the epoch is over. Seat 6 takes a snapshot from seat 1, which then dies.
+/// Seat 6 is in the next epoch and has no blocks to give. The other four are too few to change their view.
+#[test]
+fn a_certificate_that_only_a_snapshot_holds_still_reaches_the_others() {
+    let (voters, doomed, jumper) = ([1, 2, 3, 4, 5], 1, 6);
+    let mut shard = forgetful(&[0]);
+    shard.set_network(|_, _, _| false);
+    let mut head = shard.origin();
+    for _ in 0..LONG_RUN {
+        head = shard.propose(0, &head, [], voters);
+        shard.show(Vote, 0, &head, voters);
+        shard.show(Commit, 0, &head, voters);
+    }
+    let end = shard.end_of_epoch(0, &head);
+    shard.offer(0, &end, voters);
+    shard.show(Vote, 0, &end, voters);
+    shard.show(Commit, 0, &end, [doomed]);
+
+    shard.set_network(move |from, to, message| match message {
+        PeerMessage::CatchUp(CatchUp::Part(_)) => from == doomed && to == jumper,
+        PeerMessage::CatchUp(_) => from == jumper || to == jumper,
+        _ => to == jumper && matches!(message, PeerMessage::Agreement(Agreement::Heartbeat(_))),
+    });
+    shard.wait_until("it has the snapshot", |shard| shard.status(jumper).final_height == end.id().height);
+    assert_eq!((shard.snapshots_installed, shard.status(2).leadership.epoch), (1, Epoch(0)));
+    shard.kill(doomed);
+
+    shard.heal();
+    shard.assert_one_history();
 }
