@@ -47,8 +47,9 @@ the voters' tolerance. Each step forward would count as time passed, for the ste
 The log's retention counts bytes and heights, and did not change.
 
 **Measured.**
-- Real processes, three clocks a year ahead for 2 s, six times, on a busy machine: a fare was paid 0.3 to 2.7 s after the
-  clocks were right.
+- Real processes, three clocks a year ahead for 2 s, again and again, on a busy machine. At first a fare was paid from 0.3 s
+  to over 3 s after the clocks were right. The leader's last block could get no more votes, and its followers' timeout had
+  doubled with each failed view. Now such a leader steps down, and twelve jumps gave 0.13 to 0.19 s, polling every 0.1 s.
 - The simulator with block time made monotonic again: 71 of seeds 0 to 299 fail, the first being seed 4.
 - With the check of the closed ranges taken out: 14 of those seeds run a transfer twice, the first being seed 1.
 

@@ -132,7 +132,7 @@ impl Forwarder {
     ) {
         if !replica.is_active() || replica.is_leader() {
             self.watched.clear();
-            return replica.set_grievance(self.wish_to_step_down(replica, desk, now.moment));
+            return replica.set_grievance(self.wish_to_step_down(replica, desk, now));
         }
         if !self.watched.is_empty() && now.moment >= self.review_at {
             self.review(replica, chain, desk, now, out);
@@ -152,10 +152,11 @@ impl Forwarder {
     }
 
     /// N3: a leader whose disk is low refuses fares but takes what is forwarded, so no follower would depose it.
-    fn wish_to_step_down(&mut self, replica: &Replica, desk: &Desk, now: Moment) -> Option<Reason> {
-        let may_ask = self.stepped_down.is_none_or(|(_, at)| now.since(at) >= STEP_DOWN_INTERVAL);
-        if desk.disk_low && replica.is_leader() && may_ask {
-            self.stepped_down = Some((replica.leadership(), now));
+    /// L6: one whose clock was wrong would be deposed only after a timeout, which has grown long meanwhile.
+    fn wish_to_step_down(&mut self, replica: &Replica, desk: &Desk, now: Now) -> Option<Reason> {
+        let may_ask = self.stepped_down.is_none_or(|(_, at)| now.moment.since(at) >= STEP_DOWN_INTERVAL);
+        if replica.is_leader() && ((desk.disk_low && may_ask) || replica.has_misdated_block(now)) {
+            self.stepped_down = Some((replica.leadership(), now.moment));
         }
         self.stepped_down.filter(|&(view, _)| view == replica.leadership()).map(|_| Reason::SteppedDown)
     }

@@ -7,7 +7,8 @@ use crate::watchdog::IDLE_BLOCK_INTERVAL;
 use crate::{Blocks, VotingState};
 use protocol::wire::{Agreement, Proposal};
 use protocol::{
-    Ballot, Block, BlockId, Certificate, Height, Kind, Moment, QUORUM, SEATS, Seat, Statement, Verified, WINDOW, codec,
+    Ballot, Block, BlockId, Certificate, Height, Kind, Moment, Now, QUORUM, SEATS, Seat, Statement, Verified, WINDOW,
+    codec,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -77,6 +78,17 @@ impl Replica {
     /// L1: when a block is due even if it is empty. A new view shows at once that it works.
     pub fn idle_block_due(&self) -> Moment {
         self.lead.proposed_at.map_or(Moment(0), |last| last + IDLE_BLOCK_INTERVAL)
+    }
+
+    /// L6: whether our clock has jumped since we dated a block that still needs votes. If the jump has put the clock
+    /// right, that block will never get them.
+    pub fn has_misdated_block(&self, now: Now) -> bool {
+        let mut unlocked = self.lead.flights.values().filter(|flight| !flight.locked);
+        unlocked.next().is_some_and(|flight| {
+            let (dated, should_be) =
+                (flight.proposal.block.header.time, now.time - now.moment.since(flight.proposed_at));
+            dated.is_in_future(should_be) || should_be.is_in_future(dated)
+        })
     }
 
     /// Proposes a child of [`Self::next_parent`] that is already held.

@@ -31,6 +31,17 @@ fn a_shard_pays_again_soon_after_three_five_or_seven_clocks_were_a_year_out() {
     }
 }
 
+/// Seats 1 to 4 are wrong, so view after view fails, and the timeout grows to seconds.
+#[test]
+fn a_leader_whose_clock_is_put_right_does_not_wait_to_be_timed_out() {
+    for skew in [YEAR_US, -YEAR_US] {
+        recovers_within(ms(2000), fair_weather(1, ms(5000)), |world| {
+            world.skew_after(ms(500), ShardId(0), 5, skew);
+            world.skew_after(ms(501), ShardId(0), 1, 0);
+        });
+    }
+}
+
 #[test]
 fn a_shard_pays_again_soon_after_all_its_clocks_were_ten_minutes_ahead_for_ten_minutes() {
     let mix = Mix { between_taps: ms(5000), ..fair_weather(1, ms(601_000)) };
