@@ -64,6 +64,8 @@ fn tactics(lie: Lie) -> Vec<Box<dyn Tactic>> {
         Lie::Equivocate | Lie::Withhold | Lie::ForgeCredit | Lie::ForgePayment => {
             vec![own, Box::<FalseStart>::default(), Box::new(Collusion)]
         }
+        // It sends most messages by itself, so they must have passed the collusion by then.
+        Lie::Random => vec![Box::new(Collusion), own],
         _ => vec![own, Box::new(Collusion)],
     }
 }

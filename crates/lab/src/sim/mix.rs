@@ -19,6 +19,8 @@ pub struct Mix {
     pub between_faults: Duration,
     /// One may be listed several times, and is then drawn more often.
     pub faults: Vec<&'static Fault>,
+    /// Whether one validator of shard 0 is down for most of the storm, and back only for moments.
+    pub has_straggler: bool,
     /// Validators often crash just after these.
     pub fatal_milestones: Vec<Milestone>,
     /// At most two a shard.
@@ -91,7 +93,7 @@ impl Mix {
         // The traitors are on their own, so all that the policy holds against the honest is their doing.
         if rng.u8(..8) == 0 {
             self.faults.clear();
-            self.fatal_milestones.clear();
+            (self.fatal_milestones, self.has_straggler) = (Vec::new(), false);
             self.government = Government { ambushed_percent: 0, lag: None, disaster: None, ..self.government };
             self.traitors = (0..=self.shards).flat_map(|slot| traitors(ShardId::from_slot(slot), rng)).collect();
         }
@@ -101,9 +103,12 @@ impl Mix {
     pub fn ungoverned(seed: u64) -> Self {
         let rng = &mut Rng::with_seed(seed).fork();
         let large = rng.u8(..50) == 0;
-        // Old blocks soon go, so whoever falls behind needs a snapshot.
-        let forgetful = rng.u8(..3) == 0;
+        let improvises = rng.u8(..4) == 0;
+        // Old blocks soon go, so whoever falls behind needs a snapshot. Many of the random liar's moves wait for that.
+        let forgetful = rng.u8(..4) < if improvises { 2 } else { 1 };
+        let has_straggler = forgetful && !large && (improvises || rng.u8(..4) == 0);
         let shards = if large { rng.usize(1..=4) } else { pick(rng, &[1, 1, 1, 1, 1, 2, 2, 2, 2, 3]) };
+        let shards = if has_straggler { 1 } else { shards };
         let share = pick(rng, &[15, 30, 60, 100]);
         let copies = |fault| std::iter::repeat_n(fault, if rng.u8(..100) < share { pick(rng, &[1, 1, 4]) } else { 0 });
         let strands = |fault: &&Fault| forgetful && ["stay_away", "lose"].contains(&fault.name);
@@ -118,7 +123,6 @@ impl Mix {
         let drawn = if rng.bool() { lies.clone() } else { [pick(rng, &lies), pick(rng, favoured)].repeat(2) };
         let mut traitors: Vec<_> = (0..=shards).flat_map(|slot| traitors(ShardId::from_slot(slot), rng)).collect();
         // The random liar needs many tries, and its memory is worth more the longer it goes on.
-        let improvises = rng.u8(..4) == 0;
         let drawn = if improvises { vec![Lie::Random; 8] } else { drawn };
         if improvises {
             traitors.retain(|traitor| traitor.shard != ShardId(0));
@@ -128,7 +132,7 @@ impl Mix {
                 twins: false,
             }));
         }
-        let percent_fatal = pick(rng, if forgetful { &[0, 50, 50, 100] } else { &[0, 0, 20, 50] });
+        let percent_fatal = pick(rng, if has_straggler { &[0, 60, 100, 100] } else { &[0, 0, 20, 50] });
         Self {
             seed,
             fatal_milestones: Milestone::ALL.into_iter().filter(|_| rng.u8(..100) < percent_fatal).collect(),
@@ -137,13 +141,19 @@ impl Mix {
             has_crowds: rng.u8(..4) > 0,
             shards,
             gates: rng.usize(1..=3),
-            storm: if large { span(rng, ms(10_000), ms(40_000)) } else { span(rng, ms(1500), ms(8000)) },
-            between_faults: span(rng, ms(60), ms(1200)),
+            storm: if large {
+                span(rng, ms(10_000), ms(40_000))
+            } else {
+                span(rng, ms(if has_straggler { 5000 } else { 1500 }), ms(8000))
+            },
+            // A straggler must fall behind by more blocks than anyone keeps, so its shard must get on without it.
+            between_faults: if has_straggler { span(rng, ms(800), ms(4000)) } else { span(rng, ms(60), ms(1200)) },
             faults,
             traitors,
-            liars_rush: rng.bool(),
+            has_straggler,
+            liars_rush: rng.u8(..4) < if improvises { 3 } else { 1 },
             lies: drawn.into_iter().map(Some).chain(rng.bool().then_some(None)).collect(),
-            between_taps: span(rng, ms(25), ms(300)),
+            between_taps: span(rng, ms(25), ms(if has_straggler { 40 } else { 300 })),
             largest_burst: if large { pick(rng, &[50, 600, 3000]) } else { pick(rng, &[1, 4, 12, 40]) },
             one_way: span(rng, Duration::from_micros(50), ms(40)),
             disk_sync: span(rng, Duration::from_micros(100), ms(12)),
@@ -190,7 +200,7 @@ impl fmt::Display for Mix {
         writeln!(f, "  {:?} one way, {:?} a sync, {:?} to wake", self.one_way, self.disk_sync, self.wake_up)?;
         let Self { syncs_block, snapshot_time, has_crowds, fatal_milestones, .. } = self;
         writeln!(f, "  syncs block: {syncs_block}; a snapshot takes {snapshot_time:?}; crowds: {has_crowds}")?;
-        writeln!(f, "  crashes after {fatal_milestones:?}")?;
+        writeln!(f, "  crashes after {fatal_milestones:?}; a straggler: {}", self.has_straggler)?;
         writeln!(f, "{}", self.government)?;
         write!(f, "  {:?}\n  {:?}", self.validator, self.store)
     }

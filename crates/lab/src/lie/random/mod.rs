@@ -4,7 +4,8 @@
 //! messages of the validator inside, how late, and which of them are replaced. Besides those it makes `moves`: messages
 //! that are put together from its memory, at random times or in answer to a peer.
 //!
-//! Two of these liars collude. They hold nothing back from each other, and pass on every honest signature that they get.
+//! Two of these liars collude. They hold nothing back from each other, pass on the honest signatures that they get,
+//! and mostly share one mood.
 
 mod memory;
 mod mood;
@@ -13,10 +14,11 @@ mod moves;
 pub use memory::Memory;
 
 use super::{Stage, Tactic};
+use fastrand::Rng;
 use mood::{Mood, Topic};
 use moves::{Drafts, Turn};
 use protocol::wire::{Agreement, PeerMessage, Request};
-use protocol::{BACKING, Entry, Moment, PublicKey, QUORUM};
+use protocol::{Entry, FAULTS, Moment, PublicKey, QUORUM, Statement};
 use std::collections::BTreeMap;
 use validator::{Input, Output};
 
@@ -37,12 +39,22 @@ pub struct Random {
 
 impl Tactic for Random {
     fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
+        if let Some(seed) = shared_mood(&input, stage) {
+            self.take_on_mood(seed, stage);
+            return None;
+        }
         match &input {
             Input::Request(_, Request::Pay(signed)) => stage.memory.entries.push(Entry::Transfer(signed.clone())),
             Input::Message(from, message) => {
                 let seat = stage.committee().seat_of(from);
+                let ballot = match (message, seat) {
+                    (PeerMessage::Agreement(Agreement::Ballot(it)), Some(seat)) => Some((it.statement, seat)),
+                    _ => None,
+                };
+                let news = ballot.filter(|(statement, seat)| stage.memory.signature(statement, *seat).is_none());
                 stage.memory.hear(*from, seat, message);
                 collude(*from, message, stage);
+                news.into_iter().for_each(|(statement, _)| self.carry_round_on(statement, stage));
                 if seat.is_some() && !stage.is_ours(from) && self.react(*from, message, stage) {
                     return None;
                 }
@@ -57,18 +69,30 @@ impl Tactic for Random {
         stage.memory.say(&to, &message);
         let (ours, others): (Vec<_>, Vec<_>) = to.into_iter().partition(|key| stage.is_ours(key));
         let (topic, habit) = (Topic::of(&message), self.mood.habit(Topic::of(&message)));
-        let substitute = others
-            .first()
-            .filter(|_| habit.replaces && self.mood.allows(topic, stage))
-            .and_then(|&peer| Turn { stage, drafts: &mut self.drafts, peer, cue: Some(&message) }.compose(topic));
-        self.deliver(others, substitute.unwrap_or_else(|| message.clone()), stage);
+        let replaces = habit.replaces && self.mood.allows(topic, stage);
+        let (misled, rest): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|key| replaces || habit.misleads && habit.shuns.contains(key));
+        let turn = |&peer| {
+            Turn { stage, mood: &self.mood, drafts: &mut self.drafts, peer, cue: Some(&message) }.compose(topic)
+        };
+        match misled.first().and_then(turn) {
+            Some(substitute) => self.send_move(misled, substitute, stage),
+            None => self.deliver(misled, message.clone(), stage),
+        }
+        self.deliver(rest, message.clone(), stage);
         (!ours.is_empty()).then_some(Output::Send(ours, message))
     }
 
     fn scheme(&mut self, stage: &mut Stage) {
-        if stage.every(self.mood.length, &mut self.mood_due) {
-            self.mood = Mood::draw(stage);
-            stage.chain().snapshot().into_iter().for_each(|snapshot| stage.memory.snapshots.push(snapshot));
+        if stage.now.moment >= self.mood_due {
+            let seed = stage.rng.u64(..);
+            self.take_on_mood(seed, stage);
+            // If both told the other at once, they would only swap.
+            let may_tell =
+                stage.now.moment > Moment(0) || stage.accomplices.iter().all(|&key| key > stage.key.public());
+            if may_tell && !stage.one_in(4) {
+                stage.tell(stage.accomplices.clone(), Agreement::RollCall { nonce: u128::from(seed).to_le_bytes() });
+            }
         }
         while let Some(entry) = self.delayed.first_entry().filter(|it| *it.key() <= stage.now.moment) {
             let (to, message) = entry.remove();
@@ -88,12 +112,20 @@ impl Tactic for Random {
 }
 
 impl Random {
+    fn take_on_mood(&mut self, seed: u64, stage: &mut Stage) {
+        let own = std::mem::replace(&mut stage.rng, Rng::with_seed(seed));
+        self.mood = Mood::draw(stage);
+        stage.rng = own;
+        self.mood_due = stage.now.moment + self.mood.length.mul_f64(0.5 + stage.rng.f64());
+        stage.chain().snapshot().into_iter().for_each(|snapshot| stage.memory.snapshots.push(snapshot));
+    }
+
     /// Says whether the validator inside is kept from hearing the message.
     fn react(&mut self, peer: PublicKey, message: &PeerMessage, stage: &mut Stage) -> bool {
         let topic = Topic::of(message);
         let answer = stage.rng.choice(topic.answers()).copied().filter(|&it| self.mood.habit(it).replaces);
         let is_free = answer.is_some() && topic.is_question();
-        if !is_free && (self.reactions >= MOST_REACTIONS || answer.is_none() && !stage.one_in(self.mood.calm)) {
+        if !is_free && (self.reactions >= MOST_REACTIONS || answer.is_none() && !stage.one_in(self.mood.calm.max(1))) {
             return false;
         }
         self.reactions += u32::from(!is_free);
@@ -106,7 +138,7 @@ impl Random {
         if !self.mood.allows(topic, stage) {
             return false;
         }
-        let mut turn = Turn { stage, drafts: &mut self.drafts, peer, cue };
+        let mut turn = Turn { stage, mood: &self.mood, drafts: &mut self.drafts, peer, cue };
         if topic == Topic::Other {
             return turn.replay().map(|(to, message)| stage.send(to, message)).is_some();
         }
@@ -115,18 +147,36 @@ impl Random {
         let mut to = stage.some_honest(count);
         to.retain(|key| *key != peer);
         to.push(peer);
+        self.send_move(to, message, stage);
+        true
+    }
+
+    /// A move is kept from nobody, unless it would give away a secret that is still fresh.
+    fn send_move(&mut self, mut to: Vec<PublicKey>, message: PeerMessage, stage: &mut Stage) {
         stage.memory.say(&to, &message);
+        let topic = Topic::of(&message);
         // So that an accomplice signs it too.
         if matches!(topic, Topic::Proposal | Topic::Lock | Topic::NewView) {
             to.extend(&stage.accomplices);
         }
-        // What is prompted by a ballot would give away what the mood keeps secret.
-        if cue.is_some_and(|cue| Topic::of(cue) == Topic::Ballot) {
+        if self.mood.keeps_secrets && stage.is_ours(&stage.leader()) {
             self.deliver(to, message, stage);
         } else {
             stage.send(to, message);
         }
-        true
+    }
+
+    /// The validator inside gathers no ballots for a block that only a move has proposed. So its signers, and perhaps
+    /// some others, are told here what their ballots add up to.
+    fn carry_round_on(&mut self, statement: Statement, stage: &mut Stage) {
+        if stage.validator.replica().is_leader() && stage.chain().get(&statement.block.hash).is_none() {
+            let signers = stage.memory.certificate(statement).signatures;
+            let mut to: Vec<_> = signers.iter().map(|&(seat, _)| stage.committee().key(seat)).collect();
+            to.retain(|key| !stage.is_ours(key) && !stage.one_in(8));
+            if let Some(certificate) = moves::complete(statement, stage).filter(|it| it.signatures.len() == QUORUM) {
+                self.send_move(to, PeerMessage::Agreement(Agreement::Certificate(certificate)), stage);
+            }
+        }
     }
 
     fn deliver(&mut self, to: Vec<PublicKey>, message: PeerMessage, stage: &mut Stage) {
@@ -139,12 +189,18 @@ impl Random {
     }
 }
 
+/// Accomplices are mostly in the same mood. Its seed passes between them as a roll call with a short nonce.
+fn shared_mood(input: &Input, stage: &Stage) -> Option<u64> {
+    let Input::Message(from, PeerMessage::Agreement(Agreement::RollCall { nonce })) = input else { return None };
+    u64::try_from(u128::from_le_bytes(*nonce)).ok().filter(|_| stage.is_ours(from))
+}
+
 /// Signatures pass between accomplices as certificates that may be short of a quorum, and come back with one more.
 fn collude(from: PublicKey, message: &PeerMessage, stage: &mut Stage) {
     match message {
         PeerMessage::Agreement(Agreement::Ballot(ballot)) if !stage.is_ours(&from) => {
             let gathered = stage.memory.certificate(ballot.statement);
-            if gathered.signatures.len() >= BACKING {
+            if gathered.signatures.len() >= FAULTS {
                 stage.tell(stage.accomplices.clone(), Agreement::Certificate(gathered));
             }
         }

@@ -98,36 +98,30 @@ pub struct Habit {
     pub shuns: Vec<PublicKey>,
     /// ...but up to this much later, or never.
     pub delay: Option<Duration>,
-    /// Whether a move takes the place of what the validator inside would say.
+    /// Whether those members get a move in their place.
+    pub misleads: bool,
+    /// Whether a move takes the place of what the validator inside would say, for everyone.
     pub replaces: bool,
 }
 
+#[derive(Default)]
 pub struct Mood {
     pub length: Duration,
     /// Between two moves that nothing has prompted.
     pub pace: Duration,
     /// One in so many of the messages that it hears prompts a move of any topic.
     pub calm: u32,
+    /// Whether, while a liar leads, hardly anyone learns what the ballots add up to.
+    pub keeps_secrets: bool,
+    /// Whether it favours what the final log has ruled out over all else that it remembers.
+    pub digs_up: bool,
+    /// Whether it asks for rejoins. A new epoch makes most of its memory worthless.
+    pub ends_epochs: bool,
     /// Whether it makes even those moves that cost it the lead at once.
     is_reckless: bool,
     moves: Vec<Topic>,
     habits: BTreeMap<Topic, Habit>,
     honesty: Habit,
-}
-
-impl Default for Mood {
-    fn default() -> Self {
-        let (is_reckless, moves, habits, honesty) = Default::default();
-        Self {
-            length: Duration::from_secs(1),
-            pace: Duration::from_secs(1),
-            calm: 1,
-            is_reckless,
-            moves,
-            habits,
-            honesty,
-        }
-    }
 }
 
 impl Mood {
@@ -136,22 +130,43 @@ impl Mood {
         let [few, most] = [stage.rng.usize(1..=FAULTS), SEATS - stage.rng.usize(..=3)]
             .map(|count| (stage.some_honest(count), stage.one_in(4).then(|| doubled(stage, 20, 7))));
         let keeps_secrets = stage.rng.bool();
+        let is_two_faced = !keeps_secrets && stage.rng.bool();
         let [shunning, replacing, moving] = [(); 3].map(|()| stage.rng.u8(1..=3));
         let (mut moves, mut habits) = (Vec::new(), BTreeMap::new());
         for topic in Topic::ALL {
             let audience = match topic {
-                // It gathers signatures from a bare quorum, and hardly anyone learns what they add up to.
+                // It gathers signatures from a bare quorum.
                 Topic::Proposal if keeps_secrets => Some(&few),
                 Topic::Lock | Topic::Finality if keeps_secrets => Some(&most),
+                Topic::Proposal | Topic::Lock | Topic::Finality if is_two_faced => Some(&few),
                 _ => stage.rng.choice([&few, &most]).filter(|_| stage.rng.u8(..8) < shunning),
             };
             let (shuns, delay) = audience.cloned().unwrap_or_default();
-            let would_tell = keeps_secrets && matches!(topic, Topic::Report | Topic::NewView);
-            habits.insert(topic, Habit { shuns, delay, replaces: would_tell || stage.rng.u8(..4) < replacing });
+            let would_tell = keeps_secrets && matches!(topic, Topic::Report | Topic::NewView | Topic::RollAnswer);
+            habits.insert(
+                topic,
+                Habit {
+                    shuns,
+                    delay,
+                    misleads: if is_two_faced { topic == Topic::Proposal } else { !keeps_secrets && stage.rng.bool() },
+                    replaces: would_tell || stage.rng.u8(..4) < replacing,
+                },
+            );
             moves.extend((stage.rng.u8(..6) < moving).then_some(topic));
         }
-        let (length, pace, calm) = (doubled(stage, 250, 3), doubled(stage, 15, 4), 2 << stage.rng.u8(..6));
-        Self { length, pace, calm, is_reckless: stage.one_in(5), moves, habits, honesty: Habit::default() }
+        let (length, pace, calm) = (doubled(stage, 500, 2), doubled(stage, 15, 4), 2 << stage.rng.u8(..6));
+        Self {
+            length,
+            pace,
+            calm,
+            keeps_secrets,
+            digs_up: !stage.one_in(4),
+            ends_epochs: stage.one_in(8),
+            is_reckless: stage.one_in(5),
+            moves,
+            habits,
+            honesty: Habit::default(),
+        }
     }
 
     pub fn habit(&self, topic: Topic) -> &Habit {

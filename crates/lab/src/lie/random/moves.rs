@@ -2,7 +2,7 @@
 //! is genuine. Each part is drawn at random, often so as to fit where the peer stands, or what has just been said.
 
 use super::memory::Whereabouts;
-use super::mood::Topic;
+use super::mood::{Mood, Topic};
 use crate::lie::Stage;
 use chain::Executed;
 use protocol::wire::{
@@ -24,6 +24,7 @@ pub struct Drafts(Option<(BlockId, Executed)>);
 
 pub struct Turn<'a> {
     pub stage: &'a mut Stage,
+    pub mood: &'a Mood,
     pub drafts: &'a mut Drafts,
     /// Whom the message is made for. Others may get it too.
     pub peer: PublicKey,
@@ -98,18 +99,17 @@ impl Turn<'_> {
     /// One that suits: the cue's, one of the peer's epoch, one whose block the final log has ruled out, or any.
     fn statement(&mut self, suits: impl Fn(&Statement) -> bool) -> Option<Statement> {
         let (suitable, seed) = (self.cued().filter(&suits), self.stage.rng.u64(..));
-        Self::draw_statement(self.stage, self.peer_stands(), suitable, seed, suits)
+        self.draw_statement(suitable, seed, suits)
     }
 
     fn draw_statement(
-        stage: &Stage,
-        peer: Whereabouts,
+        &self,
         cued: Option<Statement>,
         seed: u64,
         suits: impl Fn(&Statement) -> bool,
     ) -> Option<Statement> {
-        let rng = &mut fastrand::Rng::with_seed(seed);
-        let (of_its_epoch, ruled_out) = (rng.u8(..4) > 0, rng.u8(..4) > 0);
+        let (stage, peer, rng) = (&*self.stage, self.peer_stands(), &mut fastrand::Rng::with_seed(seed));
+        let (of_its_epoch, ruled_out) = (rng.u8(..8) > 0, self.mood.digs_up);
         let stands_out = |it: &Statement| {
             (!of_its_epoch || it.epoch == peer.epoch)
                 && (!ruled_out || stage.chain().final_hash(it.block.height).is_some_and(|hash| hash != it.block.hash))
@@ -131,7 +131,7 @@ impl Turn<'_> {
     /// A genuine one, with our signature added. Seven votes are final, and any five or six of them are a lock.
     fn certificate(&mut self, is_final: Option<bool>, suits: impl Fn(&Statement) -> bool) -> Option<Certificate> {
         let (seat, seed) = (self.seat()?, self.stage.rng.u64(..));
-        let is_final = is_final.unwrap_or_else(|| self.stage.rng.bool());
+        let is_final = is_final.unwrap_or_else(|| !self.mood.digs_up && self.stage.rng.bool());
         let can_be_made = |it: &Statement| {
             let needed = match (it.kind, is_final) {
                 (Kind::Vote, true) => SEATS,
@@ -141,13 +141,12 @@ impl Turn<'_> {
             suits(it) && self.stage.memory.signers_besides(it, seat) + 1 >= needed
         };
         let cued = self.cued().filter(can_be_made);
-        let statement = Self::draw_statement(self.stage, self.peer_stands(), cued, seed, can_be_made)?;
-        let mut signatures = BTreeMap::from_iter(self.stage.memory.certificate(statement).signatures);
-        signatures.entry(seat).or_insert_with(|| self.stage.sign(statement).signature);
-        if !is_final && signatures.len() > QUORUM {
-            signatures.remove(&Seat::new(self.stage.rng.usize(..SEATS)));
+        let statement = self.draw_statement(cued, seed, can_be_made)?;
+        let mut certificate = complete(statement, self.stage)?;
+        if !is_final && certificate.signatures.len() > QUORUM {
+            certificate.signatures.remove(self.stage.rng.usize(..certificate.signatures.len()));
         }
-        Some(Certificate { statement, signatures: signatures.into_iter().collect() })
+        Some(certificate)
     }
 
     fn ballot(&mut self) -> Option<Ballot> {
@@ -198,7 +197,7 @@ impl Turn<'_> {
         let count = stage.rng.usize(..4);
         let mut entries: Vec<_> =
             (0..count).filter_map(|_| stage.memory.entries.draw(&mut stage.rng, |_| true).cloned()).collect();
-        if let Some(seat) = seat.filter(|_| stage.one_in(8)) {
+        if let Some(seat) = seat.filter(|_| self.mood.ends_epochs && stage.rng.bool()) {
             let nonce = stage.rng.u128(..).to_le_bytes();
             entries.push(Entry::Rejoin(Rejoin::sign(stage.committee(), seat, nonce, &stage.key)));
         }
@@ -223,12 +222,13 @@ impl Turn<'_> {
 
     /// With any lock of an earlier view or none, and a tail along any branch.
     fn report(&mut self) -> Option<Report> {
-        let Leadership { epoch, view, .. } = self.stage.leadership();
-        let lock = self.certificate(None, |it| it.epoch == epoch && it.view < view).filter(|_| self.stage.one_in(4));
+        let (Leadership { epoch, view, .. }, tells) = (self.stage.leadership(), !self.mood.keeps_secrets);
+        let lock =
+            self.certificate(None, |it| it.epoch == epoch && it.view < view).filter(|_| tells && self.stage.rng.bool());
         let (lock_view, block) =
             lock.as_ref().map_or((View(0), self.stage.chain().origin()), |it| (it.statement.view, it.block()));
         let (seat, stage) = (self.seat()?, &mut *self.stage);
-        let length = if stage.rng.bool() { 0 } else { stage.rng.usize(..=WINDOW) };
+        let length = if tells { stage.rng.usize(..=WINDOW) } else { 0 };
         let branch = std::iter::successors(Some(block), |&parent| stage.memory.any_child(parent, &mut stage.rng));
         let tail = branch.skip(1).take(length).map(|block| block.hash).collect();
         let claim = ReportClaim { epoch, view, lock_view, lock: block, tail };
@@ -321,4 +321,11 @@ impl Turn<'_> {
         let height = if id.index == 0 { snapshot.height() } else { id.height };
         Some(SnapshotPart { id: PartId { height, ..id }, bytes: snapshot.part(id.index)? })
     }
+}
+
+/// All the signatures on it that we have seen, and ours.
+pub fn complete(statement: Statement, stage: &Stage) -> Option<Certificate> {
+    let mut signatures = BTreeMap::from_iter(stage.memory.certificate(statement).signatures);
+    signatures.entry(stage.validator.replica().seat()?).or_insert_with(|| stage.sign(statement).signature);
+    Some(Certificate { statement, signatures: signatures.into_iter().collect() })
 }

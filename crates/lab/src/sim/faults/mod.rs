@@ -82,6 +82,12 @@ impl World {
         self.shards().for_each(|shard| self.keep_betraying(shard));
         (0..self.machines.len()).for_each(|machine| self.keep_backups(machine));
         self.keep_striking();
+        if self.mix.has_straggler {
+            let honest = self.members(ShardId(0)).filter(|machine| !self.is_faulty(machine));
+            let honest: Vec<_> = honest.map(|machine| machine.who.machine).collect();
+            let straggler = pick(&mut self.rng, &honest);
+            processes::keep_straggling(self, straggler);
+        }
         self.mix.government.lag.inspect(|&delay| self.lag(ShardId(0), delay));
         if let Some(delay) = self.mix.government.disaster {
             self.later_in_storm(delay, |world| {

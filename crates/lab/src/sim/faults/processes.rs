@@ -1,6 +1,7 @@
 //! Faults of processes and power. Any number of validators may suffer them at once.
 
-use crate::sim::mix::pick;
+use crate::sim::checks::Seen;
+use crate::sim::mix::{ms, pick, span};
 use crate::sim::world::World;
 use protocol::SEATS;
 
@@ -21,6 +22,20 @@ pub fn stay_away(world: &mut World, victim: usize) {
         world.stop(victim, true);
         world.later_in_storm(world.mix.storm / 2, move |world| world.start(victim));
     }
+}
+
+/// It is away again and again, and each time comes back far behind.
+pub fn keep_straggling(world: &mut World, victim: usize) {
+    let (up, down) = (span(&mut world.rng, ms(20), ms(1000)), span(&mut world.rng, ms(1500), ms(4000)));
+    world.later_in_storm(up, move |world| {
+        world.tell_of(&[victim], format_args!("killed for {down:?}"));
+        world.checks.observe(Seen::Struck(world.machines[victim].who.shard));
+        world.stop(victim, true);
+        world.later_in_storm(down, move |world| {
+            world.start(victim);
+            world.later_in_storm(ms(500), move |world| keep_straggling(world, victim));
+        });
+    });
 }
 
 pub fn cut_power(world: &mut World, victim: usize) {

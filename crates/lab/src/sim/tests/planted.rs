@@ -137,6 +137,15 @@ fn a_message_that_no_link_would_carry_is_caught() {
 }
 
 #[test]
+fn a_third_random_liar_forks_the_logs_without_a_script() {
+    is_caught_by("agreement", fair_weather(1, ms(500)).with_liars(0, &[0, 1, 2], Lie::Random), |world| {
+        world.checks.truth.traitors.clear();
+        // Three liars can keep the shard from recovering, which is not the point here.
+        world.agenda.after(ms(499), |world| world.phase = Phase::Over);
+    });
+}
+
+#[test]
 fn a_credit_that_the_ledger_lacks_is_caught() {
     is_caught_by("money", brief(), |world| {
         let (account, balance) = (world.cast.address(0), world.cast.accounts[0].1);

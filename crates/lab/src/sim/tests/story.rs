@@ -21,6 +21,7 @@ pub fn fair_weather(shards: usize, storm: Duration) -> Mix {
         storm,
         between_faults: storm,
         faults: Vec::new(),
+        has_straggler: false,
         fatal_milestones: Vec::new(),
         traitors: Vec::new(),
         liars_rush: false,
