@@ -462,6 +462,11 @@ all its accounts. Now a chain without a final block has a snapshot of height 0, 
 simulator called its disaster off unless a survivor was above height 1, with the comment "a rescue needs a final block".
 The harness had been fitted to the limit. One seed in 30,000 got round that by power cuts. The exception is gone.
 
+**A crash at every write found no new bug in the validator or the store** ([crash-points.md](crash-points.md)). It does find
+the review's first bug by itself, where the fix is taken out: a restart just after a snapshot's install goes back to an old
+view. *Why the seeds had missed that:* no checker compared a restarted validator with what it had saved, so going back was
+a failure only if a fork followed. The invariant `restarts` now does, in every seed.
+
 ### What the stricter simulator found
 
 ### What a second review found in the fixes

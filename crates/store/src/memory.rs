@@ -22,6 +22,9 @@ struct State {
     changes: u64,
     changes_left: Option<u64>,
     free_bytes: Option<u64>,
+    /// After how many changes in all it copies itself, and then that copy.
+    copy_at: Option<u64>,
+    copied: Option<Box<State>>,
 }
 
 type FileId = u64;
@@ -56,6 +59,10 @@ impl Contents {
     fn lose_power(&mut self, rng: &mut Rng) {
         // Whole writes must sometimes survive or vanish, however many pages they have.
         let (harm_percent, tears) = (rng.choice([0, 10, 50, 100]).expect("there are choices"), rng.bool());
+        self.harm(harm_percent, tears, rng);
+    }
+
+    fn harm(&mut self, harm_percent: u8, tears: bool, rng: &mut Rng) {
         for (at, old) in std::mem::take(&mut self.overwritten) {
             if rng.u8(..100) < harm_percent {
                 self.pages[at] = if tears { Some(Arc::new(tear(&old, &self.pages[at], rng))) } else { old };
@@ -108,14 +115,43 @@ impl MemoryDisk {
 
     /// Ends `fail_after`, and keeps, drops or tears each thing that is not synced. Drop all open files first.
     pub fn lose_power(&self, seed: u64) {
-        let (state, rng) = (&mut *self.state(), &mut Rng::with_seed(seed));
-        for change in state.unsynced_names.drain(..).filter(|_| rng.bool()) {
-            change.apply(&mut state.synced_names);
-        }
-        state.names = state.synced_names.clone();
-        state.forget_nameless_files();
-        state.files.values_mut().for_each(|contents| contents.lose_power(rng));
-        state.changes_left = None;
+        self.state().lose_power(&mut Rng::with_seed(seed), Rng::bool, Contents::lose_power);
+    }
+
+    /// A power cut that drops all that is not synced.
+    pub fn lose_unsynced(&self) {
+        self.state().lose_power(
+            &mut Rng::with_seed(0),
+            |_| false,
+            |contents, rng| {
+                let synced_length = contents.synced_length;
+                contents.harm(100, false, rng);
+                contents.pages.truncate(synced_length);
+                contents.synced_length = synced_length;
+            },
+        );
+    }
+
+    /// A power cut that tears every page that is not synced, and keeps every change of a name.
+    pub fn tear_unsynced(&self, seed: u64) {
+        self.state().lose_power(&mut Rng::with_seed(seed), |_| true, |contents, rng| contents.harm(100, true, rng));
+    }
+
+    /// Whether a power cut could change anything.
+    pub fn has_unsynced(&self) -> bool {
+        let state = self.state();
+        !state.unsynced_names.is_empty() || state.files.values().any(|contents| !contents.overwritten.is_empty())
+    }
+
+    /// Makes it copy itself when it has had this many [`changes`](Self::changes) and is asked for one more. That
+    /// reaches a moment in the middle of a call, such as between a write and its sync.
+    pub fn copy_at(&self, changes: u64) {
+        self.state().copy_at = Some(changes);
+    }
+
+    /// That copy, once it is made.
+    pub fn take_copy(&self) -> Option<Self> {
+        self.state().copied.take().map(|state| Self(Arc::new(Mutex::new(*state))))
     }
 
     /// Panics if the file has no such bit.
@@ -142,12 +178,26 @@ impl MemoryDisk {
         if let Some(left) = &mut state.changes_left {
             *left = left.checked_sub(1).ok_or_else(|| io::Error::other("the disk has failed"))?;
         }
+        if state.copy_at == Some(state.changes) {
+            state.copy_at = None;
+            state.copied = Some(Box::new(state.clone()));
+        }
         state.changes += 1;
         Ok(state)
     }
 }
 
 impl State {
+    fn lose_power(&mut self, rng: &mut Rng, keeps_name: fn(&mut Rng) -> bool, harm: fn(&mut Contents, &mut Rng)) {
+        for change in self.unsynced_names.drain(..).filter(|_| keeps_name(rng)) {
+            change.apply(&mut self.synced_names);
+        }
+        self.names = self.synced_names.clone();
+        self.forget_nameless_files();
+        self.files.values_mut().for_each(|contents| harm(contents, rng));
+        self.changes_left = None;
+    }
+
     fn find(&self, name: &str) -> io::Result<FileId> {
         self.names.get(name).copied().ok_or(io::ErrorKind::NotFound.into())
     }

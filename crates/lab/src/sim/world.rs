@@ -80,7 +80,12 @@ impl World {
         }
     }
 
-    pub fn play(mut self) -> Run {
+    pub fn play(self) -> Run {
+        self.play_watched(|_| ())
+    }
+
+    /// Calls `watch` after every step.
+    pub fn play_watched(mut self, mut watch: impl FnMut(&mut Self)) -> Run {
         (0..self.machines.len()).for_each(|machine| self.start(machine));
         self.begin_storm();
         self.keep_tapping();
@@ -91,6 +96,7 @@ impl World {
             let event = self.agenda.next().expect("the end of each phase is planned");
             self.now().hash(&mut fingerprint);
             self.step(event);
+            watch(&mut self);
             steps += 1;
             if steps > MOST_STEPS {
                 self.checks.fail("progress", format!("the run has not ended after {MOST_STEPS} steps"));

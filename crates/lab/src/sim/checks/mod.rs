@@ -12,6 +12,7 @@ mod money;
 mod own_log;
 mod reads;
 mod receipts;
+mod restarts;
 pub mod retirements;
 mod slander;
 mod truth;
@@ -110,6 +111,7 @@ impl Checks {
             ("retirements", Box::<retirements::Retirements>::default()),
             ("slander", Box::<slander::Slander>::default()),
             ("durability", Box::<durability::Durability>::default()),
+            ("restarts", Box::<restarts::Restarts>::default()),
             ("equivocation", Box::<equivocation::Equivocation>::default()),
             ("own_log", Box::<own_log::OwnLog>::default()),
             ("locks", Box::<locks::Locks>::default()),

@@ -1,5 +1,6 @@
 mod bugs;
 mod clocks;
+mod crashes;
 mod governance;
 mod planted;
 mod rescues;

@@ -387,3 +387,18 @@ fn a_retirement_notice_that_leaves_a_block_out_or_has_another_root_is_caught() {
         });
     });
 }
+
+/// As if the disk had only pretended to sync. The roll call would expose it, and a rejoin would hide the loss.
+#[test]
+fn a_restart_that_has_lost_a_synced_write_is_caught() {
+    is_caught_by("restarts", brief(), |world| {
+        world.agenda.after(ms(100), |world| {
+            let (victim, earlier) = (world.seat(1), world.machines[world.seat(1)].disk.copy());
+            world.agenda.after(ms(100), move |world| {
+                world.stop(victim, false);
+                world.machines[victim].disk = earlier;
+                world.start(victim);
+            });
+        });
+    });
+}

@@ -27,15 +27,26 @@ impl World {
         }
         let survivors = self.still_at_genesis(shard)[..3].to_vec();
         self.checks.observe(Seen::Struck(shard));
+        self.network.heal();
         self.destroy_all_but(shard, survivors, false);
     }
 
-    /// Until the lull, only the leader among these machines learns what becomes final, and it is not deposed for that.
+    /// Until the strike, only the leader among these machines learns what becomes final, and it is not deposed for that.
     pub(super) fn hide_finality(&mut self, machines: impl IntoIterator<Item = usize>) {
         let machines = Parties::machines(machines);
         for class in [Class::Lock, Class::Finality, Class::CatchUp, Class::Suspicion] {
             self.cut(machines, machines, Some(class));
         }
+    }
+
+    /// In a network of one shard and seven standbys. It strikes once governance has heard from the new shard.
+    pub(super) fn add_a_shard_and_strike_it(&mut self) {
+        self.hide_finality(14..21);
+        self.in_turn(1, |_, _| Action::AddShard { standbys: Vec::new() });
+        self.strike_at_genesis(ADDED, |world| {
+            let truth = &world.checks.truth;
+            truth.height(ADDED) > Height(0) && truth.governance.role(ADDED).is_some_and(|role| role != Role::Founding)
+        });
     }
 }
 
@@ -66,12 +77,18 @@ fn a_rescue_keeps_the_first_fares_although_no_survivor_saw_a_block_become_final(
 
 #[test]
 fn an_added_shard_is_rescued_although_no_survivor_saw_a_block_become_final() {
-    is_rescued(governed(1, 7, ms(4000)), |world| {
-        world.hide_finality(14..21);
-        world.in_turn(1, |_, _| Action::AddShard { standbys: Vec::new() });
-        world.strike_at_genesis(ADDED, |world| {
-            let truth = &world.checks.truth;
-            truth.height(ADDED) > Height(0) && truth.governance.role(ADDED).is_some_and(|role| role != Role::Founding)
+    is_rescued(governed(1, 7, ms(4000)), World::add_a_shard_and_strike_it);
+}
+
+/// The `restarts` checker holds each testimony against what is synced. A process that waits for its syncs, or has a fast
+/// disk, never has the chance to testify early.
+#[test]
+fn survivors_with_slow_disks_testify_only_once_their_halt_is_synced() {
+    is_rescued(Mix { syncs_block: false, ..governed(1, 4, ms(8000)) }, |world| {
+        world.agenda.after(ms(0), |world| {
+            let of_shard = world.machines.iter_mut().filter(|machine| machine.who.shard == A);
+            of_shard.filter_map(|machine| machine.process.as_mut()).for_each(|process| process.storage.slowness = 600);
+            world.strike_at_genesis(A, |_| true);
         });
     });
 }
