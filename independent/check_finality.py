@@ -5,10 +5,10 @@ from collections import defaultdict
 
 from facts import introductions, microseconds
 from formats import DECLINED, EXPIRED, PAID, Refused, Succession, address, bucket_of, shard_number
-from verifier import VOTE, Verifier, anchored, balance_in
+from verifier import VOTE, Verifier, anchored, balance_in, oldest_listed
 
 SECOND = 10**6
-GRACE, LONGEST_EXPIRY = 60 * SECOND, 120 * SECOND
+GRACE, LONGEST_EXPIRY, LEAST_SETBACK = 60 * SECOND, 120 * SECOND, 10 * SECOND
 
 
 def proofs(facts):
@@ -26,11 +26,15 @@ def committees(facts):
             newcomer.admit(introduction)
         except Refused as refusal:
             yield f"line {row['line']}: an introduction fails: {refusal}"
-    known = {(committee.shard, committee.epoch) for lineage in newcomer.lineages.values() for committee in lineage}
-    needed = {seen.proof.certified.header[:2]: seen.row for seen in facts.receipts}
-    for shard, epoch in sorted(needed.keys() - known):
-        row = needed[shard, epoch]
-        yield f"line {row['line']}: at the close no gateway introduces epoch {epoch} of shard {shard}, which this {row['kind']} needs"
+    highest = {}
+    for row, receipt in sorted(facts.receipts, key=lambda seen: seen.proof.certified.header.height):
+        header = receipt.certified.header
+        highest[header.shard, header.epoch, header.signers] = row, header
+    for row, header in highest.values():
+        try:
+            newcomer.committee_of(header)
+        except Refused:
+            yield f"line {row['line']}: at the close no gateway introduces the signers of epoch {header.epoch} of shard {header.shard}"
 
 
 def summaries(facts):
@@ -74,6 +78,13 @@ def summaries(facts):
             yield f"line {row['line']}: `pay` exits with {row['code']}, and saved no receipt"
 
 
+def is_setback(facts, lower, higher):
+    """Block time goes back only by over 10 s (L6), and here only as we set the shard's clocks back, or right again."""
+    left = any(fault["offset"] > 0 for fault in facts.wrong_clocks_showing(lower.time, lower.shard))
+    entered = any(fault["offset"] < 0 for fault in facts.wrong_clocks_showing(higher.time, higher.shard))
+    return lower.time - higher.time > LEAST_SETBACK and (left or entered)
+
+
 def agreement(facts):
     headers = [
         (row, header) for row, receipt in facts.receipts for header in {anchored(receipt), receipt.certified.header}
@@ -88,7 +99,8 @@ def agreement(facts):
     for (_, (row, lower)), (_, (_, higher)) in itertools.pairwise(sorted(chain.items(), key=lambda item: item[0])):
         if lower.shard == higher.shard:
             unlinked = higher.height == lower.height + 1 and higher.parent != lower.hash
-            if unlinked or higher.time < lower.time or higher.epoch < lower.epoch:
+            earlier = higher.time < lower.time and not is_setback(facts, lower, higher)
+            if unlinked or earlier or higher.epoch < lower.epoch + (lower.successor is not None):
                 yield f"line {row['line']}: block {higher.height} of shard {lower.shard} does not follow {lower.height}"
     places = {}
     for row, receipt in facts.receipts:
@@ -110,9 +122,10 @@ def ownership(facts):
     ]
     for row, reading in facts.readings:
         bucket = bucket_of(reading.account.account)
-        claims += [(row, bucket, generation, shard) for generation, shard in enumerate(reading.account.owners, 1)]
+        listed = enumerate(reading.account.owners, oldest_listed(reading.account))
+        claims += [(row, bucket, generation, shard) for generation, shard in listed]
     for row, bucket, generation, shard in claims:
-        if owners.setdefault((bucket, generation), shard) != shard:
+        if generation < 1 or owners.setdefault((bucket, generation), shard) != shard:
             yield f"line {row['line']}: generation {generation} of bucket {bucket} has two owners"
 
 
@@ -152,8 +165,8 @@ def validity(facts):
         if first_sent.get(receipt.transfer.id, row["at"]) >= row["at"]:
             yield f"line {row['line']}: a transfer was executed that its payer had not sent"
     for row in facts.rows["off-curve"]:
-        if row["status"] != 400 or row["answer"].get("outcome"):
-            yield f"line {row['line']}: a payee off the curve got status {row['status']}, or an outcome"
+        if row["status"] != 422 or row["answer"].get("outcome") != "invalid":
+            yield f"line {row['line']}: a payee off the curve got status {row['status']}, or is not called invalid"
 
 
 def expiry(facts):

@@ -5,6 +5,8 @@ from itertools import pairwise
 
 from formats import Succession, shard_number
 
+UNWELL = "no-quorum", "wrong-time", "stalled", "refusing"
+
 
 def progress(facts):
     first_sent, finals = facts.first_sent(), defaultdict(list)
@@ -32,6 +34,29 @@ def reads_go_on(facts):
             answered = (row for row, reading in facts.readings if reading.at.header.shard == shard)
             if not any(began <= row["asked"] and row["at"] <= ended for row in answered):
                 yield f"line {fault['line']}: shard {shard} answered no read in {(ended - began) // 10**6} s"
+
+
+def status_tells(facts):
+    """While three or more of a shard's clocks are far wrong, `status` says so within a minute, and exits with 7."""
+    for row in facts.rows["wrong-clocks"]:
+        if row["health"]["said"] not in UNWELL or row["health"]["code"] != 7:
+            yield f"line {row['line']}: with {row['count']} wrong clocks in shard {row['shard']}, `status` gives {row['health']}"
+
+
+def forgers_replaced(facts):
+    """Within a minute a leader that forges a payment loses its seat for that, and nobody else does (G4)."""
+    for row in facts.rows["forgers"]:
+        unseated = {
+            key.hex()
+            for old, new in pairwise(facts.verifier.lineages[shard_number(row["shard"])])
+            for key in set(old.keys) - set(new.keys)
+        }
+        decisions = row["lines"][0].get("decisions", [])
+        accused = {decision["evidence"]["validator"] for decision in decisions if decision["kind"] == "forged"}
+        if not accused & unseated:
+            yield f"line {row['line']}: governance has replaced no forger of shard {row['shard']}"
+        if accused - set(row["forgers"]):
+            yield f"line {row['line']}: governance takes an honest validator for a forger"
 
 
 def recovery(facts):

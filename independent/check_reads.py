@@ -4,10 +4,10 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import accumulate
 
-from check_money import balances_of
+from check_money import balances_of, true_times
 from facts import movement
-from formats import PAID, Receipt
-from verifier import Token, balance_in, counts_with
+from formats import PAID, Receipt, bucket_of
+from verifier import Token, balance_in, counts_with, oldest_listed, row_of
 
 OLDEST_HEADER = 10 * 10**6
 
@@ -26,7 +26,12 @@ class Histories:
     def __init__(self, facts):
         self.feeds = facts.feeds
         self.balances = {account: balances_of(facts, account) for account in facts.openings}
-        self.times = {account: [moved.time for moved in facts.feeds[account]] for account in facts.openings}
+        self.first_sent = facts.first_sent()
+        self.times = {account: true_times(facts, account, self.first_sent) for account in facts.openings}
+        self.ending_at = defaultdict(list)
+        for account, feed in facts.feeds.items():
+            for n, moved in enumerate(feed, 1):
+                self.ending_at[account, moved.time].append(n)
         self.after = {
             (account, moved.id): n for account, feed in facts.feeds.items() for n, moved in enumerate(feed, 1)
         }
@@ -34,15 +39,15 @@ class Histories:
     def lengths(self, reading):
         """How many of its account's movements a reading can include. Blocks may share a time, so it can be several."""
         account, time, balance = reading.account.account, reading.at.header.time, balance_in(reading)
-        low, high = bisect_left(self.times[account], time), bisect_right(self.times[account], time)
+        earliest, latest = self.times[account]
+        low, high = bisect_left(latest, time), bisect_right(earliest, time)
         return [n for n in range(low, high + 1) if self.balances[account][n] == balance]
 
     def page_ends(self, account, page):
         """Where in its account's feed a page of history can end."""
         if not page:
             return [0]
-        times, feed = self.times[account], self.feeds[account]
-        ends = range(max(len(page), bisect_left(times, page[-1].time)), bisect_right(times, page[-1].time) + 1)
+        feed, ends = self.feeds[account], [n for n in self.ending_at[account, page[-1].time] if n >= len(page)]
         return [
             n
             for n in ends
@@ -68,14 +73,14 @@ def read_values(facts):
             listed.sort()
             sources[source] = [at for at, _ in listed], [0, *accumulate(amount for _, amount in listed)]
     for row, reading in facts.readings:
-        account, current = reading.account.account, len(reading.account.owners)
+        account, current = reading.account.account, reading.account.generation
         certain, forwarded = facts.openings[account], 0
         for (generation, sender), (places, sums) in changes[account].items():
             if generation == current:
                 reached = reading.at.header.height + 1 if sender is None else counts_with(reading, sender)[1]
                 certain += sums[bisect_left(places, reached)]
-            elif generation < current and sender is None:
-                certain += sums[-1]
+            elif generation < (current if sender is None else oldest_listed(reading.account)):
+                certain += sums[-1]  # an owner is struck from the list only once all its credits have landed (G2)
             elif generation < current:
                 forwarded += sums[-1]  # no receipt says where a credit lands that follows its bucket
         if not certain <= balance_in(reading) <= certain + forwarded:
@@ -112,17 +117,66 @@ def read_your_writes(facts):
                 seen[account] = min(enough)
 
 
-def freshness(facts):
-    """By our own token, whichever one the client sent; and by the clock."""
+def both_halves(facts):
+    """Whoever has read a balance with one half of a transfer in it finds the other half in every later one (Q5).
+
+    Not for a client that makes its own token: it does not see the gateway's visits to earlier owners.
+    """
+    if not facts.rows["end"]:
+        return
+    histories, transfers = Histories(facts), {receipt.transfer.id: receipt.transfer for receipt in facts.paid()}
+    # By account and movement: when the first of it and all later ones was sent. What was not yet sent cannot have been read.
+    first_of_the_rest = {
+        account: list(accumulate((histories.first_sent.get(moved.id, 0) for moved in reversed(feed)), min))[::-1]
+        for account, feed in facts.feeds.items()
+    }
     for events in by_client(facts):
-        token = Token()
+        read = defaultdict(int)  # by account: how many of its movements the client has seen in a balance
+        for row, reading in events:
+            if isinstance(reading, Receipt) or row["own_token"] or not (lengths := histories.lengths(reading)):
+                continue
+            account = reading.account.account
+            sent_before = bisect_left(first_of_the_rest.get(account, []), row["asked"])
+            for moved in facts.feeds[account][max(lengths) : sent_before]:
+                if transfer := transfers.get(moved.id):
+                    other = transfer.payer if moved.kind == "credit" else transfer.payee
+                    if histories.after.get((other, moved.id), float("inf")) <= read[other]:
+                        yield f"line {row['line']}: {row['client']} had read half of {moved.id.hex()}, and this lacks the other"
+            read[account] = max(read[account], min(lengths))
+
+
+def generations_in(proof):
+    if not isinstance(proof, Receipt):
+        return [(bucket_of(proof.account.account), proof.account.generation)]
+    settlement, route = proof.settlement, proof.settlement.route
+    return [
+        (settlement.bucket, settlement.generation),
+        *([(bucket_of(proof.transfer.payee), route.generation)] if route else []),
+    ]
+
+
+def freshness(facts):
+    """By our own token, whichever one the client sent; by the generations that it has seen; and by the clock."""
+    flushed = {directory.version: directory.flushed for _, directory in facts.directories}
+    versions = sorted(flushed)
+    for events in by_client(facts):
+        token, generations = Token(), defaultdict(int)
         for row, proof in events:
             if isinstance(proof, Receipt):
                 token.add_receipt(proof)
-                continue
-            if lacking := token.lacks(proof):
-                yield f"line {row['line']}: the reading does not reach {lacking}, which {row['client']} had seen"
-            token.add_reading(proof)
+            else:
+                header, lacking = proof.at.header, token.lacks(proof)
+                if proof.account.generation < generations[bucket_of(proof.account.account)]:
+                    lacking = "the bucket's generation"
+                # The gateway's own directory is not shown. So this is the newest that we hold and the token covers.
+                if known := bisect_right(versions, token.directory_version):
+                    if header.height < row_of(flushed[versions[known - 1]], header.shard, 0):
+                        lacking = "the height in the directory"
+                if lacking:
+                    yield f"line {row['line']}: the reading does not reach {lacking}, which {row['client']} had seen"
+                token.add_reading(proof)
+            for bucket, generation in generations_in(proof):
+                generations[bucket] = max(generations[bucket], generation)
     for row, reading in facts.readings:
         if not row["asked"] - OLDEST_HEADER <= reading.at.header.time <= row["at"] + OLDEST_HEADER // 2:
             yield f"line {row['line']}: the header's time is {reading.at.header.time - row['asked']} microseconds off"

@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import check_departures as departures
 import check_finality as finality
 import check_money as money
 import check_operations as operations
@@ -29,9 +30,16 @@ CHECKS = {
         money.statements,
         reads.read_values,
         reads.read_your_writes,
+        reads.both_halves,
         reads.freshness,
+        departures.old_owner_not_needed,
+        departures.retirements,
+        departures.archive_after_retirement,
+        departures.stolen_retired_keys,
         operations.progress,
         operations.reads_go_on,
+        operations.status_tells,
+        operations.forgers_replaced,
         operations.recovery,
         operations.retired_keys,
         operations.seats,
@@ -54,11 +62,17 @@ NEEDED = (
     "repeated receipts",
     "receipts from a new owner",
     "readings of moved accounts",
+    "readings before a move settled",
     "view changes",
     "successions",
     "faults",
     "holds while catching up",
+    "accounts read without their old owner",
+    "transfers of a shard that retired behind the archive",
+    "history proofs",
+    "good forgeries with retired keys",
 )
+NEEDED_IF_STEERED = "jumps of clocks", "final under wrong clocks", "rounds of forgers"
 
 
 def violations(facts):
@@ -83,15 +97,28 @@ def counts(facts):
         "repeated receipts": len(receipts) - len(settled),
         "receipts from a new owner": sum(anchored(receipt).shard != receipt.settlement.shard for receipt in receipts),
         "readings": len(facts.readings),
-        "readings of moved accounts": sum(len(reading.account.owners) > 1 for _, reading in facts.readings),
+        "readings of moved accounts": sum(reading.account.generation > 1 for _, reading in facts.readings),
+        "readings before a move settled": sum(len(reading.account.owners) > 1 for _, reading in facts.readings),
         "certificates": len(facts.verifier.certified),
         "view changes": sum(view > 0 for _, view, _ in certificates),
         "successions": len(facts.verifier.ended),
         "warrants": len(warrants),
         "faults": len(facts.rows["fault"]),
         "holds while catching up": sum(
-            row.get("reads", False) and row["expect"] == "progress" for row in facts.rows["fault"]
+            row["fault"] == "needed-while-behind" and row["reads"] and row["expect"] == "progress"
+            for row in facts.rows["fault"]
         ),
+        "accounts read without their old owner": sum(len(row["accounts"]) for row in facts.rows["old-owner-down"]),
+        "transfers of a shard that retired behind the archive": sum(
+            len(row["transfers"]) for row in facts.rows["retired-behind-archive"] if row["retired"]
+        ),
+        "history proofs": len(facts.rows["history-proof"]),
+        "good forgeries with retired keys": sum(
+            row["forged"] and row["offline"] == 0 for row in facts.rows["verify-retired"]
+        ),
+        "jumps of clocks": len(facts.rows["wrong-clocks"]),
+        "final under wrong clocks": sum(row["misdated_final"] for row in facts.rows["wrong-clocks"]),
+        "rounds of forgers": len(facts.rows["forgers"]),
         "commands done": sum(row["code"] == 0 for row in facts.rows["admin"]),
         "commands refused": sum(row["code"] == 8 for row in facts.rows["admin"]),
         "audits balanced": sum(row["code"] == 0 for row in facts.rows["audit"]),

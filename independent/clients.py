@@ -9,7 +9,7 @@ from datetime import timedelta
 import aiohttp
 import nacl.signing
 
-from formats import Refused, address, decode, digest, encode_transfer
+from formats import Refused, address, bucket_of, decode, digest, encode_transfer, shard_number
 from record import EPOCH, now
 from verifier import Token
 
@@ -43,7 +43,7 @@ class Traffic:
         self.http = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout(total=40)
         )
-        self.signed, self.settled = [], set()
+        self.signed, self.settled, self.receipts = [], set(), set()
         self.newest_final = {}  # by shard: when the newest transfer that it has made final was signed
         self.newest_read = {}  # by shard: when the newest read that it has answered was asked
 
@@ -59,6 +59,8 @@ class Traffic:
         self.record.add(
             kind, asked=asked, url=url, path=path, token=token, sent=body, status=status, answer=answer, **fields
         )
+        if answer.get("receipt"):
+            self.receipts.add(answer["receipt"]["bytes"])
         if status is None:
             await asyncio.sleep(0.05)
         return status, answer
@@ -73,7 +75,9 @@ class Client:
 
     async def ask(self, kind, path, **fields):
         url = self.rng.choice(self.traffic.network.urls)
-        status, answer = await self.traffic.ask(kind, url, path, self.token, client=self.name, **fields)
+        status, answer = await self.traffic.ask(
+            kind, url, path, self.token, client=self.name, own_token=self.own is not None, **fields
+        )
         if self.own is None:
             self.token = answer.get("read_token") or self.token
             return status, answer
@@ -121,6 +125,21 @@ class Client:
         if for_good:
             path += "&expiry=" + (EPOCH + timedelta(microseconds=transfer.expiry)).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
         return await self.ask("lookup", path, id=transfer.id.hex(), for_good=for_good)
+
+    async def directory(self):
+        for _ in range(12):
+            status, answer = await self.ask("directory", "/v1/directory")
+            if status == 200:
+                return decode("directory", base64.b64decode(answer["bytes"]))
+        return None
+
+    async def wallets_of(self, shard):
+        directory = await self.directory()
+
+        def owner(key):
+            return next(shard for start, shard, _ in reversed(directory.placement) if start <= bucket_of(key))
+
+        return [key for key in self.accounts.wallets if directory and owner(key) == shard_number(shard)]
 
     def choose(self):
         rng, accounts = self.rng, self.accounts

@@ -5,10 +5,13 @@ import random
 import shutil
 from datetime import timedelta
 
+import departures
 import faults
+import forgers
+import wrong_clocks
 from clients import FINAL, SECOND, Accounts, Client, Traffic
 from formats import address, decode
-from network import SHARDS, Network
+from network import SHARDS, STANDBYS, Network
 from record import EPOCH, Record, now
 
 CLIENTS = 160
@@ -30,9 +33,12 @@ class Run:
     async def play(self):
         try:
             async with asyncio.timeout(LIMIT_S):
-                await self.network.start(self.accounts.openings, self.steered, self.paused)
+                standbys = STANDBYS + (forgers.FORGERS if self.steered else 0)
+                await self.network.start(self.accounts.openings, self.steered, self.paused, standbys)
                 openings = {key.hex(): units for key, units in self.accounts.openings.items()}
-                self.record.add("setup", seed=self.seed, genesis=self.network.genesis, openings=openings)
+                self.record.add(
+                    "setup", seed=self.seed, steered=self.steered, genesis=self.network.genesis, openings=openings
+                )
                 self.traffic = Traffic(self.network, self.accounts, self.record)
                 await self.load()
                 await self.close()
@@ -77,6 +83,8 @@ class Run:
 
     async def rounds(self):
         kinds, deck = faults.STEERED if self.steered else faults.CRASHES, []
+        if self.steered:
+            await forgers.evict(self.traffic, self.seed, self.paused)
         for commands, burst in zip(self.commands(), BURSTS):
             if not (status := await self.network.whole()):
                 return
@@ -91,6 +99,11 @@ class Run:
         if not (status := await self.network.whole()):
             return
         await self.fall_behind(status)
+        await departures.read_without_the_old_owner(self.traffic, self.seed)
+        if self.steered:
+            await forgers.play_round(self.traffic, self.seed)
+            await wrong_clocks.play_round(self.traffic, self.seed)
+        await departures.retire_behind_the_archive(self.traffic, self.seed)
         if status := await self.network.whole():
             await self.abuse_commands(status)
             await self.rescue(status)
@@ -230,6 +243,7 @@ class Run:
             await clerk.ask(
                 "statement", f"/v1/accounts/{address(key)}/statements/{day}", account=key.hex(), day=str(day)
             )
+        await departures.prove_histories(self)
         await self.fetch_committees(closing=True)
         for url in network.urls:
             signed = clerk.sign(self.accounts.hot[0], OFF_THE_CURVE, 1)

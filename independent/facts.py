@@ -4,13 +4,15 @@ import base64
 from collections import defaultdict, namedtuple
 from datetime import datetime, timedelta
 
-from formats import PAID, Refused, decode, require
+from formats import PAID, Refused, decode, require, shard_number
 from record import EPOCH
 from verifier import Verifier
 
 Seen = namedtuple("Seen", "row proof")  # a verified receipt or reading, and the exchange that brought it
 Sent = namedtuple("Sent", "row transfer valid")
 Movement = namedtuple("Movement", "id kind amount balance time")
+
+SKEW = 5 * 10**6  # how far a block's time may be from a voter's clock (L6)
 
 
 def microseconds(text):
@@ -44,7 +46,7 @@ class Facts:
         self.openings = {bytes.fromhex(key): units for key, units in setup["openings"].items()}
         self.verifier, self.refusals = Verifier(self.genesis), []
         self.sent, self.receipts, self.readings, self.introductions = [], [], [], []
-        self.validity = {}
+        self.validity, self.directories = {}, []
         for row, introduction in introductions(self.rows["committees"]):
             try:
                 self.verifier.admit(introduction)
@@ -70,6 +72,12 @@ class Facts:
                 require(reading.account and reading.account.account.hex() == row["account"], "another account")
                 require(reading.account.owners[-1] == reading.at.header.shard, "not the owner")
                 return self.readings.append(Seen(row, reading))
+            elif row["kind"] == "directory" and row["status"] == 200:
+                directory = decode("directory", base64.b64decode(row["answer"]["bytes"]))
+                self.verifier.directory(
+                    directory, decode("reading", base64.b64decode(row["answer"]["reading"]["bytes"]))
+                )
+                return self.directories.append(Seen(row, directory))
             else:
                 return None
             if "proof" in row:  # a saved receipt must stand on the genesis alone
@@ -106,6 +114,15 @@ class Facts:
     def time_of(self, kind):
         """Of a milestone of the run; for ever away if the run never got there."""
         return self.rows[kind][0]["at"] if self.rows[kind] else float("inf")
+
+    def wrong_clocks_showing(self, time, shard=None):
+        """The faults in which wrong clocks, of this shard or of any, showed this time."""
+        return [
+            fault
+            for fault in self.rows["wrong-clocks"]
+            if shard in (None, shard_number(fault["shard"]))
+            and fault["began"] - SKEW <= time - fault["offset"] <= fault["at"] + SKEW
+        ]
 
     def settled(self):
         """By id: the first receipt that anyone got."""

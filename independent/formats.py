@@ -42,7 +42,10 @@ def bucket_of(key):
 
 # `raw` is a value's own encoding, for hashing.
 Transfer = namedtuple("Transfer", "network payer payee amount nonce reference expiry id")
-Header = namedtuple("Header", "shard epoch height parent time records state history directory_version successor hash")
+Header = namedtuple(
+    "Header",
+    "shard epoch signers height parent time records state history directory_version dependencies successor hash",
+)
 Certificate = namedtuple("Certificate", "kind epoch view height hash statement signatures")
 FinalHeader = namedtuple("FinalHeader", "header certificate")
 Committee = namedtuple("Committee", "network shard epoch keys raw")
@@ -51,11 +54,13 @@ Route = namedtuple("Route", "shard position generation")
 Settlement = namedtuple("Settlement", "id expiry shard height index outcome route balance bucket generation raw")
 Receipt = namedtuple("Receipt", "transfer settlement proof certified ancestor")
 Roots = namedtuple("Roots", "machine counts directory raw")
-AccountProof = namedtuple("AccountProof", "account page within_bucket owners above_bucket")
+AccountProof = namedtuple("AccountProof", "account page within_bucket generation owners above_bucket")
 Reading = namedtuple("Reading", "at roots counts account")
 Succession = namedtuple("Succession", "end next")
 Charter = namedtuple("Charter", "committee start raw")
 Warrant = namedtuple("Warrant", "charter successions at roots directory proof")
+Retirement = namedtuple("Retirement", "shard version height root")
+Directory = namedtuple("Directory", "version placement committees retired charters flushed raw")
 
 FORBIDDEN = re.compile("[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
 
@@ -107,8 +112,9 @@ class Decoder:
 
     def header(self):
         start = self.at
-        fixed = self.fields("HQQ32sQ32x32s32s32x32sQ")
-        return Header(*fixed, self.option(self.hash), digest(2, self.since(start)))
+        fixed = self.fields("HQ32sQ32sQ32x32s32s32x32sQ")
+        dependencies = self.list(lambda: self.fields("HQ"))
+        return Header(*fixed, dependencies, self.option(self.hash), digest(2, self.since(start)))
 
     def final_header(self):
         header, start = self.header(), self.at
@@ -117,10 +123,14 @@ class Decoder:
         signatures = self.list(lambda: (self.number(1, 7), self.take(64)))
         return FinalHeader(header, Certificate(*stated, statement, signatures))
 
+    def member(self):
+        """Its key."""
+        return (self.hash(), self.string())[0]
+
     def committee(self):
         start = self.at
         fixed = self.fields("16sHQ")
-        keys = tuple((self.hash(), self.string())[0] for _ in range(7))
+        keys = tuple(self.member() for _ in range(7))
         self.number(1, 7)
         return Committee(*fixed, keys, self.since(start))
 
@@ -149,8 +159,8 @@ class Decoder:
 
     def account_proof(self):
         account, page = self.hash(), self.list(lambda: self.fields("32sQ"))
-        within, owners = self.list(self.hash), self.list(lambda: self.number(2))
-        return AccountProof(account, page, within, owners, self.fields("32s" * 14))
+        within, generation, owners = self.list(self.hash), self.number(4), self.list(lambda: self.number(2))
+        return AccountProof(account, page, within, generation, owners, self.fields("32s" * 14))
 
     def reading(self):
         at, roots, counts = self.final_header(), self.roots(), self.list(lambda: self.fields("QQ"))
@@ -159,14 +169,32 @@ class Decoder:
     def succession(self):
         return Succession(self.final_header(), self.committee())
 
+    def charter(self):
+        start = self.at
+        self.number(8)
+        return Charter(self.committee(), self.option(lambda: self.fields("Q32s")), self.since(start))
+
     def introduction(self):
         if self.number(1, 2) == 0:
             return self.succession()
-        start = self.at
-        self.number(8)
-        charter = Charter(self.committee(), self.option(lambda: self.fields("Q32s")), self.since(start))
+        charter = self.charter()
         successions, at, roots = self.list(self.succession), self.final_header(), self.roots()
         return Warrant(charter, successions, at, roots, self.fields("32s32s"), self.proof())
+
+    def directory(self):
+        start, version = self.at, self.number(8)
+        placement = self.list(lambda: (self.number(2, 16384), *self.fields("HI")))
+        buckets = [bucket for bucket, _, _ in placement]
+        require(buckets[:1] == [0] and buckets == sorted(set(buckets)), "Malformed")
+        committees = self.list(self.committee)
+        # The standbys, the access keys, the assignments, those who are leaving, and the stalled shards.
+        for item in self.member, self.hash, lambda: self.take(34), self.member, lambda: self.take(2):
+            self.list(item)
+        retired = self.list(lambda: Retirement(*self.fields("HQQ32s")))
+        self.list(lambda: (self.take(10), self.list(self.hash)))  # the halts
+        charters, flushed = self.list(self.charter), self.list(lambda: self.number(8))
+        self.list(lambda: self.number(8))
+        return Directory(version, placement, committees, retired, charters, flushed, self.since(start))
 
 
 def decode(what, data):
@@ -239,6 +267,11 @@ BASE = _point((4 * pow(5, -1, P) % P).to_bytes(32, "little"))
 def is_weak(key):
     point = _point(key)
     return int.from_bytes(key, "little") % 2**255 >= P or (point is not None and _times(8, point) == (0, 1))
+
+
+@functools.cache
+def is_usable(key):
+    return not is_weak(key) and _point(key) is not None
 
 
 def signature_is_good(key, message, signature):

@@ -9,6 +9,8 @@ import re
 import signal
 import subprocess
 
+import nacl.signing
+
 from formats import address
 from record import now
 
@@ -58,7 +60,9 @@ class Validator(Process):
         command = [binaries / "ridgeline-lab", "node", "--steered"] if steered else [binaries / "ridgeline", "node"]
         super().__init__(folder.name, [*command, folder], folder / "node.log", record)
         self.folder, self.data, self.steered = folder, folder / "data", steered
-        self.key = json.loads((folder / "validator.key").read_text())["public"]
+        key_file = json.loads((folder / "validator.key").read_text())
+        # The secret is kept as a thief would keep it, to forge with once the shard has retired.
+        self.key, self.secret = key_file["public"], nacl.signing.SigningKey(bytes.fromhex(key_file["secret"]))
 
     def has_retired(self):
         return not (self.folder / "validator.key").exists()
@@ -68,7 +72,7 @@ class Validator(Process):
             super().start(*more)
             self.steer()
 
-    def steer(self, lie=None, accomplices=(), delay_ms=0, isolated=False, cut_from=(), gagged=False):
+    def steer(self, lie=None, accomplices=(), delay_ms=0, isolated=False, cut_from=(), gagged=False, clock_ms=0):
         if not (self.steered and self.child):
             return
         impairments = {
@@ -78,7 +82,12 @@ class Validator(Process):
             "cut_from": [other.key for other in cut_from],
             "gagged": gagged,
         }
-        line = {"impairments": impairments, "lie": lie, "accomplices": [other.key for other in accomplices]}
+        line = {
+            "impairments": impairments,
+            "clock_offset_ms": clock_ms,
+            "lie": lie,
+            "accomplices": [other.key for other in accomplices],
+        }
         try:
             os.write(self.child.stdin.fileno(), json.dumps(line).encode() + b"\n")
         except BrokenPipeError:
@@ -119,7 +128,7 @@ class Network:
         self.record.add(kind, **result, **fields)
         return result
 
-    async def start(self, openings, steered, paused):
+    async def start(self, openings, steered, paused, standbys):
         balances = self.out / "balances.csv"
         balances.write_text("".join(f"{address(key)},{units}\n" for key, units in openings.items() if units))
         made = await self.command(
@@ -127,7 +136,7 @@ class Network:
             "--shards",
             SHARDS,
             "--standbys",
-            STANDBYS,
+            standbys,
             "--balances",
             balances,
             "--host",

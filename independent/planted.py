@@ -11,15 +11,17 @@ from collections import defaultdict
 from check_reads import Histories, by_client
 from checker import CHECKS
 from facts import Seen
-from formats import DECLINED, EXPIRED, GOV, PAID, ZERO, Receipt, Succession, shard_number
-from verifier import COMMIT, VOTE, anchored, balance_in
+from formats import DECLINED, EXPIRED, GOV, PAID, ZERO, Receipt, Succession, encode_list, shard_number
+from verifier import COMMIT, VOTE, anchored, balance_in, oldest_listed
 
 PLANTS = []
 
 
-def caught_by(*checks):
+def caught_by(*checks, steered=False):
+    """With `steered`, it is planted only in a run that has liars and wrong clocks."""
+
     def register(plant):
-        PLANTS.append((plant, checks))
+        PLANTS.append((plant, checks, steered))
         return plant
 
     return register
@@ -42,7 +44,7 @@ def a_receipt(facts, outcome=PAID):
 
     def fits(seen):
         settlement = seen.proof.settlement
-        own = anchored(seen.proof)[:3:2] == (settlement.shard, settlement.height)
+        own = anchored(seen.proof)[:4:3] == (settlement.shard, settlement.height)
         return own and settlement.outcome == outcome and (outcome != PAID or settlement.route.position is not None)
 
     settled = sorted(facts.settled().values(), key=lambda seen: seen.row["line"])
@@ -330,11 +332,185 @@ def an_under_signed_command_accepted(facts):
     facts.rows["submit"] = [row | {"code": 0} for row in facts.rows["submit"]]
 
 
+def rewrite_header(facts, seen, **changes):
+    row, reading = seen
+    at = reading.at._replace(header=reading.at.header._replace(**changes))
+    facts.readings = [
+        Seen(one.row, one.proof._replace(at=at)) if one.proof.at.header == reading.at.header else one
+        for one in facts.readings
+    ]
+    facts.receipts = [
+        one for one in facts.receipts if reading.at.header not in (anchored(one.proof), one.proof.certified.header)
+    ]
+
+
+@caught_by("proofs")
+def a_header_that_names_other_signers(facts):
+    seen = a_receipt(facts)
+    forge(facts, seen, "receipt", lambda data: data.replace(seen.proof.certified.header.signers, ZERO))
+
+
+@caught_by("proofs")
+def a_directory_without_its_retirements(facts):
+    row, directory = facts.directories[-1]
+    notices = encode_list("HQQ32s", directory.retired)
+    data = base64.b64encode(directory.raw.replace(notices, encode_list("HQQ32s", []))).decode()
+    facts.prove(row | {"answer": row["answer"] | {"bytes": data}})
+
+
+@caught_by("agreement")
+def a_setback_under_right_clocks(facts):
+    seen = facts.readings[-1]
+    rewrite_header(facts, seen, time=seen.proof.at.header.time - 20 * 10**6)
+
+
+@caught_by("agreement")
+def an_epoch_that_goes_on_after_its_end(facts):
+    rewrite_header(facts, facts.readings[0], successor=ZERO)
+
+
+@caught_by("read_values")
+def a_move_settled_before_its_credits_landed(facts):
+    """A reading that lists no earlier owner, and lacks a credit which was routed to one."""
+    row, reading = first(reversed(facts.readings), lambda seen: oldest_listed(seen.proof.account) > 1)
+    receipt = a_receipt(facts).proof
+    lost = receipt._replace(
+        transfer=receipt.transfer._replace(id=ZERO, payer=ZERO, payee=reading.account.account, amount=2**62),
+        settlement=receipt.settlement._replace(route=receipt.settlement.route._replace(generation=1)),
+    )
+    facts.receipts.append(Seen(row, lost))
+    facts.readings = [Seen(row, reading)]
+
+
+@caught_by("freshness")
+def a_reading_below_a_dependency(facts):
+    row, reading = facts.readings[-1]
+    header = reading.at.header
+    depending = reading.at._replace(header=header._replace(dependencies=((header.shard, header.height + 1),)))
+    facts.readings += [Seen(row | {"client": "planted"}, one) for one in (reading._replace(at=depending), reading)]
+
+
+@caught_by("freshness")
+def a_reading_below_the_directory(facts):
+    row, directory = facts.directories[-1]
+    facts.directories = [Seen(row, directory._replace(version=1, flushed=(2**60,) * 10))]
+
+
+@caught_by("freshness")
+def a_reading_of_an_earlier_generation(facts):
+    row, reading = facts.readings[-1]
+    later = reading._replace(account=reading.account._replace(generation=reading.account.generation + 1))
+    facts.readings += [Seen(row | {"client": "planted"}, one) for one in (later, reading)]
+
+
+@caught_by("both_halves")
+def a_credit_read_and_then_not_its_debit(facts):
+    """Two true readings: the payee's last, and then the payer's first."""
+    oldest = {seen.proof.account.account: seen for seen in reversed(facts.readings)}
+    newest = {seen.proof.account.account: seen for seen in facts.readings}
+    transfer = first(
+        facts.receipts[len(facts.receipts) // 2 :],
+        lambda seen: (
+            seen.proof.settlement.outcome == PAID
+            and seen.proof.transfer.payer != seen.proof.transfer.payee
+            and oldest[seen.proof.transfer.payer].proof.at.header.time < anchored(seen.proof).time < seen.row["at"]
+        ),
+    ).proof.transfer
+    row = newest[transfer.payee].row | {"client": "planted", "own_token": False}
+    facts.readings += [Seen(row, newest[transfer.payee].proof), Seen(row, oldest[transfer.payer].proof)]
+
+
+def change_rows(facts, kind, **changes):
+    facts.rows[kind] = [row | changes for row in facts.rows[kind]]
+
+
+@caught_by("old_owner_not_needed")
+def a_move_that_never_settles(facts):
+    change_rows(facts, "old-owner-down", unsettled=[ZERO.hex()])
+
+
+@caught_by("old_owner_not_needed")
+def an_old_token_that_needs_the_old_owner(facts):
+    facts.readings = [seen for seen in facts.readings if seen.row["client"] != "veteran-with-own-token"]
+
+
+@caught_by("retirements")
+def a_receipt_outside_the_recorded_history(facts):
+    retired = facts.rows["history-proof"][0]["shard"]
+    row, receipt = first(
+        facts.receipts, lambda seen: seen.proof.certified.header.shard == retired and "proof" not in seen.row
+    )
+    rival = receipt.certified._replace(header=anchored(receipt)._replace(hash=ZERO))
+    facts.receipts.append(Seen(row, receipt._replace(certified=rival, ancestor=None)))
+
+
+@caught_by("retirements")
+def a_history_that_the_archive_cannot_prove(facts):
+    facts.rows["history-proof"][0] = facts.rows["history-proof"][0] | {"status": 409}
+
+
+@caught_by("retirements")
+def a_retirement_notice_rewritten(facts):
+    row, directory = facts.directories[-1]
+    rewritten = directory._replace(retired=tuple(notice._replace(root=ZERO) for notice in directory.retired))
+    facts.directories = [Seen(row, rewritten), *facts.directories]
+
+
+@caught_by("archive_after_retirement")
+def an_archive_that_missed_the_last_blocks(facts):
+    lost = facts.rows["retired-behind-archive"][0]["transfers"][0]
+    facts.receipts = [seen for seen in facts.receipts if seen.row.get("id") != lost]
+
+
+@caught_by("stolen_retired_keys")
+def a_forgery_with_retired_keys_accepted(facts):
+    change_rows(facts, "verify-retired", code=0)
+
+
+@caught_by("stolen_retired_keys")
+def a_true_receipt_of_a_retired_shard_refused(facts):
+    change_rows(facts, "verify-retired", code=5)
+
+
+@caught_by("progress", "reads_go_on", steered=True)
+def a_shard_frozen_after_its_clocks_were_ahead(facts):
+    fault = first(facts.rows["fault"], lambda row: row["fault"].endswith("ahead") and row["expect"] == "progress")
+    facts.rows["fault"] = [fault]
+    facts.receipts = [seen for seen in facts.receipts if seen.row["at"] < fault["began"]]
+    facts.readings = [seen for seen in facts.readings if seen.row["at"] < fault["began"]]
+
+
+@caught_by("one_outcome", steered=True)
+def a_transfer_run_again_under_wrong_clocks(facts):
+    seen = first(facts.receipts, lambda seen: anchored(seen.proof).time > facts.time_of("end"))
+    facts.receipts.append(resettled(seen, height=seen.proof.settlement.height + 1))
+
+
+@caught_by("status_tells", steered=True)
+def a_frozen_shard_called_well(facts):
+    change_rows(facts, "wrong-clocks", health={"said": "well", "code": 0})
+
+
+@caught_by("forgers_replaced", steered=True)
+def a_forger_that_keeps_its_seat(facts):
+    facts.verifier = copy.copy(facts.verifier)
+    facts.verifier.lineages = {shard: lineage[:1] for shard, lineage in facts.verifier.lineages.items()}
+
+
+@caught_by("forgers_replaced", steered=True)
+def an_honest_validator_evicted_as_a_forger(facts):
+    change_rows(facts, "forgers", forgers=[])
+
+
+def plants_for(facts):
+    return [(plant, names) for plant, names, steered in PLANTS if facts.rows["setup"][0]["steered"] or not steered]
+
+
 def missed(good):
     """The plants that a check does not notice, and the checks that have no plant."""
-    for name in CHECKS.keys() - {name for _, names in PLANTS for name in names}:
+    for name in CHECKS.keys() - {name for _, names, _ in PLANTS for name in names}:
         yield f"nothing is planted for {name}"
-    for plant, names in PLANTS:
+    for plant, names in plants_for(good):
         facts = copy.copy(good)
         facts.rows = defaultdict(list, {kind: list(rows) for kind, rows in good.rows.items()})
         facts.feeds = defaultdict(list, {account: list(feed) for account, feed in good.feeds.items()})

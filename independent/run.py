@@ -26,10 +26,11 @@ def check(folder):
     gc.disable()  # millions of objects, of which none is garbage
     facts = Facts(record.read(folder / "record.jsonl.gz"))
     violations, counts = checker.violations(facts), checker.counts(facts)
-    void = [f"none of: {name}" for name in checker.NEEDED if not counts.get(name)]
+    needed = checker.NEEDED + (checker.NEEDED_IF_STEERED if facts.rows["setup"][0]["steered"] else ())
+    void = [f"none of: {name}" for name in needed if not counts.get(name)]
     if not violations and not void:
         void = list(planted.missed(facts))
-        counts["plants"] = len(planted.PLANTS)
+        counts["plants"] = len(planted.plants_for(facts))
     verdict = "FAILED" if violations else "VOID" if void else "PASSED"
     report = {"verdict": verdict, "counts": counts, "violations": violations, "void": void}
     (folder / "report.json").write_text(json.dumps(report, indent=1) + "\n")

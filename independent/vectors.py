@@ -13,10 +13,8 @@ def verifier_for(genesis):
     decoder = Decoder(genesis)
     _, network, _, _ = decoder.fields("H16s?Q")
     decoder.list(lambda: decoder.take(48))  # the openings
-    decoder.number(8)  # the directory's version
-    decoder.list(lambda: decoder.take(8))  # its placement
     verifier = Verifier({"network": network.hex(), "directory": {"committees": []}})
-    verifier.lineages = {committee.shard: [committee] for committee in decoder.list(decoder.committee)}
+    verifier.lineages = {committee.shard: [committee] for committee in decoder.directory().committees}
     return verifier
 
 
@@ -32,7 +30,7 @@ def cases():
     for case in verdicts["signatures"]:
         good = signature_is_good(*(bytes.fromhex(case[field]) for field in ("key", "message", "signature")))
         yield case["name"], good == (case["verdict"] == "ok")
-    for section in "transfers", "receipts", "readings":
+    for section in "transfers", "receipts", "readings", "directories":
         for case in verdicts[section]:
             verifier, data, verdict = (
                 verifier_for(bytes.fromhex(verdicts["genesis"])),
@@ -46,6 +44,8 @@ def cases():
                     verifier.transfer(*decode("signed_transfer", data))
                 elif section == "receipts":
                     verifier.receipt(decode("receipt", data))
+                elif section == "directories":
+                    verifier.directory(decode("directory", data), decode("reading", bytes.fromhex(case["reading"])))
                 else:
                     verifier.reading(reading := decode("reading", data))
                     if reading.account and balance_in(reading) != int(case["balance"]):

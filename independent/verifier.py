@@ -1,6 +1,7 @@
 """Receipts, readings, lineages and the read token, by the steps of docs/formats.md. It trusts only genesis.json."""
 
 import base64
+import functools
 import struct
 
 from formats import (
@@ -9,9 +10,9 @@ from formats import (
     ZERO,
     Committee,
     Succession,
-    bucket_of,
     digest,
     encode_list,
+    is_usable,
     is_weak,
     node,
     require,
@@ -37,6 +38,22 @@ def leads_to(proof, leaf, root):
     require(proof.start < proof.len and fold(0, proof.len) == root and not outside, "BadProof")
 
 
+def root_of(leaves):
+    if len(leaves) < 2:
+        return leaves[0] if leaves else ZERO
+    middle = 1 << (len(leaves) - 1).bit_length() - 1
+    return node(root_of(leaves[:middle]), root_of(leaves[middle:]))
+
+
+@functools.cache
+def signers_of(committee):
+    return digest(17, b"".join(committee.keys))
+
+
+def signed_by_validators(network, shard, statement):
+    return digest(33, network + struct.pack("<H", shard) + statement)
+
+
 def anchored(receipt):
     return receipt.ancestor[0] if receipt.ancestor else receipt.certified.header
 
@@ -45,10 +62,19 @@ def balance_in(reading):
     return dict(reading.account.page).get(reading.account.account, 0)
 
 
+def row_of(table, shard, missing):
+    slot = (shard + 1) % 65536
+    return table[slot] if slot < len(table) else missing
+
+
 def counts_with(reading, peer):
     """(sent, received)"""
-    slot = (peer + 1) % 65536
-    return reading.counts[slot] if slot < len(reading.counts) else (0, 0)
+    return row_of(reading.counts, peer, (0, 0))
+
+
+def oldest_listed(account):
+    """The generation of the first owner that an account's proof still lists."""
+    return account.generation - len(account.owners) + 1
 
 
 class Verifier:
@@ -63,7 +89,7 @@ class Verifier:
     def transfer(self, transfer, signature):
         require(transfer.network == self.network, "WrongNetwork")
         require(transfer.amount > 0, "ZeroAmount")
-        require(not is_weak(transfer.payer) and not is_weak(transfer.payee), "WeakKey")
+        require(not is_weak(transfer.payer) and is_usable(transfer.payee), "WeakKey")
         require(signature_is_good(transfer.payer, transfer.id, signature), "BadSignature")
 
     def certified_by(self, final, committee):
@@ -71,23 +97,25 @@ class Verifier:
         if (final, committee) in self.certified:
             return
         seats = [seat for seat, _ in certificate.signatures]
-        require(header.shard == committee.shard, "WrongCommittee")
-        require(header.epoch == certificate.epoch == committee.epoch, "WrongCommittee")
+        require(header.shard == committee.shard and header.signers == signers_of(committee), "WrongCommittee")
+        require(header.epoch == certificate.epoch >= committee.epoch, "WrongCommittee")
         require(seats == sorted(set(seats)), "RepeatedSigner")
         require(len(seats) >= 5 and certificate.kind != PROPOSE, "NoQuorum")
         require(certificate.kind == COMMIT or (certificate.kind == VOTE and len(seats) == 7), "NotFinal")
         require((certificate.height, certificate.hash) == (header.height, header.hash), "WrongBlock")
-        message = digest(33, committee.network + struct.pack("<H", committee.shard) + certificate.statement)
+        message = signed_by_validators(committee.network, committee.shard, certificate.statement)
         for seat, signature in certificate.signatures:
             require(signature_is_good(committee.keys[seat], message, signature), "BadSignature")
         self.certified.add((final, committee))
 
+    def committee_of(self, header):
+        committee = next((c for c in reversed(self.lineages.get(header.shard, ())) if c.epoch <= header.epoch), None)
+        require(committee and signers_of(committee) == header.signers, "UnknownCommittee")
+        require(header.height <= self.ended.get((header.shard, committee.epoch), header.height), "OutsideEpoch")
+        return committee
+
     def final(self, final):
-        header = final.header
-        committee = next((c for c in self.lineages.get(header.shard, ()) if c.epoch == header.epoch), None)
-        require(committee, "UnknownCommittee")
-        require(header.height <= self.ended.get((header.shard, header.epoch), header.height), "OutsideEpoch")
-        self.certified_by(final, committee)
+        self.certified_by(final, self.committee_of(final.header))
 
     def admit(self, introduction):
         if isinstance(introduction, Succession):
@@ -100,7 +128,7 @@ class Verifier:
         latest, (end, new) = self.lineages[shard][-1], succession
         if new.epoch <= latest.epoch:
             return
-        require(new[:3] == (latest.network, latest.shard, latest.epoch + 1), "WrongCommittee")
+        require(new[:3] == (latest.network, latest.shard, end.header.epoch + 1), "WrongCommittee")
         require(end.header.successor == digest(6, new.raw), "WrongSubject")
         self.certified_by(end, latest)
         self.ended[shard, latest.epoch] = end.header.height
@@ -148,9 +176,15 @@ class Verifier:
                 return below
 
             accounts = climb(digest(9, encode_list("32sQ", proof.page)), proof.within_bucket, 14)
-            head = digest(10, encode_list("H", [(owner,) for owner in proof.owners]) + accounts)
+            owners = struct.pack("<I", proof.generation) + encode_list("H", [(owner,) for owner in proof.owners])
+            head = digest(10, owners + accounts)
             require(climb(head, proof.above_bucket, 0) == reading.roots.machine, "BadProof")
         self.final(reading.at)
+
+    def directory(self, directory, reading):
+        self.reading(reading)
+        charters = root_of([digest(16, charter.raw) for charter in directory.charters])
+        require(node(digest(7, directory.raw), charters) == reading.roots.directory, "BadProof")
 
 
 def _raise(bounds, key, value):
@@ -160,29 +194,24 @@ def _raise(bounds, key, value):
 
 class Token:
     def __init__(self):
-        self.heights, self.sent, self.received, self.generations, self.directory_version = {}, {}, {}, {}, 0
+        self.heights, self.sent, self.received, self.directory_version = {}, {}, {}, 0
 
-    def _note(self, bucket, generation):
-        if generation > 1:
-            _raise(self.generations, bucket, generation)
+    def _note(self, header):
+        self.directory_version = max(self.directory_version, header.directory_version)
+        for shard, height in header.dependencies:
+            _raise(self.heights, shard, height)
 
     def add_receipt(self, receipt):
         settlement = receipt.settlement
         _raise(self.heights, settlement.shard, settlement.height)
-        self.directory_version = max(self.directory_version, anchored(receipt).directory_version)
-        self._note(settlement.bucket, settlement.generation)
-        if settlement.outcome == PAID:
-            route = settlement.route
-            self._note(bucket_of(receipt.transfer.payee), route.generation)
-            if route.position is not None:
-                _raise(self.received, (route.shard, settlement.shard), route.position + 1)
+        self._note(anchored(receipt))
+        if settlement.outcome == PAID and (route := settlement.route).position is not None:
+            _raise(self.received, (route.shard, settlement.shard), route.position + 1)
 
     def add_reading(self, reading):
         header = reading.at.header
         _raise(self.heights, header.shard, header.height)
-        self.directory_version = max(self.directory_version, header.directory_version)
-        if reading.account:
-            self._note(bucket_of(reading.account.account), len(reading.account.owners))
+        self._note(header)
         for slot, (sent, received) in enumerate(reading.counts):
             peer = (slot - 1) % 65536
             for bounds, reached in (self.sent, sent), (self.received, received):
@@ -200,13 +229,11 @@ class Token:
             for (shard, peer), bound in bounds.items():
                 if shard == header.shard and counts_with(reading, peer)[column] < bound:
                     return f"{bound} entries {('sent to', 'received from')[column]} shard {peer}"
-        if len(reading.account.owners) < self.generations.get(bucket_of(reading.account.account), 0):
-            return "the bucket's generation"
         return None
 
     def text(self):
         encoded = encode_list("HQ", sorted(self.heights.items()))
         for bounds in self.sent, self.received:
             encoded += encode_list("HHQ", [(*pair, bound) for pair, bound in sorted(bounds.items())])
-        encoded += encode_list("HI", sorted(self.generations.items())) + struct.pack("<Q", self.directory_version)
+        encoded += struct.pack("<Q", self.directory_version)
         return "seen1." + base64.urlsafe_b64encode(encoded).decode().rstrip("=")

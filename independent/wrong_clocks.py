@@ -1,0 +1,92 @@
+"""The round of wrong clocks (L6, M3). It needs steered validators, whose calendar clock can be set."""
+
+import asyncio
+import random
+
+from check_operations import UNWELL
+from clients import FINAL, SECOND, Client
+from faults import PATIENCE_S, Episode
+from formats import decode
+from record import now
+
+YEAR = 365 * 86400 * SECOND
+# A shard has forgotten a block 180 s after it at the latest, and its steady clock lags by every stall.
+FORGOTTEN_AFTER = 240 * SECOND
+# How many clocks of a shard are wrong, and what they show. "the start" is this run's own, whose transfers are forgotten.
+JUMPS = (3, "ahead"), (5, "ahead"), (7, "ahead"), (3, "back"), (7, "back"), (5, "the start"), (7, "the start")
+JUMPS_OF_GOVERNANCE = (5, "ahead"), (7, "back")
+
+
+async def play_round(traffic, seed):
+    """One shard at a time, so that the others go on paying it."""
+    rng = random.Random(f"clocks {seed}")
+    for of_governance, jumps in (True, JUMPS_OF_GOVERNANCE), (False, JUMPS):
+        for count, shown in jumps:
+            if not (status := await traffic.network.whole()):
+                return
+            serving = [listed for listed in status["shards"] if listed["buckets"] >= 500]
+            listed = status["shards"][0] if of_governance else rng.choice(serving)
+            await WrongClocks(traffic, listed, f"{count}-clocks-{shown.replace(' ', '-')}", rng).play(count, shown)
+
+
+class WrongClocks(Episode):
+    async def play(self, count, shown):
+        self.client = Client(self.traffic, None, self.rng.random())
+        self.payers = await self.client.wallets_of(self.shard)
+        victims, start = self.rng.sample(self.seats, count), self.network.genesis["time"]
+        if shown == "the start":
+            await asyncio.sleep(max(0, start + FORGOTTEN_AFTER - now()) / SECOND)
+            offset = start + 15 * SECOND - now()
+            again = [signed for signed in self.traffic.signed[:3000] if signed in self.traffic.settled]
+            again = [signed for signed in again if decode("signed_transfer", signed)[0].payer in self.payers][:40]
+        else:
+            offset, again = YEAR if shown == "ahead" else -YEAR, self.fares(20, lasts=110)
+            await self.pay(again)
+        # With all seven, the same time comes twice: what ran under it the first time must not run again.
+        for _ in range(2 if count == 7 and self.shard != "gov" else 1):
+            again += await self.jump(victims, offset // 1000, again)
+
+    def fares(self, count, lasts):
+        payee = self.traffic.accounts.merchants[0]
+        return [self.client.sign(payer, payee, 1, lasts) for payer in self.payers[:count]]
+
+    async def pay(self, transfers):
+        return await asyncio.gather(*(self.client.pay(signed) for signed in transfers))
+
+    async def resend(self, transfers):
+        await asyncio.gather(*(self.client.send(signed) for signed in transfers))
+
+    async def jump(self, victims, offset_ms, earlier):
+        """Returns the transfers that it has sent."""
+        began = now()
+        for victim in victims:
+            victim.steer(clock_ms=offset_ms)
+        health = await self.reported_health(began)
+        misdated, fresh = self.fares(10, lasts=offset_ms / 1000 + 100), self.fares(10, lasts=110)
+        statuses, *_ = await asyncio.gather(self.pay(misdated), self.pay(fresh), self.resend(earlier))
+        await asyncio.gather(*(self.client.look_up(signed, 500, for_good=True) for signed in fresh))
+        for victim in victims:
+            victim.steer()
+        await self.hold(victims, reads=True)
+        if self.shard == "gov":  # it pays no fares, so its new blocks are the sign that it is back
+            await self.network.whole()
+        self.traffic.record.add(
+            "wrong-clocks",
+            shard=self.shard,
+            count=len(victims),
+            offset=offset_ms * 1000,
+            began=began,
+            health=health,
+            misdated_final=sum(status in FINAL for status in statuses),
+        )
+        await self.resend(earlier + misdated + fresh)
+        return misdated + fresh
+
+    async def reported_health(self, began):
+        """What `status` says of the shard, once it says that the shard cannot take transfers; or at the deadline."""
+        while True:
+            told = await self.network.command("status")
+            shards = (told["lines"] or [{}])[0].get("shards", [])
+            health = next((listed["health"] for listed in shards if listed["shard"] == self.shard), None)
+            if (health in UNWELL and told["code"] == 7) or now() > began + PATIENCE_S * SECOND:
+                return {"said": health, "code": told["code"], "after": now() - began}
