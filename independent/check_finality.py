@@ -3,6 +3,7 @@
 import itertools
 from collections import defaultdict
 
+from dating import wrong_clocks_showing
 from facts import introductions, microseconds
 from formats import DECLINED, EXPIRED, PAID, Refused, Succession, address, bucket_of, shard_number
 from verifier import VOTE, Verifier, anchored, balance_in, oldest_listed
@@ -80,8 +81,8 @@ def summaries(facts):
 
 def is_setback(facts, lower, higher):
     """Block time goes back only by over 10 s (L6), and here only as we set the shard's clocks back, or right again."""
-    left = any(fault["offset"] > 0 for fault in facts.wrong_clocks_showing(lower.time, lower.shard))
-    entered = any(fault["offset"] < 0 for fault in facts.wrong_clocks_showing(higher.time, higher.shard))
+    left = any(fault["offset"] > 0 for fault in wrong_clocks_showing(facts, lower.time, lower.shard))
+    entered = any(fault["offset"] < 0 for fault in wrong_clocks_showing(facts, higher.time, higher.shard))
     return lower.time - higher.time > LEAST_SETBACK and (left or entered)
 
 

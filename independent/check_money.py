@@ -3,9 +3,9 @@
 import csv
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from itertools import accumulate
 
-from facts import SKEW, microseconds, movement
+from dating import Dating
+from facts import microseconds, movement
 from formats import DECLINED, PAID, address
 from verifier import balance_in
 
@@ -21,20 +21,6 @@ def balances_of(facts, account):
     for moved in facts.feeds[account]:
         balances.append(balances[-1] + (moved.amount if moved.kind == "credit" else -moved.amount))
     return balances
-
-
-def true_times(facts, account, first_sent):
-    """For each movement, the earliest and the latest time at which it can have happened.
-
-    Both are its own time, unless that is one which it cannot have had, and which wrong clocks showed.
-    """
-    earliest, latest = [], []
-    for moved in facts.feeds[account]:
-        possible = first_sent.get(moved.id, 0) - SKEW <= moved.time <= facts.time_of("end")
-        faults = [] if possible else facts.wrong_clocks_showing(moved.time)
-        earliest.append(min((fault["began"] - SKEW for fault in faults), default=moved.time))
-        latest.append(max((fault["at"] + SKEW for fault in faults), default=moved.time))
-    return list(accumulate(earliest, max)), list(accumulate(reversed(latest), min))[::-1]
 
 
 def closing_balances(facts):
@@ -103,14 +89,14 @@ def live_feed(facts):
 
 
 def statements(facts):
-    first_sent = facts.first_sent()
+    dating = Dating(facts)
     for row in facts.rows["statement"]:
         account, midnight = bytes.fromhex(row["account"]), microseconds(row["day"] + "T00:00:00Z")
         lines = list(csv.DictReader(row["answer"].get("csv", "").splitlines()))
         told = [
             (line["transfer"], line["kind"], line["debit"] or line["credit"], line["balance"]) for line in lines[1:-1]
         ]
-        today = facts.feeds[account][bisect_left(true_times(facts, account, first_sent)[1], midnight) :]
+        today = facts.feeds[account][bisect_left(dating.bounds(account)[1], midnight) :]
         true = [(moved.id.hex(), moved.kind, str(moved.amount), str(moved.balance)) for moved in today]
         if not lines or told != true or lines[-1]["balance"] != str(balances_of(facts, account)[-1]):
             yield f"line {row['line']}: the statement of {address(account)} is not its history"

@@ -4,7 +4,8 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import accumulate
 
-from check_money import balances_of, true_times
+from check_money import balances_of
+from dating import Dating
 from facts import movement
 from formats import PAID, Receipt, bucket_of
 from verifier import Token, balance_in, counts_with, oldest_listed, row_of
@@ -26,8 +27,8 @@ class Histories:
     def __init__(self, facts):
         self.feeds = facts.feeds
         self.balances = {account: balances_of(facts, account) for account in facts.openings}
-        self.first_sent = facts.first_sent()
-        self.times = {account: true_times(facts, account, self.first_sent) for account in facts.openings}
+        dating = Dating(facts)
+        self.first_sent, self.times = dating.first_sent, {account: dating.bounds(account) for account in facts.openings}
         self.ending_at = defaultdict(list)
         for account, feed in facts.feeds.items():
             for n, moved in enumerate(feed, 1):

@@ -4,15 +4,13 @@ import base64
 from collections import defaultdict, namedtuple
 from datetime import datetime, timedelta
 
-from formats import PAID, Refused, decode, require, shard_number
+from formats import PAID, Refused, decode, require
 from record import EPOCH
 from verifier import Verifier
 
 Seen = namedtuple("Seen", "row proof")  # a verified receipt or reading, and the exchange that brought it
 Sent = namedtuple("Sent", "row transfer valid")
 Movement = namedtuple("Movement", "id kind amount balance time")
-
-SKEW = 5 * 10**6  # how far a block's time may be from a voter's clock (L6)
 
 
 def microseconds(text):
@@ -114,15 +112,6 @@ class Facts:
     def time_of(self, kind):
         """Of a milestone of the run; for ever away if the run never got there."""
         return self.rows[kind][0]["at"] if self.rows[kind] else float("inf")
-
-    def wrong_clocks_showing(self, time, shard=None):
-        """The faults in which wrong clocks, of this shard or of any, showed this time."""
-        return [
-            fault
-            for fault in self.rows["wrong-clocks"]
-            if shard in (None, shard_number(fault["shard"]))
-            and fault["began"] - SKEW <= time - fault["offset"] <= fault["at"] + SKEW
-        ]
 
     def settled(self):
         """By id: the first receipt that anyone got."""

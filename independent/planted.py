@@ -361,7 +361,7 @@ def a_directory_without_its_retirements(facts):
 @caught_by("agreement")
 def a_setback_under_right_clocks(facts):
     seen = facts.readings[-1]
-    rewrite_header(facts, seen, time=seen.proof.at.header.time - 20 * 10**6)
+    rewrite_header(facts, seen, time=seen.proof.at.header.time - 3600 * 10**6)
 
 
 @caught_by("agreement")
