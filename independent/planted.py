@@ -486,6 +486,23 @@ def a_transfer_run_again_under_wrong_clocks(facts):
     facts.receipts.append(resettled(seen, height=seen.proof.settlement.height + 1))
 
 
+@caught_by("read_your_writes", "read_values", steered=True)
+def a_stale_read_just_before_clocks_go_back(facts):
+    """The movements of that minute are dated less exactly. A balance without the credit just paid must show even so."""
+    began = first(facts.rows["wrong-clocks"], lambda row: row["offset"] < 0 and row["shard"] != "gov")["began"]
+    histories = Histories(facts)
+    for events in by_client(facts):
+        for (_, paid), (row, read) in zip(events, events[1:]):
+            if began - 30 * 10**6 < row["at"] < began and isinstance(paid, Receipt) and not isinstance(read, Receipt):
+                payee = read.account.account
+                if paid.settlement.outcome == PAID and paid.transfer.payer != paid.transfer.payee == payee:
+                    before = histories.balances[payee][histories.after[payee, paid.transfer.id] - 1]
+                    if histories.balances[payee].count(before) == 1:
+                        stale = read._replace(account=read.account._replace(page=((payee, before),)))
+                        facts.readings = [Seen(row, stale)]
+                        return
+
+
 @caught_by("status_tells", steered=True)
 def a_frozen_shard_called_well(facts):
     change_rows(facts, "wrong-clocks", health={"said": "well", "code": 0})
