@@ -496,3 +496,17 @@ such proposals, and passed one on as proof of a forgery. The list is now bounded
 
 **Nothing showed any more that the roll call needs all four kinds of signature.** The bounded model had, and the inductive proof has
 no roll call. A story does now (`each_kind_of_signature_is_enough_to_expose_an_old_disk`), and `model/weaken.py` leaves out each kind.
+
+**The keys of an earlier committee could still forge anything for a client that knew the later one.** Only a retired shard's keys
+had been refused. Five old keys of a serving shard, or of governance, signed a paid receipt, a balance, a directory, a succession
+or a rescue at a height below their last block, and both clients believed it. Clients now ask again, and an old receipt needs a
+proof of its history ([retired-shards.md](retired-shards.md)). The tests are `session/superseded.rs`, `superseded.test.ts` and
+`retirements.rs` among the processes. *Why it was missed:* it was listed as a limit, and a test pinned such a receipt as paid. We
+had asked which headers can be true, and not which ones a client needs.
+
+**A closed statement could gain a movement.** The account's shard had passed midnight, and then handed it to a shard whose clocks
+had not. A day now closes ten seconds late (`archive/tests/archive/clocks.rs`). *Why it was missed:* the tests ended a day on all
+shards at once.
+
+**A refused transfer cost its sender nothing**, although checking a new payee had become a square root. It is now charged to the
+connection (`floods.rs`). *Why it was missed:* it was noted, and the floods counted only signatures.

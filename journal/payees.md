@@ -30,6 +30,6 @@ keys takes. These are the best of five runs, on a machine that other work kept o
 So a fare of rush hour costs seven validators about 0.3 µs more, where the plain check would have cost them about 40. This loop
 keeps the table in the processor's cache. A real validator will often fetch the set from memory; we did not measure that.
 
-**What remains.** A payment to a new payee costs the whole check. A client can force that on purpose, at the door too, where it
-comes before the signature's check and is not charged to the connection. And the other half of all wrong bytes are on the curve,
+**What remains.** A payment to a new payee costs the whole check. A client can force that on purpose. So a
+transfer that is refused at the door is charged to its connection's allowance (M7). And the other half of all wrong bytes are on the curve,
 and just as unspendable: only the checksum of an address as text protects against those.

@@ -49,12 +49,22 @@ owners were written. Now a row speaks only for the shard that had the gap. Worki
   directory of the gap's end.
 - A bucket may have left and come back before the shard's directory has heard of either move. No row would have led on from
   it, so its later movements would have stayed hidden for good. The archive now ends a gap only on a later state.
-- A gap could be recorded between the queries of one answer. The answer is now refused as behind, and asked for again. This
-  one was found by reading, and has no test.
+- A gap could be recorded between the queries of one answer. The answer is now refused as behind, and asked for again.
 
-## What it does not mend
+## Earlier committees of a shard that still serves
 
-The keys of a shard's *earlier* committees have the same power as a retired shard's had: they are held only to a height.
-[The guarantees](../docs/guarantees.md#retired-keys) claimed more, and now say so. The same proofs could tie such a receipt to
-a recent header. But old keys can also sign a false succession, and governance's old keys a false warrant, so that needs a
-design of its own.
+Their keys had the same power: they were held only to a height, and a forger picks the height. A second review forged a
+receipt, a balance, a directory, a succession and a rescue with them, for clients that knew the later committee.
+
+A validator always answers under its newest certificate. So a client that waits for an answer needs nothing from keys that it
+knows to have left, and now refuses them and asks again. An old receipt is proven in the history that the present keys sign,
+with the proofs described above. Three cases needed more than that.
+
+- **Just after a change of keys**, the newest certificate is still the old keys' last. Refusing it would make a final fare wait
+  for the new committee. The succession names that block by its hash, so it alone still counts. It stops counting once the
+  directory names the new keys, since a forger could have made up both the block and a succession to the true committee.
+- **Old keys can name successors of their own**, in any epoch. So a later epoch is not enough: the chain of committees must pass
+  through the one that the directory names.
+- **A true warrant is usually old**, since nobody signs it again. The directory keeps every charter, and that vouches for it.
+
+[The guarantees](../docs/guarantees.md#retired-keys) say what remains.

@@ -2,13 +2,17 @@
 
 use crate::archive::DatabaseArg;
 use crate::connection::{connected, explain};
+use crate::history::patiently;
 use crate::terminal::{Code, Terminal, grouped};
 use crate::{NetworkDir, seconds};
 use anyhow::{Context, Result};
 use archive::Archive;
-use client::{BadReceipt, Checkpoint, Options, SavedReceipt, Summary};
+use client::{BadReceipt, Checkpoint, Client, Options, ReadToken, SavedReceipt, Subject, Summary};
 use fleet::Network;
-use protocol::{Anchor, Committees, Genesis, Invalid, Outcome, Receipt, SEATS, Strength, Verified, codec};
+use protocol::{
+    Anchor, Committees, Genesis, Header, Height, HistoryRoot, Invalid, Outcome, Receipt, SEATS, Strength, Verified,
+    codec,
+};
 use serde_json::json;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -16,8 +20,8 @@ use std::time::Duration;
 /// Check a saved receipt
 ///
 /// It needs only the network's genesis.json. It exits as `pay` would have: 0 for paid, 3 for declined, 4 for expired;
-/// and with 5 if the receipt proves nothing. Offline, it believes whoever has gathered a retired shard's keys, and at
-/// most warns of it. So check a stranger's receipt with --online.
+/// and with 5 if the receipt proves nothing. Offline, it believes whoever has gathered the keys of an earlier committee or
+/// of a retired shard. So check a stranger's receipt with --online.
 ///
 /// Once a shard has replaced more than about twelve validators, its receipts leave the oldest changes out. It then takes those
 /// from the checkpoint in the network's folder, and exits with 6 if they are not there.
@@ -26,11 +30,11 @@ use std::time::Duration;
 pub struct Args {
     /// A receipt saved by `ridgeline pay --receipt`
     file: PathBuf,
-    /// Ask governance whether the receipt's shard has retired, and if so, find its block in the archive. It exits
+    /// Ask the network whether the receipt's keys have retired, and if so, find its block in the archive. It exits
     /// with 6 if either cannot tell
     #[arg(long)]
     online: bool,
-    /// How long to wait for governance
+    /// How long to wait for the network, and for the archive to catch up with it
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds, requires = "online")]
     timeout: Duration,
     #[command(flatten)]
@@ -54,7 +58,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let verdict = match offline {
         Ok(receipt) if args.online => {
             let archive = Archive::new(args.database.location(&network), network.genesis().clone());
-            check_retirement(&receipt.anchor, &network, &archive, args.timeout).map(|()| receipt)
+            check_old_keys(&receipt.anchor, &network, &archive, args.timeout).map(|()| receipt)
         }
         offline => offline.inspect(|receipt| warn_of_retirement(&receipt.anchor, checkpoint.as_ref(), terminal)),
     };
@@ -95,22 +99,41 @@ fn warn_of_retirement(anchor: &Anchor, checkpoint: Option<&Checkpoint>, terminal
     }
 }
 
-/// M5: a retired shard's header counts only if it is in the history that governance has recorded.
-fn check_retirement(anchor: &Anchor, network: &Network, archive: &Archive, patience: Duration) -> Result<(), Doubt> {
-    let governed = connected(network, Options::default(), async |client| match client.governance(patience).await {
-        Ok(governed) => Ok(governed),
-        Err(why) => Err(Doubt::Unknown(format!("governance gave no answer: {}", explain(why, &client).await))),
-    });
-    let governed = governed.map_err(|why| Doubt::Unknown(format!("{why:#}")))??;
+/// M5: a header by keys that no longer sit counts only if it is in its shard's true history.
+fn check_old_keys(anchor: &Anchor, network: &Network, archive: &Archive, patience: Duration) -> Result<(), Doubt> {
     // The signers choose all that their ancestor's header says, its shard too.
-    let (shard, header) = (anchor.certified.header.shard, anchor.header());
-    let Some(notice) = governed.state.directory().retirement(shard) else { return Ok(()) };
-    let proof = archive.prove_block(shard, header.height, notice.history.height);
-    let proof = proof.map_err(|why| Doubt::Unknown(format!("shard {shard} has retired, and {why}")))?;
-    if proof.is_some_and(|proof| notice.includes(header, &proof).is_ok()) {
+    let (signed, header) = (&anchor.certified.header, anchor.header());
+    let history = connected(network, Options::default(), async |client| history_for(signed, &client, patience).await);
+    let Some(history) = history.map_err(|why| Doubt::Unknown(format!("{why:#}")))?? else { return Ok(()) };
+    let retired = Invalid::RetiredKeys(signed.shard);
+    let proof = patiently(patience, || archive.prove_block(signed.shard, header.height, history.height));
+    let proof = proof.map_err(|why| Doubt::Unknown(format!("{retired}, and {why}")))?;
+    if proof.is_some_and(|proof| history.includes(header, &proof).is_ok()) {
         return Ok(());
     }
-    Err(Doubt::Invalid(format!("{}, and its block is not in that shard's history", Invalid::RetiredKeys(shard))))
+    Err(Doubt::Invalid(format!("{retired}, and its block is not in that shard's history")))
+}
+
+/// The one in the shard's retirement notice, or else under its present keys. None if those are the header's own.
+async fn history_for(signed: &Header, client: &Client, patience: Duration) -> Result<Option<HistoryRoot>, Doubt> {
+    let shard = signed.shard;
+    let silent = async |who: &str, why| Doubt::Unknown(format!("{who} gave no answer: {}", explain(why, client).await));
+    let directory = match client.governance(patience).await {
+        Ok(governed) => governed.state.directory().clone(),
+        Err(why) => return Err(silent("governance", why).await),
+    };
+    if let Some(notice) = directory.retirement(shard) {
+        return Ok(Some(notice.history));
+    }
+    if directory.committee(shard).is_some_and(|listed| listed.signers() == signed.signers) {
+        return Ok(None);
+    }
+    let present = match client.read(Subject::Counts(shard), &mut ReadToken::default(), patience).await {
+        Ok(read) => read.reading.into_inner().at.header,
+        Err(why) => return Err(silent("its shard", why).await),
+    };
+    let history = HistoryRoot { height: Height(present.height.0.saturating_sub(1)), root: present.history };
+    Ok((present.signers != signed.signers).then_some(history))
 }
 
 pub fn show(receipt: &Verified<Receipt>, genesis: &Genesis, terminal: &Terminal) -> Code {

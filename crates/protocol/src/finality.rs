@@ -119,8 +119,24 @@ impl Lineage {
 
     /// The committee whose keys must have signed the header: the last of its epoch or an earlier one.
     pub fn signers_of(&self, header: &Header) -> Option<&Committee> {
-        let committee = self.up_to(header.epoch).last().map_or(&self.first, Introduction::committee);
+        let committee = self.as_of(header.epoch);
         (committee.epoch <= header.epoch && committee.signers() == header.signers).then_some(committee)
+    }
+
+    /// Whether a verified header is signed by the keys of `known`, or by later keys that follow from those. Old keys can
+    /// name successors of their own, so a later epoch alone shows nothing.
+    pub fn is_signed_since(&self, header: &Header, known: &Committee) -> bool {
+        let keys = known.signers();
+        header.signers == keys || (header.epoch > known.epoch && self.as_of(known.epoch).signers() == keys)
+    }
+
+    /// Whether an introduction names this very block as the last before its committee.
+    pub fn hands_over_at(&self, block: BlockId) -> bool {
+        self.introductions.iter().any(|introduction| introduction.origin() == Some(block))
+    }
+
+    fn as_of(&self, epoch: Epoch) -> &Committee {
+        self.up_to(epoch).last().map_or(&self.first, Introduction::committee)
     }
 
     /// The least that leads from the genesis to the keys which sign in `epoch`.

@@ -14,6 +14,13 @@ pub struct HistoryRoot {
     pub root: Hash,
 }
 
+impl HistoryRoot {
+    /// M5: whether `proof` shows that the header is one of these blocks.
+    pub fn includes(&self, header: &Header, proof: &Proof) -> Result<(), Invalid> {
+        proof.verify(&[header.hash()], &self.root)
+    }
+}
+
 impl Default for HistoryRoot {
     /// No blocks at all: no proof leads to this root.
     fn default() -> Self {
@@ -30,11 +37,4 @@ pub struct Retirement {
     pub version: u64,
     /// Up to the last block that handed a bucket over or forwarded a credit. No later block touched any money.
     pub history: HistoryRoot,
-}
-
-impl Retirement {
-    /// M5: whether `proof` shows that the header is one of the shard's true blocks.
-    pub fn includes(&self, header: &Header, proof: &Proof) -> Result<(), Invalid> {
-        proof.verify(&[header.hash()], &self.history.root)
-    }
 }

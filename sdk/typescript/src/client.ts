@@ -101,8 +101,8 @@ export class Client {
   }
 
   /**
-   * A receipt from anywhere, as bytes. Throws `Invalid` if it is forged, and `Unknown` if its shard has retired and no
-   * archive ties it to that shard's history. See for yourself what it proves, and of which transfer.
+   * A receipt from anywhere, as bytes. Throws `Invalid` if it is forged, and `Unknown` if its keys have retired and no
+   * archive ties it to its shard's history. See for yourself what it proves, and of which transfer.
    */
   async verify(receipt: Uint8Array, patience: Patience = {}): Promise<Receipt> {
     const decoded = decode(Receipt, receipt);
@@ -112,7 +112,7 @@ export class Client {
     this.#trust.verifyReceipt(decoded);
     await this.#gateways.persist(patience, async (gateway) => {
       await this.#trust.fetchDirectory(gateway);
-      await this.#trust.checkRetirement(decoded, gateway);
+      await this.#trust.checkOldKeys(decoded, gateway);
     });
     this.readToken.observeReceipt(decoded);
     return decoded;
@@ -146,7 +146,7 @@ export class Client {
     if (isForgotten && answer.isProblem("no-archive")) {
       throw new Unknown("past-grace", "its shard has forgotten it, and this gateway has no archive to ask");
     }
-    const receipt = await this.#trust.receipt(answer.bytes("receipt"), gateway);
+    const receipt = await this.#trust.receipt(answer.bytes("receipt"), gateway, isForgotten);
     ensure(receipt.settlement.id === id, "WrongSubject", "the receipt is another transfer's");
     return receipt;
   }

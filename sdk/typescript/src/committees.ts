@@ -7,10 +7,13 @@ import {
   FinalHeader,
   GOVERNANCE,
   type Header,
+  headerHash,
   StateRoots,
   signersOf,
+  slotOf,
   verifyCertificate,
 } from "./certificate.js";
+import type { Directory } from "./directory.js";
 import { ensure } from "./errors.js";
 import { Hash, hashOf, node, Proof, verifyProof } from "./hash.js";
 
@@ -34,8 +37,8 @@ export type Introduction = Value<typeof Introduction>;
 
 interface Term {
   committee: Committee;
-  /** The height of its last block, once that is known. */
-  endedAt?: bigint;
+  /** Its last block, once that is known. */
+  end?: Value<typeof BlockId>;
 }
 
 const sameScope = ({ scope: a }: Committee, { scope: b }: Committee) => a.network === b.network && a.shard === b.shard;
@@ -64,13 +67,28 @@ export class Committees {
     const { height } = claim.header;
     const term = this.#termOf(claim.header);
     ensure(term !== undefined, "UnknownCommittee");
-    ensure(term.endedAt === undefined || height <= term.endedAt, "OutsideEpoch");
+    ensure(term.end === undefined || height <= term.end.height, "OutsideEpoch");
     verifyCertificate(claim, term.committee);
   }
 
-  /** Adds the next committee of a shard, or the first of a new one. One that is already known changes nothing. */
-  admit(introduction: Introduction): void {
-    if (introduction.kind === "warrant") this.#admitWarrant(introduction);
+  /**
+   * Whether a final header is signed by keys that are known to have been replaced, here or in `directory`. Whoever has
+   * gathered those can sign any header below their last block, and name successors of their own.
+   */
+  isSuperseded(header: Header, directory: Directory): boolean {
+    const terms = this.#lineages.get(header.shard) ?? [];
+    const isSince = (known?: Committee) => known === undefined || this.#isSignedSince(header, known);
+    // The next committee's introduction names this very block, and it may be the shard's newest.
+    const isLastBlock = () => terms.some(({ end }) => end?.height === header.height && end.hash === headerHash(header));
+    return !isSince(directory.committees[slotOf(header.shard)]) || !(isSince(terms.at(-1)?.committee) || isLastBlock());
+  }
+
+  /**
+   * Adds the next committee of a shard, or the first of a new one. One that is already known changes nothing. Given a
+   * `directory`, it takes a warrant from superseded keys only if that directory lists its charter.
+   */
+  admit(introduction: Introduction, directory?: Directory): void {
+    if (introduction.kind === "warrant") this.#admitWarrant(introduction, directory);
     else this.#admitSuccession(introduction.end.header.shard, introduction);
   }
 
@@ -81,10 +99,10 @@ export class Committees {
     ensure(sameScope(next, latest.committee) && next.epoch === end.header.epoch + 1n, "WrongCommittee");
     ensure(end.header.successor === hashOf("committee", Committee, next), "WrongSubject");
     verifyCertificate(end, latest.committee);
-    this.#handOver(latest, end.header.height, next);
+    this.#handOver(latest, end.certificate.statement.block, next);
   }
 
-  #admitWarrant({ charter, successions, at, roots, directory, proof }: Warrant): void {
+  #admitWarrant({ charter, successions, at, roots, directory, proof }: Warrant, known?: Directory): void {
     const { committee, start } = charter;
     const latest = this.#latest(committee.scope.shard);
     if (latest !== undefined && committee.epoch <= latest.committee.epoch) return;
@@ -92,9 +110,14 @@ export class Committees {
     ensure(at.header.shard === GOVERNANCE && committee.scope.shard !== GOVERNANCE, "WrongSubject");
     ensure(hashOf("state", StateRoots, roots) === at.header.state, "BadProof");
     ensure(node(...directory) === roots.directory, "BadProof");
-    verifyProof(proof, hashOf("charter", Charter, charter), directory[1]);
+    const leaf = hashOf("charter", Charter, charter);
+    verifyProof(proof, leaf, directory[1]);
     for (const succession of successions) this.#admitSuccession(GOVERNANCE, succession);
     this.verify(at);
+    if (known !== undefined && this.isSuperseded(at.header, known)) {
+      const isListed = known.charters.some((listed) => hashOf("charter", Charter, listed) === leaf);
+      ensure(isListed, "RetiredKeys");
+    }
 
     if (latest === undefined) {
       ensure(start === null, "UnknownCommittee");
@@ -103,12 +126,22 @@ export class Committees {
       ensure(sameScope(committee, latest.committee), "WrongCommittee");
       // G5: the one epoch between may have begun, and finalized nothing.
       ensure(start !== null && latest.committee.epoch + 2n >= committee.epoch, "UnknownCommittee");
-      this.#handOver(latest, start.height, committee);
+      this.#handOver(latest, start, committee);
     }
   }
 
+  /** By the keys of `known`, or by later keys that follow from those. */
+  #isSignedSince({ shard, epoch, signers }: Header, known: Committee): boolean {
+    const [keys, then] = [signersOf(known), this.#termAt(shard, known.epoch)];
+    return signers === keys || (epoch > known.epoch && then !== undefined && signersOf(then.committee) === keys);
+  }
+
+  #termAt(shard: number, epoch: bigint): Term | undefined {
+    return this.#lineages.get(shard)?.findLast((term) => term.committee.epoch <= epoch);
+  }
+
   #termOf({ shard, epoch, signers }: Header): Term | undefined {
-    const term = this.#lineages.get(shard)?.findLast((term) => term.committee.epoch <= epoch);
+    const term = this.#termAt(shard, epoch);
     return term !== undefined && signersOf(term.committee) === signers ? term : undefined;
   }
 
@@ -116,8 +149,8 @@ export class Committees {
     return this.#lineages.get(shard)?.at(-1);
   }
 
-  #handOver(latest: Term, height: bigint, next: Committee): void {
-    latest.endedAt = height;
+  #handOver(latest: Term, end: Value<typeof BlockId>, next: Committee): void {
+    latest.end = end;
     this.#lineages.get(next.scope.shard)?.push({ committee: next });
   }
 }

@@ -3,7 +3,7 @@
 import { type Hex, option, pair, struct, u32, u64, type Value, variants } from "./borsh.js";
 import { FinalHeader, Header, headerHash, Shard } from "./certificate.js";
 import type { Committees } from "./committees.js";
-import { Bucket, type Retirement } from "./directory.js";
+import { Bucket } from "./directory.js";
 import { ensure } from "./errors.js";
 import { Hash, hashOf, Proof, verifyProof } from "./hash.js";
 import { Transfer, transferId } from "./transfer.js";
@@ -46,7 +46,7 @@ export function verifyReceipt(receipt: Receipt, network: Hex, committees: Commit
   verifyProof(proof, leaf, anchoredHeader(receipt).records);
 }
 
-/** Throws `Invalid` unless `proof` shows that the receipt's block is in the history of its shard, which has retired. */
-export function verifyInHistory(receipt: Receipt, { history }: Retirement, proof: Value<typeof Proof>): void {
-  verifyProof(proof, headerHash(anchoredHeader(receipt)), history.root);
+/** Throws `Invalid` unless `proof` shows that the receipt's block is in the history with this root. */
+export function verifyInHistory(receipt: Receipt, root: Hex, proof: Value<typeof Proof>): void {
+  verifyProof(proof, headerHash(anchoredHeader(receipt)), root);
 }

@@ -3,7 +3,7 @@
 import { decode, type Hex } from "./borsh.js";
 import { type Header, shardName } from "./certificate.js";
 import { Committees, Introduction } from "./committees.js";
-import { Directory, directoryHash, retirementOf } from "./directory.js";
+import { Directory, directoryHash, type Retirement, retirementOf } from "./directory.js";
 import { ensure, Invalid, Unknown } from "./errors.js";
 import type { Gateway } from "./gateway.js";
 import type { Genesis } from "./genesis.js";
@@ -27,11 +27,14 @@ export class Trust {
     return this.#directory;
   }
 
-  async receipt(bytes: Uint8Array, gateway: Gateway): Promise<Receipt> {
+  /** `isOld`: only an archive has it. Otherwise its shard can prove it again, under the keys that sit now. */
+  async receipt(bytes: Uint8Array, gateway: Gateway, isOld: boolean): Promise<Receipt> {
     const receipt = decode(Receipt, bytes);
-    await this.meetSigners(receipt.anchor.certified.header, gateway);
+    const { header } = receipt.anchor.certified;
+    await this.meetSigners(header, gateway);
     this.verifyReceipt(receipt);
-    await this.checkRetirement(receipt, gateway);
+    ensure(isOld || !this.#committees.isSuperseded(header, this.#directory), "RetiredKeys");
+    await this.checkOldKeys(receipt, gateway);
     return receipt;
   }
 
@@ -40,20 +43,20 @@ export class Trust {
   }
 
   /**
-   * Whoever has gathered a retired shard's keys can sign a header of any height and time. So its receipts count only
-   * with a proof from an archive that their block is in the history which governance recorded.
+   * Whoever has gathered keys that no longer sit can sign a header of any height and time. So their receipts count only
+   * with a proof from an archive that the block is in the shard's true history.
    */
-  async checkRetirement(receipt: Receipt, gateway: Gateway): Promise<void> {
-    const { shard } = receipt.anchor.certified.header;
-    const retirement = retirementOf(this.#directory, shard);
-    if (retirement === undefined) return;
-    const span = `height=${anchoredHeader(receipt).height}&until=${retirement.history.height}`;
+  async checkOldKeys(receipt: Receipt, gateway: Gateway): Promise<void> {
+    const { header } = receipt.anchor.certified;
+    if (!this.#hasRetiredKeys(header)) return;
     try {
-      const answer = await gateway.ask(`/v1/shards/${shardName(shard)}/history-proof?${span}`);
-      verifyInHistory(receipt, retirement, decode(Proof, answer.bytes()));
+      const { height, root } = await this.#historyOf(header.shard, gateway);
+      const span = `height=${anchoredHeader(receipt).height}&until=${height}`;
+      const answer = await gateway.ask(`/v1/shards/${shardName(header.shard)}/history-proof?${span}`);
+      verifyInHistory(receipt, root, decode(Proof, answer.bytes()));
     } catch (error) {
       if (!(error instanceof Invalid || error instanceof Unknown)) throw error;
-      const detail = `shard ${shard} has retired, and nothing ties the receipt to its history: ${error.message}`;
+      const detail = `its keys have retired, and nothing ties it to shard ${header.shard}'s history: ${error.message}`;
       throw new Unknown("retired-keys", detail);
     }
   }
@@ -61,28 +64,65 @@ export class Trust {
   async reading(bytes: Uint8Array, gateway: Gateway): Promise<Reading> {
     const reading = decode(Reading, bytes);
     await this.meetSigners(reading.at.header, gateway);
-    verifyReading(reading, this.#committees);
-    ensure(retirementOf(this.#directory, reading.at.header.shard) === undefined, "RetiredKeys");
+    this.#verifyReading(reading);
     return reading;
   }
 
   async fetchDirectory(gateway: Gateway): Promise<Directory> {
     const answer = await gateway.ask("/v1/directory");
-    const directory = decode(Directory, answer.bytes());
-    const { roots } = await this.reading(answer.bytes("reading"), gateway);
-    ensure(directoryHash(directory) === roots.directory, "BadProof");
+    const [directory, reading] = [decode(Directory, answer.bytes()), decode(Reading, answer.bytes("reading"))];
+    await this.#fetchCommittees(reading.at.header, gateway);
+    this.#verifyReading(reading);
+    ensure(directoryHash(directory) === reading.roots.directory, "BadProof");
     if (directory.version > this.#directory.version) this.#directory = directory;
     return this.#directory;
   }
 
-  /** Fetches the shard's later committees, for as long as there are more and the signers of `header` are unknown. */
+  /** Learns the committee that signed `header`, if the gateway can show it. */
   async meetSigners(header: Header, gateway: Gateway): Promise<void> {
+    try {
+      await this.#fetchCommittees(header, gateway);
+    } catch (error) {
+      if (!(error instanceof Invalid && error.verdict === "RetiredKeys")) throw error;
+      // A warrant by old keys is true if a newer directory lists it.
+      await this.fetchDirectory(gateway);
+      await this.#fetchCommittees(header, gateway);
+    }
+    // A rescue may have passed over the committee that our directory names (G5).
+    const isNewer = header.directoryVersion > this.#directory.version;
+    if (isNewer && this.#committees.isSuperseded(header, this.#directory)) await this.fetchDirectory(gateway);
+  }
+
+  /** Fetches the shard's later committees, for as long as there are more and the signers of `header` are unknown. */
+  async #fetchCommittees(header: Header, gateway: Gateway): Promise<void> {
     const { shard } = header;
     let known = -1n;
     while (known < this.#committees.latestEpoch(shard) && this.#committees.lacksSigners(header)) {
       known = this.#committees.latestEpoch(shard);
       const answer = await gateway.ask(`/v1/shards/${shardName(shard)}/committees?after=${known}`);
-      for (const bytes of answer.listOfBytes("introductions")) this.#committees.admit(decode(Introduction, bytes));
+      for (const bytes of answer.listOfBytes("introductions")) {
+        this.#committees.admit(decode(Introduction, bytes), this.#directory);
+      }
     }
+  }
+
+  #verifyReading(reading: Reading): void {
+    verifyReading(reading, this.#committees);
+    ensure(!this.#hasRetiredKeys(reading.at.header), "RetiredKeys");
+  }
+
+  #hasRetiredKeys(header: Header): boolean {
+    const hasRetired = retirementOf(this.#directory, header.shard) !== undefined;
+    return hasRetired || this.#committees.isSuperseded(header, this.#directory);
+  }
+
+  /** As governance recorded it when the shard retired, or else as the shard's present keys sign it. */
+  async #historyOf(shard: number, gateway: Gateway): Promise<Retirement["history"]> {
+    const retirement = retirementOf(this.#directory, shard);
+    if (retirement !== undefined) return retirement.history;
+    const answer = await gateway.ask(`/v1/shards/${shardName(shard)}/reading`);
+    const { header } = (await this.reading(answer.bytes("reading"), gateway)).at;
+    ensure(header.shard === shard, "WrongSubject");
+    return { height: header.height - 1n, root: header.history };
   }
 }

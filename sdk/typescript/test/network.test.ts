@@ -72,6 +72,7 @@ test("whoever holds the token sees the credit on the other shard at once", async
 test("fares and balances stay exact while a seat changes hands, a shard is founded and another retires", async () => {
   const [riders, merchant] = [[walletOf(0), walletOf(1)], walletOf(0).address];
   const early = await pay(walletOf(0), riders[0]?.address ?? "", 1n);
+  const byOldKeys = await pay(walletOf(1), riders[0]?.address ?? "", 1n);
   const signers = new Set<string>();
   let expected = 10_000n;
   const ride = async () => {
@@ -102,5 +103,5 @@ test("fares and balances stay exact while a seat changes hands, a shard is found
   assert.notEqual(reading.at.header.shard, 0);
   assert.equal((await client.directory(PATIENT)).retired[0]?.shard, 0);
   assert.equal(early.anchor.certified.header.shard, 0);
-  assert.deepEqual(await client.verify(encode(Receipt, early), PATIENT), early);
+  for (const old of [early, byOldKeys]) assert.deepEqual(await client.verify(encode(Receipt, old), PATIENT), old);
 });

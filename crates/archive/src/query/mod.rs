@@ -81,7 +81,7 @@ impl Archive {
     }
 
     /// M5: proves the block at `height` in the shard's history up to `until`. The caller checks it against the root in
-    /// the shard's retirement notice. None if there is no such block or history.
+    /// the shard's retirement notice, or in a recent header. None if there is no such block or history.
     pub fn prove_block(&self, shard: ShardId, height: Height, until: Height) -> Result<Option<Proof>, Error> {
         self.ask(|sql, coverage| {
             let progress = coverage.of(shard);
@@ -104,5 +104,26 @@ impl Archive {
             let answer = question(sql, &coverage)?;
             coverage.require_no_new_gap(sql).map(|()| answer)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sql::Durability;
+    use protocol::{Amount, Hash, Opening, fixtures};
+
+    #[test]
+    fn an_answer_is_withheld_if_a_gap_is_recorded_while_it_is_put_together() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let location = Location::Sqlite(folder.path().join("archive.sqlite"));
+        let genesis = fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }]);
+        let writer = Database::for_writing(location.clone(), genesis.network).unwrap();
+        let archive = Archive::new(location, Arc::new(genesis));
+
+        let gap = values![ShardId(0), Time(1), Time(2)];
+        let overtaken = archive.ask(|_, _| writer.transaction(Durability::Lazy, |sql| sql.insert("gaps", &[&gap])));
+        assert!(matches!(overtaken, Err(Error::Behind { .. })), "{overtaken:?}");
+        assert_eq!(archive.ask(|_, coverage| Ok(coverage.whole_since(|_| true))), Ok(Some(Time(2))));
     }
 }

@@ -7,12 +7,15 @@ use super::account::{Account, Walk};
 use super::{Archive, BEHIND_AFTER, Cursor, Direction, Movement, Origin};
 use crate::{Error, calendar};
 use client::ReadToken;
-use protocol::{Address, Amount, Time};
+use protocol::{Address, Amount, CLOCK_TOLERANCE, Time};
 use std::fmt::Write;
 use std::ops::Range;
+use std::time::Duration;
 
 const HEADING: &str = "time,kind,debit,credit,balance,counterparty,reference,transfer,paid_at\r\n";
 const LINES_PER_PIECE: u32 = 4096;
+/// The account may be about to move to another shard, and two shards' block times can differ by this much (L6).
+const CLOSES_AFTER: Duration = CLOCK_TOLERANCE.saturating_mul(2);
 
 /// It is read a piece at a time, since a large merchant's day does not fit in memory.
 pub struct Statement {
@@ -39,7 +42,7 @@ impl Archive {
         self.account(address, |account| {
             account.require(token)?;
             let (owner, now) = (account.owner(), calendar::now());
-            let is_over = owner.time.min(now) >= day.end;
+            let is_over = owner.time.min(now) >= day.end + CLOSES_AFTER;
             owner.require(is_over || (now < day.end && now.since(owner.time) <= BEHIND_AFTER))?;
             let end = if is_over { day.end } else { Time(owner.time.0 + 1).min(day.end) };
             let start = day.start.min(end);

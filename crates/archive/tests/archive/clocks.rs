@@ -80,3 +80,27 @@ fn movements_keep_their_order_when_an_account_moves_to_a_shard_whose_clocks_are_
     assert!(history[0].time() > history[3].time());
     assert!(history.iter().map(|movement| movement.amount.0).eq([1, 1, 2, 2]));
 }
+
+#[test]
+fn a_closed_day_gains_no_movement_from_a_new_owner_whose_clocks_are_a_little_behind() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let (rider, midnight) = (world.wallet_in(SHARDS[0]), day(FIRST_DAY).end);
+    world.pay(rider, WALLETS, 1, "");
+    world.pass(DAY - Duration::from_secs(2400));
+    while midnight.since(world.time) > Duration::from_secs(2) {
+        world.time += Duration::from_secs(1);
+        world.deliver();
+    }
+    world.at(midnight + Duration::from_secs(1), |world| world.block(SHARDS[0], []));
+    books.catch_up(&world, SHARDS);
+    let early = books.money(rider, FIRST_DAY);
+
+    world.move_to(rider, SHARDS[1]);
+    world.pay(rider, WALLETS, 2, "");
+    world.pass(DAY);
+    books.catch_up(&world, SHARDS);
+    let late = books.money(rider, FIRST_DAY).unwrap();
+    assert_eq!(late.last().unwrap(), "closing,3,0,997");
+    assert!(matches!(early, Err(Error::Behind { .. })), "it closed the day as {early:?}");
+}

@@ -2,8 +2,8 @@
 
 use crate::world::*;
 use fastrand::Rng;
-use protocol::{ShardId, fixtures};
-use ridgeline_archive::{Cursor, Error, Movement, Page};
+use protocol::{ShardId, Transfer, fixtures};
+use ridgeline_archive::{Absence, Cursor, Error, Movement, Page};
 
 const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
@@ -139,4 +139,29 @@ fn assert_misses_nothing(page: &Page<Movement>, truth: &Page<Movement>, seed: u6
     for promised in truth.items.iter().filter(is_promised) {
         assert!(page.items.iter().any(|it| it.cursor == promised.cursor), "seed {seed}: it lacks {promised:?}");
     }
+}
+
+/// Without a key, it holds no validator back. So the blocks after its last checkpoint may be gone, written or not.
+#[test]
+fn a_gap_after_a_crash_leaves_what_was_written_since_the_last_checkpoint() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let rider = world.wallet_in(A);
+    let written = world.pay(rider, WALLETS, 5, "");
+    end_day(&mut world);
+    books.catch_up(&world, SHARDS);
+    let statement = books.money(rider, FIRST_DAY).unwrap();
+    let lost = world.pay(rider, WALLETS, 6, "").transfer.clone();
+    end_day(&mut world);
+
+    books.crash(&world, A);
+    assert_eq!(books.scribe(A).height(), protocol::Height(0));
+    books.skip(&world, A).unwrap();
+    books.catch_up(&world, SHARDS);
+
+    assert_eq!(books.money(rider, FIRST_DAY).unwrap(), statement);
+    assert!(matches!(books.money(rider, SECOND_DAY), Err(Error::Gap { .. })));
+    let look = |it: &Transfer| books.archive.transfer(it.id(), Absence::Expired(it.expiry), &Default::default());
+    assert!(books.archive.receipt(&look(&written.transfer).unwrap().unwrap()).is_ok());
+    assert!(matches!(look(&lost), Err(Error::Gap { .. })));
 }

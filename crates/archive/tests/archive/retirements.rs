@@ -121,9 +121,9 @@ fn proves_old_receipts(books: impl FnOnce(&World) -> Books) {
     assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
     for receipt in &kept {
         let proof = prove(&books, receipt).unwrap().unwrap();
-        assert_eq!(notice.includes(receipt.anchor.header(), &proof), Ok(()));
+        assert_eq!(notice.history.includes(receipt.anchor.header(), &proof), Ok(()));
         let forged = protocol::Header { records: protocol::Hash::ZERO, ..receipt.anchor.header().clone() };
-        assert_eq!(notice.includes(&forged, &proof), Err(Invalid::BadProof));
+        assert_eq!(notice.history.includes(&forged, &proof), Err(Invalid::BadProof));
     }
     assert!(matches!(prove(&books, &lost[0]), Err(Error::Gap { .. })));
     let after_the_end = notice.history.height.next();

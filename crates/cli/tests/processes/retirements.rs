@@ -89,25 +89,45 @@ fn forge(rig: &Rig, keys: &[SecretKey], model: &Receipt, shard: ShardId) -> Rece
     Receipt { transfer, settlement, proof: records.prove(0..1, 1), anchor }
 }
 
-#[test]
-fn only_the_true_receipts_of_a_retired_shard_are_found_in_its_history() {
-    let rig = start_awaiting_an_archive(0);
-    let _archive = Service::start(&rig, "archive");
+/// All by the keys that sit now. Returns the true one.
+fn save_true_and_forged_receipts(rig: &Rig) -> Verified<Receipt> {
     let read_key = |id| node::key_file::read(&rig.network.folder(id).join(node::KEY_FILE)).unwrap();
-    let (keys, old) = (Vec::from_iter(seats_of(SHARD).map(read_key)), pay_in_the_shard(&rig));
+    let (keys, old) = (Vec::from_iter(seats_of(SHARD).map(read_key)), pay_in_the_shard(rig));
     let committees = rig.block_on(rig.client.committees()).unwrap();
     let save = |name: &str, receipt: Receipt| {
         let saved = SavedReceipt::new(&receipt.verify(&committees, &Zip215).unwrap(), &committees);
         rig.shell.write(name, &serde_json::to_string(&saved).unwrap());
     };
     save("true.json", Receipt::clone(&old));
-    save("forged.json", forge(&rig, &keys, &old, SHARD));
-    save("disguised.json", forge(&rig, &keys, &old, ShardId(1)));
+    save("forged.json", forge(rig, &keys, &old, SHARD));
+    save("disguised.json", forge(rig, &keys, &old, ShardId(1)));
+    old
+}
+
+#[test]
+fn only_the_true_receipts_of_an_earlier_committee_are_found_in_the_history_that_its_successor_signs() {
+    let rig = start_awaiting_an_archive(1);
+    let _archive = Service::start(&rig, "archive");
+    save_true_and_forged_receipts(&rig);
+    admin(&rig, "replace 0/3");
+
+    assert_eq!(rig.shell.json("verify true.json --online --timeout 100", 0)["outcome"], "paid");
+    for name in ["forged.json", "disguised.json"] {
+        rig.shell.json(&format!("verify {name}"), 0);
+        rig.shell.says(&format!("verify {name} --online --timeout 100"), 5, "not in that shard's history");
+    }
+}
+
+#[test]
+fn only_the_true_receipts_of_a_retired_shard_are_found_in_its_history() {
+    let rig = start_awaiting_an_archive(0);
+    let _archive = Service::start(&rig, "archive");
+    let old = save_true_and_forged_receipts(&rig);
     rig.shell.json("verify true.json --online --timeout 100", 0);
     retire_and_see_off(&rig);
 
     assert_eq!(rig.shell.json("verify true.json --online --timeout 100", 0)["outcome"], "paid");
-    rig.shell.says("verify true.json --online --timeout 100 --database none.sqlite", 6, "shard 0 has retired");
+    rig.shell.says("verify true.json --online --timeout 100 --database none.sqlite", 6, "have been retired");
     for name in ["forged.json", "disguised.json"] {
         // Offline, it can only warn.
         rig.shell.says(&format!("verify {name}"), 0, "shard 0 has retired");
@@ -119,6 +139,6 @@ fn only_the_true_receipts_of_a_retired_shard_are_found_in_its_history() {
     let (_gateway, api) = gateway(&rig, "--anonymous pay --archive network/archive.sqlite");
     let until = notice.history.height;
     let ask = |height| api.get_patiently(&format!("/v1/shards/0/history-proof?height={height}&until={until}"));
-    assert_eq!(notice.includes(header, &decode::<Proof>(&ask(header.height).json)), Ok(()));
+    assert_eq!(notice.history.includes(header, &decode::<Proof>(&ask(header.height).json)), Ok(()));
     assert_eq!(ask(until.next()).kind(), (404, "not-found"));
 }

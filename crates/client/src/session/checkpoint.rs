@@ -43,15 +43,20 @@ impl Session {
     /// that it names.
     pub fn restore(&mut self, checkpoint: Checkpoint, now: Moment) -> Result<(), Invalid> {
         let Checkpoint { introductions, directory } = checkpoint;
-        let admitted = introductions.iter().try_for_each(|it| self.committees.admit(it, &*self.verifier));
+        // Its committees are adopted last: its warrants and its directory may be older than they are.
+        let admitted = introductions.iter().try_for_each(|introduction| self.admit(introduction));
+        let verdict = admitted.and_then(|()| self.restore_directory(directory, now));
         self.directory.clone().shards().for_each(|shard| self.adopt_newest_committee(shard, now));
-        admitted?;
-        if let Some((directory, reading)) = directory.filter(|(it, _)| it.version > self.directory.version) {
+        verdict
+    }
+
+    fn restore_directory(&mut self, proven: Option<(Directory, Reading)>, now: Moment) -> Result<(), Invalid> {
+        if let Some((directory, reading)) = proven.filter(|(it, _)| it.version > self.directory.version) {
             if directory.hash() != reading.roots.directory {
                 return Err(Invalid::BadProof);
             }
-            self.require_not_retired(reading.at.header.shard)?;
             let reading = reading.verify(&self.committees, &*self.verifier)?;
+            self.require_present_keys(&reading.at.header)?;
             self.adopt_directory(Arc::new(directory), reading, now);
         }
         Ok(())

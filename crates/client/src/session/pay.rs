@@ -162,8 +162,15 @@ impl Session {
         settlements: Vec<(Settlement, Proof)>,
         now: Moment,
     ) {
-        if self.settle(from, anchor, settlements, now).is_err() {
-            self.counters.bad_replies += 1;
+        if let Err(why) = self.settle(from, anchor, &settlements, now) {
+            self.count_bad_reply(why);
+            if let Invalid::RetiredKeys(_) = why {
+                // They are asked for again as if refused, and the answer will be under the present keys.
+                for (settlement, _) in &settlements {
+                    self.on_not_taken(from, settlement.id, Refusal::Behind, now);
+                    self.fares_with(settlement.id).into_iter().for_each(|op| self.blame(op, why));
+                }
+            }
         }
         self.follow_leader(from.shard, now);
         self.spend_budgets(from.shard, now);
@@ -340,7 +347,7 @@ impl Session {
         &mut self,
         from: Sender,
         anchor: Anchor,
-        settlements: Vec<(Settlement, Proof)>,
+        settlements: &[(Settlement, Proof)],
         now: Moment,
     ) -> Result<(), Invalid> {
         let mut shared: Option<Verified<Anchor>> = None;
@@ -351,7 +358,7 @@ impl Session {
                     _ => self.verify_anchor(from, anchor.clone(), now).inspect_err(|&why| self.blame(op, why))?,
                 };
                 let transfer = self.fare(op).signed.transfer.clone();
-                let receipt = Receipt::under(shared.insert(verified), transfer, settlement, proof.clone());
+                let receipt = Receipt::under(shared.insert(verified), transfer, *settlement, proof.clone());
                 let receipt = receipt.inspect_err(|&why| self.blame(op, why))?;
                 self.learn_from_receipt(op, now);
                 self.end_fare(op, receipt.into());

@@ -149,7 +149,9 @@ impl Session {
     }
 
     fn on_no_answer(&mut self, op: OpId, from: Sender, why: Unknown, now: Moment) {
-        self.counters.bad_replies += u64::from(matches!(why, Unknown::BadAnswer(_)));
+        if let Unknown::BadAnswer(why) = why {
+            self.count_bad_reply(why);
+        }
         let query = self.queries.get_mut(&op).expect("a query without an answer goes on");
         let shard = query.shard;
         query.why = Some(why);

@@ -6,8 +6,8 @@ use super::{Output, Sender, Session};
 use crate::{OpId, Unknown};
 use protocol::wire::{Reply, Request};
 use protocol::{
-    AlreadyChecked, Anchor, Committees, Directory, Epoch, FinalHeader, Introduction, Invalid, Moment, Now, Reading,
-    Retirement, Seat, ShardId, Verified, Verifier, codec,
+    AlreadyChecked, Anchor, Committees, Directory, Epoch, FinalHeader, Header, Introduction, Invalid, Moment, Now,
+    Reading, Retirement, Seat, ShardId, Verified, Verifier, codec,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,13 +53,14 @@ impl Session {
         if claim.header.shard != from.shard {
             return Err(Invalid::WrongCommittee);
         }
-        self.require_not_retired(from.shard)?;
-        let state = &mut self.shards[from.shard.slot()];
-        if !self.options.verify_each && state.verified.contains(&claim) {
-            return verify(&self.committees, &AlreadyChecked);
+        let is_checked = !self.options.verify_each && self.shards[from.shard.slot()].verified.contains(&claim);
+        let verified = verify(&self.committees, if is_checked { &AlreadyChecked } else { &*self.verifier })?;
+        self.require_present_keys(&claim.header)?;
+        if is_checked {
+            return Ok(verified);
         }
-        let verified = verify(&self.committees, &*self.verifier)?;
         self.counters.certificates_verified += 1;
+        let state = &mut self.shards[from.shard.slot()];
         state.leader.prove(claim.header.epoch, claim.certificate.statement.view);
         let newer_directory = claim.header.directory_version > self.directory.version;
         state.verified.truncate(CERTIFICATES_REMEMBERED - 1);
@@ -72,9 +73,39 @@ impl Session {
         Ok(verified)
     }
 
-    /// G2: nobody guards a retired shard's keys, and its buckets' new owners answer for all that it remembered.
-    pub(super) fn require_not_retired(&self, signer: ShardId) -> Result<(), Invalid> {
-        if self.directory.is_retired(signer) { Err(Invalid::RetiredKeys(signer)) } else { Ok(()) }
+    /// M5: refuses a verified header whose keys are known to have left. Nobody guards those, and five of them can sign
+    /// anything below their last block. Whoever sits now can prove all that they could.
+    pub(super) fn require_present_keys(&self, header: &Header) -> Result<(), Invalid> {
+        let shard = header.shard;
+        let lineage = self.committees.lineage(shard).ok_or(Invalid::UnknownCommittee(shard, header.epoch))?;
+        let is_since = |known: Option<&_>| known.is_none_or(|known| lineage.is_signed_since(header, known));
+        let newest = self.shards.get(shard.slot()).map(|state| &state.committee);
+        // The block that hands over is the shard's newest until the next committee has made one.
+        let is_present = is_since(newest) || lineage.hands_over_at(header.id());
+        if is_present && is_since(self.directory.committee(shard)) && !self.directory.is_retired(shard) {
+            Ok(())
+        } else {
+            Err(Invalid::RetiredKeys(shard))
+        }
+    }
+
+    /// A warrant by earlier keys of governance counts only if the directory lists its charter.
+    pub(super) fn admit(&mut self, introduction: &Introduction) -> Result<(), Invalid> {
+        let committee = introduction.committee();
+        if let Introduction::Warrant(warrant) = introduction
+            && self.committees.lineage(committee.shard()).is_none_or(|known| known.latest().epoch < committee.epoch)
+            && !self.directory.notices.charters.contains(&warrant.charter)
+        {
+            let warrant = self.committees.verify_warrant((**warrant).clone(), &*self.verifier)?;
+            self.require_present_keys(&warrant.at.header)?;
+        }
+        self.committees.admit(introduction, &*self.verifier)
+    }
+
+    /// An honest validator that is a moment behind a change of keys still shows the old ones.
+    pub(super) fn count_bad_reply(&mut self, why: Invalid) {
+        let may_be_honest = matches!(why, Invalid::RetiredKeys(shard) if !self.directory.is_retired(shard));
+        self.counters.bad_replies += u64::from(!may_be_honest);
     }
 
     /// Returns the reply unless it has to wait for successions. Whoever shows a new committee is the one asked for
@@ -119,9 +150,14 @@ impl Session {
             if introduction.committee().shard() != shard {
                 return Err(Invalid::WrongCommittee);
             }
-            self.committees.admit(introduction, &*self.verifier)
+            self.admit(introduction)
         });
-        self.counters.bad_replies += u64::from(verdict.is_err());
+        if let Err(why) = verdict {
+            self.count_bad_reply(why);
+            if why == Invalid::RetiredKeys(ShardId::GOVERNANCE) {
+                self.fetch_directory(ShardId::GOVERNANCE, now.moment);
+            }
+        }
 
         let known = self.known_epoch(shard);
         let state = &mut self.shards[shard.slot()];
@@ -138,12 +174,14 @@ impl Session {
             peer.held_bytes = 0;
             held.extend(peer.held.drain(..).map(|reply| (key, reply)));
         }
-        // Before the committee changes hands, since a departing validator's receipts are as good as any.
+        // Before the committee changes hands, which would lose what a departing validator has passed on.
         for (key, reply) in held {
             self.handle_reply(key, reply, now);
         }
         self.follow_claimed_epoch(from, now.moment);
         self.adopt_newest_committee(shard, now.moment);
+        // A warrant brings governance's successions with it.
+        self.adopt_newest_committee(ShardId::GOVERNANCE, now.moment);
     }
 
     pub(super) fn fetch_directory(&mut self, shard: ShardId, now: Moment) {

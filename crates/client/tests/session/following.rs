@@ -70,7 +70,7 @@ fn a_liars_flood_from_the_future_holds_up_no_honest_receipt() {
 }
 
 #[test]
-fn retired_keys_count_only_up_to_the_end_of_their_epoch() {
+fn retired_keys_settle_no_fare_either_side_of_the_end_of_their_epoch() {
     let mut stage = Stage::new();
     stage.connect(A);
     stage.reply(A, 0, leadership(1, 0));
@@ -80,7 +80,7 @@ fn retired_keys_count_only_up_to_the_end_of_their_epoch() {
     stage.reply(A, 0, Settled::paying(&[fare(0)]).fast());
     stage.reply(A, 0, Settled::new(header(A, 6), &[fare(1)], |_| Outcome::Declined).fast());
     stage.wait_ms(PATIENCE_MS);
-    assert_eq!(stage.payment(within).word(), "paid");
+    assert_eq!(stage.payment(within), &Payment::Unknown(Unknown::BadAnswer(Invalid::RetiredKeys(A))));
     assert_eq!(stage.payment(above), &Payment::Unknown(Unknown::BadAnswer(Invalid::OutsideEpoch(Height(5)))));
 }
 

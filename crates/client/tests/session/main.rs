@@ -8,3 +8,4 @@ mod reads;
 mod receipts;
 mod saved;
 mod stage;
+mod superseded;

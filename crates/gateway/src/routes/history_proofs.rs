@@ -1,4 +1,4 @@
-//! M5: what ties an old receipt to the history in its shard's retirement notice. It needs no token.
+//! M5: what ties an old receipt to its shard's true history. It needs no token.
 
 use super::history::ask_archive;
 use crate::Gateway;
@@ -18,7 +18,7 @@ pub struct Span {
     /// Of the block.
     #[param(value_type = Number)]
     height: u64,
-    /// The last height of the history: the one in the shard's retirement notice.
+    /// The last height of the history: the one in the shard's retirement notice, or one below a recent reading's.
     #[param(value_type = Number)]
     until: u64,
 }
@@ -31,8 +31,8 @@ pub struct HistoryProof {
 
 /// Prove that a block is in a shard's history
 ///
-/// Ask when a receipt is from a shard that has retired. Anyone may hold that shard's keys by now, so the receipt counts
-/// only if this proof leads from its header to the root in the directory's retirement notice.
+/// Ask when a receipt is signed by keys that no longer sit. Anyone may hold those by now, so the receipt counts only if
+/// this proof leads from its header to the root in the shard's retirement notice, or in a header by its present keys.
 #[utoipa::path(get, path = "/v1/shards/{shard}/history-proof", tag = "archive",
     params(("shard" = Shard, Path), Span, Wait),
     responses(

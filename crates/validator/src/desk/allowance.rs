@@ -8,6 +8,8 @@ use std::time::Duration;
 pub enum Work {
     Read,
     Recall,
+    /// A transfer that is turned away. Checking a new payee's key has cost a square root by then (M1).
+    Refusal,
     /// Proving any of a block's records hashes all of them again: this many.
     Proof(u64),
     /// It spoils a batch, whose signatures are then checked one by one.
@@ -35,6 +37,7 @@ impl Allowance {
 
     pub fn charge(&mut self, work: Work, now: Moment) {
         let micros = match work {
+            Work::Refusal => 20,
             Work::Read | Work::Recall => 40,
             Work::Proof(records) => 2 * records,
             Work::Listing => 1_000,

@@ -78,6 +78,20 @@ impl Desk {
             self.owed.entry((recalled.height, client)).or_default().push(recalled.record);
             return self.afford(client, Work::Recall, now.moment).or(Ok(()));
         }
+        self.queue(client, id, signed, chain, verifier, now).inspect_err(|_| {
+            self.clients.entry(client).and_modify(|allowance| allowance.charge(Work::Refusal, now.moment));
+        })
+    }
+
+    fn queue(
+        &mut self,
+        client: ClientId,
+        id: TransferId,
+        signed: SignedTransfer,
+        chain: &Chain,
+        verifier: &dyn Verifier,
+        now: Now,
+    ) -> Result<(), Refusal> {
         let transfer = &signed.transfer;
         chain.admit(transfer, now.time)?;
         if self.pool.compare(&id, &signed, verifier) {

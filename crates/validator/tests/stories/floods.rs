@@ -2,7 +2,7 @@
 
 use crate::stage::{HONEST, SHARD, Shard, fare, key, neighbour};
 use protocol::Kind::{Commit, Vote};
-use protocol::wire::{Agreement, PeerMessage, Proposal, Relay, Reply, Request};
+use protocol::wire::{Agreement, PeerMessage, Proposal, Refusal, Relay, Reply, Request};
 use protocol::{
     Block, Body, Certificate, ClosedExpiries, Entry, Epoch, Floor, Header, Height, Kind, MAX_BLOCK_BYTES, PublicKey,
     Seat,
@@ -190,6 +190,21 @@ fn a_resend_is_charged_for_all_the_records_of_its_block() {
     (0..2000).for_each(|_| _ = shard.flood(2, [pay(0)]));
 
     assert!((100..1000).contains(&shard.settlements.len()), "{} proofs", shard.settlements.len());
+}
+
+/// Each may cost a square root, to find out whether its payee is on the curve.
+#[test]
+fn transfers_that_are_turned_away_are_charged_to_their_connection() {
+    let mut shard = Shard::honest();
+    shard.wait(Duration::from_millis(100));
+    let mut burning = fare(0, 1);
+    burning.transfer.payee.0 = PublicKey(std::array::from_fn(|at| if at == 0 { 2 } else { 0 }));
+
+    shard.flood(2, repeat_with(|| Input::Request(ClientId(0), Request::Pay(burning.clone()))).take(40_000));
+
+    let is_examined = |(_, reply): &&(_, Reply)| matches!(reply, Reply::NotTaken { why: Refusal::Invalid(_), .. });
+    let examined = shard.meddling.replies.iter().filter(is_examined).count();
+    assert!((1..30_000).contains(&examined), "{examined} payees");
 }
 
 #[test]
