@@ -35,7 +35,8 @@ Then we planted faults in the production code, one at a time, and played the swe
 | A rescue's warrant is not written | rescue | 64 of 338 |
 | A survivor testifies before its halt is synced | rescue | none of 350 |
 
-All were caught by `restarts`. The last has a story of its own in `sim/tests/rescues.rs`, with slow disks, which does fail.
+In each of the first eight, the first failure was of `restarts`. The sweep cannot see the last, because the node does nothing
+else while it waits for a sync. A story in `sim/tests/rescues.rs` lets it go on over a slow disk, and that story does fail.
 
 ## Wrong guesses
 
