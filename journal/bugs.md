@@ -510,3 +510,20 @@ shards at once.
 
 **A refused transfer cost its sender nothing**, although checking a new payee had become a square root. It is now charged to the
 connection (`floods.rs`). *Why it was missed:* it was noted, and the floods counted only signatures.
+
+**After a move had settled, the archive could leave out a transfer that the token had seen.** A merchant is paid, its account
+moves, and it reads its balance. Its token then names the payer's shard only through a version of the directory (Q5). Clients
+honoured that, but the archive did not, so a search by reference could come back empty. It now waits for the heights that the
+directory lists (`a_debit_that_was_seen_in_a_balance_is_awaited_after…`). *Missed because* Q5 was written with validators'
+readings in mind, and the archive's tests of moves took their tokens from receipts.
+
+**A token grew with every shard that had ever retired.** It now forgets them (`nothing_grows_with_age`, and
+`a_token_that_has_forgotten_a_retired_shard…`). The long life had found it, and its limit had been raised instead.
+
+**A slice still carried all the changes of keys that its receiver lacked.** They now come in pages of 16
+(`shards_catch_up_page_by_page…`). It had been listed as a limit, and no test had a shard miss more than a few.
+
+**Wrong clocks could keep a validator from rejoining for as long as they had been ahead.** Its eighth rejoin was dated a year
+ahead, so none was forgiven for a year. If it stopped voting (S2), only a new view could help it. Such rejoins now count again
+only with the next one (`rejoins_that_clocks_have_dated_a_year_ahead…`). *Missed because* the count and block time's coming
+back were added side by side.

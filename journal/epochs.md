@@ -24,6 +24,11 @@ receipt straight after a rejoin, where it used to wait a round trip for the succ
 A lineage still keeps its *latest* succession, even if it changes no key. That one says who leads and where the epoch began,
 so slices, snapshots and acknowledgements work as before.
 
+**Pages** are still needed for real changes of keys. About 1,600 of them fill a block, so a shard that had missed so many could
+never have taken a slice again. A slice cannot be cut short, because its proofs hang on its sender's newest header. So a page is
+an entry of its own. The receiver's acknowledgements go to the committee that it knows, which has left. The sender therefore
+keeps offering its first page, and the receiver asks whoever brings it for the next.
+
 **A new shard** starts with governance's committee from its warrant. Its seven validators may hold different warrants, and that
 committee is replicated state. So they take the last change of keys before the charter, which all their warrants share.
 
@@ -71,9 +76,11 @@ buckets moved, and four shards were added and four retired. Sizes are in bytes.
 | the same: bytes received | 10,700 | 125,186 | changes of keys. All seven validators send them |
 
 **A wrong guess.** We expected a token to grow by 60 bytes for each retired shard, and the first run of the year failed on
-that. It grows by 24 bytes for each *pair* of shards of which the client has read one, just as if the shard were still there.
-Reads no longer need those counts, but an archive does: they tell it whether it has every debit that the token has seen. So
-they stay, and the test holds the rest of the token to a fixed size.
+that. It grew by 24 bytes for each *pair* of shards of which the client has read one, just as if the shard were still there.
+Reads did not need those counts, but an archive did, to know whether it had every debit that the token had seen. So
+at first they stayed, and the test's limit was raised. A second review showed that the archive needs a better rule anyway: it
+must reach the heights that the token's directory lists (Q5). Those imply every count of a retired shard. So a token now
+forgets such shards, and the test holds the whole token to a fixed size.
 
 **What is left to grow,** with operators' acts alone. Retired keys stay in governance's state, because a key that came back could
 sign twice in one life. A retired shard keeps its slot, its committee and its charter, because its receipts must still verify

@@ -6,7 +6,7 @@ use client::ReadToken;
 use protocol::{CLOCK_TOLERANCE, Epoch, Genesis, Height, ShardId, StreamCounts, Time, codec};
 use std::ops::Range;
 
-pub(crate) const COLUMNS: &str = "shard, height, time, steady_time, epoch, directory_version, counts, retired";
+pub(crate) const COLUMNS: &str = "shard, height, time, steady_time, epoch, directory_version, counts, flushed, retired";
 
 /// The last block of a shard that is written. All before it are written too, or are in a recorded gap.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,12 +23,14 @@ pub struct Progress {
     pub(crate) epoch: Epoch,
     pub(crate) directory_version: u64,
     pub(crate) counts: Vec<StreamCounts>,
+    /// Q5: by slot, the heights that its directory lists.
+    flushed: Vec<Height>,
 }
 
 impl Progress {
     fn none(shard: ShardId) -> Self {
-        let (height, time, epoch, directory_version, counts) = Default::default();
-        Self { shard, height, time, steady_time: time, retired: false, epoch, directory_version, counts }
+        let (height, time, epoch, directory_version, counts, flushed) = Default::default();
+        Self { shard, height, time, steady_time: time, retired: false, epoch, directory_version, counts, flushed }
     }
 
     pub(crate) fn from_row(mut row: Row) -> Result<Self, Error> {
@@ -42,6 +44,7 @@ impl Progress {
             epoch: Epoch(row.number()?),
             directory_version: row.number()?,
             counts: codec::decode(&row.bytes()?)?,
+            flushed: codec::decode(&row.bytes()?)?,
             retired: row.number()? != 0,
         })
     }
@@ -89,7 +92,24 @@ impl Coverage {
             let all_sent = floor.counts.iter().all(|&(peer, least)| progress.counts(peer).sent >= least.sent);
             progress.require(progress.height >= floor.height && all_sent)?;
         }
-        Ok(())
+        self.require_flushed(token.directory_version())
+    }
+
+    /// Q5: a token holds what it has seen of settled moves and retired shards only as a version of the directory. That
+    /// stands for the heights which the directory lists. Any later directory lists the same heights, or higher ones.
+    fn require_flushed(&self, version: u64) -> Result<(), Error> {
+        if version == 0 {
+            return Ok(());
+        }
+        let informed = self.shards.iter().filter(|progress| progress.directory_version >= version);
+        let Some(Progress { flushed, .. }) = informed.min_by_key(|progress| progress.directory_version) else {
+            let Progress { shard, time, .. } = self.slowest();
+            return Err(Error::Behind { shard, time });
+        };
+        let ledger_shards = flushed.iter().enumerate().skip(1);
+        ledger_shards
+            .map(|(slot, &least)| (self.of(ShardId::from_slot(slot)), least))
+            .try_for_each(|(progress, least)| progress.require(progress.height >= least))
     }
 
     /// The shard that is furthest behind. Every block of any shard from before its time is written.

@@ -29,8 +29,12 @@ pub struct Rejoined {
 }
 
 impl Rejoined {
-    /// How many of the seat's rejoins are not forgiven yet at `time`.
+    /// How many of the seat's rejoins are not forgiven yet at `time`. Those that wrong clocks have dated in the future
+    /// (L6) do not count until the next rejoin, which brings them to the present.
     pub fn unforgiven(&self, time: Time) -> u32 {
+        if self.time.is_in_future(time) {
+            return 0;
+        }
         let hours = self.forgiven_at.since(time.max(self.time)).as_micros().div_ceil(FORGIVEN_AFTER.as_micros());
         hours.try_into().unwrap_or(u32::MAX)
     }

@@ -29,6 +29,8 @@ pub(crate) enum Checked<'e, T> {
     Rejoin(&'e Rejoin),
     Command(&'e SignedCommand),
     Health(&'e Health),
+    /// The last that a page of successions introduces.
+    Committee(&'e Committee),
 }
 
 impl<T> Checked<'_, T> {
@@ -59,14 +61,12 @@ impl<'e> Signatures<'e> {
             }
             Entry::Slice(slice) => {
                 let (sender, epoch) = (slice.sender(), slice.source.header.epoch);
-                let peer = state.streams.peer(sender).ok_or(Invalid::UnknownCommittee(sender, epoch))?;
-                let known = self.introduced.iter().copied().rfind(|committee| committee.shard() == sender);
-                let known = known.unwrap_or(&peer.committee);
+                let known = self.latest_committee(sender, state).ok_or(Invalid::UnknownCommittee(sender, epoch))?;
                 if epoch < known.epoch || state.directory.is_retired(sender) {
                     return Err(Rejected::Stale);
                 }
                 self.checks.extend(slice.checks(state.committee.shard(), known)?.0);
-                self.introduced.extend(introduced(slice, known));
+                self.introduced.extend(introduced(&slice.successions, known));
                 Ok(Checked::Slice(slice))
             }
             Entry::Rejoin(rejoin) if rejoin.epoch != state.committee.epoch => Err(Rejected::Stale),
@@ -82,7 +82,23 @@ impl<'e> Signatures<'e> {
                 self.checks.extend(signed.checks(state.committee.scope.network)?);
                 Ok(Checked::Health(&signed.health))
             }
+            Entry::Successions(page) => {
+                let known = self.latest_committee(page.sender, state).ok_or(Invalid::WrongSubject)?;
+                let next = introduced(&page.successions, known).filter(|_| !state.directory.is_retired(page.sender));
+                let next = next.ok_or(Rejected::Stale)?;
+                self.checks.extend(page.checks(state.committee.shard(), known)?);
+                self.introduced.push(next);
+                Ok(Checked::Committee(next))
+            }
         }
+    }
+
+    fn latest_committee<'s>(&self, peer: ShardId, state: &'s State) -> Option<&'s Committee>
+    where
+        'e: 's,
+    {
+        let introduced = self.introduced.iter().copied().rfind(|committee| committee.shard() == peer);
+        introduced.or_else(|| Some(&state.streams.peer(peer)?.committee))
     }
 }
 
@@ -189,6 +205,8 @@ impl<'a> Execution<'a> {
             }
             Checked::Health(health) if self.governance()?.would_hear(health, self.time) => Ok(Checked::Health(health)),
             Checked::Health(_) => Err(Rejected::Stale),
+            Checked::Committee(next) if self.reintroduced.contains(&next.shard()) => Err(Rejected::Gap),
+            Checked::Committee(next) => Ok(Checked::Committee(next)),
         }
     }
 
@@ -228,6 +246,7 @@ impl<'a> Execution<'a> {
             }
             Checked::Command(signed) => self.state.machine.governance_mut().obey(signed),
             Checked::Health(health) => self.state.machine.governance_mut().hear(health),
+            Checked::Committee(next) => self.state.streams.introduce(next),
         }
     }
 

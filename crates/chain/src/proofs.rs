@@ -5,7 +5,10 @@ use crate::memory::Minutes;
 use ledger::Account;
 use protocol::merkle::Proof;
 use protocol::wire::Refusal;
-use protocol::{Address, Anchor, Bulletin, Epoch, Height, Introduction, Reading, Settlement, ShardId, Slice};
+use protocol::{
+    Address, Anchor, Bulletin, Epoch, Height, Introduction, MAX_SUCCESSIONS, Reading, Settlement, ShardId, Slice,
+    Succession, SuccessionPage,
+};
 
 impl Chain {
     /// L5, M3: shows that a block is final. Panics unless it is remembered.
@@ -46,20 +49,36 @@ impl Chain {
     }
 
     /// X2: as much of the stream to a peer as one slice holds, from a position that is clamped to what is kept, with
-    /// our successions after `known` (X5). It may be empty. None at the genesis, and for a shard that is no peer.
+    /// our successions after `known` (X5). It may be empty. None at the genesis, for a shard that is no peer, and for
+    /// one that needs a [page](Self::succession_page) first.
     pub fn slice(&self, to: ShardId, from: u64, known: Epoch) -> Option<Slice> {
-        let streams = &self.tip.state.streams;
+        let streams = Some(&self.tip.state.streams).filter(|_| !self.needs_pages(known))?;
         let (source, peer) = (self.final_header.clone()?, streams.peer(to).filter(|_| to != self.shard())?);
         let backlog = &self.backlogs[to.slot()];
         let kept = backlog.kept();
         let run = backlog.run_from(from.clamp(kept.start, kept.end));
         Some(Slice {
-            successions: self.lineage.since(known).iter().filter_map(Introduction::succession).cloned().collect(),
+            successions: self.successions_after(known).cloned().collect(),
             source,
             link: peer.link.clone(),
             link_proof: streams.prove_link(to),
             entries: backlog.entries().run(run.clone()).cloned().collect(),
             entries_proof: backlog.prove(run),
         })
+    }
+
+    /// X5: whether a peer that knows our committee of `known` lacks more successions than a slice holds.
+    pub fn needs_pages(&self, known: Epoch) -> bool {
+        self.successions_after(known).nth(MAX_SUCCESSIONS).is_some()
+    }
+
+    /// X5: the next successions for such a peer.
+    pub fn succession_page(&self, known: Epoch) -> SuccessionPage {
+        let successions = self.successions_after(known).take(MAX_SUCCESSIONS).cloned().collect();
+        SuccessionPage { sender: self.shard(), successions }
+    }
+
+    fn successions_after(&self, known: Epoch) -> impl Iterator<Item = &Succession> {
+        self.lineage.since(known).iter().filter_map(Introduction::succession)
     }
 }

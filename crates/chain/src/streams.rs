@@ -5,7 +5,7 @@ use crate::Rejected;
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::merkle::{Frontier, Log, Proof};
 use protocol::{
-    Committee, Directory, Epoch, Hash, Invalid, Link, Retirement, ShardId, Slice, StreamCounts, StreamEntry,
+    Committee, Directory, Epoch, Hash, Invalid, Link, Retirement, ShardId, Slice, StreamCounts, StreamEntry, Succession,
 };
 use std::sync::Arc;
 
@@ -73,9 +73,9 @@ impl Peer {
     }
 }
 
-/// The committee that a checked slice introduces, if it is later than `known`.
-pub(crate) fn introduced<'a>(slice: &'a Slice, known: &Committee) -> Option<&'a Committee> {
-    slice.successions.iter().map(|succession| &succession.next).rfind(|next| next.epoch > known.epoch)
+/// The committee that the successions of a checked slice or page introduce, if it is later than `known`.
+pub(crate) fn introduced<'a>(successions: &'a [Succession], known: &Committee) -> Option<&'a Committee> {
+    successions.iter().map(|succession| &succession.next).rfind(|next| next.epoch > known.epoch)
 }
 
 #[derive(Clone)]
@@ -177,7 +177,7 @@ impl Streams {
         }
         let is_news = span.end > cursor
             || peer.acknowledged_after(slice) != peer.acknowledged
-            || introduced(slice, &peer.committee).is_some();
+            || introduced(&slice.successions, &peer.committee).is_some();
         if is_news { Ok(()) } else { Err(Rejected::Stale) }
     }
 
@@ -189,7 +189,7 @@ impl Streams {
         peer.link.counts.received += fresh.len() as u64;
         peer.link.received_value += fresh.iter().map(|entry| u128::from(entry.value().0)).sum::<u128>();
         peer.acknowledged = peer.acknowledged_after(slice);
-        if let Some(committee) = introduced(slice, &peer.committee) {
+        if let Some(committee) = introduced(&slice.successions, &peer.committee) {
             peer.introduce(committee);
         }
         fresh

@@ -31,18 +31,18 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let address = args.account.address(gate.genesis())?;
     let mut token = gate.token()?;
     let answer = gate.connected(async |client| match client.balance(address, &mut token, gate.patience).await {
-        Ok(read) => Ok(read),
+        Ok(read) => client.directory().await.map(|directory| (read, directory)).map_err(|why| why.to_string()),
         Err(why) => Err(explain(why, &client).await),
     })?;
-    let read = match answer {
-        Ok(read) => read,
+    let (read, directory) = match answer {
+        Ok(answer) => answer,
         Err(why) => {
             let json = json!({ "outcome": "unknown", "address": address, "reason": why });
             terminal.result(json, format!("unknown: {why}. `ridgeline status` shows which validators answer."));
             return Ok(Code::Unknown);
         }
     };
-    gate.remember(&token)?;
+    gate.remember(&token, &directory)?;
 
     let (balance, Header { shard, height, .. }) = (read.balance(), &read.reading.at.header);
     let demo = if gate.genesis().derived_keys { " (a demo network)" } else { "" };

@@ -12,7 +12,7 @@ use crate::{NetworkDir, seconds};
 use anyhow::{Context, Result};
 use client::{Client, Connector, Options, ReadToken};
 use fleet::Network;
-use protocol::{Genesis, TransferId};
+use protocol::{Directory, Genesis, TransferId};
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
@@ -68,8 +68,9 @@ impl Gate {
         token.with_context(|| format!("cannot use the read token in {}; delete it to start afresh", path.display()))
     }
 
-    /// Merges under a lock, so that commands that run at once lose nothing of each other's.
-    pub fn remember(&self, seen: &ReadToken) -> Result<()> {
+    /// Merges under a lock, so that commands that run at once lose nothing of each other's. The file forgets the shards that
+    /// `directory` lists as retired.
+    pub fn remember(&self, seen: &ReadToken, directory: &Directory) -> Result<()> {
         let path = self.token_file();
         let merge = || -> Result<()> {
             fs::create_dir_all(&self.state)?;
@@ -77,6 +78,7 @@ impl Gate {
             folder.lock()?;
             let mut token = self.token()?;
             token.merge(seen);
+            token.forget_retired(directory);
             let next = path.with_extension("new");
             write_synced(File::create(&next)?, &token.to_string())?;
             Ok(fs::rename(next, &path).and_then(|()| folder.sync_all())?)

@@ -2,7 +2,7 @@
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Floor, Header, Height, Outcome, Reading, Receipt, ShardId, StreamCounts, Verified, codec};
+use protocol::{Directory, Floor, Header, Height, Outcome, Reading, Receipt, ShardId, StreamCounts, Verified, codec};
 use std::fmt;
 
 const PREFIX: &str = "seen1.";
@@ -57,6 +57,19 @@ impl ReadToken {
         self.sent.merge(&other.sent);
         self.received.merge(&other.received);
         self.directory_version = self.directory_version.max(other.directory_version);
+    }
+
+    /// Q5: drops all that it says of retired shards, so that it grows only with the shards that sit. A shard retires
+    /// after two rounds of flushes, so the directory that retired it implies every bound that is dropped.
+    ///
+    /// A read does this to the token that it returns. Merging an older token brings the bounds back, which is harmless.
+    pub fn forget_retired(&mut self, directory: &Directory) {
+        let mut version = self.directory_version;
+        let mut sits = |shard| directory.retirement(shard).inspect(|it| version = version.max(it.version)).is_none();
+        self.heights.0.retain(|&(shard, _)| sits(shard));
+        self.sent.0.retain(|&((shard, peer), _)| sits(shard) && sits(peer));
+        self.received.0.retain(|&((shard, peer), _)| sits(shard) && sits(peer));
+        self.directory_version = version;
     }
 
     /// How far `shard` must have come to answer this token's holder.

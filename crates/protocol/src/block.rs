@@ -3,7 +3,7 @@
 use crate::error::require;
 use crate::{
     Check, Committee, Domain, Epoch, Hash, Height, Invalid, Seat, SecretKey, ShardId, Signature, SignedCommand,
-    SignedHealth, SignedTransfer, Slice, Time, codec,
+    SignedHealth, SignedTransfer, Slice, SuccessionPage, Time, codec,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -104,6 +104,7 @@ pub enum Entry {
     Command(Box<SignedCommand>),
     /// Only in governance's log.
     Health(Box<SignedHealth>),
+    Successions(SuccessionPage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

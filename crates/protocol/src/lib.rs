@@ -61,7 +61,9 @@ pub use process::{BuildId, Process, ProcessId};
 pub use reading::{AccountProof, BucketHead, Floor, Owners, PAGE_CAPACITY, Reading, page_hash};
 pub use receipt::{Anchor, CreditRoute, Outcome, Position, Receipt, Record, Settlement};
 pub use retirement::{HistoryRoot, Retirement};
-pub use stream::{Credit, Link, MAX_SLICE_BYTES, MAX_SLICE_ENTRIES, Slice, StreamCounts, StreamEntry};
+pub use stream::{
+    Credit, Link, MAX_SLICE_BYTES, MAX_SLICE_ENTRIES, MAX_SUCCESSIONS, Slice, StreamCounts, StreamEntry, SuccessionPage,
+};
 pub use time::{Moment, Now, Time};
 pub use transfer::{DEFAULT_LIFETIME, GRACE, MAX_LIFETIME, Reference, SignedTransfer, Timing, Transfer, TransferId};
 pub use verifier::{AlreadyChecked, Check, Portable, Verified, Verifier, Zip215};

@@ -11,6 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub const MAX_SLICE_ENTRIES: usize = 4096;
 /// A sender adds no entry to a slice whose entries, other than credits, have reached this.
 pub const MAX_SLICE_BYTES: usize = 256 << 10;
+/// X5: the most successions in a slice or a page, about 21 KB of them.
+pub const MAX_SUCCESSIONS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Credit {
@@ -113,7 +115,10 @@ impl Slice {
         receiver: ShardId,
         known: &'a Committee,
     ) -> Result<(Vec<Check>, &'a Committee), Invalid> {
-        require(self.entries.len() <= MAX_SLICE_ENTRIES, Invalid::TooLong)?;
+        require(
+            self.entries.len() <= MAX_SLICE_ENTRIES && self.successions.len() <= MAX_SUCCESSIONS,
+            Invalid::TooLong,
+        )?;
         require(self.link.peer == receiver && self.sender() != receiver, Invalid::WrongSubject)?;
 
         let (mut checks, mut signer, mut latest) = (Vec::new(), known, known);
@@ -133,5 +138,28 @@ impl Slice {
         let leaves: Vec<_> = self.entries.iter().map(StreamEntry::hash).collect();
         self.entries_proof.verify(&leaves, &self.link.stream)?;
         Ok((checks, latest))
+    }
+}
+
+/// X5: the oldest successions that a receiver lacks, when it lacks more than a slice holds. It applies one page after
+/// another, until the rest fit a slice.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SuccessionPage {
+    pub sender: ShardId,
+    /// Oldest first.
+    pub successions: Vec<Succession>,
+}
+
+impl SuccessionPage {
+    /// Checks all but the signatures, and returns those for the caller's batch. `known` is as for a slice.
+    pub fn checks(&self, receiver: ShardId, known: &Committee) -> Result<Vec<Check>, Invalid> {
+        require(self.successions.len() <= MAX_SUCCESSIONS, Invalid::TooLong)?;
+        require(self.sender != receiver, Invalid::WrongSubject)?;
+        let (mut checks, mut latest) = (Vec::new(), known);
+        for succession in self.successions.iter().filter(|succession| succession.next.epoch > known.epoch) {
+            checks.extend(succession.checks(latest)?);
+            latest = &succession.next;
+        }
+        Ok(checks)
     }
 }

@@ -82,6 +82,7 @@ impl Forwarder {
         let subject = match &entry {
             Entry::Transfer(signed) => Subject::Transfer(signed.transfer.id()),
             Entry::Slice(slice) => Subject::Stream(slice.sender()),
+            Entry::Successions(page) => Subject::Stream(page.sender),
             Entry::Rejoin(rejoin) => Subject::Rejoin(rejoin.seat),
             Entry::Command(_) => Subject::Command,
             Entry::Health(report) => Subject::Health(report.health.validator),
@@ -112,7 +113,11 @@ impl Forwarder {
 
     /// Some blocks have become final, and the desk has seen them.
     pub fn finalized(&mut self, desk: &Desk, replica: &Replica, chain: &Chain, now: Moment) {
-        self.watched.retain(|watched| !matches!(&watched.entry, Entry::Slice(slice) if Relay::is_stale(slice, chain)));
+        self.watched.retain(|watched| match &watched.entry {
+            Entry::Slice(slice) => !Relay::is_stale(slice, chain),
+            Entry::Successions(page) => !Relay::knows(page, chain),
+            _ => true,
+        });
         let settled =
             |watched: &mut Watched| matches!(watched.subject, Subject::Transfer(id) if !desk.pool.contains(&id));
         if let Some(longest) = self.watched.extract_if(.., settled).map(|watched| now.since(watched.since)).max() {

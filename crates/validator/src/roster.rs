@@ -37,7 +37,10 @@ impl Known {
     }
 
     pub fn may_change_with(&self, executed: &Executed) -> bool {
-        let brings_committee = |entry: &Entry| matches!(entry, Entry::Slice(slice) if !slice.successions.is_empty());
+        let brings_committee = |entry: &Entry| match entry {
+            Entry::Slice(slice) => !slice.successions.is_empty(),
+            _ => matches!(entry, Entry::Successions(_)),
+        };
         executed.block().is_some_and(|block| {
             executed.ends_epoch()
                 || block.header.directory_version != self.directory_version

@@ -45,7 +45,10 @@ export class BalanceRead {
       this.#token.observeCauses(at.header);
       if (await this.#visitEarlierOwners(proof.owners, gateway)) continue;
 
+      // Only a shard that is added lengthens a token, so that is when to find out which others have retired.
+      if (reading.counts.length > this.trust.directory.committees.length) await this.trust.fetchDirectory(gateway);
       this.seen.observeReading(reading);
+      this.seen.forgetRetired(this.trust.directory);
       return { balance: balanceIn(proof), reading };
     }
   }

@@ -3,6 +3,7 @@
 import { base64urlnopad } from "@scure/base";
 import { converted, decode, encode, list, pair, struct, u64 } from "./borsh.js";
 import { type Header, Shard, shardAt, slotOf } from "./certificate.js";
+import type { Directory } from "./directory.js";
 import { ensure, parsing } from "./errors.js";
 import type { Reading } from "./reading.js";
 import { anchoredHeader, type Receipt } from "./receipt.js";
@@ -101,6 +102,20 @@ export class ReadToken {
   observeCauses({ dependencies, directoryVersion }: Header): void {
     for (const [shard, height] of dependencies) this.#least.heights.raise(shard, height);
     this.#observeDirectory(directoryVersion);
+  }
+
+  /** Q5: drops all that it says of retired shards. The directory that retired a shard implies those bounds. */
+  forgetRetired({ retired }: Directory): void {
+    const retiredAt = new Map(retired.map(({ shard, version }) => [shard, version]));
+    for (const table of TABLES) {
+      for (const key of this.#least[table].keys()) {
+        const shards = table === "heights" ? [key] : ends(key);
+        const version = shards.map((shard) => retiredAt.get(shard)).find((it) => it !== undefined);
+        if (version === undefined) continue;
+        this.#least[table].delete(key);
+        this.#observeDirectory(version);
+      }
+    }
   }
 
   /** Q2: whether the reading's shard had come far enough to include all that this token has seen. */

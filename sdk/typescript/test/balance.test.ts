@@ -121,3 +121,17 @@ test("a header from before the flush that the directory lists is refused", async
   assert.equal(await read(afterReading({ shard: 1, directory: flushed }), gateway(19n)), "stale");
   assert.equal(await read(afterReading({ shard: 1, directory: flushed }), gateway(20n)), 1n);
 });
+
+test("a read drops a retired shard from the token, which still demands the directory that retired it", async () => {
+  const history = { height: 70n, root: "b0".repeat(32) };
+  const retired = { ...GENESIS.directory, version: 9n, retired: [{ shard: 1, version: 9n, history }] };
+  const gateway = (call: Call) =>
+    call.path === "/v1/directory"
+      ? listed(retired)
+      : shown({ shard: 0, counts: { 1: [4n, 6n] }, account: holding(1n, 0) });
+  const readToken = afterReading({ shard: 1, counts: { 0: [6n, 4n] } });
+  const { client } = stage(gateway, { readToken });
+  await client.directory();
+  await client.balance(PAYEE);
+  assert.equal(readToken.toString(), afterReading({ shard: 0, directory: retired }).toString());
+});

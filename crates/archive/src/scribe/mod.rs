@@ -143,11 +143,11 @@ impl Scribe {
 /// Waits for any other writer of the shard.
 fn lock(sql: &mut dyn Connection, shard: ShardId) -> Result<Progress, Error> {
     let query = format!(
-        "INSERT INTO shards VALUES ($1, 0, 0, 0, 0, 0, $2, 0)
+        "INSERT INTO shards VALUES ($1, 0, 0, 0, 0, 0, $2, $2, 0)
          ON CONFLICT (shard) DO UPDATE SET shard = excluded.shard RETURNING {COLUMNS}"
     );
-    let no_counts = codec::encode::<[StreamCounts]>(&[]);
-    Progress::from_row(sql.query(&query, &values![shard, no_counts])?.pop().expect("an upsert returns its row"))
+    let empty_list = codec::encode::<[StreamCounts]>(&[]);
+    Progress::from_row(sql.query(&query, &values![shard, empty_list])?.pop().expect("an upsert returns its row"))
 }
 
 fn advance(sql: &mut dyn Connection, from: &Progress, to: &Chain) -> Result<(), Error> {
@@ -162,15 +162,13 @@ fn advance(sql: &mut dyn Connection, from: &Progress, to: &Chain) -> Result<(), 
         sql.insert("committees", &[&values![from.shard, epoch, codec::encode(introduction)]])?;
     }
     let (tip, counts) = (to.tip(), codec::encode(&to.counts()));
+    let (version, flushed) = (to.directory().version, codec::encode(&to.directory().notices.flushed));
     let steady_time = tip.steady_time().min(tip.time());
     let query = "UPDATE shards SET height = $2, time = $3, steady_time = $4, epoch = $5, directory_version = $6,
-                 counts = $7
+                 counts = $7, flushed = $8
                  WHERE shard = $1";
-    sql.query(
-        query,
-        &values![from.shard, tip.id().height, tip.time(), steady_time, epoch, to.directory().version, counts],
-    )
-    .map(drop)
+    sql.query(query, &values![from.shard, tip.id().height, tip.time(), steady_time, epoch, version, counts, flushed])
+        .map(drop)
 }
 
 /// Made before the transaction begins, which other shards may be waiting for. The genesis needs none.

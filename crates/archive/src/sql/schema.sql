@@ -15,6 +15,7 @@ CREATE TABLE shards (
     epoch BIGINT NOT NULL,
     directory_version BIGINT NOT NULL,
     counts BYTEA NOT NULL,          -- encoded: how far its streams have come
+    flushed BYTEA NOT NULL,         -- encoded: the heights of the last flushes, as its directory lists them
     retired BIGINT NOT NULL         -- and all its blocks that touched money are written, or are in a gap
 );
 

@@ -2,9 +2,9 @@
 
 use crate::world::*;
 use client::ReadToken;
-use protocol::{Action, Invalid, Receipt, ShardId, Verified};
+use protocol::{Action, Committees, Invalid, Receipt, ShardId, Verified, Zip215, fixtures};
 use ridgeline_archive::fixtures::Postgres;
-use ridgeline_archive::{Absence, ArchivedTransfer, Error, IfMissing, Origin, Scribe};
+use ridgeline_archive::{Absence, ArchivedTransfer, Cursor, Error, IfMissing, Origin, Scribe};
 
 const RETIRING: ShardId = SHARDS[0];
 const OTHERS: [ShardId; 2] = [SHARDS[1], SHARDS[2]];
@@ -39,7 +39,7 @@ fn a_shard_that_was_last_seen_drained_may_have_been_refilled_before_it_retired()
     drain(&mut world, |_, _| true);
     books.catch_up(&world, SHARDS);
     assert!(world.order(Action::Refill { shard: RETIRING }));
-    world.deliver_until(|_, _| true, |directory| directory.shard_of(&protocol::fixtures::address(rider)) == RETIRING);
+    world.deliver_until(|_, _| true, |directory| directory.shard_of(&fixtures::address(rider)) == RETIRING);
     let paid = world.pay(rider, WALLETS, 250, "");
     assert_eq!(paid.settlement.position.shard, RETIRING);
     retire(&mut world);
@@ -155,4 +155,53 @@ fn no_block_takes_a_slice_from_a_shard_that_it_knows_to_have_retired() {
     assert_eq!(offer(&world), Ok(()), "while the shard serves, its keys are believed");
     retire(&mut world);
     assert_eq!(offer(&world), Err(chain::Rejected::Stale));
+}
+
+/// What a client holds once it has read the shop's balance, and nothing else.
+fn token_after_reading(world: &World, shop: u64) -> ReadToken {
+    let reading = world.chain(world.holder(shop).unwrap()).read(Some(&fixtures::address(shop))).unwrap();
+    let mut token = ReadToken::default();
+    token.observe_reading(&reading.verify(&Committees::new(&world.genesis), &Zip215).unwrap());
+    token.forget_retired(world.directory());
+    token
+}
+
+fn count_invoices(books: &Books, shop: u64, token: &ReadToken) -> Result<usize, Error> {
+    let page = books.archive.by_reference(fixtures::address(shop), &"invoice".parse().unwrap(), Cursor::END, 9, token);
+    Ok(page?.items.len())
+}
+
+/// Q5: the new owner's counts do not name the payer's shard, so only the directory's version speaks for the debit.
+#[test]
+fn a_debit_that_was_seen_in_a_balance_is_awaited_after_the_payee_has_moved_and_settled() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let [shop, rider, _] = SHARDS.map(|shard| world.wallet_in(shard));
+    world.pay(rider, shop, 5, "invoice");
+    world.move_to(shop, SHARDS[2]);
+    (0..20).for_each(|_| world.deliver());
+    let token = token_after_reading(&world, shop);
+
+    books.catch_up(&world, [SHARDS[0], SHARDS[2]]);
+    assert!(matches!(count_invoices(&books, shop, &token), Err(Error::Behind { shard, .. }) if shard == SHARDS[1]));
+    books.catch_up(&world, SHARDS);
+    assert_eq!(count_invoices(&books, shop, &token), Ok(1));
+}
+
+#[test]
+fn a_token_that_has_forgotten_a_retired_shard_still_awaits_its_debits() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let [rider, shop, _] = SHARDS.map(|shard| world.wallet_in(shard));
+    let mut token = token_of(&world.pay(rider, shop, 5, "invoice"));
+    books.catch_up(&world, OTHERS);
+    retire(&mut world);
+    token.forget_retired(world.directory());
+    assert_eq!((token.floor(RETIRING), token.floor(SHARDS[1])), Default::default());
+
+    assert!(matches!(count_invoices(&books, shop, &token), Err(Error::Behind { .. })));
+    books.catch_up(&world, OTHERS);
+    assert!(matches!(count_invoices(&books, shop, &token), Err(Error::Behind { shard: RETIRING, .. })));
+    books.catch_up(&world, SHARDS);
+    assert_eq!(count_invoices(&books, shop, &token), Ok(1));
 }

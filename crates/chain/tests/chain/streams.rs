@@ -148,3 +148,31 @@ fn a_superseded_committee_cannot_credit_anything() {
     let credit = StreamEntry::Credit(Credit { payee: address((B, 4)), amount: Amount(7) });
     assert_eq!(b.rejection(entry(&invented(&old, credit, 0))), Rejected::Stale);
 }
+
+#[test]
+fn a_page_of_successions_counts_only_if_it_is_short_new_and_signed() {
+    let (mut a, mut b) = (open(A), open(B));
+    a.commit([rejoin(&a, 0)]);
+    let honest = a.succession_page(Epoch(0));
+    let altered = |alter: &dyn Fn(&mut SuccessionPage)| {
+        let mut page = honest.clone();
+        alter(&mut page);
+        Entry::Successions(page)
+    };
+    let refusal = |alter: &dyn Fn(&mut SuccessionPage)| b.rejection(altered(alter));
+    let too_many = vec![honest.successions[0].clone(); MAX_SUCCESSIONS + 1];
+    assert_eq!(refusal(&|page| page.successions.clone_from(&too_many)), Invalid::TooLong.into());
+    assert_eq!(refusal(&|page| page.successions.clear()), Rejected::Stale);
+    assert_eq!(refusal(&|page| page.sender = B), Invalid::WrongSubject.into());
+    assert_eq!(refusal(&|page| page.sender = ShardId(7)), Invalid::WrongSubject.into());
+    assert_eq!(refusal(&|page| page.sender = ShardId::GOVERNANCE), Invalid::WrongCommittee.into());
+    assert_eq!(refusal(&|page| page.successions[0].next.members.swap(0, 1)), Invalid::WrongSubject.into());
+    let unsigned = |page: &mut SuccessionPage| page.successions[0].end.certificate.signatures[0].1 = Signature([0; 64]);
+    assert_eq!(refusal(&unsigned), Invalid::BadSignature.into());
+
+    // The slice is verified by the committee that the page introduces, in the same block.
+    let slice = Slice { successions: Vec::new(), ..pay_b(&mut a, 10) };
+    b.commit([altered(&|_| ()), entry(&slice)]);
+    assert_eq!((b.holds((B, 4)), b.tip().peer_committee(A)), (10, Some(a.committee())));
+    assert_eq!(b.rejection(altered(&|_| ())), Rejected::Stale);
+}

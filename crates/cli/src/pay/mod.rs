@@ -210,7 +210,7 @@ impl Sending<'_> {
     fn keep(&self, receipt: &Verified<Receipt>, saved: Result<SavedReceipt>) -> Result<()> {
         let mut token = ReadToken::default();
         token.observe_receipt(receipt);
-        let remembered = self.gate.remember(&token);
+        let remembered = self.gate.remember(&token, &self.gate.genesis().directory);
         if let Some(path) = &self.receipt_file {
             save_new(path, &saved?)?;
         }

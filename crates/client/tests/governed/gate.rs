@@ -130,6 +130,7 @@ impl Network {
         match self.perform(Operation::Read(Subject::Account(address(account)), self.gate.token.clone())) {
             Done::Read(Ok(read)) => {
                 self.gate.token.merge(&read.token);
+                self.gate.token.forget_retired(self.gate.session.directory());
                 *read
             }
             other => panic!("{other:?}"),

@@ -18,8 +18,8 @@ use crate::gate::{MERCHANTS, RIDERS, address, patient};
 use crate::network::{A, B, C, GOV, Network, Setting, millis, secs, standby};
 use chain::{Chain, PROBATION};
 use protocol::codec::encoded_len;
-use protocol::{Action, DEFAULT_LIFETIME, Directory, Epoch, GRACE, Height, Run, SEATS, Seat, ShardId};
-use ridgeline_client::{MAX_INTRODUCTION_BYTES, ReadToken, SavedReceipt};
+use protocol::{Action, DEFAULT_LIFETIME, Epoch, GRACE, Height, Run, SEATS, Seat, ShardId};
+use ridgeline_client::{MAX_INTRODUCTION_BYTES, Read, SavedReceipt};
 use std::time::Duration;
 
 const HOUR: Duration = secs(3600);
@@ -32,8 +32,6 @@ const SHARD_IN_DIRECTORY: usize = 1050;
 /// What another shard keeps of it: its committee, and the state of the streams.
 const PEER: usize = 1000;
 const COUNTS: usize = 16;
-const TOKEN_HEIGHT: usize = 10;
-const TOKEN_COUNT: usize = 12;
 
 struct Calendar {
     weeks: usize,
@@ -266,7 +264,7 @@ impl Life {
         // With the answers that it did not wait for.
         self.network.wait(secs(2));
         let (fare_requests, fare_bytes) = self.network.gate.take_exchanged();
-        let reading = self.network.read(self.merchant).reading;
+        let Read { reading, token } = self.network.read(self.merchant);
         self.network.wait(secs(2));
         let (read_requests, read_bytes) = self.network.gate.take_exchanged();
 
@@ -276,8 +274,6 @@ impl Life {
         saved.verify_knowing(self.network.genesis.network, &mut gate.session.committees().clone()).unwrap();
         let whole = SavedReceipt::whole(receipt, gate.session.committees());
         whole.verify(&self.network.genesis).unwrap();
-        let directory = self.network.state().directory();
-        let (slots, about_retired) = (directory.committees.len(), bytes_about_retired_shards(&gate.token, directory));
         // A client that knows only the genesis asks all seven for their shard's successions, and fetches the directory.
         let catching_up = [256, SEATS * SUCCESSION * is_new, 2 * SHARD_IN_DIRECTORY * is_new + COUNTS];
         let sizes = [
@@ -289,25 +285,10 @@ impl Life {
             size("the saved receipt", file_bytes(&saved), [MAX_INTRODUCTION_BYTES * 4 / 3 + 64, 0, 0]),
             size("the whole receipt", file_bytes(&whole), [32, SUCCESSION * 4 / 3, 0]),
             size("the reading", encoded_len(&*reading), [0, 0, COUNTS]),
-            size("the token, less retired shards", encoded_len(&gate.token) - about_retired, [96, 0, 0]),
-            // A shard has a height in it, and two counts with each other shard that has been read.
-            size("the token", encoded_len(&gate.token), [96, 0, TOKEN_HEIGHT + 2 * TOKEN_COUNT * slots]),
+            size("the token", encoded_len(&token), [96, 0, 0]),
         ];
         sizes.into_iter().map(|size| Size { name: format!("{who}: {}", size.name), ..size }).collect()
     }
-}
-
-/// An archive needs these to know whether it has all that the token has seen.
-fn bytes_about_retired_shards(token: &ReadToken, directory: &Directory) -> usize {
-    let mut bytes = 0;
-    for shard in (0..directory.committees.len()).map(ShardId::from_slot) {
-        let floor = token.floor(shard);
-        bytes += TOKEN_HEIGHT * usize::from(directory.is_retired(shard) && floor.height > Height(0));
-        for (_, least) in floor.counts.iter().filter(|it| directory.is_retired(shard) || directory.is_retired(it.0)) {
-            bytes += TOKEN_COUNT * (usize::from(least.sent > 0) + usize::from(least.received > 0));
-        }
-    }
-    bytes
 }
 
 fn file_bytes(saved: &SavedReceipt) -> usize {

@@ -3,8 +3,8 @@
 use crate::gate::patient;
 use crate::network::{A, Disk, GOV, Network, Setting, millis, secs, standby};
 use governance::{Cause, Refused};
-use protocol::wire::Standing;
-use protocol::{Action, Committees, Header, Invalid, PublicKey, Seat, Zip215, fixtures};
+use protocol::wire::{PeerMessage, Relay, Standing};
+use protocol::{Action, Committees, Epoch, Header, Invalid, MAX_SUCCESSIONS, PublicKey, SEATS, Seat, Zip215, fixtures};
 use ridgeline_client::SavedReceipt;
 
 fn replace(validator: PublicKey) -> Action {
@@ -142,5 +142,33 @@ fn a_shard_that_missed_a_whole_new_governance_finds_it_though_one_of_the_old_sti
         network.foremost(A).chain().directory().committee(GOV) == Some(&network.committee(GOV))
     });
     assert!(network.is_active(old[6]));
+    network.audit();
+}
+
+/// X5. One shard gets no slice meanwhile. Another is added afterwards, and has acknowledged nothing yet.
+#[test]
+fn shards_catch_up_page_by_page_with_more_changes_of_keys_than_a_slice_holds() {
+    const CHANGES: usize = 2 * MAX_SUCCESSIONS + 3;
+    let mut network = Network::start(Setting::paused(2, (CHANGES + SEATS) as u64));
+    let known_to_a = |network: &Network| network.foremost(A).chain().tip().peer_committee(GOV).unwrap().epoch;
+    let deaf = network.committee(A).keys();
+    network.meddle(move |_, to, message| !(deaf.contains(&to) && matches!(message, PeerMessage::Relay(_))));
+    for seat in (0..CHANGES).map(|change| Seat::new(change % SEATS)) {
+        network.carry_out(replace(network.committee(GOV).key(seat)));
+    }
+    assert_eq!(known_to_a(&network), Epoch(0));
+
+    network.meddle(|_, _, message| {
+        let carried = match message {
+            PeerMessage::Relay(Relay::Slice(slice)) => slice.successions.len(),
+            PeerMessage::Relay(Relay::Successions(page)) => page.successions.len(),
+            _ => 0,
+        };
+        assert!(carried <= MAX_SUCCESSIONS);
+        true
+    });
+    network.until("it knows who governs", |network| known_to_a(network) == network.committee(GOV).epoch);
+    network.carry_out(Action::AddShard { standbys: Vec::new() });
+    network.open_gates();
     network.audit();
 }

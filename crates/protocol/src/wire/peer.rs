@@ -3,7 +3,7 @@
 use super::{FinalRun, Leadership, Oversight, PartId, SnapshotPart};
 use crate::{
     Ballot, Block, BlockId, Certificate, Entry, Epoch, Equivocation, Height, Moment, QUORUM, Report, ReportClaim,
-    Signature, Slice, Suspect, View, ViewProof,
+    Signature, Slice, SuccessionPage, Suspect, View, ViewProof,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
@@ -106,4 +106,6 @@ pub enum Relay {
     },
     /// Slices for the sender's shard are better sent to its leader.
     Leadership(Leadership),
+    /// In place of a slice, for a receiver that lacks more successions than a slice holds.
+    Successions(SuccessionPage),
 }

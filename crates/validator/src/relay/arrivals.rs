@@ -1,8 +1,8 @@
-//! The slices that wait for a leader's next block. Any validator of any shard may bring them, and nobody has verified
-//! them yet.
+//! The slices and pages of successions that wait for a leader's next block. Any validator of any shard may bring them,
+//! and nobody has verified them yet.
 
 use chain::Chain;
-use protocol::{MAX_BLOCK_BYTES, Moment, PublicKey, Slice, codec};
+use protocol::{Entry, MAX_BLOCK_BYTES, Moment, PublicKey, Slice, codec};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ const SHUNNED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Arrivals {
-    waiting: Vec<(PublicKey, Box<Slice>)>,
+    waiting: Vec<(PublicKey, Entry)>,
     /// How many slices each has brought, and their bytes.
     brought: BTreeMap<PublicKey, (usize, usize)>,
     bytes: usize,
@@ -23,18 +23,18 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
-    pub fn keep(&mut self, from: PublicKey, slice: Box<Slice>) {
-        let bytes = codec::encoded_len(&slice);
+    pub fn keep(&mut self, from: PublicKey, entry: Entry) {
+        let bytes = codec::encoded_len(&entry);
         let (their_count, their_bytes) = self.brought.entry(from).or_default();
         let has_room = self.bytes < CROWDED_BYTES || *their_count == 0 && bytes <= SMALL_BYTES;
         if has_room && *their_count < MOST_FROM_ONE && *their_bytes + bytes <= MAX_BLOCK_BYTES {
             (*their_count, *their_bytes) = (*their_count + 1, *their_bytes + bytes);
             self.bytes += bytes;
-            self.waiting.push((from, slice));
+            self.waiting.push((from, entry));
         }
     }
 
-    pub fn take(&mut self) -> Vec<(PublicKey, Box<Slice>)> {
+    pub fn take(&mut self) -> Vec<(PublicKey, Entry)> {
         self.brought.clear();
         self.bytes = 0;
         std::mem::take(&mut self.waiting)

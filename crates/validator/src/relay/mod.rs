@@ -13,7 +13,10 @@ use chain::{Chain, Draft, Executed, Rejected};
 use consensus::Replica;
 use outflow::{Outflow, Urgency};
 use protocol::wire::{self, Leadership, PeerMessage};
-use protocol::{Committee, Entry, Epoch, Invalid, MAX_BLOCK_BYTES, Moment, PublicKey, Seat, ShardId, Slice, Verifier};
+use protocol::{
+    Committee, Entry, Epoch, Invalid, MAX_BLOCK_BYTES, Moment, PublicKey, Seat, ShardId, Slice, SuccessionPage,
+    Verifier,
+};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -112,7 +115,13 @@ impl Relay {
                     outflow.avoid_target(committee, now);
                 }
                 outflow.make_detour(committee);
-                outflow.send_next(peer, chain, out);
+                let known = chain.acknowledged(peer).epoch;
+                if chain.needs_pages(known) {
+                    let page = wire::Relay::Successions(chain.succession_page(known));
+                    out.send(committee.key(outflow.target_in(committee)), PeerMessage::Relay(page));
+                } else {
+                    outflow.send_next(peer, chain, out);
+                }
             }
         }
     }
@@ -188,10 +197,13 @@ impl Relay {
         out: &mut Outbox,
     ) {
         let outflow = self.outflows.entry(peer).or_default();
-        if now.since(outflow.answered_at[seat.index()]) >= HURRY_INTERVAL
-            && let Some(slice) = chain.slice(peer, from, known)
-        {
-            outflow.answered_at[seat.index()] = now;
+        if now.since(outflow.answered_at[seat.index()]) < HURRY_INTERVAL {
+            return;
+        }
+        outflow.answered_at[seat.index()] = now;
+        if chain.needs_pages(known) {
+            out.send(to, PeerMessage::Relay(wire::Relay::Successions(chain.succession_page(known))));
+        } else if let Some(slice) = chain.slice(peer, from, known) {
             // Anyone else may be a liar that asks only so that its leader is not sent these credits.
             if chain.tip().peer_committee(peer).is_some_and(|committee| outflow.target_in(committee) == seat) {
                 outflow.sent(&slice, chain);
@@ -224,10 +236,24 @@ impl Relay {
             && slice.successions.last().is_none_or(|last| Some(last.next.epoch) <= known)
     }
 
+    /// Whether our final state has the last committee of a page, or a later one.
+    pub fn knows(page: &SuccessionPage, chain: &Chain) -> bool {
+        let known = chain.tip().peer_committee(page.sender).map(|committee| committee.epoch);
+        page.successions.last().is_none_or(|last| Some(last.next.epoch) <= known)
+    }
+
+    /// X5: our acknowledgements go to the committee that we know, which has left long ago. So the sender keeps
+    /// offering its first page, and we tell the validator that brings it how far we have come.
+    pub fn ask_for_next_page(peer: ShardId, bringer: PublicKey, chain: &Chain, out: &mut Outbox) {
+        if let Some(committee) = chain.tip().peer_committee(peer) {
+            out.send(bringer, want_slice(chain.tip().counts(peer).received, committee));
+        }
+    }
+
     /// A leader keeps a slice for its next block.
     pub fn keep(&mut self, from: PublicKey, mut slice: Box<Slice>, chain: &Chain) {
         trim(&mut slice, chain);
-        self.arrivals.keep(from, slice);
+        self.arrivals.keep(from, Entry::Slice(slice));
     }
 
     pub fn has_arrivals(&self) -> bool {
@@ -242,21 +268,21 @@ impl Relay {
         now: Moment,
         out: &mut Outbox,
     ) {
-        for (from, slice) in self.arrivals.take() {
+        for (from, entry) in self.arrivals.take() {
             // G2: a large handover takes several blocks, and leaves room in each for fares.
             if draft.bytes() > MOST_BYTES_IN_A_BLOCK {
-                self.arrivals.keep(from, slice);
+                self.arrivals.keep(from, entry);
                 continue;
             }
             if self.arrivals.shuns(&from, now) {
                 continue;
             }
-            let peer = slice.sender();
-            let added = draft.add(Entry::Slice(slice), verifier);
+            let sender = if let Entry::Slice(slice) = &entry { Some(slice.sender()) } else { None };
+            let added = draft.add(entry, verifier);
             if added == Err(Rejected::Invalid(Invalid::BadSignature)) {
                 self.arrivals.shun(from, now);
             }
-            let Err(Rejected::Gap | Rejected::Full) = added else { continue };
+            let (Some(peer), Err(Rejected::Gap | Rejected::Full)) = (sender, added) else { continue };
             let Some(committee) = chain.tip().peer_committee(peer) else { continue };
             let outflow = self.outflows.entry(peer).or_default();
             if now.since(outflow.asked_at) >= HURRY_INTERVAL {

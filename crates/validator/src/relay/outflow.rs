@@ -62,7 +62,10 @@ impl Outflow {
         let new_committee = our_epoch > self.told_epochs.0.max(acknowledged.epoch);
         let (urgent_sent, urgent_unsent) = chain.urgent_entries(peer, self.sent_until);
         let move_waits = unsent > 0 && urgent_unsent > 0 && urgent_sent < MOST_URGENT_UNACKNOWLEDGED;
-        if move_waits || unsent >= FULL_SLICE || untold >= FULL_SLICE {
+        if chain.needs_pages(acknowledged.epoch) {
+            // X5: the peer could verify no slice yet. It is offered a page whenever it is overdue.
+            Urgency::Nothing
+        } else if move_waits || unsent >= FULL_SLICE || untold >= FULL_SLICE {
             Urgency::Now
         } else if unsent > 0
             || new_committee

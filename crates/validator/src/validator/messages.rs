@@ -8,7 +8,9 @@ use crate::server::{Asker, Want};
 use chain::{Chain, Rejected};
 use consensus::Blocks;
 use protocol::wire::{self, Agreement, CatchUp, PeerMessage};
-use protocol::{Entry, Invalid, Moment, Now, PublicKey, Rejoin, Seat, ShardId, SignedTransfer, Slice, StreamEntry};
+use protocol::{
+    Entry, Invalid, Moment, Now, PublicKey, Rejoin, Seat, ShardId, SignedTransfer, Slice, StreamEntry, SuccessionPage,
+};
 
 /// Honest followers forward at most two quotas at once.
 const MOST_FORWARDED: usize = 2 * crate::pool::FORWARDING_QUOTA;
@@ -88,6 +90,7 @@ impl Validator {
                 }
                 self.relay.keep(from, slice, self.blocks.chain());
             }
+            Entry::Successions(_) => self.relay.arrivals.keep(from, entry),
             Entry::Command(_) | Entry::Health(_) if !self.rations.allow(from, Rationed::Oversight, now.moment) => {}
             Entry::Command(command) => drop(self.on_command(command, now)),
             Entry::Health(report) => self.on_forwarded_health(report, now),
@@ -126,7 +129,8 @@ impl Validator {
             // Its sender has long since turned to another.
             wire::Relay::Slice(_) if self.catch_up.straggling.is_behind(now.moment) => {}
             wire::Relay::Slice(slice) if slice.sender() == peer => self.on_slice((seat, from), slice, now),
-            wire::Relay::Slice(_) => {}
+            wire::Relay::Successions(page) if page.sender == peer => self.on_succession_page(from, page, now),
+            wire::Relay::Slice(_) | wire::Relay::Successions(_) => {}
             wire::Relay::WantSlice { from: position, known } => {
                 self.relay.serve((peer, seat, from), position, known, chain, now.moment, &mut self.out);
             }
@@ -155,11 +159,25 @@ impl Validator {
                     &mut self.out,
                 );
             }
-        } else if self.replica.is_leader() {
-            self.relay.keep(from, slice, chain);
-        } else if self.replica.is_active() {
+        } else {
             relay::trim(&mut slice, chain);
-            let entry = Entry::Slice(slice);
+            self.bring_to_leader(from, Entry::Slice(slice), now);
+        }
+    }
+
+    fn on_succession_page(&mut self, from: PublicKey, page: SuccessionPage, now: Now) {
+        if Relay::knows(&page, self.blocks.chain()) {
+            Relay::ask_for_next_page(page.sender, from, self.blocks.chain(), &mut self.out);
+        } else if !self.relay.arrivals.shuns(&from, now.moment) {
+            self.bring_to_leader(from, Entry::Successions(page), now);
+        }
+    }
+
+    fn bring_to_leader(&mut self, from: PublicKey, entry: Entry, now: Now) {
+        if self.replica.is_leader() {
+            self.relay.arrivals.keep(from, entry);
+        } else if self.replica.is_active() {
+            let chain = self.blocks.chain();
             let rejected = self.forwarder.pass_on(entry, &self.replica, chain, &*self.verifier, now, &mut self.out);
             if rejected == Some(Rejected::Invalid(Invalid::BadSignature)) {
                 self.relay.arrivals.shun(from, now.moment);
