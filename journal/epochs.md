@@ -66,12 +66,12 @@ buckets moved, and four shards were added and four retired. Sizes are in bytes.
 | a receipt | 1,000 | 1,000 | nothing |
 | an empty slice | 1,013 | 1,045 | the logarithm of the number of shards |
 | a reading | 1,514 | 1,578 | shards added |
-| a token | 112 | 478 | shards added. Without its retired shards it has 148 |
+| a token | 100 | 124 | the shards that sit, and which of them the client has read |
 | a saved receipt, as JSON | 1,875 | 23,717 | changes of keys, up to this: its 13 successions just fit |
 | the directory | 2,086 | 5,920 | shards added |
 | a bulletin | 4,292 | 24,451 | changes of keys, and shards added |
 | governance's state, less its last 256 decisions | 6,533 | 14,035 | the same |
-| a ledger shard's snapshot, less buckets and the last minute's blocks | 8,354 | 31,844 | the same |
+| a ledger shard's snapshot, less buckets and the last minute's blocks | 8,354 | 31,908 | the same |
 | a new client's first read of a shard: requests | 8 | 8 | one more round for every 64 changes of keys |
 | the same: bytes received | 10,700 | 125,186 | changes of keys. All seven validators send them |
 
