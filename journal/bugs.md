@@ -527,3 +527,14 @@ readings in mind, and the archive's tests of moves took their tokens from receip
 ahead, so none was forgiven for a year. If it stopped voting (S2), only a new view could help it. Such rejoins now count again
 only with the next one (`rejoins_that_clocks_have_dated_a_year_ahead…`). *Missed because* the count and block time's coming
 back were added side by side.
+
+**With every clock right, one lying leader could stop its shard from forgetting.** It dated a block 5 s ahead, repeated that time
+for as long as voters allowed, and leapt again. Every step was then 0 or 10 s, and the steady clock ignored any step over 5 s. After
+ten minutes the shard still remembered all ten. Only the probation bounded that, at up to an hour, and the archive's "never executed"
+waits for the slowest shard. The steady clock now follows steps of up to 20 s
+(`a_leader_that_moves_block_time_only_in_leaps_does_not_swell_the_memory`). *Missed because* the tests made clocks wrong, and no
+liar chose its blocks' times. Nothing checked the size of the memory under a liar.
+
+**An expired command could be obeyed after governance's block time went back.** Governance now closes the expiries that it has
+lived through, as a shard does for transfers (`clocks_that_go_back_do_not_revive_an_expired_command`). It had been listed as a limit,
+and no test tried it.

@@ -30,6 +30,11 @@ clocks that are wrong for longer can close a stretch of the future. At rush hour
 180 MB by the figures in [memory-of-transfers.md](memory-of-transfers.md). That is an estimate, not a measurement. The alert
 `ShardHasWrongTime` fires within about a minute, which leaves an operator the rest.
 
+**Why a step may be 20 s.** The limit was 5 s at first. But voters accept times that span 10 s, so a lying leader could move
+block time in leaps of 10 s, and stop the steady clock although every clock was right. With 20 s it would have to make no
+block for 10 s, and its followers depose it before that. The price: clocks that jump by up to 20 s are followed at once.
+That is well within the 60 s of grace, so it closes no live expiry.
+
 **Why a setback is more than 10 s.** If any step back were allowed, a lying leader could move block time to and fro within
 the voters' tolerance. Each step forward would count as time passed, for the steady clock and for governance's timers.
 

@@ -54,8 +54,14 @@ impl Execution<'_> {
         } else {
             horizon.clock.advance(parent, self.time);
         }
-        // This also closes the expiries of transfers that never ran, so that clocks which go back cannot revive them.
-        horizon.closed.extend_to(Time(horizon.elapsed_until(self.time).0.saturating_sub(1)) - GRACE);
+        // Clocks that go back must not revive a command or a transfer that expired unused.
+        let just_past = Time(horizon.elapsed_until(self.time).0.saturating_sub(1));
+        if self.state.machine.governance().is_some() {
+            // Closing the future by mistake stops no fare here, and operators can choose another expiry.
+            horizon.closed.close(just_past..=just_past, just_past);
+        } else {
+            horizon.closed.extend_to(just_past - GRACE);
+        }
     }
 
     /// After the last entry. Blocks are forgotten oldest first. A settlement that is still needed then, because it was

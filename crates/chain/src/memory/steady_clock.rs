@@ -7,8 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::Time;
 use std::time::Duration;
 
-/// A longer step from one block's time to the next, or any step back, is a jump. An idle shard's steps take a second.
-pub const MAX_STEP: Duration = Duration::from_secs(5);
+/// A longer step from one block's time to the next, or any step back, is a jump. Voters accept times that span 10 s (L6),
+/// so a leader can make each step that much longer than its pause between blocks. It must not stop this clock that way.
+pub const MAX_STEP: Duration = Duration::from_secs(20);
 /// Clocks that are wrong for less than this leave no trace. A longer one costs memory after every real outage.
 pub const PROBATION: Duration = Duration::from_secs(15 * 60);
 

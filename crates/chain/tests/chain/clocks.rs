@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use protocol::fixtures::START;
 use protocol::wire::Refusal;
 use protocol::*;
-use ridgeline_chain::{Chain, MAX_RENEWED, MAX_STEP, PROBATION, Rejected};
+use ridgeline_chain::{Chain, MAX_RENEWED, PROBATION, Rejected};
 use std::time::Duration;
 
 const MINUTE: i64 = 60;
@@ -53,7 +53,7 @@ impl Shard {
     fn run(&mut self, offset_s: i64, seconds: i64) -> i64 {
         let (end, mut unpaid_s) = (shifted(self.now, seconds), 0);
         while self.now < end {
-            let step = end.since(self.now).min(MAX_STEP);
+            let step = end.since(self.now).min(STEP);
             self.now += step;
             unpaid_s += if self.block(offset_s) { 0 } else { step.as_secs() as i64 };
         }
@@ -137,7 +137,37 @@ fn a_jump_does_not_share_the_probation_of_an_earlier_stall() {
     assert_eq!(shard.run(0, 25 * MINUTE), 0);
 }
 
-/// The limit that docs/guarantees.md states.
+/// Every clock is right. The leader dates a block as far ahead as voters allow, and repeats that time as long as they do.
+#[test]
+fn a_leader_that_moves_block_time_only_in_leaps_does_not_swell_the_memory() {
+    for seconds_between_blocks in [1, 5] {
+        let (mut a, mut most_remembered_s) = (open(A), 0);
+        for clock in (0..10 * 60).step_by(seconds_between_blocks).map(seconds) {
+            let parent = a.tip().time();
+            let time = if parent.is_timely(parent, clock) { parent } else { clock + CLOCK_TOLERANCE };
+            assert!(time.is_timely(parent, clock));
+            a.commit_at(time, []);
+            let blocks = a.tip().id().height.0 + 1 - a.first_remembered().0;
+            most_remembered_s = most_remembered_s.max(blocks * seconds_between_blocks as u64);
+        }
+        assert!(most_remembered_s <= 90, "it remembers {most_remembered_s} s");
+    }
+}
+
+/// A limit that docs/guarantees.md states.
+#[test]
+fn a_first_block_from_the_future_leaves_a_shard_open_to_a_second_jump_for_one_probation() {
+    for (quiet_s, unpaid_s) in [(5 * MINUTE, 1..=2 * MINUTE), (16 * MINUTE, 0..=0)] {
+        let mut shard = Shard { chain: open(A), now: START, executed: Vec::new(), nonces: 0.. };
+        shard.block(YEAR);
+        assert_eq!(shard.run(0, quiet_s), 0);
+        shard.block(YEAR);
+        assert!(unpaid_s.contains(&shard.run(0, 5 * MINUTE)), "after {quiet_s} s");
+        shard.assert_none_runs_again();
+    }
+}
+
+/// A limit that docs/guarantees.md states.
 #[test]
 fn clocks_that_are_ahead_for_longer_than_the_probation_close_only_the_time_that_they_showed() {
     let mut shard = Shard::new();
@@ -167,6 +197,35 @@ fn clocks_that_go_back_do_not_revive_a_transfer_that_never_ran() {
     assert_eq!(a.rejection_on(a.tip(), START, signed(&fare)), CLOSED);
 }
 
+fn command(governance: &Chain, expiry: Time) -> Entry {
+    let action = Action::MoveRun { run: Run::of(address((A, 0)).bucket()), to: B };
+    Entry::Command(Box::new(fixtures::endorse(governance.governance().unwrap().draft(action, expiry))))
+}
+
+#[test]
+fn clocks_that_go_back_do_not_revive_an_expired_command() {
+    let (mut governance, founded) = (open(ShardId::GOVERNANCE), seconds(86_400));
+    governance.commit_at(founded, []);
+    let expiry = shifted(founded, MINUTE);
+    governance.run_until(expiry + TICK);
+    let rejection = governance.rejection_on(governance.tip(), founded, command(&governance, expiry));
+    assert_eq!(rejection, governance::BadCommand::Expired.into());
+}
+
+#[test]
+fn clocks_that_were_ahead_make_no_fresh_command_expire() {
+    for ahead_s in [2 * MINUTE, YEAR] {
+        let mut governance = open(ShardId::GOVERNANCE);
+        governance.commit_at(START, []);
+        governance.commit_at(shifted(START, ahead_s), []);
+        governance.run_until(shifted(START, ahead_s + 10));
+        for expiry in [seconds(60), shifted(START, ahead_s + 5)] {
+            governance.commit_at(seconds(10), [command(&governance, expiry)]);
+        }
+        assert_eq!(governance.governance().unwrap().next_sequence(), 2);
+    }
+}
+
 #[test]
 fn a_block_attests_only_so_many_settlements_anew() {
     let mut shard = Shard::new();
@@ -176,7 +235,7 @@ fn a_block_attests_only_so_many_settlements_anew() {
         let transfers: Vec<_> = (0..MAX_RENEWED - 1).map(|_| shard.transfer(expiry)).collect();
         shard.chain.commit_unsigned(transfers);
     }
-    let sizes = (0..50).map(|step| shard.chain.commit_at(shard.now + MAX_STEP * step, []).len());
+    let sizes = (0..50).map(|step| shard.chain.commit_at(shard.now + STEP * step, []).len());
     let sizes: Vec<_> = sizes.filter(|&size| size > 0).collect();
     assert_eq!(sizes, [2, 2, 1].map(|blocks| blocks * (MAX_RENEWED - 1)));
 }

@@ -65,13 +65,16 @@ fn a_transfer_is_remembered_for_exactly_as_long_as_it_could_execute() {
 fn what_is_forgotten_does_not_depend_on_when_blocks_became_final() {
     let (mut prompt, mut late) = (open(A), open(A));
     let mut parent = late.tip().clone();
-    for (nonce, time) in (0..).zip((0..=470).step_by(5)) {
+    // One block is dated a day ahead. Its settlement is renewed, and the steady clock loses the two steps beside it.
+    let times = (0..=470).step_by(5).map(|time| if time == 100 { 86_400 } else { time });
+    for (nonce, time) in (0..).zip(times) {
         let fare = Transfer { expiry: seconds(time + nonce % 3 * 60), ..transfer((A, 0), (B, 0), 1, nonce) };
         prompt.commit_at(seconds(time), [signed(&fare)]);
         parent = late.insert(late.execute(&parent, block(prompt.tip()), &Zip215).unwrap());
     }
     late.make_final(&parent);
-    assert_eq!(late.first_remembered(), Height(60));
+    assert_eq!(late.first_remembered(), Height(57));
+    assert!(late.receipt(&Transfer { expiry: seconds(86_520), ..transfer((A, 0), (B, 0), 1, 20) }).is_some());
     assert_eq!(parts(&late), parts(&prompt));
 }
 

@@ -12,6 +12,8 @@ pub const OPENING: u64 = 1_000;
 /// Of each shard's wallets, the first this many are funded.
 pub const FUNDED: usize = 4;
 pub const TICK: Duration = Duration::from_micros(1);
+/// From block to block, where a test lets time pass. It is no jump (M3).
+pub const STEP: Duration = Duration::from_secs(5);
 
 const SHARDS: usize = 2;
 
@@ -153,7 +155,7 @@ pub trait Drive {
     /// Makes empty blocks up to that time, so close together that no step is a jump (M3).
     fn run_until(&mut self, time: Time) {
         while self.chain().tip().time() < time {
-            self.commit_at(time.min(self.chain().tip().time() + ridgeline_chain::MAX_STEP), []);
+            self.commit_at(time.min(self.chain().tip().time() + STEP), []);
         }
     }
 

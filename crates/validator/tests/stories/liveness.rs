@@ -4,7 +4,7 @@ use crate::stage::{HONEST, Shard, fare};
 use consensus::{Note, Reason};
 use protocol::Kind::Vote;
 use protocol::wire::{Agreement, PeerMessage};
-use protocol::{Entry, View, fixtures};
+use protocol::{DEFAULT_LIFETIME, Entry, Transfer, View, fixtures};
 use ridgeline_validator::Input;
 use std::time::Duration;
 
@@ -109,4 +109,28 @@ fn a_leader_whose_disk_is_nearly_full_steps_down_but_seven_do_not_take_turns_for
     (1..7).for_each(|seat| _ = shard.flood(seat, [Input::DiskLow(true)]));
     shard.wait(Duration::from_secs(5));
     assert_eq!(shard.status(2).leadership.view, View(7));
+}
+
+/// The clocks were ahead from the first block on, so the shard has closed expiries that are yet to come (M3).
+#[test]
+fn validators_say_that_they_refuse_transfers_for_as_long_as_a_fresh_expiry_is_closed() {
+    let mut shard = Shard::honest();
+    let refusing = |shard: &Shard| (0..7).filter(|&seat| shard.status(seat).refuses_transfers).count();
+    let is_paid = |shard: &mut Shard| {
+        let expiry = shard.status(0).final_time + DEFAULT_LIFETIME;
+        let transfer = Transfer { expiry, ..fare(0, 1).transfer };
+        let id = transfer.id();
+        shard.submit(&transfer.sign(&fixtures::wallet(0)), 0..7);
+        shard.wait(Duration::from_millis(200));
+        shard.validator(0).chain().recall(&id).is_some()
+    };
+    (0..4).for_each(|_| shard.wait(Duration::from_secs(20)));
+    assert_eq!(refusing(&shard), 0);
+
+    shard.clocks_set_back = Duration::from_secs(100);
+    shard.wait(Duration::from_secs(3));
+    assert_eq!((refusing(&shard), is_paid(&mut shard)), (7, false));
+
+    shard.wait_until("the closed expiries are past", |shard| refusing(shard) == 0);
+    assert!(is_paid(&mut shard));
 }
