@@ -467,6 +467,11 @@ the review's first bug by itself, where the fix is taken out: a restart just aft
 view. *Why the seeds had missed that:* no checker compared a restarted validator with what it had saved, so going back was
 a failure only if a fork followed. The invariant `restarts` now does, in every seed.
 
+**A power cut of governance got a healthy standby dismissed**, with short grace periods. Governance now counts silence afresh
+when its leader changes ([crash-points.md](crash-points.md#wrong-guesses)).
+`a_standby_is_not_dismissed_for_reports_that_were_lost_with_a_leader_of_governance`. *Missed because* the one test of an outage
+of governance made it an hour long, and the simulator did not count a dismissal as a failure.
+
 ### What the stricter simulator found
 
 ### What a second review found in the fixes

@@ -47,9 +47,10 @@ else while it waits for a sync. A story in `sim/tests/rescues.rs` lets it go on 
 - The first `restarts` missed the votes before an installed snapshot. It now also asks for the block of the last ballot.
 - The scenarios first gave a silent standby 1.5 s, as the seeds' brisk policy does. Under three of five other seeds, a power
   cut of all governance then got a healthy standby dismissed. One of its reports was acknowledged and lost with its block,
-  and the next went into a connection that had died with the power. The scenarios now give it the default 10 s. A dismissal
-  costs a standby and no money, but governance still counts an outage of its own against the standby if that outage is
-  shorter than `report_life_ms`.
+  and the next went into a connection that had died with the power. Our first answer was to give the standby 10 s in the
+  scenarios. That was wrong: it loosened a failing test, and left the cause. Governance could not see an outage of its own
+  that was shorter than `report_life_ms`. Now it watches afresh whenever its leader changes, which every such outage brings
+  about. The scenarios have 1.5 s again, and those seeds (`CRASH_SEED` 1, 2 and 4) pass.
 
 ## Cost
 

@@ -47,4 +47,5 @@ One heartbeat that claimed the largest height had its hearers fetch 22 runs a se
 
 Blocks that come by fetching do not count as progress, or a boaster could keep its hearer looking healthy. The price: when
 only one or two honest validators are ahead, the others wait 1.25 s before they ask. Before, they waited for the next
-heartbeat, which comes once a second. The first three options were argued, not built; the story plays both boasts.
+heartbeat, which comes once a second. A boaster that really delivers each block before agreement does is still asked for the
+next, which costs what the certificates that it may send anyway would. The first three options were argued, not built; the story plays both boasts.

@@ -3,7 +3,7 @@
 //! changes the state and cannot fail.
 
 use crate::executed::Trace;
-use crate::machine::Admitted;
+use crate::machine::{Admitted, Machine};
 use crate::memory::Minutes;
 use crate::state::State;
 use crate::streams::introduced;
@@ -255,6 +255,9 @@ impl<'a> Execution<'a> {
 
     /// Returns the header apart, for the caller to make or to check the block.
     pub fn finish(mut self, proposer: Seat, body: Hash) -> (Header, Executed) {
+        if let Machine::Governance(governance) = &mut self.state.machine {
+            Arc::make_mut(governance).set_leader(proposer);
+        }
         self.close();
         let (height, state) = (self.height(), &mut self.state);
         let (epoch, signers) = (state.committee.epoch, state.committee.signers());

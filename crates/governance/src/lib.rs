@@ -32,8 +32,8 @@ pub use shards::Role;
 use borsh::{BorshDeserialize, BorshSerialize};
 use health::Heard;
 use protocol::{
-    Change, Confirmation, Directory, Domain, Genesis, Hash, Operators, Order, Policy, PublicKey, ShardId, StreamEntry,
-    Time,
+    Change, Confirmation, Directory, Domain, Genesis, Hash, Operators, Order, Policy, PublicKey, Seat, ShardId,
+    StreamEntry, Time,
 };
 use settling::{Flush, Settling};
 use shards::Shard;
@@ -49,8 +49,11 @@ pub struct Governance {
     sites: BTreeMap<PublicKey, String>,
     /// Of the latest block.
     time: Time,
-    /// When governance itself last came back from a stall, or its time jumped. What it has not heard meanwhile is nobody's fault.
+    /// When governance itself last came back from a stall, changed its leader, or saw its time jump. What it has not heard
+    /// meanwhile is nobody's fault.
     resumed_at: Time,
+    /// Who proposed its last block.
+    leader: Seat,
     /// When the operators last ended a pause.
     unpaused_at: Time,
     next_sequence: u64,
@@ -89,6 +92,7 @@ impl Governance {
             sites: constitution.sites.iter().cloned().collect(),
             time: genesis.time,
             resumed_at: genesis.time,
+            leader: Seat::default(),
             unpaused_at: Time(0),
             next_sequence: 0,
             reports: BTreeMap::new(),
@@ -113,6 +117,14 @@ impl Governance {
         if time < last {
             // Their dates would hold every newer report back.
             self.reports.clear();
+        }
+    }
+
+    /// Names the block's proposer. A leader that fails or restarts is always replaced, however short the outage, and the
+    /// reports that it had acknowledged are lost with it.
+    pub fn set_leader(&mut self, leader: Seat) {
+        if std::mem::replace(&mut self.leader, leader) != leader {
+            self.resumed_at = self.time;
         }
     }
 

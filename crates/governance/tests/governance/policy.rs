@@ -105,6 +105,20 @@ fn a_standby_is_not_dismissed_for_the_time_that_governance_was_down() {
     assert!(matches!(bench.causes()[1..], [Cause::NeverCaughtUp { .. }]));
 }
 
+#[test]
+fn a_standby_is_not_dismissed_for_reports_that_were_lost_with_a_leader_of_governance() {
+    let mut bench = Bench::new(1, with_standbys);
+    bench.command(Action::Replace { validator: key(A, 0), standby: None });
+    let began = bench.state.time();
+    for second in 1..=18 {
+        assert_eq!(bench.state.seatings().len(), 1);
+        bench.state.begin_block(began + Duration::from_secs(second));
+        bench.state.set_leader(protocol::Seat::new(usize::from(second >= 8)));
+        bench.state.end_block();
+    }
+    assert!(matches!(bench.causes()[1..], [Cause::NeverCaughtUp { .. }]));
+}
+
 /// Each shard has a little load on every bucket, and the whole load of those busy buckets that it holds.
 fn settle_load(busy: &[(usize, u32)]) -> (Bench, Vec<u32>) {
     let load = |directory: &Directory, _, it: &mut Observations| {

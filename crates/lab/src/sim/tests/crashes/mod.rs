@@ -19,12 +19,11 @@ use sweep::Victim::{Alone, WithItsShard};
 const A: ShardId = ShardId(0);
 const B: ShardId = ShardId(1);
 
-/// Every fare adds writes to crash at, and they are all alike. So riders are few. Governance marks a stall sooner than
-/// by default, which shortens every run of a rescue. It gives a silent standby the default time.
+/// Every fare adds writes to crash at, and they are all alike. So riders are few. Governance's short grace periods
+/// shorten every run of a rescue.
 fn quiet(shards: usize, standbys: usize) -> Mix {
     let mut mix = Mix { between_taps: ms(250), ..governed(shards, standbys, ms(10_000)) };
-    let Policy { report_life_ms, stalled_after_ms, .. } = Government::brisk_policy();
-    mix.government.policy = Policy { paused: true, report_life_ms, stalled_after_ms, ..Policy::default() };
+    mix.government.policy = Policy { paused: true, ..Government::brisk_policy() };
     mix.validator.report_interval_ms = BRISK_REPORTS_MS;
     mix
 }
