@@ -60,7 +60,7 @@ def archive_after_retirement(facts):
 
 
 def stolen_retired_keys(facts):
-    """`verify --online` accepts a retired shard's true receipt, and none that was signed later with its keys."""
+    """`verify --online` accepts a true receipt by keys that no longer sit, and none that was signed with them later."""
     for row in facts.rows["verify-retired"]:
         if row["code"] not in ((5, 6) if row["forged"] else (0,)):
             yield f"line {row['line']}: `verify --online` of a {'forged' if row['forged'] else 'true'} receipt exits with {row['code']}"

@@ -113,8 +113,10 @@ def counts(facts):
             len(row["transfers"]) for row in facts.rows["retired-behind-archive"] if row["retired"]
         ),
         "history proofs": len(facts.rows["history-proof"]),
-        "good forgeries with retired keys": sum(
-            row["forged"] and row["offline"] == 0 for row in facts.rows["verify-retired"]
+        **Counter(
+            f"good forgeries with {row['keys']} keys"
+            for row in facts.rows["verify-retired"]
+            if row["forged"] and row["offline"] == 0
         ),
         "jumps of clocks": len(facts.rows["wrong-clocks"]),
         "final under wrong clocks": sum(row["misdated_final"] for row in facts.rows["wrong-clocks"]),

@@ -11,7 +11,7 @@ from clients import FINAL, SECOND, Client
 from faults import PATIENCE_S, Episode
 from formats import PAID, Decoder, decode, digest, encode_transfer
 from record import now
-from verifier import COMMIT, Verifier, anchored, signed_by_validators
+from verifier import COMMIT, Verifier, anchored, signed_by_validators, signers_of
 
 
 def two_largest(status):
@@ -94,7 +94,7 @@ async def retire_behind_the_archive(traffic, seed):
 
 
 async def prove_histories(run):
-    """Fetches the proof that each receipt of a retired shard needs; and shows `verify` a true one and two forgeries."""
+    """Fetches the proof that each receipt of a retired shard needs; and shows `verify` what old keys can forge."""
     if not (directory := await run.client().directory()):
         return
     receipts = [decode("receipt", base64.b64decode(text)) for text in run.traffic.receipts]
@@ -108,25 +108,41 @@ async def prove_histories(run):
         await run.each({anchored(receipt).height for receipt in its_own}, fetch)
         paid = [one for one in its_own if one.settlement.outcome == PAID and one.settlement.shard == notice.shard]
         if paid:
-            await show_forgeries(run.network, max(paid, key=lambda one: one.settlement.height).transfer, notice)
+            last = max(paid, key=lambda one: one.settlement.height)
+            await show_forgeries(run.network, last, "retired", notice.height + 1)
+    retired = {notice.shard for notice in directory.retired}
+    sitting = {one.shard: signers_of(one) for one in directory.committees if one.shard not in retired}
+    superseded = {
+        header.shard: receipt
+        for receipt in receipts
+        if (header := anchored(receipt)).shard == receipt.settlement.shard
+        and header.height == receipt.settlement.height
+        and header.signers != sitting.get(header.shard, header.signers)
+        and receipt.settlement.outcome == PAID
+    }
+    for receipt in superseded.values():
+        await show_forgeries(run.network, receipt, "superseded")
 
 
-async def show_forgeries(network, transfer, notice):
-    folder = network.out / f"retired-{notice.shard}"
+async def show_forgeries(network, receipt, keys, *other_heights):
+    """Shows `verify` the archive's receipt for this transfer, and forgeries at its height and the others."""
+    folder = network.out / f"{keys}-{receipt.settlement.shard}"
     folder.mkdir()
     shutil.copy(network.folder / "genesis.json", folder)
     true = folder / "true.json"
-    await network.command("lookup", transfer.id.hex(), "--receipt", true)
+    await network.command("lookup", receipt.transfer.id.hex(), "--receipt", true)
     files = [true]
     if true.exists():
         saved = json.loads(true.read_text())
-        for height in saved["summary"]["height"], notice.height + 1:
+        for height in saved["summary"]["height"], *other_heights:
             files.append(folder / f"forged-{height}.json")
             files[-1].write_text(json.dumps(forged(network, saved, height)))
     for file in files:
         # Whoever has only the genesis accepts the forgery, which shows that it is a good one.
         offline = (await network.command("verify", file, "--dir", folder))["code"]
-        await network.recorded("verify-retired", "verify", file, "--online", forged=file != true, offline=offline)
+        await network.recorded(
+            "verify-retired", "verify", file, "--online", keys=keys, forged=file != true, offline=offline
+        )
 
 
 def forged(network, saved, height):
@@ -136,7 +152,7 @@ def forged(network, saved, height):
     receipt, end_of_receipt = decoder.receipt(), decoder.at
     for introduction in decoder.list(decoder.introduction):
         verifier.admit(introduction)
-    old, true = receipt.certified.header, receipt.transfer
+    old, true = anchored(receipt), receipt.transfer
     transfer = encode_transfer(*true._replace(amount=true.amount + 1)[:7])
     settlement = digest(32, transfer) + receipt.settlement.raw[32:42] + struct.pack("<Q", height)
     settlement += receipt.settlement.raw[50:]
