@@ -35,7 +35,9 @@ def build(edits):
         (COPY / file).write_text(text.replace(old, new))
     quick = {"CARGO_PROFILE_RELEASE_LTO": "off", "CARGO_PROFILE_RELEASE_CODEGEN_UNITS": "16", "CARGO_PROFILE_RELEASE_DEBUG": "0"}
     command = ["cargo", "build", "--quiet", "--release", "--package", "ridgeline-lab", "--target-dir", "target"]
-    subprocess.run(command, cwd=COPY, env=os.environ | quick, check=True)
+    run = subprocess.run(command, cwd=COPY, env=os.environ | quick, capture_output=True, text=True)
+    if run.returncode:
+        sys.exit(run.stderr)
     return COPY / "target" / "release" / "ridgeline-lab"
 
 
