@@ -64,7 +64,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 
 | Testing | |
 |---|---|
-| [simulator.md](simulator.md) | how we know that the simulator can see a fault |
+| [simulator.md](simulator.md) | how we know that the simulator can see a fault; why it missed two critical bugs, and what finds them now |
 | [crash-points.md](crash-points.md) | a crash at every durable write, and the planted faults that it catches |
 | [checker.md](checker.md) | a checker that shares nothing with the ledger |
 | [load.md](load.md) | offering 60,000 fares a second from the machine that serves them |

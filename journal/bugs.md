@@ -474,6 +474,10 @@ of governance made it an hour long, and the simulator did not count a dismissal 
 
 ### What the stricter simulator found
 
+No new bug of the product, in its first 8,500 new seeds. With their fixes taken out, it finds the restart into an old view
+at seed 2085, and the dropped locked blocks at seed 980. [simulator.md](simulator.md#why-it-missed-two-critical-bugs) says why
+it had missed both.
+
 ### What a second review found in the fixes
 
 **One liar and one crash could halt a shard for good, after a snapshot.** The leader showed the certificate that ended an epoch to

@@ -58,3 +58,57 @@ On 2027-01-01, while the code was still changing: seeds 0..1500 and a further 22
 checks (S9) in, and none failed. Earlier builds had played some 35,000 more, which found the bugs in `bugs.md`. Among the
 1,500, recovery took 1.1 simulated seconds at the median, 5.6 at p99 and 18.7 at most; the limit is 60.
 That was before governance was played. The counts with it are in [docs/simulator.md](../docs/simulator.md#what-has-been-run).
+
+## Why it missed two critical bugs
+
+An independent review of `14deb05` forked a shard and halted one, although 40,000 seeds had just passed. Both attacks
+begin with a snapshot's install. The simulator missed them for three reasons.
+
+1. **It checked only outcomes.** A fork needs five commits, and a halt needs every holder of a block to drop it. One
+   validator that commits to a rival of a final block, or drops its locked block, broke no invariant. Now `own_log` and
+   `locks` object to the first wrong step.
+2. **Its liars followed scripts**, and no script kept an abandoned lock for a validator that restarts.
+3. **Its faults seldom met the moment.** The first bug needs a crash after a snapshot is saved, and before the next vote.
+
+With the fixes taken out (`model/rediscover.py`, commit `62c0f0b`), the ordinary seeds find the restart into an old view at
+**seed 2085**, and the dropped blocks at **seed 980**.
+
+The second bug was easy: the first run with `locks` found it at seed 339. The first took five rounds of work. We counted,
+with throwaway marks, how many seeds reached each of its two halves.
+
+| The simulator had | Seeds | A ruled-out lock reached someone | Someone restarted behind its snapshot's view | Failed |
+|---|---|---|---|---|
+| the random liar, and crashes at milestones | 1,000 | 14 | 42 | 0 (and 0 of 3,000) |
+| rushing liars, who mostly avoid moves that cost them the lead | 1,000 | 24 | 44 | 0 |
+| a straggler; liars who share their moods | 16,000* | 41 | 31 | 0 |
+| reports that keep a mood's secret; a validator cut off after an install | 6,000* | 45 | 93 | 0 |
+| fewer other faults around a straggler | 6,000* | 70 | 93 | 0 |
+| fewer rejoins; moods that favour what is ruled out | 6,000* | 50 | 118 | 2 |
+
+\* Only the seeds with random liars, a straggler and crashes after a saved snapshot were played: 2 to 8% of them.
+
+So the simulator was tuned with this bug in view. None of those changes names the attack, and each is a habit that any
+attacker might have. But a bug with another shape may need other habits, and the numbers above say how rare its steps can be.
+
+**How often, and by which check.** Of seeds 0..14000 we played the 1,100 or so of that kind. In four of them a validator took
+a lock against its final log, which `locks` reports. We switched that report off and let the four run on. None got as far
+as signing a `Commit` for the lock, so `own_log` did not fire, and no fork formed. That needs the validator to hear of no
+later view until it is active again. The whole attack is therefore still shown only by its scripted story.
+
+**Wrong guesses.**
+
+- We expected uniformly random messages to be enough. A liar that sends them loses the lead within a tenth of a second,
+  and a follower can do little. Most of the gain came from making its choices agree with each other for a while.
+- A test gives the shard three random liars and expects a fork. It showed that each liar was handing the honest members
+  the proof of its accomplice's equivocation. With that mended, 12 runs of 200 fork within half a second; before, none did.
+- The lull seemed to prove that a shard recovers. It accepted any answer, and excused a fare that was past its grace, so a
+  shard that refused everything passed. `service` asks for a fresh fare that is paid.
+
+**Closer to the node.** The simulator let a validator work while its disk synced, never encoded a message, saved every
+snapshot within 30 syncs, delivered messages to a process that had replaced the one they were sent to, and never ran with the
+default hold on locks. It told validators of crowding only from seed 100,000 on. All that is changed, and
+[docs/simulator.md](../docs/simulator.md#where-it-is-kinder-than-the-real-node) lists what remains. In one seed of four a
+validator still works during a sync, since the core's interface allows a shell to do that.
+
+**The cost.** In one quick build on a busy machine, a seed took 0.48 CPU-seconds before and 0.62 after. The second figure
+includes other changes of the same days, such as checking every signature. The profile is still flat.
