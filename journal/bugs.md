@@ -547,3 +547,14 @@ liar chose its blocks' times. Nothing checked the size of the memory under a lia
 **An expired command could be obeyed after governance's block time went back.** Governance now closes the expiries that it has
 lived through, as a shard does for transfers (`clocks_that_go_back_do_not_revive_an_expired_command`). It had been listed as a limit,
 and no test tried it.
+
+**Restarts of governance's leader kept a hung standby for ever.** A new leader restarted the time that a standby has to catch
+up, and the time after which a stalled shard is drained. With one restart every 100 s, a standby that reported but never
+caught up was still awaited after ten minutes, and no other seat of its shard could be replaced. A new leader now excuses
+only silence. `a_new_leader_of_governance_excuses_a_standbys_silence_but_gives_it_no_more_time_to_catch_up`. *Missed because*
+the one test of a change of leader had a standby that was silent, and it named the leader by hand, without a real block.
+
+**Clocks that race ahead get no probation**, though the guarantees said that a quarter of an hour is needed. Thirty blocks,
+each 20 s after the last, stop fares for 8 to 10 minutes once the clocks are right again. The log alone cannot tell such steps
+from time that has passed, so this is now a stated limit. `clocks_that_race_ahead_in_short_steps_get_no_probation`. *Missed
+because* the tests' wrong clocks jumped, and then ran at the right speed.

@@ -49,8 +49,8 @@ else while it waits for a sync. A story in `sim/tests/rescues.rs` lets it go on 
   cut of all governance then got a healthy standby dismissed. One of its reports was acknowledged and lost with its block,
   and the next went into a connection that had died with the power. Our first answer was to give the standby 10 s in the
   scenarios. That was wrong: it loosened a failing test, and left the cause. Governance could not see an outage of its own
-  that was shorter than `report_life_ms`. Now it watches afresh whenever its leader changes, which every such outage brings
-  about. The scenarios have 1.5 s again, and those seeds (`CRASH_SEED` 1, 2 and 4) pass.
+  that was shorter than `report_life_ms`. Now it counts a standby's silence afresh whenever its leader changes, which every
+  restart of the leader brings about. The scenarios have 1.5 s again, and those seeds (`CRASH_SEED` 1, 2 and 4) pass.
 
 ## Cost
 

@@ -49,11 +49,11 @@ pub struct Governance {
     sites: BTreeMap<PublicKey, String>,
     /// Of the latest block.
     time: Time,
-    /// When governance itself last came back from a stall, changed its leader, or saw its time jump. What it has not heard
-    /// meanwhile is nobody's fault.
+    /// When governance itself last came back from a stall, or its time jumped. What it has not heard meanwhile is nobody's fault.
     resumed_at: Time,
-    /// Who proposed its last block.
+    /// Who proposed its last block, and the time of the block with which that seat took over.
     leader: Seat,
+    leader_since: Time,
     /// When the operators last ended a pause.
     unpaused_at: Time,
     next_sequence: u64,
@@ -93,6 +93,7 @@ impl Governance {
             time: genesis.time,
             resumed_at: genesis.time,
             leader: Seat::default(),
+            leader_since: genesis.time,
             unpaused_at: Time(0),
             next_sequence: 0,
             reports: BTreeMap::new(),
@@ -124,7 +125,7 @@ impl Governance {
     /// reports that it had acknowledged are lost with it.
     pub fn set_leader(&mut self, leader: Seat) {
         if std::mem::replace(&mut self.leader, leader) != leader {
-            self.resumed_at = self.time;
+            self.leader_since = self.time;
         }
     }
 

@@ -44,8 +44,9 @@ fn mark_stalled(state: &Governance, shard: ShardId) -> Ruling {
 fn give_up_on_a_standby(state: &Governance, shard: ShardId) -> Ruling {
     let seating = state.seatings.iter().find(|seating| seating.shard == shard && !seating.ordered)?;
     let (standby, policy) = (state.directory.standby(&seating.incoming.key)?.key, &state.policy);
-    let is_dead =
-        [state.last_heard(&standby), seating.since].iter().all(|&it| state.has_watched(policy.dead_after_ms, it));
+    // Reports may have been lost with the last leader. That excuses silence, but is no reason to be slow in catching up.
+    let silent_since = [state.last_heard(&standby), seating.since, state.leader_since];
+    let is_dead = silent_since.iter().all(|&it| state.has_watched(policy.dead_after_ms, it));
     (is_dead && state.report(&standby).is_none() || state.has_watched(policy.catch_up_limit_ms, seating.since))
         .then(|| (Cause::NeverCaughtUp { standby }, vec![Act::Dismiss(standby)]))
 }

@@ -4,7 +4,7 @@ use crate::world::*;
 use client::ReadToken;
 use protocol::{Action, Committees, Invalid, Receipt, ShardId, Verified, Zip215, fixtures};
 use ridgeline_archive::fixtures::Postgres;
-use ridgeline_archive::{Absence, ArchivedTransfer, Cursor, Error, IfMissing, Origin, Scribe};
+use ridgeline_archive::{Absence, ArchivedTransfer, Cursor, Error, IfMissing, Movement, Origin, Scribe};
 
 const RETIRING: ShardId = SHARDS[0];
 const OTHERS: [ShardId; 2] = [SHARDS[1], SHARDS[2]];
@@ -204,4 +204,46 @@ fn a_token_that_has_forgotten_a_retired_shard_still_awaits_its_debits() {
     assert!(matches!(count_invoices(&books, shop, &token), Err(Error::Behind { shard: RETIRING, .. })));
     books.catch_up(&world, SHARDS);
     assert_eq!(count_invoices(&books, shop, &token), Ok(1));
+}
+
+/// Streams and the archive's shards each lag at random, so credits are sent on while the shard retires.
+#[test]
+fn a_token_that_has_forgotten_a_retired_shard_is_never_shown_less_than_it_has_seen() {
+    let mut answered = 0;
+    for seed in 0..3 {
+        let (mut rng, mut world) = (fastrand::Rng::with_seed(seed), World::new());
+        let mut books = Books::in_sqlite(&world);
+        world.deliver();
+        assert!(world.order(Action::Retire { shard: RETIRING }));
+        let mut seen = Vec::new();
+        while !world.directory().is_retired(RETIRING) {
+            let (payer, payee) = (rng.u64(..WALLETS), rng.u64(..WALLETS));
+            if payer != payee && world.holder(payer).is_some() && seen.len() < 200 {
+                seen.push((world.pay(payer, payee, 1, ""), [payer, payee]));
+            }
+            let open: [[bool; 4]; 4] = std::array::from_fn(|_| std::array::from_fn(|_| rng.u8(..3) == 0));
+            world.deliver_only(|from, to| open[from.slot()][to.slot()]);
+        }
+        let directory = world.directory().clone();
+        world.deliver();
+
+        let mut check = |books: &Books, receipt: &Verified<Receipt>, wallet| {
+            let mut token = token_of(receipt);
+            token.forget_retired(&directory);
+            let Ok(history) = books.history(wallet, &token) else { return };
+            let is_listed = |it: &Movement| it.transfer().is_some_and(|it| it.settlement == receipt.settlement);
+            assert!(history.iter().any(is_listed), "seed {seed}: wallet {wallet} lacks {:?}", receipt.settlement);
+            answered += 1;
+        };
+        while books.scribes.iter().any(|scribe| world.run_for(scribe, 1).is_some()) {
+            let shard = SHARDS[rng.usize(..SHARDS.len())];
+            let Some(run) = world.run_for(books.scribe(shard), rng.usize(1..20)) else { continue };
+            take(books.scribe(shard), run).unwrap();
+            books.scribe(shard).write().unwrap();
+            for (receipt, wallets) in &seen {
+                wallets.iter().for_each(|&wallet| check(&books, receipt, wallet));
+            }
+        }
+    }
+    assert!(answered > 0);
 }

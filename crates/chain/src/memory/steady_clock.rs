@@ -10,7 +10,7 @@ use std::time::Duration;
 /// A longer step from one block's time to the next, or any step back, is a jump. Voters accept times that span 10 s (L6),
 /// so a leader can make each step that much longer than its pause between blocks. It must not stop this clock that way.
 pub const MAX_STEP: Duration = Duration::from_secs(20);
-/// Clocks that are wrong for less than this leave no trace. A longer one costs memory after every real outage.
+/// A jump that is undone sooner than this leaves no trace. A longer one costs memory after every real outage.
 pub const PROBATION: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

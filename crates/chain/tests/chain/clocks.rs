@@ -169,6 +169,18 @@ fn a_first_block_from_the_future_leaves_a_shard_open_to_a_second_jump_for_one_pr
 
 /// A limit that docs/guarantees.md states.
 #[test]
+fn clocks_that_race_ahead_in_short_steps_get_no_probation() {
+    for (step_s, unpaid_s) in [(20, 8 * MINUTE..=10 * MINUTE), (21, 0..=0)] {
+        let mut shard = Shard::new();
+        (1..=30).for_each(|steps| _ = shard.block(steps * step_s));
+        let unpaid = shard.run(0, 20 * MINUTE);
+        assert!(unpaid_s.contains(&unpaid), "steps of {step_s} s stop fares for {unpaid} s");
+        shard.assert_none_runs_again();
+    }
+}
+
+/// A limit that docs/guarantees.md states.
+#[test]
 fn clocks_that_are_ahead_for_longer_than_the_probation_close_only_the_time_that_they_showed() {
     let mut shard = Shard::new();
     shard.run(YEAR, 30 * MINUTE);
