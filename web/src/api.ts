@@ -3,11 +3,13 @@
 import { useEffect, useState } from "preact/hooks";
 
 export type Pace = "fast" | "slow" | "stalled";
+export type Fault = "wrong-time" | "refusing";
 export type SeatState = "leader" | "following" | "catching-up" | "halted" | "down";
 
 export interface Shard {
   shard: string;
   pace: Pace;
+  fault: Fault | null;
   fast_share: number | null;
   buckets: number;
   height: string;

@@ -71,6 +71,10 @@ function summary(shards: Shard[]): [tone: string, headline: string] {
     some.length === 1 ? `${titleOf(some[0]?.shard ?? "")} ${one}` : `${some.length} shards ${many}`;
   const stalled = shards.filter((shard) => shard.pace === "stalled");
   if (stalled.length > 0) return ["stalled", named(stalled, "has stalled", "have stalled")];
+  const misdated = shards.filter((shard) => shard.fault === "wrong-time");
+  if (misdated.length > 0) return ["stalled", `${named(misdated, "has", "have")} the wrong time`];
+  const refusing = shards.filter((shard) => shard.fault === "refusing");
+  if (refusing.length > 0) return ["stalled", `${named(refusing, "refuses", "refuse")} transfers`];
   const short = shards.filter((shard) => !shard.seats.every(isServing));
   if (short.length > 0) return ["slow", `${named(short, "is", "are")} short of validators, and still finalizing`];
   return ["fast", "All shards are well"];

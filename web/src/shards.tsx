@@ -1,7 +1,7 @@
 // Every shard and seat at a glance. What is well stays quiet, and each state has a shape as well as a colour.
 
 import { useState } from "preact/hooks";
-import type { Pace, SeatState, Shard } from "./api.js";
+import type { Fault, Pace, SeatState, Shard } from "./api.js";
 import { counted, grouped, shortened, titleOf } from "./words.js";
 
 const STATES: Record<SeatState, string> = {
@@ -18,6 +18,11 @@ const PACES: Record<Pace, string> = {
   stalled: "No block has been final for three seconds",
 };
 
+const FAULTS: Record<Fault, [word: string, meaning: string]> = {
+  "wrong-time": ["wrong time", "Its blocks are dated more than ten seconds from the gateway's clock"],
+  refusing: ["refusing", "Five of its validators would turn a fresh transfer away"],
+};
+
 /** With no more than these there is room to show one in full, even if none was chosen. */
 const FEW_SHARDS = 21;
 
@@ -25,7 +30,7 @@ export const isServing = ({ state }: { state: SeatState }) => state === "leader"
 
 export function Shards({ shards }: { shards: Shard[] }) {
   const [chosen, choose] = useState<string | null>(null);
-  const obvious = shards.find((it) => !it.seats.every(isServing)) ?? shards[1];
+  const obvious = shards.find((it) => it.fault || !it.seats.every(isServing)) ?? shards[1];
   const shown = shards.find((it) => it.shard === chosen) ?? (shards.length <= FEW_SHARDS ? obvious : undefined);
   return (
     <section class="panel" aria-label="Shards">
@@ -55,14 +60,16 @@ export function Shards({ shards }: { shards: Shard[] }) {
 }
 
 function Tile({ shard, isChosen, toggle }: { shard: Shard; isChosen: boolean; toggle(): void }) {
-  const rate = shard.shard === "gov" || shard.pace === "stalled" ? null : shard.transfers_per_s;
+  const tone = shard.fault ? "stalled" : shard.pace;
+  const [word, meaning] = shard.fault ? FAULTS[shard.fault] : [shard.pace, PACES[shard.pace]];
+  const rate = shard.shard === "gov" || tone === "stalled" ? null : shard.transfers_per_s;
   // On a busy machine a whole shard may be on the slow path with nothing wrong. Only a missing seat calls for a look.
-  const trouble = shard.pace === "stalled" ? "stalled" : shard.seats.every(isServing) ? "" : "short";
+  const trouble = tone === "stalled" ? "stalled" : shard.seats.every(isServing) ? "" : "short";
   return (
     <button type="button" class={`shard ${trouble}`} data-shard={shard.shard} aria-pressed={isChosen} onClick={toggle}>
       <b title={titleOf(shard.shard)}>{shard.shard}</b>
-      <span class={`pace ${shard.pace}`} title={PACES[shard.pace]}>
-        {shard.pace}
+      <span class={`pace ${tone}`} title={meaning}>
+        {word}
       </span>
       <span class="rate">{rate !== null && `${grouped(rate)}/s`}</span>
       <span class="seats">

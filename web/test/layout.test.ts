@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import type { Audit, Overview, SeatState, Shard } from "../src/api.js";
 import { CONSOLE, NEEDS_CHROMIUM, Window } from "./browser.js";
 
@@ -20,7 +20,8 @@ function shard(name: string): Shard {
     return { state: states[seat] ?? "following", key: `${seat}`.repeat(64), endpoint, height: "123456789" };
   });
   const figures = { fast_share: 0.9, buckets: 341, height: "123456789", epoch: "3", view: "1", transfers_per_s: 1250 };
-  return { shard: name, pace, role: "serving", verdict: "well", seats, ...figures };
+  const fault = name === "3" ? "wrong-time" : null;
+  return { shard: name, pace, fault, role: "serving", verdict: "well", seats, ...figures };
 }
 
 const OVERVIEW: Overview = {
@@ -56,17 +57,34 @@ const AUDIT: Audit = {
   },
 };
 
-test("49 shards fit a laptop's screen, and a phone's width", NEEDS_CHROMIUM, async (context) => {
+async function show(overview: Overview, context: TestContext): Promise<Window> {
   const window = await Window.open();
   context.after(() => window.close());
-  const { page } = window;
-  await page.route("**/*", (route) => {
+  await window.page.route("**/*", (route) => {
     const { pathname } = new URL(route.request().url());
-    const json = { "/v1/overview": OVERVIEW, "/v1/audit": AUDIT }[pathname];
+    const json = { "/v1/overview": overview, "/v1/audit": AUDIT }[pathname];
     if (pathname.startsWith("/v1/")) return json ? route.fulfill({ json }) : route.abort();
     return route.fulfill({ path: join(CONSOLE, pathname === "/" ? "index.html" : pathname) });
   });
-  await page.goto("http://console.invalid/");
+  await window.page.goto("http://console.invalid/");
+  return window;
+}
+
+for (const [fault, headline, word] of [
+  ["wrong-time", "Shard 7 has the wrong time", "wrong time"],
+  ["refusing", "Shard 7 refuses transfers", "refusing"],
+] as const) {
+  test(`a shard that finalizes blocks is not shown as well if it is ${fault}`, NEEDS_CHROMIUM, async (context) => {
+    const shards = [shard("gov"), shard("0"), { ...shard("7"), fault }];
+    const { page } = await show({ ...OVERVIEW, shards }, context);
+    await page.getByRole("heading", { name: headline }).waitFor();
+    await page.locator('.shard.stalled[data-shard="7"]').getByText(word).waitFor();
+  });
+}
+
+test("49 shards fit a laptop's screen, and a phone's width", NEEDS_CHROMIUM, async (context) => {
+  const window = await show(OVERVIEW, context);
+  const { page } = window;
   await page.getByRole("heading", { name: "Shard 40 has stalled" }).waitFor();
   await page.getByRole("heading", { name: "The books do not balance" }).waitFor();
   await page.getByText("18,446,744,073,709,551,615").waitFor();

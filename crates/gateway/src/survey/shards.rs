@@ -1,8 +1,9 @@
 //! What seven validators' own words amount to. Two of them may lie, so a figure is one that three of them reach.
 
 use crate::json::{self, Number};
+use archive::calendar;
 use protocol::wire::{Leadership, Standing, Status};
-use protocol::{BACKING, Committee, Directory, Height, Seat};
+use protocol::{BACKING, Committee, Directory, Height, QUORUM, Seat, Time};
 use serde::Serialize;
 use std::time::{Duration, Instant};
 use utoipa::ToSchema;
@@ -10,12 +11,15 @@ use utoipa::ToSchema;
 /// An idle shard makes a block a second.
 const STALLED_AFTER: Duration = Duration::from_secs(3);
 const BEHIND_AFTER: Duration = Duration::from_secs(3);
+/// Q4: clients refuse a header that is dated further than this from their clocks.
+const MAX_OFFSET: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, ToSchema)]
 #[schema(as = ShardOverview)]
 pub(super) struct Shard {
     shard: json::Shard,
     pace: Pace,
+    fault: Option<Fault>,
     /// Of the certificates that its leader made in the last few seconds.
     fast_share: Option<f64>,
     /// Of 16,384.
@@ -39,6 +43,15 @@ enum Pace {
     Fast,
     Slow,
     Stalled,
+}
+
+/// Why a shard takes no fares, although it may finalize blocks. `wrong-time`: they are dated more than ten seconds from
+/// this gateway's clock. `refusing`: five of its validators would turn a fresh transfer away.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+enum Fault {
+    WrongTime,
+    Refusing,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -120,6 +133,17 @@ impl Track {
         }
     }
 
+    fn fault(&self, clock: Time) -> Option<Fault> {
+        let time = self.believed(|status| status.final_time)?;
+        let refusing = self.statuses.iter().flatten().filter(|status| status.refuses_transfers).count();
+        match time.distance(clock) > MAX_OFFSET {
+            // A stalled shard's last block grows old by itself.
+            _ if self.is_stalled && time <= clock => None,
+            true => Some(Fault::WrongTime),
+            false => (refusing >= QUORUM).then_some(Fault::Refusing),
+        }
+    }
+
     fn state(&self, seat: Seat) -> SeatState {
         let Some(status) = &self.statuses[seat.index()] else { return SeatState::Down };
         let lag = self.believed(|status| status.final_time).unwrap_or_default().since(status.final_time);
@@ -143,6 +167,7 @@ impl Track {
         Shard {
             shard: json::Shard(shard),
             pace: self.pace(),
+            fault: self.fault(calendar::now()),
             fast_share: self.fast_share(),
             buckets: directory.placement.count_of(shard),
             height: self.height.0.into(),
@@ -160,7 +185,7 @@ impl Track {
 mod tests {
     use super::SeatState::*;
     use super::*;
-    use protocol::{Epoch, ShardId, Time, View};
+    use protocol::{Epoch, ShardId, View};
 
     /// Ten blocks a second, `fast` of them in one round.
     fn round(second: u64, fast: u64) -> Vec<Option<Status>> {
@@ -204,6 +229,25 @@ mod tests {
             statuses
         });
         assert_eq!(seats, [Down, Leader, CatchingUp, CatchingUp, Halted, Following, Following]);
+    }
+
+    #[test]
+    fn a_wrong_time_and_refusals_are_shown_but_not_on_the_word_of_two_liars() {
+        let (start, clock) = (Instant::now(), Time(0) + Duration::from_secs(100));
+        let fault = |seats: usize, quiet_s: u64, amend: fn(&mut Status)| {
+            let (mut track, mut statuses) = (Track::new(start), round(100, 9));
+            statuses.iter_mut().flatten().take(seats).for_each(amend);
+            track.update(statuses.clone(), start);
+            track.update(statuses, start + Duration::from_secs(quiet_s));
+            track.fault(clock)
+        };
+        let ahead: fn(&mut Status) = |it| it.final_time += Duration::from_secs(11);
+        let behind: fn(&mut Status) = |it| it.final_time = Time(0);
+        let refusing: fn(&mut Status) = |it| it.refuses_transfers = true;
+        for (amend, shown) in [(ahead, Fault::WrongTime), (behind, Fault::WrongTime), (refusing, Fault::Refusing)] {
+            assert_eq!([2, 5].map(|seats| fault(seats, 1, amend)), [None, Some(shown)]);
+        }
+        assert_eq!([ahead, behind].map(|amend| fault(7, 60, amend)), [Some(Fault::WrongTime), None]);
     }
 
     #[test]
