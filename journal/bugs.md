@@ -558,3 +558,21 @@ the one test of a change of leader had a standby that was silent, and it named t
 each 20 s after the last, stop fares for 8 to 10 minutes once the clocks are right again. The log alone cannot tell such steps
 from time that has passed, so this is now a stated limit. `clocks_that_race_ahead_in_short_steps_get_no_probation`. *Missed
 because* the tests' wrong clocks jumped, and then ran at the right speed.
+
+**The archive could call a transfer "never executed" that had run in a gap.** It looked only at gaps whose dates were near the
+expiry, but lost blocks may have had any time. A gap now records the expiries that were closed at its start, and those that were
+closed or remembered at its end. By M3 every lost transfer's expiry is in the second set and not in the first, whatever the
+clocks did. A retired shard leaves no last state, so its gap covers every expiry that was open (`a_transfer_that_ran_in_a_gap_under…`,
+`a_transfer_that_ran_under_wrong_clocks…`). *Missed because* the tests of gaps had right clocks, and those of clocks had no gaps.
+
+**A first block from the future kept the steady clock there for 15 minutes.** The archive misdated movements, and a second jump
+cost 90 s of fares. While that block is remembered, an earlier one now starts the clock again
+(`first_blocks_from_the_future_do_not_leave…`). A block from before the genesis does not, since it is surely wrong. It had been
+listed as a limit, and a test pinned it.
+
+**One block dated in the past let liars have an honest validator evicted.** Governance dropped its reports at a setback, and
+then heard old ones again, from a time when that validator had been down. A report now expires as a command does
+(`clocks_that_go_back_do_not_revive_the_reports…`). *Missed because* no liar in the tests kept old reports.
+
+**The console called a shard well that had the wrong time or refused transfers.** It judged by heights alone. It now shows both
+(`a_wrong_time_and_refusals_are_shown…`, `layout.test.ts`). *Missed because* only `status` was tested under wrong clocks.

@@ -44,7 +44,7 @@ the voters' tolerance. Each step forward would count as time passed, for the ste
 |---|---|---|
 | A moved bucket's title | waited for the sender's time: a year | carries the closed ranges, and waits for nothing |
 | A seat's next rejoin; governance's timers | waited for a date in the future | such a date counts as long ago |
-| Health reports | one from the future kept all later ones out | they are dropped at a setback |
+| Health reports | one from the future kept all later ones out | they are dropped at a setback, and expire as commands do |
 | A header's age (Q4), the audit, a standby's "caught up" | a header from the future stayed fresh | it is refused |
 | The archive's feed and statements | were ordered by time, so a cursor from the future skipped a year | ordered by position in the ledger |
 | The archive's "never executed" and "the day is over" | believed any block's time | need the steady clock, or the archive's own |

@@ -3,10 +3,11 @@
 use crate::sql::{Connection, Row};
 use crate::{Error, calendar};
 use client::ReadToken;
-use protocol::{CLOCK_TOLERANCE, Epoch, Genesis, Height, ShardId, StreamCounts, Time, codec};
+use protocol::{CLOCK_TOLERANCE, ClosedExpiries, Epoch, Genesis, Height, ShardId, StreamCounts, Time, codec};
 use std::ops::Range;
 
-pub(crate) const COLUMNS: &str = "shard, height, time, steady_time, epoch, directory_version, counts, flushed, retired";
+pub(crate) const COLUMNS: &str =
+    "shard, height, time, steady_time, epoch, directory_version, counts, flushed, closed, retired";
 
 /// The last block of a shard that is written. All before it are written too, or are in a recorded gap.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,12 +26,24 @@ pub struct Progress {
     pub(crate) counts: Vec<StreamCounts>,
     /// Q5: by slot, the heights that its directory lists.
     flushed: Vec<Height>,
+    pub(crate) closed: ClosedExpiries,
 }
 
 impl Progress {
     fn none(shard: ShardId) -> Self {
-        let (height, time, epoch, directory_version, counts, flushed) = Default::default();
-        Self { shard, height, time, steady_time: time, retired: false, epoch, directory_version, counts, flushed }
+        let (height, time, epoch, directory_version, counts, flushed, closed) = Default::default();
+        Self {
+            shard,
+            height,
+            time,
+            steady_time: time,
+            retired: false,
+            epoch,
+            directory_version,
+            counts,
+            flushed,
+            closed,
+        }
     }
 
     pub(crate) fn from_row(mut row: Row) -> Result<Self, Error> {
@@ -45,6 +58,7 @@ impl Progress {
             directory_version: row.number()?,
             counts: codec::decode(&row.bytes()?)?,
             flushed: codec::decode(&row.bytes()?)?,
+            closed: codec::decode(&row.bytes()?)?,
             retired: row.number()? != 0,
         })
     }
@@ -59,10 +73,31 @@ impl Progress {
     }
 }
 
+/// Lost blocks of a shard, as the table `gaps` describes them.
+struct Gap {
+    shard: ShardId,
+    from: Time,
+    until: Time,
+    closed_before: ClosedExpiries,
+    used_after: ClosedExpiries,
+}
+
+impl Gap {
+    fn from_row(mut row: Row) -> Result<Self, Error> {
+        Ok(Self {
+            shard: row.shard()?,
+            from: Time(row.number()?),
+            until: Time(row.number()?),
+            closed_before: codec::decode(&row.bytes()?)?,
+            used_after: codec::decode(&row.bytes()?)?,
+        })
+    }
+}
+
 /// Of all ledger shards. Rows are only ever added, so a query made after loading this finds all that it accounts for.
 pub(crate) struct Coverage {
     pub shards: Vec<Progress>,
-    gaps: Vec<(ShardId, Range<Time>)>,
+    gaps: Vec<Gap>,
 }
 
 impl Coverage {
@@ -75,9 +110,8 @@ impl Coverage {
         for progress in written {
             shards.get_mut(usize::from(progress.shard.0)).into_iter().for_each(|place| place.clone_from(&progress));
         }
-        let gap = |mut row: Row| Ok((row.shard()?, Time(row.number()?)..Time(row.number()?)));
-        let gaps = sql.query("SELECT shard, from_time, until_time FROM gaps", &[])?;
-        Ok(Self { shards, gaps: gaps.into_iter().map(gap).collect::<Result<_, Error>>()? })
+        let gaps = sql.query("SELECT shard, from_time, until_time, closed_before, used_after FROM gaps", &[])?;
+        Ok(Self { shards, gaps: gaps.into_iter().map(Gap::from_row).collect::<Result<_, Error>>()? })
     }
 
     pub fn of(&self, shard: ShardId) -> Progress {
@@ -120,8 +154,18 @@ impl Coverage {
 
     /// None of the shards that `matter` has a gap within `span`.
     pub fn require_whole(&self, span: Range<Time>, matter: impl Fn(ShardId) -> bool) -> Result<(), Error> {
-        match self.gaps.iter().find(|(shard, gap)| matter(*shard) && gap.start < span.end && span.start <= gap.end) {
-            Some((shard, gap)) => Err(Error::Gap { shard: *shard, from: gap.start, until: gap.end }),
+        self.require_no_gap(|gap| matter(gap.shard) && gap.from < span.end && span.start <= gap.until)
+    }
+
+    /// M3: no lost block has executed a transfer with this expiry. A gap's dates cannot show that, since the blocks within
+    /// it may have had any time (L6).
+    pub fn require_none_lost(&self, expiry: Time) -> Result<(), Error> {
+        self.require_no_gap(|gap| gap.used_after.contains(expiry) && !gap.closed_before.contains(expiry))
+    }
+
+    fn require_no_gap(&self, matters: impl Fn(&Gap) -> bool) -> Result<(), Error> {
+        match self.gaps.iter().find(|gap| matters(gap)) {
+            Some(&Gap { shard, from, until, .. }) => Err(Error::Gap { shard, from, until }),
             None => Ok(()),
         }
     }
@@ -135,6 +179,6 @@ impl Coverage {
 
     /// The end of the last gap among the shards that `matter`.
     pub fn whole_since(&self, matter: impl Fn(ShardId) -> bool) -> Option<Time> {
-        self.gaps.iter().filter(|(shard, _)| matter(*shard)).map(|(_, gap)| gap.end).max()
+        self.gaps.iter().filter(|gap| matter(gap.shard)).map(|gap| gap.until).max()
     }
 }

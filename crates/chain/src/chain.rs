@@ -293,6 +293,15 @@ impl Chain {
         &self.tip.state.horizon.closed
     }
 
+    /// M3: the expiry of every transfer that this shard has ever executed is among these. It reads all the memory.
+    pub fn used_expiries(&self) -> ClosedExpiries {
+        let mut used = self.closed_expiries().clone();
+        for settlement in self.memory.newest_first().flat_map(|minutes| minutes.settlements()) {
+            used.close(settlement.expiry..=settlement.expiry, self.tip.time);
+        }
+        used
+    }
+
     /// M3: looks among final blocks only.
     pub fn recall(&self, id: &TransferId) -> Option<Recalled> {
         self.memory.recall(id)

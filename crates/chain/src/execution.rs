@@ -206,7 +206,9 @@ impl<'a> Execution<'a> {
                 }
                 Ok(Checked::Command(signed))
             }
-            Checked::Health(health) if self.governance()?.would_hear(health, self.time) => Ok(Checked::Health(health)),
+            Checked::Health(health) if self.governance()?.would_hear(health, self.time, &self.state.horizon.closed) => {
+                Ok(Checked::Health(health))
+            }
             Checked::Health(_) => Err(Rejected::Stale),
             Checked::Committee(next) if self.reintroduced.contains(&next.shard()) => Err(Rejected::Gap),
             Checked::Committee(next) => Ok(Checked::Committee(next)),

@@ -3,7 +3,7 @@
 
 use crate::{Governance, Witnesses};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{BACKING, Bucket, Caught, Health, Observations, PublicKey, SEATS, ShardId, Time};
+use protocol::{BACKING, Bucket, Caught, ClosedExpiries, Health, Observations, PublicKey, SEATS, ShardId, Time};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::fmt;
@@ -62,9 +62,11 @@ pub(crate) fn believed(witnesses: &Witnesses) -> u32 {
 
 impl Governance {
     /// Whether a block of that time may hold the report, if it is signed.
-    pub fn would_hear(&self, health: &Health, time: Time) -> bool {
+    ///
+    /// A report expires as a command does (M3). Otherwise liars could send old ones again when block time goes back.
+    pub fn would_hear(&self, health: &Health, time: Time, closed: &ClosedExpiries) -> bool {
         let key = &health.validator;
-        let timely = time.distance(health.time) <= CLOCK_TOLERANCE;
+        let timely = time.distance(health.time) <= CLOCK_TOLERANCE && !closed.contains(health.time + CLOCK_TOLERANCE);
         timely
             && match self.reports.get(key) {
                 Some(last) => {

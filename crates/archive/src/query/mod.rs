@@ -121,7 +121,8 @@ mod tests {
         let writer = Database::for_writing(location.clone(), genesis.network).unwrap();
         let archive = Archive::new(location, Arc::new(genesis));
 
-        let gap = values![ShardId(0), Time(1), Time(2)];
+        let none = protocol::codec::encode(&protocol::ClosedExpiries::default());
+        let gap = values![ShardId(0), Time(1), Time(2), none.clone(), none];
         let overtaken = archive.ask(|_, _| writer.transaction(Durability::Lazy, |sql| sql.insert("gaps", &[&gap])));
         assert!(matches!(overtaken, Err(Error::Behind { .. })), "{overtaken:?}");
         assert_eq!(archive.ask(|_, coverage| Ok(coverage.whole_since(|_| true))), Ok(Some(Time(2))));

@@ -6,8 +6,8 @@ use crate::{Error, Progress, calendar};
 use client::ReadToken;
 use protocol::merkle::Log;
 use protocol::{
-    Address, Amount, Committees, GRACE, Hash, MAX_LIFETIME, NetworkId, Position, Receipt, Record, Reference,
-    Settlement, Time, Transfer, TransferId, Verified, Zip215, codec,
+    Address, Amount, Committees, GRACE, Hash, NetworkId, Position, Receipt, Record, Reference, Settlement, Time,
+    Transfer, TransferId, Verified, Zip215, codec,
 };
 
 /// Of `transfers t`.
@@ -53,19 +53,21 @@ impl Archive {
             if let Some(mut row) = sql.query(&query, &values![id.0])?.pop() {
                 return ArchivedTransfer::from_row(&mut row, self.genesis.network).map(Some);
             }
-            let (from, until) = match absence {
-                Absence::AsOf(time) => (Time(0), time),
-                Absence::Expired(expiry) => (expiry - MAX_LIFETIME, expiry + GRACE),
-            };
             let slowest = coverage.slowest();
             coverage.require_transfers(token)?;
-            slowest.require(slowest.time > until)?;
-            if let Absence::Expired(_) = absence {
-                // Block time alone may yet come back to when the transfer is live (L6).
-                let has_passed = |shard: &Progress| shard.steady_time.min(calendar::now()) > until;
-                coverage.shards.iter().try_for_each(|shard| shard.require(has_passed(shard)))?;
+            match absence {
+                Absence::AsOf(time) => {
+                    slowest.require(slowest.time > time)?;
+                    coverage.require_whole(Time(0)..Time(time.0.saturating_add(1)), |_| true)?;
+                }
+                Absence::Expired(expiry) => {
+                    // Block time alone may yet come back to when the transfer is live (L6).
+                    let has_passed = |shard: &Progress| shard.steady_time.min(calendar::now()) > expiry + GRACE;
+                    slowest.require(slowest.time > expiry + GRACE)?;
+                    coverage.shards.iter().try_for_each(|shard| shard.require(has_passed(shard)))?;
+                    coverage.require_none_lost(expiry)?;
+                }
             }
-            coverage.require_whole(from..Time(until.0.saturating_add(1)), |_| true)?;
             Ok(None)
         })
     }

@@ -6,7 +6,7 @@ use crate::progress::Progress;
 use crate::sql::{Connection, Durability, values};
 use crate::{Database, Error, calendar, subtrees};
 use chain::Chain;
-use protocol::{Bucket, Directory, Generation, Height, Retirement, Route, ShardId, Time, codec};
+use protocol::{Bucket, ClosedExpiries, Directory, Generation, Height, Retirement, Route, ShardId, Time, codec};
 use std::sync::Arc;
 
 /// What to do about a retired shard whose last blocks are not written.
@@ -30,11 +30,11 @@ impl Scribe {
         {
             return Err(Error::Behind { shard, time });
         }
-        let parts = checkpoint_rows(&chain);
+        let (parts, used) = (checkpoint_rows(&chain), chain.used_expiries());
         database.transaction(Durability::Synced, |sql| {
             let written = lock(sql, shard)?;
             if written.height < chain.tip().id().height {
-                record_gap(sql, &written, time, chain.directory().version, |bucket| chain.route(bucket))?;
+                record_gap(sql, &written, time, &used, chain.directory().version, |bucket| chain.route(bucket))?;
                 subtrees::write_peaks(sql, shard, chain.history())?;
                 advance(sql, &written, &chain)?;
             }
@@ -64,7 +64,10 @@ impl Scribe {
                     return Ok(false);
                 }
                 let route = |bucket| directory.placement.route(bucket);
-                record_gap(sql, &written, calendar::now(), directory.version, route)?;
+                // Its last state is lost too, so nothing bounds the expiries that it has used.
+                let mut used = ClosedExpiries::default();
+                used.close(Time(0)..=Time(u64::MAX), Time(0));
+                record_gap(sql, &written, calendar::now(), &used, directory.version, route)?;
                 // Readers learn from these counts which shards exist, and it may have filled a new one during the gap.
                 let counts: Vec<_> = directory.committees.iter().map(|peer| written.counts(peer.shard())).collect();
                 sql.query("UPDATE shards SET counts = $2 WHERE shard = $1", &values![shard, codec::encode(&counts)])?;
@@ -86,10 +89,12 @@ fn record_gap(
     sql: &mut dyn Connection,
     from: &Progress,
     until: Time,
+    used: &ClosedExpiries,
     directory_version: u64,
     route: impl Fn(Bucket) -> Route,
 ) -> Result<(), Error> {
-    sql.insert("gaps", &[&values![from.shard, from.steady_time, until]])?;
+    let (closed_before, used_after) = (codec::encode(&from.closed), codec::encode(used));
+    sql.insert("gaps", &[&values![from.shard, from.steady_time, until, closed_before, used_after]])?;
     for (bucket, route) in Bucket::all().map(|bucket| (bucket, route(bucket))) {
         if route.generation > Generation(1) {
             let query = "INSERT INTO owners_after_gaps VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING";

@@ -143,7 +143,7 @@ impl Scribe {
 /// Waits for any other writer of the shard.
 fn lock(sql: &mut dyn Connection, shard: ShardId) -> Result<Progress, Error> {
     let query = format!(
-        "INSERT INTO shards VALUES ($1, 0, 0, 0, 0, 0, $2, $2, 0)
+        "INSERT INTO shards VALUES ($1, 0, 0, 0, 0, 0, $2, $2, $2, 0)
          ON CONFLICT (shard) DO UPDATE SET shard = excluded.shard RETURNING {COLUMNS}"
     );
     let empty_list = codec::encode::<[StreamCounts]>(&[]);
@@ -165,9 +165,10 @@ fn advance(sql: &mut dyn Connection, from: &Progress, to: &Chain) -> Result<(), 
     let (version, flushed) = (to.directory().version, codec::encode(&to.directory().notices.flushed));
     let steady_time = tip.steady_time().min(tip.time());
     let query = "UPDATE shards SET height = $2, time = $3, steady_time = $4, epoch = $5, directory_version = $6,
-                 counts = $7, flushed = $8
+                 counts = $7, flushed = $8, closed = $9
                  WHERE shard = $1";
-    sql.query(query, &values![from.shard, tip.id().height, tip.time(), steady_time, epoch, version, counts, flushed])
+    let (height, closed) = (tip.id().height, codec::encode(to.closed_expiries()));
+    sql.query(query, &values![from.shard, height, tip.time(), steady_time, epoch, version, counts, flushed, closed])
         .map(drop)
 }
 

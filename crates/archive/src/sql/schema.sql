@@ -16,6 +16,7 @@ CREATE TABLE shards (
     directory_version BIGINT NOT NULL,
     counts BYTEA NOT NULL,          -- encoded: how far its streams have come
     flushed BYTEA NOT NULL,         -- encoded: the heights of the last flushes, as its directory lists them
+    closed BYTEA NOT NULL,          -- encoded: its closed expiries (M3)
     retired BIGINT NOT NULL         -- and all its blocks that touched money are written, or are in a gap
 );
 
@@ -126,7 +127,9 @@ CREATE TABLE committees (
 CREATE TABLE gaps (
     shard BIGINT NOT NULL,
     from_time BIGINT NOT NULL,
-    until_time BIGINT NOT NULL
+    until_time BIGINT NOT NULL,
+    closed_before BYTEA NOT NULL,   -- encoded: the expiries that were closed at its start, so none of its transfers has one
+    used_after BYTEA NOT NULL       -- encoded: those that were closed or remembered at its end, so each of them has one
 );
 
 -- Each shard's state at some height that is written, to resume from.

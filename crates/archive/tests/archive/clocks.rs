@@ -2,7 +2,7 @@
 
 use crate::world::*;
 use client::ReadToken;
-use protocol::{Entry, ShardId, Time, fixtures};
+use protocol::{Entry, ShardId, Time, Transfer, fixtures};
 use ridgeline_archive::{Absence, Cursor, Error};
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
 impl World {
     /// All clocks show `time` for that while, and then go on from where they were.
-    fn at<T>(&mut self, time: Time, meanwhile: impl FnOnce(&mut Self) -> T) -> T {
+    pub fn at<T>(&mut self, time: Time, meanwhile: impl FnOnce(&mut Self) -> T) -> T {
         let true_time = std::mem::replace(&mut self.time, time);
         let result = meanwhile(self);
         self.time = true_time;
@@ -63,6 +63,42 @@ fn blocks_from_clocks_that_were_ahead_neither_end_a_day_nor_show_that_a_transfer
     world.block(ShardId(0), [Entry::Transfer(late.clone())]);
     books.catch_up(&world, SHARDS);
     assert!(look(&books, Absence::Expired(late.transfer.expiry)).unwrap().is_some());
+}
+
+#[test]
+fn a_transfer_that_ran_in_a_gap_under_wrong_clocks_is_not_said_to_have_never_run() {
+    for are_ahead in [true, false] {
+        let mut world = World::new();
+        let mut books = Books::in_sqlite(&world);
+        let payer = world.wallet_in(SHARDS[0]);
+        world.deliver();
+        world.pass(4 * DAY);
+        books.catch_up(&world, SHARDS);
+
+        let wrong_time = if are_ahead { world.time + 2 * DAY } else { world.time - 2 * DAY };
+        let lost = world.at(wrong_time, |world| world.pay(payer, payer, 5, "")).transfer.clone();
+        world.deliver();
+        books.skip(&world, SHARDS[0]).unwrap();
+        let unsent = [world.time - 3 * DAY, world.time + DAY, world.time + 3 * DAY]
+            .map(|time| world.at(time, |world| world.transfer(payer, payer, 5, "")).transfer);
+        world.pass(4 * DAY);
+        books.catch_up(&world, SHARDS);
+
+        let look = |it: &Transfer| books.archive.transfer(it.id(), Absence::Expired(it.expiry), &ReadToken::default());
+        assert!(matches!(look(&lost), Err(Error::Gap { .. })), "{:?}", look(&lost));
+        assert_eq!(unsent.each_ref().map(look), [Ok(None), Ok(None), Ok(None)]);
+    }
+}
+
+#[test]
+fn a_first_block_from_the_future_does_not_misdate_the_movements_after_it() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let payer = world.wallet_in(SHARDS[0]);
+    world.at(world.time + YEAR, World::deliver);
+    world.pay(payer, WALLETS, 5, "");
+    books.catch_up(&world, SHARDS);
+    assert_eq!(books.history(payer, &ReadToken::default()).unwrap()[0].time(), world.time);
 }
 
 #[test]

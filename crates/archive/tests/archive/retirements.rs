@@ -53,6 +53,22 @@ fn a_shard_that_was_last_seen_drained_may_have_been_refilled_before_it_retired()
 }
 
 #[test]
+fn a_transfer_that_ran_under_wrong_clocks_in_the_lost_blocks_of_a_retired_shard_is_not_said_to_have_never_run() {
+    let mut world = World::new();
+    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(RETIRING));
+    world.deliver();
+    world.pass(10 * DAY);
+    books.catch_up(&world, SHARDS);
+    let paid = world.at(world.time - 5 * DAY, |world| world.pay(rider, WALLETS, 250, ""));
+    drain(&mut world, |_, _| true);
+    retire(&mut world);
+    books.catch_up(&world, OTHERS);
+
+    assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));
+    assert!(matches!(look_up(&books, &paid), Err(Error::Gap { shard: RETIRING, .. })));
+}
+
+#[test]
 fn a_drained_shard_is_not_complete_without_the_credits_that_it_forwarded_later() {
     let mut world = World::new();
     let mut books = Books::in_sqlite(&world);

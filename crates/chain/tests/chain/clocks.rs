@@ -154,15 +154,15 @@ fn a_leader_that_moves_block_time_only_in_leaps_does_not_swell_the_memory() {
     }
 }
 
-/// A limit that docs/guarantees.md states.
 #[test]
-fn a_first_block_from_the_future_leaves_a_shard_open_to_a_second_jump_for_one_probation() {
-    for (quiet_s, unpaid_s) in [(5 * MINUTE, 1..=2 * MINUTE), (16 * MINUTE, 0..=0)] {
+fn first_blocks_from_the_future_do_not_leave_a_shard_open_to_a_second_jump() {
+    for (ahead_s, quiet_s) in [(0, 5 * MINUTE), (0, 16 * MINUTE), (40, 5 * MINUTE)] {
         let mut shard = Shard { chain: open(A), now: START, executed: Vec::new(), nonces: 0.. };
         shard.block(YEAR);
+        shard.run(YEAR, ahead_s);
         assert_eq!(shard.run(0, quiet_s), 0);
         shard.block(YEAR);
-        assert!(unpaid_s.contains(&shard.run(0, 5 * MINUTE)), "after {quiet_s} s");
+        assert_eq!(shard.run(0, 5 * MINUTE), 0, "{ahead_s} s ahead, then {quiet_s} s right");
         shard.assert_none_runs_again();
     }
 }
@@ -222,6 +222,45 @@ fn clocks_that_go_back_do_not_revive_an_expired_command() {
     governance.run_until(expiry + TICK);
     let rejection = governance.rejection_on(governance.tip(), founded, command(&governance, expiry));
     assert_eq!(rejection, governance::BadCommand::Expired.into());
+}
+
+#[test]
+fn clocks_that_go_back_do_not_revive_the_reports_that_once_missed_a_validator() {
+    let (mut governance, spare) = (open(ShardId::GOVERNANCE), fixtures::validator_key(ShardId(9), Seat::new(0)));
+    let report = |key: &SecretKey, time, condition| {
+        let health = Health { validator: key.public(), process: fixtures::PROCESS, time, condition, testimony: None };
+        Entry::Health(Box::new(health.sign(fixtures::NETWORK, key)))
+    };
+    let (missed, then) = (fixtures::validator_key(A, Seat::new(6)).public(), seconds(100));
+    let seen = Observations { absent_ms: vec![(missed, u32::MAX)], ..fixtures::all_well(A) };
+    let complaint = |seat| report(&fixtures::validator_key(A, seat), then, Condition::Seated(seen.clone()));
+    let mut reports: Vec<_> = Seat::all().take(BACKING).map(complaint).collect();
+    reports.push(report(&spare, then, Condition::Spare));
+    let decisions = |chain: &Chain| chain.governance().unwrap().totals().decisions;
+
+    // The validator is down while the policy is paused. Then it is back, and the policy goes on.
+    let policy = governance.governance().unwrap().policy().clone();
+    let member = Member { key: spare.public(), endpoint: "spare:7000".into() };
+    obey(&mut governance, Action::SetPolicy { policy: Policy { paused: true, ..policy.clone() } });
+    obey(&mut governance, Action::AddStandby { member, site: None });
+    governance.run_until(then);
+    governance.commit(reports.clone());
+    governance.run_until(seconds(200));
+    obey(&mut governance, Action::SetPolicy { policy: Policy { paused: false, ..policy } });
+    governance.run_until(seconds(300));
+    let before = decisions(&governance);
+
+    let mut draft = governance.draft(governance.tip(), then, Seat::new(3));
+    let heard: Vec<_> = reports.into_iter().map(|report| draft.add(report, &Zip215)).collect();
+    let executed = draft.finish();
+    governance.adopt(executed);
+    assert_eq!(decisions(&governance), before, "it has decided on an eviction");
+    assert!(heard.iter().all(|it| *it == Err(Rejected::Stale)));
+}
+
+fn obey(governance: &mut Chain, action: Action) {
+    let command = governance.governance().unwrap().draft(action, shifted(governance.tip().time(), MINUTE));
+    governance.commit([Entry::Command(Box::new(fixtures::endorse(command)))]);
 }
 
 #[test]

@@ -37,10 +37,14 @@ fn a_report_counts_once_and_only_while_it_is_fresh() {
     let bench = Bench::new(1, |_| ());
     let (state, last) = (&bench.state, bench.state.report(&key(A, 0)).unwrap());
     let later = Health { time: last.time + Duration::from_secs(1), ..last.clone() };
-    assert!(state.would_hear(&later, later.time));
-    assert!(!state.would_hear(last, later.time));
-    assert!(!state.would_hear(&later, later.time + Duration::from_secs(11)));
-    assert!(!state.would_hear(&Health { validator: standby(0, "x").key, ..later.clone() }, later.time));
+    assert!(state.would_hear(&later, later.time, &ClosedExpiries::default()));
+    assert!(!state.would_hear(last, later.time, &ClosedExpiries::default()));
+    assert!(!state.would_hear(&later, later.time + Duration::from_secs(11), &ClosedExpiries::default()));
+    assert!(!state.would_hear(
+        &Health { validator: standby(0, "x").key, ..later.clone() },
+        later.time,
+        &ClosedExpiries::default()
+    ));
 }
 
 #[test]
@@ -53,7 +57,11 @@ fn after_its_time_has_been_a_year_ahead_it_hears_reports_and_its_timers_run() {
     assert_eq!(bench.causes(), []);
 
     bench.state.begin_block(now + Duration::from_secs(2));
-    assert!(bench.state.would_hear(&Health { time: bench.state.time(), ..report }, bench.state.time()));
+    assert!(bench.state.would_hear(
+        &Health { time: bench.state.time(), ..report },
+        bench.state.time(),
+        &ClosedExpiries::default()
+    ));
     bench.run(6, is_slow);
     assert!(matches!(bench.causes()[..], [Cause::Slow { shard: A, .. }]), "{:?}", bench.causes());
 }

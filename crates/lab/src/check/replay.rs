@@ -94,6 +94,7 @@ pub fn all(
             governance_cursors: HashMap::new(),
             height: Height(0),
             time: genesis.time,
+            genesis_time: genesis.time,
             records: Frontier::default(),
             claims_passed: 0,
             logs,
@@ -120,6 +121,7 @@ struct Books<'a> {
     // Of the block in hand.
     height: Height,
     time: Time,
+    genesis_time: Time,
     records: Frontier,
     claims_passed: usize,
     logs: &'a [FinalLog],
@@ -133,7 +135,7 @@ impl Books<'_> {
             return;
         }
         (self.height, self.time, self.records) = (block.header.height, block.header.time, Frontier::default());
-        self.memory.begin_block(self.time);
+        self.memory.begin_block(self.time, self.genesis_time);
         for (index, entry) in (0..).zip(&block.body.entries) {
             match entry {
                 Entry::Transfer(signed) => {

@@ -47,7 +47,10 @@ impl Validator {
             self.lookout.on_beating(shard, seat, now.moment);
         }
         // Its signatures wait for the block's batch, but not its size.
-        if !state.would_hear(health, now.time) || report.checks(self.blocks.chain().genesis().network).is_err() {
+        let chain = self.blocks.chain();
+        if !state.would_hear(health, now.time, chain.closed_expiries())
+            || report.checks(chain.genesis().network).is_err()
+        {
             return;
         }
         if self.replica.is_leader() {
@@ -60,7 +63,7 @@ impl Validator {
     /// The leader is held to it (L3), so it waits less long.
     pub(super) fn on_forwarded_health(&mut self, report: Box<SignedHealth>, now: Now) {
         let chain = self.blocks.chain();
-        if chain.governance().is_some_and(|state| state.would_hear(&report.health, now.time))
+        if chain.governance().is_some_and(|state| state.would_hear(&report.health, now.time, chain.closed_expiries()))
             && report.checks(chain.genesis().network).is_ok_and(|checks| self.verifier.all_valid(&checks))
         {
             self.desk.docket.offer_report(report, now.moment + self.replica.timeout() / 4);

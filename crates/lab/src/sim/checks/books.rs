@@ -161,7 +161,8 @@ impl Books {
 
     /// The next final block of its shard.
     pub fn enter(&mut self, block: &Block) -> Verdict {
-        self.memory(&block.header).begin_block(block.header.time);
+        let genesis_time = self.genesis.time;
+        self.memory(&block.header).begin_block(block.header.time, genesis_time);
         (0..).zip(&block.body.entries).try_for_each(|(index, entry)| match entry {
             Entry::Transfer(signed) => self.settle(signed, &block.header, index),
             Entry::Slice(slice) => self.land(slice, &block.header),
