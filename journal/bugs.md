@@ -474,9 +474,19 @@ of governance made it an hour long, and the simulator did not count a dismissal 
 
 ### What the stricter simulator found
 
-No new bug of the product, in its first 8,500 new seeds. With their fixes taken out, it finds the restart into an old view
+Its first 8,500 new seeds found no bug. With their fixes taken out, it finds the restart into an old view
 at seed 2085, and the dropped locked blocks at seed 980. [simulator.md](simulator.md#why-it-missed-two-critical-bugs) says why
 it had missed both.
+
+The next 40,800, at `19fb38a`, found two:
+
+- **A leader that refused clients, and took what followers forwarded, held a gate to 10 fares a second** (seed 505710). Each
+  fare needed a copy to the followers. Such copies have a budget, which grew only when the leader had been *silent*. It now
+  also grows when a copy gets a fare in that the leader had refused for another reason than `busy`
+  (`a_leader_that_refuses_clients_and_takes_what_followers_forward_does_not_cap_a_gate`). *Missed because* the tests of refusing
+  leaders used `busy`, or a single fare. It took a twin that leads with one process and answers a gate with the other.
+- **A shard whose first block was dated ahead refused live transfers after a second jump** (seeds 501490, 506632 and 539286). The
+  second review had just found the same, and its fix is [below](#what-a-second-review-found-in-the-fixes).
 
 ### What a second review found in the fixes
 

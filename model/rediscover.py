@@ -16,8 +16,12 @@ import sys
 from weaken import ROOT, WEAKENINGS
 
 COPY = ROOT / "target" / "rediscover"
-# Names of WEAKENINGS.
-BUGS = ["a restart forgets the snapshot's view", "a snapshot drops the blocks above it"]
+BLOCK_TIME = "crates/protocol/src/block_time.rs"
+BUGS = {name: WEAKENINGS[name] for name in ["a restart forgets the snapshot's view", "a snapshot drops the blocks above it"]}
+BUGS["block time never goes back"] = [
+    (BLOCK_TIME, "self >= parent || parent.since(self) > MIN_SETBACK", "self >= parent"),
+    (BLOCK_TIME, " && !self.is_in_future(clock))", ")"),
+]
 SEEDS_AT_A_TIME = 1000
 
 
@@ -64,7 +68,7 @@ def main():
     for name in (name for name in BUGS if options.word in name):
         print(name, flush=True)
         found = 0
-        for seed, why in failures(build(WEAKENINGS[name]), options.seeds, options.threads):
+        for seed, why in failures(build(BUGS[name]), options.seeds, options.threads):
             print(f"  seed {seed}: {why}", flush=True)
             found += 1
             if not options.all:

@@ -70,7 +70,7 @@ pub enum Wish {
     },
     /// Drain a shard, wait for every credit that was routed to it, and retire it for good
     ///
-    /// Its validators then erase their keys and stop. It needs every shard to have a quorum.
+    /// Its validators then erase their keys and stop. It waits until the moves out of it have settled.
     Retire {
         /// Its number
         shard: ShardId,

@@ -28,7 +28,8 @@ const FEW_FARES: usize = 256;
 /// What a receipt adds to its shard's budgets, in percent of a hedge or a resend.
 const HEDGE_EARNED: u32 = 5;
 /// A leader answers or says `Busy` within this time. If it did neither, and a follower then got the fare in at once, it
-/// is ignoring us; and as it takes what they forward, it will not be deposed. Each such hedge pays for two more.
+/// is ignoring us; and as it takes what they forward, it will not be deposed. Each such hedge pays for two more. So
+/// does one that gets a fare in which the leader had refused for another reason than `Busy`.
 const IGNORED_AFTER: Duration = Duration::from_millis(300);
 const HEDGE_EARNED_BY_RESCUE: u32 = 200;
 const RESEND_EARNED: u32 = 25;
@@ -53,6 +54,8 @@ pub(super) struct Fare {
     overdue: bool,
     /// Whether the target's answer to the last copy was `Busy`.
     busy: bool,
+    /// Whether the target has refused it for any other reason.
+    rejected: bool,
     /// Whether it stays, in spite of `Busy`, until it has had its turn with the followers.
     insists: bool,
     why: Option<Unknown>,
@@ -107,6 +110,7 @@ impl Session {
             resends: 0,
             overdue: false,
             busy: false,
+            rejected: false,
             insists: false,
             why: None,
             started: now,
@@ -203,6 +207,7 @@ impl Session {
                 if fare.busy {
                     state.busy_until = now + NO_ROOM_FOR;
                 } else {
+                    fare.rejected = true;
                     state.to_hedge.insert(op);
                 }
                 due = now + fare.jittered(backoff(REFUSED_PAUSE, fare.resends));
@@ -375,7 +380,9 @@ impl Session {
         let fare = &self.fares[&op];
         let state = &mut self.shards[fare.shard.slot()];
         let was_ignored = |hedged: Moment| hedged.since(fare.started) >= IGNORED_AFTER && fare.why.is_none();
-        let rescued = fare.hedged_at.is_some_and(|at| was_ignored(at) && now.since(at) < self.options.hedge_after);
+        let rescued = fare
+            .hedged_at
+            .is_some_and(|at| fare.rejected || was_ignored(at) && now.since(at) < self.options.hedge_after);
         state.hedge_budget.earn(if rescued && now >= state.busy_until { HEDGE_EARNED_BY_RESCUE } else { HEDGE_EARNED });
         let draining = fare.resends > 0 && now >= state.busy_until;
         state.resend_budget.earn(if draining { RESEND_EARNED_BY_RESEND } else { RESEND_EARNED });

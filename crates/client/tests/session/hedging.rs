@@ -253,3 +253,24 @@ fn a_leader_that_takes_only_what_followers_forward_holds_no_fare_up_for_long() {
         assert!(stage.session.pending() <= 1250, "a second's fares wait at step {step}, and {paid} are paid");
     }
 }
+
+#[test]
+fn a_leader_that_refuses_clients_and_takes_what_followers_forward_does_not_cap_a_gate() {
+    let mut stage = Stage::new();
+    let ops: Vec<_> = fares(0..1000).iter().map(|fare| stage.pay(fare)).collect();
+    for _ in 0..50 {
+        let mut forwarded = Vec::new();
+        for (seat, fare) in stage.pays() {
+            match seat {
+                0 => stage.refuse_fare(0, &fare, Refusal::NotReady),
+                1 => forwarded.push(fare),
+                _ => {}
+            }
+        }
+        stage.wait_ms(20);
+        if !forwarded.is_empty() {
+            stage.reply(A, 1, Settled::paying(&forwarded).fast());
+        }
+    }
+    assert_eq!(ops.iter().filter(|&&op| matches!(stage.done(op), Some(Done::Pay(Payment::Paid(_))))).count(), 1000);
+}
