@@ -87,6 +87,9 @@ class WrongClocks(Episode):
         while True:
             told = await self.network.command("status")
             shards = (told["lines"] or [{}])[0].get("shards", [])
-            health = next((listed["health"] for listed in shards if listed["shard"] == self.shard), None)
-            if (health in UNWELL and told["code"] == 7) or now() > began + PATIENCE_S * SECOND:
+            listed = next((listed for listed in shards if listed["shard"] == self.shard), {})
+            health = listed.get("health")
+            # Only a stall of at most 10 s may still give 0 (cli.md). Any other such answer is judged as it stands.
+            may_give_0 = health == "stalled" and abs(listed["time_offset_s"]) <= 10
+            if (health in UNWELL and (told["code"] == 7 or not may_give_0)) or now() > began + PATIENCE_S * SECOND:
                 return {"said": health, "code": told["code"], "after": now() - began}

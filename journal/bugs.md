@@ -586,3 +586,8 @@ then heard old ones again, from a time when that validator had been down. A repo
 
 **The console called a shard well that had the wrong time or refused transfers.** It judged by heights alone. It now shows both
 (`a_wrong_time_and_refusals_are_shown…`, `layout.test.ts`). *Missed because* only `status` was tested under wrong clocks.
+
+**Those mends left two limits unstated.** A young shard cannot tell clocks that go back from a first block that was ahead, so the
+archive now believes such clocks (`clocks_that_go_back_misdate_movements_only…`). And one first block from the future makes
+governance refuse reports for 50 s, when the true time nears it (`a_first_block_from_the_future_closes…`). Both are now in the
+guarantees. *Missed because* the tests' shards began at the genesis, and only ledger shards had a wrong first block.

@@ -39,6 +39,11 @@ fares, 75 were still waiting after a second.
 follower forwards, is not deposed, and its victims get through only as fast as the hedge budget and the followers'
 quotas allow.
 
+A hedge that gets in a fare which the leader ignored, or refused for another reason than `Busy`, pays for two more. Only the
+leader's `Busy` stops that, since one lying follower could otherwise stop it too. So a leader that refuses all clients of a full
+shard multiplies their copies. At twice the shard's capacity we counted 7.84 copies a fare, against 1.39 with a leader that says
+`Busy`. There are never more than two such hedges for each receipt, so a shard that pays less also gets fewer.
+
 **Cost.** Without sockets, in a portable release build on a busy machine (one run of 30,000 fares), a session spends
 10 µs a fare when a block settles 25 of its fares, 34 µs when it settles 6, and 187 µs with `verify_each`. Nearly all
 of that is the certificate. A process with several sessions should therefore divide shards among them, not riders.

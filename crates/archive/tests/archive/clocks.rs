@@ -140,3 +140,23 @@ fn a_closed_day_gains_no_movement_from_a_new_owner_whose_clocks_are_a_little_beh
     assert_eq!(late.last().unwrap(), "closing,3,0,997");
     assert!(matches!(early, Err(Error::Behind { .. })), "it closed the day as {early:?}");
 }
+
+/// A limit that docs/guarantees.md states: this looks like a first block from the future.
+#[test]
+fn clocks_that_go_back_misdate_movements_only_while_a_shard_remembers_its_first_block() {
+    for (age_s, is_misdated) in [(0, true), (300, false)] {
+        let mut world = World::new();
+        let mut books = Books::in_sqlite(&world);
+        let payer = world.wallet_in(SHARDS[0]);
+        world.time += 4 * DAY;
+        world.deliver();
+        for _ in 0..age_s / 10 {
+            world.time += Duration::from_secs(10);
+            world.deliver();
+        }
+        world.at(world.time - 2 * DAY, |world| world.pay(payer, WALLETS, 5, ""));
+        books.catch_up(&world, SHARDS);
+        let dated = books.history(payer, &ReadToken::default()).unwrap()[0].time();
+        assert_eq!(dated < world.time - DAY, is_misdated, "after {age_s} s");
+    }
+}

@@ -315,3 +315,41 @@ proptest! {
         shard.assert_none_runs_again();
     }
 }
+
+/// Whether a block of that time would take a validator's report of that date.
+fn hears(governance: &Chain, date: Time, block: Time) -> bool {
+    let key = fixtures::validator_key(A, Seat::new(0));
+    let condition = Condition::Seated(fixtures::all_well(A));
+    let health = Health { validator: key.public(), process: fixtures::PROCESS, time: date, condition, testimony: None };
+    let report = Entry::Health(Box::new(health.sign(fixtures::NETWORK, &key)));
+    governance.draft(governance.tip(), block, Seat::new(0)).add(report, &Zip215).is_ok()
+}
+
+fn add_empty_block(chain: &mut Chain, time: Time) {
+    let executed = chain.draft(chain.tip(), time, Seat::new(0)).finish();
+    chain.adopt(executed);
+}
+
+/// The steps are a leader's repeats and leaps, and outages.
+#[test]
+fn governance_hears_every_timely_report_while_its_time_does_not_go_back() {
+    let (mut governance, mut time) = (open(ShardId::GOVERNANCE), START);
+    for step_s in [0, 1, 10, 20, 21, 0, 59, 61, 5, 3600, 11].into_iter().cycle().take(500) {
+        time = shifted(time, step_s);
+        let heard = [-11, -10, 0, 10].map(|offset_s| hears(&governance, shifted(time, offset_s), time));
+        assert_eq!(heard, [false, true, true, true], "at {time:?}");
+        add_empty_block(&mut governance, time);
+    }
+}
+
+/// A limit that docs/guarantees.md states.
+#[test]
+fn a_first_block_from_the_future_closes_the_minute_before_its_time_in_governance() {
+    let mut governance = open(ShardId::GOVERNANCE);
+    add_empty_block(&mut governance, seconds(300));
+    let deaf = (1..400).map(seconds).filter(|&time| {
+        add_empty_block(&mut governance, time);
+        !hears(&governance, time, time)
+    });
+    assert_eq!(deaf.count(), 50);
+}

@@ -274,3 +274,29 @@ fn a_leader_that_refuses_clients_and_takes_what_followers_forward_does_not_cap_a
     }
     assert_eq!(ops.iter().filter(|&&op| matches!(stage.done(op), Some(Done::Pay(Payment::Paid(_))))).count(), 1000);
 }
+
+/// Only hedges get fares in here, and the followers' `Busy` does not stop them from earning more.
+#[test]
+fn a_full_shard_whose_leader_refuses_clients_gets_at_most_two_hedges_for_each_receipt() {
+    for room in [0, 2, 6, 12, 20] {
+        let (mut stage, mut paid) = (Stage::new(), 0);
+        copies_at_rush_hour(&mut stage, |stage, pays| {
+            let mut taken = Vec::new();
+            for (seat, fare) in pays {
+                match seat {
+                    0 => stage.refuse_fare(0, &fare, Refusal::NotReady),
+                    1 if taken.len() < room => taken.push(fare),
+                    _ if !taken.contains(&fare) => stage.refuse_fare(seat, &fare, Refusal::Busy),
+                    _ => {}
+                }
+            }
+            paid += taken.len() as u64;
+            if !taken.is_empty() {
+                stage.reply(A, 1, Settled::paying(&taken).fast());
+            }
+        });
+        // Time alone pays for 8 at once, and 10 a second.
+        let hedges = stage.session.counters().hedges;
+        assert!(hedges <= 2 * paid + 28, "{hedges} hedges for {paid} receipts");
+    }
+}
