@@ -488,6 +488,11 @@ The next 40,800, at `19fb38a`, found two:
 - **A shard whose first block was dated ahead refused live transfers after a second jump** (seeds 501490, 506632 and 539286). The
   second review had just found the same, and its fix is [below](#what-a-second-review-found-in-the-fixes).
 
+In 100,000 more, at `41c03ce`, **clocks that went to and fro left governance deaf to health reports for over a minute** (seed 690365), so
+shards stayed marked as stalled. Each short jump forward advanced the steady clock, and no jump back undid that. A step now counts for
+at most 2 s while the steady clock is ahead (`clocks_that_go_to_and_fro_do_not_leave_governance_deaf_for_long`). *Missed because* the
+tests of jumps made one or two, and reports had only just begun to depend on the steady clock.
+
 ### What a second review found in the fixes
 
 **One liar and one crash could halt a shard for good, after a snapshot.** The leader showed the certificate that ended an epoch to

@@ -35,6 +35,6 @@ pub use effects::Effect;
 pub use epoch::{MAX_OPTIONAL_REJOINS, REJOIN_INTERVAL, Rejoined, TOO_MANY_REJOINS};
 pub use error::{BadBlock, BadOpening, BadSnapshot, Rejected};
 pub use executed::Executed;
-pub use memory::{MAX_RENEWED, MAX_STEP, PROBATION, Recalled};
+pub use memory::{MAX_RENEWED, MAX_STEP, MAX_STEP_WHILE_AHEAD, PROBATION, Recalled};
 pub use snapshot::{Restore, Snapshot};
 pub use streams::{Acknowledged, LONG_BACKLOG, MAX_BACKLOG, MAX_TOTAL_BACKLOG};

@@ -12,7 +12,7 @@ pub(crate) use forgetting::Horizon;
 pub use forgetting::MAX_RENEWED;
 pub(crate) use minutes::Minutes;
 use steady_clock::SteadyClock;
-pub use steady_clock::{MAX_STEP, PROBATION};
+pub use steady_clock::{MAX_STEP, MAX_STEP_WHILE_AHEAD, PROBATION};
 
 use index::Index;
 use protocol::merkle::{Frontier, Log};

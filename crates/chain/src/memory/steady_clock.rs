@@ -10,6 +10,9 @@ use std::time::Duration;
 /// A longer step from one block's time to the next, or any step back, is a jump. Voters accept times that span 10 s (L6),
 /// so a leader can make each step that much longer than its pause between blocks. It must not stop this clock that way.
 pub const MAX_STEP: Duration = Duration::from_secs(20);
+/// A step counts for no more than this while the steady clock is ahead of block time. Clocks that go to and fro would
+/// otherwise push it further ahead with every step forward. A working shard's blocks are closer than this (L1).
+pub const MAX_STEP_WHILE_AHEAD: Duration = Duration::from_secs(2);
 /// A jump that is undone sooner than this leaves no trace. A longer one costs memory after every real outage.
 pub const PROBATION: Duration = Duration::from_secs(15 * 60);
 
@@ -35,7 +38,7 @@ impl SteadyClock {
     pub fn advance(&mut self, parent: Time, block: Time) {
         let step = block.since(parent);
         if step <= MAX_STEP {
-            self.time += step;
+            self.time += if self.time > parent { step.min(MAX_STEP_WHILE_AHEAD) } else { step };
         }
         let lead_us = i128::from(block.0) - i128::from(self.time.0);
         let kept_us = lead_us.clamp(self.lead_us.min(0), self.lead_us.max(0));

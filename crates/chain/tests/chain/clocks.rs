@@ -330,6 +330,19 @@ fn add_empty_block(chain: &mut Chain, time: Time) {
     chain.adopt(executed);
 }
 
+#[test]
+fn clocks_that_go_to_and_fro_do_not_leave_governance_deaf_for_long() {
+    let mut governance = open(ShardId::GOVERNANCE);
+    for offset_s in [0, 19].into_iter().cycle().take(20).chain([0, 3600]) {
+        add_empty_block(&mut governance, seconds(offset_s));
+    }
+    let deaf = (1..400).map(seconds).filter(|&time| {
+        add_empty_block(&mut governance, time);
+        !hears(&governance, time, time)
+    });
+    assert!(deaf.count() <= 30);
+}
+
 /// The steps are a leader's repeats and leaps, and outages.
 #[test]
 fn governance_hears_every_timely_report_while_its_time_does_not_go_back() {

@@ -3,7 +3,7 @@
 //! The checker needs this only to foresee a block's records, and the simulator to foresee a handover's parcels. That no
 //! transfer runs twice, both check directly.
 
-use chain::{MAX_RENEWED, MAX_STEP, PROBATION};
+use chain::{MAX_RENEWED, MAX_STEP, MAX_STEP_WHILE_AHEAD, PROBATION};
 use protocol::{GRACE, MAX_LIFETIME, Time};
 use std::collections::VecDeque;
 
@@ -55,7 +55,8 @@ impl<T: Copy> Memory<T> {
     fn step(&mut self, parent: Time, time: Time) {
         let step = time.since(parent).as_micros();
         self.tally.setbacks += usize::from(time < parent);
-        self.steady += if step <= MAX_STEP.as_micros() { step as i128 } else { 0 };
+        let most = if self.steady > parent.0.into() { MAX_STEP_WHILE_AHEAD } else { MAX_STEP };
+        self.steady += if step <= MAX_STEP.as_micros() { step.min(most.as_micros()) as i128 } else { 0 };
         let (lead, (earlier, waited)) = (i128::from(time.0) - self.steady, self.probation);
         if lead.signum() * earlier.signum() != 1 {
             self.probation = (lead, 0);
