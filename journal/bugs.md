@@ -493,6 +493,13 @@ shards stayed marked as stalled. Each short jump forward advanced the steady clo
 at most 2 s while the steady clock is ahead (`clocks_that_go_to_and_fro_do_not_leave_governance_deaf_for_long`). *Missed because* the
 tests of jumps made one or two, and reports had only just begun to depend on the steady clock.
 
+The same seeds, 600000..700000 at `41c03ce`, found another:
+
+- **A shard whose clocks were ahead from its first block refused fares after they were right** (seed 626299: 119 s ahead, for two
+  minutes). The first block started the steady clock without a probation, so the shard closed expiries that were yet to come. That
+  exception is deleted: the clock starts at the genesis (`clocks_that_are_ahead_from_the_first_block_get_the_usual_probation`).
+  *Missed because* it was listed as a limit, and the tests of wrong first blocks kept the clocks wrong for 40 s at most.
+
 ### What a second review found in the fixes
 
 **One liar and one crash could halt a shard for good, after a snapshot.** The leader showed the certificate that ended an epoch to
@@ -581,9 +588,9 @@ clocks did. A retired shard leaves no last state, so its gap covers every expiry
 `a_transfer_that_ran_under_wrong_clocks…`). *Missed because* the tests of gaps had right clocks, and those of clocks had no gaps.
 
 **A first block from the future kept the steady clock there for 15 minutes.** The archive misdated movements, and a second jump
-cost 90 s of fares. While that block is remembered, an earlier one now starts the clock again
-(`first_blocks_from_the_future_do_not_leave…`). A block from before the genesis does not, since it is surely wrong. It had been
-listed as a limit, and a test pinned it.
+cost 90 s of fares. The first mend started the clock again at an earlier block. Now no block starts it
+([above](#what-the-stricter-simulator-found); `first_blocks_from_the_future_do_not_leave…`). It had been listed as a limit, and a
+test pinned it.
 
 **One block dated in the past let liars have an honest validator evicted.** Governance dropped its reports at a setback, and
 then heard old ones again, from a time when that validator had been down. A report now expires as a command does
@@ -592,7 +599,7 @@ then heard old ones again, from a time when that validator had been down. A repo
 **The console called a shard well that had the wrong time or refused transfers.** It judged by heights alone. It now shows both
 (`a_wrong_time_and_refusals_are_shown…`, `layout.test.ts`). *Missed because* only `status` was tested under wrong clocks.
 
-**Those mends left two limits unstated.** A young shard cannot tell clocks that go back from a first block that was ahead, so the
-archive now believes such clocks (`clocks_that_go_back_misdate_movements_only…`). And one first block from the future makes
-governance refuse reports for 50 s, when the true time nears it (`a_first_block_from_the_future_closes…`). Both are now in the
-guarantees. *Missed because* the tests' shards began at the genesis, and only ledger shards had a wrong first block.
+**Those mends left two limits unstated.** A young shard could not tell clocks that go back from a first block that was ahead, so the
+archive believed such clocks. And one first block from the future made governance refuse reports for 50 s. The second went with
+the first block's exception (`a_first_block_from_the_future_makes_governance…`). The first remains only as it does after any
+stall, and is in the guarantees (`clocks_that_go_back_after_a_late_start…`). *Missed because* the tests' shards began at the genesis, and only ledger shards had a wrong first block.

@@ -35,6 +35,13 @@ block time in leaps of 10 s, and stop the steady clock although every clock was 
 block for 10 s, and its followers depose it before that. The price: clocks that jump by up to 20 s are followed at once.
 That is well within the 60 s of grace, so it closes no live expiry.
 
+**Why the first block is no exception.** At first it started the steady clock, since a shard may begin long after the genesis.
+But nothing vouches for that block's time, so clocks that were ahead from the start closed live expiries. Starting the clock
+again at an earlier block mended some cases and added two limits. Now the clock starts at the genesis, and a late first block
+is a jump. The price: such a shard forgets no transfer for 15 minutes, and the archive's "never executed" waits as long. An
+added shard pays it too. Its warrant's header has a later time, but any later header of governance can prove the same charter,
+so its validators need not agree on that time.
+
 **Why a setback is more than 10 s.** If any step back were allowed, a lying leader could move block time to and fro within
 the voters' tolerance. Each step forward would count as time passed, for the steady clock and for governance's timers.
 

@@ -141,10 +141,9 @@ fn a_closed_day_gains_no_movement_from_a_new_owner_whose_clocks_are_a_little_beh
     assert!(matches!(early, Err(Error::Behind { .. })), "it closed the day as {early:?}");
 }
 
-/// A limit that docs/guarantees.md states: this looks like a first block from the future.
 #[test]
-fn clocks_that_go_back_misdate_movements_only_while_a_shard_remembers_its_first_block() {
-    for (age_s, is_misdated) in [(0, true), (300, false)] {
+fn clocks_that_go_back_after_a_late_start_misdate_movements_only_during_the_probation() {
+    for (age_s, is_on_probation) in [(0, true), (300, true), (910, false)] {
         let mut world = World::new();
         let mut books = Books::in_sqlite(&world);
         let payer = world.wallet_in(SHARDS[0]);
@@ -157,6 +156,8 @@ fn clocks_that_go_back_misdate_movements_only_while_a_shard_remembers_its_first_
         world.at(world.time - 2 * DAY, |world| world.pay(payer, WALLETS, 5, ""));
         books.catch_up(&world, SHARDS);
         let dated = books.history(payer, &ReadToken::default()).unwrap()[0].time();
-        assert_eq!(dated < world.time - DAY, is_misdated, "after {age_s} s");
+        // As after an outage, the steady clock is behind even the wrong clocks until the probation ends.
+        let expected = if is_on_probation { world.time - 2 * DAY } else { world.time };
+        assert!(dated.distance(expected) < Duration::from_secs(1), "after {age_s} s");
     }
 }

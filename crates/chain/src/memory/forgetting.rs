@@ -47,12 +47,8 @@ impl Horizon {
 impl Execution<'_> {
     /// Before the first entry.
     pub(crate) fn advance_horizon(&mut self, parent: Time) {
-        let (starts_clock, horizon) = (self.starts_steady_clock(), &mut self.state.horizon);
-        if starts_clock {
-            horizon.clock = SteadyClock::at(self.time);
-        } else {
-            horizon.clock.advance(parent, self.time);
-        }
+        let horizon = &mut self.state.horizon;
+        horizon.clock.advance(parent, self.time);
         // Clocks that go back must not revive a command or a transfer that expired unused.
         let just_past = Time(horizon.elapsed_until(self.time).0.saturating_sub(1));
         if self.state.machine.governance().is_some() {
@@ -61,13 +57,6 @@ impl Execution<'_> {
         } else {
             horizon.closed.extend_to(just_past - GRACE);
         }
-    }
-
-    /// A shard may begin long after the genesis, so its first block starts the steady clock. Nothing vouches for that
-    /// block's time. So a block that shows it to have been ahead starts the clock again, while it is remembered.
-    fn starts_steady_clock(&self) -> bool {
-        let is_ahead = |first: &Arc<Minutes>| (self.chain.genesis().time..first.header.time).contains(&self.time);
-        self.state.horizon.first_remembered == Height(1) && self.remembered_block(Height(1)).is_none_or(is_ahead)
     }
 
     /// After the last entry. Blocks are forgotten oldest first. A settlement that is still needed then, because it was

@@ -155,6 +155,28 @@ fn a_leader_that_moves_block_time_only_in_leaps_does_not_swell_the_memory() {
 }
 
 #[test]
+fn clocks_that_are_ahead_from_the_first_block_get_the_usual_probation() {
+    for (offset_s, wrong_s) in [(119, 2 * MINUTE), (119, 10 * MINUTE), (10 * MINUTE, 10 * MINUTE), (YEAR, 10 * MINUTE)]
+    {
+        let mut shard = Shard { chain: open(A), now: START, executed: Vec::new(), nonces: 0.. };
+        shard.run(offset_s, wrong_s);
+        assert_eq!(shard.run(0, 25 * MINUTE), 0, "after {wrong_s} s at an offset of {offset_s} s");
+        shard.assert_none_runs_again();
+    }
+}
+
+#[test]
+fn a_shard_that_begins_long_after_the_genesis_serves_at_once_and_forgets_after_the_probation() {
+    let mut shard = Shard { chain: open(A), now: shifted(START, YEAR), executed: Vec::new(), nonces: 0.. };
+    assert_eq!(shard.run(0, PROBATION.as_secs() as i64 - 10), 0);
+    assert_eq!(shard.chain.first_remembered(), Height(1));
+
+    assert_eq!(shard.run(0, MINUTE), 0);
+    assert!(shard.remembered_blocks() <= 40);
+    shard.assert_none_runs_again();
+}
+
+#[test]
 fn first_blocks_from_the_future_do_not_leave_a_shard_open_to_a_second_jump() {
     for (ahead_s, quiet_s) in [(0, 5 * MINUTE), (0, 16 * MINUTE), (40, 5 * MINUTE)] {
         let mut shard = Shard { chain: open(A), now: START, executed: Vec::new(), nonces: 0.. };
@@ -216,12 +238,14 @@ fn command(governance: &Chain, expiry: Time) -> Entry {
 
 #[test]
 fn clocks_that_go_back_do_not_revive_an_expired_command() {
-    let (mut governance, founded) = (open(ShardId::GOVERNANCE), seconds(86_400));
-    governance.commit_at(founded, []);
-    let expiry = shifted(founded, MINUTE);
-    governance.run_until(expiry + TICK);
-    let rejection = governance.rejection_on(governance.tip(), founded, command(&governance, expiry));
-    assert_eq!(rejection, governance::BadCommand::Expired.into());
+    for (founded, probation) in [(START, Duration::ZERO), (seconds(86_400), PROBATION)] {
+        let mut governance = open(ShardId::GOVERNANCE);
+        governance.commit_at(founded, []);
+        let (signed, expiry) = (founded + probation, shifted(founded + probation, MINUTE));
+        governance.run_until(expiry + TICK);
+        let rejection = governance.rejection_on(governance.tip(), signed, command(&governance, expiry));
+        assert_eq!(rejection, governance::BadCommand::Expired.into());
+    }
 }
 
 #[test]
@@ -355,14 +379,13 @@ fn governance_hears_every_timely_report_while_its_time_does_not_go_back() {
     }
 }
 
-/// A limit that docs/guarantees.md states.
 #[test]
-fn a_first_block_from_the_future_closes_the_minute_before_its_time_in_governance() {
+fn a_first_block_from_the_future_makes_governance_miss_no_report() {
     let mut governance = open(ShardId::GOVERNANCE);
     add_empty_block(&mut governance, seconds(300));
     let deaf = (1..400).map(seconds).filter(|&time| {
         add_empty_block(&mut governance, time);
         !hears(&governance, time, time)
     });
-    assert_eq!(deaf.count(), 50);
+    assert_eq!(deaf.count(), 0);
 }

@@ -11,7 +11,6 @@ use std::collections::VecDeque;
 pub struct Memory<T> {
     /// With their times, oldest first. The last is the block in hand.
     blocks: VecDeque<(Time, Vec<(Time, T)>)>,
-    has_forgotten_a_block: bool,
     /// The steady clock, in microseconds.
     steady: i128,
     /// The lead that is on probation, and for how long it has been.
@@ -29,26 +28,16 @@ pub struct Tally {
 
 impl<T> Default for Memory<T> {
     fn default() -> Self {
-        Self {
-            blocks: VecDeque::new(),
-            has_forgotten_a_block: false,
-            steady: 0,
-            probation: (0, 0),
-            tally: Tally::default(),
-        }
+        Self { blocks: VecDeque::new(), steady: 0, probation: (0, 0), tally: Tally::default() }
     }
 }
 
 impl<T: Copy> Memory<T> {
     pub fn begin_block(&mut self, time: Time, genesis: Time) {
-        match self.blocks.back() {
-            None => self.steady = time.0.into(),
-            Some(&(parent, _)) => self.step(parent, time),
+        if self.blocks.is_empty() {
+            self.steady = genesis.0.into();
         }
-        if !self.has_forgotten_a_block && self.blocks.front().is_some_and(|&(first, _)| genesis <= time && time < first)
-        {
-            (self.steady, self.probation) = (time.0.into(), (0, 0));
-        }
+        self.step(self.blocks.back().map_or(genesis, |&(parent, _)| parent), time);
         self.blocks.push_back((time, Vec::new()));
     }
 
@@ -90,7 +79,6 @@ impl<T: Copy> Memory<T> {
             self.tally.renewed += kept.len();
             renewed.extend(kept);
             self.blocks.pop_front();
-            self.has_forgotten_a_block = true;
         }
         renewed.iter().for_each(|&(expiry, result)| self.note(expiry, result));
         renewed.into_iter().map(|(_, result)| result).collect()

@@ -111,7 +111,7 @@ fn a_leader_whose_disk_is_nearly_full_steps_down_but_seven_do_not_take_turns_for
     assert_eq!(shard.status(2).leadership.view, View(7));
 }
 
-/// The clocks were ahead from the first block on, so the shard has closed expiries that are yet to come (M3).
+/// The clocks raced ahead in steps too short for a probation, so the shard has closed expiries that are yet to come (M3).
 #[test]
 fn validators_say_that_they_refuse_transfers_for_as_long_as_a_fresh_expiry_is_closed() {
     let mut shard = Shard::honest();
