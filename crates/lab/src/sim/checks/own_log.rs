@@ -26,7 +26,7 @@ struct Signer {
     synced: WriteId,
     /// They also wait for an installed snapshot to be saved: its height, and the floor when it was installed.
     install: Option<(Height, Height)>,
-    saved: Height,
+    saved: Option<Height>,
 }
 
 impl Checker for OwnLog {
@@ -37,7 +37,7 @@ impl Checker for OwnLog {
                 self.0.insert(who.machine, Signer { tip, floor: tip, ..Signer::default() });
             }
             Seen::Input(who, Input::Synced(write)) => self.of(who.machine).synced = *write,
-            Seen::Input(who, Input::SnapshotSaved(height)) => self.of(who.machine).saved = *height,
+            Seen::Input(who, Input::SnapshotSaved(height)) => self.of(who.machine).saved = Some(*height),
             Seen::Polled { who, validator, .. } => self.of(who.machine).polled(validator.chain().tip().id().height),
             Seen::Output(who, Output::Write(write, _)) => {
                 let signer = self.of(who.machine);
@@ -72,6 +72,6 @@ impl Signer {
         let waits = self.writes.front().map(|it| it.1).into_iter().chain(self.install.map(|it| it.1));
         self.floor = waits.fold(self.before_poll, Height::min);
         self.writes.retain(|&(write, _)| write > self.synced);
-        self.install.take_if(|(height, _)| *height <= self.saved);
+        self.install.take_if(|(height, _)| Some(*height) <= self.saved);
     }
 }
