@@ -500,6 +500,17 @@ The same seeds, 600000..700000 at `41c03ce`, found another:
   exception is deleted: the clock starts at the genesis (`clocks_that_are_ahead_from_the_first_block_get_the_usual_probation`).
   *Missed because* it was listed as a limit, and the tests of wrong first blocks kept the clocks wrong for 40 s at most.
 
+That mend **weakened two guarantees**, and two tests with them: see [wrong-clocks.md](wrong-clocks.md#what-the-first-blocks-probation-gave-up).
+
+The 100,000 after those, at `b48570e`, had three failures:
+
+- **A liar's many small requests woke a validator every 33 µs** (seeds 702790 and 756016). The server paces its answers by their
+  size, and woke for each one. It now serves a millisecond's worth at each wake-up. *Missed because* no scripted liar kept its
+  queue full of small answers.
+- **`own_log` was wrong** (seed 759105). It took a snapshot of height 0 for saved before it was. So it judged a vote that had waited
+  for that snapshot by the final log of when the vote left, and not of when it was signed. It now waits for the save, as for any
+  other height.
+
 ### What a second review found in the fixes
 
 **One liar and one crash could halt a shard for good, after a snapshot.** The leader showed the certificate that ended an epoch to

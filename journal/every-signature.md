@@ -34,6 +34,14 @@ checked. "Never" means that more than 1% of fares got no receipt in time.
 The host took time from the first run of `14deb05` and the last of `375c8d5`. **This machine no longer holds rush hour.** The
 CPU figures understate the cost, since the full machine makes about half as many blocks.
 
+| Intel Xeon with IFMA, 20 ms round trips | p50 ms | p99 ms | Validators' CPU, µs a fare | Busy cores |
+|---|---|---|---|---|
+| `14deb05` | 63, 64, 64 | 84, 84, 84 | 330, 331, 333 | 22 |
+| `b48570e`, without S9 and with the review's other mends | 75, 76, 93 | 117, 128, 195 | 385, 386, 394 | 25 to 26 |
+
+That is 17% more CPU, and every fare got its receipt. Two simulator seeds ran on one core, at the lowest priority, during the second
+run of `b48570e`. We do not know why the third was worse.
+
 ## Evicting a forger
 
 An honest leader checks every signature, so a signed proposal with a forgery proves that its leader is Byzantine.

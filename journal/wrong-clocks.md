@@ -70,3 +70,15 @@ the steady clock now ignores it. The fault `hurry_calendar` moves time in steps 
 renewed a settlement, until `pay_in_the_future` put the two faults in a row; then 11 of 400 did.
 
 **What remains** is in [guarantees.md](../docs/guarantees.md#wrong-clocks).
+
+## What the first block's probation gave up
+
+A log cannot show whether a first block that comes long after the genesis is late or misdated. Trusting it let wrong clocks stop
+fares. Not trusting it makes a late shard's first 15 minutes like those after any stall, which is weaker than before in two ways:
+
+- If governance's clocks go back in that time, a command that expired unused can still be obeyed, once.
+- If a shard's clocks go back in that time, the archive misdates its movements. That window was 1 to 3 minutes.
+
+The tests of both were changed to match, and an independent review judged them looser than before. The review also found, by
+reading, that a gap which begins in those minutes is dated from near the genesis. We chose fares over these, and have not found
+a rule that keeps all three. A set of closed expiries for commands alone would restore the first.

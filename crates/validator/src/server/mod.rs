@@ -207,8 +207,9 @@ impl Server {
         bytes
     }
 
+    /// It rests for half a burst longer than it must, so that one wake-up serves many small answers.
     pub fn deadline(&self) -> Moment {
-        if self.lanes.iter().all(|lane| lane.jobs.is_empty()) { Moment::NEVER } else { self.rested_at }
+        if self.lanes.iter().all(|lane| lane.jobs.is_empty()) { Moment::NEVER } else { self.rested_at + BURST / 2 }
     }
 }
 
