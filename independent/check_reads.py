@@ -1,7 +1,7 @@
 """Reads show a true balance, and include all that their client had seen."""
 
 from bisect import bisect_left, bisect_right
-from collections import defaultdict
+from collections import defaultdict, namedtuple
 from itertools import accumulate
 
 from check_money import balances_of
@@ -11,6 +11,9 @@ from formats import PAID, Receipt, bucket_of
 from verifier import Token, balance_in, counts_with, oldest_listed, row_of
 
 OLDEST_HEADER = 10 * 10**6
+
+# What receipts say of a reading: its balance is `certain` and up to `forwarded` more, after `least` to `most` movements.
+Proven = namedtuple("Proven", "certain forwarded least most")
 
 
 def by_client(facts, *kinds):
@@ -23,9 +26,32 @@ def by_client(facts, *kinds):
     return clients.values()
 
 
+def sources_of(facts):
+    """By account, and then by generation and sending shard: each movement's place there, running sums, and feed numbers.
+
+    The sender is None for the owner's own blocks, in which a place is a height. Otherwise it is a position in a stream.
+    """
+    numbers = {(moved.id, moved.kind): n for feed in facts.feeds.values() for n, moved in enumerate(feed, 1)}
+    changes = defaultdict(lambda: defaultdict(list))
+    for transfer, settlement, *_ in facts.paid():
+        debit, credit = (numbers.get((transfer.id, kind), 0) for kind in ("debit", "credit"))
+        changes[transfer.payer][settlement.generation, None].append((settlement.height, debit, -transfer.amount))
+        if (route := settlement.route).position is None:
+            changes[transfer.payee][route.generation, None].append((settlement.height, credit, transfer.amount))
+        else:
+            changes[transfer.payee][route.generation, settlement.shard].append(
+                (route.position, credit, transfer.amount)
+            )
+    for sources in changes.values():
+        for source, listed in sources.items():
+            places, in_feed, amounts = zip(*sorted(listed))
+            sources[source] = places, [0, *accumulate(amounts)], [0, *in_feed, float("inf")]
+    return changes
+
+
 class Histories:
     def __init__(self, facts):
-        self.feeds = facts.feeds
+        self.feeds, self.openings, self.sources = facts.feeds, facts.openings, sources_of(facts)
         self.balances = {account: balances_of(facts, account) for account in facts.openings}
         dating = Dating(facts)
         self.first_sent, self.times = dating.first_sent, {account: dating.bounds(account) for account in facts.openings}
@@ -37,11 +63,29 @@ class Histories:
             (account, moved.id): n for account, feed in facts.feeds.items() for n, moved in enumerate(feed, 1)
         }
 
+    def proven(self, reading):
+        """From the heights and stream positions in receipts and in the reading. No date comes into it."""
+        account, current = reading.account.account, reading.account.generation
+        certain, forwarded, least, most = self.openings[account], 0, 0, len(self.feeds[account])
+        for (generation, sender), (places, sums, in_feed) in self.sources[account].items():
+            if generation > current:
+                count = 0
+            elif generation == current:
+                reached = reading.at.header.height + 1 if sender is None else counts_with(reading, sender)[1]
+                count = bisect_left(places, reached)
+            elif sender is None or generation < oldest_listed(reading.account):
+                count = len(places)  # an owner is struck from the list only once all its credits have landed (G2)
+            else:
+                forwarded += sums[-1]  # no receipt says where a credit lands that follows its bucket
+                continue
+            certain, least, most = certain + sums[count], max(least, in_feed[count]), min(most, in_feed[count + 1] - 1)
+        return Proven(certain, forwarded, least, most)
+
     def lengths(self, reading):
-        """How many of its account's movements a reading can include. Blocks may share a time, so it can be several."""
+        """How many of its account's movements a reading can include: by receipts, by dates and by its balance."""
         account, time, balance = reading.account.account, reading.at.header.time, balance_in(reading)
-        earliest, latest = self.times[account]
-        low, high = bisect_left(latest, time), bisect_right(earliest, time)
+        (earliest, latest), proven = self.times[account], self.proven(reading)
+        low, high = max(proven.least, bisect_left(latest, time)), min(proven.most, bisect_right(earliest, time))
         return [n for n in range(low, high + 1) if self.balances[account][n] == balance]
 
     def page_ends(self, account, page):
@@ -62,28 +106,9 @@ def read_values(facts):
     """Twice: against the account's history at the header's time; and against receipts and the reading's own counts."""
     if not facts.rows["end"]:
         return
-    histories, changes = Histories(facts), defaultdict(lambda: defaultdict(list))
-    for transfer, settlement, *_ in facts.paid():
-        changes[transfer.payer][settlement.generation, None].append((settlement.height, -transfer.amount))
-        if (route := settlement.route).position is None:
-            changes[transfer.payee][route.generation, None].append((settlement.height, transfer.amount))
-        else:
-            changes[transfer.payee][route.generation, settlement.shard].append((route.position, transfer.amount))
-    for sources in changes.values():
-        for source, listed in sources.items():
-            listed.sort()
-            sources[source] = [at for at, _ in listed], [0, *accumulate(amount for _, amount in listed)]
+    histories = Histories(facts)
     for row, reading in facts.readings:
-        account, current = reading.account.account, reading.account.generation
-        certain, forwarded = facts.openings[account], 0
-        for (generation, sender), (places, sums) in changes[account].items():
-            if generation == current:
-                reached = reading.at.header.height + 1 if sender is None else counts_with(reading, sender)[1]
-                certain += sums[bisect_left(places, reached)]
-            elif generation < (current if sender is None else oldest_listed(reading.account)):
-                certain += sums[-1]  # an owner is struck from the list only once all its credits have landed (G2)
-            elif generation < current:
-                forwarded += sums[-1]  # no receipt says where a credit lands that follows its bucket
+        certain, forwarded, *_ = histories.proven(reading)
         if not certain <= balance_in(reading) <= certain + forwarded:
             yield f"line {row['line']}: reads {balance_in(reading)}, and the receipts give {certain} (+{forwarded})"
         elif not histories.lengths(reading):

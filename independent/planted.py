@@ -10,6 +10,7 @@ from collections import defaultdict
 
 from check_reads import Histories, by_client
 from checker import CHECKS
+from dating import Dating
 from facts import Seen
 from formats import DECLINED, EXPIRED, GOV, PAID, ZERO, Receipt, Succession, encode_list, shard_number
 from verifier import COMMIT, VOTE, anchored, balance_in, oldest_listed
@@ -501,6 +502,64 @@ def a_stale_read_just_before_clocks_go_back(facts):
                         stale = read._replace(account=read.account._replace(page=((payee, before),)))
                         facts.readings = [Seen(row, stale)]
                         return
+
+
+def a_setback_after_a_stall(facts):
+    """Makes a debit under clocks that are behind one that was first sent long before, and that shows a minute early.
+
+    Returns two true readings of its account from that minute, with a movement between them. The client of the later
+    one had a receipt for that movement. Only that reading stays in the record, and the checks must accept it.
+    """
+    dating, histories, minute = Dating(facts), Histories(facts), 60 * 10**6
+    readings, paid_before = defaultdict(list), {}
+    for seen in facts.readings:
+        readings[seen.proof.account.account].append(seen)
+    for events in by_client(facts):
+        for (_, paid), (row, _) in zip(events, events[1:]):
+            if isinstance(paid, Receipt):
+                paid_before[row["line"]] = paid.transfer.id
+    for account, feed in facts.feeds.items():
+        for n, moved in enumerate(feed):
+            after, _ = dating.executed[moved.id]
+            if moved.kind != "debit" or anchored(dating.settled[moved.id].proof).time > after - 10 * 10**6:
+                continue
+            recent = [seen for seen in readings[account] if after - minute < seen.proof.at.header.time < after]
+            for old, new in zip(recent, recent[1:]):
+                known = histories.after.get((account, paid_before.get(new.row["line"])), 0)
+                if max(histories.lengths(old.proof)) < known and balance_in(old.proof) != balance_in(new.proof):
+                    sent = first(facts.sent, lambda sent, moved=moved: sent.valid and sent.transfer.id == moved.id)
+                    facts.sent.append(sent._replace(row=sent.row | {"asked": after - 3 * minute}))
+                    feed[n] = moved._replace(time=after - minute)
+                    facts.readings, facts.rows["history"], facts.rows["command-read"] = [new], [], []
+                    assert not [*CHECKS["read_values"](facts), *CHECKS["read_your_writes"](facts)]
+                    return old, new
+    raise LookupError("no debit under clocks that were behind")
+
+
+@caught_by("read_your_writes", steered=True)
+def an_old_reading_replayed_in_the_minute_that_a_late_debit_shows(facts):
+    old, new = a_setback_after_a_stall(facts)
+    facts.readings = [Seen(new.row, old.proof)]
+
+
+@caught_by("read_values", "read_your_writes", steered=True)
+def an_old_balance_in_the_minute_that_a_late_debit_shows(facts):
+    old, (row, reading) = a_setback_after_a_stall(facts)
+    facts.readings = [Seen(row, reading._replace(account=reading.account._replace(page=old.proof.account.page)))]
+
+
+@caught_by("read_values", steered=True)
+def a_debit_dated_early_just_before_clocks_go_back(facts):
+    """Only a movement that was made under those clocks may show an earlier time."""
+    began = first(facts.rows["wrong-clocks"], lambda row: row["offset"] < 0 and row["shard"] != "gov")["began"]
+    histories = Histories(facts)
+    for row, reading in reversed(facts.readings):
+        if row["at"] < began:
+            feed, n = facts.feeds[reading.account.account], max(histories.lengths(reading))
+            if n < len(feed) and feed[n].kind == "debit" and feed[n].time < began - 10**6:
+                feed[n] = feed[n]._replace(time=reading.at.header.time - 1)
+                facts.readings = [Seen(row, reading)]
+                return
 
 
 @caught_by("status_tells", steered=True)
