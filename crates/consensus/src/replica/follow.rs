@@ -186,7 +186,7 @@ impl Replica {
         if let Some(&ours) = self.follow.promised.get(&certified.block.height)
             && self.is_current(certified)
             && ours.statement.block != certified.block
-            && !self.evidence.convicts(self.leader())
+            && !self.evidence.bars(self.leader())
         {
             self.follow.shown = Some(ours);
             self.presence.greet(now);

@@ -191,7 +191,7 @@ impl Replica {
     fn has_deposed_next_leader(&self, blocks: &impl Blocks) -> bool {
         let (leader, view) = (blocks.committee().first_leader, self.voting.view());
         let end = blocks.tip_certificate().map(|end| end.statement).filter(|end| end.epoch == self.voting.epoch());
-        let was_given_up = self.change.conviction.is_some() || self.evidence.convicts(leader);
+        let was_given_up = self.change.conviction.is_some() || self.evidence.bars(leader);
         end.is_some_and(|end| {
             let was_succeeded = end.view > View(0) && self.committee.leader(end.view) != leader;
             was_succeeded || view > end.view || view == end.view && was_given_up

@@ -59,7 +59,7 @@ impl Replica {
         let overdue = self.watchdog.verdict(leading, now);
         // Just after our own start, a leader that is missing may only be starting too.
         let judge_presence = !leading && now >= self.presence.active_since + self.timing.leader_timeout;
-        let evident = if self.evidence.convicts(leader) {
+        let evident = if self.evidence.bars(leader) {
             Some(Reason::Lied)
         } else if leading {
             self.lead.stepped_down.then_some(Reason::SteppedDown)
@@ -123,9 +123,11 @@ impl Replica {
     }
 
     pub(super) fn enter_view(&mut self, proof: Verified<ViewProof>, now: Moment) {
+        let last_leader = self.leader();
         if !self.is_in_step() || !self.voting.enter(proof) {
             return;
         }
+        self.evidence.end_turn(last_leader);
         let known_gone = matches!(
             self.change.suspecting,
             Some(Reason::Unreachable | Reason::SteppedDown | Reason::Lied | Reason::Deposed)

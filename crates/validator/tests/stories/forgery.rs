@@ -4,9 +4,13 @@ use crate::stage::{HONEST, NOBODY, OPENING_BALANCE, SHARD, Shard, fare, key};
 use consensus::Note;
 use protocol::Kind::{Open, Vote};
 use protocol::wire::{Agreement, PeerMessage, Proposal};
-use protocol::{Amount, Epoch, Hash, Height, MAX_BLOCK_BYTES, Seat, SignedTransfer, codec, fixtures};
+use protocol::{
+    Amount, BlockId, Epoch, Equivocation, Hash, Height, MAX_BLOCK_BYTES, Seat, SignedTransfer, Statement, View, codec,
+    fixtures,
+};
 use ridgeline_validator::Input;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Wallet 1's money, under wallet 0's signature.
 fn theft() -> SignedTransfer {
@@ -152,4 +156,42 @@ fn an_honest_leader_cannot_be_framed_and_false_accusations_are_heard_once() {
 
     assert_eq!(convictions(&shard), []);
     assert_eq!(shard.flood(2, [accusation(3, genuine)]), 0);
+}
+
+#[test]
+fn a_leader_that_forges_again_in_its_next_turn_is_given_up_at_once_again() {
+    let mut shard = Shard::with_two_liars();
+    shard.propose(0, &shard.origin(), [theft()], HONEST);
+    shard.skip_to_view(7);
+    shard.new_view(shard.five_reports(shard.forged_reports(7, None, &[]), [2, 3, 4]), HONEST);
+    shard.try_to_build_on(7, &shard.origin(), theft());
+
+    assert_eq!(convictions(&shard), [Seat::new(0); 10]);
+}
+
+/// They lied two at a time, and governance has replaced none of them. The proofs are shown again and again.
+#[test]
+fn validators_that_once_lied_lead_again_when_nobody_else_can() {
+    let mut shard = Shard::honest();
+    let committee = shard.validator(0).replica().committee().clone();
+    let proof_against = |seat: usize| {
+        let ballots = [Hash::ZERO, Hash([1; 32])].map(|hash| {
+            let block = BlockId { height: Height(1), hash };
+            let statement = Statement { kind: Vote, epoch: Epoch(0), view: View(0), block };
+            statement.sign(&committee.scope, &fixtures::validator_key(SHARD, Seat::new(seat)))
+        });
+        let proof = Equivocation { seat: Seat::new(seat), ballots };
+        Input::Message(key(0), PeerMessage::Agreement(Agreement::Equivocation(proof)))
+    };
+    shard.flood(1, (1..7).map(proof_against));
+    assert_eq!(shard.validator(3).replica().equivocations().count(), 6);
+
+    shard.kill(0);
+    for _ in 0..30 {
+        shard.submit(&fare(0, 10), 1..7);
+        shard.wait(Duration::from_millis(100));
+        shard.flood(1, (1..7).map(proof_against));
+    }
+    assert_eq!(shard.status(3).leadership.view, View(8), "each lost one turn, and seat 0 is dead");
+    assert_eq!(shard.validator(3).chain().balance(&fixtures::address(0)), Some(Amount(OPENING_BALANCE - 10)));
 }
