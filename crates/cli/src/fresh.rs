@@ -1,8 +1,8 @@
-//! Governance's state, with all that it had decided when this command began; or the next best thing.
+//! Governance's state or a shard's header, with all that was final when this command began; or the next best thing.
 
 use client::{Client, ReadToken, Subject, Unknown};
 use governance::Governance;
-use protocol::{Directory, Time};
+use protocol::{Directory, Header, ShardId, Time};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use tokio::task::JoinSet;
@@ -22,6 +22,21 @@ pub async fn governance(client: &Client, patience: Duration) -> Result<Governanc
         }
         tokio::time::sleep(ASK_AGAIN_AFTER).await;
     }
+}
+
+/// A shard's header that is younger than this call. So its keys had not left by then, and its history holds every block
+/// that was final.
+pub async fn header(client: &Client, shard: ShardId, patience: Duration) -> Result<Header, Unknown> {
+    let (began, began_at) = (Instant::now(), Time::from(SystemTime::now()));
+    while began.elapsed() < patience {
+        let read = client.read(Subject::Counts(shard), &mut ReadToken::default(), patience).await?;
+        let header = read.reading.into_inner().at.header;
+        if header.time >= began_at {
+            return Ok(header);
+        }
+        tokio::time::sleep(ASK_AGAIN_AFTER).await;
+    }
+    Err(Unknown::Stale)
 }
 
 /// For when governance is down: the newest copy that a ledger shard shows. The client fetches it only after a header has

@@ -4,10 +4,10 @@ use crate::archive::DatabaseArg;
 use crate::connection::{connected, explain};
 use crate::history::patiently;
 use crate::terminal::{Code, Terminal, grouped};
-use crate::{NetworkDir, seconds};
+use crate::{NetworkDir, fresh, seconds};
 use anyhow::{Context, Result};
 use archive::Archive;
-use client::{BadReceipt, Checkpoint, Client, Options, ReadToken, SavedReceipt, Subject, Summary};
+use client::{BadReceipt, Checkpoint, Client, Options, SavedReceipt, Summary};
 use fleet::Network;
 use protocol::{
     Anchor, Committees, Genesis, Header, Height, HistoryRoot, Invalid, Outcome, Receipt, SEATS, Strength, Verified,
@@ -118,8 +118,8 @@ fn check_old_keys(anchor: &Anchor, network: &Network, archive: &Archive, patienc
 async fn history_for(signed: &Header, client: &Client, patience: Duration) -> Result<Option<HistoryRoot>, Doubt> {
     let shard = signed.shard;
     let silent = async |who: &str, why| Doubt::Unknown(format!("{who} gave no answer: {}", explain(why, client).await));
-    let directory = match client.governance(patience).await {
-        Ok(governed) => governed.state.directory().clone(),
+    let directory = match fresh::governance(client, patience).await {
+        Ok(state) => state.directory().clone(),
         Err(why) => return Err(silent("governance", why).await),
     };
     if let Some(notice) = directory.retirement(shard) {
@@ -128,8 +128,8 @@ async fn history_for(signed: &Header, client: &Client, patience: Duration) -> Re
     if directory.committee(shard).is_some_and(|listed| listed.signers() == signed.signers) {
         return Ok(None);
     }
-    let present = match client.read(Subject::Counts(shard), &mut ReadToken::default(), patience).await {
-        Ok(read) => read.reading.into_inner().at.header,
+    let present = match fresh::header(client, shard, patience).await {
+        Ok(header) => header,
         Err(why) => return Err(silent("its shard", why).await),
     };
     let history = HistoryRoot { height: Height(present.height.0.saturating_sub(1)), root: present.history };

@@ -32,7 +32,9 @@ impl Session {
         self.hush_directory(now.moment);
         let reading = self.verify_reading(from, reading, now.moment).map_err(Unknown::BadAnswer)?;
         let at = reading.at.clone();
-        if now.time.distance(at.header.time) > self.options.max_header_age || at.header.height < self.governed_height {
+        let has_seen_later =
+            at.header.height < self.governed_height || state.directory().version < self.directory.version;
+        if has_seen_later || now.time.distance(at.header.time) > self.options.max_header_age {
             return Err(Unknown::Stale);
         }
         self.governed_height = at.header.height;

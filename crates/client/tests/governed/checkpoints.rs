@@ -3,8 +3,9 @@
 use crate::gate::patient;
 use crate::network::{A, GOV, Network, Setting, standby};
 use protocol::{Action, Introduction, Invalid, Seat, Zip215};
-use ridgeline_client::{Checkpoint, Done, Operation, Session};
+use ridgeline_client::{Checkpoint, Done, Operation, Options, Session};
 use std::sync::Arc;
+use std::time::Duration;
 
 #[test]
 fn a_checkpoint_finds_a_network_whose_genesis_validators_are_all_gone_and_a_forged_one_misleads_nobody() {
@@ -51,4 +52,22 @@ fn a_checkpoint_finds_a_network_whose_genesis_validators_are_all_gone_and_a_forg
         succession.next.members[0] = impostor.clone();
     });
     restore(&|it| it.introductions.clear());
+}
+
+#[test]
+fn a_lagging_validator_cannot_show_a_directory_that_is_older_than_the_checkpoint() {
+    let mut network = Network::start(Setting::paused(1, 1));
+    let lagging = network.leader(GOV);
+    network.meddle(move |from, to, _| from != lagging && to != lagging);
+    network.carry_out(Action::Replace { validator: network.leader(A), standby: None });
+    let version = network.state().directory().version;
+    while network.gate.session.directory().version < version {
+        network.perform(Operation::Govern(None));
+    }
+    let checkpoint = network.gate.session.checkpoint();
+
+    network.replace_session(Options { max_header_age: Duration::from_secs(3600), ..patient() });
+    network.gate.session.restore(checkpoint, network.now().moment).unwrap();
+    let Done::Govern(Ok(governed)) = network.perform(Operation::Govern(None)) else { panic!("nobody answered") };
+    assert!(governed.state.directory().version >= version);
 }
