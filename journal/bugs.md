@@ -614,3 +614,18 @@ then heard old ones again, from a time when that validator had been down. A repo
 archive believed such clocks. And one first block from the future made governance refuse reports for 50 s. The second went with
 the first block's exception (`a_first_block_from_the_future_makes_governance…`). The first remains only as it does after any
 stall, and is in the guarantees (`clocks_that_go_back_after_a_late_start…`). *Missed because* the tests' shards began at the genesis, and only ledger shards had a wrong first block.
+
+### What the last checks found
+
+- **Past liars were never allowed to lead again** (the independent check, seed 77). Proof against a seat lasted as long as the seat, and
+  so did passing it over. Once five seats had lied, two at a time, a censor kept the lead for good. Now a proof costs one turn.
+  Test: `validators_that_once_lied_lead_again_when_nobody_else_can`. *Missed because* the simulator's liars keep their seats for a whole
+  run, so it never had more than two convictions.
+- **`verify --online` took a forged receipt just after a change of keys** (a test that failed once, on another machine). It asked any
+  validator which keys sit, and a follower hears of finality late. The last block of the old keys also passed for the present. Now it waits
+  for headers that are younger than the command, and a client refuses a directory that is older than its checkpoint's.
+  Test: `a_lagging_validator_cannot_show_a_directory_that_is_older_than_the_checkpoint`. *Missed because* the window is about 130 ms, and a
+  busy machine starts the command later than that.
+- **The archive could deny a transfer that ran later, and add to a day that it had closed,** if clocks went back into an outage. See
+  [wrong-clocks.md](wrong-clocks.md#never-executed-must-rest-on-the-closed-ranges). *Missed because* our tests let time pass by leaps, and
+  then asserted the very answer that was wrong.

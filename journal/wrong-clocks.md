@@ -38,9 +38,9 @@ That is well within the 60 s of grace, so it closes no live expiry.
 **Why the first block is no exception.** At first it started the steady clock, since a shard may begin long after the genesis.
 But nothing vouches for that block's time, so clocks that were ahead from the start closed live expiries. Starting the clock
 again at an earlier block mended some cases and added two limits. Now the clock starts at the genesis, and a late first block
-is a jump. The price: such a shard forgets no transfer for 15 minutes, and the archive's "never executed" waits as long. An
-added shard pays it too. Its warrant's header has a later time, but any later header of governance can prove the same charter,
-so its validators need not agree on that time.
+is a jump. The price: such a shard forgets no transfer for 15 minutes. An added shard is spared that, since a title carries the
+sender's steady clock. Its warrant's time would not do: any later header of governance can prove the same charter, so its
+validators need not agree on that time.
 
 **Why a setback is more than 10 s.** If any step back were allowed, a lying leader could move block time to and fro within
 the voters' tolerance. Each step forward would count as time passed, for the steady clock and for governance's timers.
@@ -54,7 +54,7 @@ the voters' tolerance. Each step forward would count as time passed, for the ste
 | Health reports | one from the future kept all later ones out | they are dropped at a setback, and expire as commands do |
 | A header's age (Q4), the audit, a standby's "caught up" | a header from the future stayed fresh | it is refused |
 | The archive's feed and statements | were ordered by time, so a cursor from the future skipped a year | ordered by position in the ledger |
-| The archive's "never executed" and "the day is over" | believed any block's time | need the steady clock, or the archive's own |
+| The archive's "never executed" and "the day is over" | believed any block's time | need a closed expiry, and the steady clock |
 
 The log's retention counts bytes and heights, and did not change.
 
@@ -71,14 +71,35 @@ renewed a settlement, until `pay_in_the_future` put the two faults in a row; the
 
 **What remains** is in [guarantees.md](../docs/guarantees.md#wrong-clocks).
 
+## "Never executed" must rest on the closed ranges
+
+**Problem.** The archive denied a transfer once every steady clock had passed its grace. But a steady clock leaps over an outage,
+and the expiries in it stayed open. Clocks that later went back there could run a transfer that the archive had denied, and a merchant
+who had believed it would have charged twice. We had listed this as a limit. It is a wrong answer, so it had to go.
+
+**Options.**
+- *Close the outage when the probation ends.* Clocks that are a year ahead for 16 minutes would then freeze the shard for a year.
+- *Let a late transfer run as `expired`, however late.* It gives a receipt. But the shard must then remember it for ever or close its
+  expiry, so anyone could close the whole of a skipped year.
+- *Let every closed range grow as fast as time passes.* Chosen. An hour that was skipped is closed an hour later. If the clocks had
+  really been an hour ahead, the true time has passed that hour by then, so nothing live is closed. It replaced a rule that
+  extended a range only if it was within a minute of the steady clock.
+
+The archive now denies a transfer only if its expiry is closed wherever a bucket can be. The price is time: a fare that expired at the
+end of a ten-minute outage is denied ten minutes later, and one from the end of a day's outage a day later. After a short stall the
+answer comes no later than before.
+
 ## What the first block's probation gave up
 
-A log cannot show whether a first block that comes long after the genesis is late or misdated. Trusting it let wrong clocks stop
-fares. Not trusting it makes a late shard's first 15 minutes like those after any stall, which is weaker than before in two ways:
+At first that change loosened two tests, which an independent review objected to.
 
-- If governance's clocks go back in that time, a command that expired unused can still be obeyed, once.
-- If a shard's clocks go back in that time, the archive misdates its movements. That window was 1 to 3 minutes.
+- *A command that expired unused could be obeyed, if clocks went back within 15 minutes after a late start.* Commands now have their own
+  set of past times, with a probation of one minute. A mistake there costs an operator a second signature, and no fare. The test is
+  as it was.
+- *A movement is dated early if clocks go back five minutes after a late start.* That test was wrong. The same blocks come from clocks
+  that were ahead for five minutes and were put right, and there it demanded a false date. What it should have guarded is that a closed
+  statement never changes, and that had been broken after every stall. Now a day closes only when the steady clock has passed it, and
+  a test holds the archive to that.
 
-The tests of both were changed to match, and an independent review judged them looser than before. The review also found, by
-reading, that a gap which begins in those minutes is dated from near the genesis. We chose fares over these, and have not found
-a rule that keeps all three. A set of closed expiries for commands alone would restore the first.
+**What no rule can do.** Clocks that stay ahead for over 15 minutes, or race ahead in short steps, write the same log as time that really
+passed. A shard with bounded memory must forget the transfers of that time, and so must refuse their expiries when the true time gets there.

@@ -6,6 +6,12 @@ pub enum Error {
     /// The answer may be in blocks that the archive does not have yet.
     #[error("the archive is behind: it has shard {shard} up to {}. Ask again shortly", show(*time))]
     Behind { shard: ShardId, time: Time },
+    /// M3: the transfer has not run, and could only if the shard's clocks were set back. That will change with time.
+    #[error(
+        "this transfer has not been executed, but shard {0} does not refuse it for good yet. After an outage or a late \
+         start, that takes longer by as much time as the shard missed. Ask again later"
+    )]
+    StillOpen(ShardId),
     /// The answer may be in blocks that the archive will never have.
     #[error("the archive cannot tell: it lacks shard {shard} from {} to {}", show(*from), show(*until))]
     Gap { shard: ShardId, from: Time, until: Time },
@@ -30,6 +36,13 @@ pub enum Error {
     ForgeryIsFinal { shard: ShardId, height: Height },
     #[error("{0}")]
     Setup(String),
+}
+
+impl Error {
+    /// Whether the same question may get an answer later.
+    pub fn is_too_soon(&self) -> bool {
+        matches!(self, Self::Behind { .. } | Self::StillOpen(_))
+    }
 }
 
 impl From<protocol::codec::Malformed> for Error {

@@ -3,11 +3,11 @@
 use crate::sql::{Connection, Row};
 use crate::{Error, calendar};
 use client::ReadToken;
-use protocol::{CLOCK_TOLERANCE, ClosedExpiries, Epoch, Genesis, Height, ShardId, StreamCounts, Time, codec};
+use protocol::{CLOCK_TOLERANCE, ClosedExpiries, Epoch, GRACE, Genesis, Height, ShardId, StreamCounts, Time, codec};
 use std::ops::Range;
 
 pub(crate) const COLUMNS: &str =
-    "shard, height, time, steady_time, epoch, directory_version, counts, flushed, closed, retired";
+    "shard, height, time, steady_time, epoch, directory_version, counts, flushed, closed, is_empty, retired";
 
 /// The last block of a shard that is written. All before it are written too, or are in a recorded gap.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +27,8 @@ pub struct Progress {
     /// Q5: by slot, the heights that its directory lists.
     flushed: Vec<Height>,
     pub(crate) closed: ClosedExpiries,
+    /// It holds no bucket.
+    is_empty: bool,
 }
 
 impl Progress {
@@ -43,6 +45,7 @@ impl Progress {
             counts,
             flushed,
             closed,
+            is_empty: false,
         }
     }
 
@@ -59,6 +62,7 @@ impl Progress {
             counts: codec::decode(&row.bytes()?)?,
             flushed: codec::decode(&row.bytes()?)?,
             closed: codec::decode(&row.bytes()?)?,
+            is_empty: row.number()? != 0,
             retired: row.number()? != 0,
         })
     }
@@ -157,10 +161,19 @@ impl Coverage {
         self.require_no_gap(|gap| matter(gap.shard) && gap.from < span.end && span.start <= gap.until)
     }
 
-    /// M3: no lost block has executed a transfer with this expiry. A gap's dates cannot show that, since the blocks within
-    /// it may have had any time (L6).
-    pub fn require_none_lost(&self, expiry: Time) -> Result<(), Error> {
-        self.require_no_gap(|gap| gap.used_after.contains(expiry) && !gap.closed_before.contains(expiry))
+    /// M3: if a transfer with this expiry is not written, it never ran and never will. No clock appears in the argument:
+    /// each bucket is with a shard that has closed the expiry, or on its way to one, and titles pass that on.
+    pub fn require_closed(&self, expiry: Time) -> Result<(), Error> {
+        let open = || self.shards.iter().filter(|it| self.may_hold_buckets(it) && !it.closed.contains(expiry));
+        open().try_for_each(|shard| shard.require(shard.time > expiry + GRACE))?;
+        // A gap's dates cannot rule a transfer out, since the blocks within it may have had any time (L6).
+        self.require_no_gap(|gap| gap.used_after.contains(expiry) && !gap.closed_before.contains(expiry))?;
+        open().next().map_or(Ok(()), |it| Err(Error::StillOpen(it.shard)))
+    }
+
+    fn may_hold_buckets(&self, shard: &Progress) -> bool {
+        let is_sending = |peer: &Progress| peer.counts(shard.shard).sent > shard.counts(peer.shard).received;
+        !shard.retired && (!shard.is_empty || self.shards.iter().any(is_sending))
     }
 
     fn require_no_gap(&self, matters: impl Fn(&Gap) -> bool) -> Result<(), Error> {

@@ -201,7 +201,7 @@ impl<'a> Execution<'a> {
             }
             Checked::Command(signed) => {
                 self.governance()?.authorize(signed, self.time, &AlreadyChecked)?;
-                if self.state.horizon.closed.contains(signed.command.expiry) {
+                if self.state.horizon.has_outlived_command(signed.command.expiry) {
                     return Err(BadCommand::Expired.into());
                 }
                 Ok(Checked::Command(signed))

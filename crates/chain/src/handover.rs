@@ -20,10 +20,10 @@ impl Execution<'_> {
         }
         Arc::make_mut(&mut self.state.duties).is_passing_on = true;
         let memory = self.remembered(run);
-        let closed = self.state.horizon.closed.clone();
+        let (closed, steady_time) = (self.state.horizon.closed.clone(), self.state.horizon.elapsed_until(self.time));
         let accounts = accounts.chunks(Parcel::MOST_ACCOUNTS).map(|some| Parcel::Accounts(some.to_vec()));
         let memory = memory.chunks(Parcel::MOST_SETTLEMENTS).map(|some| Parcel::Memory(some.to_vec()));
-        for parcel in accounts.chain(memory).chain([Parcel::Title { closed, buckets }]) {
+        for parcel in accounts.chain(memory).chain([Parcel::Title { closed, steady_time, buckets }]) {
             self.state.streams.send(to, StreamEntry::Parcel(Box::new(parcel)));
         }
     }
@@ -54,8 +54,9 @@ impl Execution<'_> {
                 self.transfers.extend(settlements.iter().map(|settlement| settlement.id));
                 self.records.extend(settlements.iter().copied().map(Record::Settlement));
             }
-            Parcel::Title { closed, buckets } => {
+            Parcel::Title { closed, steady_time, buckets } => {
                 let horizon = &mut self.state.horizon;
+                horizon.clock.catch_up(*steady_time, self.time);
                 let now = horizon.elapsed_until(self.time);
                 closed.ranges().for_each(|expiries| horizon.closed.close(expiries, now));
                 for (bucket, owners) in buckets {

@@ -37,7 +37,7 @@ impl Reader {
         let archive = Archive::new(args.database.location(&gate.network), gate.network.genesis().clone());
         work(&Self { archive, gate }).or_else(|error| {
             let problem = match error.downcast_ref() {
-                Some(Error::Behind { .. }) => "behind",
+                Some(why) if why.is_too_soon() => "behind",
                 Some(Error::Gap { .. }) => "gap",
                 _ => return Err(error),
             };
@@ -58,7 +58,7 @@ pub fn patiently<T>(timeout: Duration, mut question: impl FnMut() -> Result<T, E
     let started = Instant::now();
     loop {
         match question() {
-            Err(Error::Behind { .. }) if started.elapsed() < timeout => thread::sleep(POLL_INTERVAL),
+            Err(why) if why.is_too_soon() && started.elapsed() < timeout => thread::sleep(POLL_INTERVAL),
             answer => return answer,
         }
     }

@@ -7,6 +7,7 @@ use crate::{GRACE, Time};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 /// It is several ranges and not one horizon, so that closing an expiry in the far future leaves the present open.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
@@ -44,10 +45,11 @@ impl ClosedExpiries {
         }
     }
 
-    /// Closes the expiries up to `last` if a range ends at most the grace before it. It never begins a range.
-    pub fn extend_to(&mut self, last: Time) {
-        if self.0.iter().any(|&(_, end)| end < last && last <= end + GRACE) {
-            self.close(last..=last, last);
+    /// Moves the end of each range later by `step`, but not past `limit`. It never begins a range.
+    pub fn grow(&mut self, step: Duration, limit: Time) {
+        let ends: Vec<_> = self.0.iter().map(|&(_, end)| end).filter(|&end| end < limit).collect();
+        for end in ends {
+            self.close(end..=limit.min(end + step), limit);
         }
     }
 }

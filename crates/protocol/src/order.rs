@@ -3,7 +3,7 @@
 
 use crate::{
     Address, Amount, Bucket, ClosedExpiries, Committee, Generation, Height, HistoryRoot, Member, Owners, PublicKey,
-    Run, SEATS, Seat, Settlement, ShardId,
+    Run, SEATS, Seat, Settlement, ShardId, Time,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -42,6 +42,8 @@ pub enum Parcel {
     Title {
         /// M3: these cover every transfer of the buckets that has run and is in no `Memory`. The receiver closes them too.
         closed: ClosedExpiries,
+        /// M3: the sender's steady clock. It has served its probation, so the receiver may follow it at once.
+        steady_time: Time,
         /// Each with its owners, of which the receiver is the last.
         buckets: Vec<(Bucket, Owners)>,
     },

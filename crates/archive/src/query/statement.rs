@@ -44,6 +44,8 @@ impl Archive {
             let (owner, now) = (account.owner(), calendar::now());
             let is_over = owner.time.min(now) >= day.end + CLOSES_AFTER;
             owner.require(is_over || (now < day.end && now.since(owner.time) <= BEHIND_AFTER))?;
+            // Until the steady clock is there too, clocks that go back could still date a movement in this day (M3).
+            let is_closed = is_over && owner.steady_time >= day.end + CLOSES_AFTER;
             let end = if is_over { day.end } else { Time(owner.time.0 + 1).min(day.end) };
             let start = day.start.min(end);
             Ok(Statement {
@@ -51,7 +53,7 @@ impl Archive {
                 account: address,
                 start,
                 end,
-                last_line: if is_over { "closing" } else { "so far" },
+                last_line: if is_closed { "closing" } else { "so far" },
                 cursor: account.last_before(start)?,
                 last: account.last_before(if is_over { end } else { Time::NEVER })?,
                 begun: false,

@@ -1,13 +1,13 @@
 //! Transfers by id and by reference, whatever their outcome, and their receipts.
 
 use super::{Archive, Cursor, Freshness, Page};
+use crate::Error;
 use crate::sql::{Row, values};
-use crate::{Error, Progress, calendar};
 use client::ReadToken;
 use protocol::merkle::Log;
 use protocol::{
-    Address, Amount, Committees, GRACE, Hash, NetworkId, Position, Receipt, Record, Reference, Settlement, Time,
-    Transfer, TransferId, Verified, Zip215, codec,
+    Address, Amount, Committees, Hash, NetworkId, Position, Receipt, Record, Reference, Settlement, Time, Transfer,
+    TransferId, Verified, Zip215, codec,
 };
 
 /// Of `transfers t`.
@@ -53,20 +53,14 @@ impl Archive {
             if let Some(mut row) = sql.query(&query, &values![id.0])?.pop() {
                 return ArchivedTransfer::from_row(&mut row, self.genesis.network).map(Some);
             }
-            let slowest = coverage.slowest();
             coverage.require_transfers(token)?;
             match absence {
                 Absence::AsOf(time) => {
+                    let slowest = coverage.slowest();
                     slowest.require(slowest.time > time)?;
                     coverage.require_whole(Time(0)..Time(time.0.saturating_add(1)), |_| true)?;
                 }
-                Absence::Expired(expiry) => {
-                    // Block time alone may yet come back to when the transfer is live (L6).
-                    let has_passed = |shard: &Progress| shard.steady_time.min(calendar::now()) > expiry + GRACE;
-                    slowest.require(slowest.time > expiry + GRACE)?;
-                    coverage.shards.iter().try_for_each(|shard| shard.require(has_passed(shard)))?;
-                    coverage.require_none_lost(expiry)?;
-                }
+                Absence::Expired(expiry) => coverage.require_closed(expiry)?,
             }
             Ok(None)
         })

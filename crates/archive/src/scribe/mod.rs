@@ -16,8 +16,8 @@ use chain::{BadBlock, Chain, Restore};
 use protocol::merkle::Log;
 use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
 use protocol::{
-    AlreadyChecked, Anchor, Committee, Epoch, FinalHeader, Genesis, Height, Invalid, ShardId, StreamCounts, Verified,
-    Verifier, Warrant, Zip215, codec,
+    AlreadyChecked, Anchor, Bucket, Committee, Epoch, FinalHeader, Genesis, Height, Invalid, ShardId, StreamCounts,
+    Verified, Verifier, Warrant, Zip215, codec,
 };
 use rows::{Rows, TABLES};
 use std::sync::Arc;
@@ -143,7 +143,7 @@ impl Scribe {
 /// Waits for any other writer of the shard.
 fn lock(sql: &mut dyn Connection, shard: ShardId) -> Result<Progress, Error> {
     let query = format!(
-        "INSERT INTO shards VALUES ($1, 0, 0, 0, 0, 0, $2, $2, $2, 0)
+        "INSERT INTO shards VALUES ($1, 0, 0, 0, 0, 0, $2, $2, $2, 0, 0)
          ON CONFLICT (shard) DO UPDATE SET shard = excluded.shard RETURNING {COLUMNS}"
     );
     let empty_list = codec::encode::<[StreamCounts]>(&[]);
@@ -165,11 +165,23 @@ fn advance(sql: &mut dyn Connection, from: &Progress, to: &Chain) -> Result<(), 
     let (version, flushed) = (to.directory().version, codec::encode(&to.directory().notices.flushed));
     let steady_time = tip.steady_time().min(tip.time());
     let query = "UPDATE shards SET height = $2, time = $3, steady_time = $4, epoch = $5, directory_version = $6,
-                 counts = $7, flushed = $8, closed = $9
+                 counts = $7, flushed = $8, closed = $9, is_empty = $10
                  WHERE shard = $1";
     let (height, closed) = (tip.id().height, codec::encode(to.closed_expiries()));
-    sql.query(query, &values![from.shard, height, tip.time(), steady_time, epoch, version, counts, flushed, closed])
-        .map(drop)
+    let is_empty = to.ledger().is_some_and(|ledger| Bucket::all().all(|bucket| ledger.generation(bucket).is_none()));
+    let row = values![
+        from.shard,
+        height,
+        tip.time(),
+        steady_time,
+        epoch,
+        version,
+        counts,
+        flushed,
+        closed,
+        u64::from(is_empty)
+    ];
+    sql.query(query, &row).map(drop)
 }
 
 /// Made before the transaction begins, which other shards may be waiting for. The genesis needs none.

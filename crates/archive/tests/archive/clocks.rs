@@ -3,10 +3,11 @@
 use crate::world::*;
 use client::ReadToken;
 use protocol::{Entry, ShardId, Time, Transfer, fixtures};
-use ridgeline_archive::{Absence, Cursor, Error};
+use ridgeline_archive::{Absence, Cursor, Error, calendar};
 use std::time::Duration;
 
 const YEAR: Duration = Duration::from_secs(365 * 86_400);
+const HOUR: Duration = Duration::from_secs(3600);
 
 impl World {
     /// All clocks show `time` for that while, and then go on from where they were.
@@ -72,21 +73,40 @@ fn a_transfer_that_ran_in_a_gap_under_wrong_clocks_is_not_said_to_have_never_run
         let mut books = Books::in_sqlite(&world);
         let payer = world.wallet_in(SHARDS[0]);
         world.deliver();
-        world.pass(4 * DAY);
+        world.pass(4 * HOUR);
         books.catch_up(&world, SHARDS);
 
-        let wrong_time = if are_ahead { world.time + 2 * DAY } else { world.time - 2 * DAY };
+        let wrong_time = if are_ahead { world.time + 2 * HOUR } else { world.time - 2 * HOUR };
         let lost = world.at(wrong_time, |world| world.pay(payer, payer, 5, "")).transfer.clone();
         world.deliver();
         books.skip(&world, SHARDS[0]).unwrap();
-        let unsent = [world.time - 3 * DAY, world.time + DAY, world.time + 3 * DAY]
+        let unsent = [world.time - 3 * HOUR, world.time + HOUR, world.time + 3 * HOUR]
             .map(|time| world.at(time, |world| world.transfer(payer, payer, 5, "")).transfer);
-        world.pass(4 * DAY);
+        world.live(8 * HOUR);
         books.catch_up(&world, SHARDS);
 
         let look = |it: &Transfer| books.archive.transfer(it.id(), Absence::Expired(it.expiry), &ReadToken::default());
         assert!(matches!(look(&lost), Err(Error::Gap { .. })), "{:?}", look(&lost));
         assert_eq!(unsent.each_ref().map(look), [Ok(None), Ok(None), Ok(None)]);
+    }
+}
+
+#[test]
+fn a_transfer_that_expired_in_an_outage_is_denied_only_once_no_clock_can_revive_it() {
+    for (lived, is_denied) in [(Duration::ZERO, false), (HOUR, true)] {
+        let mut world = World::new();
+        let mut books = Books::in_sqlite(&world);
+        let (payer, tapped) = (world.wallet_in(SHARDS[0]), world.time + HOUR / 2);
+        let fare = world.at(tapped, |world| world.transfer(payer, payer, 5, ""));
+        world.pass(HOUR);
+        world.live(lived);
+        books.catch_up(&world, SHARDS);
+
+        let (id, absence) = (fare.transfer.id(), Absence::Expired(fare.transfer.expiry));
+        let answer = books.archive.transfer(id, absence, &ReadToken::default());
+        world.at(tapped, |world| world.block(SHARDS[0], [Entry::Transfer(fare.clone())]));
+        assert_eq!(world.receipt(SHARDS[0], &fare.transfer).is_none(), is_denied);
+        assert_eq!(answer, if is_denied { Ok(None) } else { Err(Error::StillOpen(SHARDS[0])) });
     }
 }
 
@@ -141,23 +161,52 @@ fn a_closed_day_gains_no_movement_from_a_new_owner_whose_clocks_are_a_little_beh
     assert!(matches!(early, Err(Error::Behind { .. })), "it closed the day as {early:?}");
 }
 
+/// These blocks show a late start, and then clocks that go back. Or they show clocks that were ahead from the start, and
+/// are put right. No rule can tell which, so the probation decides.
 #[test]
-fn clocks_that_go_back_after_a_late_start_misdate_movements_only_during_the_probation() {
+fn a_time_dates_later_movements_only_once_it_has_served_its_probation() {
     for (age_s, is_on_probation) in [(0, true), (300, true), (910, false)] {
         let mut world = World::new();
         let mut books = Books::in_sqlite(&world);
         let payer = world.wallet_in(SHARDS[0]);
         world.time += 4 * DAY;
         world.deliver();
-        for _ in 0..age_s / 10 {
-            world.time += Duration::from_secs(10);
-            world.deliver();
-        }
+        world.live(Duration::from_secs(age_s));
         world.at(world.time - 2 * DAY, |world| world.pay(payer, WALLETS, 5, ""));
         books.catch_up(&world, SHARDS);
         let dated = books.history(payer, &ReadToken::default()).unwrap()[0].time();
-        // As after an outage, the steady clock is behind even the wrong clocks until the probation ends.
         let expected = if is_on_probation { world.time - 2 * DAY } else { world.time };
         assert!(dated.distance(expected) < Duration::from_secs(1), "after {age_s} s");
+    }
+}
+
+/// The archive's own clock bears the blocks out, as it does while it follows a live shard.
+#[test]
+fn a_day_is_closed_only_when_clocks_that_go_back_can_no_longer_add_to_it() {
+    for (age_s, is_closed) in [(0, false), (300, false), (910, true)] {
+        let age = Duration::from_secs(age_s);
+        let mut world = World::founded_at(calendar::now() - 4 * DAY - age);
+        let mut books = Books::in_sqlite(&world);
+        let (payer, midday) = (world.wallet_in(SHARDS[0]), world.time + 2 * DAY);
+        let statement = |books: &Books| {
+            let span = midday - DAY / 2..midday + DAY / 2;
+            books.archive.statement(fixtures::address(payer), span, &ReadToken::default())?.next_piece()
+        };
+        world.pay(payer, WALLETS, 1, "");
+        world.time += 4 * DAY;
+        world.deliver();
+        world.live(age);
+        world.time = world.time.max(calendar::now());
+        world.deliver();
+        books.catch_up(&world, SHARDS);
+        let before = statement(&books);
+        assert_eq!(matches!(&before, Ok(Some(text)) if text.contains(",closing,")), is_closed, "{age_s} s: {before:?}");
+
+        world.at(midday, |world| world.pay(payer, WALLETS, 5, ""));
+        world.pass(Duration::ZERO);
+        books.catch_up(&world, SHARDS);
+        let after = statement(&books);
+        assert_eq!(after == before, is_closed);
+        assert_eq!(after.unwrap().unwrap().contains(",debit,5,"), !is_closed, "after {age_s} s");
     }
 }

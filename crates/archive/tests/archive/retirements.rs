@@ -2,7 +2,7 @@
 
 use crate::world::*;
 use client::ReadToken;
-use protocol::{Action, Committees, Invalid, Receipt, ShardId, Verified, Zip215, fixtures};
+use protocol::{Action, Committees, GRACE, Invalid, Receipt, ShardId, Verified, Zip215, fixtures};
 use ridgeline_archive::fixtures::Postgres;
 use ridgeline_archive::{Absence, ArchivedTransfer, Cursor, Error, IfMissing, Movement, Origin, Scribe};
 
@@ -85,6 +85,28 @@ fn a_drained_shard_is_not_complete_without_the_credits_that_it_forwarded_later()
     assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
     let credit = books.history(shop, &token_of(&paid)).unwrap().remove(0);
     assert!(matches!(credit.origin, Origin::Known(archived) if archived.transfer == paid.transfer));
+}
+
+#[test]
+fn a_shard_without_buckets_delays_no_denial_unless_it_has_been_sent_some() {
+    for is_refilled in [false, true] {
+        let mut world = World::new();
+        let mut books = Books::in_sqlite(&world);
+        let never_sent = world.transfer(0, 1, 5, "").transfer;
+        drain(&mut world, |_, _| true);
+        books.catch_up(&world, [RETIRING]);
+        if is_refilled {
+            assert!(world.order(Action::Refill { shard: RETIRING }));
+            world.deliver_until(|_, _| true, |directory| directory.placement.count_of(RETIRING) > 0);
+        }
+        world.live(2 * GRACE);
+        books.catch_up(&world, OTHERS);
+
+        match books.archive.transfer(never_sent.id(), Absence::Expired(never_sent.expiry), &ReadToken::default()) {
+            Err(Error::Behind { shard: RETIRING, .. }) => assert!(is_refilled),
+            answer => assert_eq!((answer, is_refilled), (Ok(None), false)),
+        }
+    }
 }
 
 #[test]

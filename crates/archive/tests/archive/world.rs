@@ -34,6 +34,10 @@ pub struct World {
 
 impl World {
     pub fn new() -> Self {
+        Self::founded_at(day(FIRST_DAY).start)
+    }
+
+    pub fn founded_at(time: Time) -> Self {
         let placement = Placement::even(SHARDS.len());
         let open = |shard| {
             let held = (0..WALLETS).map(fixtures::address).filter(|it| placement.route(it.bucket()).shard == shard);
@@ -41,7 +45,6 @@ impl World {
         };
         let (mut openings, summaries): (Vec<_>, _) = SHARDS.map(open).into_iter().unzip();
         openings.insert(0, Vec::new());
-        let time = day(FIRST_DAY).start;
         let mut genesis = Genesis { time, ..fixtures::genesis(summaries) };
         genesis.constitution.policy.paused = true;
         let mut world =
@@ -84,13 +87,22 @@ impl World {
         self.logs[shard.slot()].push(block);
     }
 
-    /// Time passes for so long, and then until the ledger shards' steady clocks (M3) have followed.
+    /// An outage of this length. Then time passes until the ledger shards' steady clocks (M3) have followed.
     pub fn pass(&mut self, span: Duration) {
         self.time += span;
         let is_steady = |chain: &Chain| chain.tip().steady_time() == chain.tip().time();
         SHARDS.into_iter().for_each(|shard| self.block(shard, []));
         while !self.chains[1..].iter().all(is_steady) {
             self.time += Duration::from_secs(4);
+            SHARDS.into_iter().for_each(|shard| self.block(shard, []));
+        }
+    }
+
+    /// Time passes for so long, and the ledger shards make blocks throughout.
+    pub fn live(&mut self, span: Duration) {
+        let end = self.time + span;
+        while self.time < end {
+            self.time += Duration::from_secs(15);
             SHARDS.into_iter().for_each(|shard| self.block(shard, []));
         }
     }

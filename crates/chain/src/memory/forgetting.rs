@@ -7,6 +7,7 @@ use super::{Minutes, SteadyClock};
 use crate::execution::Execution;
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{ClosedExpiries, GRACE, Height, Record, Settlement, Time};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 /// A block that has attested this many settlements anew forgets no further block, which bounds its size.
@@ -19,13 +20,22 @@ pub(crate) struct Horizon {
     pub first_remembered: Height,
     pub closed: ClosedExpiries,
     pub clock: SteadyClock,
+    /// In governance alone: the times that its blocks have shown, without any probation.
+    shown: ClosedExpiries,
 }
 
 impl Horizon {
     pub fn at_genesis(time: Time) -> Self {
         let mut closed = ClosedExpiries::default();
-        closed.close(time - GRACE..=time - GRACE, time);
-        Self { first_remembered: Height(1), closed, clock: SteadyClock::at(time) }
+        closed.close(Time(0)..=time - GRACE, time);
+        Self { first_remembered: Height(1), closed, clock: SteadyClock::at(time), shown: ClosedExpiries::default() }
+    }
+
+    /// Whether a command with this expiry has expired, whatever block time says now. Commands need no probation: if a
+    /// future time is closed by mistake, operators choose another expiry. Only a jump of under a minute is overlooked.
+    pub fn has_outlived_command(&self, expiry: Time) -> bool {
+        let has_lasted = |times: &RangeInclusive<Time>| times.end().since(*times.start()) >= GRACE;
+        self.closed.contains(expiry) || self.shown.ranges().filter(has_lasted).any(|times| times.contains(&expiry))
     }
 
     /// The time that has passed both by the steady clock and by a block of time `block`.
@@ -48,14 +58,15 @@ impl Execution<'_> {
     /// Before the first entry.
     pub(crate) fn advance_horizon(&mut self, parent: Time) {
         let horizon = &mut self.state.horizon;
-        horizon.clock.advance(parent, self.time);
-        // Clocks that go back must not revive a command or a transfer that expired unused.
-        let just_past = Time(horizon.elapsed_until(self.time).0.saturating_sub(1));
+        let passed = horizon.clock.advance(parent, self.time);
+        let just_before = |time: Time| Time(time.0.saturating_sub(1));
+        // Clocks that go back must not revive what expired unused. A range grows no faster than time passes, so it covers
+        // an outage in the end, and yet does not overtake the true time while clocks are ahead.
+        horizon.closed.grow(passed, just_before(self.time) - GRACE);
         if self.state.machine.governance().is_some() {
-            // Closing the future by mistake stops no fare here, and operators can choose another expiry.
-            horizon.closed.close(just_past..=just_past, just_past);
-        } else {
-            horizon.closed.extend_to(just_past - GRACE);
+            let (steady, shown) = (just_before(horizon.elapsed_until(self.time)), just_before(self.time));
+            horizon.closed.close(steady..=steady, steady);
+            horizon.shown.close(shown..=shown, steady);
         }
     }
 

@@ -34,12 +34,20 @@ impl SteadyClock {
         self.time
     }
 
-    /// Takes the step from the time of a block's `parent` to its own.
-    pub fn advance(&mut self, parent: Time, block: Time) {
+    /// Moves up to another shard's steady clock, as far as the time of our own `block` bears it out.
+    pub fn catch_up(&mut self, other: Time, block: Time) {
+        self.time = self.time.max(other.min(block));
+    }
+
+    /// Takes the step from the time of a block's `parent` to its own. Returns how much of it counts as time that has passed.
+    pub fn advance(&mut self, parent: Time, block: Time) -> Duration {
         let step = block.since(parent);
-        if step <= MAX_STEP {
-            self.time += if self.time > parent { step.min(MAX_STEP_WHILE_AHEAD) } else { step };
-        }
+        let passed = match step {
+            _ if step > MAX_STEP => Duration::ZERO,
+            _ if self.time > parent => step.min(MAX_STEP_WHILE_AHEAD),
+            _ => step,
+        };
+        self.time += passed;
         let lead_us = i128::from(block.0) - i128::from(self.time.0);
         let kept_us = lead_us.clamp(self.lead_us.min(0), self.lead_us.max(0));
         let waited = Duration::from_micros(self.waited_us) + step.min(MAX_STEP);
@@ -52,5 +60,6 @@ impl SteadyClock {
             self.time = Time((i128::from(self.time.0) + kept_us) as u64);
             (lead_us - kept_us, 0)
         };
+        passed
     }
 }

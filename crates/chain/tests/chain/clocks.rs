@@ -221,7 +221,19 @@ fn clocks_that_are_ahead_for_hours_close_nothing_if_no_transfer_runs() {
     a.run_until(seconds(60));
     a.commit_at(shifted(START, YEAR), []);
     a.run_until(shifted(START, YEAR + 120 * MINUTE));
-    assert!(a.closed_expiries().ranges().all(|closed| *closed.end() < shifted(START, 30 * MINUTE)));
+    let true_time = shifted(START, 121 * MINUTE);
+    assert!(a.closed_expiries().ranges().all(|closed| *closed.end() <= true_time - GRACE));
+}
+
+#[test]
+fn a_transfer_that_expired_in_an_outage_is_refused_for_good_once_as_much_time_has_passed_again() {
+    let (mut a, outage_s) = (open(A), 60 * MINUTE);
+    let fare = Transfer { expiry: shifted(START, outage_s), ..transfer((A, 0), (B, 0), 1, 0) };
+    a.commit_at(fare.expiry, []);
+    a.run_until(shifted(fare.expiry, outage_s));
+    assert!(!a.closed_expiries().contains(fare.expiry), "the clocks may have been an hour ahead");
+    a.run_until(shifted(fare.expiry, outage_s) + GRACE + TICK);
+    assert_eq!(a.rejection_on(a.tip(), fare.expiry, signed(&fare)), CLOSED);
 }
 
 #[test]
@@ -238,12 +250,12 @@ fn command(governance: &Chain, expiry: Time) -> Entry {
 
 #[test]
 fn clocks_that_go_back_do_not_revive_an_expired_command() {
-    for (founded, probation) in [(START, Duration::ZERO), (seconds(86_400), PROBATION)] {
+    for founded in [START, seconds(86_400)] {
         let mut governance = open(ShardId::GOVERNANCE);
         governance.commit_at(founded, []);
-        let (signed, expiry) = (founded + probation, shifted(founded + probation, MINUTE));
+        let expiry = shifted(founded, MINUTE);
         governance.run_until(expiry + TICK);
-        let rejection = governance.rejection_on(governance.tip(), signed, command(&governance, expiry));
+        let rejection = governance.rejection_on(governance.tip(), founded, command(&governance, expiry));
         assert_eq!(rejection, governance::BadCommand::Expired.into());
     }
 }

@@ -127,6 +127,19 @@ fn the_new_owner_refuses_what_the_old_one_has_forgotten_whatever_its_own_time() 
     assert_eq!(all.b.rejection(signed(&fare)), Rejected::Refused(wire::Refusal::PastGrace));
 }
 
+/// The first block of an added shard comes long after the genesis, and only a title can vouch for its time.
+#[test]
+fn the_new_owner_follows_the_old_ones_steady_clock_as_far_as_its_own_time() {
+    for (own_time, steady_time) in [(seconds(3600), seconds(600)), (seconds(300), seconds(300))] {
+        let mut all = Parties::new();
+        all.order(B, START);
+        all.a.run_until(seconds(600));
+        deliver(&all.governance, &mut all.a, seconds(600));
+        deliver(&all.a, &mut all.b, own_time);
+        assert_eq!(all.b.tip().steady_time(), steady_time);
+    }
+}
+
 #[test]
 fn a_handover_under_clocks_that_are_a_year_ahead_is_served_at_once_and_forgets_nothing() {
     let (mut all, fare, ahead) = (Parties::new(), transfer(RIDER, (B, 1), 10, 0), seconds(365 * 86_400));

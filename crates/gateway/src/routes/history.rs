@@ -48,9 +48,7 @@ async fn patiently<S: Send + 'static, T: Send + 'static>(
         let answer;
         (answer, work, state, ()) = done.map_err(|why| archive::Error::Database(why.to_string()))?;
         match answer {
-            Err(archive::Error::Behind { .. }) if Instant::now() + POLL_INTERVAL <= deadline => {
-                sleep(POLL_INTERVAL).await
-            }
+            Err(why) if why.is_too_soon() && Instant::now() + POLL_INTERVAL <= deadline => sleep(POLL_INTERVAL).await,
             answer => return answer.map(|answer| (answer, state)),
         }
     }

@@ -63,7 +63,7 @@ impl Owed {
                     let false_ones = settlements.iter().filter(|it| self.settlements.get(&it.id) != Some(it));
                     faults.extend(false_ones.map(|it| format!("it carries a result of {:?} that never was", it.id)));
                 }
-                Parcel::Title { closed, buckets } if *buckets == title => refused = closed,
+                Parcel::Title { closed, buckets, .. } if *buckets == title => refused = closed,
                 Parcel::Title { .. } => faults.push("its title has other buckets or owners than the replay".into()),
             }
         }

@@ -59,6 +59,17 @@ impl<T: Copy> Memory<T> {
         }
     }
 
+    /// What a title of the block in hand must carry.
+    pub fn steady_time(&self) -> Time {
+        self.times().0
+    }
+
+    /// The block in hand takes a title.
+    pub fn follow(&mut self, steady_time: Time) {
+        let block = self.blocks.back().expect("a block has begun").0;
+        self.steady = self.steady.max(steady_time.min(block).0.into());
+    }
+
     /// A record of the block in hand.
     pub fn note(&mut self, expiry: Time, result: T) {
         self.blocks.back_mut().expect("a block has begun").1.push((expiry, result));

@@ -326,7 +326,8 @@ impl Books<'_> {
                 self.replay.inherited.extend(settlements.iter().map(|it| (it.id, self.height)));
                 self.memories.extend(settlements);
             }
-            Parcel::Title { buckets, .. } => {
+            Parcel::Title { buckets, steady_time, .. } => {
+                self.memory.follow(*steady_time);
                 for (bucket, owners) in buckets {
                     self.replay.acquired.entry(*bucket).or_default().push((self.height, owners.generation));
                     if !self.holdings.acquire(*bucket, owners.clone()) {

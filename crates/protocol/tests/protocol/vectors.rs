@@ -143,7 +143,14 @@ fn stream_entries() -> Vec<(&'static str, StreamEntry)> {
     vec![
         ("accounts", parcel(Parcel::Accounts(vec![(fixtures::address(0), Amount(5))]))),
         ("memory", parcel(Parcel::Memory(vec![settlement()]))),
-        ("title", parcel(Parcel::Title { closed, buckets: vec![(run.first, Owners::of(&[SHARD, PEER]))] })),
+        (
+            "title",
+            parcel(Parcel::Title {
+                closed,
+                steady_time: fixtures::START + GRACE,
+                buckets: vec![(run.first, Owners::of(&[SHARD, PEER]))],
+            }),
+        ),
         ("routes", StreamEntry::Change(Box::new(Change::Routes(vec![(run, Route { shard: PEER, generation })])))),
         ("flushed", StreamEntry::Change(Box::new(Change::Flushed { heights: vec![Height(7)], settled: vec![run] }))),
         ("hand_over", StreamEntry::Order(Box::new(Order::HandOver { run, to: PEER }))),

@@ -214,7 +214,11 @@ fn a_forged_handover_closes_no_expiry() {
     let mut forged = shard.neighbours_slice();
     let mut closed = ClosedExpiries::default();
     closed.close(Time(0)..=Time::NEVER, fixtures::START);
-    forged.entries.push(StreamEntry::Parcel(Box::new(Parcel::Title { closed, buckets: Vec::new() })));
+    forged.entries.push(StreamEntry::Parcel(Box::new(Parcel::Title {
+        closed,
+        steady_time: fixtures::START,
+        buckets: Vec::new(),
+    })));
     let pay = Input::Request(ClientId(0), Request::Pay(fare(0, 1)));
 
     shard.flood(0, many(1, neighbour(0), relayed(forged)).chain([pay]));

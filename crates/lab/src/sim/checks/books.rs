@@ -73,7 +73,7 @@ pub enum Item {
     /// So many of these.
     Memory(usize, Arc<BTreeSet<TransferId>>),
     /// With the expiries of the transfers that have run, and are in no `Memory`.
-    Title(Run, BTreeSet<Time>, BTreeMap<Address, Amount>),
+    Title(Run, BTreeSet<Time>, Time, BTreeMap<Address, Amount>),
 }
 
 impl Item {
@@ -270,8 +270,9 @@ impl Books {
                 let true_ones = found.iter().filter(|it| due.contains(&it.id) && self.fates[&it.id].is(it));
                 found.len() == *count && true_ones.map(|it| it.id).collect::<BTreeSet<_>>().len() == *count
             }
-            (Parcel::Title { closed, buckets }, Item::Title(run, forgotten, _)) => {
-                forgotten.iter().all(|&expiry| closed.contains(expiry))
+            (Parcel::Title { closed, steady_time, buckets }, Item::Title(run, forgotten, due_time, _)) => {
+                steady_time == due_time
+                    && forgotten.iter().all(|&expiry| closed.contains(expiry))
                     && buckets.iter().map(|(bucket, _)| *bucket).eq(run.buckets())
             }
             _ => false,
@@ -290,7 +291,8 @@ impl Books {
                 let fate = self.fates.get_mut(&id).expect("a credit follows its debit");
                 (fate.credited, fate.forwardings) = (credited, fate.forwardings + u32::from(sent_on.is_some()));
             }
-            Item::Title(_, _, balances) => {
+            Item::Title(_, _, steady_time, balances) => {
+                self.memory(header).follow(steady_time);
                 for (account, balance) in balances {
                     self.set(&account, header.shard, header.height, Some(balance));
                 }
@@ -335,7 +337,8 @@ impl Books {
         let sizes = (0..memory.len()).step_by(Parcel::MOST_SETTLEMENTS).map(|done| memory.len() - done);
         let memories = sizes.map(|left| Item::Memory(left.min(Parcel::MOST_SETTLEMENTS), memory.clone()));
         let accounts = (!funded.is_empty()).then_some(Item::Accounts(funded));
-        for item in accounts.into_iter().chain(memories).chain([Item::Title(run, forgotten, balances)]) {
+        let title = Item::Title(run, forgotten, self.memories[&shard].steady_time(), balances);
+        for item in accounts.into_iter().chain(memories).chain([title]) {
             self.send(item, header, to);
         }
         Ok(())
