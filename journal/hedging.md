@@ -39,10 +39,26 @@ fares, 75 were still waiting after a second.
 follower forwards, is not deposed, and its victims get through only as fast as the hedge budget and the followers'
 quotas allow.
 
-A hedge that gets in a fare which the leader ignored, or refused for another reason than `Busy`, pays for two more. Only the
-leader's `Busy` stops that, since one lying follower could otherwise stop it too. So a leader that refuses all clients of a full
-shard multiplies their copies. At twice the shard's capacity we counted 7.84 copies a fare, against 1.39 with a leader that says
-`Busy`. There are never more than two such hedges for each receipt, so a shard that pays less also gets fewer.
+**A leader that takes only what followers forward.** Each fare then needs a hedge, so the budget has to grow with the hedges
+that work.
+
+- If the leader ignored the fare for 300 ms, and the hedge got it in at once, that hedge pays for two more.
+- If the leader refused the fare, for another reason than `Busy`, the hedge is refunded. So hedges that bring a receipt are
+  free, and all others stay within the usual budget. Such a fare is hedged at most once in 500 ms, however often it is refused.
+
+Only the leader's `Busy` stops either rule, since one lying follower could otherwise stop it too. At first a refused fare's hedge
+also paid for two more, and its receipt for two resends. That multiplied the copies in a full shard. These are copies a fare,
+with 25 offered in each 20 ms and a leader that refuses them all:
+
+| The shard has room for | Two more for each | A refund |
+|---|---|---|
+| 6 of the 25 | 4.56 | 2.80 |
+| 12 | 7.84 | 4.31 |
+| 20 | 12.04 | 6.15 |
+
+A fare that gets in this way takes seven copies in any case. The price of the refund is a slower start, as the hedges under way
+grow by only 5% a round trip. When receipts take 80 ms and there is room for 20, 703 of 2,500 fares are paid in the first two
+seconds, against 1,712 before. If receipts take over 500 ms, a fare may be hedged twice for one refund, and the rate can fall to the usual budget.
 
 **Cost.** Without sockets, in a portable release build on a busy machine (one run of 30,000 fares), a session spends
 10 µs a fare when a block settles 25 of its fares, 34 µs when it settles 6, and 187 µs with `verify_each`. Nearly all

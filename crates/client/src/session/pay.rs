@@ -28,10 +28,12 @@ const FEW_FARES: usize = 256;
 /// What a receipt adds to its shard's budgets, in percent of a hedge or a resend.
 const HEDGE_EARNED: u32 = 5;
 /// A leader answers or says `Busy` within this time. If it did neither, and a follower then got the fare in at once, it
-/// is ignoring us; and as it takes what they forward, it will not be deposed. Each such hedge pays for two more. So
-/// does one that gets a fare in which the leader had refused for another reason than `Busy`.
+/// is ignoring us; and as it takes what they forward, it will not be deposed. Each such hedge pays for two more.
 const IGNORED_AFTER: Duration = Duration::from_millis(300);
 const HEDGE_EARNED_BY_RESCUE: u32 = 200;
+/// A leader may also refuse clients, for another reason than `Busy`, and take what followers forward. A hedge that gets
+/// such a fare in is refunded. It earns no more than that, since the shard may be full.
+const HEDGE_EARNED_BY_REFUND: u32 = 100 + HEDGE_EARNED;
 const RESEND_EARNED: u32 = 25;
 /// A resend that works pays for two more, so a backlog drains ever faster once the shard has room.
 const RESEND_EARNED_BY_RESEND: u32 = 200;
@@ -61,6 +63,8 @@ pub(super) struct Fare {
     why: Option<Unknown>,
     started: Moment,
     hedged_at: Option<Moment>,
+    /// Refusals come much faster than receipts, so a rejected fare is not hedged again before this.
+    next_hedge: Moment,
     due: Moment,
     give_up: Moment,
 }
@@ -115,6 +119,7 @@ impl Session {
             why: None,
             started: now,
             hedged_at: None,
+            next_hedge: now,
             due: Moment::NEVER,
             give_up,
         });
@@ -290,7 +295,7 @@ impl Session {
     /// Starts the fare afresh at the present target.
     fn offer(&mut self, op: OpId, now: Moment) {
         let fare = self.fare(op);
-        (fare.overdue, fare.busy) = (false, false);
+        (fare.overdue, fare.busy, fare.rejected) = (false, false, false);
         let slot = fare.shard.slot();
         let state = &self.shards[slot];
         let target = state.target();
@@ -315,7 +320,11 @@ impl Session {
 
     /// To every follower, since it takes three honest ones to depose a leader (L2).
     fn hedge(&mut self, op: OpId, now: Moment) {
-        let slot = self.fare(op).shard.slot();
+        let fare = self.fare(op);
+        if fare.rejected && now < fare.next_hedge {
+            return;
+        }
+        let slot = fare.shard.slot();
         let target = self.shards[slot].target();
         // A follower that was given it long ago may have lost it, or its answer, without the link's failing.
         let repeat = self.fare(op).resends > 0;
@@ -328,6 +337,7 @@ impl Session {
         }
         if sent {
             self.fare(op).hedged_at.get_or_insert(now);
+            self.fare(op).next_hedge = now + SILENT_PAUSE;
             self.shards[slot].hedge_budget.spend(now);
             self.counters.hedges += 1;
         }
@@ -380,12 +390,19 @@ impl Session {
         let fare = &self.fares[&op];
         let state = &mut self.shards[fare.shard.slot()];
         let was_ignored = |hedged: Moment| hedged.since(fare.started) >= IGNORED_AFTER && fare.why.is_none();
-        let rescued = fare
-            .hedged_at
-            .is_some_and(|at| fare.rejected || was_ignored(at) && now.since(at) < self.options.hedge_after);
-        state.hedge_budget.earn(if rescued && now >= state.busy_until { HEDGE_EARNED_BY_RESCUE } else { HEDGE_EARNED });
-        let draining = fare.resends > 0 && now >= state.busy_until;
-        state.resend_budget.earn(if draining { RESEND_EARNED_BY_RESEND } else { RESEND_EARNED });
+        let rescued = fare.hedged_at.is_some_and(|at| was_ignored(at) && now.since(at) < self.options.hedge_after);
+        let (for_hedges, for_resends) = if now < state.busy_until {
+            (HEDGE_EARNED, RESEND_EARNED)
+        } else if fare.rejected && fare.hedged_at.is_some() {
+            (HEDGE_EARNED_BY_REFUND, RESEND_EARNED)
+        } else {
+            (
+                if rescued { HEDGE_EARNED_BY_RESCUE } else { HEDGE_EARNED },
+                if fare.resends > 0 { RESEND_EARNED_BY_RESEND } else { RESEND_EARNED },
+            )
+        };
+        state.hedge_budget.earn(for_hedges);
+        state.resend_budget.earn(for_resends);
         // The wait of a fare that was sent twice may be a censor's work, or a dead leader's.
         if fare.copies == 1 {
             state.waits.record(now.since(fare.started));

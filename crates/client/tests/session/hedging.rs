@@ -5,6 +5,7 @@ use crate::stage::{PATIENCE_MS, Stage};
 use protocol::wire::Refusal;
 use protocol::*;
 use ridgeline_client::*;
+use std::collections::{HashSet, VecDeque};
 
 const NOBODY: [usize; 0] = [];
 
@@ -275,28 +276,60 @@ fn a_leader_that_refuses_clients_and_takes_what_followers_forward_does_not_cap_a
     assert_eq!(ops.iter().filter(|&&op| matches!(stage.done(op), Some(Done::Pay(Payment::Paid(_))))).count(), 1000);
 }
 
-/// Only hedges get fares in here, and the followers' `Busy` does not stop them from earning more.
+/// The leader refuses every client, so only hedges get fares in. In each 20 ms the shard takes `room` of those that
+/// followers hold, and their receipts come `delay` such steps later. The followers keep the others if they are `patient`, and
+/// otherwise say `Busy`. Returns the number of receipts, and the session's counters.
+fn rush_hour_with_a_refusing_leader(room: usize, delay: usize, patient: bool) -> (u64, Counters) {
+    let (mut stage, mut paid) = (Stage::new(), 0);
+    let (mut seen, mut held) = (HashSet::new(), Vec::new());
+    let mut blocks = VecDeque::from(vec![Vec::new(); delay]);
+    copies_at_rush_hour(&mut stage, |stage, pays| {
+        for (seat, fare) in pays {
+            match seat {
+                0 => stage.refuse_fare(0, &fare, Refusal::NotReady),
+                1 if (patient || held.len() < room) && seen.insert(fare.transfer.id()) => held.push(fare),
+                _ if !seen.contains(&fare.transfer.id()) => stage.refuse_fare(seat, &fare, Refusal::Busy),
+                _ => {}
+            }
+        }
+        blocks.push_back(held.drain(..room.min(held.len())).collect());
+        let block = blocks.pop_front().unwrap();
+        paid += block.len() as u64;
+        if !block.is_empty() {
+            stage.reply(A, 1, Settled::paying(&block).fast());
+        }
+    });
+    (paid, stage.session.counters())
+}
+
 #[test]
-fn a_full_shard_whose_leader_refuses_clients_gets_at_most_two_hedges_for_each_receipt() {
+fn copies_that_bring_no_receipt_stay_within_the_budgets_when_the_leader_of_a_full_shard_refuses_clients() {
     for room in [0, 2, 6, 12, 20] {
-        let (mut stage, mut paid) = (Stage::new(), 0);
-        copies_at_rush_hour(&mut stage, |stage, pays| {
-            let mut taken = Vec::new();
-            for (seat, fare) in pays {
-                match seat {
-                    0 => stage.refuse_fare(0, &fare, Refusal::NotReady),
-                    1 if taken.len() < room => taken.push(fare),
-                    _ if !taken.contains(&fare) => stage.refuse_fare(seat, &fare, Refusal::Busy),
-                    _ => {}
-                }
-            }
-            paid += taken.len() as u64;
-            if !taken.is_empty() {
-                stage.reply(A, 1, Settled::paying(&taken).fast());
-            }
-        });
-        // Time alone pays for 8 at once, and 10 a second.
-        let hedges = stage.session.counters().hedges;
-        assert!(hedges <= 2 * paid + 28, "{hedges} hedges for {paid} receipts");
+        for (delay, patient) in [(0, false), (0, true), (3, false), (3, true)] {
+            let (paid, Counters { hedges, resends, .. }) = rush_hour_with_a_refusing_leader(room, delay, patient);
+            let case =
+                format!("room {room}, delay {delay}, {patient}: {hedges} hedges, {resends} resends, {paid} receipts");
+            // Time alone pays for 8 hedges at once and 10 a second, and for 256 resends at once and 100 a second.
+            assert!(hedges - paid <= 28 + paid / 20 && resends <= 456 + paid / 4, "{case}");
+            assert!(paid >= 30 * room as u64, "the gate is held back: {case}");
+        }
     }
+}
+
+#[test]
+fn a_refused_fare_is_not_hedged_again_while_its_first_hedge_is_on_its_way() {
+    let mut stage = Stage::new();
+    stage.pay(&fare(0));
+    let mut to_a_follower = Vec::new();
+    for step in 0..100 {
+        for seat in stage.paid_to() {
+            match seat {
+                0 => stage.refuse_fare(0, &fare(0), Refusal::NotReady),
+                1 => to_a_follower.push(10 * step),
+                _ => {}
+            }
+        }
+        stage.wait_ms(10);
+    }
+    assert!(matches!(to_a_follower[..], [first, again] if again - first >= 490), "at {to_a_follower:?} ms");
 }
