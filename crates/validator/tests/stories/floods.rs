@@ -9,7 +9,7 @@ use protocol::{
 };
 use protocol::{Parcel, StreamEntry, Time};
 use protocol::{ShardId, Signature, SignedTransfer, Slice, Statement, Suspect, View, ViewProof, codec, fixtures};
-use ridgeline_validator::{ClientId, Input};
+use ridgeline_validator::{ClientId, Core, Input};
 use std::iter::repeat_with;
 use std::sync::Arc;
 use std::time::Duration;
@@ -137,6 +137,26 @@ fn many_connections_together_cannot_have_listings_without_end() {
     assert!(bytes < 20 << 20, "{bytes} bytes");
     shard.flood(2, [ask(ClientId(0))]);
     assert!(matches!(shard.meddling.replies.last(), Some((ClientId(0), Reply::Directory { .. }))));
+}
+
+#[test]
+fn a_queue_of_small_answers_does_not_wake_a_validator_for_each() {
+    let mut shard = Shard::honest();
+    shard.wait(Duration::from_secs(5));
+    let clients = (1..=16).map(ClientId);
+    shard.flood(2, clients.clone().map(Input::Connected));
+    let ask = |client| Input::Request(client, Request::Blocks { ticket: 0, from: Height(1) });
+    let answered =
+        |shard: &Shard| shard.meddling.replies.iter().filter(|(_, it)| matches!(it, Reply::Blocks { .. })).count();
+
+    shard.flood(2, clients.cycle().take(256).map(ask));
+    let (queued, mut wake_ups) = (256 - answered(&shard), 0);
+    while answered(&shard) < 256 && wake_ups < 256 {
+        shard.sleep(shard.validator(2).deadline().since(shard.now().moment));
+        shard.flood(2, []);
+        wake_ups += 1;
+    }
+    assert!(queued >= 100 && wake_ups <= queued / 10, "{wake_ups} wake-ups for {queued} answers");
 }
 
 #[test]

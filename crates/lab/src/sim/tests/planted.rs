@@ -16,7 +16,7 @@ use protocol::{AlreadyChecked, Certificate, Epoch, Now, QUORUM, Signature, View}
 use protocol::{Amount, BlockId, Hash, Height, Invalid, Kind, Moment, Seat, ShardId, Statement, fixtures};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use validator::{Input, Output, Replay, Setup, Stored};
+use validator::{Event, Input, Output, Replay, Setup, Stored};
 
 #[track_caller]
 fn is_caught_by(invariant: &str, mix: Mix, arrange: impl Fn(&mut World)) {
@@ -80,19 +80,36 @@ fn a_second_vote_for_one_height_is_caught() {
 /// At a height that has long been final.
 const RIVAL: BlockId = BlockId { height: Height(1), hash: Hash::ZERO };
 
+/// Shows the checkers seat 1 proposing [`RIVAL`]. A proposal need not be on disk, so only `own_log` objects to it.
+fn plant_rival(world: &mut World) {
+    let machine = &world.machines[world.seat(1)];
+    let block = machine.validator().unwrap().chain().tip().block().unwrap().clone();
+    let statement = Statement { kind: Kind::Propose, epoch: Epoch(0), view: View(1), block: RIVAL };
+    let ballot = statement.sign(&world.cast.genesis.scope(ShardId(0)), &machine.key);
+    let message = PeerMessage::Agreement(Agreement::Proposal(Proposal { ballot, block }));
+    world.checks.observe(Seen::Output(&machine.who, &Output::Send(Vec::new(), message)));
+}
+
 #[test]
 fn signing_for_a_rival_of_a_final_block_is_caught() {
-    is_caught_by("own_log", brief(), |world| {
-        world.agenda.after(ms(250), |world| {
-            let machine = &world.machines[world.seat(1)];
-            let block = machine.validator().unwrap().chain().tip().block().unwrap().clone();
-            // A proposal need not be on disk, so no other checker objects to it.
-            let statement = Statement { kind: Kind::Propose, epoch: Epoch(0), view: View(1), block: RIVAL };
-            let ballot = statement.sign(&world.cast.genesis.scope(ShardId(0)), &machine.key);
-            let message = PeerMessage::Agreement(Agreement::Proposal(Proposal { ballot, block }));
-            world.checks.observe(Seen::Output(&machine.who, &Output::Send(Vec::new(), message)));
-        });
-    });
+    is_caught_by("own_log", brief(), |world| world.agenda.after(ms(250), plant_rival));
+}
+
+/// Ballots wait until an installed snapshot is saved, so they may be older than the blocks that are final by then.
+#[test]
+fn a_snapshot_of_height_0_excuses_a_rival_only_until_it_is_saved() {
+    let story = |saved_at: Duration| {
+        move |world: &mut World| {
+            let who = world.machines[world.seat(1)].who;
+            let installed = Output::Event(Event::InstalledSnapshot(Height(0)));
+            world.agenda.after(ms(1), move |world| world.checks.observe(Seen::Output(&who, &installed)));
+            let saved = Input::SnapshotSaved(Height(0));
+            world.agenda.after(saved_at, move |world| world.checks.observe(Seen::Input(&who, &saved)));
+            world.agenda.after(ms(250), plant_rival);
+        }
+    };
+    holds(brief(), story(ms(251)));
+    is_caught_by("own_log", brief(), story(ms(100)));
 }
 
 /// Shows the checkers seat 1 as it would be with a lock of view 1 on this block.
