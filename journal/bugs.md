@@ -505,11 +505,11 @@ That mend **weakened two guarantees**, and two tests with them: see [wrong-clock
 The 100,000 after those, at `b48570e`, had three failures:
 
 - **A liar's many small requests woke a validator every 33 µs** (seeds 702790 and 756016). The server paces its answers by their
-  size, and woke for each one. It now serves a millisecond's worth at each wake-up. *Missed because* no scripted liar kept its
-  queue full of small answers.
+  size, and woke for each one. It now serves a millisecond's worth at each wake-up
+  (`a_queue_of_small_answers_does_not_wake_a_validator_for_each`). *Missed because* no scripted liar kept its queue full of small answers.
 - **`own_log` was wrong** (seed 759105). It took a snapshot of height 0 for saved before it was. So it judged a vote that had waited
   for that snapshot by the final log of when the vote left, and not of when it was signed. It now waits for the save, as for any
-  other height.
+  other height, and as the validator does (`a_snapshot_of_height_0_excuses_a_rival_only_until_it_is_saved`).
 
 ### What a second review found in the fixes
 
@@ -614,6 +614,16 @@ then heard old ones again, from a time when that validator had been down. A repo
 archive believed such clocks. And one first block from the future made governance refuse reports for 50 s. The second went with
 the first block's exception (`a_first_block_from_the_future_makes_governance…`). The first remains only as it does after any
 stall, and is in the guarantees (`clocks_that_go_back_after_a_late_start…`). *Missed because* the tests' shards began at the genesis, and only ledger shards had a wrong first block.
+
+**A leader that refused clients drew up to 12 copies of each fare in a full shard.** Every receipt paid for two more hedges and two
+more resends, although the shard had no room for them. And each new refusal sent the same fare to the followers again: nine times in
+its first 700 ms. Now a hedge that brings a receipt is only refunded, and a refused fare is hedged at most once in 500 ms
+([hedging.md](hedging.md); `copies_that_bring_no_receipt_stay_within_the_budgets…`, `a_refused_fare_is_not_hedged_again…`). *Missed
+because* the tests of overload had leaders that said `busy`, and the test of a refusing leader had boundless room and answered at once.
+
+**The fuzzers had fallen behind the formats.** They had no seed for an accusation of forgery, a page of successions, a checkpoint
+or a parcel's closed expiries, and their liars never forged a payment. They now have all five. *Missed because* the seeds are what
+an honest shard sends in a short life, and it sends none of these.
 
 ### What the last checks found
 

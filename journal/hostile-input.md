@@ -13,15 +13,15 @@ input is a series of choices instead: moves of two liars with real keys, pages m
 
 | Target | What must hold | Runs | Seconds |
 |---|---|---|---|
-| `wire` | messages, log records, the genesis and governance's state have one encoding | 16,208,743 | 360 |
+| `wire` | messages, log records, the genesis, governance's state, checkpoints and parcels have one encoding | 16,208,743 | 360 |
 | `text` | addresses and tokens print as they parse; a saved receipt that verifies is true | 3,101,587 | 120 |
 | `opening` | only the genesis's accounts open a shard | 100,440 | 120 |
 | `log` | only what was written is read back, and the next write is the newest | 2,733,679 | 600 |
 | `snapshot` | one that is accepted gives the true state | 2,170,533 | 360 |
-| `proofs` | a receipt, reading, slice, bulletin or Merkle proof that verifies is true | 15,731,539 | 360 |
+| `proofs` | a receipt, reading, slice, page of successions, bulletin, checkpoint or Merkle proof that verifies is true | 15,731,539 | 360 |
 | `session` | a client hands on only true receipts and readings | 18,513,008 | 600 |
 | `signatures` | both verifiers agree, singly and in batches | 10,023 | 90 |
-| `liars` | five validators and two liars: no fork, no spin, and they go on afterwards | 28,802 | 840 |
+| `liars` | five validators and two liars: no fork, no spin, no final forgery, no honest leader blamed for one, and they go on afterwards | 28,802 | 840 |
 | `government` | money adds up, no fare runs twice, and every move ends | 6,368 | 720 |
 
 Each had one core of a busy machine. None found a fault. To see that `liars` can, we made the real code ignore tails

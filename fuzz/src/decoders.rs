@@ -3,10 +3,10 @@
 use crate::samples::{SAMPLES, tagged};
 use crate::shard::{OPENED, Remembering, SHARD, genesis};
 use borsh::{BorshDeserialize, BorshSerialize};
-use client::{ReadToken, SavedReceipt};
+use client::{Checkpoint, ReadToken, SavedReceipt};
 use governance::Governance;
 use protocol::wire::{PeerMessage, Reply, Request};
-use protocol::{Address, Genesis, Reference, codec};
+use protocol::{Address, ClosedExpiries, GRACE, Genesis, Parcel, Reference, codec, fixtures};
 use std::fmt::{Debug, Display};
 use std::str::FromStr;
 use validator::Stored;
@@ -25,6 +25,8 @@ pub fn wire(input: &[u8]) {
         [3, bytes @ ..] => canonical::<Stored>(bytes),
         [4, bytes @ ..] => canonical::<Genesis>(bytes),
         [5, bytes @ ..] => canonical::<Governance>(bytes),
+        [6, bytes @ ..] => canonical::<Checkpoint>(bytes),
+        [7, bytes @ ..] => canonical::<Parcel>(bytes),
         _ => {}
     }
 }
@@ -32,7 +34,20 @@ pub fn wire(input: &[u8]) {
 pub fn wire_seeds() -> Vec<Vec<u8>> {
     let records = SAMPLES.records.iter().map(|record| [&[3], &record[..]].concat()).collect();
     let genesis = [tagged(4, [&**genesis()]), tagged(5, [&Governance::from_genesis(genesis())])].concat();
-    [tagged(0, &SAMPLES.messages), tagged(1, &SAMPLES.requests), tagged(2, &SAMPLES.replies), records, genesis].concat()
+    let mut closed = ClosedExpiries::default();
+    for expiry in [fixtures::START, fixtures::START + 2 * GRACE] {
+        closed.close(expiry..=expiry, fixtures::START);
+    }
+    [
+        tagged(0, &SAMPLES.messages),
+        tagged(1, &SAMPLES.requests),
+        tagged(2, &SAMPLES.replies),
+        records,
+        genesis,
+        tagged(6, [&crate::proofs::true_checkpoint()]),
+        tagged(7, [&Parcel::Title { closed, steady_time: fixtures::START, buckets: Vec::new() }]),
+    ]
+    .concat()
 }
 
 fn printable<T: FromStr + Display + PartialEq + Debug>(text: &str) -> Option<T> {

@@ -140,7 +140,7 @@ impl Land<'_> {
                         delay_ms,
                         absent_ms: Vec::from_iter((absent_ms > 0).then_some((absentee, absent_ms))),
                         caught: Vec::new(),
-                        forgers: Vec::new(),
+                        forgers: Vec::from_iter((hot == u32::MAX).then_some(absentee)),
                         accounts: hot.into(),
                         transfers_per_s,
                         hot: vec![(Bucket::new(1), hot), (Bucket::new(Bucket::COUNT - 1), hot)],

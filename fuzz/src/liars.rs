@@ -1,6 +1,6 @@
 //! Five real validators, and an input that plays the network and two liars with their real keys. The liars hear
-//! everything. Whatever they do, nobody may panic or spin, all that is final must be one chain, and once they fall
-//! silent the five must go on.
+//! everything. Whatever they do, nobody may panic or spin, all that is final must be one chain without a forged
+//! signature, no honest leader may be taken for a forger, and once they fall silent the five must go on.
 
 use crate::dice::Dice;
 use crate::samples::SAMPLES;
@@ -50,6 +50,7 @@ pub fn play(input: &[u8]) {
     }
     plot.assert_recovery();
     plot.assert_one_history();
+    assert!(plot.shard.forgers.iter().all(|seat| LIARS.contains(&seat.index())), "an honest leader is blamed");
 }
 
 impl Plot<'_> {
@@ -57,7 +58,7 @@ impl Plot<'_> {
         self.witness = HONEST.start + self.dice.below(HONEST.len());
         let leader = self.shard.at(self.witness).status().leadership.leader.index();
         self.liar = if LIARS.contains(&leader) { leader } else { self.dice.below(FAULTS) };
-        let message = match self.dice.below(24) {
+        let message = match self.dice.below(25) {
             0..4 => Agreement::Proposal(self.proposal()?),
             4..8 => Agreement::Certificate(self.certificate()?),
             8 | 9 => return self.vote(),
@@ -69,6 +70,7 @@ impl Plot<'_> {
             16 => return self.offer_blocks(),
             17 => return self.say(PeerMessage::Forward(self.entries())),
             18 | 19 => return self.garble(),
+            20 => Agreement::Forgery(self.accusation()?),
             _ => return self.upset(),
         };
         self.say(PeerMessage::Agreement(message))
@@ -103,7 +105,11 @@ impl Plot<'_> {
         let fares = SAMPLES.fares.iter().skip(self.blocks.len() % SAMPLES.fares.len()).take(3).cloned();
         fares
             .map(Entry::Transfer)
-            .chain([Entry::Slice(Box::new(SAMPLES.slice.clone())), Entry::Rejoin(rejoin)])
+            .chain([
+                Entry::Slice(Box::new(SAMPLES.slice.clone())),
+                Entry::Successions(SAMPLES.page.clone()),
+                Entry::Rejoin(rejoin),
+            ])
             .collect()
     }
 
@@ -114,6 +120,11 @@ impl Plot<'_> {
         let parent = chain.get(&parent).filter(|parent| !parent.ends_epoch() || parent.id() == chain.tip().id())?;
         let time = self.shard.now().time + Duration::from_secs([0, 0, 0, 4, 6][self.dice.below(5)]);
         let mut draft = chain.draft(parent, time, Seat::new(self.liar));
+        if self.dice.one_in(8) {
+            let mut theft = self.dice.recent(&SAMPLES.fares)?;
+            theft.transfer.payee = Address(key(self.liar));
+            draft.add(Entry::Transfer(theft), &AlreadyChecked).ok();
+        }
         for entry in entries {
             if self.dice.one_in(4) {
                 draft.add(entry, &Remembering).ok();
@@ -130,6 +141,25 @@ impl Plot<'_> {
         let (epoch, view) = (self.committee().epoch, self.view());
         let statement = Statement { kind: Kind::Propose, epoch, view, block: block.header.id() };
         Some(Proposal { ballot: self.sign(self.liar, statement), block })
+    }
+
+    /// A liar's own proposal, or an honest leader's ballot with any block.
+    fn accusation(&mut self) -> Option<Proposal> {
+        let honest = self.shard.sent.iter().rev().find_map(|(_, message)| match message {
+            PeerMessage::Agreement(Agreement::Proposal(proposal)) => Some(proposal.clone()),
+            _ => None,
+        });
+        let own = self.proposal()?;
+        let Some(honest) = honest else { return Some(own) };
+        let blocks = [
+            honest.block.clone(),
+            own.block.clone(),
+            Arc::new(Block { header: honest.block.header.clone(), body: own.block.body.clone() }),
+        ];
+        Some(Proposal {
+            ballot: [honest.ballot, own.ballot][self.dice.below(2)],
+            block: blocks[self.dice.below(3)].clone(),
+        })
     }
 
     fn vote(&mut self) -> Option<()> {
@@ -328,6 +358,12 @@ impl Plot<'_> {
         let tips = HONEST.map(|seat| self.shard.at(seat).chain().tip().id());
         let finals: Vec<_> = certified.map(|(statement, _)| statement.block).chain(tips).collect();
         let history: Vec<_> = self.ancestry(*finals.iter().max().unwrap()).map(|block| block.header.id()).collect();
+        for entry in self.ancestry(*finals.iter().max().unwrap()).flat_map(|block| &block.body.entries) {
+            assert!(
+                !matches!(entry, Entry::Transfer(it) if !Remembering.all_valid(&[it.check()])),
+                "a forgery is final"
+            );
+        }
         for block in finals.iter().filter(|block| block.height > Height(0)) {
             assert!(history.contains(block), "two final blocks at height {}", block.height);
         }

@@ -3,11 +3,12 @@
 
 use crate::samples::{SAMPLES, tagged};
 use crate::shard::{NEIGHBOUR, Remembering, SHARD, genesis, key};
-use client::{Done, Operation, Options, Output, ReadToken, Session, Subject};
+use client::{Checkpoint, Done, Operation, Options, Output, ReadToken, Session, Subject};
 use protocol::merkle::{Frontier, Log, Proof};
 use protocol::wire::Reply;
 use protocol::{
-    AlreadyChecked, Bulletin, Committees, Hash, Moment, Now, Reading, Receipt, SEATS, Slice, Verifier, codec, fixtures,
+    AlreadyChecked, Bulletin, Committees, Epoch, Hash, Moment, Now, Reading, Receipt, SEATS, Slice, SuccessionPage,
+    Verifier, codec, fixtures,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,8 +61,31 @@ pub fn proofs(input: &[u8]) {
             }
             let _ = bulletin.verify(&mut Committees::new(genesis()), &AlreadyChecked);
         }
+        5 if let Ok(page) = codec::decode::<SuccessionPage>(bytes) => {
+            let checks = page.checks(SHARD, &fixtures::committee(NEIGHBOUR));
+            let mut news = page.successions.iter().filter(|it| it.next.epoch > Epoch(0));
+            let is_true = news.all(|it| it.next == SAMPLES.page.successions[0].next);
+            assert!(is_true || !checks.is_ok_and(|checks| Remembering.all_valid(&checks)), "a false committee");
+        }
+        6 if let Ok(checkpoint) = codec::decode::<Checkpoint>(bytes) => {
+            let restored = |verifier| {
+                let mut session = Session::new(genesis(), Options::default(), verifier);
+                let _ = session.restore(checkpoint.clone(), Moment(0));
+                session
+            };
+            let session = restored(Arc::new(Remembering));
+            assert_eq!(**session.directory(), genesis().directory);
+            let committee = session.committees().lineage(SHARD).unwrap().latest();
+            assert!([&fixtures::committee(SHARD), SAMPLES.chain.committee()].contains(&committee), "a false committee");
+            restored(Arc::new(AlreadyChecked));
+        }
         _ => {}
     }
+}
+
+pub fn true_checkpoint() -> Checkpoint {
+    let directory = Some((genesis().directory.clone(), SAMPLES.chain.read(None).unwrap()));
+    Checkpoint { introductions: SAMPLES.chain.lineage().since(Epoch(0)).to_vec(), directory }
 }
 
 fn leaf(number: u8) -> Hash {
@@ -78,6 +102,8 @@ pub fn proof_seeds() -> Vec<Vec<u8>> {
         tagged(2, [&SAMPLES.slice]),
         tagged(3, &runs),
         tagged(4, &SAMPLES.chain.bulletin()),
+        tagged(5, [&SAMPLES.page]),
+        tagged(6, [&true_checkpoint()]),
     ]
     .concat()
 }

@@ -3,9 +3,10 @@
 
 use crate::shard::{GATE, NEIGHBOUR, OPENED, Remembering, SHARD, Shard, WALLETS, genesis};
 use chain::Chain;
-use protocol::wire::{CatchUp, PartId, PeerMessage, Relay, Reply, Request, Standing};
+use protocol::wire::{Agreement, CatchUp, PartId, PeerMessage, Relay, Reply, Request, Standing};
 use protocol::{
-    Committees, Entry, Epoch, Floor, Height, Reading, Receipt, SEATS, Seat, ShardId, SignedTransfer, Slice, fixtures,
+    Committees, Entry, Epoch, Floor, Height, Reading, Receipt, Rejoin, SEATS, Seat, ShardId, SignedTransfer, Slice,
+    SuccessionPage, fixtures,
 };
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -21,6 +22,8 @@ pub struct Samples {
     pub readings: Vec<Reading>,
     /// From the neighbour, with all its credits.
     pub slice: Slice,
+    /// From the neighbour, which ended its first epoch after that slice.
+    pub page: SuccessionPage,
     pub chain: Chain,
     pub committees: Committees,
 }
@@ -32,18 +35,27 @@ fn fares_of(shard: ShardId) -> Vec<SignedTransfer> {
     fares.filter(|fare| genesis().directory.shard_of(&fare.transfer.payer) == shard).collect()
 }
 
-fn neighbours_slice() -> Slice {
-    let mut chain = OPENED[1].0.clone();
+fn commit(chain: &mut Chain, entries: impl IntoIterator<Item = Entry>) {
     let mut draft = chain.draft(chain.tip(), fixtures::START, Seat::new(0));
-    fares_of(NEIGHBOUR).into_iter().for_each(|fare| draft.add(Entry::Transfer(fare), &Remembering).unwrap());
+    entries.into_iter().for_each(|entry| draft.add(entry, &Remembering).unwrap());
     let executed = draft.finish();
     let certificate = fixtures::finalize(&chain.insert(executed).block().unwrap().header).certificate;
     chain.finalize(&certificate.verify(chain.committee(), &Remembering).unwrap());
-    chain.slice(SHARD, 0, Epoch(0)).unwrap()
+}
+
+fn neighbours_news() -> (Slice, SuccessionPage) {
+    let (mut chain, seat) = (OPENED[1].0.clone(), Seat::new(1));
+    commit(&mut chain, fares_of(NEIGHBOUR).into_iter().map(Entry::Transfer));
+    let slice = chain.slice(SHARD, 0, Epoch(0)).unwrap();
+    let rejoin = Rejoin::sign(chain.committee(), seat, [0; 16], &fixtures::validator_key(NEIGHBOUR, seat));
+    commit(&mut chain, [Entry::Rejoin(rejoin)]);
+    let page = chain.succession_page(Epoch(0));
+    assert!(!page.successions.is_empty());
+    (slice, page)
 }
 
 fn live() -> Samples {
-    let (mut shard, fares, slice) = (Shard::of(0..SEATS), fares_of(SHARD), neighbours_slice());
+    let (mut shard, fares, (slice, page)) = (Shard::of(0..SEATS), fares_of(SHARD), neighbours_news());
     let bringer = fixtures::validator_key(NEIGHBOUR, Seat::new(0)).public();
     shard.give(3, Input::Message(bringer, PeerMessage::Relay(Relay::Slice(Box::new(slice.clone())))));
     for (number, some) in fares.chunks(fares.len().div_ceil(3)).enumerate() {
@@ -92,7 +104,14 @@ fn live() -> Samples {
         }
     }
     let mut messages: Vec<_> = shard.sent.iter().map(|(_, message)| message.clone()).collect();
+    let accusation = messages.iter().find_map(|message| match message {
+        PeerMessage::Agreement(Agreement::Proposal(proposal)) => Some(Agreement::Forgery(proposal.clone())),
+        _ => None,
+    });
     messages.extend([
+        PeerMessage::Agreement(accusation.unwrap()),
+        PeerMessage::Forward(vec![Entry::Successions(page.clone())]),
+        PeerMessage::Relay(Relay::Successions(page.clone())),
         PeerMessage::Relay(Relay::Slice(Box::new(slice.clone()))),
         PeerMessage::Relay(Relay::WantSlice { from: 0, known: Epoch(0) }),
         PeerMessage::CatchUp(CatchUp::WantPart(part)),
@@ -100,7 +119,7 @@ fn live() -> Samples {
         PeerMessage::CatchUp(CatchUp::Gone),
     ]);
     let (records, replies) = (shard.disks[2].clone(), shard.replies);
-    Samples { messages, requests, replies, records, fares, receipts, readings, slice, chain, committees }
+    Samples { messages, requests, replies, records, fares, receipts, readings, slice, page, chain, committees }
 }
 
 /// Each encoded after a first byte that tells a target what it is.

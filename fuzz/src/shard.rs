@@ -1,6 +1,7 @@
 //! Real validators of shard 0 in memory, and all that they have ever sent.
 
 use chain::Chain;
+use consensus::Note;
 use protocol::wire::{PeerMessage, Reply};
 use protocol::{
     Amount, Check, Genesis, Moment, Now, Placement, PublicKey, SEATS, Seat, SecretKey, ShardId, Verifier, Zip215,
@@ -10,7 +11,7 @@ use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
-use validator::{ClientId, Config, Core, Input, Output, Replay, Setup, Validator, first_record};
+use validator::{ClientId, Config, Core, Event, Input, Output, Replay, Setup, Validator, first_record};
 
 pub const SHARD: ShardId = ShardId(0);
 pub const NEIGHBOUR: ShardId = ShardId(1);
@@ -68,6 +69,8 @@ pub struct Shard {
     pub deaf: [bool; SEATS],
     pub sent: Vec<(usize, PeerMessage)>,
     pub replies: Vec<Reply>,
+    /// The seats that anyone has caught proposing a forged signature.
+    pub forgers: Vec<Seat>,
     pub elapsed: Duration,
     queue: VecDeque<(usize, Input)>,
     starts: u8,
@@ -153,6 +156,7 @@ impl Shard {
             Output::ReadLog { id, .. } => self.give(seat, Input::LogRead(id, self.disks[seat].clone())),
             Output::SaveSnapshot(snapshot) => self.give(seat, Input::SnapshotSaved(snapshot.height())),
             Output::Reply(_, reply) => self.replies.push(reply),
+            Output::Event(Event::Agreement(Note::CaughtForging(seat, _))) => self.forgers.push(seat),
             _ => {}
         }
     }
