@@ -19,11 +19,15 @@ import sys
 import time
 from pathlib import Path
 
-LIES = ["equivocate", "withhold", "censor", "bad-state", "forge-credit", "forge-payment", "stale-read", "slander"]
-# Each with its weight. Those that use up a standby are rare.
+LIES = ["equivocate", "withhold", "censor", "bad-state", "forge-credit", "forge-payment", "stale-read", "slander", "random"]
+# Governance replaces a liar whose proposals prove its lie. These are the standbys to allow for each: most liars never lead.
+STANDBYS = {"equivocate": 1, "forge-credit": 1 / 3, "forge-payment": 1 / 3, "random": 1 / 3}
+# From within what peers tolerate to a year, ahead and behind.
+CLOCK_MS = [sign * ms for sign in (1, -1) for ms in (2_000, 20_000, 3_600_000, 365 * 86_400_000)]
+# Each with its weight. Those that are sure to use up a standby are rare.
 FAULTS = {
     "kill": 6, "empty-disk": 4, "old-disk": 4, "corrupt-disk": 4, "pause": 8, "isolate": 8, "split": 8, "gag": 4,
-    "delay": 8, "move": 2, "replace": 0.5, **{lie: 0.7 if lie == "equivocate" else 5 for lie in LIES},
+    "delay": 8, "clock": 8, "move": 2, "replace": 0.5, **{lie: 0.7 if lie == "equivocate" else 5 for lie in LIES},
 }
 SEATS = "0123456"
 # These name a seat. A disk's rows must all find the same validator, whoever leads by then; and the checker takes no
@@ -53,6 +57,7 @@ def rows_of(fault, who, rng):
         "old-disk": ([("save-disk", who, "")], [("restart", who, fault)]),
         "pause": ([("pause", who, "")], [("resume", whom, "")]),
         "delay": ([("delay", who, rng.choice([20, 100, 500]))], [("delay", whom, 0)]),
+        "clock": ([("clock", who, rng.choice(CLOCK_MS))], [("clock", whom, 0)]),
         "replace": ([("replace", who, "")], []),
         "move": ([("move", "", rng.randint(1, 5))], []),
     }.get(fault, ([(fault, who, "")], [("heal", whom, "")]))
@@ -135,8 +140,7 @@ def main():
     rows = schedule(options.shards, seconds, options.seed)
     with open(out / "faults.csv", "w", newline="") as file:
         csv.writer(file, lineterminator="\n").writerows([("at_ms", "action", "shard", "validators", "arg"), *rows])
-    # Governance replaces whoever is caught equivocating.
-    standbys = 4 + sum(row[4] == "equivocate" for row in rows)
+    standbys = 4 + round(sum(STANDBYS.get(row[4], 0) for row in rows))
     lab = subprocess.Popen([
         options.lab, "run", f"--out={out / 'run'}", f"--faults={out / 'faults.csv'}", f"--shards={options.shards}",
         f"--seconds={seconds}", f"--seed={options.seed}", f"--standbys={standbys}", *SETTINGS, *rest,
