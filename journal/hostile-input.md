@@ -28,6 +28,9 @@ Each had one core of a busy machine. None found a fault. To see that `liars` can
 (S5): its fourth input gave two final blocks. The last three are slow, so theirs are small samples; `liars` was still
 reaching new code when it stopped, and `government` plays no rescue. At `524a0e4` each ran for 120 s more, and found nothing.
 
+After the review's changes of format, each ran for another 120 s, and found nothing. That was 5,556 runs of `liars` and 800 of
+`government`. No seed holds a retired shard, or a header that depends on another shard.
+
 ## The model of epochs and restarts
 
 [A proof](proof.md) has since replaced this bounded model.

@@ -89,3 +89,26 @@ five minutes. Now two seats tell all of a shard's lies.
 equivocate. The leader was caught; every fare was paid once, all in later views. They are in flight as their clients see
 it: a leader keeps at most 4,096 in blocks, and the rest in its pool. `make test` has this run, and one with two liars in all
 49 committees (`crates/lab/tests/runs/{faults,full_size}.rs`).
+
+## The random liar, forged payments and wrong clocks
+
+These ran on a few shards only, with a release build of `ce5b2d5`, beside other work that kept 13 or more cores busy. The short
+runs had 3 shards and governance, 100,000 wallets and 1,500 fares a second for 60 s. Seats 0 and 1 of every committee were faulty
+from the third second on. **All 12 passed.**
+
+| Fault | Runs | Unknown, of about 90,000 | p99, ms | View changes |
+|---|---|---|---|---|
+| `random` | 4 | 0 | 64 to 254 | 2 to 8 |
+| `forge-payment` | 2 | 0 | 82, 130 | 6 |
+| `clock`, from an hour behind to a year ahead, changed after 30 s | 2 | 0 | 516, 831 | 8, 10 |
+| `random`, and every leader cut off for 1.2 s in each 2.5 s | 3 | 15 to 80 | 1,331 to 1,870 | 112 to 117 |
+| `forge-payment`, likewise | 1 | 0 | 206 | 106 |
+
+The cuts bring the liars back into the lead. They also make a third faulty validator, so a shard can stall meanwhile. The unknown
+fares had all been refused as busy.
+
+The soak now draws all three faults. Governance replaces forgers too, so it starts more standbys. Ten minutes on 8 shards, with
+seed 3, passed: all 900,838 fares were paid, p99 225 ms. Governance replaced three liars, after 16 lies of the kinds that it can prove. **It has not been run at 48 shards since.**
+
+Two validators that had been random liars went on growing afterwards, from 32 MB to 51 and 74, and then levelled off. A third had
+92 MB at the last sample. Such a liar keeps up to eight old snapshots, which probably explains it. The median stayed at 36 MB or less.
