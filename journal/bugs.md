@@ -639,3 +639,17 @@ an honest shard sends in a short life, and it sends none of these.
 - **The archive could deny a transfer that ran later, and add to a day that it had closed,** if clocks went back into an outage. See
   [wrong-clocks.md](wrong-clocks.md#never-executed-must-rest-on-the-closed-ranges). *Missed because* our tests let time pass by leaps, and
   then asserted the very answer that was wrong.
+
+**Old keys of any shard could make money in a shard that had just been added.** An added shard starts with the committees of the
+genesis, and took slices and pages of successions from them before governance had sent it the directory. So five keys that had left
+years ago could pay it a credit that nobody had debited, or name successors of their own. It now takes nothing from a ledger shard
+until it has the directory (`an_added_shard_takes_nothing_from_other_shards…`). *Missed because* the tests of old keys used only shards
+of the genesis, and honest shards send an added one nothing so early.
+
+**Old keys of governance could make a validator erase its key, or install a false state.** Bulletins and snapshots were verified from
+the genesis alone. One liar could pass on a directory in which a stalled shard had retired, or a snapshot after a rescue that never
+happened. A snapshot by the shard's own old keys was taken too, also by an archive that skips a gap and by an audit. All of them now
+judge the keys by the newest directory that they hold, as clients do (`governed/stolen_keys.rs`, `an_archive_skips_to_no_snapshot…`,
+`a_snapshot_by_keys_that_are_known…`). A snapshot of height 0 has no signers, so a standby compares it with its own warrant. Before that,
+such a snapshot crashed it. *Missed because* the simulator's liars sign only with their own keys, and the first mend looked only at clients.
+[The guarantees](../docs/guarantees.md#retired-keys) list what cannot be refused.

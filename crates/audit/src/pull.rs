@@ -124,6 +124,7 @@ async fn from_one(
     let (asked_at, genesis) = (source.now(), genesis.clone());
     let head = source.part(shard, seat, PartId { height: Height(0), index: 0 }).await?;
     let mut restore = compute(move || Restore::begin(genesis, shard, &head, &Zip215)).await?;
+    restore.require_present_keys(&*source.known_directory().await?)?;
     let header = restore.header().ok_or(Failure::NoFinalBlock)?;
     let age = asked_at.distance(header.time);
     if age > MAX_AGE {

@@ -2,7 +2,8 @@
 
 use client::{Client, ReadToken, Subject, Unknown};
 use protocol::wire::PartId;
-use protocol::{SEATS, Seat, ShardId, Time};
+use protocol::{Directory, SEATS, Seat, ShardId, Time};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(10);
@@ -13,6 +14,9 @@ pub trait Source: Clone + Send + Sync + 'static {
     fn seats(&self, shard: ShardId) -> impl Future<Output = [Seat; SEATS]> + Send;
 
     fn part(&self, shard: ShardId, seat: Seat, id: PartId) -> impl Future<Output = Result<Vec<u8>, Unknown>> + Send;
+
+    /// The newest that is verified already.
+    fn known_directory(&self) -> impl Future<Output = Result<Arc<Directory>, Unknown>> + Send;
 
     fn now(&self) -> Time;
 }
@@ -32,6 +36,10 @@ impl Source for Client {
 
     async fn part(&self, shard: ShardId, seat: Seat, id: PartId) -> Result<Vec<u8>, Unknown> {
         self.snapshot_part(shard, seat, id, ANSWER_PATIENCE).await
+    }
+
+    async fn known_directory(&self) -> Result<Arc<Directory>, Unknown> {
+        self.directory().await
     }
 
     fn now(&self) -> Time {

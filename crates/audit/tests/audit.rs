@@ -3,7 +3,9 @@
 use chain::{Chain, Snapshot};
 use client::Unknown;
 use protocol::wire::{PartId, Refusal};
-use protocol::{Address, Amount, Entry, Epoch, Genesis, Placement, SEATS, Seat, ShardId, Time, Zip215, fixtures};
+use protocol::{
+    Address, Amount, Directory, Entry, Epoch, Genesis, Placement, SEATS, Seat, ShardId, Time, Zip215, fixtures,
+};
 use ridgeline_audit::{Discrepancy, Report, Source, Unavailable, audit};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -41,7 +43,8 @@ impl World {
     fn network(&self, a: &[Snapshot], b: &[Snapshot]) -> Served {
         let governance = vec![cut(&self.shard(ShardId::GOVERNANCE))];
         let snapshots = BTreeMap::from([(A, a.to_vec()), (B, b.to_vec()), (ShardId::GOVERNANCE, governance)]);
-        Served { snapshots, readings: Arc::default(), liars: 0, now: fixtures::START }
+        let directory = Arc::new(self.genesis.directory.clone());
+        Served { snapshots, directory, readings: Arc::default(), liars: 0, now: fixtures::START }
     }
 
     async fn audit(&self, served: Served) -> Result<Report, Unavailable> {
@@ -74,6 +77,7 @@ fn cut(chain: &Chain) -> Snapshot {
 #[derive(Clone)]
 struct Served {
     snapshots: BTreeMap<ShardId, Vec<Snapshot>>,
+    directory: Arc<Directory>,
     readings: Arc<Mutex<BTreeMap<ShardId, usize>>>,
     /// So many of the first seats change a byte of the accounts.
     liars: usize,
@@ -97,6 +101,10 @@ impl Source for Served {
             bytes[at + 32] ^= 1;
         }
         Ok(bytes)
+    }
+
+    async fn known_directory(&self) -> Result<Arc<Directory>, Unknown> {
+        Ok(self.directory.clone())
     }
 
     fn now(&self) -> Time {
@@ -197,4 +205,14 @@ async fn false_and_old_snapshots_are_passed_over() {
     assert!(world.audit(later).await.unwrap_err().to_string().contains("600 s from now"));
     let earlier = Served { now: fixtures::START - Duration::from_secs(600), ..served };
     assert!(world.audit(earlier).await.unwrap_err().to_string().contains("600 s from now"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_by_keys_that_are_known_to_have_left_is_passed_over() {
+    let world = World::new();
+    let mut served = world.network(&[cut(&world.shard(A))], &[cut(&world.shard(B))]);
+    let later = &mut Arc::make_mut(&mut served.directory).committees[B.slot()];
+    (later.epoch, later.members[0].key) = (Epoch(1), fixtures::wallet(0).public());
+
+    assert!(world.audit(served).await.unwrap_err().to_string().contains("keys of shard 1 that have been retired"));
 }

@@ -191,7 +191,7 @@ impl<'a> Execution<'a> {
             // M3: a validator with an older tip remembers more, but only of what `admit` refuses as closed.
             Checked::Transfer(id, _) if self.has_executed(&id) => Err(Rejected::Duplicate),
             Checked::Transfer(id, transfer) => Ok(Checked::Transfer(id, self.state.admit(transfer, self.time)?)),
-            Checked::Slice(slice) if self.reintroduced.contains(&slice.sender()) => Err(Rejected::Gap),
+            Checked::Slice(slice) if self.doubts_committee_of(slice.sender()) => Err(Rejected::Gap),
             Checked::Slice(slice) => {
                 self.state.streams.admit(slice)?;
                 self.state.is_ready_for(slice).map(|()| Checked::Slice(slice))
@@ -210,9 +210,16 @@ impl<'a> Execution<'a> {
                 Ok(Checked::Health(health))
             }
             Checked::Health(_) => Err(Rejected::Stale),
-            Checked::Committee(next) if self.reintroduced.contains(&next.shard()) => Err(Rejected::Gap),
+            Checked::Committee(next) if self.doubts_committee_of(next.shard()) => Err(Rejected::Gap),
             Checked::Committee(next) => Ok(Checked::Committee(next)),
         }
+    }
+
+    /// X5: an entry was vetted against the committee from before this block, which may have left. An added shard knows
+    /// only the committees of the genesis until governance has sent it the directory.
+    fn doubts_committee_of(&self, peer: ShardId) -> bool {
+        let lacks_directory = self.state.directory.committee(self.chain.shard()).is_none();
+        self.reintroduced.contains(&peer) || (lacks_directory && peer != ShardId::GOVERNANCE)
     }
 
     fn governance(&self) -> Result<&Governance, Invalid> {

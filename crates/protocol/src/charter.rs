@@ -52,6 +52,12 @@ impl Warrant {
         self.successions.iter().filter(|it| it.changes_keys()).rfind(earlier).map(|succession| &succession.next)
     }
 
+    /// Whether a verified warrant is signed by the keys of `known`, or by later keys that follow from those.
+    pub(crate) fn is_signed_since(&self, known: &Committee) -> bool {
+        let mut signed = self.successions.iter().map(|succession| &succession.end).chain([&self.at]);
+        signed.any(|certified| certified.header.signers == known.signers())
+    }
+
     /// Ties the charter to the header. That the header is final is for the caller to see.
     pub(crate) fn check_proof(&self) -> Result<(), Invalid> {
         let by_governance = self.at.header.shard == ShardId::GOVERNANCE;
@@ -78,6 +84,8 @@ impl Bulletin {
     pub fn verify(self, committees: &mut Committees, verifier: &dyn Verifier) -> Result<Verified<Self>, Invalid> {
         require(self.roots.hash() == self.at.header.state, Invalid::BadProof)?;
         require(self.directory.hash() == self.roots.directory, Invalid::BadProof)?;
+        let is_its_own = |introduction: &Introduction| introduction.committee().shard() == self.at.header.shard;
+        require(self.introductions.iter().all(is_its_own), Invalid::WrongCommittee)?;
         self.introductions.iter().try_for_each(|introduction| committees.admit(introduction, verifier))?;
         let at = committees.verify(self.at, verifier)?.into_inner();
         // What was known already has not been looked at, and must not be passed on.

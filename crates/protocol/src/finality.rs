@@ -2,8 +2,8 @@
 
 use crate::error::require;
 use crate::{
-    BlockId, Certificate, Check, Committee, Epoch, Genesis, Header, Height, Invalid, ShardId, Verified, Verifier,
-    Warrant,
+    BlockId, Certificate, Check, Committee, Directory, Epoch, Genesis, Header, Height, Invalid, ShardId, Verified,
+    Verifier, Warrant,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
@@ -128,6 +128,19 @@ impl Lineage {
     pub fn is_signed_since(&self, header: &Header, known: &Committee) -> bool {
         let keys = known.signers();
         header.signers == keys || (header.epoch > known.epoch && self.as_of(known.epoch).signers() == keys)
+    }
+
+    /// M5: refuses a verified header that rests on keys which `directory` shows to have left. Those may be the shard's
+    /// own, or those of governance under a warrant whose charter the directory does not list.
+    pub fn require_present_keys(&self, header: &Header, directory: &Directory) -> Result<(), Invalid> {
+        let governance = &directory.committees[ShardId::GOVERNANCE.slot()];
+        let is_false = |introduction: &Introduction| {
+            matches!(introduction, Introduction::Warrant(warrant)
+                if !directory.notices.charters.contains(&warrant.charter) && !warrant.is_signed_since(governance))
+        };
+        require(!self.introductions.iter().any(is_false), Invalid::RetiredKeys(ShardId::GOVERNANCE))?;
+        let is_present = directory.committee(header.shard).is_none_or(|known| self.is_signed_since(header, known));
+        require(is_present && !directory.is_retired(header.shard), Invalid::RetiredKeys(header.shard))
     }
 
     /// Whether an introduction names this very block as the last before its committee.

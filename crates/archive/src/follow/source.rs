@@ -42,6 +42,7 @@ impl Source {
     pub fn state(&mut self, genesis: &Arc<Genesis>) -> Result<Chain, String> {
         self.next_seat();
         let shard = self.shard;
+        let known = self.runtime.block_on(self.client.directory()).map_err(|why| why.to_string())?;
         let mut part = |height, index| {
             let asked = self.client.snapshot_part(shard, self.seat, PartId { height, index }, PATIENCE);
             let answer = self.runtime.block_on(asked);
@@ -49,6 +50,7 @@ impl Source {
         };
         let head = part(Height(0), 0)?;
         let mut restore = Restore::begin(genesis.clone(), shard, &head, &Zip215).map_err(|why| why.to_string())?;
+        restore.require_present_keys(&known).map_err(|why| why.to_string())?;
         while let Some(index) = restore.next_part() {
             restore.add(&part(restore.height(), index)?).map_err(|why| why.to_string())?;
         }

@@ -14,8 +14,8 @@ use ledger::{Import, Version};
 use protocol::codec::{VERSION, decode};
 use protocol::merkle::{Frontier, Proof};
 use protocol::{
-    Committees, Epoch, FinalHeader, Genesis, Hash, Header, Height, Introduction, Invalid, Lineage, Link, Record,
-    ShardId, StateRoots, StreamCounts, StreamEntry, Verifier,
+    Committees, Directory, Epoch, FinalHeader, Genesis, Hash, Header, Height, Introduction, Invalid, Lineage, Link,
+    Record, ShardId, StateRoots, StreamCounts, StreamEntry, Verifier,
 };
 use std::collections::BTreeMap;
 use std::fmt;
@@ -60,6 +60,12 @@ impl Restore {
         }
         let (streams, blocks) = (Vec::new(), Vec::new());
         Ok(Self { genesis, lineage, head, next: Some(1), streams, machine: Arriving::Nothing, blocks, forgotten: None })
+    }
+
+    /// M5: old keys verify from the genesis too. So a stranger's snapshot must pass this, with the newest directory that
+    /// is known, before any more of it is fetched.
+    pub fn require_present_keys(&self, known: &Directory) -> Result<(), BadSnapshot> {
+        Ok(self.header().map_or(Ok(()), |header| self.lineage.require_present_keys(header, known))?)
     }
 
     /// The shard that a snapshot claims to be of: a standby's configuration does not say.

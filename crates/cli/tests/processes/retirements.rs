@@ -2,13 +2,17 @@
 
 use crate::admin::{self, admin};
 use crate::archives::{assert_archived, start_awaiting_an_archive};
-use crate::rig::{DEADLINE, Rig, SHARD, eventually, seats_of};
+use crate::rig::{DEADLINE, Rig, SHARD, eventually, seat, seats_of};
 use crate::service::{Service, decode, gateway};
 use archive::{Absence, Archive, Error, Location};
 use client::{Payment, ReadToken, SavedReceipt};
 use fleet::Derived::{Merchant, Wallet};
+use fleet::ValidatorId;
+use net::{Event, Links};
 use protocol::merkle::{Log, Proof};
+use protocol::wire::{PartId, Reply, Request, SnapshotPart};
 use protocol::*;
+use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
@@ -116,6 +120,55 @@ fn only_the_true_receipts_of_an_earlier_committee_are_found_in_the_history_that_
         rig.shell.json(&format!("verify {name}"), 0);
         rig.shell.says(&format!("verify {name} --online --timeout 100"), 5, "not in that shard's history");
     }
+}
+
+/// The snapshot is a true one, but nobody could tell it from one that the old keys have forged since.
+#[test]
+fn an_archive_skips_to_no_snapshot_by_keys_that_it_knows_to_have_left() {
+    let rig = admin::start(1, 1);
+    let first = PartId { height: Height(0), index: 0 };
+    let head = rig.block_on(rig.client.snapshot_part(SHARD, Seat::new(1), first, DEADLINE)).unwrap();
+    admin(&rig, "replace 0/3");
+    eventually("the client knows", || {
+        rig.block_on(rig.client.governance(DEADLINE)).unwrap();
+        rig.block_on(rig.client.directory()).unwrap().committee(SHARD).unwrap().epoch > Epoch(0)
+    });
+    rig.block_on(rig.network.connector().unwrap().save(&rig.client)).unwrap();
+    rig.kill([0, 1, 2, 4, 5, 6].map(seat).into_iter().chain([ValidatorId::Standby(0)]));
+    std::fs::remove_file(rig.network.opening(SHARD)).unwrap();
+
+    // The liar takes the place of seat 1, and is the only one of its shard that answers.
+    let key = node::key_file::read(&rig.network.folder(seat(1)).join(node::KEY_FILE)).unwrap();
+    let listener = TcpListener::bind(&rig.network.member(seat(1)).endpoint).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let _archive = Service::start(&rig, "archive --accept-gaps");
+    let lie = async {
+        let mut links = Links::validator(&key, rig.network.genesis().network, listener).unwrap();
+        links.set_roster([], &[rig.network.access_key().unwrap().public()]);
+        let mut asked = Vec::new();
+        while asked.len() < 2 {
+            links.ready().await;
+            let mut questions = Vec::new();
+            links.receive(|event| {
+                if let Event::Frame(from, bytes) = event
+                    && let Request::Snapshot { ticket, part } = codec::decode(bytes)?
+                {
+                    questions.push((from, ticket, part));
+                }
+                Ok(())
+            });
+            for (from, ticket, id) in questions {
+                asked.push(id.index);
+                links.send(
+                    from,
+                    &codec::encode(&Reply::Snapshot { ticket, part: SnapshotPart { id, bytes: head.clone() } }),
+                );
+            }
+        }
+        asked
+    };
+    let asked = rig.block_on(async { tokio::time::timeout(DEADLINE, lie).await }).unwrap();
+    assert_eq!(asked, [0, 0], "it never asks for the rest");
 }
 
 #[test]

@@ -12,3 +12,4 @@ mod rejoins;
 mod rescue;
 mod seats;
 mod shards;
+mod stolen_keys;

@@ -89,6 +89,12 @@ pub struct Machine {
     life: u32,
 }
 
+impl Machine {
+    pub fn admits(&self, peer: PublicKey) -> bool {
+        self.roster.validators.iter().any(|member| member.key == peer)
+    }
+}
+
 pub enum Happening {
     Input(PublicKey, u32, Box<Input>),
     Written(PublicKey, u32, WriteId, Vec<LogRecord>),
@@ -345,7 +351,7 @@ impl Network {
     fn send(&mut self, from: PublicKey, to: PublicKey, message: &PeerMessage) {
         let lists = |one, other| {
             let running = self.machines.get(&one).filter(|machine| machine.validator.is_some());
-            running.is_some_and(|machine| machine.roster.validators.iter().any(|member| member.key == other))
+            running.is_some_and(|machine| machine.admits(other))
         };
         let mut message = message.clone();
         match (lists(from, to), lists(to, from)) {

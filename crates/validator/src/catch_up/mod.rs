@@ -11,7 +11,8 @@ use chain::{BadSnapshot, Chain, Restore};
 use consensus::{Blocks, Replica};
 use protocol::wire::{self, FinalRun, PartId, PeerMessage, SnapshotPart};
 use protocol::{
-    Block, BlockId, Committee, FAULTS, Height, Moment, Now, PublicKey, SEATS, Seat, Verifier, WINDOW, codec,
+    Block, BlockId, Committee, Directory, FAULTS, Height, Moment, Now, PublicKey, SEATS, Seat, ShardId, Verifier,
+    WINDOW, codec,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -315,7 +316,7 @@ impl CatchUp {
         &mut self,
         from: PublicKey,
         part: SnapshotPart,
-        blocks: &BlockTree,
+        known: (&Chain, &Directory),
         verifier: &dyn Verifier,
         now: Moment,
         out: &mut Outbox,
@@ -323,7 +324,7 @@ impl CatchUp {
         if self.parts.asked != Some(from) {
             return None;
         }
-        self.add_part(from, part, blocks, verifier, now, out).unwrap_or_else(|why| {
+        self.add_part(from, part, known, verifier, now, out).unwrap_or_else(|why| {
             out.event(Event::BadSnapshot { from, why: why.to_string() });
             self.give_up_snapshot(now);
             None
@@ -334,15 +335,15 @@ impl CatchUp {
         &mut self,
         from: PublicKey,
         part: SnapshotPart,
-        blocks: &BlockTree,
+        (ours, directory): (&Chain, &Directory),
         verifier: &dyn Verifier,
         now: Moment,
         out: &mut Outbox,
     ) -> Result<Option<Chain>, BadSnapshot> {
         let (restore, asked_until, bytes) = match self.snapshot.take() {
             Some(Fetch::Manifest) if part.id.index == 0 => {
-                let restore =
-                    Restore::begin(blocks.chain().genesis().clone(), blocks.chain().shard(), &part.bytes, verifier)?;
+                let restore = Restore::begin(ours.genesis().clone(), ours.shard(), &part.bytes, verifier)?;
+                restore.require_present_keys(&directory_for_snapshots(ours, directory))?;
                 out.event(Event::FetchingSnapshot { from, height: restore.height(), parts: restore.parts() });
                 (Box::new(restore), 1, part.bytes.len())
             }
@@ -355,12 +356,19 @@ impl CatchUp {
                 return Ok(None);
             }
         };
-        if blocks.chain().has_state() && restore.height() <= blocks.tip().height {
+        if ours.has_state() && restore.height() <= ours.tip().id().height {
             self.give_up_snapshot(now);
             return Ok(None);
         }
         if next_part(&restore).is_none() {
             let chain = restore.finish()?;
+            // Height 0 has no signers to judge. An added shard's state there follows from the two committees in its warrant.
+            let warranted = |chain: &Chain| {
+                (chain.lineage().latest().clone(), chain.tip().peer_committee(ShardId::GOVERNANCE).cloned())
+            };
+            if chain.final_header().is_none() && warranted(&chain) != warranted(ours) {
+                return Err(BadSnapshot::Mismatch("warrant"));
+            }
             self.straggling.jumped();
             // The next snapshot comes from the next peer: this one may have been too old to go on from.
             (self.gone_until, self.slowdowns, self.parts.tries, self.parts.due) = Default::default();
@@ -378,6 +386,16 @@ impl CatchUp {
     pub fn deadline(&self) -> Moment {
         self.deadline.min(self.straggling.waking.deadline())
     }
+}
+
+/// M5: a stalled shard's newest committee may have no final block yet, as in a rescue (G5). Its snapshots are then signed
+/// by earlier keys, and are held only to those that our own chain has reached.
+fn directory_for_snapshots(ours: &Chain, newest: &Directory) -> Directory {
+    let mut directory = newest.clone();
+    if directory.is_stalled(ours.shard()) {
+        directory.committees[ours.shard().slot()] = ours.lineage().latest().clone();
+    }
+    directory
 }
 
 fn fair_time(bytes: usize) -> Duration {

@@ -17,7 +17,7 @@ const MOST_AWAITED: usize = 4;
 
 #[derive(Default)]
 pub struct Bulletins {
-    /// Made when first needed: most validators never ask.
+    /// Governance's, as of its latest bulletin. Most validators never ask for one.
     committees: Option<Committees>,
     latest: Option<Verified<Bulletin>>,
     due: Moment,
@@ -101,12 +101,19 @@ impl Bulletins {
         if was_asked.is_none() || self.latest.as_deref().is_some_and(|latest| rank(latest) >= rank(&bulletin)) {
             return false;
         }
-        // G2: nobody guards a retired shard's keys.
-        if self.directory(chain).is_retired(bulletin.at.header.shard) {
+        // On a copy, so that successions which old keys have forged do not stay behind.
+        let mut committees = self.committees.clone().unwrap_or_else(|| Committees::new(chain.genesis()));
+        let Ok(bulletin) = bulletin.verify(&mut committees, verifier) else { return false };
+        let header = &bulletin.at.header;
+        let lineage = committees.lineage(header.shard).expect("it has just vouched for the header");
+        if lineage.require_present_keys(header, self.directory(chain)).is_err() {
             return false;
         }
-        let committees = self.committees.get_or_insert_with(|| Committees::new(chain.genesis()));
-        bulletin.verify(committees, verifier).map(|verified| self.latest = Some(verified)).is_ok()
+        if bulletin.is_from_governance() {
+            self.committees = Some(committees);
+        }
+        self.latest = Some(bulletin);
+        true
     }
 
     pub fn answer(&mut self, to: PublicKey, version: u64, chain: &Chain, now: Moment, out: &mut Outbox) {

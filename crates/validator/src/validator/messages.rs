@@ -201,7 +201,8 @@ impl Validator {
                 }
             }
             CatchUp::Part(part) => {
-                if let Some(chain) = self.catch_up.on_part(from, part, &self.blocks, verifier, now, out) {
+                let known = (self.blocks.chain(), self.bulletins.directory(self.blocks.chain()));
+                if let Some(chain) = self.catch_up.on_part(from, part, known, verifier, now, out) {
                     self.install(chain, now);
                 }
             }

@@ -1,0 +1,214 @@
+//! M5: a thief holds all the keys of the genesis that have since been replaced. One validator that sits is a liar, and
+//! passes on what those keys sign. Whoever knows a later committee must refuse it.
+
+use crate::network::{A, B, C, GOV, Network, Setting, millis, secs, standby};
+use chain::{Chain, Rejected, Snapshot};
+use protocol::wire::{CatchUp, Oversight, PeerMessage, SnapshotPart};
+use protocol::*;
+use std::sync::mpsc;
+use validator::Input;
+
+/// Three keys leave. With the two liars that a committee may hold, that makes five.
+fn replace_three(network: &mut Network, shard: ShardId) {
+    for validator in network.committee(shard).keys().into_iter().take(3) {
+        network.carry_out(Action::Replace { validator, standby: None });
+    }
+    network.wait_until_settled();
+    network.wait(secs(1));
+}
+
+/// A header of any shard, under the keys that `robbed` had in the genesis.
+fn sign_as(robbed: ShardId, header: Header) -> FinalHeader {
+    let header = Header { signers: fixtures::committee(robbed).signers(), ..header };
+    let statement = Statement { kind: Kind::Vote, epoch: header.epoch, view: View(0), block: header.id() };
+    let digest = statement.digest(&Scope { network: fixtures::NETWORK, shard: header.shard });
+    let signatures = Seat::all().map(|seat| (seat, fixtures::validator_key(robbed, seat).sign(&digest))).collect();
+    FinalHeader { header, certificate: Certificate { statement, signatures } }
+}
+
+/// The true directory, but newer than any that governance will make soon, and with one more change.
+fn false_directory(network: &Network, change: Change) -> Directory {
+    let mut directory = Directory { version: 1_000, ..Directory::clone(network.state().directory()) };
+    directory.apply(&change);
+    directory
+}
+
+/// By governance's first keys, in the name of `committee`.
+fn false_bulletin(network: &Network, committee: &Committee, directory: Directory) -> Bulletin {
+    let Bulletin { at, roots, .. } = network.foremost(GOV).chain().bulletin().unwrap();
+    let roots = StateRoots { directory: directory.hash(), ..roots };
+    let (shard, epoch, state) = (committee.shard(), committee.epoch, roots.hash());
+    let height = if shard == GOV { Height(1) } else { Height(1 << 40) };
+    let at = sign_as(GOV, Header { shard, epoch, height, state, ..at.header });
+    Bulletin { introductions: Vec::new(), at, roots, directory }
+}
+
+/// A rescue that hands a shard to governance's first keys.
+fn false_rescue(network: &Network, shard: ShardId) -> Warrant {
+    let (chain, members) = (network.foremost(shard).chain(), fixtures::committee(GOV).members);
+    let committee = Committee { epoch: chain.committee().epoch.next().next(), members, ..chain.committee().clone() };
+    let charter = Charter { number: 1_001, committee, start: Some(chain.tip().id()) };
+    let directory = false_directory(network, Change::Charter(charter.clone()));
+    false_bulletin(network, &fixtures::committee(GOV), directory).warrant(|it| *it == charter).unwrap()
+}
+
+/// For fifteen seconds, the victims' questions for bulletins or for snapshots reach nobody but the liar, who answers them.
+fn lie(
+    network: &mut Network,
+    liar: PublicKey,
+    victims: &[PublicKey],
+    answer: impl Fn(&PeerMessage) -> Option<PeerMessage>,
+) {
+    let ((overheard, questions), listed) = (mpsc::channel(), victims.to_vec());
+    let about_snapshots = answer(&PeerMessage::Oversight(Oversight::WantBulletin { version: 0 })).is_none();
+    network.meddle(move |from, to, message| {
+        let is_diverted = match message {
+            PeerMessage::Oversight(Oversight::WantBulletin { .. }) => !about_snapshots,
+            PeerMessage::CatchUp(CatchUp::WantPart(_)) => about_snapshots,
+            _ => false,
+        } && listed.contains(&from);
+        if is_diverted && to == liar {
+            overheard.send((from, message.clone())).unwrap();
+        }
+        !is_diverted
+    });
+    let mut deceived = Vec::new();
+    for _ in 0..1_500 {
+        network.wait(millis(10));
+        for (victim, question) in questions.try_iter() {
+            network.give(victim, Input::Message(liar, answer(&question).unwrap()), millis(1));
+            deceived.push(victim);
+        }
+    }
+    assert!(victims.iter().all(|victim| deceived.contains(victim)), "each must have asked the liar");
+    network.meddle(|_, _, _| true);
+}
+
+fn serving(snapshot: Snapshot) -> impl Fn(&PeerMessage) -> Option<PeerMessage> {
+    move |question| {
+        let PeerMessage::CatchUp(CatchUp::WantPart(asked)) = question else { return None };
+        let id = wire::PartId { height: snapshot.height(), index: asked.index };
+        Some(PeerMessage::CatchUp(CatchUp::Part(SnapshotPart { id, bytes: snapshot.part(id.index)? })))
+    }
+}
+
+/// The chain goes on by a block that only the stolen keys have signed.
+fn false_snapshot(mut chain: Chain, robbed: ShardId) -> Snapshot {
+    let executed = chain.draft(chain.tip(), chain.tip().time(), Seat::new(0)).finish();
+    let certified = sign_as(robbed, chain.insert(executed).block().unwrap().header.clone());
+    chain.finalize(&certified.certificate.verify(chain.committee(), &Zip215).unwrap());
+    chain.snapshot().unwrap()
+}
+
+/// A standby asks for bulletins all the time, and a validator does when its shard stalls. One that believed this
+/// directory would erase its key.
+fn no_key_is_erased_by(forge: fn(&Network, Directory) -> Bulletin) {
+    let mut network = Network::start(Setting::paused(2, 4));
+    replace_three(&mut network, GOV);
+    let (seated, spare) = (network.committee(A).keys(), network.state().spares()[0].key);
+    let mut directory = false_directory(&network, Change::Retire(A, HistoryRoot::default()));
+    directory.apply(&Change::Dismiss(spare));
+    let bulletin = PeerMessage::Oversight(Oversight::Bulletin(Box::new(forge(&network, directory))));
+
+    network.kill(seated[..3].to_vec());
+    let (liar, victims) = (network.leader(GOV), [spare, seated[6]]);
+    lie(&mut network, liar, &victims, |_| Some(bulletin.clone()));
+    assert_eq!(victims.map(|victim| network.machines[&victim].retired), [false; 2]);
+
+    // The forgery has left nothing behind that makes them deaf to the true governance.
+    network.carry_out(Action::Replace { validator: liar, standby: Some(spare) });
+    let (key, member) = standby(4);
+    network.order(Action::AddStandby { member, site: None });
+    network.install(key.clone(), None);
+    network.until("the stalled validator lets it in", |network| network.machines[&seated[6]].admits(key.public()));
+}
+
+#[test]
+fn old_keys_of_governance_prove_no_directory() {
+    no_key_is_erased_by(|network, directory| false_bulletin(network, &fixtures::committee(GOV), directory));
+}
+
+#[test]
+fn old_keys_of_governance_name_no_successors() {
+    no_key_is_erased_by(|network, directory| {
+        let (first, next) = (fixtures::committee(GOV), Committee { epoch: Epoch(99), ..fixtures::committee(GOV) });
+        let model = false_bulletin(network, &first, directory.clone()).at.header;
+        let end = sign_as(GOV, Header { epoch: Epoch(98), successor: Some(next.hash()), ..model });
+        let bulletin = false_bulletin(network, &next, directory);
+        Bulletin { introductions: vec![Succession { end, next }.into()], ..bulletin }
+    });
+}
+
+#[test]
+fn old_keys_of_governance_cannot_rescue_another_shard_and_speak_in_its_name() {
+    no_key_is_erased_by(|network, directory| {
+        let warrant = false_rescue(network, B);
+        let bulletin = false_bulletin(network, &warrant.charter.committee, directory);
+        Bulletin { introductions: vec![Introduction::Warrant(Box::new(warrant))], ..bulletin }
+    });
+}
+
+#[test]
+fn old_keys_of_governance_bring_a_shard_no_slice_and_no_successors() {
+    let mut network = Network::start(Setting::paused(2, 3));
+    replace_three(&mut network, GOV);
+    let (governance, chain) = (network.foremost(GOV).chain(), network.foremost(A).chain());
+    let rejection = |entry| chain.draft(chain.tip(), chain.tip().time(), Seat::new(0)).add(entry, &Zip215).unwrap_err();
+    let (present, wrong_keys) = (governance.committee().epoch, Rejected::Invalid(Invalid::WrongCommittee));
+
+    let model = governance.slice(A, 0, present).unwrap();
+    for (epoch, why) in [(Epoch(0), Rejected::Stale), (present, wrong_keys)] {
+        let source = sign_as(GOV, Header { epoch, ..model.source.header.clone() });
+        assert_eq!(rejection(Entry::Slice(Box::new(Slice { source, ..model.clone() }))), why);
+    }
+    let next = Committee { epoch: present.next(), ..fixtures::committee(GOV) };
+    let end = sign_as(GOV, Header { successor: Some(next.hash()), ..model.source.header });
+    let page = SuccessionPage { sender: GOV, successions: vec![Succession { end, next }] };
+    assert_eq!(rejection(Entry::Successions(page)), wrong_keys);
+}
+
+/// A standby is assigned to `shard`, and the liar offers it the snapshot.
+fn a_standby_refuses(network: &mut Network, shard: ShardId, snapshot: Snapshot) {
+    let (seated, spare) = (network.committee(shard).keys(), network.state().spares()[0].key);
+    network.meddle(move |from, _, message| from != spare || !matches!(message, PeerMessage::CatchUp(_)));
+    network.order(Action::Replace { validator: seated[5], standby: Some(spare) });
+    lie(network, seated[6], &[spare], serving(snapshot));
+    assert!(!network.validator(spare).unwrap().chain().has_state());
+    network.until("it has the true state", |network| network.validator(spare).unwrap().chain().has_state());
+}
+
+#[test]
+fn a_snapshot_after_a_false_rescue_is_refused_even_while_the_shard_is_stalled() {
+    for is_stalled in [false, true] {
+        let mut network = Network::start(Setting::paused(2, 4));
+        replace_three(&mut network, GOV);
+        let mut chain = network.restore(&network.foremost(A).chain().snapshot().unwrap());
+        chain.expect(Committees::new(&network.genesis).verify_warrant(false_rescue(&network, A), &Zip215).unwrap());
+        if is_stalled {
+            network.kill([0, 1, 5].map(|seat| chain.lineage().latest().key(Seat::new(seat))));
+            network.until("it is marked", |network| network.state().directory().is_stalled(A));
+        }
+        a_standby_refuses(&mut network, A, false_snapshot(chain, GOV));
+    }
+}
+
+#[test]
+fn a_snapshot_by_old_keys_of_the_shard_is_refused() {
+    let mut network = Network::start(Setting::paused(2, 4));
+    let chain = network.restore(&network.foremost(A).chain().snapshot().unwrap());
+    replace_three(&mut network, A);
+    a_standby_refuses(&mut network, A, false_snapshot(chain, A));
+}
+
+/// Its charter is the true one. But the state of height 0 also holds the committee of governance that the warrant shows.
+#[test]
+fn an_added_shards_first_state_cannot_name_an_old_governance() {
+    let mut network = Network::start(Setting::paused(2, 11));
+    replace_three(&mut network, GOV);
+    network.carry_out(Action::AddShard { standbys: Vec::new() });
+    let directory = Directory::clone(network.state().directory());
+    let warrant = false_bulletin(&network, &fixtures::committee(GOV), directory).warrant(|_| true).unwrap();
+    let warrant = Committees::new(&network.genesis).verify_warrant(warrant, &Zip215).unwrap();
+    let snapshot = Chain::founded(network.genesis.clone(), warrant).snapshot().unwrap();
+    a_standby_refuses(&mut network, C, snapshot);
+}
