@@ -639,6 +639,15 @@ an honest shard sends in a short life, and it sends none of these.
 - **The archive could deny a transfer that ran later, and add to a day that it had closed,** if clocks went back into an outage. See
   [wrong-clocks.md](wrong-clocks.md#never-executed-must-rest-on-the-closed-ranges). *Missed because* our tests let time pass by leaps, and
   then asserted the very answer that was wrong.
+- **An audit could end with "this network has no shard 2" just after that shard was added.** It takes its list of shards from a
+  snapshot of governance. Its client had read the directory a moment earlier, or from a follower, and refused to ask a shard that it did
+  not know. The client now reads governance until it knows the shard. Test: `an_audit_finds_a_new_shard_of_which_its_client_has_not_heard`.
+  *Missed because* the shard must be added between the two reads. It was found in a scratch build, where one follower heard of finality 600 ms
+  late and was asked first half the time. That build also made the test of `verify --online` fail.
+- **Three tests asserted what nothing made certain,** and failed in that scratch build. The test of the guide to restoring read
+  governance's state right after `admin resume`, and the SDK's test read the directory right after `admin retire`. Both now begin when all
+  of governance has a new block. The test of a resend that the archive settles expected the same kind of certificate as the payer had got.
+  With votes up to 60 ms late, one was fast and the other a commit certificate in 12 runs of 25. Both are true, so it compares all the rest.
 
 **Old keys of any shard could make money in a shard that had just been added.** An added shard starts with the committees of the
 genesis, and took slices and pages of successions from them before governance had sent it the directory. So five keys that had left

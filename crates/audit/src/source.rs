@@ -5,9 +5,11 @@ use protocol::wire::PartId;
 use protocol::{Directory, SEATS, Seat, ShardId, Time};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
+use tokio::time::{sleep, timeout};
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(10);
 const LINK_PATIENCE: Duration = Duration::from_secs(3);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 pub trait Source: Clone + Send + Sync + 'static {
     /// The order in which to ask a shard's validators.
@@ -28,6 +30,7 @@ impl Source for Client {
             // It teaches the client who sits where, in new shards too.
             let _ = self.governance(LINK_PATIENCE).await;
         } else if self.leader(shard).await.is_none() {
+            let _ = timeout(ANSWER_PATIENCE, learn_of(shard, self)).await;
             let _ = self.read(Subject::Counts(shard), &mut ReadToken::default(), LINK_PATIENCE).await;
         }
         let leader = self.leader(shard).await.unwrap_or_default();
@@ -44,5 +47,13 @@ impl Source for Client {
 
     fn now(&self) -> Time {
         Time::from(SystemTime::now())
+    }
+}
+
+/// An audit takes its list of shards from a snapshot of governance, which may be newer than the client's directory.
+async fn learn_of(shard: ShardId, client: &Client) {
+    while client.directory().await.is_ok_and(|directory| directory.committees.len() <= shard.slot()) {
+        let _ = client.governance(LINK_PATIENCE).await;
+        sleep(ASK_AGAIN_AFTER).await;
     }
 }

@@ -4,8 +4,17 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { bucketOf } from "../src/account.js";
 import { routeOf } from "../src/directory.js";
-import { Client, encode, genesisFromJson, type Options, ReadToken, Receipt, Wallet } from "../src/index.js";
-import { Network, PATIENT } from "./processes.js";
+import {
+  Client,
+  encode,
+  genesisFromJson,
+  type Options,
+  type Reading,
+  ReadToken,
+  Receipt,
+  Wallet,
+} from "../src/index.js";
+import { eventually, Network, PATIENT } from "./processes.js";
 import { GENESIS } from "./stage.js";
 
 const network = new Network();
@@ -98,10 +107,18 @@ test("fares and balances stay exact while a seat changes hands, a shard is found
   }
   assert.ok(signers.has("shard 1, epoch 1") && signers.has("shard 2, epoch 1"), [...signers].join("; "));
 
-  const { reading } = await new Client(client.genesis, options).balance(merchant, PATIENT);
+  await network.untilAllAreCurrent("gov");
+  const directory = await client.directory(PATIENT);
+  assert.equal(directory.retired[0]?.shard, 0);
+
+  // The merchant's shard hears of the retirement after governance has decided it.
+  let reading!: Reading;
+  await eventually("its shard has that directory", async () => {
+    ({ reading } = await new Client(client.genesis, options).balance(merchant, PATIENT));
+    return reading.at.header.directoryVersion >= directory.version;
+  });
   assert.ok(reading.account?.owners.generation !== 1 && !reading.account?.owners.shards.includes(0));
   assert.notEqual(reading.at.header.shard, 0);
-  assert.equal((await client.directory(PATIENT)).retired[0]?.shard, 0);
   assert.equal(early.anchor.certified.header.shard, 0);
   for (const old of [early, byOldKeys]) assert.deepEqual(await client.verify(encode(Receipt, old), PATIENT), old);
 });

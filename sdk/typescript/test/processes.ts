@@ -102,6 +102,16 @@ export class Network {
     return (await this.start("up --ignore-size").event<{ pids: Record<string, number> }>("ready")).pids;
   }
 
+  /** A follower hears of finality a little late, and a gateway may ask any of them. */
+  async untilAllAreCurrent(shard: string): Promise<void> {
+    type Survey = { shards: [{ validators: ({ final_time: number } | null)[] }] };
+    const sinceUs = Date.now() * 1000;
+    await eventually("all have a new block", async () => {
+      const { shards } = await this.run<Survey>(`status --shard ${shard} --wait 100`);
+      return shards[0].validators.every((status) => status !== null && status.final_time >= sinceUs);
+    });
+  }
+
   gateway(options: string, ...more: string[]): Promise<{ url: string; genesis: string }> {
     return this.start(`gateway --listen 127.0.0.1:0 ${options}`, ...more).event("listening");
   }

@@ -171,6 +171,18 @@ fn the_audit_balances_under_load_while_one_shard_is_added_and_another_retired() 
     rig.shell.says("admin decisions --shard 0", 0, "every credit that was routed to shard 0 has landed");
 }
 
+/// An audit learns of the shards from one validator's snapshot, which may be newer than its client's directory.
+#[test]
+fn an_audit_finds_a_new_shard_of_which_its_client_has_not_heard() {
+    let rig = start(1, 7);
+    admin(&rig, "add-shard");
+    let uninformed = rig.another_client();
+
+    let pulled = rig.block_on(audit::pull(&uninformed, rig.network.genesis(), ShardId(1), DEADLINE));
+
+    assert_eq!(pulled.unwrap().shard(), ShardId(1));
+}
+
 #[test]
 fn a_standby_that_is_listed_but_silent_is_waited_for_and_not_called_missing() {
     let rig = Rig::planned(|plan| plan.standbys = 7);

@@ -132,6 +132,7 @@ fn following_the_guide_to_the_letter_does_not_get_the_validator_replaced() {
         }
     }
 
+    rig.wait_until_all_are_current(ShardId::GOVERNANCE);
     let resumed = governance();
     assert!(!resumed.policy().paused);
     eventually("the old reports have lapsed", || governance().time().since(resumed.time()).as_secs() > 5);

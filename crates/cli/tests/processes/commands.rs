@@ -136,8 +136,18 @@ fn a_resend_that_no_shard_can_answer_is_settled_by_the_archive() {
     assert_eq!(unsettled(&rig), 0);
 
     rig.validators.stop_all();
-    assert_eq!(shell.json("pay --resend paid.json --receipt receipt.json", 0), paid);
-    assert_eq!(shell.json("verify receipt.json", 0), paid);
+    let resent = shell.json("pay --resend paid.json --receipt receipt.json", 0);
+    assert_eq!(shell.json("verify receipt.json", 0), resent);
+    assert_eq!(without_certificate(resent), without_certificate(paid));
+}
+
+/// One block may have a fast certificate and a commit certificate, or be made final again in a later view. So two true
+/// receipts for one transfer may differ in that, and in nothing else.
+fn without_certificate(mut receipt: Value) -> Value {
+    for field in ["certificate", "view"] {
+        receipt.as_object_mut().unwrap().remove(field).unwrap();
+    }
+    receipt
 }
 
 #[test]
