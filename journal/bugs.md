@@ -625,6 +625,20 @@ because* the tests of overload had leaders that said `busy`, and the test of a r
 or a parcel's closed expiries, and their liars never forged a payment. They now have all five. *Missed because* the seeds are what
 an honest shard sends in a short life, and it sends none of these.
 
+**Old keys of any shard could make money in a shard that had just been added.** An added shard starts with the committees of the
+genesis, and took slices and pages of successions from them before governance had sent it the directory. So five keys that had left
+years ago could pay it a credit that nobody had debited, or name successors of their own. It now takes nothing from a ledger shard
+until it has the directory (`an_added_shard_takes_nothing_from_other_shards…`). *Missed because* the tests of old keys used only shards
+of the genesis, and honest shards send an added one nothing so early.
+
+**Old keys of governance could make a validator erase its key, or install a false state.** Bulletins and snapshots were verified from
+the genesis alone. One liar could pass on a directory in which a stalled shard had retired, or a snapshot after a rescue that never
+happened. A snapshot by the shard's own old keys was taken too, also by an archive that skips a gap and by an audit. All of them now
+judge the keys by the newest directory that they hold, as clients do (`governed/stolen_keys.rs`, `an_archive_skips_to_no_snapshot…`,
+`a_snapshot_by_keys_that_are_known…`). A snapshot of height 0 has no signers, so a standby compares it with its own warrant. Before that,
+such a snapshot crashed it. *Missed because* the simulator's liars sign only with their own keys, and the first mend looked only at clients.
+[The guarantees](../docs/guarantees.md#retired-keys) list what cannot be refused.
+
 ### What the last checks found
 
 - **Past liars were never allowed to lead again** (the independent check, seed 77). Proof against a seat lasted as long as the seat, and
@@ -648,17 +662,3 @@ an honest shard sends in a short life, and it sends none of these.
   governance's state right after `admin resume`, and the SDK's test read the directory right after `admin retire`. Both now begin when all
   of governance has a new block. The test of a resend that the archive settles expected the same kind of certificate as the payer had got.
   With votes up to 60 ms late, one was fast and the other a commit certificate in 12 runs of 25. Both are true, so it compares all the rest.
-
-**Old keys of any shard could make money in a shard that had just been added.** An added shard starts with the committees of the
-genesis, and took slices and pages of successions from them before governance had sent it the directory. So five keys that had left
-years ago could pay it a credit that nobody had debited, or name successors of their own. It now takes nothing from a ledger shard
-until it has the directory (`an_added_shard_takes_nothing_from_other_shards…`). *Missed because* the tests of old keys used only shards
-of the genesis, and honest shards send an added one nothing so early.
-
-**Old keys of governance could make a validator erase its key, or install a false state.** Bulletins and snapshots were verified from
-the genesis alone. One liar could pass on a directory in which a stalled shard had retired, or a snapshot after a rescue that never
-happened. A snapshot by the shard's own old keys was taken too, also by an archive that skips a gap and by an audit. All of them now
-judge the keys by the newest directory that they hold, as clients do (`governed/stolen_keys.rs`, `an_archive_skips_to_no_snapshot…`,
-`a_snapshot_by_keys_that_are_known…`). A snapshot of height 0 has no signers, so a standby compares it with its own warrant. Before that,
-such a snapshot crashed it. *Missed because* the simulator's liars sign only with their own keys, and the first mend looked only at clients.
-[The guarantees](../docs/guarantees.md#retired-keys) list what cannot be refused.

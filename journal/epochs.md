@@ -85,3 +85,23 @@ forgets such shards, and the test holds the whole token to a fixed size.
 **What is left to grow,** with operators' acts alone. Retired keys stay in governance's state, because a key that came back could
 sign twice in one life. A retired shard keeps its slot, its committee and its charter, because its receipts must still verify
 and every table is by slot.
+
+## Where it breaks
+
+Snapshots, bulletins and warrants are not paged. To see what breaks first, we planted a snapshot with many successions on six nodes
+with real sockets and files, and let a seventh fetch it. This was a test build, on a busy machine.
+
+| Successions | First part | Verifying it | The seventh node | A new client has paged through them |
+|---|---|---|---|---|
+| 1,000 | 1.2 MB | 0.15 s | has it after 0.4 s | after 1.1 s |
+| 13,400 | 16.5 MB | 1.4 s | has it after 1.7 s | after 2.2 s |
+| 13,800 | 16.9 MB | 1.4 s | never: no frame holds it | after 2.2 s |
+| 4,000, all on half a core | 5.0 MB | 1.2 s | has it after 3.4 s | not tried |
+| 10,000, all on half a core | 12.4 MB | 2.6 s | never: its patience ends first | not tried |
+
+"Never" means not within 40 s. We had expected the frame to be the only limit, but on a slow machine the timers come first. The limit
+for slow links in [governance.md](../docs/governance.md#where-the-growth-ends) is worked out from those timers, and was not measured.
+
+We did not add pages. Liars cannot raise the count, and a network that replaces every validator every month needs decades to get
+there. Nor does governance refuse a replacement near the limit: it cannot know a machine's speed, and a refusal would end replacements
+just as the limit does.

@@ -67,4 +67,9 @@ with the proofs described above. Three cases needed more than that.
   through the one that the directory names.
 - **A true warrant is usually old**, since nobody signs it again. The directory keeps every charter, and that vouches for it.
 
+Validators, standbys, archives and audits later got the same rule for bulletins and snapshots. It has one exception. A rescue lists its
+committee before that has made a block, so the survivors' snapshots are by earlier keys. So is the last block before a change of seat,
+if the shard stalls just after it. A stalled shard's own keys are therefore judged by the fetcher's chain, and not by its directory.
+We considered counting the signers that still sit instead. That is stricter, but a second rescue could then have had no snapshot at all.
+
 [The guarantees](../docs/guarantees.md#retired-keys) say what remains.

@@ -1,10 +1,13 @@
 //! G3.
 
 use crate::gate::patient;
-use crate::network::{A, Disk, GOV, Network, Setting, millis, secs, standby};
+use crate::network::{A, B, Disk, GOV, Network, Setting, millis, secs, standby};
 use governance::{Cause, Refused};
 use protocol::wire::{PeerMessage, Relay, Standing};
-use protocol::{Action, Committees, Epoch, Header, Invalid, MAX_SUCCESSIONS, PublicKey, SEATS, Seat, Zip215, fixtures};
+use protocol::{
+    Action, Committees, Epoch, Header, Introduction, Invalid, MAX_SUCCESSIONS, PublicKey, SEATS, Seat, Zip215, codec,
+    fixtures,
+};
 use ridgeline_client::SavedReceipt;
 
 fn replace(validator: PublicKey) -> Action {
@@ -117,7 +120,7 @@ fn a_new_endpoint_reaches_the_committee_the_directory_and_the_other_shards() {
     let validator = network.committee(A).key(seat);
     network.carry_out(Action::SetEndpoint { validator, endpoint: endpoint.clone() });
     network.until("the other shard knows", |network| {
-        let other = network.foremost(crate::network::B).chain();
+        let other = network.foremost(B).chain();
         other.directory().committee(A).unwrap().member(seat).endpoint == endpoint
     });
     assert!(network.is_active(validator) && network.state().totals().seats_replaced == 0);
@@ -171,4 +174,25 @@ fn shards_catch_up_page_by_page_with_more_changes_of_keys_than_a_slice_holds() {
     network.carry_out(Action::AddShard { standbys: Vec::new() });
     network.open_gates();
     network.audit();
+}
+
+/// The arithmetic of "Where the growth ends" in docs/governance.md.
+#[test]
+fn a_shard_carries_its_own_changes_of_keys_and_with_its_warrant_all_of_governances() {
+    let mut network = Network::start(Setting::paused(1, 3 + SEATS as u64 + 2));
+    let replace_first = |network: &mut Network, shard, count| {
+        network.committee(shard).keys().into_iter().take(count).for_each(|key| _ = network.carry_out(replace(key)));
+    };
+    replace_first(&mut network, GOV, 3);
+    network.carry_out(Action::AddShard { standbys: Vec::new() });
+    replace_first(&mut network, B, 2);
+
+    let carried = network.foremost(B).chain().bulletin().unwrap().introductions;
+    let [Introduction::Warrant(founding), own @ ..] = &carried[..] else { panic!("{carried:?}") };
+    assert_eq!((founding.successions.len(), own.len()), (3, 2));
+    for succession in founding.successions.iter().chain(own.iter().filter_map(Introduction::succession)) {
+        let addresses: usize = succession.next.members.iter().map(|member| member.endpoint.len()).sum();
+        let dependencies = 10 * succession.end.header.dependencies.len();
+        assert!(codec::encoded_len(succession) - addresses - dependencies <= 1_240 - 21 * SEATS);
+    }
 }
