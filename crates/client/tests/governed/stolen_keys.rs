@@ -212,3 +212,23 @@ fn an_added_shards_first_state_cannot_name_an_old_governance() {
     let snapshot = Chain::founded(network.genesis.clone(), warrant).snapshot().unwrap();
     a_standby_refuses(&mut network, C, snapshot);
 }
+
+/// The rule must not refuse what is true: every warrant here is by keys of governance that have left since.
+#[test]
+fn an_added_shard_is_rescued_again_and_again_while_governance_changes_its_keys() {
+    let mut network = Network::start(Setting::paused(1, 7 + 3 * 7));
+    network.carry_out(Action::AddShard { standbys: Vec::new() });
+    network.open_gates();
+    for _ in 0..2 {
+        replace_three(&mut network, GOV);
+        let seated = network.committee(B).keys();
+        network.kill(seated[3..].to_vec());
+        network.until("it is marked", |network| network.state().directory().is_stalled(B));
+        network.carry_out(Action::Rescue { shard: B, survivors: seated[..3].to_vec() });
+    }
+    replace_three(&mut network, GOV);
+    network.carry_out(Action::Replace { validator: network.leader(B), standby: None });
+    network.audit();
+    network.replace_session(crate::gate::patient());
+    network.audit();
+}
