@@ -662,3 +662,22 @@ such a snapshot crashed it. *Missed because* the simulator's liars sign only wit
   governance's state right after `admin resume`, and the SDK's test read the directory right after `admin retire`. Both now begin when all
   of governance has a new block. The test of a resend that the archive settles expected the same kind of certificate as the payer had got.
   With votes up to 60 ms late, one was fast and the other a commit certificate in 12 runs of 25. Both are true, so it compares all the rest.
+
+### What a review of those last fixes found
+
+- **One gateway could make the SDK's `verify` accept a forgery by retired keys.** `verify` fetched the directory, but took one of any age,
+  under any shard's header. Now it needs a recent header of governance. Test: "a gateway cannot hide a retirement…" in `retired.test.ts`.
+  *Missed because* the tests' gateways lied about receipts, and always gave the newest directory.
+- **`verify --online` still took stale answers.** After 3 s it settled for any recent state of governance. It also did not ask the shard if
+  the directory listed the receipt's keys, though governance hears of a change last. Now both must date a block after the command began.
+  Test: `keys_are_not_known_to_sit_until…`. *Missed because* no test verified a receipt while a shard made no blocks.
+- **A closed statement gained movements when its account moved to a shard whose clocks were behind.** This had been listed as a limit.
+  The archive now notes the old owner's steady clock with each handover, and keeps later movements out of the days that it had closed.
+  Waiting for every shard before closing a day would have let one stalled shard hold up all statements, and missed shards added later.
+  Test: `a_closed_day_gains_no_movement_from_a_new_owner_whose_clocks_are_back_in_that_day`. *Missed because* the one test had clocks
+  that were only seconds apart.
+- **A second forgery in one epoch did not cost its leader the turn, if only one follower saw it.** Each follower's accusation of a seat was
+  heard once in an epoch, which had been enough while one proof lasted for good. Now it is heard once for each turn.
+  Test: `a_second_forgery_that_one_follower_sees…`. *Missed because* the test of a second forgery showed it to every follower.
+
+"Never executed" held against random moves, drains, retirements, gaps and clocks (`a_fare_that_is_denied_has_not_run_and_never_can`).

@@ -86,8 +86,8 @@ who had believed it would have charged twice. We had listed this as a limit. It 
   extended a range only if it was within a minute of the steady clock.
 
 The archive now denies a transfer only if its expiry is closed wherever a bucket can be. The price is time: a fare that expired at the
-end of a ten-minute outage is denied ten minutes later, and one from the end of a day's outage a day later. After a short stall the
-answer comes no later than before.
+end of a ten-minute outage is denied ten minutes later, and one from the end of a day's outage a day later. A shard that runs no
+transfers afterwards keeps that delay for all later fares too.
 
 ## What the first block's probation gave up
 

@@ -24,15 +24,31 @@ pub async fn governance(client: &Client, patience: Duration) -> Result<Governanc
     }
 }
 
-/// A shard's header that is younger than this call. So its keys had not left by then, and its history holds every block
-/// that was final.
-pub async fn header(client: &Client, shard: ShardId, patience: Duration) -> Result<Header, Unknown> {
-    let (began, began_at) = (Instant::now(), Time::from(SystemTime::now()));
-    while began.elapsed() < patience {
+/// Governance's state in a block that is dated after `time`. Unlike [`governance`], it settles for nothing less.
+pub async fn governance_after(time: Time, client: &Client, patience: Duration) -> Result<Governance, Unknown> {
+    let ask = async || Ok(client.governance(patience).await?.state);
+    ask_until(ask, |state| state.time() > time, patience).await
+}
+
+/// A shard's final header that is dated after `time`.
+pub async fn header_after(time: Time, client: &Client, shard: ShardId, patience: Duration) -> Result<Header, Unknown> {
+    let ask = async || {
         let read = client.read(Subject::Counts(shard), &mut ReadToken::default(), patience).await?;
-        let header = read.reading.into_inner().at.header;
-        if header.time >= began_at {
-            return Ok(header);
+        Ok(read.reading.into_inner().at.header)
+    };
+    ask_until(ask, |header| header.time > time, patience).await
+}
+
+async fn ask_until<T>(
+    ask: impl AsyncFn() -> Result<T, Unknown>,
+    is_fresh: impl Fn(&T) -> bool,
+    patience: Duration,
+) -> Result<T, Unknown> {
+    let began = Instant::now();
+    while began.elapsed() < patience {
+        let answer = ask().await?;
+        if is_fresh(&answer) {
+            return Ok(answer);
         }
         tokio::time::sleep(ASK_AGAIN_AFTER).await;
     }

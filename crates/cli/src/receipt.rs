@@ -10,12 +10,12 @@ use archive::Archive;
 use client::{BadReceipt, Checkpoint, Client, Options, SavedReceipt, Summary};
 use fleet::Network;
 use protocol::{
-    Anchor, Committees, Genesis, Header, Height, HistoryRoot, Invalid, Outcome, Receipt, SEATS, Strength, Verified,
-    codec,
+    Anchor, Committees, Genesis, Header, Height, HistoryRoot, Invalid, Outcome, Receipt, SEATS, Strength, Time,
+    Verified, codec,
 };
 use serde_json::json;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// Check a saved receipt
 ///
@@ -118,17 +118,19 @@ fn check_old_keys(anchor: &Anchor, network: &Network, archive: &Archive, patienc
 async fn history_for(signed: &Header, client: &Client, patience: Duration) -> Result<Option<HistoryRoot>, Doubt> {
     let shard = signed.shard;
     let silent = async |who: &str, why| Doubt::Unknown(format!("{who} gave no answer: {}", explain(why, client).await));
-    let directory = match fresh::governance(client, patience).await {
+    // Only a header that is younger than this command shows which keys sit. If our clock is behind, it must also be
+    // younger than the receipt, or its history could end before a true block.
+    let now = Time::from(SystemTime::now());
+    let after = if signed.time.is_in_future(now) { now } else { now.max(signed.time) };
+    let directory = match fresh::governance_after(now, client, patience).await {
         Ok(state) => state.directory().clone(),
         Err(why) => return Err(silent("governance", why).await),
     };
     if let Some(notice) = directory.retirement(shard) {
         return Ok(Some(notice.history));
     }
-    if directory.committee(shard).is_some_and(|listed| listed.signers() == signed.signers) {
-        return Ok(None);
-    }
-    let present = match fresh::header(client, shard, patience).await {
+    // The directory may still list these keys, since governance hears of a change only after the shard has made it.
+    let present = match fresh::header_after(after, client, shard, patience).await {
         Ok(header) => header,
         Err(why) => return Err(silent("its shard", why).await),
     };

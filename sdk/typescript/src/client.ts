@@ -3,6 +3,7 @@
 import { type Address, knownDemoAddresses, parseAddress, type Signer } from "./account.js";
 import { type Balance, BalanceRead } from "./balance.js";
 import { decode, encode, type Hex } from "./borsh.js";
+import { GOVERNANCE } from "./certificate.js";
 import type { Directory } from "./directory.js";
 import { ensure, Invalid, type Reason, Unknown, type Verdict } from "./errors.js";
 import { type Gateway, type GatewayOptions, Gateways, type Patience } from "./gateway.js";
@@ -44,6 +45,7 @@ export class Client {
   readonly #trust: Trust;
   readonly #now: () => number;
   readonly #maxHeaderAgeMs: number;
+  readonly #isStale = (millis: number) => Math.abs(this.#now() - millis) > this.#maxHeaderAgeMs;
   #directoryDue = 0;
 
   /** It sends nothing yet, so a gate can start while the network is down. */
@@ -95,14 +97,14 @@ export class Client {
 
   /** A proven, recent balance that includes all that the read token has seen. Throws `Unknown` if there is none. */
   async balance(account: Address, patience: Patience = {}): Promise<Balance> {
-    const isStale = (millis: number) => Math.abs(this.#now() - millis) > this.#maxHeaderAgeMs;
-    const read = new BalanceRead(parseAddress(account), this.readToken, this.#trust, isStale);
+    const read = new BalanceRead(parseAddress(account), this.readToken, this.#trust, this.#isStale);
     return this.#gateways.persist(patience, (gateway) => read.attempt(gateway));
   }
 
   /**
-   * A receipt from anywhere, as bytes. Throws `Invalid` if it is forged, and `Unknown` if its keys have retired and no
-   * archive ties it to its shard's history. See for yourself what it proves, and of which transfer.
+   * A receipt from anywhere, as bytes. Throws `Invalid` if it is forged. Throws `Unknown` if governance cannot be heard,
+   * or if its keys have retired and no archive ties it to its shard's history. See for yourself what it proves, and of
+   * which transfer.
    */
   async verify(receipt: Uint8Array, patience: Patience = {}): Promise<Receipt> {
     const decoded = decode(Receipt, receipt);
@@ -111,7 +113,11 @@ export class Client {
     );
     this.#trust.verifyReceipt(decoded);
     await this.#gateways.persist(patience, async (gateway) => {
-      await this.#trust.fetchDirectory(gateway);
+      // An old directory hides a change of keys, and a shard's old keys can sign a header of any date.
+      const { shard, time } = await this.#trust.fetchDirectory(gateway);
+      if (shard !== GOVERNANCE || this.#isStale(millisOf(time))) {
+        throw new Unknown("stale", "no recent header of governance shows which keys sit now");
+      }
       await this.#trust.checkOldKeys(decoded, gateway);
     });
     this.readToken.observeReceipt(decoded);
@@ -119,8 +125,9 @@ export class Client {
   }
 
   /** The newest that is proven. Throws `Unknown` if no gateway has a proof. */
-  directory(patience: Patience = {}): Promise<Directory> {
-    return this.#gateways.persist(patience, (gateway) => this.#trust.fetchDirectory(gateway));
+  async directory(patience: Patience = {}): Promise<Directory> {
+    await this.#gateways.persist(patience, (gateway) => this.#trust.fetchDirectory(gateway));
+    return this.#trust.directory;
   }
 
   /** A client that only pays must hear of retirements too. No fare waits for this. */

@@ -68,14 +68,15 @@ export class Trust {
     return reading;
   }
 
-  async fetchDirectory(gateway: Gateway): Promise<Directory> {
+  /** Returns the header that proved the gateway's copy, which may be of any age. */
+  async fetchDirectory(gateway: Gateway): Promise<Header> {
     const answer = await gateway.ask("/v1/directory");
     const [directory, reading] = [decode(Directory, answer.bytes()), decode(Reading, answer.bytes("reading"))];
     await this.#fetchCommittees(reading.at.header, gateway);
     this.#verifyReading(reading);
     ensure(directoryHash(directory) === reading.roots.directory, "BadProof");
     if (directory.version > this.#directory.version) this.#directory = directory;
-    return this.#directory;
+    return reading.at.header;
   }
 
   /** Learns the committee that signed `header`, if the gateway can show it. */

@@ -160,7 +160,7 @@ impl Account<'_> {
         let query = "SELECT time, generation, height, step FROM movements
                      WHERE account = $1 AND generation <= $2 AND time < $3
                      ORDER BY generation DESC, height DESC, step DESC LIMIT 1";
-        let parameters = values![self.address, self.owners.latest.generation, Cursor::before(time).time()];
+        let parameters = values![self.address, self.owners.last_generation_before(time), Cursor::before(time).time()];
         self.sql.query(query, &parameters)?.pop().map_or(Ok(Cursor::START), |mut row| Cursor::from_row(&mut row))
     }
 

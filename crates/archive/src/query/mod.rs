@@ -15,12 +15,15 @@ use crate::progress::Coverage;
 use crate::sql::{Connection, values};
 use crate::{Database, Error, Location, Progress, calendar, subtrees};
 use protocol::merkle::Proof;
-use protocol::{Committees, Epoch, Genesis, Height, Introduction, ShardId, Time, Zip215, codec};
+use protocol::{CLOCK_TOLERANCE, Committees, Epoch, Genesis, Height, Introduction, ShardId, Time, Zip215, codec};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// Q4: as old as a header that a client refuses. A shard makes a block every second even when it is idle.
 const BEHIND_AFTER: Duration = Duration::from_secs(10);
+/// A day closes this long after its end. An account may be about to move to another shard, and two
+/// shards' block times can differ by this much (L6).
+const CLOSES_AFTER: Duration = CLOCK_TOLERANCE.saturating_mul(2);
 
 /// A reader of an archive's database. Clones share its connections, and all calls block.
 #[derive(Clone)]

@@ -3,10 +3,11 @@
 //! A reader may pass on to the next owner only when the one before can add nothing more. So each step needs that
 //! owner's own word: the block in which it handed the bucket over, or its state at the end of a gap.
 
+use super::CLOSES_AFTER;
 use crate::Error;
 use crate::progress::Coverage;
 use crate::sql::{Connection, values};
-use protocol::{Bucket, Generation, Genesis, Route, ShardId};
+use protocol::{Bucket, Generation, Genesis, Route, ShardId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) struct Owners {
@@ -14,6 +15,8 @@ pub(super) struct Owners {
     pub latest: Route,
     /// Every shard that may have held the bucket up to then.
     pub all: BTreeSet<ShardId>,
+    /// The generations that have ended, in order, each with its owner's steady clock (M3) at the end.
+    ended: Vec<(Generation, Time)>,
 }
 
 impl Owners {
@@ -24,20 +27,23 @@ impl Owners {
         bucket: Bucket,
     ) -> Result<Self, Error> {
         let mut handovers = BTreeMap::new();
-        for mut row in sql.query("SELECT generation, shard FROM owners WHERE bucket = $1", &values![bucket])? {
-            handovers.insert(Generation(row.number()? as u32), row.shard()?);
+        for mut row in
+            sql.query("SELECT generation, shard, steady_time FROM owners WHERE bucket = $1", &values![bucket])?
+        {
+            handovers.insert(Generation(row.number()? as u32), (row.shard()?, Time(row.number()?)));
         }
         let mut latest = genesis.directory.placement.route(bucket);
-        let mut all = BTreeSet::new();
+        let (mut all, mut ended) = (BTreeSet::new(), Vec::new());
         loop {
             all.insert(latest.shard);
             let generation = latest.generation.next();
-            if let Some(&shard) = handovers.get(&generation) {
+            if let Some(&(shard, steady_time)) = handovers.get(&generation) {
+                ended.push((latest.generation, steady_time));
                 latest = Route { shard, generation };
                 continue;
             }
-            let Some((later, directory_version)) = after_gap(sql, coverage, bucket, latest)? else {
-                return Ok(Self { latest, all });
+            let Some((later, directory_version, steady_time)) = after_gap(sql, coverage, bucket, latest)? else {
+                return Ok(Self { latest, all, ended });
             };
             // The bucket moved more than once during the gap, and any shard may have held it in between. Each has
             // handed it on by the time that it holds the directory of the gap's end.
@@ -47,26 +53,35 @@ impl Owners {
                     all.insert(progress.shard);
                 }
             }
+            ended.push((latest.generation, steady_time));
             latest = later;
         }
     }
+
+    /// The last generation whose movements can belong before `time`. A day that one owner has closed stays closed,
+    /// whatever the clocks of the next show.
+    pub fn last_generation_before(&self, time: Time) -> Generation {
+        let closer = self.ended.iter().find(|(_, steady_time)| steady_time.since(time) >= CLOSES_AFTER);
+        closer.map_or(self.latest.generation, |&(generation, _)| generation)
+    }
 }
 
-/// Where the bucket was after the first gap of its owner that it left in, with the version of the directory then.
+/// Where the bucket was after the first gap of its owner that it left in, with the version of the directory then,
+/// and that owner's steady clock before the gap.
 fn after_gap(
     sql: &mut dyn Connection,
     coverage: &Coverage,
     bucket: Bucket,
     owner: Route,
-) -> Result<Option<(Route, u64)>, Error> {
+) -> Result<Option<(Route, u64, Time)>, Error> {
     if coverage.whole_since(|shard| shard == owner.shard).is_none() {
         return Ok(None);
     }
-    let query = "SELECT generation, shard, directory_version FROM owners_after_gaps
+    let query = "SELECT generation, shard, directory_version, steady_time FROM owners_after_gaps
                  WHERE bucket = $1 AND gap_shard = $2 AND generation > $3 ORDER BY generation LIMIT 1";
     let Some(mut row) = sql.query(query, &values![bucket, owner.shard, owner.generation])?.pop() else {
         return Ok(None);
     };
     let (generation, shard) = (Generation(row.number()? as u32), row.shard()?);
-    Ok(Some((Route { shard, generation }, row.number()?)))
+    Ok(Some((Route { shard, generation }, row.number()?, Time(row.number()?))))
 }

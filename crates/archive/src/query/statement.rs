@@ -4,18 +4,15 @@
 //! reaches its last line has reconciled, and one that lacked or repeated a movement would not reach it.
 
 use super::account::{Account, Walk};
-use super::{Archive, BEHIND_AFTER, Cursor, Direction, Movement, Origin};
+use super::{Archive, BEHIND_AFTER, CLOSES_AFTER, Cursor, Direction, Movement, Origin};
 use crate::{Error, calendar};
 use client::ReadToken;
-use protocol::{Address, Amount, CLOCK_TOLERANCE, Time};
+use protocol::{Address, Amount, Time};
 use std::fmt::Write;
 use std::ops::Range;
-use std::time::Duration;
 
 const HEADING: &str = "time,kind,debit,credit,balance,counterparty,reference,transfer,paid_at\r\n";
 const LINES_PER_PIECE: u32 = 4096;
-/// The account may be about to move to another shard, and two shards' block times can differ by this much (L6).
-const CLOSES_AFTER: Duration = CLOCK_TOLERANCE.saturating_mul(2);
 
 /// It is read a piece at a time, since a large merchant's day does not fit in memory.
 pub struct Statement {
@@ -73,7 +70,9 @@ fn opening_balance(account: &mut Account, span: Range<Time>) -> Result<Option<Am
     let whole = |span| account.coverage.require_whole(span, |shard| account.was_in(shard));
     whole(span.clone())?;
     let before = before.first().filter(|last| whole(last.time()..span.start).is_ok());
-    let after = after.first().filter(|first| whole(span.start..first.time()).is_ok());
+    // A new owner's clocks may have dated it earlier than it was. Then any later gap may lie before it.
+    let latest = |first: &Movement| if first.time() < span.start { Time::NEVER } else { first.time() };
+    let after = after.first().filter(|first| whole(span.start..latest(first)).is_ok());
     Ok(before.map(|last| last.balance).or(after.map(Movement::balance_before)))
 }
 

@@ -1,6 +1,6 @@
 //! The two ways in which a shard's rows stop following its blocks: some blocks are lost, or the shard retires.
 
-use super::rows::date_of;
+use super::rows::{date_of, unless_in_future};
 use super::{Scribe, advance, checkpoint_rows, lock, replace_checkpoint};
 use crate::progress::Progress;
 use crate::sql::{Connection, Durability, values};
@@ -95,10 +95,14 @@ fn record_gap(
 ) -> Result<(), Error> {
     let (closed_before, used_after) = (codec::encode(&from.closed), codec::encode(used));
     sql.insert("gaps", &[&values![from.shard, from.steady_time, until, closed_before, used_after]])?;
+    let steady_time = unless_in_future(from.steady_time);
     for (bucket, route) in Bucket::all().map(|bucket| (bucket, route(bucket))) {
         if route.generation > Generation(1) {
-            let query = "INSERT INTO owners_after_gaps VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING";
-            sql.query(query, &values![bucket, from.shard, route.generation, route.shard, directory_version])?;
+            let query = "INSERT INTO owners_after_gaps VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING";
+            sql.query(
+                query,
+                &values![bucket, from.shard, route.generation, route.shard, directory_version, steady_time],
+            )?;
         }
     }
     Ok(())

@@ -1,7 +1,7 @@
 //! What one executed block adds to each table of `schema.sql`.
 
 use crate::sql::{Value, values};
-use crate::subtrees;
+use crate::{calendar, subtrees};
 use chain::{Effect, Executed};
 use protocol::merkle::Log;
 use protocol::{
@@ -50,6 +50,12 @@ pub(super) fn date_of(block: &Executed) -> Time {
     block.time().max(block.steady_time())
 }
 
+/// An old owner's steady clock keeps an account's later movements out of earlier days. One that is known to be wrong
+/// must not, or the account's statements would be empty until the true time got there.
+pub(super) fn unless_in_future(steady_time: Time) -> Time {
+    if steady_time.is_in_future(calendar::now()) { Time(0) } else { steady_time }
+}
+
 impl Rows {
     /// `history` is a log of block hashes that holds this block's.
     pub fn of(
@@ -79,7 +85,8 @@ impl Rows {
                     rows.add(Table::Forwards, values![shard, to, onward, credit.payee, sender, position]);
                 }
                 Effect::HandedOver { bucket, route } => {
-                    rows.add(Table::Owners, values![bucket, route.generation, route.shard]);
+                    let steady_time = unless_in_future(executed.steady_time());
+                    rows.add(Table::Owners, values![bucket, route.generation, route.shard, steady_time]);
                 }
             }
         }

@@ -94,6 +94,7 @@ CREATE TABLE owners (
     bucket BIGINT NOT NULL,
     generation BIGINT NOT NULL,
     shard BIGINT NOT NULL,
+    steady_time BIGINT NOT NULL,    -- of the one before, as it handed over (M3); 0 if that was in our future
     PRIMARY KEY (bucket, generation)
 ) /* clustered */;
 
@@ -105,6 +106,7 @@ CREATE TABLE owners_after_gaps (
     generation BIGINT NOT NULL,
     shard BIGINT NOT NULL,
     directory_version BIGINT NOT NULL,
+    steady_time BIGINT NOT NULL,    -- of `gap_shard`, before the gap; 0 if that was in our future
     PRIMARY KEY (bucket, gap_shard, generation)
 ) /* clustered */;
 

@@ -210,3 +210,52 @@ fn a_day_is_closed_only_when_clocks_that_go_back_can_no_longer_add_to_it() {
         assert_eq!(after.unwrap().unwrap().contains(",debit,5,"), !is_closed, "after {age_s} s");
     }
 }
+
+/// The new owner has been down since the first day, so its steady clock is still there.
+#[test]
+fn a_closed_day_gains_no_movement_from_a_new_owner_whose_clocks_are_back_in_that_day() {
+    for is_handover_lost in [false, true] {
+        let mut world = World::new();
+        let mut books = Books::in_sqlite(&world);
+        let (rider, midday) = (world.wallet_in(SHARDS[0]), world.time + DAY / 2);
+        world.pay(rider, WALLETS, 1, "");
+        world.time += DAY + HOUR;
+        for _ in 0..70 {
+            world.time += Duration::from_secs(15);
+            world.block(SHARDS[0], []);
+        }
+        books.catch_up(&world, SHARDS);
+        let closed = books.money(rider, FIRST_DAY).unwrap();
+        assert_eq!(closed.last().unwrap(), "closing,1,0,999");
+
+        world.at(midday, |world| {
+            world.move_to(rider, SHARDS[1]);
+            world.pay(rider, WALLETS, 2, "");
+        });
+        if is_handover_lost {
+            books.skip(&world, SHARDS[0]).unwrap();
+        }
+        world.pass(DAY);
+        books.catch_up(&world, SHARDS);
+        assert_eq!(books.money(rider, FIRST_DAY).unwrap(), closed);
+        if !is_handover_lost {
+            assert_eq!(books.money(rider, SECOND_DAY).unwrap(), ["opening,,,999", "debit,2,,997", "closing,2,0,997"]);
+        }
+    }
+}
+
+#[test]
+fn an_old_owner_whose_steady_clock_is_in_the_future_keeps_no_movement_out_of_its_day() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let (rider, ahead) = (world.wallet_in(SHARDS[0]), calendar::now() + YEAR);
+    for step in 0..70 {
+        world.at(ahead + Duration::from_secs(15) * step, |world| world.block(SHARDS[0], []));
+        world.time += Duration::from_secs(15);
+    }
+    world.move_to(rider, SHARDS[1]);
+    world.pay(rider, WALLETS, 2, "");
+    world.pass(DAY);
+    books.catch_up(&world, SHARDS);
+    assert_eq!(books.money(rider, FIRST_DAY).unwrap(), ["opening,,,1000", "debit,2,,998", "closing,2,0,998"]);
+}

@@ -2,6 +2,7 @@
 
 mod answers;
 mod clocks;
+mod denials;
 mod gaps;
 mod model;
 mod retirements;

@@ -215,6 +215,37 @@ fn clocks_that_are_ahead_for_longer_than_the_probation_close_only_the_time_that_
     shard.assert_none_runs_again();
 }
 
+/// A limit that docs/guarantees.md states.
+#[test]
+fn clocks_that_have_served_a_probation_get_no_second_one_if_they_soon_jump_again() {
+    for (right_s, unpaid_s) in [(10 * MINUTE, MINUTE..=2 * MINUTE), (16 * MINUTE, 0..=0)] {
+        let mut shard = Shard::new();
+        shard.run(YEAR, 16 * MINUTE);
+        assert_eq!(shard.run(0, right_s), 0);
+        shard.block(YEAR);
+        let unpaid = shard.run(0, 5 * MINUTE);
+        assert!(unpaid_s.contains(&unpaid), "after {right_s} s, fares stop for {unpaid} s");
+        shard.assert_none_runs_again();
+    }
+}
+
+/// An hour's outage, and then one transfer at each of the given minutes.
+#[test]
+fn closed_expiries_catch_up_after_an_outage_only_as_far_as_the_transfers_that_have_run() {
+    for (minutes, late_s) in [(&[][..], 60 * MINUTE), (&[0], 13 * MINUTE), (&[0, 20], 0)] {
+        let (mut a, back) = (open(A), shifted(START, 60 * MINUTE));
+        a.commit_at(back, []);
+        for &minute in minutes {
+            a.run_until(shifted(back, minute * MINUTE));
+            a.commit([signed(&Transfer { expiry: shifted(a.tip().time(), MINUTE), ..transfer((A, 0), (B, 0), 1, 0) })]);
+        }
+        a.run_until(shifted(back, 40 * MINUTE));
+        let closed_until = *a.closed_expiries().ranges().last().unwrap().end();
+        let expected = shifted(a.tip().time() - GRACE, -late_s);
+        assert!(closed_until.distance(expected) <= STEP, "{minutes:?}: {:?}", a.tip().time().since(closed_until));
+    }
+}
+
 #[test]
 fn clocks_that_are_ahead_for_hours_close_nothing_if_no_transfer_runs() {
     let mut a = open(A);

@@ -171,6 +171,20 @@ fn an_archive_skips_to_no_snapshot_by_keys_that_it_knows_to_have_left() {
     assert_eq!(asked, [0, 0], "it never asks for the rest");
 }
 
+/// The four that are left answer with a header that is recent, as a liar would with one from before a change of keys.
+#[test]
+fn keys_are_not_known_to_sit_until_both_governance_and_their_shard_have_made_another_block() {
+    let rig = admin::start(2, 0);
+    save_true_and_forged_receipts(&rig);
+    for shard in [ShardId::GOVERNANCE, SHARD] {
+        rig.shell.json("verify true.json --online --timeout 100", 0);
+        let three = Vec::from_iter(seats_of(shard).take(3));
+        rig.kill(three.clone());
+        rig.shell.says("verify true.json --online --timeout 4", 6, "gave no answer");
+        rig.restart(three);
+    }
+}
+
 #[test]
 fn only_the_true_receipts_of_a_retired_shard_are_found_in_its_history() {
     let rig = start_awaiting_an_archive(0);

@@ -17,8 +17,8 @@ pub(super) struct Evidence {
     forgers: BTreeSet<Seat>,
     /// Those who lose their present turn as leader, or else their next.
     barred: BTreeSet<Seat>,
-    /// Who has accused whom of a forgery in this epoch. Judging that takes a whole block's signatures, so each pair is
-    /// heard once.
+    /// Who has accused whom of a forgery in this epoch, since the accused last led. Judging that takes a whole block's
+    /// signatures, so each pair is heard once.
     accusations: BTreeSet<(Seat, Seat)>,
 }
 
@@ -30,6 +30,7 @@ impl Evidence {
     /// A view that `leader` led has been left.
     pub fn end_turn(&mut self, leader: Seat) {
         self.barred.remove(&leader);
+        self.accusations.retain(|&(_, accused)| accused != leader);
     }
 
     /// The seat has changed hands.
@@ -62,9 +63,15 @@ impl Replica {
         self.is_current(lie) && !self.evidence.bars(seat)
     }
 
+    fn would_count_forgery(&self, proposed: &Statement) -> bool {
+        let leader = self.committee.leader(proposed.view);
+        !self.evidence.forgers.contains(&leader) || self.is_relapse(leader, proposed)
+    }
+
     pub(super) fn on_forgery(&mut self, accuser: Seat, proposal: Proposal, blocks: &impl Blocks) {
         let proposed = proposal.ballot.statement;
         if proposed.epoch == self.committee.epoch
+            && self.would_count_forgery(&proposed)
             && self.evidence.accusations.insert((accuser, self.committee.leader(proposed.view)))
         {
             self.look_for_forgery(proposal, blocks);
@@ -75,7 +82,7 @@ impl Replica {
     pub(super) fn look_for_forgery(&mut self, proposal: Proposal, blocks: &impl Blocks) {
         let Proposal { ballot, block } = &proposal;
         let (proposed, leader) = (ballot.statement, self.committee.leader(ballot.statement.view));
-        if (!self.evidence.forgers.contains(&leader) || self.is_relapse(leader, &proposed))
+        if self.would_count_forgery(&proposed)
             && block.is_within_limits()
             && (proposed.kind, proposed.block) == (Kind::Propose, block.header.id())
             && self.verifier.all_valid(&[ballot.check(&self.committee.scope, self.committee.key(leader))])

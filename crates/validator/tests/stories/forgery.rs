@@ -195,3 +195,23 @@ fn validators_that_once_lied_lead_again_when_nobody_else_can() {
     assert_eq!(shard.status(3).leadership.view, View(8), "each lost one turn, and seat 0 is dead");
     assert_eq!(shard.validator(3).chain().balance(&fixtures::address(0)), Some(Amount(OPENING_BALANCE - 10)));
 }
+
+#[test]
+fn a_second_forgery_that_one_follower_sees_costs_its_leader_that_turn_too() {
+    let mut shard = Shard::with_two_liars();
+    let is_accusation = |message: &PeerMessage| matches!(message, PeerMessage::Agreement(Agreement::Forgery(_)));
+    shard.set_network(move |_, _, message| is_accusation(message));
+    shard.propose(0, &shard.origin(), [theft()], HONEST);
+    let first = shard.meddling.sent.iter().find(|(_, _, message)| is_accusation(message)).unwrap().2.clone();
+    shard.separate();
+    shard.skip_to_view(7);
+    // A late copy of the first accusation must not use up that follower's next.
+    (3..7).for_each(|seat| _ = shard.flood(seat, [Input::Message(key(2), first.clone())]));
+    shard.new_view(shard.five_reports(shard.forged_reports(7, None, &[]), [2, 3, 4]), HONEST);
+    shard.show(Open, 7, &shard.origin(), HONEST);
+    shard.set_network(move |_, _, message| is_accusation(message));
+
+    shard.propose(7, &shard.origin(), [theft()], [2]);
+
+    assert_eq!(convictions(&shard), [Seat::new(0); 10]);
+}
