@@ -103,13 +103,13 @@ export class Client {
 
   /**
    * A receipt from anywhere, as bytes. Throws `Invalid` if it is forged. Throws `Unknown` if governance cannot be heard,
-   * or if its keys have retired and no archive ties it to its shard's history. See for yourself what it proves, and of
-   * which transfer.
+   * if it names a later committee than any gateway knows, or if its keys have retired and no archive ties it to its
+   * shard's history. See for yourself what it proves, and of which transfer.
    */
   async verify(receipt: Uint8Array, patience: Patience = {}): Promise<Receipt> {
     const decoded = decode(Receipt, receipt);
     await this.#gateways.persist(patience, (gateway) =>
-      this.#trust.meetSigners(decoded.anchor.certified.header, gateway),
+      this.#trust.requireSigners(decoded.anchor.certified.header, gateway),
     );
     this.#trust.verifyReceipt(decoded);
     await this.#gateways.persist(patience, async (gateway) => {

@@ -94,6 +94,14 @@ export class Trust {
     if (isNewer && this.#committees.isSuperseded(header, this.#directory)) await this.fetchDirectory(gateway);
   }
 
+  /** A gateway that lags has not heard of the newest keys, so its silence about them proves no forgery. */
+  async requireSigners(header: Header, gateway: Gateway): Promise<void> {
+    await this.meetSigners(header, gateway);
+    if (this.#committees.lacksSigners(header)) {
+      throw new Unknown("stale", `no gateway has shown which keys sit in epoch ${header.epoch} of its shard`);
+    }
+  }
+
   /** Fetches the shard's later committees, for as long as there are more and the signers of `header` are unknown. */
   async #fetchCommittees(header: Header, gateway: Gateway): Promise<void> {
     const { shard } = header;

@@ -114,3 +114,17 @@ test("an old receipt counts if its block is in the history that the present keys
   assert.equal((await lying.pay(FARE, ONCE)).outcome, "unknown");
   await assert.rejects(lying.verify(encode(Receipt, FORGED), ONCE), { reason: "retired-keys" });
 });
+
+test("a receipt by keys that a gateway has not heard of yet is not called a forgery", async () => {
+  const bytes = encode(Receipt, under(NEXT, TRUE));
+  const answer = ({ host, path }: Call) => {
+    if (path === "/v1/directory") return listed(GENESIS.directory);
+    return { introductions: host === "lagging" ? [] : [json(Introduction, succession(NEXT))] };
+  };
+  const asking = (...hosts: string[]) => stage(answer, { gateways: hosts.map((host) => `http://${host}`) }).client;
+  await assert.rejects(asking("lagging").verify(bytes, ONCE), { name: "Unknown" });
+  assert.deepEqual(await asking("lagging", "current").verify(bytes, PATIENT), under(NEXT, TRUE));
+
+  const unsigned = under(later(0, "bb"), FORGED);
+  await assert.rejects(asking("current").verify(encode(Receipt, unsigned), ONCE), { name: "Invalid" });
+});
