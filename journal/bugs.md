@@ -681,3 +681,15 @@ such a snapshot crashed it. *Missed because* the simulator's liars sign only wit
   Test: `a_second_forgery_that_one_follower_sees…`. *Missed because* the test of a second forgery showed it to every follower.
 
 "Never executed" held against random moves, drains, retirements, gaps and clocks (`a_fare_that_is_denied_has_not_run_and_never_can`).
+
+### What the last check found
+
+- **The refusal of old keys could halt governance for good.** Two liars let a new committee finalize its first block, kept the
+  certificate to themselves, and fell silent. The other members' newest final block was then by the old keys. A fifth member needed
+  their snapshot, but a liar had shown it the new directory, so it refused each one. A ledger shard gets out of this by being marked
+  stalled, but nobody can mark governance. A validator now also takes a snapshot whose block three members of the listed committee
+  offer, since one of them is honest. Three honest members always hold that block or a later one, because they helped to finalize its child.
+  Test: `governance_goes_on_though_its_only_snapshots…`. *Missed because* the tests of true snapshots by old keys were all of ledger shards.
+- **The SDK's `verify` called a true receipt a forgery if its gateway had not heard of the keys yet.** It did not try the next gateway
+  either. It now asks on, and throws `Unknown` if nobody shows that committee. Test: "a receipt by keys that a gateway has not heard of…"
+  in `superseded.test.ts`. *Missed because* the tests' gateways either lied or knew everything.

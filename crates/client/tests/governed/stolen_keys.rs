@@ -3,7 +3,7 @@
 
 use crate::network::{A, B, C, GOV, Network, Setting, millis, secs, standby};
 use chain::{Chain, Rejected, Snapshot};
-use protocol::wire::{CatchUp, Oversight, PeerMessage, SnapshotPart};
+use protocol::wire::{Agreement, CatchUp, Oversight, PeerMessage, SnapshotPart};
 use protocol::*;
 use std::sync::mpsc;
 use validator::Input;
@@ -200,6 +200,21 @@ fn a_snapshot_by_old_keys_of_the_shard_is_refused() {
     a_standby_refuses(&mut network, A, false_snapshot(chain, A));
 }
 
+#[test]
+fn two_liars_who_offer_the_same_snapshot_by_old_keys_do_not_back_it() {
+    let mut network = Network::start(Setting::paused(2, 4));
+    let chain = network.restore(&network.foremost(A).chain().snapshot().unwrap());
+    replace_three(&mut network, A);
+    let (seated, spare) = (network.committee(A).keys(), network.state().spares()[0].key);
+    let answer = serving(false_snapshot(chain, A));
+    network.meddle(move |from, _, message| from != spare || !matches!(message, PeerMessage::CatchUp(_)));
+    network.order(Action::Replace { validator: seated[4], standby: Some(spare) });
+    for liar in [seated[5], seated[6]] {
+        lie(&mut network, liar, &[spare], &answer);
+    }
+    assert!(!network.validator(spare).unwrap().chain().has_state());
+}
+
 /// Its charter is the true one. But the state of height 0 also holds the committee of governance that the warrant shows.
 #[test]
 fn an_added_shards_first_state_cannot_name_an_old_governance() {
@@ -231,4 +246,45 @@ fn an_added_shard_is_rescued_again_and_again_while_governance_changes_its_keys()
     network.audit();
     network.replace_session(crate::gate::patient());
     network.audit();
+}
+
+/// Two liars keep the certificates of governance's new committee to themselves, and fall silent. So the others' newest
+/// final block is by the old keys. They need a fifth, who is far behind, and to whom a liar shows the new directory.
+#[test]
+fn governance_goes_on_though_its_only_snapshots_are_by_keys_that_have_just_left() {
+    let mut network = Network::start(Setting::paused(1, 1));
+    let (committee, leader) = (network.committee(GOV), network.leader(GOV));
+    let followers: Vec<_> = committee.keys().into_iter().filter(|&key| key != leader).collect();
+    let (liars, outgoing, straggler) = ([leader, followers[0]], followers[1], followers[2]);
+    network.kill([straggler]);
+    network.wait(secs(60));
+
+    network.meddle(move |_, _, message| match message {
+        PeerMessage::Agreement(Agreement::Certificate(it)) => it.statement.epoch == committee.epoch || !it.is_final(),
+        PeerMessage::CatchUp(CatchUp::Final(run)) => run.certificate.statement.epoch == committee.epoch,
+        _ => true,
+    });
+    network.order(Action::Replace { validator: outgoing, standby: None });
+    network
+        .until("the leader's directory has the new keys", |network| network.state().directory().is_leaving(&outgoing));
+    let height = network.foremost(GOV).chain().tip().id().height;
+
+    for is_cut_off in [true, false] {
+        network.meddle(move |from, to, message| match message {
+            PeerMessage::Oversight(Oversight::Bulletin(_)) => true,
+            _ if liars.contains(&from) => false,
+            PeerMessage::CatchUp(_) if is_cut_off => to != straggler,
+            // As if the blocks that it lacks had been pruned.
+            PeerMessage::CatchUp(answer @ CatchUp::Final(_)) if to == straggler => {
+                *answer = CatchUp::Gone;
+                true
+            }
+            _ => true,
+        });
+        network.boot([straggler]);
+        network.wait(secs(20));
+    }
+    network.until("governance goes on", |network| {
+        network.validator(followers[3]).unwrap().chain().tip().id().height > height.next()
+    });
 }

@@ -11,8 +11,8 @@ use chain::{BadSnapshot, Chain, Restore};
 use consensus::{Blocks, Replica};
 use protocol::wire::{self, FinalRun, PartId, PeerMessage, SnapshotPart};
 use protocol::{
-    Block, BlockId, Committee, Directory, FAULTS, Height, Moment, Now, PublicKey, SEATS, Seat, ShardId, Verifier,
-    WINDOW, codec,
+    BACKING, Block, BlockId, Committee, Directory, FAULTS, Height, Moment, Now, PublicKey, SEATS, Seat, ShardId,
+    Verifier, WINDOW, codec,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -55,6 +55,8 @@ pub struct CatchUp {
     gone_until: [Moment; SEATS],
     parts: Errand,
     snapshot: Option<Fetch>,
+    /// Who in each seat last offered us a snapshot, and of which block.
+    offers: [Option<(PublicKey, BlockId)>; SEATS],
     /// How many snapshots in a row have come too slowly. Each halves the pace that we ask of the next.
     slowdowns: u32,
     deadline: Moment,
@@ -343,7 +345,8 @@ impl CatchUp {
         let (restore, asked_until, bytes) = match self.snapshot.take() {
             Some(Fetch::Manifest) if part.id.index == 0 => {
                 let restore = Restore::begin(ours.genesis().clone(), ours.shard(), &part.bytes, verifier)?;
-                restore.require_present_keys(&directory_for_snapshots(ours, directory))?;
+                let is_backed = self.note_offer(from, &restore, directory);
+                restore.require_present_keys(&directory_for_snapshots(ours, directory, is_backed))?;
                 out.event(Event::FetchingSnapshot { from, height: restore.height(), parts: restore.parts() });
                 (Box::new(restore), 1, part.bytes.len())
             }
@@ -383,16 +386,28 @@ impl CatchUp {
         Ok(None)
     }
 
+    /// Says whether three members of the directory's committee have offered this same block. One of them is honest.
+    fn note_offer(&mut self, from: PublicKey, restore: &Restore, directory: &Directory) -> bool {
+        let Some(header) = restore.header() else { return false };
+        let Some(committee) = directory.committee(header.shard) else { return false };
+        let block = header.id();
+        if let Some(seat) = committee.seat_of(&from) {
+            self.offers[seat.index()] = Some((from, block));
+        }
+        Seat::all().filter(|&seat| self.offers[seat.index()] == Some((committee.key(seat), block))).count() >= BACKING
+    }
+
     pub fn deadline(&self) -> Moment {
         self.deadline.min(self.straggling.waking.deadline())
     }
 }
 
-/// M5: a stalled shard's newest committee may have no final block yet, as in a rescue (G5). Its snapshots are then signed
-/// by earlier keys, and are held only to those that our own chain has reached.
-fn directory_for_snapshots(ours: &Chain, newest: &Directory) -> Directory {
+/// M5: the honest members of the newest committee may hold no final block of its own yet. That happens in a rescue (G5), or
+/// if liars keep the certificates to themselves. Their snapshots are then signed by earlier keys. So in a stalled shard, or
+/// if an honest member backs it, a snapshot is held only to the keys that our own chain has reached.
+fn directory_for_snapshots(ours: &Chain, newest: &Directory, is_backed: bool) -> Directory {
     let mut directory = newest.clone();
-    if directory.is_stalled(ours.shard()) {
+    if is_backed || directory.is_stalled(ours.shard()) {
         directory.committees[ours.shard().slot()] = ours.lineage().latest().clone();
     }
     directory
