@@ -134,6 +134,10 @@ async fn history_for(signed: &Header, client: &Client, patience: Duration) -> Re
         Ok(header) => header,
         Err(why) => return Err(silent("its shard", why).await),
     };
+    if present.signers != signed.signers && present.height <= signed.height && signed.time > after {
+        let why = "it is dated ahead of this machine's clock, and its shard has not shown a block as late";
+        return Err(Doubt::Unknown(why.into()));
+    }
     let history = HistoryRoot { height: Height(present.height.0.saturating_sub(1)), root: present.history };
     Ok((present.signers != signed.signers).then_some(history))
 }

@@ -15,6 +15,7 @@ use protocol::*;
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Duration;
 
 fn retire_and_see_off(rig: &Rig) {
     admin(rig, "retire 0");
@@ -183,6 +184,27 @@ fn keys_are_not_known_to_sit_until_both_governance_and_their_shard_have_made_ano
         rig.shell.says("verify true.json --online --timeout 4", 6, "gave no answer");
         rig.restart(three);
     }
+}
+
+/// From where `verify` stands, a true receipt by newer keys looks the same if this machine's clock is behind.
+#[test]
+fn a_receipt_that_is_ahead_of_our_clock_and_of_all_that_its_shard_shows_is_not_called_a_forgery() {
+    let rig = start_awaiting_an_archive(1);
+    let _archive = Service::start(&rig, "archive");
+    let read_key = |id| node::key_file::read(&rig.network.folder(id).join(node::KEY_FILE)).unwrap();
+    let (keys, mut model) = (Vec::from_iter(seats_of(SHARD).map(read_key)), pay_in_the_shard(&rig).into_inner());
+    let header = &mut model.anchor.certified.header;
+    (header.time, header.height) = (header.time + Duration::from_secs(3600), Height(header.height.0 + 1_000_000));
+    let committees = rig.block_on(rig.client.committees()).unwrap();
+    let ahead = forge(&rig, &keys, &model, SHARD);
+    rig.shell.write(
+        "ahead.json",
+        &serde_json::to_string(&SavedReceipt::new(&ahead.verify(&committees, &Zip215).unwrap(), &committees)).unwrap(),
+    );
+    admin(&rig, "replace 0/3");
+    std::fs::remove_file(rig.network.checkpoint_file()).unwrap();
+
+    rig.shell.says("verify ahead.json --online --timeout 100", 6, "ahead of this machine's clock");
 }
 
 #[test]
