@@ -9,6 +9,8 @@ from facts import microseconds, movement
 from formats import DECLINED, PAID, address
 from verifier import balance_in
 
+DAY = 86400 * 10**6
+
 
 def place_of(settlement):
     """In its payer's history, through all the owners of its bucket."""
@@ -100,3 +102,5 @@ def statements(facts):
         true = [(moved.id.hex(), moved.kind, str(moved.amount), str(moved.balance)) for moved in today]
         if not lines or told != true or lines[-1]["balance"] != str(balances_of(facts, account)[-1]):
             yield f"line {row['line']}: the statement of {address(account)} is not its history"
+        elif row["at"] < midnight + DAY and lines[-1]["kind"] != "so far":
+            yield f"line {row['line']}: the statement of a day that is not over ends with {lines[-1]['kind']}"

@@ -2,12 +2,13 @@
 
 from collections import Counter
 
+import check_archive as archive
 import check_departures as departures
 import check_finality as finality
 import check_money as money
 import check_operations as operations
 import check_reads as reads
-from formats import Warrant
+from formats import Warrant, bucket_of, shard_number
 from verifier import VOTE, anchored
 
 CHECKS = {
@@ -28,6 +29,8 @@ CHECKS = {
         money.payer_balances,
         money.live_feed,
         money.statements,
+        archive.movement_times,
+        archive.never_executed,
         reads.read_values,
         reads.read_your_writes,
         reads.both_halves,
@@ -66,20 +69,66 @@ NEEDED = (
     "view changes",
     "successions",
     "faults",
+    "denials while an added shard paid",
     "holds while catching up",
     "accounts read without their old owner",
     "transfers of a shard that retired behind the archive",
     "history proofs",
     "good forgeries with retired keys",
 )
-NEEDED_IF_STEERED = "jumps of clocks", "final under wrong clocks", "rounds of forgers"
+NEEDED_IF_STEERED = (
+    "jumps of clocks",
+    "final under wrong clocks",
+    "forgotten transfers resent in their time",
+    "denied transfers resent in their time",
+    "rounds of forgers",
+)
 
 
 def violations(facts):
     return {name: found for name, check in CHECKS.items() if (found := list(check(facts)))}
 
 
+def denials_while_an_added_shard_paid(facts):
+    added = len(facts.genesis["directory"]["committees"]) - 1
+    times = [row["at"] for row, receipt in facts.settled().values() if receipt.settlement.shard == added] or [0]
+    first, last = min(times), max(times)
+    return sum(first < row["asked"] and row["at"] < last for row in archive.denials_of(facts))
+
+
+def resent_in_their_time(facts, since):
+    """How many of these transfers, each after its given time, went to a shard whose clocks had gone back before its expiry."""
+    resent = set()
+    for fault in facts.rows["wrong-clocks"]:
+        if 0 < -fault["offset"] < fault["at"] - facts.genesis["time"]:
+            placement = next(
+                directory for row, directory in reversed(facts.directories) if row["at"] < fault["began"]
+            ).placement
+            for row, transfer, _ in facts.sent:
+                if since.get(transfer.id, row["asked"]) < fault["began"] < row["asked"] < fault.get("set_right", 0):
+                    owner = next(shard for start, shard, _ in reversed(placement) if start <= bucket_of(transfer.payer))
+                    if (
+                        owner == shard_number(fault["shard"])
+                        and 0 <= transfer.expiry - row["asked"] - fault["offset"] <= finality.LONGEST_EXPIRY
+                    ):
+                        resent.add(transfer.id)
+    return len(resent)
+
+
+def forgotten_since(facts):
+    """By id: when a transfer that had a receipt was first turned away as past its grace."""
+    settled = facts.settled()
+    return {
+        transfer.id: row["at"]
+        for row, transfer, _ in reversed(facts.sent)
+        if transfer.id in settled
+        and settled[transfer.id].row["at"] < row["asked"]
+        and row.get("answer", {}).get("reason") == "past-grace"
+    }
+
+
 def counts(facts):
+    denied_since = {bytes.fromhex(row["id"]): row["at"] for row in reversed(archive.denials_of(facts))}
     settled = [seen.proof for seen in facts.settled().values()]
     receipts = [seen.proof for seen in facts.receipts]
     certificates = {final.certificate[1:3] + final.header[:1] for final, _ in facts.verifier.certified}
@@ -120,6 +169,10 @@ def counts(facts):
         ),
         "jumps of clocks": len(facts.rows["wrong-clocks"]),
         "final under wrong clocks": sum(row["misdated_final"] for row in facts.rows["wrong-clocks"]),
+        "denials": len(denied_since),
+        "denials while an added shard paid": denials_while_an_added_shard_paid(facts),
+        "forgotten transfers resent in their time": resent_in_their_time(facts, forgotten_since(facts)),
+        "denied transfers resent in their time": resent_in_their_time(facts, denied_since),
         "rounds of forgers": len(facts.rows["forgers"]),
         "commands done": sum(row["code"] == 0 for row in facts.rows["admin"]),
         "commands refused": sum(row["code"] == 8 for row in facts.rows["admin"]),

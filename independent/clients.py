@@ -44,6 +44,7 @@ class Traffic:
             connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout(total=40)
         )
         self.signed, self.settled, self.receipts = [], set(), set()
+        self.denied = []  # transfers of which the archive has said that they never will run
         self.newest_final = {}  # by shard: when the newest transfer that it has made final was signed
         self.newest_read = {}  # by shard: when the newest read that it has answered was asked
 
@@ -222,6 +223,16 @@ class Client:
         payer = self.rng.choice(self.accounts.hot + self.accounts.poor)
         signed = [self.sign(payer, self.rng.choice(self.accounts.merchants), 7) for _ in range(size)]
         await asyncio.gather(*(Client(self.traffic, None, self.rng.random()).pay(one) for one in signed))
+
+    async def probe_denials(self):
+        """Asks after a transfer whose grace has just ended, until the archive says "never". Only then is it sent."""
+        while self.traffic.running:
+            signed = self.sign(self.rng.choice(self.accounts.wallets), self.accounts.merchants[0], 1, lasts=-60)
+            while self.traffic.running and (await self.look_up(signed, 500, for_good=True))[0] != 404:
+                await asyncio.sleep(0.2)
+            if self.traffic.running:
+                self.traffic.denied.append(signed)
+                await self.pay(signed, wait_ms=300)
 
     async def follow_feed(self, key, kind, until_empty):
         cursor, failures = "", 0

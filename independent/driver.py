@@ -9,6 +9,7 @@ import departures
 import faults
 import forgers
 import wrong_clocks
+from check_archive import PROBER
 from clients import FINAL, SECOND, Accounts, Client, Traffic
 from formats import address, decode
 from network import SHARDS, STANDBYS, Network
@@ -60,6 +61,7 @@ class Run:
                 tasks.create_task(self.client(f"client-{n}", n % 2 == 1).run())
             tasks.create_task(self.client("command-line").run_command_line())
             tasks.create_task(self.client().follow_feed(self.accounts.merchants[0], "live-feed", False))
+            tasks.create_task(Client(self.traffic, PROBER, self.seed).probe_denials())
             await self.rounds()
             self.traffic.running = False
 

@@ -8,6 +8,7 @@ import copy
 import struct
 from collections import defaultdict
 
+from check_archive import PROBER, denials_of, expiry_asked
 from check_reads import Histories, by_client
 from checker import CHECKS
 from dating import Dating
@@ -178,6 +179,62 @@ def a_final_transfer_not_found(facts):
 @caught_by("durability")
 def resends_unanswered_after_the_power_cut(facts):
     facts.receipts = [seen for seen in facts.receipts if seen.row["asked"] < facts.time_of("closing")]
+
+
+@caught_by("durability")
+def a_transfer_that_runs_after_it_was_denied(facts):
+    denial = denials_of(facts)[0]
+    facts.rows["lookup"].append(denial | {"id": a_receipt(facts).proof.transfer.id.hex()})
+
+
+@caught_by("never_executed")
+def a_denial_within_the_grace(facts):
+    denial = first(denials_of(facts), lambda row: row["client"] == PROBER)
+    facts.rows["lookup"].append(denial | {"at": expiry_asked(denial) + 54 * 10**6})
+
+
+@caught_by("never_executed")
+def no_denial_once_a_shard_is_added(facts):
+    """The question that was open then is still open when the load ends."""
+    added = first(facts.rows["admin"], lambda row: "add-shard" in row["arguments"])["at"]
+    asked = [row for row in facts.rows["lookup"] if row["client"] == PROBER and row["asked"] > added]
+    facts.receipts = [seen for seen in facts.receipts if seen.row["at"] < asked[-1]["asked"]]
+    facts.readings = [seen for seen in facts.readings if seen.row["at"] < asked[-1]["asked"]]
+    facts.rows["lookup"] = [asked[0] | {"status": 503, "asked": max(asked[-1]["asked"], added + 120 * 10**6)}]
+
+
+def redate(facts, kind, fits, by):
+    """Moves the time of the first movement whose transfer's receipt fits."""
+    settled = facts.settled()
+    for feed in facts.feeds.values():
+        for n, moved in enumerate(feed):
+            if moved.kind == kind and fits(settled[moved.id]):
+                feed[n] = moved._replace(time=moved.time + by)
+                return
+
+
+@caught_by("movement_times")
+def a_debit_that_does_not_show_its_blocks_time(facts):
+    transfer = a_receipt(facts).proof.transfer
+    redate(facts, "debit", lambda seen: seen.proof.transfer == transfer, 1)
+
+
+@caught_by("movement_times")
+def a_credit_dated_before_it_was_sent(facts):
+    redate(facts, "credit", lambda seen: seen.row["at"] < facts.genesis["time"] + 30 * 10**6, -60 * 10**6)
+
+
+@caught_by("movement_times", steered=True)
+def a_debit_that_shows_clocks_a_year_behind(facts):
+    redate(facts, "debit", lambda seen: anchored(seen.proof).time < facts.genesis["time"], -365 * 86400 * 10**6)
+
+
+@caught_by("statements")
+def a_day_closed_before_it_is_over(facts):
+    row = facts.rows["statement"][0]
+    facts.rows["statement"] = [
+        row | {"at": 0, "answer": {"csv": row["answer"]["csv"].replace(",so far,", ",closing,")}}
+    ]
 
 
 @caught_by("closing_balances", "exactly_once", "read_values")

@@ -10,8 +10,8 @@ from formats import decode
 from record import now
 
 YEAR = 365 * 86400 * SECOND
-# A shard has forgotten a block 180 s after it at the latest, and its steady clock lags by every stall.
-FORGOTTEN_AFTER = 240 * SECOND
+# By then a shard that never stalled has forgotten the run's first transfers. Whether it has is asked, and not assumed.
+START_REPLAYED_AFTER = 240 * SECOND
 # How many clocks of a shard are wrong, and what they show. "the start" is this run's own, whose transfers are forgotten.
 JUMPS = (3, "ahead"), (5, "ahead"), (7, "ahead"), (3, "back"), (7, "back"), (5, "the start"), (7, "the start")
 JUMPS_OF_GOVERNANCE = (5, "ahead"), (7, "back")
@@ -22,6 +22,8 @@ async def play_round(traffic, seed):
     rng = random.Random(f"clocks {seed}")
     for of_governance, jumps in (True, JUMPS_OF_GOVERNANCE), (False, JUMPS):
         for count, shown in jumps:
+            if shown == "the start":
+                await asyncio.sleep(max(0, traffic.network.genesis["time"] + START_REPLAYED_AFTER - now()) / SECOND)
             if not (status := await traffic.network.whole()):
                 return
             serving = [listed for listed in status["shards"] if listed["buckets"] >= 500]
@@ -35,16 +37,34 @@ class WrongClocks(Episode):
         self.payers = await self.client.wallets_of(self.shard)
         victims, start = self.rng.sample(self.seats, count), self.network.genesis["time"]
         if shown == "the start":
-            await asyncio.sleep(max(0, start + FORGOTTEN_AFTER - now()) / SECOND)
+            again = await self.first_transfers()
             offset = start + 15 * SECOND - now()
-            again = [signed for signed in self.traffic.signed[:3000] if signed in self.traffic.settled]
-            again = [signed for signed in again if decode("signed_transfer", signed)[0].payer in self.payers][:40]
+            again += self.timely_at(self.traffic.denied, start + 15 * SECOND)
         else:
             offset, again = YEAR if shown == "ahead" else -YEAR, self.fares(20, lasts=110)
             await self.pay(again)
         # With all seven, the same time comes twice: what ran under it the first time must not run again.
         for _ in range(2 if count == 7 and self.shard != "gov" else 1):
             again += await self.jump(victims, offset // 1000, again)
+
+    def timely_at(self, transfers, time):
+        """Those of this shard's payers that a block of this time could execute, but for what the shard has closed."""
+        decoded = ((signed, decode("signed_transfer", signed)[0]) for signed in transfers)
+        return [
+            signed for signed, one in decoded if one.payer in self.payers and -60 <= (one.expiry - time) / SECOND <= 120
+        ]
+
+    async def first_transfers(self):
+        """Up to 40 of the run's first transfers that the shard still remembers, and 40 that it has forgotten."""
+        first = [signed for signed in self.traffic.signed[:3000] if signed in self.traffic.settled]
+        first = self.timely_at(first, self.network.genesis["time"] + 15 * SECOND)[:200]
+        deadline = now() + PATIENCE_S * SECOND
+        while True:
+            answers = await asyncio.gather(*(self.client.send(signed) for signed in first))
+            forgotten = [signed for signed, (_, told) in zip(first, answers) if told.get("reason") == "past-grace"]
+            if forgotten or now() > deadline:
+                return forgotten[:40] + [signed for signed in first if signed not in forgotten][:40]
+            await asyncio.sleep(2)
 
     def fares(self, count, lasts):
         payee = self.traffic.accounts.merchants[0]
@@ -65,6 +85,7 @@ class WrongClocks(Episode):
         misdated, fresh = self.fares(10, lasts=offset_ms / 1000 + 100), self.fares(10, lasts=110)
         statuses, *_ = await asyncio.gather(self.pay(misdated), self.pay(fresh), self.resend(earlier))
         await asyncio.gather(*(self.client.look_up(signed, 500, for_good=True) for signed in fresh))
+        set_right = now()
         for victim in victims:
             victim.steer()
         await self.hold(victims, reads=True)
@@ -76,6 +97,7 @@ class WrongClocks(Episode):
             count=len(victims),
             offset=offset_ms * 1000,
             began=began,
+            set_right=set_right,
             health=health,
             misdated_final=sum(status in FINAL for status in statuses),
         )
