@@ -225,8 +225,14 @@ def a_credit_dated_before_it_was_sent(facts):
 
 
 @caught_by("movement_times", steered=True)
-def a_debit_that_shows_clocks_a_year_behind(facts):
-    redate(facts, "debit", lambda seen: anchored(seen.proof).time < facts.genesis["time"], -365 * 86400 * 10**6)
+def a_credit_that_shows_clocks_a_year_behind(facts):
+    fault = first(facts.rows["wrong-clocks"], lambda row: row["offset"] < 0 and row["shard"] != "gov")
+
+    def fits(seen):
+        to_that_shard = seen.proof.settlement.route.shard == shard_number(fault["shard"])
+        return to_that_shard and fault["began"] < seen.row["at"] < fault["at"]
+
+    redate(facts, "credit", fits, fault["offset"])
 
 
 @caught_by("statements")
@@ -562,7 +568,7 @@ def a_stale_read_just_before_clocks_go_back(facts):
 
 
 def a_setback_after_a_stall(facts):
-    """Makes a debit under clocks that are behind one that was first sent long before, and that shows a minute early.
+    """Takes a debit from the time of a setback. Has it first sent long before, and shown a minute early.
 
     Returns two true readings of its account from that minute, with a movement between them. The client of the later
     one had a receipt for that movement. Only that reading stays in the record, and the checks must accept it.
@@ -578,7 +584,7 @@ def a_setback_after_a_stall(facts):
     for account, feed in facts.feeds.items():
         for n, moved in enumerate(feed):
             after, _ = dating.executed[moved.id]
-            if moved.kind != "debit" or anchored(dating.settled[moved.id].proof).time > after - 10 * 10**6:
+            if moved.kind != "debit" or not dating.setbacks_over(moved):
                 continue
             recent = [seen for seen in readings[account] if after - minute < seen.proof.at.header.time < after]
             for old, new in zip(recent, recent[1:]):
@@ -590,7 +596,7 @@ def a_setback_after_a_stall(facts):
                     facts.readings, facts.rows["history"], facts.rows["command-read"] = [new], [], []
                     assert not [*CHECKS["read_values"](facts), *CHECKS["read_your_writes"](facts)]
                     return old, new
-    raise LookupError("no debit under clocks that were behind")
+    raise LookupError("no debit from the time of a setback")
 
 
 @caught_by("read_your_writes", steered=True)
