@@ -693,3 +693,6 @@ such a snapshot crashed it. *Missed because* the simulator's liars sign only wit
 - **The SDK's `verify` called a true receipt a forgery if its gateway had not heard of the keys yet.** It did not try the next gateway
   either. It now asks on, and throws `Unknown` if nobody shows that committee. Test: "a receipt by keys that a gateway has not heard of…"
   in `superseded.test.ts`. *Missed because* the tests' gateways either lied or knew everything.
+- **Brief jumps of governance's clocks made later commands expire** (seeds 902874, 905850, 906039, 926132, 982873 and 983618). A mend had
+  counted steps of up to a minute as time that had passed. Test: `clocks_that_are_ahead_for_less_than_the_probation_make_no_command_expire_afterwards`.
+  *Missed because* the mend's own test jumped only once, and by more than a minute.

@@ -93,9 +93,10 @@ transfers afterwards keeps that delay for all later fares too.
 
 At first that change loosened two tests, which an independent review objected to.
 
-- *A command that expired unused could be obeyed, if clocks went back within 15 minutes after a late start.* Commands now have their own
-  set of past times, with a probation of one minute. A mistake there costs an operator a second signature, and no fare. The test is
-  as it was.
+- *A command that expired unused could be obeyed, if clocks went back within 15 minutes after a late start.* For commands, the time of
+  governance's first blocks now has a probation of one minute. A mistake there costs an operator a second signature, and no fare. The test is
+  as it was. We first gave every jump that short probation. Then clocks that were wrong for two seconds made commands expire afterwards,
+  in 6 of 100,000 seeds.
 - *A movement is dated early if clocks go back five minutes after a late start.* That test was wrong. The same blocks come from clocks
   that were ahead for five minutes and were put right, and there it demanded a false date. What it should have guarded is that a closed
   statement never changes, and that had been broken after every stall. Now a day closes only when the steady clock has passed it, and

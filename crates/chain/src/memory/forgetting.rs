@@ -3,11 +3,10 @@
 //! A settlement leaves the memory in only one way: its expiry is closed first. So every transfer that has executed is
 //! either remembered or refused, whatever the clocks do. The clocks decide only when it changes from one to the other.
 
-use super::{Minutes, SteadyClock};
+use super::{MAX_STEP, Minutes, SteadyClock};
 use crate::execution::Execution;
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{ClosedExpiries, GRACE, Height, Record, Settlement, Time};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 /// A block that has attested this many settlements anew forgets no further block, which bounds its size.
@@ -20,22 +19,24 @@ pub(crate) struct Horizon {
     pub first_remembered: Height,
     pub closed: ClosedExpiries,
     pub clock: SteadyClock,
-    /// In governance alone: the times that its blocks have shown, without any probation.
-    shown: ClosedExpiries,
+    /// In governance alone: the times of its first block, and of the last one before block time first jumped.
+    first_stretch: Option<(Time, Time)>,
 }
 
 impl Horizon {
     pub fn at_genesis(time: Time) -> Self {
         let mut closed = ClosedExpiries::default();
         closed.close(Time(0)..=time - GRACE, time);
-        Self { first_remembered: Height(1), closed, clock: SteadyClock::at(time), shown: ClosedExpiries::default() }
+        Self { first_remembered: Height(1), closed, clock: SteadyClock::at(time), first_stretch: None }
     }
 
-    /// Whether a command with this expiry has expired, whatever block time says now. Commands need no probation: if a
-    /// future time is closed by mistake, operators choose another expiry. Only a jump of under a minute is overlooked.
+    /// Whether a command with this expiry has expired, whatever block time says now.
+    ///
+    /// A network often starts long after its genesis, and is then given many commands. So for these, the time of the first
+    /// blocks has a probation of only a minute. If it was wrong, operators choose another expiry, and no fare is stopped.
     pub fn has_outlived_command(&self, expiry: Time) -> bool {
-        let has_lasted = |times: &RangeInclusive<Time>| times.end().since(*times.start()) >= GRACE;
-        self.closed.contains(expiry) || self.shown.ranges().filter(has_lasted).any(|times| times.contains(&expiry))
+        let has_passed = |(first, last): (Time, Time)| last.since(first) >= GRACE && (first..last).contains(&expiry);
+        self.closed.contains(expiry) || self.first_stretch.is_some_and(has_passed)
     }
 
     /// The time that has passed both by the steady clock and by a block of time `block`.
@@ -64,9 +65,12 @@ impl Execution<'_> {
         // an outage in the end, and yet does not overtake the true time while clocks are ahead.
         horizon.closed.grow(passed, just_before(self.time) - GRACE);
         if self.state.machine.governance().is_some() {
-            let (steady, shown) = (just_before(horizon.elapsed_until(self.time)), just_before(self.time));
-            horizon.closed.close(steady..=steady, steady);
-            horizon.shown.close(shown..=shown, steady);
+            let just_past = just_before(horizon.elapsed_until(self.time));
+            horizon.closed.close(just_past..=just_past, just_past);
+            let (_, last) = horizon.first_stretch.get_or_insert((self.time, self.time));
+            if *last == parent && (parent..=parent + MAX_STEP).contains(&self.time) {
+                *last = self.time;
+            }
         }
     }
 

@@ -432,3 +432,17 @@ fn a_first_block_from_the_future_makes_governance_miss_no_report() {
     });
     assert_eq!(deaf.count(), 0);
 }
+
+#[test]
+fn clocks_that_are_ahead_for_less_than_the_probation_make_no_command_expire_afterwards() {
+    for (offsets_s, wrong_s) in [(&[41, 83][..], 1), (&[120], 10 * MINUTE)] {
+        let mut governance = open(ShardId::GOVERNANCE);
+        governance.run_until(seconds(60));
+        for offset_s in offsets_s {
+            governance.commit_at(shifted(seconds(60), *offset_s), []);
+            governance.run_until(shifted(seconds(60), offset_s + wrong_s));
+        }
+        let now = shifted(seconds(62), wrong_s);
+        governance.commit_at(now, [command(&governance, shifted(now, MINUTE))]);
+    }
+}
