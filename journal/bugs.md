@@ -696,3 +696,19 @@ such a snapshot crashed it. *Missed because* the simulator's liars sign only wit
 - **Brief jumps of governance's clocks made later commands expire** (seeds 902874, 905850, 906039, 926132, 982873 and 983618). A mend had
   counted steps of up to a minute as time that had passed. Test: `clocks_that_are_ahead_for_less_than_the_probation_make_no_command_expire_afterwards`.
   *Missed because* the mend's own test jumped only once, and by more than a minute.
+
+### A false alarm of the `locks` check
+
+Seed 940515 said that a validator did not hold a block that it had voted for. The validator was right, and the check was wrong.
+
+- **What happened.** The leader of view 3 had a very slow disk. It made blocks 6 to 8 and voted for them, but its proposals waited for
+  the sync (R2), so nobody was sent them. View 4 finalized another block 6. The old leader learned of that in view 5, too late to take
+  the lock (S2), so it kept its tail. It dropped its own three blocks, which could no longer become final.
+- **Why that is harmless.** Every later view starts on the final block 6 or a descendant (S5), so nobody can need those blocks.
+- **Why the check failed.** It allows a validator to drop a block that its final log has ruled out. But it knew only the headers of
+  blocks that had been sent, so it could not trace block 8 back to the losing block 6.
+- **The fix.** The check also notes the headers of the unsent blocks that a validator holds and has voted for. It still excuses a
+  missing block only if a chain of headers leads from it to a rival of a final block. No rule and no code of the validator changed.
+- **Tests.** `a_leader_may_drop_blocks_that_never_left_it…` fails with the old check. `dropping_an_unsent_block_that_is_not_ruled_out_is_caught`
+  shows that being unsent is no excuse by itself. *Missed because* one sync must outlast two view changes, and the unsent tail must
+  be longer than what became final meanwhile.

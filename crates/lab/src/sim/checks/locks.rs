@@ -7,9 +7,9 @@
 use super::{Checker, Seen, Truth, Verdict, ensure};
 use crate::sim::machine::Role;
 use protocol::wire::{Agreement, PeerMessage};
-use protocol::{BlockId, Height, Statement};
+use protocol::{BlockId, Hash, Height, Statement};
 use std::collections::BTreeMap;
-use validator::{Event, Input, Output};
+use validator::{Event, Input, Output, Validator};
 
 #[derive(Default)]
 pub struct Locks(BTreeMap<usize, Holder>);
@@ -25,6 +25,28 @@ struct Holder {
     /// Its disk was harmed, or it stopped before such a snapshot was saved. So it may lack the state below those blocks,
     /// until it has fetched that again, and has shown by a ballot that it is on disk (S7).
     may_lack_state: bool,
+    /// The parent of each block that it voted for before anyone was sent it. A leader's first proposals of a view wait
+    /// for its disk (R2), and [`Truth`] knows only blocks that were sent.
+    unsent: BTreeMap<Hash, BlockId>,
+}
+
+impl Holder {
+    fn note_unsent(&mut self, validator: &Validator, truth: &Truth) {
+        let unsent = validator.replica().voting().tail().iter().filter(|hash| truth.block(hash).is_none());
+        let held = unsent.filter_map(|hash| validator.chain().get(hash)?.block());
+        self.unsent.extend(held.map(|block| (block.header.hash(), block.header.parent_id())));
+    }
+
+    /// The ancestor of `block` at the tip's height, or else the lowest that the known headers lead to.
+    fn trace_back(&self, mut block: BlockId, truth: &Truth) -> BlockId {
+        let parent = |hash| truth.block(&hash).map(|it| it.header.parent_id()).or(self.unsent.get(&hash).copied());
+        while block.height > self.tip
+            && let Some(parent) = parent(block.hash)
+        {
+            block = parent;
+        }
+        block
+    }
 }
 
 impl Checker for Locks {
@@ -57,10 +79,11 @@ impl Checker for Locks {
                 {
                     return Err(format!("{who:?} took a lock on a block that it cannot hold, {new:?}: {why}"));
                 }
+                holder.note_unsent(validator, truth);
                 let is_missing = |block: &BlockId| {
                     block.height > tip
                         && chain.get(&block.hash).is_none()
-                        && truth.conflict(who.shard, tip, *block).is_none()
+                        && truth.conflict(who.shard, tip, holder.trace_back(*block, truth)).is_none()
                 };
                 let head = Some(voting.head()).filter(|_| !voting.tail().is_empty());
                 let missing = lock.map(|lock| lock.block).into_iter().chain(head).find(is_missing);

@@ -7,10 +7,12 @@ use crate::sim::mix::{Mix, ms};
 use crate::sim::network::{Class, Effect, Obstacle, Parties};
 use crate::sim::world::World;
 use crate::workload::Lie;
+use consensus::VotingState;
 use protocol::wire::Standing;
-use protocol::{Action, Epoch, Moment, ShardId};
+use protocol::{Action, Epoch, Height, Moment, ShardId, View};
 use std::time::Duration;
 use store::MemoryDisk;
+use validator::Validator;
 
 /// The first leader censors, and is so far away that its followers' patience outlasts the pause between its rejoins.
 fn distant_censor() -> Mix {
@@ -290,4 +292,60 @@ fn a_command_that_is_sent_again_after_its_decision_is_forgotten_is_not_said_to_n
             world.agenda.after(ms(900), |world| assert_eq!(world.operators.awaited, None, "it has had no answer"));
         });
     });
+}
+
+/// Takes the next step of a story as soon as `is_due`, which must come about in the storm.
+fn once(world: &mut World, is_due: impl Fn(&World) -> bool + 'static, step: impl FnOnce(&mut World) + 'static) {
+    if is_due(world) {
+        return step(world);
+    }
+    assert!(world.now() + ms(2) < Moment(0) + world.mix.storm, "the story did not get to its next step");
+    world.agenda.after(ms(1), move |world| once(world, is_due, step));
+}
+
+#[test]
+fn a_leader_may_drop_blocks_that_never_left_it_once_a_rival_of_the_first_is_final() {
+    fn validator(world: &World, seat: usize) -> &Validator {
+        world.machines[world.seat(seat)].validator().unwrap()
+    }
+    fn voting(world: &World, seat: usize) -> &VotingState {
+        validator(world, seat).replica().voting()
+    }
+
+    /// Seat 1 leads view 1. Its proposals wait for a sync that takes ten seconds.
+    fn propose_unheard(world: &mut World) {
+        let slow = world.seat(1);
+        world.machines[slow].process.iter_mut().for_each(|process| process.storage.slowness = 10_000);
+        world.stop(world.seat(0), true);
+        once(world, |world| voting(world, 1).lock_view() == View(1) && voting(world, 1).tail().len() >= 2, overtake);
+    }
+
+    /// The others finalize one block in view 2, and then enter a view that never opens.
+    fn overtake(world: &mut World) {
+        let lock = voting(world, 1).lock_block().height;
+        world.cut(Parties::ALL, Parties::machines([world.seat(1)]), None);
+        let has_voted = move |world: &World| (2..7).all(|seat| voting(world, seat).head().height > lock);
+        once(world, has_voted, move |world| {
+            world.cut(Parties::ALL, Parties::ALL, Some(Class::Proposal));
+            world.cut(Parties::ALL, Parties::ALL, Some(Class::Open));
+            once(world, |world| voting(world, 3).view() > View(2), move |world| catch_up(world, lock));
+        });
+    }
+
+    /// Seat 1 learns of that block too late to take its lock, so it keeps its tail.
+    fn catch_up(world: &mut World, lock: Height) {
+        world.network.heal();
+        world.cut(Parties::ALL, Parties::ALL, Some(Class::Open));
+        let is_overtaken = move |world: &World| validator(world, 1).chain().tip().id().height > lock;
+        once(world, is_overtaken, |world| {
+            let (head, chain) = (voting(world, 1).head(), validator(world, 1).chain());
+            assert!(head.height > chain.tip().id().height && chain.get(&head.hash).is_none());
+            assert!(world.checks.truth.block(&head.hash).is_none(), "its last block was sent");
+            let slow = world.seat(1);
+            world.machines[slow].process.iter_mut().for_each(|process| process.storage.slowness = 1);
+        });
+    }
+
+    let mix = Mix { syncs_block: false, between_taps: ms(10), ..fair_weather(1, ms(8000)) };
+    holds(mix, |world| world.agenda.after(ms(300), propose_unheard));
 }

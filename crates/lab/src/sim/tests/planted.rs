@@ -143,6 +143,26 @@ fn taking_a_lock_on_a_rival_of_a_final_block_is_caught() {
     a_lock_is_caught("took a lock", RIVAL);
 }
 
+/// Seat 0 leads, and its disk is too slow for a proposal to leave. It is then shown with its tail and without the blocks.
+#[test]
+fn dropping_an_unsent_block_that_is_not_ruled_out_is_caught() {
+    let plant = |world: &mut World| {
+        let machine = &world.machines[world.seat(0)];
+        let (who, real) = (&machine.who, machine.validator().unwrap());
+        let voting = real.replica().voting().clone();
+        assert!(!voting.tail().is_empty() && world.checks.truth.block(&voting.head().hash).is_none());
+        let mut replay = Replay::new(world.machines[world.seat(1)].validator().unwrap().chain().clone());
+        replay.record(&Stored::Voting(Box::new(voting)).to_record().bytes);
+        let (key, verifier) = (machine.key.clone(), world.verifier.clone());
+        let setup = Setup { key, config: Default::default(), verifier, entropy: [0; 32] };
+        let validator = &replay.finish(setup, Now { moment: Moment(0), time: world.time() });
+        world.checks.observe(Seen::Polled { who, validator, now: Moment(0), had_input: true });
+    };
+    let mix = Mix { disk_sync: ms(200), syncs_block: false, ..brief() };
+    let violation = play(&mix, 1, |world| world.agenda.after(ms(100), plant)).next().unwrap().violation.unwrap();
+    assert!(violation.invariant == "locks" && violation.detail.contains("does not hold"), "{violation}");
+}
+
 #[test]
 fn a_message_that_no_link_would_carry_is_caught() {
     is_caught_by("frames", brief(), |world| {
