@@ -712,3 +712,27 @@ Seed 940515 said that a validator did not hold a block that it had voted for. Th
 - **Tests.** `a_leader_may_drop_blocks_that_never_left_it…` fails with the old check. `dropping_an_unsent_block_that_is_not_ruled_out_is_caught`
   shows that being unsent is no excuse by itself. *Missed because* one sync must outlast two view changes, and the unsent tail must
   be longer than what became final meanwhile.
+
+### Three ways in which a rescue did not end
+
+Six seeds of 900000..1000000 failed `recovery` with a backlog in governance's streams. That was only the symptom: in each, a shard
+had suffered a disaster and was not rescued in time. No safety check failed.
+
+- **A command with a closed expiry got no answer** (seeds 936490, 972414, 988870 and 990023). Governance's clocks had been ahead, so no
+  block could hold a command that expired in the time that they had shown. But only block execution knew that. Validators took the
+  command, the leader dropped it, and the client found it authorized and said "unknown". Operators resent it until it really expired,
+  and hired no standby meanwhile. The closed expiries are now in governance's own state, and `authorize` is the one rule for blocks,
+  validators and clients. The operator is told at once, and up to when expiries are closed. The simulator's operators then sign with a
+  later expiry. The narrower probation for commands makes this rarer, but the silence had remained.
+  Test: `operators_are_told_at_once_that_a_commands_expiry_is_closed…`. *Missed because* the rule was tested only on
+  blocks, and the simulator needs a command to succeed only when there is a disaster too.
+- **The policy used up the standbys that a rescue needed** (seed 965660). It kept giving a seat of the stalled shard to a standby. The
+  shard had no final block to catch up with, and governance's leader was a pair of twins that missed many reports. So standbys were
+  dismissed as fast as operators hired them. The policy now dismisses no standby of a shard that is marked stalled. One seating then
+  stays open, and no other begins. Test: `the_policy_dismisses_no_standby…`. *Missed because* operators nearly always hired faster
+  than the policy dismissed, and a standby that does catch up is kept for the rescue.
+- **The simulator's operators never ordered a rescue again** (seed 925617). The three survivors had voted for a block that gives one of
+  their own seats to a standby. Only two of them sat in the next committee, so the rescue rightly waited (G5, step 2). The ledger is
+  unchanged here. The simulator's operators now order it again with that standby as a fourth survivor, as G5 tells them to.
+  Test: `a_rescue_is_ordered_again…`. *Missed because* a disaster picks no survivor whose seat is changing, and here the
+  replacement was decided 34 ms after it struck.

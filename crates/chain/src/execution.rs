@@ -8,7 +8,7 @@ use crate::memory::Minutes;
 use crate::state::State;
 use crate::streams::introduced;
 use crate::{BadBlock, Chain, Effect, Executed, Rejected, epoch};
-use governance::{BadCommand, Governance};
+use governance::Governance;
 use ledger::Version;
 use protocol::{
     AlreadyChecked, BlockId, Body, Check, Committee, Entry, Hash, Header, Health, Height, Invalid, MAX_BLOCK_BYTES,
@@ -201,9 +201,6 @@ impl<'a> Execution<'a> {
             }
             Checked::Command(signed) => {
                 self.governance()?.authorize(signed, self.time, &AlreadyChecked)?;
-                if self.state.horizon.has_outlived_command(signed.command.expiry) {
-                    return Err(BadCommand::Expired.into());
-                }
                 Ok(Checked::Command(signed))
             }
             Checked::Health(health) if self.governance()?.would_hear(health, self.time, &self.state.horizon.closed) => {

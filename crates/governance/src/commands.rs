@@ -21,9 +21,21 @@ pub enum BadCommand {
     OutOfTurn { next: u64 },
     #[error("the command has expired; draft and sign it anew")]
     Expired,
+    #[error("governance's clocks have already shown the command's expiry; draft it anew, to expire well after Unix time {}", until.0 / 1_000_000)]
+    ExpiryClosed { until: Time },
 }
 
 impl Governance {
+    /// M3: before a block's first entry, with the first and last expiry of each range that is closed to commands.
+    pub fn set_closed_expiries(&mut self, ranges: Vec<(Time, Time)>) {
+        self.closed_expiries = ranges;
+    }
+
+    /// The end of the closed range that holds `expiry`, if one does.
+    fn closed_until(&self, expiry: Time) -> Option<Time> {
+        self.closed_expiries.iter().filter(|&&(first, last)| (first..=last).contains(&expiry)).map(|it| it.1).max()
+    }
+
     pub fn next_sequence(&self) -> u64 {
         self.next_sequence
     }
@@ -52,6 +64,8 @@ impl Governance {
             Err(BadCommand::OutOfTurn { next })
         } else if time > command.expiry {
             Err(BadCommand::Expired)
+        } else if let Some(until) = self.closed_until(command.expiry) {
+            Err(BadCommand::ExpiryClosed { until })
         } else {
             Ok(verifier.require(&checks)?)
         }

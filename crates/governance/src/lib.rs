@@ -57,6 +57,8 @@ pub struct Governance {
     /// When the operators last ended a pause.
     unpaused_at: Time,
     next_sequence: u64,
+    /// M3: the shard works these out. They are copied here so that a client can see why its command is refused.
+    closed_expiries: Vec<(Time, Time)>,
     /// Each validator's latest.
     reports: BTreeMap<PublicKey, Heard>,
     /// By slot.
@@ -96,6 +98,7 @@ impl Governance {
             leader_since: genesis.time,
             unpaused_at: Time(0),
             next_sequence: 0,
+            closed_expiries: Vec::new(),
             reports: BTreeMap::new(),
             shards: vec![Shard::new(Role::Serving, genesis.time); genesis.directory.committees.len()],
             moves: Vec::new(),

@@ -41,7 +41,11 @@ fn mark_stalled(state: &Governance, shard: ShardId) -> Ruling {
     Some((cause, vec![Act::MarkStalled(shard, stalled)]))
 }
 
+/// Not in a stalled shard. The next standby might fare no better there, and the shard's rescue may need them all (G5).
 fn give_up_on_a_standby(state: &Governance, shard: ShardId) -> Ruling {
+    if state.directory.is_stalled(shard) {
+        return None;
+    }
     let seating = state.seatings.iter().find(|seating| seating.shard == shard && !seating.ordered)?;
     let (standby, policy) = (state.directory.standby(&seating.incoming.key)?.key, &state.policy);
     // Reports may have been lost with the last leader. That excuses silence, but is no reason to be slow in catching up.

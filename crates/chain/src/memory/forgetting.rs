@@ -5,6 +5,7 @@
 
 use super::{MAX_STEP, Minutes, SteadyClock};
 use crate::execution::Execution;
+use crate::machine::Machine;
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{ClosedExpiries, GRACE, Height, Record, Settlement, Time};
 use std::sync::Arc;
@@ -30,13 +31,14 @@ impl Horizon {
         Self { first_remembered: Height(1), closed, clock: SteadyClock::at(time), first_stretch: None }
     }
 
-    /// Whether a command with this expiry has expired, whatever block time says now.
+    /// The first and last expiry of each range in which commands have expired, whatever block time says now.
     ///
     /// A network often starts long after its genesis, and is then given many commands. So for these, the time of the first
     /// blocks has a probation of only a minute. If it was wrong, operators choose another expiry, and no fare is stopped.
-    pub fn has_outlived_command(&self, expiry: Time) -> bool {
-        let has_passed = |(first, last): (Time, Time)| last.since(first) >= GRACE && (first..last).contains(&expiry);
-        self.closed.contains(expiry) || self.first_stretch.is_some_and(has_passed)
+    fn closed_to_commands(&self) -> Vec<(Time, Time)> {
+        let lasted = self.first_stretch.filter(|&(first, last)| last.since(first) >= GRACE);
+        let passed = lasted.map(|(first, last)| (first, Time(last.0 - 1)));
+        self.closed.ranges().map(|range| range.into_inner()).chain(passed).collect()
     }
 
     /// The time that has passed both by the steady clock and by a block of time `block`.
@@ -64,13 +66,14 @@ impl Execution<'_> {
         // Clocks that go back must not revive what expired unused. A range grows no faster than time passes, so it covers
         // an outage in the end, and yet does not overtake the true time while clocks are ahead.
         horizon.closed.grow(passed, just_before(self.time) - GRACE);
-        if self.state.machine.governance().is_some() {
+        if let Machine::Governance(governance) = &mut self.state.machine {
             let just_past = just_before(horizon.elapsed_until(self.time));
             horizon.closed.close(just_past..=just_past, just_past);
             let (_, last) = horizon.first_stretch.get_or_insert((self.time, self.time));
             if *last == parent && (parent..=parent + MAX_STEP).contains(&self.time) {
                 *last = self.time;
             }
+            Arc::make_mut(governance).set_closed_expiries(horizon.closed_to_commands());
         }
     }
 

@@ -287,7 +287,8 @@ fn clocks_that_go_back_do_not_revive_an_expired_command() {
         let expiry = shifted(founded, MINUTE);
         governance.run_until(expiry + TICK);
         let rejection = governance.rejection_on(governance.tip(), founded, command(&governance, expiry));
-        assert_eq!(rejection, governance::BadCommand::Expired.into());
+        let until = Time(governance.tip().time().0 - 1);
+        assert_eq!(rejection, governance::BadCommand::ExpiryClosed { until }.into());
     }
 }
 

@@ -11,8 +11,9 @@ use super::mix::{ms, pick, span};
 use super::network::Party;
 use super::recovery::Phase;
 use super::world::World;
-use client::{Governed, Operation, Unknown};
-use protocol::{Action, Command, NetworkId, SecretKey, SignedCommand, fixtures};
+use client::{CommandError, Governed, Operation, Unknown};
+use governance::BadCommand;
+use protocol::{Action, Command, NetworkId, SecretKey, SignedCommand, Time, fixtures};
 use std::time::Duration;
 
 const COMMAND_LIFE: Duration = ms(60_000);
@@ -23,6 +24,8 @@ pub struct Operators {
     pub awaited: Option<SignedCommand>,
     /// All that they have signed, which anyone may have overheard.
     signed: Vec<SignedCommand>,
+    /// If they were told that their last command's expiry is closed: up to when. The next one expires later.
+    closed_until: Option<Time>,
 }
 
 impl World {
@@ -47,7 +50,8 @@ impl World {
 
     fn draft(&self, action: Action) -> Command {
         let state = &self.checks.truth.governance;
-        state.draft(action, self.time().max(state.time()) + COMMAND_LIFE)
+        let from = self.time().max(state.time()).max(self.operators.closed_until.unwrap_or(Time(0)));
+        state.draft(action, from + COMMAND_LIFE)
     }
 
     pub fn command(&mut self, action: Action) {
@@ -98,7 +102,12 @@ impl World {
                     std::fmt::from_fn(|f| write!(f, "{:?}", governed.decision_on(&signed).map(|it| it.number)));
                 self.trace.note(self.now(), Party::Gate(gate), format_args!("command {sequence}: {decided}"));
                 self.checks.observe(Seen::Governed(&signed, &governed));
-                self.operators.awaited.take_if(|_| is_awaited);
+                if self.operators.awaited.take_if(|_| is_awaited).is_some() {
+                    self.operators.closed_until = match governed.decision_on(&signed) {
+                        Err(CommandError::Bad(BadCommand::ExpiryClosed { until })) => Some(until),
+                        _ => None,
+                    };
+                }
             }
             Err(why) if is_awaited => {
                 self.trace.note(self.now(), Party::Gate(gate), format_args!("command {sequence}: unknown: {why}"));

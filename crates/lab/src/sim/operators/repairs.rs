@@ -6,7 +6,7 @@ use crate::sim::marks::Mark;
 use crate::sim::mix::ms;
 use crate::sim::recovery::Phase;
 use crate::sim::world::World;
-use governance::{Refused, Role};
+use governance::{Refused, Rescue, Role};
 use protocol::{Action, FAULTS, PublicKey, ShardId};
 
 /// So that all fit into a set of parties.
@@ -41,12 +41,13 @@ impl World {
             self.checks.marks.mark(Mark::Rescued, lost.is_empty());
             return self.checks.marks.mark(Mark::RescueKeptUnseenFare, lost.is_empty() && kept_a_fare);
         }
-        if !is_under_way && self.operators.awaited.is_none() {
+        let newcomer = state.rescues().iter().filter(|rescue| rescue.shard == shard).find_map(missing_survivor);
+        if (!is_under_way || newcomer.is_some()) && self.operators.awaited.is_none() {
             // A standby that was destroyed while its last report still counted may have been chartered.
             let action = match lost.len() {
                 ..=FAULTS => Action::Replace { validator: lost[0], standby: None },
                 _ if state.role(shard) == Some(Role::Founding) => Action::Retire { shard },
-                _ => Action::Rescue { shard, survivors: survivors.clone() },
+                _ => Action::Rescue { shard, survivors: survivors.iter().copied().chain(newcomer).collect() },
             };
             let directory = state.directory();
             let free = directory.standbys.iter().filter(|it| directory.assignment(&it.key).is_none()).count();
@@ -59,4 +60,12 @@ impl World {
         }
         self.agenda.after(ms(100), move |world| world.keep_repairing(shard, survivors));
     }
+}
+
+/// If the survivors have voted to give one of their own seats to a standby, too few of them sit in the next committee. The
+/// rescue then waits until it is ordered again, with that standby as a survivor too.
+fn missing_survivor(rescue: &Rescue) -> Option<PublicKey> {
+    let is_stuck = rescue.awaited().next().is_none() && rescue.start().is_none();
+    let mut testimonies = rescue.survivors.iter().filter_map(|(_, testimony)| testimony.as_ref()).filter(|_| is_stuck);
+    testimonies.find_map(|it| it.ending?.1.into_iter().find(|key| !it.members.contains(key)))
 }

@@ -1,10 +1,10 @@
 //! L6, M3: wrong clocks cost time only while they are wrong.
 
-use super::story::{GOV, fair_weather, governed, play, recovers_within};
+use super::story::{GOV, fair_weather, governed, holds, play, recovers_within};
 use crate::sim::Mark;
 use crate::sim::mix::{Mix, ms};
 use crate::sim::world::World;
-use protocol::ShardId;
+use protocol::{Action, ShardId};
 use std::time::Duration;
 
 const MINUTE_US: i64 = 60_000_000;
@@ -59,5 +59,21 @@ fn buckets_move_and_nobody_is_blamed_while_governance_and_one_shard_are_a_year_a
             world.skew_after(ms(4000), shard, 7, 0);
         }
         world.in_turn(12, |world, _| world.move_favourite_to(ShardId(1 - world.favourites_owner().0)));
+    });
+}
+
+/// Governance's first blocks show the times from 100 s to 165 s. So a command that is to expire at 129 s can enter none.
+#[test]
+fn operators_are_told_at_once_that_a_commands_expiry_is_closed_and_a_later_one_is_obeyed() {
+    holds(Mix { between_taps: ms(5000), ..governed(1, 0, ms(74_000)) }, |world| {
+        world.skew_after(ms(0), GOV, 7, 100_000_000);
+        world.skew_after(ms(65_000), GOV, 7, 0);
+        for (at, obeyed) in [(69_000, 0), (71_000, 1)] {
+            world.agenda.after(ms(at), |world| world.command(Action::Pause));
+            world.agenda.after(ms(at + 1900), move |world| {
+                assert_eq!(world.operators.awaited, None, "the operators have had no answer");
+                assert_eq!(world.checks.truth.governance.next_sequence(), obeyed);
+            });
+        }
     });
 }

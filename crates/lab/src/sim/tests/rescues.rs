@@ -31,6 +31,16 @@ impl World {
         self.destroy_all_but(shard, survivors, false);
     }
 
+    /// Destroys the last four seats, and spares the standby that is to be seated.
+    fn strike_once_a_seating_is_ordered(&mut self, survivors: Vec<PublicKey>) {
+        if !self.checks.truth.governance.seatings().iter().any(|seating| seating.ordered) {
+            return self.agenda.after(ms(1), |world| world.strike_once_a_seating_is_ordered(survivors));
+        }
+        self.checks.observe(Seen::Struck(A));
+        (3..7).for_each(|seat| self.destroy(self.seat(seat)));
+        self.keep_repairing(A, survivors);
+    }
+
     /// Until the strike, only the leader among these machines learns what becomes final, and it is not deposed for that.
     pub(super) fn hide_finality(&mut self, machines: impl IntoIterator<Item = usize>) {
         let machines = Parties::machines(machines);
@@ -78,6 +88,37 @@ fn a_rescue_keeps_the_first_fares_although_no_survivor_saw_a_block_become_final(
 #[test]
 fn an_added_shard_is_rescued_although_no_survivor_saw_a_block_become_final() {
     is_rescued(governed(1, 7, ms(4000)), World::add_a_shard_and_strike_it);
+}
+
+/// The three survivors vote for the block that replaces one of them. Only two of them sit in the committee after it.
+#[test]
+fn a_rescue_is_ordered_again_with_the_standby_that_was_to_replace_a_survivor() {
+    is_rescued(governed(1, 5, ms(4000)), |world| {
+        world.agenda.after(ms(3000), |world| {
+            let survivors = world.directory().committees[A.slot()].keys()[..3].to_vec();
+            world.command(Action::Replace { validator: survivors[2], standby: None });
+            world.strike_once_a_seating_is_ordered(survivors);
+        });
+    });
+}
+
+/// No standby can catch up with a shard that has no final block, so the policy would dismiss one after another.
+#[test]
+fn the_policy_dismisses_no_standby_while_a_stalled_shard_waits_for_its_rescue() {
+    let mut mix = governed(1, 4, ms(12_000));
+    let policy = &mut mix.government.policy;
+    (policy.stalled_after_ms, policy.dead_after_ms, policy.catch_up_limit_ms) = (2000, 5000, 1000);
+    is_rescued(mix, |world| {
+        let survivors = world.directory().committees[A.slot()].keys()[..3].to_vec();
+        world.agenda.after(ms(0), |world| {
+            world.checks.observe(Seen::Struck(A));
+            (3..7).for_each(|seat| world.destroy(world.seat(seat)));
+        });
+        world.agenda.after(ms(11_000), move |world| {
+            assert_eq!(world.directory().standbys.len(), 4);
+            world.destroy_all_but(A, survivors, false);
+        });
+    });
 }
 
 /// The `restarts` checker holds each testimony against what is synced. A process that waits for its syncs, or has a fast
