@@ -736,3 +736,14 @@ had suffered a disaster and was not rescued in time. No safety check failed.
   unchanged here. The simulator's operators now order it again with that standby as a fourth survivor, as G5 tells them to.
   Test: `a_rescue_is_ordered_again…`. *Missed because* a disaster picks no survivor whose seat is changing, and here the
   replacement was decided 34 ms after it struck.
+
+### What a check of those mends found
+
+- **The simulator had begun to excuse any closed expiry.** Its operators sign again when they are told that an expiry is closed. So it
+  would no longer have noticed that brief jumps of the clocks make later commands expire. The `commands` check now fails unless the
+  times of governance's blocks show one of the cases that the guarantees list. Test: `an_expiry_that_brief_jumps…`.
+  *Missed because* that bug had been caught only by its side effect, a command without an answer.
+- **Real operators were not told which survivor a stuck rescue needs.** The simulator's operators read the standby's key from the
+  testimonies. `ridgeline status` asked only for "other survivors", although none was left, and the runbook was silent. Both now
+  say to name the standby, and the simulator's operators learn its key from the same function as `status`.
+  Test: `a_stuck_rescue_names_the_standby…`. *Missed because* no test read that message.

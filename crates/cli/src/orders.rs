@@ -1,8 +1,8 @@
 //! What governance has decided and not seen through yet, and what each such order is waiting for.
 
 use crate::terminal::grouped;
-use governance::{Governance, Role};
-use protocol::ShardId;
+use governance::{Governance, Rescue, Role};
+use protocol::{Directory, ShardId};
 use serde::Serialize;
 
 #[derive(Serialize)]
@@ -36,17 +36,9 @@ pub fn pending(state: &Governance) -> Vec<Order> {
         let waits_for = if it.ordered { "the shard to seat it" } else { "the standby to catch up" };
         order(Some(it.decision), vec![it.shard], what, waits_for.into())
     });
-    let rescues = state.rescues().iter().map(|it| {
-        let silent: Vec<_> = it.awaited().collect();
-        let waits_for = match (it.chartered, silent.is_empty()) {
-            (true, _) => "the new committee's first block".into(),
-            (false, false) => format!("the survivors {silent:?} to halt and testify"),
-            (false, true) => "a rescue with other survivors: too few of these sat in its last committee".into(),
-        };
-        Order {
-            waits_for,
-            ..order(Some(it.decision), vec![it.shard], format!("rescue shard {}", it.shard), String::new())
-        }
+    let rescues = state.rescues().iter().map(|it| Order {
+        waits_for: rescue_waits_for(it, directory),
+        ..order(Some(it.decision), vec![it.shard], format!("rescue shard {}", it.shard), String::new())
     });
     let roles = directory.shards().filter_map(|shard| {
         let is_moving = state.moves().iter().any(|it| it.from == shard);
@@ -69,9 +61,52 @@ pub fn pending(state: &Governance) -> Vec<Order> {
     rescues.chain(seatings).chain(moves).chain(roles).collect()
 }
 
+fn rescue_waits_for(rescue: &Rescue, directory: &Directory) -> String {
+    let silent: Vec<_> = rescue.awaited().collect();
+    if rescue.chartered {
+        "the new committee's first block".into()
+    } else if !silent.is_empty() {
+        format!("the survivors {silent:?} to halt and testify")
+    } else if let Some(standby) = rescue.newcomer(directory) {
+        format!("a rescue that also names the standby {standby} as a survivor: the shard was giving it a seat")
+    } else {
+        "a rescue with other survivors: too few of these sat in its last committee".into()
+    }
+}
+
 impl std::fmt::Display for Order {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(f, "{}; waiting for {}", self.what, self.waits_for)?;
         self.decision.iter().try_for_each(|number| write!(f, " (decision {number})"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{Amount, Epoch, Hash, Member, Opening, SecretKey, Testimony, View, fixtures};
+
+    /// Three survivors have voted to give the seat of one of them to a standby. Either none knows that this became final,
+    /// or one does.
+    #[test]
+    fn a_stuck_rescue_names_the_standby_that_it_needs_as_a_survivor() {
+        let opening = Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO };
+        let (shard, genesis) = (ShardId(0), fixtures::genesis(vec![opening]));
+        let (committee, lock, mut directory) = (fixtures::committee(shard), genesis.origin(shard), genesis.directory);
+        let (members, mut next) = (committee.keys(), committee.keys());
+        next[2] = SecretKey::derived("standby", 0).public();
+        directory.standbys.push(Member { key: next[2], endpoint: "standby:1".into() });
+        let behind =
+            Testimony { halt: 1, epoch: Epoch(0), members, lock_view: View(0), lock, tail: Vec::new(), ending: None };
+        let voted = Testimony { ending: Some((lock, next)), ..behind.clone() };
+        let moved_on = Testimony { epoch: Epoch(1), members: next, ..behind.clone() };
+
+        for testimonies in [[&voted, &voted, &voted], [&behind, &moved_on, &behind]] {
+            let survivors = members.into_iter().zip(testimonies.map(|it| Some(it.clone()))).collect();
+            let rescue =
+                Rescue { shard, decision: 1, halt: 1, survivors, members: committee.members.clone(), chartered: false };
+            let told = rescue_waits_for(&rescue, &directory);
+            assert!(told.contains(&next[2].to_string()), "{told}");
+        }
     }
 }

@@ -7,8 +7,8 @@ use crate::plan::require;
 use crate::{Act, Cause, Governance, Plan, Refused, Warning};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{
-    BACKING, BlockId, Change, Charter, Committee, Epoch, Halt, Hash, Height, Member, PublicKey, QUORUM, SEATS, ShardId,
-    Testimony,
+    BACKING, BlockId, Change, Charter, Committee, Directory, Epoch, Halt, Hash, Height, Member, PublicKey, QUORUM,
+    SEATS, ShardId, Testimony,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,6 +48,15 @@ impl Rescue {
         };
         (is_covered(&highest.members) && ending.is_none_or(|(_, next)| is_covered(next)))
             .then_some((highest.epoch, start))
+    }
+
+    /// If all have testified and there is still no start: a standby to which the shard was giving a seat. If that seat was
+    /// a survivor's, the rescue must be ordered again with this standby as a survivor too.
+    pub fn newcomer(&self, directory: &Directory) -> Option<PublicKey> {
+        let is_stuck = self.awaited().next().is_none() && self.start().is_none();
+        let testimonies = self.survivors.iter().filter_map(|(_, testimony)| testimony.as_ref()).filter(|_| is_stuck);
+        let mut seated = testimonies.flat_map(|it| it.ending.map_or(it.members, |(_, next)| next));
+        seated.find(|key| directory.standby(key).is_some() && self.survivors.iter().all(|(named, _)| named != key))
     }
 }
 

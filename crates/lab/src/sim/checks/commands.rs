@@ -1,11 +1,13 @@
 //! G1: governance decides on a command only if the operators have signed it, and then once, in turn and in time. Nor is
-//! a client told otherwise.
+//! a client told otherwise. M3: it refuses an expiry as closed only where the guarantees say that it may.
 
 use super::{Checker, Seen, Truth, Verdict, ensure};
+use chain::{MAX_STEP, PROBATION};
 use client::CommandError;
 use governance::{BadCommand, Cause};
-use protocol::{Command, Entry, ShardId, SignedCommand, fixtures};
+use protocol::{Command, Entry, GRACE, ShardId, SignedCommand, Time, fixtures};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// Governance keeps its last so many decisions.
 const KEPT: u64 = 256;
@@ -47,6 +49,11 @@ impl Checker for Commands {
             }
         }
         let Seen::Governed(signed @ SignedCommand { command, .. }, governed) = seen else { return Ok(()) };
+        if let Err(CommandError::Bad(BadCommand::ExpiryClosed { until })) = governed.decision_on(signed) {
+            ensure(may_be_closed(command.expiry, truth), || {
+                format!("{command:?} is refused: expiries are closed until {until:?}, though that time has not passed")
+            })?;
+        }
         let due = is_decided(command) && command.sequence < governed.state.next_sequence();
         let age = self.numbers.get(&command.sequence).map(|&it| governed.state.totals().decisions.saturating_sub(it));
         if due && age >= Some(KEPT) {
@@ -55,4 +62,19 @@ impl Checker for Commands {
         }
         ensure(governed.state.decision_on(command).is_some() == due, || format!("a client is misled on {command:?}"))
     }
+}
+
+/// The cases under "Wrong clocks" in docs/guarantees.md, judged by the times of governance's final blocks. Operators sign
+/// again when they are told that an expiry is closed, so no other check would notice one that is closed wrongly.
+fn may_be_closed(expiry: Time, truth: &Truth) -> bool {
+    let blocks = truth.log(ShardId::GOVERNANCE).iter().filter_map(|hash| truth.block(hash));
+    let times: Vec<_> = std::iter::once(truth.genesis.time).chain(blocks.map(|block| block.header.time)).collect();
+    let steps = || times.windows(2).map(|pair| pair[1].since(pair[0]));
+    let was_shown = times.iter().any(|&time| expiry < time);
+    // Clocks that race ahead look like time that has passed.
+    let has_passed = expiry < truth.genesis.time + steps().filter(|&step| step <= MAX_STEP).sum::<Duration>();
+    let may_have_ended_a_probation = steps().map(|step| step.min(MAX_STEP)).sum::<Duration>() >= PROBATION;
+    let first_stretch = times[1..].chunk_by(|&one, next| (one..=one + MAX_STEP).contains(next)).next();
+    let was_shown_at_first = matches!(first_stretch, Some(&[first, .., last]) if last.since(first) >= GRACE && (first..last).contains(&expiry));
+    was_shown && (has_passed || may_have_ended_a_probation || was_shown_at_first)
 }

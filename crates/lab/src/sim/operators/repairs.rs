@@ -6,7 +6,7 @@ use crate::sim::marks::Mark;
 use crate::sim::mix::ms;
 use crate::sim::recovery::Phase;
 use crate::sim::world::World;
-use governance::{Refused, Rescue, Role};
+use governance::{Refused, Role};
 use protocol::{Action, FAULTS, PublicKey, ShardId};
 
 /// So that all fit into a set of parties.
@@ -35,13 +35,15 @@ impl World {
         let state = self.checks.truth.governance.clone();
         let is_destroyed = |key: &PublicKey| self.machines[self.holders[key][0]].fate == Fate::Destroyed;
         let lost: Vec<_> = state.directory().committees[shard.slot()].keys().into_iter().filter(is_destroyed).collect();
-        let is_under_way = state.rescues().iter().any(|rescue| rescue.shard == shard);
+        let rescue = state.rescues().iter().find(|rescue| rescue.shard == shard);
+        let is_under_way = rescue.is_some();
         if !is_under_way && (lost.is_empty() || state.directory().is_retired(shard)) {
             let kept_a_fare = self.storm.disaster.take().is_some_and(|disaster| disaster.hid_a_fare);
             self.checks.marks.mark(Mark::Rescued, lost.is_empty());
             return self.checks.marks.mark(Mark::RescueKeptUnseenFare, lost.is_empty() && kept_a_fare);
         }
-        let newcomer = state.rescues().iter().filter(|rescue| rescue.shard == shard).find_map(missing_survivor);
+        // As `ridgeline status` tells them to.
+        let newcomer = rescue.and_then(|rescue| rescue.newcomer(state.directory()));
         if (!is_under_way || newcomer.is_some()) && self.operators.awaited.is_none() {
             // A standby that was destroyed while its last report still counted may have been chartered.
             let action = match lost.len() {
@@ -60,12 +62,4 @@ impl World {
         }
         self.agenda.after(ms(100), move |world| world.keep_repairing(shard, survivors));
     }
-}
-
-/// If the survivors have voted to give one of their own seats to a standby, too few of them sit in the next committee. The
-/// rescue then waits until it is ordered again, with that standby as a survivor too.
-fn missing_survivor(rescue: &Rescue) -> Option<PublicKey> {
-    let is_stuck = rescue.awaited().next().is_none() && rescue.start().is_none();
-    let mut testimonies = rescue.survivors.iter().filter_map(|(_, testimony)| testimony.as_ref()).filter(|_| is_stuck);
-    testimonies.find_map(|it| it.ending?.1.into_iter().find(|key| !it.members.contains(key)))
 }

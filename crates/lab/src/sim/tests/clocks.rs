@@ -12,7 +12,7 @@ const YEAR_US: i64 = 365 * 24 * 60 * MINUTE_US;
 
 impl World {
     /// From `delay` on, the clocks of the shard's first seats are ahead by `skew`. The lull puts them right.
-    fn skew_after(&mut self, delay: Duration, shard: ShardId, seats: usize, skew: i64) {
+    pub(super) fn skew_after(&mut self, delay: Duration, shard: ShardId, seats: usize, skew: i64) {
         self.agenda.after(delay, move |world| {
             let victims: Vec<_> = world.members(shard).map(|it| it.who.machine).take(seats).collect();
             victims.into_iter().for_each(|victim| world.machines[victim].skew = skew);

@@ -1,6 +1,6 @@
 //! Each checker can fail: break what its invariant rests on, and it says so.
 
-use super::story::{fair_weather, governed, holds, play};
+use super::story::{GOV, fair_weather, governed, holds, play};
 use crate::sim::checks::Seen;
 use crate::sim::checks::retirements::check_notice;
 use crate::sim::mix::{Mix, Traitor, ms};
@@ -9,7 +9,8 @@ use crate::sim::recovery::Phase;
 use crate::sim::riders::{Errand, FAVOURITE, Wish};
 use crate::sim::world::World;
 use crate::workload::Lie;
-use client::{Done, Payment, ReadToken};
+use client::{Done, Governed, Payment, ReadToken};
+use governance::Governance;
 use protocol::wire::{Agreement, CatchUp, MAX_FRAME_BYTES, PartId, PeerMessage, Proposal, SnapshotPart};
 use protocol::{Action, Block, Entry, Parcel, StreamEntry, Transfer};
 use protocol::{AlreadyChecked, Certificate, Epoch, Now, QUORUM, Signature, View};
@@ -276,6 +277,27 @@ fn a_command_that_the_operators_did_not_sign_is_caught() {
         let command = world.checks.truth.governance.draft(Action::Pause, world.time() + ms(9000));
         world.submit(fixtures::endorse(command));
     });
+}
+
+/// Governance's clocks are briefly ahead by 41 s and then by 83 s. Its state is then shown with those times closed.
+#[test]
+fn an_expiry_that_brief_jumps_of_the_clocks_have_closed_is_caught() {
+    let plant = |world: &mut World| {
+        let validator = world.members(GOV).find_map(|machine| machine.validator()).unwrap();
+        let (at, state) = (validator.chain().final_header().unwrap(), validator.chain().governance().unwrap());
+        let mut governed = Governed { at: at.clone(), state: Governance::clone(state) };
+        let signed = fixtures::endorse(state.draft(Action::Pause, world.time() + ms(60_000)));
+        governed.state.set_closed_expiries(vec![(world.time(), world.time() + ms(80_000))]);
+        world.checks.observe(Seen::Governed(&signed, &governed));
+    };
+    let jump_twice = |world: &mut World| {
+        for (at, skew) in [(1000, 41_000_000), (3000, 83_000_000), (5000, 0)] {
+            world.skew_after(ms(at), GOV, 7, skew);
+        }
+        world.agenda.after(ms(8000), plant);
+    };
+    let violation = play(&governed(1, 0, ms(9000)), 1, jump_twice).next().unwrap().violation.unwrap();
+    assert!(violation.invariant == "commands" && violation.detail.contains("closed"), "{violation}");
 }
 
 #[test]
