@@ -144,3 +144,30 @@ fn governed_seeds_pass_with_a_disaster_in_their_first_moments() {
         assert_eq!(World::new(mix, Detail::Silent).play().violation, None, "seed {seed}");
     }
 }
+
+/// The policy does not dismiss it, so its seating stays open. Its last report still counts when the rescue is ordered, or
+/// has lapsed by then.
+#[test]
+fn a_standby_that_dies_while_it_follows_a_stalled_shard_does_not_hold_up_the_rescue() {
+    fn destroy_the_follower(world: &mut World, repair_after_ms: u64) {
+        let Some(seating) = world.checks.truth.governance.seatings().first() else {
+            return world.agenda.after(ms(10), move |world| destroy_the_follower(world, repair_after_ms));
+        };
+        world.destroy(world.holders[&seating.incoming.key][0]);
+        let survivors = world.directory().committees[A.slot()].keys()[..3].to_vec();
+        world.agenda.after(ms(repair_after_ms), move |world| world.keep_repairing(A, survivors));
+    }
+
+    let mut mix = governed(1, 4, ms(20_000));
+    let policy = &mut mix.government.policy;
+    (policy.stalled_after_ms, policy.dead_after_ms, policy.catch_up_limit_ms) = (2000, 5000, 1000);
+    for repair_after_ms in [0, 8000] {
+        is_rescued(mix.clone(), |world| {
+            world.agenda.after(ms(0), move |world| {
+                world.checks.observe(Seen::Struck(A));
+                (3..7).for_each(|seat| world.destroy(world.seat(seat)));
+                destroy_the_follower(world, repair_after_ms);
+            });
+        });
+    }
+}
