@@ -14,6 +14,7 @@ YEAR = 365 * 86400 * SECOND
 START_REPLAYED_AFTER = 240 * SECOND
 # How many clocks of a shard are wrong, and what they show. "the start" is this run's own, whose transfers are forgotten.
 JUMPS = (3, "ahead"), (5, "ahead"), (7, "ahead"), (3, "back"), (7, "back"), (5, "the start"), (7, "the start")
+JUMPS += ((7, "a little back"),)  # the expiries of fresh fares are still open then, so debits run under it
 JUMPS_OF_GOVERNANCE = (5, "ahead"), (7, "back")
 
 
@@ -41,7 +42,8 @@ class WrongClocks(Episode):
             offset = start + 15 * SECOND - now()
             again += self.timely_at(self.traffic.denied, start + 15 * SECOND)
         else:
-            offset, again = YEAR if shown == "ahead" else -YEAR, self.fares(20, lasts=110)
+            offset = {"ahead": YEAR, "back": -YEAR, "a little back": -45 * SECOND}[shown]
+            again = self.fares(20, lasts=110)
             await self.pay(again)
         # With all seven, the same time comes twice: what ran under it the first time must not run again.
         for _ in range(2 if count == 7 and self.shard != "gov" else 1):
