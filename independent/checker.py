@@ -8,6 +8,7 @@ import check_finality as finality
 import check_money as money
 import check_operations as operations
 import check_reads as reads
+from dating import Dating
 from formats import Warrant, bucket_of, shard_number
 from verifier import VOTE, anchored
 
@@ -79,6 +80,7 @@ NEEDED = (
 NEEDED_IF_STEERED = (
     "jumps of clocks",
     "final under wrong clocks",
+    "debits under a setback",
     "forgotten transfers resent in their time",
     "denied transfers resent in their time",
     "rounds of forgers",
@@ -128,6 +130,7 @@ def forgotten_since(facts):
 
 
 def counts(facts):
+    dating = Dating(facts)
     denied_since = {bytes.fromhex(row["id"]): row["at"] for row in reversed(archive.denials_of(facts))}
     settled = [seen.proof for seen in facts.settled().values()]
     receipts = [seen.proof for seen in facts.receipts]
@@ -169,6 +172,7 @@ def counts(facts):
         ),
         "jumps of clocks": len(facts.rows["wrong-clocks"]),
         "final under wrong clocks": sum(row["misdated_final"] for row in facts.rows["wrong-clocks"]),
+        "debits under a setback": sum(dating.ran_under_a_setback(receipt.transfer.id) for receipt in facts.paid()),
         "denials": len(denied_since),
         "denials while an added shard paid": denials_while_an_added_shard_paid(facts),
         "forgotten transfers resent in their time": resent_in_their_time(facts, forgotten_since(facts)),

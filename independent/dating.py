@@ -56,6 +56,10 @@ class Dating:
         # Under clocks that are behind it shows the steady clock (archive.md), which is early and is no block's time.
         return moved.time, max([moved.time, *(fault["at"] for fault in self.setbacks_over(moved))])
 
+    def ran_under_a_setback(self, transfer):
+        """Whether its receipt shows a time that was long past when it ran."""
+        return anchored(self.settled[transfer].proof).time <= self.executed[transfer][0] - 2 * SKEW
+
     def setbacks_over(self, moved):
         """The setbacks under which a movement may have been made. Its transfer may have been sent long before."""
         if moved.id not in self.settled:

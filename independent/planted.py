@@ -235,6 +235,13 @@ def a_credit_that_shows_clocks_a_year_behind(facts):
     redate(facts, "credit", fits, fault["offset"])
 
 
+@caught_by("movement_times", steered=True)
+def a_debit_under_a_setback_dated_before_the_genesis(facts):
+    """The steady clock starts at the genesis."""
+    dating, length = Dating(facts), facts.time_of("end") - facts.genesis["time"]
+    redate(facts, "debit", lambda seen: dating.ran_under_a_setback(seen.proof.transfer.id), -length)
+
+
 @caught_by("statements")
 def a_day_closed_before_it_is_over(facts):
     row = facts.rows["statement"][0]
@@ -568,7 +575,7 @@ def a_stale_read_just_before_clocks_go_back(facts):
 
 
 def a_setback_after_a_stall(facts):
-    """Takes a debit from the time of a setback. Has it first sent long before, and shown a minute early.
+    """Makes a debit under clocks that are behind one that was first sent long before, and that shows a minute early.
 
     Returns two true readings of its account from that minute, with a movement between them. The client of the later
     one had a receipt for that movement. Only that reading stays in the record, and the checks must accept it.
@@ -584,7 +591,7 @@ def a_setback_after_a_stall(facts):
     for account, feed in facts.feeds.items():
         for n, moved in enumerate(feed):
             after, _ = dating.executed[moved.id]
-            if moved.kind != "debit" or not dating.setbacks_over(moved):
+            if moved.kind != "debit" or not dating.ran_under_a_setback(moved.id):
                 continue
             recent = [seen for seen in readings[account] if after - minute < seen.proof.at.header.time < after]
             for old, new in zip(recent, recent[1:]):
@@ -596,7 +603,7 @@ def a_setback_after_a_stall(facts):
                     facts.readings, facts.rows["history"], facts.rows["command-read"] = [new], [], []
                     assert not [*CHECKS["read_values"](facts), *CHECKS["read_your_writes"](facts)]
                     return old, new
-    raise LookupError("no debit from the time of a setback")
+    raise LookupError("no debit under clocks that were behind")
 
 
 @caught_by("read_your_writes", steered=True)
