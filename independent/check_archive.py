@@ -55,7 +55,9 @@ def movement_times(facts):
         if moved.kind == "credit" or moved.id not in block_times:  # no receipt shows its block
             right = earliest <= moved.time
         elif setbacks and block_times[moved.id] < after - SKEW:
-            right = earliest <= moved.time <= before + SKEW
+            # After many jumps that range is wider than a small setback, so the block's own time is ruled out as well.
+            believed = moved.time == block_times[moved.id] and dating.ran_under_a_setback(moved.id)
+            right = earliest <= moved.time <= before + SKEW and not believed
         else:
             right = moved.time == block_times[moved.id]
         if not right:

@@ -242,6 +242,15 @@ def a_debit_under_a_setback_dated_before_the_genesis(facts):
     redate(facts, "debit", lambda seen: dating.ran_under_a_setback(seen.proof.transfer.id), -length)
 
 
+@caught_by("movement_times", steered=True)
+def debits_that_show_clocks_45_s_behind(facts):
+    dating = Dating(facts)
+    for feed in facts.feeds.values():
+        for n, moved in enumerate(feed):
+            if moved.kind == "debit" and dating.ran_under_a_setback(moved.id):
+                feed[n] = moved._replace(time=anchored(dating.settled[moved.id].proof).time)
+
+
 @caught_by("statements")
 def a_day_closed_before_it_is_over(facts):
     row = facts.rows["statement"][0]
