@@ -747,3 +747,7 @@ had suffered a disaster and was not rescued in time. No safety check failed.
   testimonies. `ridgeline status` asked only for "other survivors", although none was left, and the runbook was silent. Both now
   say to name the standby, and the simulator's operators learn its key from the same function as `status`.
   Test: `a_stuck_rescue_names_the_standby…`. *Missed because* no test read that message.
+- **Two censors stalled a shard for over a minute after a spell of wrong clocks** (seed 1123152). Six leaders had stepped down in three
+  seconds. A follower that heard first of three others' suspicions counted each view as timed out, so its timeout doubled to 19 s. Now a view
+  counts only if it lasted a whole timeout. Test: `the_timeout_doubles_only_after_views_that_outlasted_it`. *Missed because* it takes five
+  quick view changes just before two neighbouring liars lead, and one alone stays within the simulator's 60 s.

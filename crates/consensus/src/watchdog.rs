@@ -62,7 +62,9 @@ impl Watchdog {
     /// `timed_out` tells a leader that may only have been slow from one that was known to be gone.
     pub fn view_changed(&mut self, timed_out: bool, now: Moment) {
         let never_settled = self.progress_at.since(self.view_began) < SETTLING_TIME;
-        self.failures = (self.failures + u32::from(timed_out && never_settled)).min(MOST_DOUBLINGS + 1);
+        // A longer timeout would not have saved a view that ended sooner, and would only give the next liar more time.
+        let has_failed = timed_out && never_settled && now.since(self.view_began) >= self.timeout();
+        self.failures = (self.failures + u32::from(has_failed)).min(MOST_DOUBLINGS + 1);
         (self.view_began, self.forgiven_at) = (now, now);
         self.reset(now);
         self.expect_progress(now);
@@ -107,5 +109,30 @@ impl Watchdog {
 
     fn silence_deadline(&self, leading: bool) -> Moment {
         if leading { Moment::NEVER } else { self.heard_at + self.timeout() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BASE: Duration = Duration::from_millis(200);
+
+    /// Seven views in a row fail, each after `length` of the timeout that it began with.
+    fn timeout_after_failures(length: impl Fn(Duration) -> Duration) -> Duration {
+        let mut now = Moment(0);
+        let mut watchdog = Watchdog::new(BASE, now);
+        for _ in 0..7 {
+            now += length(watchdog.timeout());
+            watchdog.view_changed(true, now);
+        }
+        watchdog.timeout()
+    }
+
+    #[test]
+    fn the_timeout_doubles_only_after_views_that_outlasted_it() {
+        assert_eq!(timeout_after_failures(|timeout| timeout), BASE * 32);
+        assert_eq!(timeout_after_failures(|_| BASE / 2), BASE);
+        assert_eq!(timeout_after_failures(|_| BASE * 3), BASE * 4);
     }
 }
