@@ -3,6 +3,7 @@
 mod addresses;
 mod certificates;
 mod decoding;
+mod expected_failures;
 mod genesis;
 mod governance;
 mod merkle;
