@@ -107,7 +107,7 @@ mod tests {
     use protocol::fixtures::{NETWORK, wallet};
     use tokio::net::TcpListener;
 
-    const NEXT_VERSION: &[u8] = b"ridgeline\x02\x00a fixture's net.c";
+    const NEXT_VERSION: &[u8] = b"ridgeline\x03\x00a fixture's net.c";
 
     async fn listening() -> (Identity, TcpListener, Member) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -129,7 +129,7 @@ mod tests {
 
         let (heard, answered) = tokio::join!(newer, answering);
 
-        assert_eq!(&heard, b"ridgeline\x01\x00a fixture's net.m");
+        assert_eq!(&heard, b"ridgeline\x02\x00a fixture's net.m");
         assert!(matches!(answered, Err(LinkError::Version(2))));
     }
 
@@ -145,6 +145,6 @@ mod tests {
 
         let (dialled, ()) = tokio::join!(client.dial(&member), newer);
 
-        assert!(dialled.err().unwrap().to_string().contains("format version 2, and this build version 1"));
+        assert!(dialled.err().unwrap().to_string().contains("format version 3, and this build version 2"));
     }
 }

@@ -266,12 +266,12 @@ fn the_formats_are_pinned() {
     for (name, expected) in [
         (
             "log-000000000000",
-            "06edb665 524c 0100 0000000000000000 0000000000000000 0000000000000000 \
+            "5670392c 524c 0200 0000000000000000 0000000000000000 0000000000000000 \
              10000000 00000000 0500000000000000 04000000 766f7465",
         ),
         (
             "snapshot-000000000007",
-            "b82446ce 5253 0100 0700000000000000 0000000000000000 0200000000000000 \
+            "e8b9c987 5253 0200 0700000000000000 0000000000000000 0200000000000000 \
              04000000 00000000 70617274",
         ),
     ] {
@@ -285,7 +285,7 @@ fn the_formats_are_pinned() {
 fn another_version_is_refused_and_left_alone() {
     let disk = disk_with(0..1);
     let mut page = first_page(&disk, &segment(0));
-    page.0[6] = 2;
+    page.0[6] = 1;
     let checksum = crc32fast::hash(&page.0[4..]);
     page.0[..4].copy_from_slice(&checksum.to_le_bytes());
     disk.open(&segment(0)).unwrap().write(0, &[page]).unwrap();
@@ -293,7 +293,7 @@ fn another_version_is_refused_and_left_alone() {
 
     let error = Log::open(disk.clone(), config(), |_, _| {}).err().unwrap();
 
-    assert!(error.to_string().starts_with("log-000000000000 has format version 2, and this build reads version 1"));
+    assert!(error.to_string().starts_with("log-000000000000 has format version 1, and this build reads version 2"));
     assert_eq!(disk.changes(), changes);
 }
 

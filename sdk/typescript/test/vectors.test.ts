@@ -110,8 +110,8 @@ test("a genesis is the same from JSON and from bytes, and its receipts verify", 
   for (const hex of Object.values<string>(VECTORS.receipts)) {
     sdk.verifyReceipt(read(sdk.Receipt, hex), fromJson.network, new sdk.Committees(fromJson.directory.committees));
   }
-  assert.throws(() => sdk.genesisFromJson(JSON.stringify({ ...VECTORS.genesis, version: 2 })), /version 2/);
-  assert.throws(() => sdk.genesisFromBytes(hexToBytes(`02${VERDICTS.genesis.slice(2)}`)), /version 2/);
+  assert.throws(() => sdk.genesisFromJson(JSON.stringify({ ...VECTORS.genesis, version: 1 })), /version 1/);
+  assert.throws(() => sdk.genesisFromBytes(hexToBytes(`01${VERDICTS.genesis.slice(2)}`)), /version 1/);
 });
 
 test("Merkle logs have the pinned shape", () => {

@@ -1,0 +1,15 @@
+# Format 2 (muster-4)
+
+**How it showed.** Trial fixes changed the voting state and every state root, and left the format's version at 1. A rolling
+upgrade to such a build aborted all seven validators of a shard: "block 1 is final, but our state after it is another".
+
+**Cause.** Two builds that cannot share a network called themselves the same format.
+
+**Fix.** The version is 2. A genesis, opening, log, snapshot, backup, saved receipt or peer of version 1 is refused with an
+error that names both versions, and nothing is changed.
+
+**Tests.** `another_version_is_refused_and_left_alone` in `crates/store/tests/log.rs` opens a log of version 1.
+`crates/cli/tests/processes/versions.rs` tries each kind of file, and `crates/net/src/handshake.rs` a peer.
+
+**Cost.** There is no migration. A network of format 1 must stay on its build, or open anew from a file of its balances.
+Its saved receipts need the old build too.
