@@ -54,7 +54,7 @@ impl Governance {
             Act::Seat { shard, seat, incoming } => self.begin_seating(shard, seat, incoming, decision),
             Act::ListStandby(member) => self.change(Change::Standby(member)),
             Act::Dismiss(key) => {
-                self.seatings.retain(|seating| seating.incoming.key != key);
+                self.call_off_seatings(|seating| seating.incoming.key == key);
                 self.change(Change::Dismiss(key));
             }
             Act::SetSite(key, site) => drop(self.sites.insert(key, site)),

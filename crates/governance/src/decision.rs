@@ -1,6 +1,6 @@
 //! G4: every decision is recorded with its reason and its evidence.
 
-use crate::{Act, Governance, Refused};
+use crate::{Act, Governance, Refused, Seating};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Caught, Command, PublicKey, ShardId, Time};
 use std::fmt;
@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 /// Older ones follow from governance's blocks, and are in its validators' logs.
 const DECISIONS_KEPT: usize = 256;
+/// More, since work that is called off may be older than any decision that is kept.
+const CALLED_OFF_KEPT: usize = 4 * DECISIONS_KEPT;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Decision {
@@ -91,12 +93,37 @@ impl Governance {
         self.decisions.iter().map(Arc::as_ref)
     }
 
-    /// Whether nothing that a decision began is left to do.
+    /// Whether nothing that a decision began is left to do: it was carried out, or [called off](Self::is_called_off).
     pub fn is_done(&self, decision: u64) -> bool {
         self.moves.iter().all(|it| it.decision != decision)
             && self.seatings.iter().all(|it| it.decision != decision)
             && self.rescues.iter().all(|it| it.decision != decision)
             && self.ledger_shards().all(|shard| self.shard(shard).decision != decision || self.is_at_rest(shard))
+    }
+
+    /// Whether some of a decision's work was dropped before it was done.
+    pub fn is_called_off(&self, decision: u64) -> bool {
+        self.called_off.contains(&decision)
+    }
+
+    pub(crate) fn call_off(&mut self, decisions: impl IntoIterator<Item = u64>) {
+        for decision in decisions {
+            if !self.is_called_off(decision) {
+                self.called_off.push_back(decision);
+            }
+        }
+        self.called_off.drain(..self.called_off.len().saturating_sub(CALLED_OFF_KEPT));
+    }
+
+    pub(crate) fn call_off_seatings(&mut self, is_dropped: impl Fn(&Seating) -> bool) {
+        let dropped: Vec<_> = self.seatings.extract_if(.., |it| is_dropped(it)).map(|it| it.decision).collect();
+        self.call_off(dropped);
+    }
+
+    pub(crate) fn call_off_seatings_and_rescue(&mut self, shard: ShardId) {
+        self.call_off_seatings(|seating| seating.shard == shard);
+        let dropped: Vec<_> = self.rescues.extract_if(.., |it| it.shard == shard).map(|it| it.decision).collect();
+        self.call_off(dropped);
     }
 
     pub(crate) fn decide(&mut self, cause: Cause, outcome: Result<Vec<Act>, Refused>) {

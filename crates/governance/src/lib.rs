@@ -70,6 +70,8 @@ pub struct Governance {
     /// Each with when it was retired. None is ever taken again, so no key sits in two shards, or twice in one.
     retired_keys: BTreeMap<PublicKey, Time>,
     decisions: VecDeque<Arc<Decision>>,
+    /// The decisions of which some work was dropped, in the order in which that happened.
+    called_off: VecDeque<u64>,
     totals: Totals,
     /// What the block in the making appends to the streams.
     #[borsh(skip)]
@@ -107,6 +109,7 @@ impl Governance {
             settling: Settling::default(),
             retired_keys: BTreeMap::new(),
             decisions: VecDeque::new(),
+            called_off: VecDeque::new(),
             totals: Totals::default(),
             outbox: Vec::new(),
         }

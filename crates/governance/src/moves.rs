@@ -69,6 +69,11 @@ impl Governance {
     }
 
     pub(crate) fn cancel_moves(&mut self, is_cancelled: impl Fn(&Move) -> bool) {
+        // A drain plans anew for whatever has not left.
+        let is_of_a_drain =
+            |it: &Move| self.shard(it.from).role.is_draining() && self.shard(it.from).decision == it.decision;
+        let dropped = self.moves.iter().filter(|it| is_cancelled(it) && !it.waiting.is_empty() && !is_of_a_drain(it));
+        self.call_off(dropped.map(|it| it.decision).collect::<Vec<_>>());
         self.moves.iter_mut().filter(|it| is_cancelled(it)).for_each(|it| it.waiting.clear());
         self.moves.retain(|it| it.left() > 0);
     }

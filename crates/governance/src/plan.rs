@@ -133,6 +133,7 @@ impl Governance {
 
     pub(crate) fn plan_drain(&self, shard: ShardId, role: Role) -> Result<Plan, Refused> {
         let present = self.ledger_role(shard)?;
+        require(role != Role::Drained || !self.is_being_drained(shard), Refused::StillDraining(shard))?;
         require(present != role && present != Role::Founding, Refused::WrongRole(shard, present))?;
         let (mut after, set_role) = (self.clone(), Act::SetRole(shard, role));
         after.carry_out(&set_role, 0);

@@ -50,6 +50,8 @@ pub enum Refused {
     NotStalled(ShardId),
     #[error("a rescue takes three or four distinct survivors, each of that shard")]
     BadSurvivors,
+    #[error("shard {0} is still being drained; `ridgeline admin watch` follows that")]
+    StillDraining(ShardId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -104,8 +104,7 @@ impl Governance {
     }
 
     pub(crate) fn halt(&mut self, shard: ShardId, survivors: Vec<PublicKey>, members: [Member; SEATS], decision: u64) {
-        self.seatings.retain(|seating| seating.shard != shard);
-        self.rescues.retain(|earlier| earlier.shard != shard);
+        self.call_off_seatings_and_rescue(shard);
         for Member { key, .. } in &members {
             if self.directory.standby(key).is_some() && self.directory.assignment(key).is_none() {
                 self.change(Change::Assign(*key, shard));

@@ -76,6 +76,16 @@ impl Governance {
         self.shards.get(shard.slot()).map(|state| state.role)
     }
 
+    /// Its role, for people. They switch a shard off when they read `drained`, so until then it is `draining`.
+    pub fn role_in_words(&self, shard: ShardId) -> Option<String> {
+        let role = self.role(shard)?;
+        Some(if self.is_being_drained(shard) { "draining".into() } else { role.to_string() })
+    }
+
+    pub(crate) fn is_being_drained(&self, shard: ShardId) -> bool {
+        self.shard(shard).role == Role::Drained && !self.is_at_rest(shard)
+    }
+
     pub(crate) fn shard(&self, shard: ShardId) -> &Shard {
         &self.shards[shard.slot()]
     }
@@ -99,6 +109,8 @@ impl Governance {
     }
 
     pub(crate) fn set_role(&mut self, shard: ShardId, role: Role, decision: u64) {
+        let earlier = self.shard(shard).decision;
+        self.call_off((earlier != decision && !self.is_at_rest(shard)).then_some(earlier));
         let (time, state) = (self.time, self.shard_mut(shard));
         (state.role, state.role_since, state.decision) = (role, time, decision);
         state.stalls.clear();
@@ -123,8 +135,9 @@ impl Governance {
     }
 
     pub(crate) fn retire(&mut self, shard: ShardId) {
-        self.seatings.retain(|seating| seating.shard != shard);
-        self.rescues.retain(|rescue| rescue.shard != shard);
+        self.call_off_seatings_and_rescue(shard);
+        let Shard { role, decision, .. } = *self.shard(shard);
+        self.call_off((role == Role::Founding).then_some(decision));
         self.dismiss_followers(shard, &[]);
         self.shard_mut(shard).role = Role::Retired;
         self.change(Change::Retire(shard, self.settling.flush(shard).history));

@@ -11,11 +11,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Admin<'_> {
-    /// Returns when nothing of `decision` is left to do, or without one, when nothing at all is. It outlasts governance's
-    /// being down, as the work does.
-    pub(super) async fn follow(&self, decision: Option<u64>) -> Duration {
-        let began = Instant::now();
-        let (mut most_left, mut told, mut told_at) = (0, None, began);
+    /// Returns the first state in which nothing of `decision` is left to do, or without one, nothing at all. It outlasts
+    /// governance's being down, as the work does.
+    pub(super) async fn follow(&self, decision: Option<u64>) -> Governance {
+        let (mut most_left, mut told, mut told_at) = (0, None, Instant::now());
         let mut newest = decision;
         loop {
             let state = match self.state().await {
@@ -28,11 +27,13 @@ impl Admin<'_> {
             };
             self.tell_of_decisions(&state, &mut newest);
             let mut pending = orders::pending(&state);
-            if decision.map_or(pending.is_empty(), |number| state.is_done(number)) {
-                if most_left > 0 {
+            // A state from before the decision has no work of it either.
+            let is_done = |number| state.totals().decisions >= number && state.is_done(number);
+            if decision.map_or(pending.is_empty(), is_done) {
+                if most_left > 0 && !decision.is_some_and(|number| state.is_called_off(number)) {
                     self.terminal.progress("moving buckets", most_left, most_left);
                 }
-                return began.elapsed();
+                return state;
             }
             pending.retain(|order| decision.is_none() || order.decision.is_none() || order.decision == decision);
 
@@ -58,7 +59,7 @@ impl Admin<'_> {
         }
     }
 
-    /// Work may end because it was cancelled or given up, and the operator must not take that for success.
+    /// Those that may hold the work up, or call it off.
     fn tell_of_decisions(&self, state: &Governance, newest: &mut Option<u64>) {
         let since = newest.unwrap_or(state.totals().decisions);
         let may_undo = |decision: &&Decision| {

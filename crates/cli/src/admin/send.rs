@@ -167,7 +167,16 @@ impl Admin<'_> {
         let json = json!({ "event": "decided", "decision": decisions::Entry::of(decision) });
         self.terminal.result(json, decisions::Entry::of(decision).outline());
         if !no_wait {
-            let seconds = self.follow(Some(number)).await.as_secs_f64();
+            let began = Instant::now();
+            if self.follow(Some(number)).await.is_called_off(number) {
+                let words = format!(
+                    "Decision {number} was called off before all of it was done. `ridgeline admin decisions` says why, \
+                     and `ridgeline status` how things stand."
+                );
+                self.terminal.result(json!({ "event": "called-off", "decision": number }), words);
+                return Code::Failed;
+            }
+            let seconds = began.elapsed().as_secs_f64();
             let json = json!({ "event": "done", "decision": number, "seconds": seconds });
             self.terminal.result(json, format!("Nothing of decision {number} is left to do, after {seconds:.1} s."));
         }

@@ -39,7 +39,7 @@ pub struct Args {
     /// Show the standbys
     #[arg(long, conflicts_with = "shard")]
     standbys: bool,
-    /// First wait up to this long for all validators to be ready
+    /// First wait up to this long for all validators to be ready, and exit with 7 if they are not
     #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = seconds)]
     wait: Duration,
     /// How long to wait for a validator's answer
@@ -78,6 +78,12 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         lines.push(format!("Nobody answers. To start it: ridgeline up --dir {}", network.dir().display()));
         lines.push(CONTACTS_HINT.into());
     }
+    let waited_in_vain = !args.wait.is_zero() && survey.shards.iter().any(|shard| shard.ready < SEATS);
+    lines.extend(waited_in_vain.then(|| "Not all validators were ready within --wait.".into()));
     terminal.result(&survey, lines.join("\n"));
-    Ok(if survey.shards.iter().all(|shard| shard.takes_transfers()) { Code::Done } else { Code::Unwell })
+    Ok(if !waited_in_vain && survey.shards.iter().all(|shard| shard.takes_transfers()) {
+        Code::Done
+    } else {
+        Code::Unwell
+    })
 }

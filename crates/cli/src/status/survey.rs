@@ -156,7 +156,7 @@ impl Assessed {
     fn of(state: &Governance, shard: ShardId) -> Option<Self> {
         let ((verdict, since), assessment) = (state.verdict(shard)?, state.assess(shard));
         Some(Self {
-            role: state.role(shard)?.to_string(),
+            role: state.role_in_words(shard)?,
             verdict: verdict.to_string(),
             for_s: state.time().since(since).as_secs(),
             transfers_per_s: assessment.transfers_per_s,

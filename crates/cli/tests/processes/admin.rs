@@ -7,6 +7,7 @@ use fleet::{Derived, Tuning, ValidatorId};
 use governance::BadCommand;
 use protocol::*;
 use serde_json::{Value, json};
+use std::process::{Child, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
@@ -93,6 +94,71 @@ fn a_command_is_drafted_signed_apart_and_obeyed_once_and_only_whole() {
 
     assert_eq!(decisions(&rig).len(), 1);
     assert_eq!([1, 2].map(|slot| status(&rig)["shards"][slot]["buckets"].clone()), [8092, 8292]);
+}
+
+/// Returns once governance has work to do for it.
+fn begin(rig: &Rig, line: &str) -> Child {
+    let command = rig.shell.command(&format!("admin {line} --timeout 100 --json")).stdout(Stdio::piped()).spawn();
+    eventually("it is decided", || {
+        let state = rig.block_on(rig.client.governance(DEADLINE)).unwrap().state;
+        !state.moves().is_empty() || !state.seatings().is_empty()
+    });
+    command.unwrap()
+}
+
+#[track_caller]
+fn assert_called_off(command: Child) {
+    let output = command.wait_with_output().unwrap();
+    let said = String::from_utf8(output.stdout).unwrap();
+    let last: Value = serde_json::from_str(said.lines().last().unwrap()).unwrap();
+    assert_eq!((output.status.code(), &last["event"]), (Some(1), &json!("called-off")), "{said}");
+}
+
+#[test]
+fn a_replacement_whose_standby_is_dismissed_does_not_end_as_done() {
+    let rig = start(1, 1);
+    admin(&rig, "set-policy report_life_ms=1000000");
+    rig.kill([ValidatorId::Standby(0)]);
+    let replacing = begin(&rig, "replace 0/5");
+
+    admin(&rig, "remove-standby standby-0");
+
+    assert_called_off(replacing);
+}
+
+/// Shard 1 is being drained, a bucket at a time.
+fn slow_drain() -> (Rig, Child) {
+    let rig = start(2, 0);
+    admin(&rig, "set-policy step_bytes=1 report_life_ms=1000000");
+    let draining = begin(&rig, "drain 1");
+    (rig, draining)
+}
+
+#[test]
+fn a_drain_that_is_called_off_does_not_end_as_done() {
+    let (rig, draining) = slow_drain();
+    admin(&rig, "refill 1 --no-wait");
+    assert_called_off(draining);
+}
+
+#[test]
+fn a_shard_is_not_called_drained_while_it_has_buckets() {
+    let (rig, mut draining) = slow_drain();
+    draining.kill().and_then(|()| draining.wait()).unwrap();
+    rig.wait_until_all_are_current(ShardId::GOVERNANCE);
+
+    rig.shell.says("admin drain 1 --timeout 100", 8, "shard 1 is still being drained");
+    assert_eq!(status(&rig)["shards"][2]["assessed"]["role"], "draining");
+}
+
+#[test]
+fn a_wait_for_all_validators_that_runs_out_is_a_failure() {
+    let rig = start(1, 0);
+    rig.kill([seat(3)]);
+    let exits_with_0 = || rig.shell.command("status --shard 0").output().unwrap().status.success();
+    eventually("six take transfers", exits_with_0);
+
+    rig.shell.says("status --shard 0 --wait 1", 7, "Not all validators were ready");
 }
 
 #[test]

@@ -174,7 +174,7 @@ impl Track {
             epoch: leadership.map_or(committee.epoch, |it| it.epoch).0.into(),
             view: leadership.map_or(0, |it| it.view.0).into(),
             transfers_per_s: state.map(|state| state.assess(shard).transfers_per_s),
-            role: state.and_then(|state| state.role(shard)).map(|role| role.to_string()),
+            role: state.and_then(|state| state.role_in_words(shard)),
             verdict: state.and_then(|state| state.verdict(shard)).map(|(it, _)| it.to_string()),
             seats: Seat::all().map(seated).collect(),
         }

@@ -1,6 +1,7 @@
 //! The state machine alone, fed with reports and confirmations by hand. Whole networks are in the client's tests.
 
 mod bench;
+mod calling_off;
 mod placing;
 mod policy;
 mod rescue;
