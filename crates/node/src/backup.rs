@@ -44,8 +44,21 @@ pub fn back_up(folder: &Path, to: &Path) -> Result<Backup, Error> {
     })?;
     let fill = || {
         let disk = lock_data(to, validator)?;
-        let bytes = copy_disk(&data, &to.join(DATA_FOLDER))?;
-        let (height, time) = reach(folder, &config, disk)?;
+        let copy = || {
+            let bytes = remove_copy(&to.join(DATA_FOLDER)).and_then(|()| copy_disk(&data, &to.join(DATA_FOLDER)))?;
+            Ok::<_, Error>((bytes, reach(folder, &config, disk.clone())?))
+        };
+        let first = copy()?;
+        // What is written during a copy may be in it only in part. But all that the first names is there for a second.
+        let due = first.1.named;
+        let (bytes, Reach { height, time, .. }) = if first.1.height < due { copy()? } else { first };
+        if height < due {
+            let why = format!(
+                "it has had height {due}, and yields only {height}: its snapshot or a part of its log is damaged or \
+                 missing. Back up another validator, or this one after its next snapshot"
+            );
+            return Err(Error::invalid("data folder", &data, why));
+        }
         let backup = Backup { version: VERSION, validator, height, time, bytes };
         let manifest = serde_json::to_vec_pretty(&backup).expect("a manifest is JSON");
         write(&manifest[..], &to.join(MANIFEST_FILE))?;
@@ -67,18 +80,20 @@ pub fn restore(from: &Path, folder: &Path) -> Result<Backup, Error> {
     }
     let fill = || {
         copy_disk(&from.join(DATA_FOLDER), &data)?;
-        match reach(folder, &config, disk.clone())? {
-            (height, _) if height >= backup.height => Ok(backup),
-            (height, _) => {
+        match reach(folder, &config, disk.clone())?.height {
+            height if height >= backup.height => Ok(backup),
+            height => {
                 let why = format!("it is damaged: it held height {}, and now yields only {height}", backup.height);
                 Err(Error::invalid("backup", from, why))
             }
         }
     };
-    fill().inspect_err(|_| {
-        let copied = names(&data).into_iter().flatten().filter(|name| store::FileKind::of(name).is_some());
-        copied.for_each(|name| drop(fs::remove_file(data.join(name))));
-    })
+    fill().inspect_err(|_| drop(remove_copy(&data)))
+}
+
+fn remove_copy(data: &Path) -> Result<(), Error> {
+    let copied = names(data)?.into_iter().filter(|name| store::FileKind::of(name).is_some());
+    copied.map(|name| data.join(name)).try_for_each(|path| fs::remove_file(&path).map_err(Error::file("remove", &path)))
 }
 
 /// The mark first, so that no part of a copy is ever without it. Then the log, and the snapshot last: a segment goes
@@ -106,13 +121,22 @@ fn copy_disk(from: &Path, to: &Path) -> Result<u64, Error> {
     Ok(bytes)
 }
 
+/// The newest final block that a copy yields.
+struct Reach {
+    height: Height,
+    time: Time,
+    /// The highest that its log or its snapshot's name shows to have been final.
+    named: Height,
+}
+
 /// Starts from the copy as the validator would, which verifies its snapshot and executes its blocks.
-fn reach(folder: &Path, config: &NodeConfig, copy: Folder) -> Result<(Height, Time), Error> {
+fn reach(folder: &Path, config: &NodeConfig, copy: Folder) -> Result<Reach, Error> {
     let genesis = Arc::new(crate::read_genesis(&folder.join(&config.genesis))?);
     let opening = || read_opening(folder, config, genesis.clone(), || ());
+    let snapshot = store::snapshots(&copy)?.first().copied().unwrap_or(Height(0));
     let recovered = crate::recover(copy, config.store.clone(), &genesis, config.shard, opening, || ())?;
     let tip = recovered.replay.chain().tip();
-    Ok((tip.id().height, tip.time()))
+    Ok(Reach { height: tip.id().height, time: tip.time(), named: recovered.replay.named_final().max(snapshot) })
 }
 
 /// In order.

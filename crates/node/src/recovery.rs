@@ -9,7 +9,7 @@ use validator::Replay;
 
 pub struct Recovered<D: Disk> {
     pub log: Log<D>,
-    /// It has had every record, and distrusts them if there was damage.
+    /// It has had every record, and distrusts them if the newest may be gone.
     pub replay: Replay,
     pub damage: Option<Damage>,
 }
@@ -39,7 +39,8 @@ pub fn recover<D: Disk>(
         replay.record(record);
         breathe();
     })?;
-    if damage.is_some() {
+    // R3: every batch ends with the whole voting state. Earlier ones add only blocks, which can be fetched again.
+    if damage.as_ref().is_some_and(|damage| !damage.spares_the_newest) {
         replay.distrust();
     }
     Ok(Recovered { log, replay, damage })

@@ -44,12 +44,17 @@ impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
 
     /// Syncs the writes that were given and passes the rest on. Returns what the validator has to be told.
     pub fn work(&mut self) -> Result<impl Iterator<Item = Input> + use<D>, store::Error> {
+        // First, since on a full disk the write needs the room.
+        for job in &self.jobs {
+            if let Job::Prune(height) = *job {
+                self.log.prune(height);
+            }
+        }
         let synced = self.write()?;
         for job in self.jobs.drain(..) {
             match job {
-                Job::Write(..) => {}
+                Job::Write(..) | Job::Prune(_) => {}
                 Job::Snapshot(snapshot) => self.chores.give(Task::Snapshot(snapshot)),
-                Job::Prune(height) => self.log.prune(height),
                 Job::Read { id, from, max_bytes } => self.chores.give(Task::Read(id, self.log.read(from, max_bytes))),
             }
         }
@@ -142,6 +147,38 @@ mod tests {
             writer.give(write(2));
             assert!(writer.work().is_err());
         }
+    }
+
+    /// On a full disk that write needs the room.
+    #[test]
+    fn a_low_disk_loses_its_covered_segments_before_the_first_write() {
+        let (disk, config) = (MemoryDisk::default(), Config { retain_bytes: 0, segment_bytes: 1, ..Config::default() });
+        let (mut log, _) = Log::open(disk.clone(), config.clone(), |_, _| {}).unwrap();
+        for height in 1..=20 {
+            log.append([(Height(height), &[][..])]).and_then(|()| log.do_chore()).unwrap();
+        }
+        disk.set_free_bytes(0);
+
+        let mut fewest_files = usize::MAX;
+        for changes in 0.. {
+            let disk = disk.copy();
+            let (log, _) = Log::open(disk.clone(), config.clone(), |_, _| {}).unwrap();
+            let mut writer = Writer::new(log, disk.clone(), news_channel().0);
+            writer.give(Job::Prune(Height(20)));
+            writer.give(write(21));
+            disk.fail_after(changes);
+            if writer.work().is_ok() {
+                break;
+            }
+            fewest_files = fewest_files.min(disk.list().unwrap().len());
+
+            disk.lose_power(changes);
+            let mut newest = Height(0);
+            let (_, damage) = Log::open(disk, config.clone(), |height, _| newest = height).unwrap();
+            assert!(newest >= Height(20), "a crash on the way has cost the newest batch");
+            assert!(damage.is_none_or(|it| it.spares_the_newest), "a crash on the way has cost a vote");
+        }
+        assert_eq!(fewest_files, 2, "only the newest segment and the spare are needed");
     }
 
     #[test]

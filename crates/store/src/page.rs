@@ -75,7 +75,7 @@ pub(crate) struct Found {
     pub whole: Option<Vec<u8>>,
 }
 
-/// Goes through a range of a file's pages, and passes over all that are blank, stale, torn or damaged.
+/// Goes through a range of a file's pages, and passes over all that are blank, stale, torn, damaged or unreadable.
 pub(crate) struct Scan<F> {
     file: F,
     name: String,
@@ -86,12 +86,14 @@ pub(crate) struct Scan<F> {
     /// The batch being gathered, where it starts, and its bytes so far.
     gathering: Option<(Label, u64)>,
     gathered: Vec<u8>,
+    /// The pages that the disk would not give, each with its error.
+    pub unreadable: Vec<(u64, Error)>,
 }
 
 impl<F: DiskFile> Scan<F> {
     pub fn new(file: F, name: String, home: Home, pages: Range<u64>) -> Self {
-        let (buffer, gathered) = (Vec::new(), Vec::new());
-        Self { file, name, home, left: pages, buffer, buffered: 0..0, gathering: None, gathered }
+        let (buffer, gathered, unreadable) = (Vec::new(), Vec::new(), Vec::new());
+        Self { file, name, home, left: pages, buffer, buffered: 0..0, gathering: None, gathered, unreadable }
     }
 
     pub fn next(&mut self) -> Result<Option<Found>, Error> {
@@ -99,7 +101,9 @@ impl<F: DiskFile> Scan<F> {
             if !self.buffered.contains(&at) {
                 let end = self.left.end.min(at + PAGES_PER_READ);
                 self.buffer.resize((end - at) as usize, Page::ZERO);
-                self.file.read(at, &mut self.buffer).doing("read", &self.name)?;
+                if self.file.read(at, &mut self.buffer).is_err() {
+                    self.read_singly(at);
+                }
                 self.buffered = at..end;
             }
             if let Some(found) = self.examine(at)? {
@@ -107,6 +111,16 @@ impl<F: DiskFile> Scan<F> {
             }
         }
         Ok(None)
+    }
+
+    /// One bad sector fails a whole read, and must not cost the pages around it.
+    fn read_singly(&mut self, first: u64) {
+        for (at, page) in (first..).zip(&mut self.buffer) {
+            if let Err(why) = self.file.read(at, std::slice::from_mut(page)).doing("read", &self.name) {
+                *page = Page::ZERO;
+                self.unreadable.push((at, why));
+            }
+        }
     }
 
     fn examine(&mut self, at: u64) -> Result<Option<Found>, Error> {

@@ -1,7 +1,7 @@
 //! What a validator writes to its log, and how it starts again from that.
 
 use crate::block_tree::BlockTree;
-use crate::{Config, LogRecord, Validator};
+use crate::{Config, Core, Input, LogRecord, Validator};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Chain;
 use consensus::{Blocks, Replica, VotingState};
@@ -79,13 +79,25 @@ pub struct Replay {
     standby: bool,
     born: bool,
     distrusted: bool,
+    base: Height,
+    /// The highest block that the records call final, whether or not they lead to it.
+    named_final: Height,
     bytes_since_base: u64,
 }
 
 impl Replay {
     pub fn new(base: Chain) -> Self {
-        let orphans = VecDeque::new();
-        Self { chain: base, voting: None, orphans, standby: false, born: false, distrusted: false, bytes_since_base: 0 }
+        Self {
+            base: base.tip().id().height,
+            named_final: Height(0),
+            chain: base,
+            voting: None,
+            orphans: VecDeque::new(),
+            standby: false,
+            born: false,
+            distrusted: false,
+            bytes_since_base: 0,
+        }
     }
 
     /// G3: for a validator without a snapshot whose shard is not in the genesis. Governance will say which it is.
@@ -119,6 +131,7 @@ impl Replay {
             }
             Ok(Stored::Final(certificate)) => {
                 let block = certificate.block();
+                self.named_final = self.named_final.max(block.height);
                 if block.height > chain.tip().id().height
                     && chain.get(&block.hash).is_some()
                     && let Ok(certificate) = certificate.verify(chain.committee(), &AlreadyChecked)
@@ -134,7 +147,12 @@ impl Replay {
         &self.chain
     }
 
-    /// R3: the log is damaged, or is a restored backup.
+    /// Above the chain's tip if a snapshot or a part of the log is lost.
+    pub fn named_final(&self) -> Height {
+        self.named_final
+    }
+
+    /// R3: the log's end is damaged, or it is a restored backup.
     pub fn distrust(&mut self) {
         self.distrusted = true;
     }
@@ -146,6 +164,11 @@ impl Replay {
         for block in self.orphans {
             blocks.keep_branch(block.header.id(), vec![block]);
         }
-        Validator::new(setup, blocks, found, self.standby, self.bytes_since_base, now)
+        let mut validator = Validator::new(setup, blocks, found, self.standby, self.bytes_since_base, now);
+        // N3: a base above the genesis is a saved snapshot. A validator that refuses transfers is long in making another.
+        if self.base > Height(0) {
+            validator.handle(Input::SnapshotSaved(self.base), now);
+        }
+        validator
     }
 }

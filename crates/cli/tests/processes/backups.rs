@@ -98,6 +98,32 @@ fn a_backup_that_is_damaged_or_unfinished_is_not_restored() {
     rig.shell.says(&format!("restore backup {FOLDER}"), 1, "cannot read the backup's manifest");
 }
 
+#[test]
+fn a_validator_whose_disk_does_not_yield_its_state_is_not_backed_up() {
+    let rig = Rig::tuned(1, keep_little_log);
+    let data = rig.network.data(seat(3));
+    eventually("its log is pruned", || {
+        rig.pay(&rig.further_fares(500));
+        !data.join("log-000000000000").exists()
+    });
+    rig.kill([seat(3)]);
+    assert!(back_up(&rig, "intact") > 0);
+    let files = fs::read_dir(&data).unwrap().map(|entry| entry.unwrap().path());
+    let snapshots: Vec<_> = files.filter(|path| path.to_string_lossy().contains("/snapshot-0")).collect();
+
+    for snapshot in &snapshots {
+        let mut bytes = fs::read(snapshot).unwrap();
+        bytes[100] ^= 1;
+        fs::write(snapshot, bytes).unwrap();
+    }
+    rig.shell.says(&format!("backup {FOLDER} backup"), 1, "is damaged or missing");
+    assert!(!rig.shell.path("backup").exists());
+
+    snapshots.iter().for_each(|snapshot| fs::remove_file(snapshot).unwrap());
+    rig.shell.says(&format!("backup {FOLDER} backup"), 1, "is damaged or missing");
+    assert!(!rig.shell.path("backup").exists());
+}
+
 /// Runs the commands of the guide's section in their order. The operator is slow: the validator stays down for longer
 /// than governance allows.
 #[test]

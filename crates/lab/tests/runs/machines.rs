@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
+use store::PAGE_BYTES;
 
 const HOUR: i64 = 3600;
 
@@ -116,25 +117,57 @@ fn flip_bits(siege: &Siege, id: ValidatorId, prefix: &str) -> usize {
     files.filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix)).filter(flip).count()
 }
 
+/// The newest segment in use, if whole batches follow its first, and the spare that would prove its loss is there.
+fn newest_segment(siege: &Siege, id: ValidatorId) -> Option<PathBuf> {
+    let files = fs::read_dir(siege.network.data(id)).unwrap().map(|entry| entry.unwrap().file_name());
+    let spare = files.filter_map(|name| name.to_str()?.strip_prefix("log-")?.parse::<u64>().ok()).max()?;
+    let path = |number: u64| siege.network.data(id).join(format!("log-{number:012}"));
+    let batches = |number: u64| {
+        let bytes = fs::read(path(number)).unwrap();
+        let its_own = |page: &&[u8]| page[4..6] == *b"RL" && page[8..16] == number.to_le_bytes();
+        bytes.chunks_exact(PAGE_BYTES).filter(its_own).filter(|page| page[36..40] == [0; 4]).count()
+    };
+    let newest = spare.checked_sub(1)?;
+    (batches(spare) == 0 && batches(newest) >= 3).then(|| path(newest))
+}
+
 #[test]
-fn a_snapshot_with_a_flipped_bit_is_passed_over_and_such_a_log_costs_a_rejoin() {
+fn flipped_bits_in_a_snapshot_or_in_old_batches_cost_no_vote_and_at_the_logs_end_a_rejoin() {
     let siege = Siege::prepare(|config| {
         config.validator.snapshot_every_bytes = 100_000;
         (config.store.segment_bytes, config.store.retain_bytes) = (256 << 10, 0);
     });
     let siege = siege.start();
     siege.under_load(15, |_| {
-        for (id, prefixes) in [(seat(0), &["snapshot"][..]), (seat(2), &["log"]), (seat(4), &["snapshot", "log"])] {
+        for (id, prefixes, to_the_end) in [
+            (seat(0), &["snapshot"][..], false),
+            (seat(1), &["log"], false),
+            (seat(2), &["log"], true),
+            (seat(3), &["snapshot", "log"], false),
+            (seat(4), &["snapshot", "log"], true),
+        ] {
             eventually(&format!("{id} has a snapshot"), || siege.log(id).contains("saved the snapshot"));
-            siege.validators.kill(id).unwrap();
+            let newest = loop {
+                siege.validators.kill(id).unwrap();
+                if let Some(path) = newest_segment(&siege, id) {
+                    break path;
+                }
+                siege.validators.start(id).unwrap();
+                siege.wait_until_active(id);
+            };
             assert!(prefixes.iter().all(|prefix| flip_bits(&siege, id, prefix) > 0));
+            if to_the_end {
+                let mut bytes = fs::read(&newest).unwrap();
+                bytes.chunks_exact_mut(PAGE_BYTES).for_each(|page| page[61] ^= 1);
+                fs::write(&newest, bytes).unwrap();
+            }
             siege.validators.start(id).unwrap();
             siege.wait_until_active(id);
 
             let said = |words| siege.log(id).contains(words);
             assert_eq!(said("passing over"), prefixes.contains(&"snapshot"), "{id}");
             assert_eq!(said("the log is damaged"), prefixes.contains(&"log"), "{id}");
-            assert_eq!(said("signing nothing until a rejoin"), prefixes.contains(&"log"), "{id}");
+            assert_eq!(said("signing nothing until a rejoin"), to_the_end, "{id}");
         }
     });
 }

@@ -92,6 +92,17 @@ impl<D: Disk> Log<D> {
         self.next_chore().map_or(Ok(()), |chore| self.finish_chore(chore.run()))
     }
 
+    /// For a start on a full disk, which has no room for the append that would release these segments. A crash before
+    /// that append leaves damage that spares the newest batch.
+    pub(super) fn make_room(&mut self) -> Result<(), Error> {
+        let newest = self.segments.iter().rfind(|segment| segment.highest.is_some()).map_or(0, |it| it.number);
+        let first_kept = self.first_kept().number.min(newest);
+        while let Some(old) = self.take_oldest_below(first_kept).map(segment::name) {
+            self.disk.remove(&old).doing("remove", &old)?;
+        }
+        Ok(())
+    }
+
     fn take_oldest_below(&mut self, number: u64) -> Option<u64> {
         self.segments.front().filter(|oldest| oldest.number < number)?;
         self.segments.pop_front().map(|oldest| oldest.number)

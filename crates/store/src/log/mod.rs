@@ -56,6 +56,7 @@ pub struct Log<D: Disk> {
     spare: Spare<D>,
     /// The number and the claim of the next batch.
     next: Label,
+    /// Zero until the first append since the log was opened.
     last_batch_pages: u64,
     /// The height that a snapshot covers.
     covered: Option<Height>,
@@ -77,6 +78,9 @@ impl<D: Disk> Log<D> {
         if self.stopped {
             return Err(Error::Stopped);
         }
+        if self.last_batch_pages == 0 && self.disk.free_bytes().is_ok_and(|free| free < self.config.min_free_bytes) {
+            self.make_room()?;
+        }
         let (bytes, highest) = segment::join_records(records);
         self.rotate_for(page::pages_for(bytes.len()));
         let &Segment { number: first_kept, first_batch, .. } = self.first_kept();
@@ -96,7 +100,7 @@ impl<D: Disk> Log<D> {
     }
 
     /// A snapshot covers this height, so older segments may go as retention allows. They stay readable until a chore
-    /// recycles them, which is after the next append at the earliest.
+    /// recycles them, which is after the next append at the earliest. Only a start on a low disk does not wait for that.
     pub fn prune(&mut self, height: Height) {
         if Some(height) > self.covered {
             self.covered = Some(height);

@@ -20,6 +20,8 @@ pub struct Damage {
     /// The log is whole from this batch on.
     pub batch: u64,
     segment: u64,
+    /// A whole batch follows every gap, so the newest is as sure to be there as in a log without damage.
+    pub spares_the_newest: bool,
 }
 
 impl fmt::Display for Damage {
@@ -39,6 +41,10 @@ struct Survey {
     /// The batch that should come next, and the claim of the last whole one.
     next: Label,
     last_gap: Option<Damage>,
+    /// Whether the numbers of batches have gone back, so that the last need not be the newest.
+    is_mixed: bool,
+    /// Why a page that may belong to the newest batch cannot be read.
+    unreadable: Option<Error>,
 }
 
 impl<D: Disk> Log<D> {
@@ -49,12 +55,15 @@ impl<D: Disk> Log<D> {
         config: Config,
         mut replay: impl FnMut(Height, &[u8]),
     ) -> Result<(Self, Option<Damage>), Error> {
-        let mut survey = Survey { segments: VecDeque::new(), next: Label { batch: 0, claim: 0 }, last_gap: None };
+        let next = Label { batch: 0, claim: 0 };
+        let mut survey = Survey { segments: VecDeque::new(), next, last_gap: None, is_mixed: false, unreadable: None };
         for number in numbers(&disk, segment::PREFIX)? {
             survey.read_segment(&disk, number, &mut replay)?;
         }
+        // Such a batch must not pass for a torn one. Nor is it damage yet: the disk may give it next time.
+        survey.unreadable.take().map_or(Ok(()), Err)?;
         let spare = survey.take_spare();
-        let Survey { mut segments, mut next, last_gap } = survey;
+        let Survey { mut segments, mut next, last_gap, .. } = survey;
         let damage = last_gap.filter(|gap| gap.batch > next.claim);
         if damage.is_some() {
             next.claim = next.batch;
@@ -109,6 +118,7 @@ impl Survey {
         let length = file.pages().doing("read", &name)?;
         let mut segment = Segment::new(number, length, self.next.batch);
         let mut scan = Scan::new(file, name, segment::home(number), 0..length);
+        let mut whole_below = 0;
 
         while let Some(found) = scan.next()? {
             self.expect_batch(found.label.batch, number);
@@ -124,8 +134,13 @@ impl Survey {
                 }
                 segment.note_batch(segment.used - page::pages_for(batch.len())..segment.used, highest);
                 self.next = Label { batch: found.label.batch + 1, claim: found.label.claim };
+                self.last_gap.iter_mut().for_each(|gap| gap.spares_the_newest = !self.is_mixed);
+                (whole_below, self.unreadable) = (segment.used, None);
             }
         }
+        // A batch begins right after the last intact page, or else on the first page of the next segment.
+        let suspect = scan.unreadable.into_iter().find(|(at, _)| (whole_below..=segment.used).contains(at));
+        self.unreadable = self.unreadable.take().or(suspect.map(|(_, why)| why));
         self.segments.push_back(segment);
         Ok(())
     }
@@ -135,7 +150,8 @@ impl Survey {
         if batch != self.next.batch {
             // Numbers go back only if files of different times were mixed, which this batch's claim cannot excuse.
             let whole_from = if batch > self.next.batch { batch } else { batch + 1 };
-            self.last_gap = Some(Damage { batch: whole_from, segment });
+            self.last_gap = Some(Damage { batch: whole_from, segment, spares_the_newest: false });
+            self.is_mixed |= batch < self.next.batch;
             self.next.batch = batch;
         }
     }

@@ -14,6 +14,7 @@ const SHARD: ShardId = ShardId::GOVERNANCE;
 const BATCHES: u64 = 23;
 const OLDEST: &str = "log-000000000000";
 const NEWEST: &str = "log-000000000002";
+const SPARE: &str = "log-000000000003";
 
 fn config() -> Config {
     Config { segment_bytes: 8 * PAGE_BYTES as u64, ..Config::default() }
@@ -82,13 +83,31 @@ fn control_a_missing_newest_segment_does() {
 }
 
 #[test]
+fn control_so_does_an_older_copy_of_the_newest_segments_pages() {
+    let disk = used_disk();
+    let (file, mut page) = (disk.open(NEWEST).unwrap(), [Page::ZERO]);
+    file.read(1, &mut page).unwrap();
+    file.write(7, &page).unwrap();
+    assert_eq!(standing(disk), Ok(Standing::Recovering));
+}
+
+#[test]
 fn a_bad_sector_in_an_old_batch_does_not_keep_a_validator_from_starting() {
-    assert_eq!(standing(BadSector { inner: used_disk(), file: OLDEST, page: 3 }).map(drop), Ok(()));
+    assert_eq!(standing(BadSector { inner: used_disk(), file: OLDEST, page: 3 }), Ok(Standing::Asking));
+}
+
+#[test]
+fn nor_does_one_where_no_batch_can_have_been_written_yet() {
+    assert_eq!(standing(BadSector { inner: used_disk(), file: SPARE, page: 3 }), Ok(Standing::Asking));
 }
 
 #[test]
 fn control_a_bad_sector_in_the_newest_batch_does_not_pass_for_a_torn_write() {
-    assert_ne!(standing(BadSector { inner: used_disk(), file: NEWEST, page: 6 }), Ok(Standing::Asking));
+    // The last two are where a newer one would begin.
+    for (file, page) in [(NEWEST, 6), (NEWEST, 7), (SPARE, 0)] {
+        let refusal = standing(BadSector { inner: used_disk(), file, page }).unwrap_err();
+        assert!(refusal.contains(&format!("cannot read {file}")), "{refusal}");
+    }
 }
 
 #[test]

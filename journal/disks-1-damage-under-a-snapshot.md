@@ -1,0 +1,16 @@
+# Harm to old log records cost a validator its vote (disks-1)
+
+**How it showed.** One flipped bit in the oldest segment of three validators, long covered by a snapshot, and a restart:
+all three were `recovering`, and the shard stood still for good. With that segment deleted on all seven, its money was out
+of reach, though every disk held the whole state and its last vote.
+
+**Cause.** Any gap in the log made the validator distrust its disk.
+
+**Fix.** Every batch ends with the whole voting state, so only the newest bears on safety. The disk is distrusted only if no
+whole batch follows the last gap, or if the numbers of batches go back. Lost blocks are fetched, as after a damaged snapshot.
+
+**Tests.** `node/tests/sockets/disks.rs`: `a_flipped_bit_in_an_old_batch_…` and `a_missing_oldest_segment_…`, with controls
+for a lost end and for mixed pages. The lab's test of flipped bits pinned the old rule. It now demands no rejoin after harm
+to old batches, and one after harm to the end.
+
+**Cost.** An early gap no longer happens to expose an end that was lost as well (disks-10).

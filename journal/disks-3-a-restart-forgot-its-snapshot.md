@@ -1,0 +1,15 @@
+# A restart forgot that there is a snapshot (disks-3)
+
+**How it showed.** An archive that stayed down had filled the disks. Its key was taken out and the validators were restarted,
+as the runbook says, and nothing was freed. On a disk that was quite full, every start failed beside 44 segments that could go.
+
+**Cause.** Only a snapshot that this process had saved released the log, and a shard that refuses transfers hardly writes, so
+it saved none. And a segment went only after an append, for which a full disk has no room.
+
+**Fix.** The snapshot that a validator starts from counts as saved. On a low disk, the first append first removes the segments
+that may go. A crash in between leaves a gap before a whole batch, which costs no vote since disks-1.
+
+**Tests.** `the_snapshot_that_a_validator_starts_from_releases_its_log`, and
+`a_low_disk_loses_its_covered_segments_before_the_first_write`, which cuts the power at every step.
+
+**Cost.** After such a crash, one needless warning that the log is damaged.

@@ -1,0 +1,14 @@
+# One unreadable sector kept a validator from starting (disks-7)
+
+**How it showed.** "cannot read log-000000000000: Input/output error", of a segment that a snapshot covered.
+
+**Cause.** Any failed read ended the start.
+
+**Fix.** After a failed read the pages are read one by one, and a bad one counts as harmed (see disks-1). The validator still
+refuses to start if the page may belong to the newest batch: if it lies after the last whole batch, where a batch has begun or
+would begin. Such a batch must not pass for a torn one, and the disk may give it next time. An empty `data/` is then the way out.
+
+**Tests.** `a_bad_sector_in_an_old_batch_…`, `nor_does_one_where_no_batch_can_have_been_written_yet` and their control, in
+`node/tests/sockets/disks.rs`.
+
+**Cost.** None.
