@@ -17,6 +17,8 @@ pub(super) struct ViewChange {
     pub grievance: Option<Reason>,
     /// A reason that lasts for the rest of the view.
     pub conviction: Option<Reason>,
+    /// L1: we had given this leader up before the last epoch ended. Nothing that it does in this view undoes that.
+    pub was_deposed: bool,
     suspecting: Option<Reason>,
     suspect_due: Moment,
     /// When to repeat our report or open, and as leader the new view.
@@ -132,7 +134,7 @@ impl Replica {
             self.change.suspecting,
             Some(Reason::Unreachable | Reason::SteppedDown | Reason::Lied | Reason::Deposed)
         );
-        self.watchdog.view_changed(!known_gone, now);
+        self.watchdog.view_changed(!known_gone, self.change.suspecting == Some(Reason::Slow), now);
         self.announce_final();
         self.begin_view();
         self.show_view(self.others());
