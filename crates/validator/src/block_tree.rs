@@ -77,8 +77,16 @@ impl BlockTree {
     /// Goes on from a snapshot that is ahead of us, or from any if we have no state.
     pub fn install(&mut self, chain: Chain) {
         self.chain.jump_to(chain);
+        self.drop_settled();
         // L4: the log may have blocks up to the snapshot. Without a certificate, they would lengthen the run after it.
         self.unwritten.extend(self.tip_certificate().cloned().map(Stored::Final));
+    }
+
+    /// L4: blocks up to the tip are of no more use, and would keep out those that are.
+    fn drop_settled(&mut self) {
+        let tip = self.tip().height;
+        self.proposed.retain(|block, _| block.height > tip);
+        self.fetched.retain(|block, _| block.height > tip);
     }
 
     pub fn hold(&mut self, executed: Executed) -> Arc<Block> {
@@ -102,10 +110,10 @@ impl BlockTree {
         fits
     }
 
-    /// Keeps as much of a branch, newest first, as is really the wanted block and its ancestors.
+    /// Keeps as much of a branch, newest first, as is really the wanted block and its ancestors above the tip.
     pub fn keep_branch(&mut self, mut wanted: BlockId, branch: Vec<Arc<Block>>) -> bool {
-        let tip = wanted;
-        for block in branch.into_iter().take(MOST_FETCHED / 2) {
+        let (tip, above_ours) = (wanted, wanted.height.0.saturating_sub(self.tip().height.0));
+        for block in branch.into_iter().take(above_ours.min(MOST_FETCHED as u64 / 2) as usize) {
             if block.header.id() != wanted || block.body.hash() != block.header.body {
                 break;
             }
@@ -274,9 +282,7 @@ impl Blocks for BlockTree {
 
     fn finalize(&mut self, certificate: &Verified<Certificate>) {
         let finalized = self.chain.finalize(certificate);
-        let tip = self.tip().height;
-        self.proposed.retain(|block, _| block.height > tip);
-        self.fetched.retain(|block, _| block.height > tip);
+        self.drop_settled();
         self.unwritten.push(Stored::Final(Certificate::clone(certificate)));
         self.finalized.push((finalized, Certificate::clone(certificate)));
     }
