@@ -55,6 +55,22 @@ fn every_kept_run_is_provable_at_every_earlier_length_however_the_log_came_to_fo
 }
 
 #[test]
+fn a_proof_without_its_first_leaves_is_the_proof_of_the_rest() {
+    for len in 0..24 {
+        let log: Log = leaves(0..len).into_iter().collect();
+        for run in runs_within(0..len) {
+            let (proof, leaves) = (log.prove(run.clone(), len), leaves(run.clone()));
+            for count in 0..=leaves.len() {
+                assert_eq!(
+                    proof.without_first(count, &leaves),
+                    Some(log.prove(run.start + count as u64..run.end, len))
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn a_proof_shows_no_other_leaves_and_no_other_place() {
     const LEN: u64 = 13;
     let log = Log::from_iter(leaves(0..LEN));
@@ -121,6 +137,7 @@ proptest! {
 
     #[test]
     fn no_claimed_length_or_place_panics(len in extreme(), start in extreme(), shown in 0..4_u64, outside in 0..130_u64) {
+        Proof { len, start, outside: leaves(0..outside) }.without_first(2, &leaves(0..shown));
         let proof = Proof { len, start, outside: leaves(0..outside) };
         prop_assert!(proof.verify(&leaves(0..shown), &Hash([1; 32])).is_err());
     }
