@@ -10,6 +10,7 @@ mod catch_up;
 mod config;
 mod crowding;
 mod desk;
+mod detours;
 mod durability;
 mod event;
 mod forwarder;

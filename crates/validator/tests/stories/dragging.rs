@@ -1,15 +1,11 @@
 //! Leaders that sign nothing wrong, and cost a shard its service or its memory for as long as they like.
 
-#[allow(dead_code, unused_imports)]
-#[path = "stories/stage/mod.rs"]
-mod stage;
-
+use crate::stage::{HONEST, Shard, key, own_transfer};
 use consensus::Note;
 use protocol::Kind::Vote;
 use protocol::wire::{Agreement, PeerMessage, Request};
 use protocol::{Entry, Height, MAX_BLOCK_ENTRIES, SignedTransfer, fixtures};
 use ridgeline_validator::{ClientId, Input};
-use stage::{HONEST, Shard, key, own_transfer};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -139,6 +135,5 @@ fn two_liars_that_teach_patience_cannot_prolong_a_bad_spell_by_minutes() {
 #[test]
 fn two_liars_that_teach_nothing_prolong_a_bad_spell_by_less_than_a_minute() {
     let stall = stall_after_a_bad_spell(Duration::from_millis(50));
-    println!("{stall:?}");
     assert!(stall < Duration::from_secs(60), "nothing became final for {stall:?} after the network was whole");
 }
