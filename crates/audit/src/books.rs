@@ -1,13 +1,14 @@
 //! The arithmetic of an audit. It is given verified figures, and must survive any that a broken shard could certify.
 
 use chain::{BadSnapshot, Chain, Restore};
-use protocol::{Amount, Genesis, Height, Link, ShardId, Time};
+use protocol::{Amount, Directory, Genesis, Height, Link, ShardId, Time};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-/// More than two shards' block times can differ at one instant (L6). A credit that is this much older than its
-/// sender's cut cannot be waiting for its debit to appear there.
+/// More than the clocks of a shard that can be read are ahead of ours. A block that is dated this long after the first
+/// cuts were in hand was made after them, so it holds the debit of every credit in them.
 const CLOCK_MARGIN: Duration = Duration::from_secs(30);
 
 /// A shard's ends of all its streams, at one height.
@@ -54,6 +55,7 @@ pub(crate) struct Cut {
     ends: Ends,
     accounts: u64,
     balances: u128,
+    pub directory: Arc<Directory>,
 }
 
 impl Cut {
@@ -62,7 +64,7 @@ impl Cut {
         let balances = ledger.iter().flat_map(|ledger| ledger.balances());
         let (accounts, balances) =
             balances.fold((0, 0), |(count, sum), (_, units)| (count + 1, sum + u128::from(units.0)));
-        Self { ends, accounts, balances }
+        Self { ends, accounts, balances, directory: chain.directory().clone() }
     }
 }
 
@@ -118,13 +120,15 @@ pub enum Discrepancy {
 
 pub(crate) struct Books {
     report: Report,
-    /// The streams yet to be compared, by sender and receiver: the receiver's cursor and time at its first cut.
-    open: BTreeMap<(ShardId, ShardId), (u64, Time)>,
+    /// The streams yet to be compared, by sender and receiver: the receiver's cursor at its first cut.
+    open: BTreeMap<(ShardId, ShardId), u64>,
+    /// By our own clock, when all the first cuts were in hand.
+    cut_at: Time,
     streams: usize,
 }
 
 impl Books {
-    pub fn new(genesis: &Genesis, mut cuts: Vec<Cut>) -> Self {
+    pub fn new(genesis: &Genesis, mut cuts: Vec<Cut>, cut_at: Time) -> Self {
         cuts.sort_by_key(|cut| cut.ends.shard);
         let shards: Vec<_> = cuts.iter().map(|cut| ShardReport::of(cut, genesis)).collect();
         let mut report = Report {
@@ -148,7 +152,7 @@ impl Books {
             report.counted_twice = report.counted_twice.saturating_add(credited.saturating_sub(debited));
             let carries_fares = from != to && from != ShardId::GOVERNANCE && to != ShardId::GOVERNANCE;
             if carries_fares || (sent, debited, received, credited) != (0, 0, 0, 0) {
-                open.insert((from, to), (received, receiver.time));
+                open.insert((from, to), received);
             }
         }
         let found = report.balances.saturating_add(report.in_flight).saturating_sub(report.counted_twice);
@@ -156,7 +160,7 @@ impl Books {
             report.discrepancies.push(Discrepancy::Supply { supply: report.supply, found });
         }
 
-        let mut books = Self { report, streams: open.len(), open };
+        let mut books = Self { report, streams: open.len(), open, cut_at };
         books.compare(ends);
         books
     }
@@ -165,10 +169,10 @@ impl Books {
     pub fn compare(&mut self, readings: Vec<Ends>) {
         let readings: BTreeMap<_, _> = readings.iter().map(|ends| (ends.shard, ends)).collect();
         let report = &mut self.report;
-        self.open.retain(|&(from, to), &mut (first_cursor, first_seen)| {
+        self.open.retain(|&(from, to), &mut first_cursor| {
             let (sender, receiver) = (readings[&from], readings[&to]);
             let ((sent, _), (entries, credited)) = (sender.sent(to), receiver.received(from));
-            if sent < first_cursor && sender.time > first_seen + CLOCK_MARGIN {
+            if sent < first_cursor && sender.time > self.cut_at + CLOCK_MARGIN {
                 report.discrepancies.push(Discrepancy::CreditWithoutDebit { from, to, sent, received: first_cursor });
                 return false;
             }

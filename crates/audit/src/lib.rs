@@ -62,22 +62,27 @@ pub async fn audit(
     let latest = async || Ok(pull(source, genesis, ShardId::GOVERNANCE, patience).await?.directory().clone());
     let mut directory = latest().await?;
     loop {
-        let audited = audit_shards(source, genesis, &directory, patience, progress).await;
+        let audited = audit_shards(source, genesis, &mut directory, patience, progress).await;
         if audited.as_ref().is_ok_and(Report::is_balanced) {
             return audited;
         }
         // A shard that was added or retired meanwhile would explain it.
         match latest().await {
-            Ok(later) if !later.shards().eq(directory.shards()) => directory = later,
+            Ok(later) if has_other_shards(&later, &directory) => directory = later,
             Ok(_) | Err(Unavailable { .. }) => return audited,
         }
     }
 }
 
+/// Only a later directory counts, or a liar could lead the audit back and forth.
+fn has_other_shards(later: &Directory, known: &Directory) -> bool {
+    later.version > known.version && !later.shards().eq(known.shards())
+}
+
 async fn audit_shards(
     source: &impl Source,
     genesis: &Arc<Genesis>,
-    directory: &Directory,
+    directory: &mut Arc<Directory>,
     patience: Duration,
     progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<Report, Unavailable> {
@@ -98,7 +103,12 @@ async fn audit_shards(
         progress(Progress { step: "verifying shards", done: cuts.len(), total: shards.len() });
     }
 
-    let mut books = Books::new(genesis, cuts);
+    // Governance's snapshot may be an old one. But whichever shard has dealt with an added shard knows of it.
+    if let Some(cut) = cuts.iter().find(|cut| has_other_shards(&cut.directory, directory)) {
+        *directory = cut.directory.clone();
+        return Box::pin(audit_shards(source, genesis, directory, patience, progress)).await;
+    }
+    let mut books = Books::new(genesis, cuts, source.now());
     let started = Instant::now();
     for round in 1.. {
         let (done, total) = books.streams_compared();

@@ -151,3 +151,24 @@ async fn true_books_are_not_unbalanced_when_two_shards_clocks_differ() {
         }
     }
 }
+
+/// A's clocks are 16 s ahead and B's as far behind. A's first two snapshots are from before the fare, and 35 s apart.
+#[tokio::test(start_paused = true)]
+async fn true_books_are_not_unbalanced_by_old_snapshots_of_a_shard_whose_clocks_are_ahead() {
+    let (genesis, [mut governance, mut a, mut b]) = open();
+    let at = |seconds| fixtures::START + Duration::from_secs(seconds);
+    let (now, [payer, payee]) = (at(20), [A, B].map(|shard| wallets_in(shard).next().unwrap()));
+    let fare = Transfer { expiry: at(50), ..fixtures::transfer(payer, payee, 30, 1).transfer };
+    let fare = Entry::Transfer(fare.sign(&fixtures::wallet(payer)));
+    let mut of_a = Vec::from([0, 12, 24, 35].map(|seconds| grow(&mut a, at(seconds), [])));
+    of_a.drain(1..3);
+    of_a.push(grow(&mut a, at(36), [fare]));
+    let credit = slice(&a, &b).unwrap();
+    let of_b = vec![grow(&mut b, at(4), [credit])];
+    let snapshots = [(A, of_a), (B, of_b), (ShardId::GOVERNANCE, vec![grow(&mut governance, now, [])])].into();
+    let directory = genesis.directory.clone().into();
+    let served = Served { snapshots, readings: Arc::default(), old_governance: None, directory, now };
+
+    let report = audit(&served, &genesis, PATIENCE, &|_| ()).await.unwrap();
+    assert!(report.is_balanced(), "{:?}", report.discrepancies);
+}

@@ -1,5 +1,7 @@
 //! Audits of real chains, whose committees here sign anything: forks and false openings too.
 
+mod true_books;
+
 use chain::{Chain, Snapshot};
 use client::Unknown;
 use protocol::wire::{PartId, Refusal};
@@ -44,7 +46,7 @@ impl World {
         let governance = vec![cut(&self.shard(ShardId::GOVERNANCE))];
         let snapshots = BTreeMap::from([(A, a.to_vec()), (B, b.to_vec()), (ShardId::GOVERNANCE, governance)]);
         let directory = Arc::new(self.genesis.directory.clone());
-        Served { snapshots, directory, readings: Arc::default(), liars: 0, now: fixtures::START }
+        Served { snapshots, directory, readings: Arc::default(), liars: 0, now: fixtures::START, then: None }
     }
 
     async fn audit(&self, served: Served) -> Result<Report, Unavailable> {
@@ -82,6 +84,8 @@ struct Served {
     /// So many of the first seats change a byte of the accounts.
     liars: usize,
     now: Time,
+    /// The clock is so far on once the first cuts have been taken.
+    then: Option<(tokio::time::Instant, Time)>,
 }
 
 impl Source for Served {
@@ -108,7 +112,7 @@ impl Source for Served {
     }
 
     fn now(&self) -> Time {
-        self.now
+        self.then.filter(|(began, _)| !began.elapsed().is_zero()).map_or(self.now, |(_, then)| then)
     }
 }
 
@@ -174,9 +178,9 @@ async fn a_credit_without_a_debit_is_caught() {
     deliver(&fork, &mut b);
     let first = cut(&a);
     grow(&mut a, 35, None);
-    let now = fixtures::START + Duration::from_secs(18);
+    let then = Some((tokio::time::Instant::now(), fixtures::START + Duration::from_secs(18)));
 
-    let report = world.audit(Served { now, ..world.network(&[first, cut(&a)], &[cut(&b)]) }).await.unwrap();
+    let report = world.audit(Served { then, ..world.network(&[first, cut(&a)], &[cut(&b)]) }).await.unwrap();
 
     assert_eq!(report.discrepancies, [Discrepancy::CreditWithoutDebit { from: A, to: B, sent: 0, received: 1 }]);
 }
