@@ -211,7 +211,7 @@ class Run:
 
         async def look_up(client, signed):
             for _ in range(12):
-                if (await client.look_up(signed, 5000))[0] in (200, 404):
+                if (await client.look_up(signed, 15000))[0] in (200, 404):
                     return
                 await asyncio.sleep(0.2)
 

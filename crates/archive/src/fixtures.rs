@@ -48,6 +48,30 @@ impl Postgres {
         let _ = self.program("pg_ctl").args(["stop", "--mode=immediate"]).output();
     }
 
+    /// Cleanly: nothing is lost.
+    pub fn stop(&self) {
+        succeed(self.program("pg_ctl").args(["stop", "--mode=fast", "--timeout=120"]));
+    }
+
+    pub fn socket(&self) -> PathBuf {
+        self.folder.path().join(".s.PGSQL.5432")
+    }
+
+    /// Pauses all its processes, until the result is dropped. The kernel still takes connections for it.
+    pub fn freeze(&self) -> Frozen {
+        let file = fs::read_to_string(self.folder.path().join("data/postmaster.pid")).expect("it runs");
+        let mut frozen = Frozen(vec![file.lines().next().expect("it names its process").into()]);
+        frozen.signal("STOP");
+        let parent = format!("PPid:\t{}\n", frozen.0[0]);
+        for process in fs::read_dir("/proc").expect("this is Linux").flatten() {
+            if fs::read_to_string(process.path().join("status")).is_ok_and(|status| status.contains(&parent)) {
+                frozen.0.push(process.file_name().to_string_lossy().into());
+            }
+        }
+        frozen.signal("STOP");
+        frozen
+    }
+
     pub fn restart(&self) {
         let options = format!("-c listen_addresses='' -k {}", self.folder.path().display());
         succeed(self.program("pg_ctl").args(["start", "--wait", "--timeout=120", "--log=log", "-o", &options]));
@@ -66,6 +90,20 @@ impl Postgres {
 impl Drop for Postgres {
     fn drop(&mut self) {
         self.crash();
+    }
+}
+
+pub struct Frozen(Vec<String>);
+
+impl Frozen {
+    fn signal(&self, name: &str) {
+        let _ = Command::new("sh").arg("-c").arg(format!("kill -{name} {}", self.0.join(" "))).output();
+    }
+}
+
+impl Drop for Frozen {
+    fn drop(&mut self) {
+        self.signal("CONT");
     }
 }
 

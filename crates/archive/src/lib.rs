@@ -19,7 +19,9 @@ mod watch;
 pub use error::Error;
 pub use follow::{Settings, Share, follow};
 pub use progress::Progress;
-pub use query::{Absence, Archive, ArchivedTransfer, Cursor, Direction, Freshness, Movement, Origin, Page, Statement};
+pub use query::{
+    ABSENCE_MARGIN, Absence, Archive, ArchivedTransfer, Cursor, Direction, Freshness, Movement, Origin, Page, Statement,
+};
 pub use scribe::{IfMissing, Scribe};
-pub use sql::{Database, Location};
+pub use sql::{Database, LEAST_PATIENCE, Location, within};
 pub use watch::Watch;

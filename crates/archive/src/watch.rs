@@ -1,9 +1,12 @@
 //! An archive's metrics, health and readiness. They are read from its database, so they tell what is really written.
 
-use crate::{Archive, Freshness, Progress, Settings, Share, calendar};
+use crate::{Archive, Freshness, Progress, Settings, Share, calendar, within};
 use monitor::{Sheet, Subject};
 use protocol::Genesis;
 use std::sync::Arc;
+use std::time::Duration;
+
+const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Watch {
     archive: Archive,
@@ -17,7 +20,7 @@ impl Watch {
 
     /// Of the shards that it should be following.
     fn progress(&self) -> Result<Vec<Progress>, String> {
-        let mut shards = self.archive.progress().map_err(|why| why.to_string())?;
+        let mut shards = within(PATIENCE, || self.archive.progress()).map_err(|why| why.to_string())?;
         shards.retain(|progress| self.share.has(progress.shard) && !progress.retired);
         Ok(shards)
     }

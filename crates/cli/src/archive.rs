@@ -84,7 +84,12 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         let _monitor = args.monitor.start(Watch::new(genesis.clone(), &settings))?;
         let database = settings.database.to_string();
         terminal.result(json!({ "event": "started", "database": database }), format!("Archiving into {database}."));
-        Ok(archive::follow(connector, settings, stop).await?)
+        if let Err(error) = archive::follow(connector, settings, stop).await {
+            // At once, since a shard's thread may still be running, and needs the runtime.
+            terminal.error(&error.to_string());
+            std::process::exit(Code::Failed as i32);
+        }
+        Ok(())
     })?;
     terminal.result(json!({ "event": "stopped" }), "stopped");
     Ok(Code::Done)

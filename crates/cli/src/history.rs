@@ -53,11 +53,11 @@ impl Reader {
     }
 }
 
-/// Asks again while the archive is behind, up to the timeout.
+/// Asks again while the archive is behind, up to the timeout. That also limits the wait for its database.
 pub fn patiently<T>(timeout: Duration, mut question: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
     let started = Instant::now();
     loop {
-        match question() {
+        match archive::within(timeout.saturating_sub(started.elapsed()), &mut question) {
             Err(why) if why.is_too_soon() && started.elapsed() < timeout => thread::sleep(POLL_INTERVAL),
             answer => return answer,
         }
@@ -101,9 +101,11 @@ pub fn history(args: HistoryArgs, terminal: &Terminal) -> Result<Code> {
 
 /// Find a transfer of any age in the archive, and verify its receipt
 ///
-/// It exits as `pay` would have; with 9 if there is no such transfer; and with 6 if the archive cannot tell.
+/// It exits as `pay` would have; with 9 if there is no such transfer; and with 6 if the archive cannot tell. Without
+/// --expiry, it takes over 10 s to be sure that there is none.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  ridgeline lookup 3f1c…9a --receipt fare.json")]
+#[command(mut_arg("timeout", |timeout| timeout.default_value("20")))]
 pub struct LookupArgs {
     /// The transfer's id
     id: TransferId,
@@ -121,11 +123,11 @@ pub fn lookup(args: LookupArgs, terminal: &Terminal) -> Result<Code> {
     Reader::run(args.reader, terminal, |reader| {
         let (Reader { archive, gate }, token) = (reader, reader.gate.token()?);
         let absence = args.expiry.map_or(Absence::AsOf(calendar::now()), Absence::Expired);
-        let Some(archived) = reader.patiently(|| archive.transfer(args.id, absence, &token))? else {
+        let find = || archive.transfer(args.id, absence, &token)?.map(|it| archive.receipt(&it)).transpose();
+        let Some((receipt, committees)) = reader.patiently(find)? else {
             terminal.result(json!({ "found": false }), format!("not found: no shard has executed {}", args.id));
             return Ok(Code::NotFound);
         };
-        let (receipt, committees) = archive.receipt(&archived)?;
         args.receipt.iter().try_for_each(|path| save_new(path, &SavedReceipt::whole(&receipt, &committees)))?;
         Ok(crate::receipt::show(&receipt, gate.genesis(), terminal))
     })

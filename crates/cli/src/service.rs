@@ -9,7 +9,11 @@ pub fn serve(work: impl AsyncFnOnce(std::pin::Pin<Box<dyn Future<Output = ()>>>)
     monitor::log_to_stderr();
     // Each validator and each caller takes a file. If the limit cannot be raised, the log will say when it is hit.
     let _ = fleet::allow_all_open_files();
-    runtime()?.block_on(async { work(Box::pin(fleet::stop_signal()?)).await })
+    let runtime = runtime()?;
+    let ended = runtime.block_on(async { work(Box::pin(fleet::stop_signal()?)).await });
+    // A thread that still waits for a database or a name server must not hold up the exit.
+    runtime.shutdown_background();
+    ended
 }
 
 #[derive(clap::Args)]

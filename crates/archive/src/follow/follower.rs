@@ -7,6 +7,7 @@ use chain::Chain;
 use protocol::wire::{Archived, FinalRun};
 use protocol::{Committee, Epoch, Height, Introduction, Invalid, ShardId, Verified, Warrant, Zip215, codec};
 use std::fmt::Display;
+use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 /// Once it has caught up, it asks this often. Each request and each transaction then serves many blocks.
@@ -17,6 +18,8 @@ const LONGEST_BETWEEN_CHECKPOINTS: Duration = Duration::from_secs(600);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(30);
 const FAREWELLS: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// An archive that is well writes each shard more often than this.
+const WRITER_PATIENCE: Duration = Duration::from_secs(5);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(super) struct Follower<'a> {
@@ -69,24 +72,47 @@ impl<'a> Follower<'a> {
     }
 
     fn follow(&mut self) -> Result<(), Error> {
-        let Shared { database, genesis, .. } = self.shared;
-        let mut scribe = Scribe::resume(database.clone(), genesis.clone(), self.shard)?;
-        self.checkpoint = Checkpoint::at(scribe.as_ref().map_or(Height(0), Scribe::height));
-        tracing::info!("following shard {} from height {}", self.shard, self.checkpoint.height);
-
+        let mut scribe = self.resume()?;
         while !self.stop.is_asked() {
-            if self.has_retired()? {
-                return Ok(());
+            match self.step(&mut scribe) {
+                Ok(ControlFlow::Break(())) => return Ok(()),
+                Ok(ControlFlow::Continue(())) => self.remind(),
+                // The state in memory is kept, since the validators may no longer have the blocks since the checkpoint.
+                Err(error @ Error::Database(_)) => {
+                    self.complain(&error);
+                    self.stop.sleep(RETRY_PAUSE);
+                }
+                Err(error) => return Err(error),
             }
-            let is_stuck = self.shared.settings.accept_gaps && self.source.has_dropped_them();
-            match &mut scribe {
-                None => scribe = self.begin()?.map(|chain| Scribe::new(database.clone(), chain)),
-                Some(scribe) if is_stuck || !scribe.chain().has_state() => self.skip(scribe)?,
-                Some(scribe) => self.advance(scribe)?,
-            }
-            self.remind();
         }
         scribe.filter(|_| self.checkpoint.bytes_since > 0).map_or(Ok(()), |mut scribe| scribe.checkpoint())
+    }
+
+    fn resume(&mut self) -> Result<Option<Scribe>, Error> {
+        let scribe = Scribe::resume(self.shared.database.clone(), self.shared.genesis.clone(), self.shard)?;
+        self.checkpoint = Checkpoint::at(scribe.as_ref().map_or(Height(0), Scribe::height));
+        self.source.succeeded();
+        tracing::info!("following shard {} from height {}", self.shard, self.checkpoint.height);
+        Ok(scribe)
+    }
+
+    fn step(&mut self, scribe: &mut Option<Scribe>) -> Result<ControlFlow<()>, Error> {
+        let Shared { database, settings, .. } = self.shared;
+        scribe.as_mut().map_or(Ok(()), Scribe::write)?;
+        if self.has_retired()? {
+            return Ok(ControlFlow::Break(()));
+        }
+        let is_stuck = self.source.has_dropped_them();
+        match scribe {
+            None => *scribe = self.begin()?.map(|chain| Scribe::new(database.clone(), chain)),
+            // N3: another archive on this database may have let the blocks go. Its checkpoint does instead of them.
+            Some(ours) if is_stuck && Scribe::checkpoint_height(database, self.shard)? > ours.height() => {
+                *scribe = self.resume()?;
+            }
+            Some(ours) if (is_stuck && settings.accept_gaps) || !ours.chain().has_state() => self.skip(ours)?,
+            Some(ours) => self.advance(ours)?,
+        }
+        Ok(ControlFlow::Continue(()))
     }
 
     /// G2, N3: ends a retired shard once its last blocks are written, and lets its validators go.
@@ -199,6 +225,9 @@ impl<'a> Follower<'a> {
     fn skip(&mut self, scribe: &mut Scribe) -> Result<(), Error> {
         match self.source.state(&self.shared.genesis) {
             Ok(chain) if chain.tip().id().height > scribe.height() => {
+                if !self.outlasts_other_writers(chain.tip().id().height)? {
+                    return Ok(());
+                }
                 *scribe = match Scribe::skip_to(self.shared.database.clone(), chain) {
                     Err(Error::Behind { .. }) => {
                         self.miss(&"a validator's state is in the middle of a move");
@@ -214,6 +243,19 @@ impl<'a> Follower<'a> {
             Err(why) => self.miss(&why),
         }
         Ok(())
+    }
+
+    /// Blocks that another archive is about to write are no gap. It waits until that height is written, or nobody writes.
+    fn outlasts_other_writers(&self, height: Height) -> Result<bool, Error> {
+        let mut before = None;
+        while !self.stop.is_asked() {
+            let written = Scribe::written_height(&self.shared.database, self.shard)?;
+            if written >= height || before.replace(written) == Some(written) {
+                return Ok(true);
+            }
+            self.stop.sleep(WRITER_PATIENCE);
+        }
+        Ok(false)
     }
 
     fn miss(&mut self, why: &dyn Display) {

@@ -2,6 +2,7 @@
 
 mod follower;
 mod source;
+mod turns;
 
 use crate::{Database, Error, Location};
 use client::{Client, Connector, Options, ReadToken, Subject};
@@ -16,6 +17,8 @@ use tokio::task::JoinSet;
 
 /// How often it looks for new shards.
 const DIRECTORY_INTERVAL: Duration = Duration::from_secs(1);
+/// On stopping, for the next shard to finish its checkpoint.
+const STOP_PATIENCE: Duration = Duration::from_secs(10);
 const OPEN_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Settings {
@@ -85,6 +88,8 @@ impl Stop {
 }
 
 /// Follows the shards until `until` completes or one of them cannot go on. Each then writes a checkpoint.
+///
+/// After an error, threads may still be waiting for the database. Ending the process under them is as safe as a crash.
 pub async fn follow(connector: Connector, settings: Settings, until: impl Future<Output = ()>) -> Result<(), Error> {
     let genesis = connector.genesis.clone();
     let mut until = std::pin::pin!(until);
@@ -101,8 +106,12 @@ pub async fn follow(connector: Connector, settings: Settings, until: impl Future
         error = keep_following(&shared, &stop, &mut followers) => Err(error),
     };
     stop.ask();
-    for result in followers.join_all().await {
-        ended = ended.and(result);
+    while !followers.is_empty() {
+        let Ok(Some(joined)) = tokio::time::timeout(STOP_PATIENCE, followers.join_next()).await else {
+            let why = "it has not taken the last checkpoint in time, so the next start goes on from the one before";
+            return ended.and(Err(Error::Database(why.into())));
+        };
+        ended = ended.and(joined.expect("a follower does not panic"));
     }
     ended
 }

@@ -1,5 +1,6 @@
 //! One shard's validators, asked in turn. What they say is for the caller to verify.
 
+use super::turns::Turns;
 use chain::{Chain, Restore};
 use client::{Client, Question, ReadToken, Subject, Unknown};
 use protocol::wire::{Archived, FinalRun, PartId, Refusal};
@@ -18,7 +19,8 @@ pub(super) struct Source {
     client: Client,
     runtime: Handle,
     shard: ShardId,
-    seat: Seat,
+    turns: Turns,
+    turn_began: Instant,
     failed_at: [Option<Instant>; SEATS],
     /// Since the last success.
     failures: usize,
@@ -27,14 +29,13 @@ pub(super) struct Source {
 
 impl Source {
     pub fn new(client: Client, runtime: Handle, shard: ShardId) -> Self {
-        let (seat, failed_at, failures, said_gone) = Default::default();
-        Self { client, runtime, shard, seat, failed_at, failures, said_gone }
+        let (turns, failed_at, failures, said_gone) = Default::default();
+        Self { client, runtime, shard, turns, turn_began: Instant::now(), failed_at, failures, said_gone }
     }
 
-    /// Each request goes to another seat, so a liar that dribbles can slow only its own turns.
     pub fn blocks(&mut self, from: Height) -> Result<FinalRun, Unknown> {
         self.next_seat();
-        let answer = self.runtime.block_on(self.client.blocks(self.shard, self.seat, from, PATIENCE));
+        let answer = self.runtime.block_on(self.client.blocks(self.shard, self.turns.seat, from, PATIENCE));
         self.note(answer)
     }
 
@@ -44,7 +45,7 @@ impl Source {
         let shard = self.shard;
         let known = self.runtime.block_on(self.client.directory()).map_err(|why| why.to_string())?;
         let mut part = |height, index| {
-            let asked = self.client.snapshot_part(shard, self.seat, PartId { height, index }, PATIENCE);
+            let asked = self.client.snapshot_part(shard, self.turns.seat, PartId { height, index }, PATIENCE);
             let answer = self.runtime.block_on(asked);
             self.note(answer).map_err(|why| why.to_string())
         };
@@ -92,11 +93,11 @@ impl Source {
     }
 
     pub fn succeeded(&mut self) {
-        (self.failed_at[self.seat.index()], self.failures, self.said_gone) = (None, 0, [false; SEATS]);
+        (self.failed_at[self.turns.seat.index()], self.failures, self.said_gone) = (None, 0, [false; SEATS]);
     }
 
     pub fn failed(&mut self) {
-        self.failed_at[self.seat.index()] = Some(Instant::now());
+        self.failed_at[self.turns.seat.index()] = Some(Instant::now());
         self.failures += 1;
     }
 
@@ -120,12 +121,13 @@ impl Source {
         let is_good = |seat: &Seat| {
             Some(*seat) != leader && self.failed_at[seat.index()].is_none_or(|at| at.elapsed() > SHUNNED_FOR)
         };
-        let good = self.seat.after(1).round().find(is_good);
-        self.seat = good.unwrap_or(self.seat.after(1));
+        // A turn that lasted longer was held up by something else, such as the database.
+        let lasted = std::mem::replace(&mut self.turn_began, Instant::now()).elapsed().min(PATIENCE);
+        self.turns.pass(lasted, is_good);
     }
 
     fn note<T>(&mut self, answer: Result<T, Unknown>) -> Result<T, Unknown> {
-        self.said_gone[self.seat.index()] |= matches!(answer, Err(Unknown::Refused(Refusal::Gone)));
+        self.said_gone[self.turns.seat.index()] |= matches!(answer, Err(Unknown::Refused(Refusal::Gone)));
         answer
     }
 }

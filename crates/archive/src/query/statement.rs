@@ -85,6 +85,13 @@ impl Statement {
         let movements = self.archive.account(self.account, |account| {
             let mut movements = account.movements(Walk::After(self.cursor), LINES_PER_PIECE)?;
             movements.retain(|movement| movement.cursor.position() <= self.last.position());
+            // The database may have been replaced since the statement began, by one that has less.
+            account.coverage.require_whole(self.start..self.end, |shard| account.was_in(shard))?;
+            let reached = movements.last().map_or(self.cursor, |last| last.cursor);
+            if movements.len() < LINES_PER_PIECE as usize && reached.position() < self.last.position() {
+                let owner = account.owner();
+                return Err(Error::Behind { shard: owner.shard, time: owner.time });
+            }
             let mut balance = self.balance;
             for movement in &movements {
                 if let Origin::Awaited(shard) = movement.origin {
@@ -132,9 +139,10 @@ impl Statement {
     }
 }
 
-/// The payer chooses the reference, and must not get to choose a formula in the payee's spreadsheet.
+/// The payer chooses the reference, and must not get to choose a formula in the payee's spreadsheet. In many countries
+/// that begins a new cell at each semicolon, whatever quotes stand around it.
 fn cell(text: &str) -> String {
     let is_risky = text.trim_start().starts_with(['=', '+', '-', '@', '\'']);
-    let printable = text.replace(char::is_control, "\u{fffd}").replace('"', "\"\"");
+    let printable = text.replace(char::is_control, "\u{fffd}").replace('"', "\"\"").replace(';', ";'");
     format!("\"{}{printable}\"", if is_risky { "'" } else { "" })
 }

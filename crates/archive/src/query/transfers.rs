@@ -1,14 +1,19 @@
 //! Transfers by id and by reference, whatever their outcome, and their receipts.
 
 use super::{Archive, Cursor, Freshness, Page};
-use crate::Error;
 use crate::sql::{Row, values};
+use crate::{Error, calendar};
 use client::ReadToken;
 use protocol::merkle::Log;
 use protocol::{
-    Address, Amount, Committees, Hash, NetworkId, Position, Receipt, Record, Reference, Settlement, Time, Transfer,
-    TransferId, Verified, Zip215, codec,
+    Address, Amount, CLOCK_TOLERANCE, Committees, Hash, NetworkId, Position, Receipt, Record, Reference, Settlement,
+    Time, Transfer, TransferId, Verified, Zip215, codec,
 };
+use std::time::Duration;
+
+/// L6: a leader may date a block ahead of its validators' clocks, and those may be as far ahead of the reader's. So only a
+/// block that is dated this long after a question is sure to have been made after it.
+pub const ABSENCE_MARGIN: Duration = CLOCK_TOLERANCE.saturating_mul(2);
 
 /// Of `transfers t`.
 pub(super) const COLUMNS: &str = "t.time, t.payer, t.payee, t.amount, t.reference, t.nonce, t.settlement";
@@ -24,7 +29,7 @@ pub struct ArchivedTransfer {
 /// What it must mean if a transfer is not found.
 #[derive(Clone, Copy, Debug)]
 pub enum Absence {
-    /// No block up to this time has executed it.
+    /// It was not final at this moment of the reader's clock. That is known only [`ABSENCE_MARGIN`] later.
     AsOf(Time),
     /// M3: no block has, and none will, given that this is its expiry.
     Expired(Time),
@@ -56,9 +61,10 @@ impl Archive {
             coverage.require_transfers(token)?;
             match absence {
                 Absence::AsOf(time) => {
-                    let slowest = coverage.slowest();
-                    slowest.require(slowest.time > time)?;
-                    coverage.require_whole(Time(0)..Time(time.0.saturating_add(1)), |_| true)?;
+                    // A date that is further ahead than the margin shows a wrong clock, and nothing else.
+                    let (after, latest) = (time + ABSENCE_MARGIN, calendar::now() + ABSENCE_MARGIN);
+                    coverage.shards.iter().try_for_each(|it| it.require(after < it.time && it.time <= latest))?;
+                    coverage.require_whole(Time(0)..Time(after.0.saturating_add(1)), |_| true)?;
                 }
                 Absence::Expired(expiry) => coverage.require_closed(expiry)?,
             }

@@ -1,16 +1,18 @@
 //! The little that differs between SQLite and PostgreSQL. Every query is written once, with `$1` for its parameters.
 
+mod deadline;
 mod postgres;
 mod sqlite;
 mod value;
 
+pub use deadline::{LEAST_PATIENCE, within};
 pub(crate) use value::{Row, Value, values};
 
 use crate::Error;
 use protocol::NetworkId;
+use std::fmt;
 use std::path::PathBuf;
 use std::sync::{Condvar, Mutex};
-use std::{fmt, thread};
 
 /// N4: of the tables, and of the encoded values in them.
 const FORMAT: u64 = 1;
@@ -26,9 +28,11 @@ pub enum Location {
 impl std::str::FromStr for Location {
     type Err = std::convert::Infallible;
 
+    /// A mistyped address may hold a password too, so it must not pass for a file's name, which is shown.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let is_url = text.starts_with("postgres://") || text.starts_with("postgresql://");
-        Ok(if is_url { Self::Postgres(text.into()) } else { Self::Sqlite(text.into()) })
+        let has_login = text.split_once(':').is_some_and(|(_, rest)| rest.contains('@'));
+        let is_address = !text.starts_with(['/', '.']) && (text.contains("://") || text.contains('=') || has_login);
+        Ok(if is_address { Self::Postgres(text.into()) } else { Self::Sqlite(text.into()) })
     }
 }
 
@@ -63,7 +67,7 @@ pub(crate) trait Connection: Send {
 }
 
 /// A few connections, made as they are needed. One that has failed is not used again, so a database that comes back
-/// is found again. All calls block.
+/// is found again. All calls block, but never without a limit.
 pub struct Database {
     location: Location,
     network: NetworkId,
@@ -95,8 +99,9 @@ impl Database {
     pub(crate) fn with<T>(&self, work: impl FnOnce(&mut dyn Connection) -> Result<T, Error>) -> Result<T, Error> {
         let lock = || self.pool.lock().expect("nothing panics under this lock");
         let idle = {
-            let mut pool = self.returned.wait_while(lock(), |pool| pool.room == 0).expect("as above");
-            pool.room -= 1;
+            let waited = self.returned.wait_timeout_while(lock(), deadline::time_left(), |pool| pool.room == 0);
+            let (mut pool, _) = waited.expect("as above");
+            pool.room = pool.room.checked_sub(1).ok_or_else(Error::no_answer)?;
             pool.idle.pop()
         };
         let (result, connection) = match idle.map_or_else(|| self.connect(), Ok) {
@@ -106,6 +111,10 @@ impl Database {
         // Closing it also rolls back what it had begun.
         let connection = connection.filter(|_| matches!(result, Ok(_) | Err(Error::Behind { .. } | Error::Gap { .. })));
         let mut pool = lock();
+        if matches!(result, Err(Error::Database(_))) {
+            // The others have probably failed too, and each might take as long to show it.
+            pool.idle.clear();
+        }
         pool.idle.extend(connection);
         pool.room += 1;
         self.returned.notify_one();
@@ -127,7 +136,7 @@ impl Database {
     fn connect(&self) -> Result<Box<dyn Connection>, Error> {
         let mut sql: Box<dyn Connection> = match &self.location {
             Location::Sqlite(path) => Box::new(sqlite::open(path, self.writes)?),
-            Location::Postgres(url) => Box::new(postgres::Postgres::connect(url)?),
+            Location::Postgres(url) => Box::new(postgres::Postgres::connect(url, self.writes)?),
         };
         if self.writes {
             sql.begin(Durability::Synced)?;
@@ -146,13 +155,5 @@ impl Database {
             return Err(Error::Unfit(format!("it is the archive of network {network}, not of {}", self.network)));
         }
         Ok(sql)
-    }
-}
-
-impl Drop for Database {
-    /// A PostgreSQL connection blocks as it closes, which it may not do on a thread of an async runtime.
-    fn drop(&mut self) {
-        let idle = self.pool.get_mut().map(|pool| std::mem::take(&mut pool.idle)).unwrap_or_default();
-        let _ = thread::spawn(move || drop(idle)).join();
     }
 }

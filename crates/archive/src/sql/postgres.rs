@@ -1,35 +1,95 @@
+use super::deadline::time_left;
 use super::{Connection, Durability, Row, Value};
 use crate::Error;
-use postgres::binary_copy::BinaryCopyInWriter;
-use postgres::types::{ToSql, Type};
-use postgres::{Client, Config, NoTls, Statement};
 use std::collections::HashMap;
 use std::error::Error as _;
+use std::pin::pin;
 use std::time::Duration;
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::timeout;
+use tokio_postgres::binary_copy::BinaryCopyInWriter;
+use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::{Client, Column, Config, NoTls, Statement};
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
+const CANCEL_PATIENCE: Duration = Duration::from_millis(100);
+/// So that no COPY of a writer that is well lasts as long as a wait may.
+const BYTES_PER_COPY: usize = 4 << 20;
 /// Every query walks an index for a page of rows, whatever the planner makes of tables that grow faster than it looks.
-/// A writer that is frozen must not keep its shard locked against a standby.
 const SETTINGS: &str = "
     SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off;
-    SET jit = off; SET idle_in_transaction_session_timeout = '30s'";
+    SET jit = off";
+/// A writer that is frozen must not keep its shard locked against a standby. The server ends one that froze between two
+/// statements, but not within one. So whoever has waited in vain for a lock connects anew, and ends those.
+const WRITER_SETTINGS: &str = "
+    SET application_name = 'ridgeline archive';
+    SET idle_in_transaction_session_timeout = '30s'; SET lock_timeout = '5s';
+    SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+    WHERE application_name = 'ridgeline archive' AND usename = current_user AND datname = current_database()
+      AND state = 'active' AND wait_event_type = 'Client' AND query_start < now() - interval '20s'";
 
 pub(super) struct Postgres {
     client: Client,
     prepared: HashMap<String, Statement>,
+    driver: Driver,
+}
+
+/// Runs one connection, on whichever thread waits for it.
+struct Driver(Option<Runtime>);
+
+impl Driver {
+    fn runtime(&self) -> &Runtime {
+        self.0.as_ref().expect("only dropping takes it")
+    }
+
+    /// None if the time was up.
+    fn run<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
+        self.runtime().block_on(async { timeout(patience, work).await.ok() })
+    }
+}
+
+impl Drop for Driver {
+    /// It must not wait for a name server that has not answered.
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 impl Postgres {
-    pub fn connect(url: &str) -> Result<Self, Error> {
-        let mut config: Config = url.parse().map_err(|why| Error::Unfit(format!("its URL: {why}")))?;
-        let mut client = config.connect_timeout(CONNECT_PATIENCE).connect(NoTls)?;
-        client.batch_execute(SETTINGS)?;
-        Ok(Self { client, prepared: HashMap::new() })
+    pub fn connect(url: &str, writes: bool) -> Result<Self, Error> {
+        // The parser's own words would quote the address, and so perhaps the password.
+        let expected = "expected postgres://USER:PASSWORD@HOST:PORT/DATABASE, or a file such as ./archive.sqlite";
+        let mut config: Config = url.parse().map_err(|_| Error::Unfit(expected.into()))?;
+        let runtime = Builder::new_current_thread().enable_all().build();
+        let driver = Driver(Some(runtime.map_err(|why| Error::Database(why.to_string()))?));
+        let connected = driver.run(time_left(), config.connect_timeout(CONNECT_PATIENCE).connect(NoTls));
+        let (client, connection) = connected.ok_or_else(Error::no_answer)??;
+        driver.runtime().spawn(connection);
+        let postgres = Self { client, prepared: HashMap::new(), driver };
+        postgres.execute(SETTINGS)?;
+        if writes {
+            postgres.execute(WRITER_SETTINGS)?;
+        }
+        Ok(postgres)
+    }
+
+    /// Every call to the server goes through here.
+    fn wait<T>(&self, call: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T, Error> {
+        let Some(answer) = self.driver.run(time_left(), call) else {
+            // If the server is only slow, it should not go on working for nobody.
+            self.driver.run(CANCEL_PATIENCE, self.client.cancel_token().cancel_query(NoTls));
+            return Err(Error::no_answer());
+        };
+        Ok(answer?)
+    }
+
+    fn execute(&self, statements: &str) -> Result<(), Error> {
+        self.wait(self.client.batch_execute(statements))
     }
 
     fn prepare(&mut self, sql: &str) -> Result<Statement, Error> {
         if !self.prepared.contains_key(sql) {
-            self.prepared.insert(sql.into(), self.client.prepare(sql)?);
+            self.prepared.insert(sql.into(), self.wait(self.client.prepare(sql))?);
         }
         Ok(self.prepared[sql].clone())
     }
@@ -38,14 +98,14 @@ impl Postgres {
 impl Connection for Postgres {
     fn query(&mut self, sql: &str, parameters: &[Value]) -> Result<Vec<Row>, Error> {
         let statement = self.prepare(sql)?;
-        let convert = |row: &postgres::Row| {
-            let value = |(column, about): (usize, &postgres::Column)| match *about.type_() {
+        let convert = |row: &tokio_postgres::Row| {
+            let value = |(column, about): (usize, &Column)| match *about.type_() {
                 Type::BYTEA => row.try_get::<_, Option<_>>(column).map(|bytes| bytes.map_or(Value::Null, Value::Bytes)),
                 _ => row.try_get::<_, Option<_>>(column).map(|number| number.map_or(Value::Null, Value::Number)),
             };
             Ok(Row(row.columns().iter().enumerate().map(value).collect::<Result<Vec<_>, _>>()?.into_iter()))
         };
-        self.client.query(&statement, &borrowed(parameters))?.iter().map(convert).collect()
+        self.wait(self.client.query(&statement, &borrowed(parameters)))?.iter().map(convert).collect()
     }
 
     fn insert(&mut self, table: &str, rows: &[&[Value]]) -> Result<(), Error> {
@@ -57,25 +117,36 @@ impl Connection for Postgres {
         };
         let statement = self.prepare(&format!("COPY {table} FROM STDIN BINARY"))?;
         let types: Vec<_> = first.iter().map(type_of).collect();
-        let mut writer = BinaryCopyInWriter::new(self.client.copy_in(&statement)?, &types);
-        rows.iter().try_for_each(|row| writer.write(&borrowed(row)))?;
-        Ok(writer.finish().map(drop)?)
+        let size = |value: &Value| if let Value::Bytes(bytes) = value { bytes.len() } else { 8 };
+        let mut rows = rows.iter().peekable();
+        while rows.peek().is_some() {
+            self.wait(async {
+                let mut writer = pin!(BinaryCopyInWriter::new(self.client.copy_in(&statement).await?, &types));
+                let mut bytes = 0;
+                while let Some(row) = rows.next_if(|_| bytes < BYTES_PER_COPY) {
+                    bytes += row.iter().map(size).sum::<usize>();
+                    writer.as_mut().write(&borrowed(row)).await?;
+                }
+                writer.finish().await
+            })?;
+        }
+        Ok(())
     }
 
     fn begin(&mut self, durability: Durability) -> Result<(), Error> {
-        Ok(self.client.batch_execute(match durability {
+        self.execute(match durability {
             Durability::Lazy => "BEGIN; SET LOCAL synchronous_commit = off",
             Durability::Synced => "BEGIN; SET LOCAL synchronous_commit = on",
-        })?)
+        })
     }
 
     fn create(&mut self, schema: &str) -> Result<bool, Error> {
         // Several archives may start on an empty database at once.
-        self.client.batch_execute("SELECT pg_advisory_xact_lock(hashtext('ridgeline archive'))")?;
+        self.execute("SELECT pg_advisory_xact_lock(hashtext('ridgeline archive'))")?;
         let existing = "SELECT 1 FROM pg_tables WHERE tablename = 'archive' AND schemaname = current_schema()";
-        let is_new = self.client.query(existing, &[])?.is_empty();
+        let is_new = self.wait(self.client.query(existing, &[]))?.is_empty();
         if is_new {
-            self.client.batch_execute(schema)?;
+            self.execute(schema)?;
         }
         Ok(is_new)
     }
@@ -93,8 +164,8 @@ fn borrowed(values: &[Value]) -> Vec<&(dyn ToSql + Sync)> {
     values.iter().map(borrow).collect()
 }
 
-impl From<postgres::Error> for Error {
-    fn from(error: postgres::Error) -> Self {
+impl From<tokio_postgres::Error> for Error {
+    fn from(error: tokio_postgres::Error) -> Self {
         Self::Database(error.source().map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}")))
     }
 }

@@ -1,3 +1,4 @@
+use super::deadline::time_left;
 use super::value::mistyped;
 use super::{Connection, Durability, Row, Value};
 use crate::Error;
@@ -6,8 +7,6 @@ use rusqlite::{ErrorCode, OpenFlags, params_from_iter};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-/// Another process may be writing a checkpoint.
-const LOCK_PATIENCE: Duration = Duration::from_secs(30);
 /// Indexes by id and by payer are written all over, so a page that stays in the cache or the log is often hit again.
 const WRITER_SETTINGS: &str = "
     PRAGMA journal_mode = WAL;
@@ -16,18 +15,23 @@ const WRITER_SETTINGS: &str = "
     PRAGMA journal_size_limit = 268435456;";
 
 pub(super) fn open(path: &Path, writes: bool) -> Result<rusqlite::Connection, Error> {
+    // N3: SQLite may take these for a database that ends with its connection, and the archive signs for what it writes.
+    if path.to_str().is_some_and(|name| name.is_empty() || name == ":memory:" || name.starts_with("file:")) {
+        return Err(Error::Unfit(format!("`{}` is not the name of a file", path.display())));
+    }
     if !writes && !path.exists() {
         return Err(Error::Database(format!("{} does not exist; `ridgeline archive` makes it", path.display())));
     }
     let flags = if writes { OpenFlags::default() } else { OpenFlags::SQLITE_OPEN_READ_ONLY };
     let connection = rusqlite::Connection::open_with_flags(path, flags)?;
-    connection.busy_timeout(LOCK_PATIENCE)?;
+    // Another process may be writing a checkpoint.
+    connection.busy_timeout(time_left())?;
     connection.set_prepared_statement_cache_capacity(64);
     if writes {
         // Turning a new file to WAL does not wait for the lock, which another archive that starts with us may have.
-        let started = Instant::now();
+        let deadline = Instant::now() + time_left();
         while let Err(error) = connection.execute_batch(WRITER_SETTINGS) {
-            if error.sqlite_error_code() != Some(ErrorCode::DatabaseBusy) || started.elapsed() > LOCK_PATIENCE {
+            if error.sqlite_error_code() != Some(ErrorCode::DatabaseBusy) || Instant::now() > deadline {
                 return Err(error.into());
             }
             std::thread::sleep(Duration::from_millis(10));
@@ -38,6 +42,7 @@ pub(super) fn open(path: &Path, writes: bool) -> Result<rusqlite::Connection, Er
 
 impl Connection for rusqlite::Connection {
     fn query(&mut self, sql: &str, parameters: &[Value]) -> Result<Vec<Row>, Error> {
+        self.busy_timeout(time_left())?;
         let mut statement = self.prepare_cached(&sql.replace('$', "?"))?;
         let (columns, mut found) = (statement.column_count(), Vec::new());
         let mut rows = statement.query(params_from_iter(parameters))?;

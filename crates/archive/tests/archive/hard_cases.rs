@@ -1,9 +1,6 @@
 //! Wrong answers of an archive, and ways in which one validator can stop it.
 
-#[allow(dead_code)]
-#[path = "archive/world.rs"]
-mod world;
-
+use crate::world::*;
 use chain::Chain;
 use client::ReadToken;
 use protocol::wire::FinalRun;
@@ -11,7 +8,6 @@ use protocol::*;
 use ridgeline_archive::{Absence, Error, Scribe};
 use std::sync::Arc;
 use std::time::Duration;
-use world::*;
 
 /// L6 lets a leader date its blocks 5 s ahead. It needs no liar: an honest leader's clock may be that far off.
 #[test]
@@ -32,6 +28,26 @@ fn a_paid_fare_is_not_said_to_be_not_found_when_its_leader_dates_blocks_ahead() 
     books.catch_up(&world, [SHARDS[1], SHARDS[2]]);
     let answer = books.archive.transfer(paid.settlement.id, Absence::AsOf(asked_at), &ReadToken::default());
     assert!(matches!(answer, Err(Error::Behind { .. })), "a paid fare was looked up, and the answer is {answer:?}");
+}
+
+/// The archive has the shards up to `written` s from now by the reader's clock, and the question was put `asked` s ago.
+fn absence(written: i64, asked: u64) -> Result<bool, Error> {
+    let now = ridgeline_archive::calendar::now();
+    let mut world = World::founded_at(Time(now.0.saturating_add_signed(written * 1_000_000)));
+    let mut books = Books::in_sqlite(&world);
+    world.deliver();
+    books.catch_up(&world, SHARDS);
+    let absence = Absence::AsOf(now - Duration::from_secs(asked));
+    books.archive.transfer(TransferId([1; 32]), absence, &ReadToken::default()).map(|found| found.is_none())
+}
+
+#[test]
+fn nothing_is_not_found_by_blocks_that_only_seem_later_than_the_question() {
+    // A leader that is 5 s ahead, and a reader that is 4 s behind. Then a reader that is ten minutes behind.
+    for written in [9, 600] {
+        assert!(matches!(absence(written, 0), Err(Error::Behind { .. })), "with blocks dated {written} s ahead");
+    }
+    assert_eq!(absence(0, 11), Ok(true));
 }
 
 /// Where the decimal mark is a comma, spreadsheets split a CSV file at semicolons. A quote then protects nothing, since
@@ -124,14 +140,15 @@ fn warrant(world: &World, charter: &Charter, committee: &Committee, successions:
 /// `Follower::advance` asks another validator after `Forged`, and ends the whole process after any other error.
 #[test]
 fn one_liar_cannot_stop_an_archive_that_is_behind_a_rescue() {
-    for blocks_after_the_rejoin in [1, 0] {
+    // With epoch 2, governance had not heard of the rejoin.
+    for (blocks_after_the_rejoin, epoch) in [(1, 3), (0, 3), (1, 2), (0, 2)] {
         let (mut world, shard) = (World::new(), SHARDS[0]);
         world.block(ShardId::GOVERNANCE, []);
         let (mut chain, seat) = (world.opening(shard), Seat::new(1));
         let rejoin = Rejoin::sign(chain.committee(), seat, [7; 16], &fixtures::validator_key(shard, seat));
         let mut blocks = vec![grow(&mut chain, world.time, Some(Entry::Rejoin(rejoin)))];
         blocks.extend((0..blocks_after_the_rejoin).map(|_| grow(&mut chain, world.time, None)));
-        let rescuers = Committee { epoch: Epoch(3), ..chain.committee().clone() };
+        let rescuers = Committee { epoch: Epoch(epoch), ..chain.committee().clone() };
         let charter = Charter { number: 1, committee: rescuers.clone(), start: Some(chain.tip().id()) };
         let warrant = warrant(&world, &charter, &fixtures::committee(ShardId::GOVERNANCE), &[]);
         let warrant = Committees::new(&world.genesis).verify_warrant(warrant, &Zip215).unwrap();

@@ -4,6 +4,7 @@ mod answers;
 mod clocks;
 mod denials;
 mod gaps;
+mod hard_cases;
 mod model;
 mod retirements;
 mod world;

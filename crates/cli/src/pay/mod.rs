@@ -132,6 +132,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     if let Some(Ok(code)) = archive.as_ref().map(|archive| sending.ask_archive(archive, Duration::ZERO)) {
         return Ok(code);
     }
+    let sent_at = std::time::Instant::now();
     let sent = gate.connected(async |client| {
         let payment = tokio::select! {
             biased;
@@ -153,7 +154,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
                 "Its shard can say what became of it until {} s after it expires. After that, only an archive can.",
                 GRACE.as_secs()
             ),
-            Some(archive) => match sending.ask_archive(&archive, gate.patience) {
+            Some(archive) => match sending.ask_archive(&archive, gate.patience.saturating_sub(sent_at.elapsed())) {
                 Ok(code) => return code,
                 Err(why) => format!("Its shard has forgotten it, and the archive has no answer: {why:#}."),
             },
@@ -182,8 +183,8 @@ impl Sending<'_> {
     /// M3: fails unless the archive has the transfer, or has every block that could have executed it.
     fn ask_archive(&self, archive: &Archive, patience: Duration) -> Result<Code> {
         let (id, absence, token) = (self.transfer.id(), Absence::Expired(self.transfer.expiry), self.gate.token()?);
-        if let Some(archived) = patiently(patience, || archive.transfer(id, absence, &token))? {
-            let (receipt, committees) = archive.receipt(&archived)?;
+        let find = || archive.transfer(id, absence, &token)?.map(|it| archive.receipt(&it)).transpose();
+        if let Some((receipt, committees)) = patiently(patience, find)? {
             return Ok(self.settled(&receipt, Ok(SavedReceipt::whole(&receipt, &committees))));
         }
         let text = "never executed: no shard has run this transfer, and none can any more. No money moved, so you may pay \

@@ -166,12 +166,12 @@ fn a_merchant_finds_its_own_transfers_and_is_told_when_the_archive_is_behind() {
     rig.shell.says(&format!("statement m0 {day} --timeout 100"), 0, ",100000281,,,,\r\n");
 }
 
-fn short_log(tuning: &mut Tuning) {
+pub fn short_log(tuning: &mut Tuning) {
     (tuning.store.retain_bytes, tuning.store.segment_bytes) = (0, 64 << 10);
     (tuning.validator.snapshot_every_bytes, tuning.validator.recent_blocks_bytes) = (128 << 10, 0);
 }
 
-fn has_first_block(rig: &Rig, id: fleet::ValidatorId) -> bool {
+pub fn has_first_block(rig: &Rig, id: fleet::ValidatorId) -> bool {
     loop {
         match rig.ask(id, Question::Blocks(Height(1))) {
             Err(Unknown::Refused(Refusal::Gone)) => return false,

@@ -10,6 +10,7 @@ mod books;
 mod commands;
 mod contacts;
 mod crashes;
+mod databases;
 mod deploying;
 mod disks;
 mod example_gate;

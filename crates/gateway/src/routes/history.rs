@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
 const LARGEST_PAGE: u32 = 1000;
@@ -25,7 +26,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// So that however many merchants ask, their threads leave the processor to the fares.
 static QUERIES: Semaphore = Semaphore::const_new(4);
 
-/// Asks again for as long as the archive is behind, up to `patience`.
+/// Asks again for as long as the archive is behind, up to `patience`. That also limits the wait for its database.
 pub(super) async fn ask_archive<T: Send + 'static>(
     gateway: &Gateway,
     patience: Duration,
@@ -43,8 +44,13 @@ async fn patiently<S: Send + 'static, T: Send + 'static>(
 ) -> Result<(T, S), archive::Error> {
     let deadline = Instant::now() + patience;
     loop {
-        let turn = QUERIES.acquire().await;
-        let done = tokio::task::spawn_blocking(move || (work(&mut state), work, state, drop(turn))).await;
+        let give_up = deadline.max(Instant::now() + archive::LEAST_PATIENCE);
+        let attempt = async move {
+            let turn = QUERIES.acquire().await;
+            let left = give_up.saturating_duration_since(Instant::now());
+            spawn_blocking(move || (archive::within(left, || work(&mut state)), work, state, drop(turn))).await
+        };
+        let done = timeout_at(give_up, attempt).await.map_err(|_| archive::Error::no_answer())?;
         let answer;
         (answer, work, state, ()) = done.map_err(|why| archive::Error::Database(why.to_string()))?;
         match answer {
@@ -244,13 +250,16 @@ pub async fn statement(
     caller.require(Scope::History(Some(account)))?;
     let day =
         calendar::day(&date, zone.as_deref().unwrap_or("UTC")).map_err(|why| Problem::new(Kind::Malformed, why))?;
+    let started = Instant::now();
     let statement = ask_archive(&gateway, patience, move |it| it.statement(account, day.clone(), &token)).await?;
-    let next_piece = move |statement| async move {
+    let next_piece = move |statement, patience| async move {
         let (piece, statement) = patiently(Statement::next_piece, statement, patience).await?;
         Ok::<_, archive::Error>(piece.map(|piece| (piece, statement)))
     };
     // The first piece is all that most statements have, so their failures still get a status.
-    let (first, statement) = next_piece(statement).await?.expect("a statement has a first piece");
-    let pieces = stream::iter([Ok(first)]).chain(stream::try_unfold(statement, next_piece));
+    let (first, statement) = next_piece(statement, patience.saturating_sub(started.elapsed()))
+        .await?
+        .expect("a statement has a first piece");
+    let pieces = stream::iter([Ok(first)]).chain(stream::try_unfold(statement, move |it| next_piece(it, patience)));
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], Body::from_stream(pieces)))
 }

@@ -180,14 +180,18 @@ async fn introductions(
             return Ok(found);
         }
     }
-    if let Some(archive) = gateway.archive.clone()
-        && let Ok(Ok(found)) = tokio::task::spawn_blocking(move || archive.introductions(shard, known)).await
-        && !found.is_empty()
-    {
-        return Ok(found);
-    }
-    if !gateway.reader.directory().await?.is_retired(shard) {
-        read_shard(&gateway.reader, shard, &mut ReadToken::default(), patience).await?;
+    // A database that does not answer must leave time to ask the shard.
+    let (started, is_retired) = (Instant::now(), gateway.reader.directory().await?.is_retired(shard));
+    let share = if is_retired { patience } else { Duration::ZERO };
+    let archived = super::history::ask_archive(gateway, share, move |it| it.introductions(shard, known)).await;
+    match archived {
+        Ok(found) if !found.is_empty() => return Ok(found),
+        Err(_) if is_retired && gateway.archive.is_some() => return Err(Unknown::TimedOut),
+        _ if is_retired => {}
+        _ => {
+            let left = patience.saturating_sub(started.elapsed()).max(patience / 2);
+            read_shard(&gateway.reader, shard, &mut ReadToken::default(), left).await?;
+        }
     }
     gateway.reader.introductions(shard, known).await
 }

@@ -1,0 +1,258 @@
+//! An archive's database that is misnamed, shared with a standby, restarted, frozen or cut off.
+
+use crate::archives::{has_first_block, short_log};
+use crate::rig::{Rig, SHARD, eventually, seats_of};
+use crate::service::{Service, gateway};
+use crate::shell::Shell;
+use archive::fixtures::Postgres;
+use client::{Question, Unknown};
+use protocol::wire::Refusal;
+use protocol::{SecretKey, TransferId};
+use rustix::process::Signal;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::thread;
+use std::time::{Duration, Instant};
+
+fn pay(rig: &Rig) -> TransferId {
+    rig.pay(&rig.further_fares(1))[0].receipt().unwrap().settlement.id
+}
+
+#[track_caller]
+fn assert_found(rig: &Rig, id: TransferId, database: &str) {
+    eventually("the archive has made its tables", || {
+        rig.shell.command(&format!("history m0 --database {database}")).output().unwrap().status.success()
+    });
+    rig.shell.json(&format!("lookup {id} --timeout 90 --database {database}"), 0);
+}
+
+/// Pays until no validator has the blocks of the next moments.
+fn see_blocks_dropped(rig: &Rig) {
+    let height = rig.pay(&rig.further_fares(1))[0].receipt().unwrap().settlement.position.height;
+    eventually("the validators have dropped those blocks", || {
+        drop(rig.pay(&rig.further_fares(200)));
+        let is_gone = |id| matches!(rig.ask(id, Question::Blocks(height)), Err(Unknown::Refused(Refusal::Gone)));
+        seats_of(SHARD).all(is_gone)
+    });
+}
+
+/// The standby is paused while the first archive signs for blocks, which the validators drop. Then the first dies.
+fn a_standby_takes_over(options: &str) {
+    let (server, key) = (Postgres::start(), SecretKey::derived("archive", 0));
+    let rig = Rig::tuned(1, |tuning| {
+        short_log(tuning);
+        tuning.validator.archives = vec![key.public()];
+    });
+    node::key_file::write(&rig.shell.path("network/archive.key"), &key).unwrap();
+    let line = format!("archive --database {} --checkpoint-every 10000 {options}", server.url());
+    let standby = Service::start(&rig, &line);
+    assert_found(&rig, pay(&rig), &server.url());
+    standby.signal(Signal::STOP);
+    let first = Service::start(&rig, &line);
+    see_blocks_dropped(&rig);
+    drop(first);
+
+    let fare = pay(&rig);
+    standby.signal(Signal::CONT);
+    assert_found(&rig, fare, &server.url());
+}
+
+#[test]
+fn a_standby_that_once_fell_behind_takes_over() {
+    a_standby_takes_over("");
+}
+
+#[test]
+fn a_standby_that_may_accept_gaps_makes_none_where_no_block_is_lost() {
+    a_standby_takes_over("--accept-gaps");
+}
+
+#[test]
+fn an_archive_without_a_key_outlasts_a_restart_of_its_database() {
+    let server = Postgres::start();
+    let rig = Rig::tuned(1, short_log);
+    let _archive = Service::start(&rig, &format!("archive --database {}", server.url()));
+    // A step at a time, so that it is never behind by as much as the validators keep.
+    eventually("the first block is gone", || {
+        drop(rig.pay(&rig.further_fares(100)));
+        assert_found(&rig, pay(&rig), &server.url());
+        seats_of(SHARD).all(|id| !has_first_block(&rig, id))
+    });
+    server.stop();
+    server.restart();
+    assert_found(&rig, pay(&rig), &server.url());
+}
+
+#[test]
+fn an_archive_refuses_a_database_that_would_end_with_it() {
+    let rig = Rig::stopped(1, |_| ());
+    for name in ["", ":memory:", "file:books?mode=memory"] {
+        let mut archive = Service::spawn(rig.shell.command("archive").env("RIDGELINE_ARCHIVE", name));
+        eventually("the archive has refused", || archive.child.try_wait().unwrap().is_some());
+        assert_eq!(archive.child.wait().unwrap().code(), Some(1));
+    }
+}
+
+#[test]
+fn the_password_in_a_mistyped_address_of_a_database_is_not_shown() {
+    let shell = Shell::new();
+    shell.json("init --shards 1", 0);
+    for address in [
+        "postgres://reader:hunter2@127.0.0.1:port/tollway",
+        "postgresql+psycopg://reader:hunter2@db/tollway",
+        "postgresql+psycopg://reader:hunter2@db/tollway?sslmode=disable",
+        "postgres:/reader:hunter2@db/tollway",
+        "reader:hunter2@db/tollway",
+        "host=/nowhere user=reader password = hunter2",
+        "host=/nowhere password=my hunter2=yes",
+    ] {
+        let output = shell.command("history m0 --timeout 1").env("RIDGELINE_ARCHIVE", address).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(output.status.code() == Some(1) && !said.contains("hunter2"), "{said}");
+    }
+}
+
+/// A way to PostgreSQL. A connection that it has silenced stays open, and carries nothing.
+struct Tunnel {
+    url: String,
+    state: Arc<TunnelState>,
+}
+
+#[derive(Default)]
+struct TunnelState {
+    opened: AtomicUsize,
+    /// So many of the first connections are silent.
+    silenced: AtomicUsize,
+    /// Silence all, future ones too, at the moment when the server waits for the rows of a COPY.
+    ends_in_copy: AtomicBool,
+}
+
+impl Tunnel {
+    fn to(server: &Postgres) -> Self {
+        let (listener, socket) = (TcpListener::bind("127.0.0.1:0").unwrap(), server.socket());
+        let url = format!("postgres://ridgeline@{}/postgres", listener.local_addr().unwrap());
+        let tunnel = Self { url, state: Arc::default() };
+        let state = tunnel.state.clone();
+        thread::spawn(move || {
+            let mut held_open = Vec::new();
+            for client in listener.incoming().flatten() {
+                let Ok(server) = UnixStream::connect(&socket) else { continue };
+                client.set_nodelay(true).unwrap();
+                let (client, number) = (UnixStream::from(OwnedFd::from(client)), state.opened.fetch_add(1, SeqCst));
+                for (from, to) in [(&client, &server), (&server, &client)] {
+                    let (state, from, to) = (state.clone(), from.try_clone().unwrap(), to.try_clone().unwrap());
+                    thread::spawn(move || state.carry(number, from, to));
+                }
+                held_open.push((client, server));
+            }
+        });
+        tunnel
+    }
+}
+
+impl TunnelState {
+    fn carry(&self, number: usize, mut from: UnixStream, mut to: UnixStream) {
+        let mut buffer = [0; 1 << 16];
+        loop {
+            let bytes = from.read(&mut buffer).map_or(&[][..], |length| &buffer[..length]);
+            // CopyInResponse, perhaps after BindComplete.
+            let is_copy = bytes.strip_prefix(b"2\0\0\0\x04").unwrap_or(bytes).starts_with(b"G\0\0\0");
+            if is_copy && self.ends_in_copy.load(SeqCst) {
+                self.silenced.store(usize::MAX, SeqCst);
+            }
+            if number < self.silenced.load(SeqCst) {
+                return;
+            }
+            if bytes.is_empty() || to.write_all(bytes).is_err() {
+                return drop(to.shutdown(Shutdown::Write));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_writer_that_vanishes_in_the_middle_of_a_write_does_not_lock_its_standby_out() {
+    let (server, rig) = (Postgres::start(), Rig::start(1));
+    let tunnel = Tunnel::to(&server);
+    let _first = Service::start(&rig, &format!("archive --database {}", tunnel.url));
+    assert_found(&rig, pay(&rig), &server.url());
+    tunnel.state.ends_in_copy.store(true, SeqCst);
+    eventually("the first archive writes", || tunnel.state.silenced.load(SeqCst) > 0);
+
+    let _standby = Service::start(&rig, &format!("archive --database {}", server.url()));
+    assert_found(&rig, pay(&rig), &server.url());
+}
+
+#[test]
+fn an_archive_and_a_gateway_leave_connections_that_have_fallen_silent() {
+    let (server, rig) = (Postgres::start(), Rig::start(1));
+    let tunnel = Tunnel::to(&server);
+    let _archive = Service::start(&rig, &format!("archive --database {}", tunnel.url));
+    let (_gateway, api) = gateway(&rig, &format!("--anonymous history:all --archive {}", tunnel.url));
+    let path = format!("/v1/transfers/{}?wait_ms=1000", pay(&rig));
+    assert_eq!(api.get_patiently(&path).status, 200);
+
+    tunnel.state.silenced.store(tunnel.state.opened.load(SeqCst), SeqCst);
+    assert_found(&rig, pay(&rig), &server.url());
+    assert_eq!(api.get_patiently(&path).status, 200);
+}
+
+#[track_caller]
+fn exit_code_within(seconds: u64, what: &str, service: &mut Service) -> Option<i32> {
+    let started = Instant::now();
+    while service.child.try_wait().unwrap().is_none() {
+        assert!(started.elapsed().as_secs() < seconds, "`{what}` has not ended after {seconds} s");
+        thread::sleep(Duration::from_millis(20));
+    }
+    service.child.wait().unwrap().code()
+}
+
+/// The limits leave a busy machine room, and are still below the 30 s after which any connection is given up.
+#[test]
+fn no_command_route_or_signal_waits_for_a_frozen_database() {
+    let (server, rig) = (Postgres::start(), Rig::start(1));
+    let (url, shop) = (server.url(), fleet::Derived::Merchant(0).address());
+    let mut archive = Service::start(&rig, &format!("archive --database {url}"));
+    let (mut front, api) = gateway(&rig, &format!("--anonymous history:all --archive {url}"));
+    let paid = rig.shell.json("pay --from w0 --to m0 --amount 250 --save-transfer fare.json --timeout 100", 0);
+    let id = paid["id"].as_str().unwrap();
+    assert_eq!(api.get_patiently(&format!("/v1/transfers/{id}")).status, 200);
+
+    let frozen = server.freeze();
+    for (line, code) in [
+        ("pay --resend fare.json --timeout 10", 0),
+        (&format!("lookup {id} --timeout 1"), 1),
+        ("history m0 --timeout 1", 1),
+        ("feed m0 --timeout 1", 1),
+        ("statement m0 2020-01-01 --timeout 1", 1),
+    ] {
+        let mut command = Service::start(&rig, &format!("{line} --database {url}"));
+        assert_eq!(exit_code_within(15, line, &mut command), Some(code), "{line}");
+    }
+    let of_shop = ["history?", "feed?", "transfers?reference=a&", "statements/2020-01-01?"];
+    let others = [format!("transfers/{id}?"), "shards/0/history-proof?height=1&until=1&".into()];
+    let started = Instant::now();
+    thread::scope(|scope| {
+        for path in of_shop.map(|it| format!("accounts/{shop}/{it}")).into_iter().chain(others) {
+            let api = &api;
+            scope.spawn(move || assert_eq!(api.get(&format!("/v1/{path}wait_ms=1000")).kind(), (503, "archive-down")));
+        }
+        scope.spawn(|| api.get("/v1/shards/0/committees?after=0&wait_ms=1000"));
+    });
+    assert!(started.elapsed().as_secs() < 15, "the routes took {:?}", started.elapsed());
+
+    let mut late = Service::start(&rig, &format!("archive --database {url}"));
+    late.json();
+    [&archive, &front, &late].iter().for_each(|service| service.signal(Signal::TERM));
+    assert_eq!(exit_code_within(15, "gateway", &mut front), Some(0));
+    assert_eq!(exit_code_within(15, "an archive that is starting", &mut late), Some(0));
+    exit_code_within(20, "archive", &mut archive);
+
+    drop(frozen);
+    let _archive = Service::start(&rig, &format!("archive --database {url}"));
+    assert_found(&rig, pay(&rig), &url);
+}

@@ -1,0 +1,12 @@
+# A writer that froze locked its standby out (archive-5)
+
+**How it showed.** The first archive froze during a `COPY`. Its standby waited for the shard's lock for good, and logged nothing.
+
+**Cause.** PostgreSQL ends a session that is idle in a transaction, but one in a `COPY` is active.
+
+**Fix.** A writer waits 5 s for a lock, and then connects anew. On connecting it ends the sessions of archives, under its own role and in its own database, that wait for their client in
+a statement over 20 s old. One `COPY` holds about 4 MiB at most, so that a writer that is well is not mistaken for one.
+
+**Test.** `a_writer_that_vanishes_in_the_middle_of_a_write_does_not_lock_its_standby_out`, in `crates/cli/tests/processes/databases.rs`.
+
+**Cost.** The standby takes over after 20 to 35 s, and needs the same role. The link to the database must carry 4 MiB in 20 s on each connection. A standby may log a lock timeout while the other takes a long checkpoint.
