@@ -4,6 +4,27 @@ metadata:
   name: ${namespace}
   labels: { pod-security.kubernetes.io/enforce: restricted }
 ---
+# The memory of whichever host a pod is on, for its bookmark. A restricted pod can reach that only through a claim.
+apiVersion: v1
+kind: PersistentVolume
+metadata: { name: "${namespace}-memory" }
+spec:
+  accessModes: [ReadWriteMany]
+  capacity: { storage: 16Mi }
+  storageClassName: ""
+  claimRef: { name: memory, namespace: ${namespace} }
+  hostPath: { path: /dev/shm, type: Directory }
+---
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata: { name: memory, namespace: ${namespace} }
+spec:
+  accessModes: [ReadWriteMany]
+  storageClassName: ""
+  volumeName: "${namespace}-memory"
+  resources:
+    requests: { storage: 16Mi }
+---
 apiVersion: v1
 kind: ConfigMap
 metadata: { name: topology, namespace: ${namespace} }

@@ -62,6 +62,7 @@ spec:
               mv checking checked
           volumeMounts:
             - { name: state, mountPath: /var/lib/ridgeline }
+            - { name: memory, mountPath: /dev/shm, subPath: "ridgeline-${namespace}-${name}" }
             - { name: topology, mountPath: /etc/ridgeline, readOnly: true }
           securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
       containers:
@@ -78,9 +79,12 @@ spec:
           readinessProbe: { httpGet: { path: /ready, port: monitor }, timeoutSeconds: 5, periodSeconds: 2, failureThreshold: 1 }
           volumeMounts:
             - { name: state, mountPath: /var/lib/ridgeline }
+            - { name: memory, mountPath: /dev/shm, subPath: "ridgeline-${namespace}-${name}" }
           securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
       volumes:
         - { name: topology, configMap: { name: topology } }
+        # For its bookmark, which must outlast the pod: a roll is then no reboot, and a restored volume is noticed.
+        - { name: memory, persistentVolumeClaim: { claimName: memory } }
   volumeClaimTemplates:
     - metadata: { name: state }
       spec:

@@ -1,5 +1,6 @@
 //! A validator's folder, and the files that its config points to.
 
+use crate::bookmark::{self, BookmarkFile};
 use crate::{Error, NodeConfig, key_file};
 use chain::Chain;
 use protocol::codec::VERSION;
@@ -8,7 +9,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use store::{Disk, Folder};
 
 pub const CONFIG_FILE: &str = "node.toml";
@@ -32,7 +33,13 @@ pub fn create(folder: &Path, config: &NodeConfig) -> Result<PublicKey, Error> {
     made.map_err(Error::file("make", folder))?;
     config.save(folder)?;
     let key = key_file::generate();
-    crate::format(lock_data(folder, key.public())?, config.store.clone())?;
+    let end = crate::format(lock_data(folder, key.public())?, config.store.clone())?;
+    static SWEPT: Once = Once::new();
+    SWEPT.call_once(|| drop(bookmark::sweep()));
+    // If there can be no bookmark, the validator says so when it starts.
+    if let Ok(mut bookmark) = BookmarkFile::open(key.public(), folder) {
+        bookmark.change(|it| it.after_sync(end))?;
+    }
     key_file::write(&folder.join(KEY_FILE), &key)?;
     Ok(key.public())
 }

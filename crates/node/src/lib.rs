@@ -11,6 +11,7 @@
 //! | `monitor`, only if the config asks for it | `watch` | metrics, health and readiness |
 
 mod backup;
+mod bookmark;
 mod breather;
 mod chores;
 mod clock;
@@ -28,6 +29,7 @@ mod watch;
 mod writer;
 
 pub use backup::{Backup, back_up, restore};
+pub use bookmark::{Age, Bookmark, LogEnd, MEMORY_VARIABLE, bookmark_path};
 pub use config::NodeConfig;
 pub use error::Error;
 pub use folder::{CONFIG_FILE, DATA_FOLDER, KEY_FILE, RETIRED_FILE, create, is_running, read_genesis};

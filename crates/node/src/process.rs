@@ -1,5 +1,6 @@
 //! Starting and stopping.
 
+use crate::bookmark::{Age, BookmarkFile};
 use crate::breather::Breather;
 use crate::clock::Clock;
 use crate::folder::{OLD_COPY_FILE, RETIRED_FILE, lock_data, read_opening, retire};
@@ -17,9 +18,9 @@ use std::io;
 use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
-use store::{Disk, Folder, Log};
+use store::{Disk, Folder};
 use tokio::runtime::Runtime;
-use validator::{Core, Setup, Stored, Validator};
+use validator::{Core, Setup, Validator};
 
 /// Enough for all the clients, peers and strangers that the links allow.
 const OPEN_FILES: u64 = 16_384;
@@ -65,16 +66,26 @@ pub fn run_with<C: Core>(
     let listener = listen(folder, &config.listen)?;
     let disk = lock_data(folder, key.public())?;
     allow_open_files();
+    // R3: the flag is given once, and this process may end before it has written anything.
+    let mark = folder.join(DATA_FOLDER).join(OLD_COPY_FILE);
+    if options.restored_backup && !mark.exists() {
+        disk.create(OLD_COPY_FILE).and_then(|_| disk.sync_names()).map_err(Error::file("make", &mark))?;
+    }
 
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_all().max_blocking_threads(RESOLVER_THREADS).build().map_err(Error::Resources)?;
-    let Recovered { mut log, mut replay, damage } = load(folder, &config, &genesis, &key, &disk, &runtime)?;
+    let Recovered { log, mut replay, damage, end } = load(folder, &config, &genesis, &key, &disk, &runtime)?;
     forgo_huge_pages();
     if let Some(damage) = damage {
         tracing::warn!("the log is damaged: {damage}");
     }
-    let is_old_copy = folder.join(DATA_FOLDER).join(OLD_COPY_FILE).exists();
-    if options.restored_backup || is_old_copy {
+    let mut bookmark = BookmarkFile::open(key.public(), folder).inspect_err(|why| tracing::warn!("{why}")).ok();
+    let age = bookmark.as_mut().map_or(Ok(Age::Unknown), |file| file.change(|it| it.judge(end)))?;
+    if age == Age::Old {
+        tracing::warn!("this data is older than what this validator has written since the machine started");
+    }
+    let marked = mark.exists().then(|| disk.clone());
+    if marked.is_some() || age == Age::Old {
         replay.distrust();
     }
 
@@ -83,9 +94,6 @@ pub fn run_with<C: Core>(
     let clock = Clock::start();
     let validator = replay.finish(setup, clock.now()).with_build(monitor::build_id());
     tracing::info!("this is build {}", monitor::build_id());
-    if is_old_copy {
-        move_mark_to_log(&validator, &mut log, &disk, folder)?;
-    }
     match validator.status() {
         Status { standing: Standing::Standby, .. } => {
             tracing::info!("standby {} is on {}", key.public(), config.listen)
@@ -102,6 +110,7 @@ pub fn run_with<C: Core>(
     let (waker, news) = news_channel();
     let core = wrap(validator, waker.clone());
     let mut writer = Writer::new(log, disk, waker.clone());
+    (writer.bookmark, writer.marked) = (bookmark, marked);
     let ending = runtime.block_on(async {
         waker.stop_on_signals()?;
         let links = Links::validator(&key, genesis.network, listener)?;
@@ -113,6 +122,7 @@ pub fn run_with<C: Core>(
     let disk_failed = |cause| Error::DiskFailed { path: folder.join(DATA_FOLDER), cause };
     if ending.map_err(Error::Resources)?.map_err(disk_failed)? == Ending::Retired {
         retire(folder, key.public())?;
+        let _ = std::fs::remove_file(crate::bookmark_path(key.public()));
     }
     tracing::info!("stopped");
     Ok(())
@@ -131,17 +141,6 @@ fn load(
     let breathe = || breather.borrow_mut().breathe();
     let opening = || read_opening(folder, config, genesis.clone(), breathe);
     crate::recover(disk.clone(), config.store.clone(), genesis, config.shard, opening, breathe)
-}
-
-/// R3: once the log says that it is recovering, it does so until the rejoin, through any crash. A standby writes no log
-/// yet, so its mark stays.
-fn move_mark_to_log(validator: &Validator, log: &mut Log<Folder>, disk: &Folder, folder: &Path) -> Result<(), Error> {
-    if validator.status().standing == Standing::Standby {
-        return Ok(());
-    }
-    let record = Stored::Voting(Box::new(validator.replica().voting().clone())).to_record();
-    log.append([(record.height, &record.bytes[..])])?;
-    disk.remove(OLD_COPY_FILE).map_err(Error::file("remove", &folder.join(DATA_FOLDER).join(OLD_COPY_FILE)))
 }
 
 fn listen(folder: &Path, address: &str) -> Result<TcpListener, Error> {

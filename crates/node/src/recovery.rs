@@ -1,6 +1,6 @@
 //! R2, R3: from a disk to a validator. It has no sockets, threads or clocks, so the simulator starts up the same way.
 
-use crate::Error;
+use crate::{Error, LogEnd};
 use chain::{Chain, Restore};
 use protocol::{Genesis, Height, ShardId, Zip215};
 use std::sync::Arc;
@@ -12,13 +12,16 @@ pub struct Recovered<D: Disk> {
     /// It has had every record, and distrusts them if the newest may be gone.
     pub replay: Replay,
     pub damage: Option<Damage>,
+    /// R5: for the bookmark to judge.
+    pub end: LogEnd,
 }
 
 /// R3: prepares the empty disk of a key that has never signed anything.
-pub fn format(disk: impl Disk, config: Config) -> Result<(), Error> {
+pub fn format(disk: impl Disk, config: Config) -> Result<LogEnd, Error> {
     let (mut log, _) = Log::open(disk, config, |_, _| panic!("only an empty disk can be a new one"))?;
     let first = validator::first_record();
-    Ok(log.append([(first.height, &first.bytes[..])])?)
+    log.append([(first.height, &first.bytes[..])])?;
+    Ok(LogEnd::new(log.batches(), &first.bytes))
 }
 
 /// Replays the log on the newest good snapshot, or if there is none, on what `opening` gives. A validator that began
@@ -35,7 +38,9 @@ pub fn recover<D: Disk>(
         None if shard.is_none() => Replay::standby(genesis.clone()),
         snapshot => Replay::new(snapshot.map_or_else(opening, Ok)?),
     };
+    let mut last_record = Vec::new();
     let (log, damage) = Log::open(disk, config, |_, record| {
+        record.clone_into(&mut last_record);
         replay.record(record);
         breathe();
     })?;
@@ -43,7 +48,7 @@ pub fn recover<D: Disk>(
     if damage.as_ref().is_some_and(|damage| !damage.spares_the_newest) {
         replay.distrust();
     }
-    Ok(Recovered { log, replay, damage })
+    Ok(Recovered { end: LogEnd::new(log.batches(), &last_record), log, replay, damage })
 }
 
 /// Peers have all that a snapshot holds, so a bad one costs only time.

@@ -3,7 +3,9 @@
 //! The loop itself waits for that sync. It has little else to do before its vote may leave, and handing the write to
 //! another thread costs two more wake-ups, which on a full machine take longer than the disk does.
 
+use crate::bookmark::{BookmarkFile, LogEnd};
 use crate::chores::{Chores, Task};
+use crate::folder::OLD_COPY_FILE;
 use crate::shell::Waker;
 use chain::Snapshot;
 use protocol::Height;
@@ -21,6 +23,10 @@ pub(crate) enum Job {
 }
 
 pub(crate) struct Writer<D: Disk> {
+    pub bookmark: Option<BookmarkFile>,
+    /// R3: the disk, while it has the mark of an old copy. The first write says that the validator is recovering, and
+    /// takes the mark's place. A standby may make that write only much later.
+    pub marked: Option<D>,
     log: Log<D>,
     chores: Chores<D>,
     jobs: Vec<Job>,
@@ -31,7 +37,15 @@ pub(crate) struct Writer<D: Disk> {
 impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
     pub fn new(log: Log<D>, disk: D, waker: Waker) -> Self {
         let chores = Chores::new(disk, waker);
-        Self { log, chores, jobs: Vec::new(), disk_low: false, space_check_due: Instant::now() }
+        Self {
+            bookmark: None,
+            marked: None,
+            log,
+            chores,
+            jobs: Vec::new(),
+            disk_low: false,
+            space_check_due: Instant::now(),
+        }
     }
 
     pub fn give(&mut self, job: Job) {
@@ -69,11 +83,18 @@ impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
             Job::Write(id, records) => Some((*id, records)),
             _ => None,
         });
-        let Some((last, _)) = writes.clone().next_back() else { return Ok(None) };
+        let Some((last, records)) = writes.clone().next_back() else { return Ok(None) };
         if let Some(Err(error)) = self.chores.segment_done().map(|done| self.log.finish_chore(done)) {
             tracing::warn!("the log's next segment is not ready, so writes are slower: {error}");
         }
+        let end = LogEnd::new(self.log.batches() + 1, records.last().map_or(&[], |record| &record.bytes));
+        self.bookmark.iter_mut().try_for_each(|file| file.change(|it| it.before_write(end)))?;
         self.log.append(writes.flat_map(|(_, records)| records).map(|record| (record.height, &record.bytes[..])))?;
+        self.bookmark.iter_mut().try_for_each(|file| file.change(|it| it.after_sync(end)))?;
+        if let Some(disk) = self.marked.take() {
+            let failed = |cause| store::Error::Io { action: "remove", file: OLD_COPY_FILE.into(), cause };
+            disk.remove(OLD_COPY_FILE).and_then(|()| disk.sync_names()).map_err(failed)?;
+        }
         Ok(Some(last))
     }
 

@@ -27,12 +27,15 @@ pub struct BlockTree {
     paused: bool,
     unwritten: Vec<Stored>,
     finalized: Vec<(Finalized, Certificate)>,
+    /// L4: from the log, of a snapshot that was never saved. The voting state may be in the epoch after it, and no other
+    /// honest validator need have it.
+    pub stranded: Option<Certificate>,
 }
 
 impl BlockTree {
     pub fn new(chain: Chain) -> Self {
         let (proposed, fetched, unwritten, finalized) = Default::default();
-        Self { chain, proposed, fetched, wanted: None, paused: false, unwritten, finalized }
+        Self { chain, proposed, fetched, wanted: None, paused: false, unwritten, finalized, stranded: None }
     }
 
     /// Of a new shard, for one of its founders.

@@ -75,6 +75,8 @@ pub struct Replay {
     voting: Option<VotingState>,
     /// The last blocks that lacked their parent. Nobody else may have those that we voted for last.
     orphans: VecDeque<Arc<Block>>,
+    /// The highest final certificate whose block was lacking.
+    stranded: Option<Certificate>,
     /// Whether the chain only stands in for one of a shard that is not known yet.
     standby: bool,
     born: bool,
@@ -93,6 +95,7 @@ impl Replay {
             chain: base,
             voting: None,
             orphans: VecDeque::new(),
+            stranded: None,
             standby: false,
             born: false,
             distrusted: false,
@@ -132,8 +135,10 @@ impl Replay {
             Ok(Stored::Final(certificate)) => {
                 let block = certificate.block();
                 self.named_final = self.named_final.max(block.height);
-                if block.height > chain.tip().id().height
-                    && chain.get(&block.hash).is_some()
+                if chain.get(&block.hash).is_none() {
+                    self.stranded.take_if(|lower| lower.block().height < block.height);
+                    self.stranded.get_or_insert(certificate);
+                } else if block.height > chain.tip().id().height
                     && let Ok(certificate) = certificate.verify(chain.committee(), &AlreadyChecked)
                 {
                     chain.finalize(&certificate);
@@ -161,6 +166,7 @@ impl Replay {
         let lost = self.distrusted || (self.voting.is_none() && !self.born);
         let found = Found { voting: self.voting, lost };
         let mut blocks = BlockTree::new(self.chain);
+        blocks.stranded = self.stranded;
         for block in self.orphans {
             blocks.keep_branch(block.header.id(), vec![block]);
         }

@@ -81,6 +81,34 @@ fn a_backup_that_is_put_back_by_hand_starts_as_recovering_and_stays_so_through_a
 }
 
 #[test]
+fn a_backup_of_a_standby_that_has_taken_a_seat_since_needs_only_one_rejoin() {
+    let rig = admin::start(1, 1);
+    let (standby, folder) = (fleet::ValidatorId::Standby(0), "network/validators/standby-0");
+    rig.shell.json(&format!("backup {folder} backup"), 0);
+    admin(&rig, "replace 0/3");
+    let epoch_when_active = || {
+        let status = || rig.block_on(rig.client.status(SHARD, protocol::Seat::new(3), DEADLINE)).ok();
+        let is_back =
+            |it: &protocol::wire::Status| it.standing == Standing::Active && it.key == rig.network.member(standby).key;
+        eventually("it takes part", || status().filter(is_back).is_some());
+        Books::open().pay_until_all_seven_sign(&rig);
+        rig.status(seat(0)).leadership.epoch
+    };
+    let seated = epoch_when_active();
+
+    rig.kill([standby]);
+    fs::remove_dir_all(rig.network.data(standby)).unwrap();
+    rig.shell.json(&format!("restore backup {folder}"), 0);
+    rig.restart([standby]);
+    let rejoined = epoch_when_active();
+    assert!(rejoined > seated);
+
+    rig.kill([standby]);
+    rig.restart([standby]);
+    assert_eq!(epoch_when_active(), rejoined, "a plain restart has cost another rejoin");
+}
+
+#[test]
 fn a_backup_that_is_damaged_or_unfinished_is_not_restored() {
     let rig = Rig::start(1);
     let height = Books::open().pay(&rig, &rig.fares(1))[0].receipt().unwrap().settlement.position.height;

@@ -81,7 +81,9 @@ impl Replica {
             Standing::Recovering => self.look_for_rejoin(blocks),
             _ => {}
         }
-        if matches!(self.presence.phase, Phase::CatchingUp(target) if blocks.tip().height >= target) {
+        // Those who named the target may have lost it since.
+        let backed = self.peers.backed_height().max(self.known_final);
+        if matches!(self.presence.phase, Phase::CatchingUp(target) if blocks.tip().height >= target.min(backed)) {
             self.presence.phase = Phase::Done;
         }
         self.presence.stopped_since = self.presence.stopped_since.or(Some(now)).filter(|_| self.voting.has_stopped());

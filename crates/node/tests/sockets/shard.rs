@@ -149,6 +149,9 @@ impl Shard {
 
 impl Drop for Shard {
     fn drop(&mut self) {
-        (0..SEATS).for_each(|seat| self.stop(seat));
+        for seat in 0..SEATS {
+            self.stop(seat);
+            let _ = std::fs::remove_file(ridgeline_node::bookmark_path(self.member(seat).key));
+        }
     }
 }

@@ -99,6 +99,11 @@ impl<D: Disk> Log<D> {
         Ok(())
     }
 
+    /// How many appends there have been since the log was made.
+    pub fn batches(&self) -> u64 {
+        self.next.batch
+    }
+
     /// A snapshot covers this height, so older segments may go as retention allows. They stay readable until a chore
     /// recycles them, which is after the next append at the earliest. Only a start on a low disk does not wait for that.
     pub fn prune(&mut self, height: Height) {

@@ -211,6 +211,7 @@ impl Validator {
             self.replica.handle(leader, message, &mut self.blocks, now);
         }
         self.obtain_start();
+        self.offer_stranded_certificate(now.moment);
         self.replica.advance(&mut self.blocks, now);
         self.obtain_head();
         self.digest_final_blocks(now.moment);
@@ -230,6 +231,15 @@ impl Validator {
             self.proposer.pacer.begin_view();
             self.relay.begin_view(now.moment);
             self.rejoin_due = now.moment;
+        }
+    }
+
+    /// L4: agreement then fetches its block, as for any other.
+    fn offer_stranded_certificate(&mut self, now: Moment) {
+        let (tip, epoch) = (self.blocks.tip().height, self.replica.committee().epoch);
+        self.blocks.stranded.take_if(|it| it.block().height <= tip);
+        if let Some(certificate) = self.blocks.stranded.clone().filter(|it| it.statement.epoch == epoch) {
+            self.replica.on_certificate(certificate, &self.blocks, now);
         }
     }
 

@@ -11,7 +11,7 @@ fn commit_and_forget(shard: &mut Shard, disk: Disk) {
     let committed = shard.propose(0, &origin, [fare(0, 600)], [2, 3, 4]);
     shard.show(Vote, 0, &committed, [2, 3, 4]);
     assert!(shard.certificate(Commit, 0, &committed).is_final());
-    shard.restart(2, disk);
+    shard.restore_with_memory(2, disk);
 
     shard.skip_to_view(1);
     if shard.report(2, 1).is_some() {
@@ -57,7 +57,7 @@ fn each_kind_of_signature_is_enough_to_expose_an_old_disk() {
             }
             Some(Duration::ZERO)
         });
-        shard.restart(3, old);
+        shard.restore_with_memory(3, old);
         shard.status(3).standing == Standing::Recovering
     };
 

@@ -2,6 +2,7 @@
 
 use super::SHARD;
 use chain::{Chain, Snapshot};
+use node::{Age, Bookmark, LogEnd};
 use protocol::{Genesis, Height};
 use ridgeline_validator::{Input, Output, Replay};
 use std::sync::Arc;
@@ -11,6 +12,8 @@ pub type Disk = MemoryDisk;
 
 pub struct Storage {
     pub disk: Disk,
+    /// R5: in the memory of the machine that the disk is in.
+    pub bookmark: Bookmark,
     log: Log<Disk>,
     saving: Option<Snapshot>,
 }
@@ -20,17 +23,27 @@ fn config() -> store::Config {
 }
 
 /// R3: a disk that is made together with its key. Any other empty disk is a lost one.
-pub fn new_disk() -> Disk {
-    let disk = Disk::default();
-    node::format(disk.clone(), config()).unwrap();
-    disk
+pub fn new_disk() -> (Disk, Bookmark) {
+    let (disk, mut bookmark) = (Disk::default(), Bookmark::default());
+    bookmark.after_sync(node::format(disk.clone(), config()).unwrap());
+    (disk, bookmark)
+}
+
+/// The one that was in memory when this disk was the newest.
+pub fn bookmark_of(disk: &Disk, genesis: &Arc<Genesis>) -> Bookmark {
+    let (base, mut bookmark) = (Chain::stateless(genesis.clone(), SHARD), Bookmark::default());
+    bookmark.after_sync(node::recover(disk.copy(), config(), genesis, Some(SHARD), || Ok(base), || ()).unwrap().end);
+    bookmark
 }
 
 impl Storage {
     /// Reads the newest snapshot, or else starts from `base`, and replays the log on it.
-    pub fn recover(disk: Disk, genesis: &Arc<Genesis>, base: Chain) -> (Self, Replay) {
-        let found = node::recover(disk.clone(), config(), genesis, Some(SHARD), || Ok(base), || ()).unwrap();
-        (Self { disk, log: found.log, saving: None }, found.replay)
+    pub fn recover(disk: Disk, mut bookmark: Bookmark, genesis: &Arc<Genesis>, base: Chain) -> (Self, Replay) {
+        let mut found = node::recover(disk.clone(), config(), genesis, Some(SHARD), || Ok(base), || ()).unwrap();
+        if bookmark.judge(found.end) == Age::Old {
+            found.replay.distrust();
+        }
+        (Self { disk, bookmark, log: found.log, saving: None }, found.replay)
     }
 
     /// Does what an output asks of the disk, and gives the answer that the node gives at once.
@@ -38,6 +51,7 @@ impl Storage {
         match output {
             Output::Write(id, records) => {
                 self.log.append(records.iter().map(|record| (record.height, &record.bytes[..]))).unwrap();
+                self.bookmark.after_sync(LogEnd::new(self.log.batches(), &records.last().unwrap().bytes));
                 self.log.do_chore().unwrap();
                 return Some(Input::Synced(id));
             }
