@@ -41,6 +41,15 @@ fn a_validator_on_an_old_disk_learns_so_from_its_peers() {
     assert_eq!(shard.status(2).standing, Standing::Recovering);
 }
 
+#[test]
+fn a_validator_that_reboots_on_an_old_disk_learns_so_from_its_peers() {
+    let mut shard = Shard::honest();
+    let old = shard.disk(3);
+    shard.heal();
+    shard.reboot(3, old);
+    assert_eq!(shard.status(3).standing, Standing::Recovering);
+}
+
 /// Any one kind of signature may be all that the peers have seen since the backup.
 #[test]
 fn each_kind_of_signature_is_enough_to_expose_an_old_disk() {
