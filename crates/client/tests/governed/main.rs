@@ -13,3 +13,4 @@ mod rescue;
 mod seats;
 mod shards;
 mod stolen_keys;
+mod top_ups;
