@@ -49,12 +49,16 @@ class Traffic:
         self.newest_read = {}  # by shard: when the newest read that it has answered was asked
 
     async def ask(self, kind, url, path, token=None, signed=None, **fields):
-        asked, headers = now(), {"Read-Token": token} if token else {}
+        asked, headers = now(), {"Read-Token": token or "none"}
         body = {"bytes": base64.b64encode(signed).decode()} if signed else None
         try:
             async with self.http.request("POST" if signed else "GET", url + path, json=body, headers=headers) as reply:
                 status, text = reply.status, await reply.text()
-                answer = {"csv": text} if reply.content_type == "text/csv" else json.loads(text)
+                answer = (
+                    {"csv": text, "read_token": reply.headers.get("Read-Token")}
+                    if reply.content_type == "text/csv"
+                    else json.loads(text)
+                )
         except (TimeoutError, aiohttp.ClientError) as error:
             status, answer = None, {"error": repr(error)}
         self.record.add(

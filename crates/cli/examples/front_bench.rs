@@ -99,7 +99,11 @@ impl Gates {
         let _turn = self.turns.acquire().await?;
         let mut stream = self.idle.lock().unwrap().pop_front().context("a connection was lost")?;
         let body = format!(r#"{{"bytes":"{}"}}"#, BASE64.encode(codec::encode(fare)));
-        let head = format!("host: localhost\r\nauthorization: Bearer {}\r\ncontent-length: {}", self.token, body.len());
+        let head = format!(
+            "host: localhost\r\nread-token: none\r\nauthorization: Bearer {}\r\ncontent-length: {}",
+            self.token,
+            body.len()
+        );
         stream
             .write_all(format!("POST /v1/transfers?wait_ms=10000 HTTP/1.1\r\n{head}\r\n\r\n{body}").as_bytes())
             .await?;

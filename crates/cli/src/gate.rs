@@ -4,6 +4,7 @@
 //! read-token-NETWORK   Q2: all that this client has seen final
 //! checkpoint-NETWORK   the committees and the directory that it has verified
 //! unsettled/ID.json    M2: signed transfers whose outcome it has not learnt
+//! paid/ORDER.json      the transfer that paid each order with a reference
 //! ```
 
 use crate::connection::connected_by;
@@ -12,7 +13,7 @@ use crate::{NetworkDir, seconds};
 use anyhow::{Context, Result};
 use client::{Client, Connector, Options, ReadToken};
 use fleet::Network;
-use protocol::{Directory, Genesis, TransferId};
+use protocol::{Directory, Genesis, Receipt, Time, Transfer, TransferId, Verified};
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
@@ -40,9 +41,12 @@ pub struct Gate {
 
 impl Gate {
     pub fn open(args: GateArgs) -> Result<Self> {
-        let network = Network::open(&args.network.dir)?;
-        let state = args.state.unwrap_or_else(|| network.client_folder());
-        Ok(Self { network, patience: args.timeout, state })
+        Ok(Self::of(Network::open(&args.network.dir)?, args.state, args.timeout))
+    }
+
+    pub fn of(network: Network, state: Option<PathBuf>, patience: Duration) -> Self {
+        let state = state.unwrap_or_else(|| network.client_folder());
+        Self { network, patience, state }
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -86,6 +90,12 @@ impl Gate {
         merge().with_context(|| format!("cannot update the read token in {}", path.display()))
     }
 
+    pub fn remember_receipt(&self, receipt: &Verified<Receipt>) -> Result<()> {
+        let mut token = ReadToken::default();
+        token.observe_receipt(receipt);
+        self.remember(&token, &self.genesis().directory)
+    }
+
     /// A token means nothing to another network, so each has its own.
     fn token_file(&self) -> PathBuf {
         self.state.join(format!("{TOKEN_FILE}-{:.8}", self.genesis().network))
@@ -93,6 +103,12 @@ impl Gate {
 
     pub fn unsettled_file(&self, id: TransferId) -> PathBuf {
         self.state.join("unsettled").join(format!("{id:.16}.json"))
+    }
+
+    /// The same for all transfers of one network, payer, payee, amount and reference.
+    pub fn paid_file(&self, transfer: &Transfer) -> PathBuf {
+        let order = Transfer { nonce: [0; 16], expiry: Time(0), ..transfer.clone() }.id();
+        self.state.join("paid").join(format!("{order}.json"))
     }
 
     /// The options that lead another command to this network and this state.

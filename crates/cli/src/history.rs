@@ -5,9 +5,9 @@ use crate::archive::DatabaseArg;
 use crate::gate::{Gate, GateArgs};
 use crate::saving::save_new;
 use crate::terminal::{Code, Terminal, grouped};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use archive::{Absence, Archive, ArchivedTransfer, Cursor, Direction, Error, Freshness, Movement, Page, calendar};
-use client::SavedReceipt;
+use client::{ReadToken, SavedReceipt};
 use protocol::{Reference, Time, TransferId};
 use serde_json::{Value, json};
 use std::io::{Write, stdout};
@@ -16,6 +16,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const OWN_FOLDER: &str = "name a folder for this client's own files with --state";
 
 #[derive(clap::Args)]
 struct ReaderArgs {
@@ -46,6 +47,14 @@ impl Reader {
                 .result(json!({ "outcome": "unknown", "problem": problem, "reason": error.to_string() }), "unknown");
             Ok(Code::Unknown)
         })
+    }
+
+    /// Q2: before anything is shown, so that no kill can come between.
+    fn remember(&self, seen: &ReadToken) -> Result<()> {
+        if *seen == ReadToken::default() {
+            return Ok(());
+        }
+        self.gate.remember(seen, &self.gate.genesis().directory).context(OWN_FOLDER)
     }
 
     fn patiently<T>(&self, question: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
@@ -91,9 +100,12 @@ pub fn history(args: HistoryArgs, terminal: &Terminal) -> Result<Code> {
         let (before, limit) = (args.cursor.unwrap_or(Cursor::END), args.limit);
         if let Some(reference) = &args.reference {
             let page = reader.patiently(|| archive.by_reference(account, reference, before, limit, &token))?;
+            reader.remember(&reader.patiently(|| archive.token_of_transfers(&page.items))?)?;
             show_page(&page, describe_transfer, terminal);
         } else {
-            show_page(&reader.patiently(|| archive.history(account, before, limit, &token))?, describe, terminal);
+            let page = reader.patiently(|| archive.history(account, before, limit, &token))?;
+            reader.remember(&reader.patiently(|| archive.token_of_movements(account, &page.items))?)?;
+            show_page(&page, describe, terminal);
         }
         Ok(Code::Done)
     })
@@ -128,6 +140,7 @@ pub fn lookup(args: LookupArgs, terminal: &Terminal) -> Result<Code> {
             terminal.result(json!({ "found": false }), format!("not found: no shard has executed {}", args.id));
             return Ok(Code::NotFound);
         };
+        gate.remember_receipt(&receipt).context(OWN_FOLDER)?;
         args.receipt.iter().try_for_each(|path| save_new(path, &SavedReceipt::whole(&receipt, &committees)))?;
         Ok(crate::receipt::show(&receipt, gate.genesis(), terminal))
     })
@@ -165,6 +178,7 @@ pub fn feed(args: FeedArgs, terminal: &Terminal) -> Result<Code> {
             if was_behind.replace(freshness.is_behind()) != Some(freshness.is_behind()) {
                 warn_of(freshness, terminal);
             }
+            reader.remember(&reader.patiently(|| archive.token_of_movements(account, &items))?)?;
             for movement in &items {
                 let (json, text) = describe(movement);
                 terminal.stream(json, format!("{}  {text}", movement.cursor))?;
@@ -199,6 +213,7 @@ pub fn statement(args: StatementArgs, terminal: &Terminal) -> Result<Code> {
         let (account, token) = (args.account.address(reader.gate.genesis())?, reader.gate.token()?);
         let mut statement = reader.patiently(|| reader.archive.statement(account, day.clone(), &token))?;
         while let Some(piece) = reader.patiently(|| statement.next_piece())? {
+            reader.remember(statement.token())?;
             stdout().write_all(piece.as_bytes())?;
         }
         Ok(Code::Done)

@@ -2,6 +2,7 @@
 
 use crate::archive::DatabaseArg;
 use crate::connection::{connected, explain};
+use crate::gate::Gate;
 use crate::history::patiently;
 use crate::terminal::{Code, Terminal, grouped};
 use crate::{NetworkDir, fresh, seconds};
@@ -37,6 +38,9 @@ pub struct Args {
     /// How long to wait for the network, and for the archive to catch up with it
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds, requires = "online")]
     timeout: Duration,
+    /// Where the read token is kept, to which the receipt is added [default: `client` in the network's folder]
+    #[arg(long, value_name = "DIR", env = "RIDGELINE_STATE")]
+    state: Option<PathBuf>,
     #[command(flatten)]
     database: DatabaseArg,
     #[command(flatten)]
@@ -63,7 +67,15 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         offline => offline.inspect(|receipt| warn_of_retirement(&receipt.anchor, checkpoint.as_ref(), terminal)),
     };
     let (outcome, code, summary, why) = match verdict {
-        Ok(receipt) => return Ok(show(&receipt, network.genesis(), terminal)),
+        Ok(receipt) => {
+            let gate = Gate::of(network, args.state, args.timeout);
+            // Q2. A verifier's folder may be one that nobody can write to.
+            if let Err(why) = gate.remember_receipt(&receipt) {
+                terminal
+                    .warn(format!("{why:#}. A later balance may leave this transfer out: name a folder with --state"));
+            }
+            return Ok(show(&receipt, gate.genesis(), terminal));
+        }
         Err(Doubt::Invalid(why)) => ("invalid", Code::Invalid, "proves nothing", why),
         Err(Doubt::Unknown(why)) => ("unknown", Code::Unknown, "could not be checked", why),
     };

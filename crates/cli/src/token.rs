@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 const EXAMPLES: &str = "\
 Scopes:
-  pay                                submit signed transfers
+  pay                                submit signed transfers, and look one up by its id. A gate needs no more
   balance:ADDRESS, balance:all       read balances
   history:ADDRESS, history:all       history, receipts, the feed and statements
   operate                            the operators' pages

@@ -2,7 +2,9 @@
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Directory, Floor, Header, Height, Outcome, Reading, Receipt, ShardId, StreamCounts, Verified, codec};
+use protocol::{
+    Directory, Floor, Header, Height, Outcome, Reading, Receipt, Settlement, ShardId, StreamCounts, Verified, codec,
+};
 use std::fmt;
 
 const PREFIX: &str = "seen1.";
@@ -21,10 +23,14 @@ pub struct ReadToken {
 impl ReadToken {
     /// From now on, reads show this transfer's debit and its credit.
     pub fn observe_receipt(&mut self, receipt: &Verified<Receipt>) {
-        let settlement = &receipt.settlement;
+        self.observe_settlement(&receipt.settlement, receipt.anchor.header());
+    }
+
+    /// As [`Self::observe_receipt`], for an archive, which has verified the block of that header.
+    pub fn observe_settlement(&mut self, settlement: &Settlement, header: &Header) {
         let shard = settlement.position.shard;
         self.heights.raise(shard, settlement.position.height);
-        self.observe_causes(receipt.anchor.header());
+        self.observe_causes(header);
         if let Outcome::Paid(credit) = settlement.outcome
             && let Some(position) = credit.position
         {
@@ -48,6 +54,14 @@ impl ReadToken {
             let peer = ShardId::from_slot(slot);
             self.received.raise((peer, header.shard), counts.sent);
             self.sent.raise((peer, header.shard), counts.received);
+        }
+    }
+
+    /// From now on, reads show the credits that `shard` had applied at this height and with these counts, and their debits.
+    pub fn observe_credits(&mut self, shard: ShardId, height: Height, counts: &[StreamCounts]) {
+        self.heights.raise(shard, height);
+        for (slot, counts) in counts.iter().enumerate() {
+            self.sent.raise((ShardId::from_slot(slot), shard), counts.received);
         }
     }
 

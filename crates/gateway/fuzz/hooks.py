@@ -24,7 +24,7 @@ def before_call(context, case, kwargs):
         if name in (case.path_parameters or {}):
             case.path_parameters[name] = random.choice(values)
     if "Read-Token" in (case.headers or {}):
-        case.headers["Read-Token"] = REAL["token"]
+        case.headers["Read-Token"] = random.choice([REAL["token"], "none"])
     if "zone" in (case.query or {}):
         case.query["zone"] = "UTC"
     if case.body and case.method == "POST":

@@ -192,7 +192,7 @@ impl Caller {
     /// Whether it may see some account's history.
     pub fn require_any_history(&self) -> Result<(), Problem> {
         let has_any = self.scopes.iter().any(|scope| matches!(scope, Scope::History(_)));
-        if has_any { Ok(()) } else { Err(self.lacks("history of the payer or the payee")) }
+        if has_any { Ok(()) } else { Err(self.lacks("pay, or history of the payer or the payee")) }
     }
 
     pub fn lacks(&self, scope: &str) -> Problem {

@@ -49,15 +49,17 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
     }
 }
 
-/// Q2: the caller's read token, or an empty one.
+/// Q2: the caller's read token. One who forgets it must hear of that, and not be given an answer that lacks what it has seen.
 pub(crate) struct Seen(pub ReadToken);
 
 impl<S: Send + Sync> FromRequestParts<S> for Seen {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
-        let Some(value) = parts.headers.get("read-token") else { return Ok(Self(ReadToken::default())) };
-        let token = value.to_str().unwrap_or_default().parse();
+        const MISSING: &str = "this header is missing. Send the `read_token` of your last answer, or `Read-Token: none` if \
+                               you have seen no transfer or balance yet";
+        let value = parts.headers.get("read-token").ok_or_else(|| Problem::malformed("Read-Token", MISSING))?;
+        let token = if value == "none" { Ok(ReadToken::default()) } else { value.to_str().unwrap_or_default().parse() };
         token.map(Self).map_err(|why| Problem::malformed("Read-Token", why))
     }
 }
@@ -67,9 +69,10 @@ impl<S: Send + Sync> FromRequestParts<S> for Seen {
 #[into_params(parameter_in = Header)]
 #[expect(dead_code)]
 pub(crate) struct SeenHeader {
-    /// The `read_token` of an earlier answer. The answer then includes all that the token has seen final.
-    #[param(rename = "Read-Token", nullable = false, pattern = "^seen1\\.[A-Za-z0-9_-]+$")]
-    token: Option<String>,
+    /// The `read_token` of the last answer, or `none` from a client that has seen nothing. The answer then includes all
+    /// that the token has seen final.
+    #[param(rename = "Read-Token", pattern = "^(none|seen1\\.[A-Za-z0-9_-]+)$", example = "none")]
+    token: String,
 }
 
 #[derive(serde::Deserialize, utoipa::IntoParams)]

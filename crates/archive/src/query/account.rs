@@ -72,7 +72,7 @@ pub(super) enum Walk {
 
 /// One account, as far as the archive has it without a hole.
 pub(super) struct Account<'a> {
-    sql: &'a mut dyn Connection,
+    pub sql: &'a mut dyn Connection,
     archive: &'a Archive,
     pub coverage: &'a Coverage,
     address: Address,

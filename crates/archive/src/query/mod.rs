@@ -3,6 +3,7 @@
 mod account;
 mod cursor;
 mod owners;
+mod seen;
 mod statement;
 mod transfers;
 

@@ -15,6 +15,7 @@ const HEADING: &str = "time,kind,debit,credit,balance,counterparty,reference,tra
 const LINES_PER_PIECE: u32 = 4096;
 
 /// It is read a piece at a time, since a large merchant's day does not fit in memory.
+#[derive(Clone)]
 pub struct Statement {
     archive: Archive,
     account: Address,
@@ -31,6 +32,7 @@ pub struct Statement {
     debits: u128,
     credits: u128,
     ended: bool,
+    token: ReadToken,
 }
 
 impl Archive {
@@ -58,6 +60,7 @@ impl Archive {
                 debits: 0,
                 credits: 0,
                 ended: false,
+                token: ReadToken::default(),
             })
         })
     }
@@ -77,12 +80,17 @@ fn opening_balance(account: &mut Account, span: Range<Time>) -> Result<Option<Am
 }
 
 impl Statement {
+    /// Q2: of the pieces so far.
+    pub fn token(&self) -> &ReadToken {
+        &self.token
+    }
+
     /// None after the last. A failed call changes nothing, so one that fails as behind can be made again.
     pub fn next_piece(&mut self) -> Result<Option<String>, Error> {
         if self.ended {
             return Ok(None);
         }
-        let movements = self.archive.account(self.account, |account| {
+        let (movements, token) = self.archive.account(self.account, |account| {
             let mut movements = account.movements(Walk::After(self.cursor), LINES_PER_PIECE)?;
             movements.retain(|movement| movement.cursor.position() <= self.last.position());
             // The database may have been replaced since the statement began, by one that has less.
@@ -102,8 +110,9 @@ impl Statement {
                     return Err(Error::Damaged(format!("the movements of {account} do not add up at {time}")));
                 }
             }
-            Ok(movements)
+            account.token_of(&movements).map(|token| (movements, token))
         })?;
+        self.token.merge(&token);
 
         let mut text = String::new();
         let known = |balance: Option<Amount>| balance.map(|balance| balance.to_string()).unwrap_or_default();

@@ -120,7 +120,8 @@ impl Crowd {
         let body = json!({ "bytes": BASE64.encode(codec::encode(&transfer.sign(&from.key()))) }).to_string();
         let tapped = Instant::now();
         let is_paid = (0..tries).find_map(|_| {
-            let mut answer = self.http.post(format!("{}/v1/transfers?wait_ms={WAIT_MS}", self.url)).send(&body).ok()?;
+            let request = self.http.post(format!("{}/v1/transfers?wait_ms={WAIT_MS}", self.url));
+            let mut answer = request.header("Read-Token", "none").send(&body).ok()?;
             // Or the connection could not be used again.
             answer.body_mut().read_to_vec().ok()?;
             matches!(answer.status().as_u16(), 200 | 402 | 410).then(|| answer.status().is_success())

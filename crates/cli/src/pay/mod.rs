@@ -10,13 +10,13 @@ use crate::history::patiently;
 use crate::receipt;
 use crate::saving::save_new;
 use crate::terminal::{Code, Terminal};
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use archive::{Absence, Archive, calendar};
-use client::{Payment, ReadToken, SavedReceipt, Unknown};
+use client::{Payment, SavedReceipt, Unknown};
 use protocol::wire::Refusal;
 use protocol::{
-    Address, Amount, DEFAULT_LIFETIME, GRACE, Invalid, MAX_LIFETIME, Receipt, Reference, SignedTransfer, Time, Timing,
-    Transfer, Verified, Zip215,
+    Address, Amount, DEFAULT_LIFETIME, GRACE, Invalid, MAX_LIFETIME, Outcome, Receipt, Reference, SignedTransfer, Time,
+    Timing, Transfer, Verified, Zip215,
 };
 use serde_json::json;
 use std::fs;
@@ -26,7 +26,7 @@ use unsettled::SavedTransfer;
 
 const EXAMPLES: &str = "\
 Examples:
-  ridgeline pay --from w0 --to m0 --amount 250 --reference 'gate 12' --receipt fare.json
+  ridgeline pay --from w0 --to m0 --amount 250 --reference order-1042 --receipt fare.json
   ridgeline pay --from alice.key --to toll1… --amount 1000 --json
   ridgeline pay --resend network/client/unsettled/5f0c….json
 
@@ -36,7 +36,7 @@ Exit codes: 0 paid, 3 declined, 4 expired, 5 invalid, 6 unknown, 9 never execute
 ///
 /// The signed transfer is saved before it is sent. If the outcome is unknown, it may yet be paid: send the same
 /// transfer again with --resend, which can never pay twice. Until then, a new payment with the same payer, payee,
-/// amount and reference is refused. A shard forgets a transfer a minute after its expiry, so --resend also asks the
+/// amount and reference is refused. An order with a --reference is paid once, however often it is run. A shard forgets a transfer a minute after its expiry, so --resend also asks the
 /// archive, if there is one.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -66,7 +66,7 @@ struct Order {
     /// Whole minor units
     #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
     amount: Amount,
-    /// A note of up to 32 bytes for the payee's books
+    /// A note of up to 32 bytes for the payee's books. It names the order, which is then paid only once
     #[arg(long, value_name = "TEXT")]
     reference: Option<Reference>,
     /// How long the transfer may wait to be executed [default: 30]
@@ -75,7 +75,7 @@ struct Order {
     /// Save the signed transfer to this new file, and keep it whatever the outcome
     #[arg(long, value_name = "FILE")]
     save_transfer: Option<PathBuf>,
-    /// Pay even though the same payment was made before, and its outcome is unknown
+    /// Pay even though the same order is unsettled, or has a reference and was paid
     #[arg(long)]
     allow_duplicate: bool,
 }
@@ -112,19 +112,31 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         ensure!(has_folder, "there is no folder for the receipt {}", path.display());
     }
     let (signed, file) = match (&args.order, args.resend) {
-        (Some(order), _) => (order.sign(&gate)?, order.save_transfer.clone()),
-        (None, path) => (SavedTransfer::load(path.as_deref().context("name a payment, or --resend")?)?, path),
+        (Some(order), _) => {
+            let signed = order.sign(&gate)?;
+            if let Err(why) = signed.clone().verify(gate.genesis().network, &Zip215) {
+                return Ok(invalid(why, terminal));
+            }
+            unsettled::record(&gate, signed, order.save_transfer.as_deref(), order.allow_duplicate, terminal)?
+        }
+        (None, path) => {
+            let path = path.context("name a payment, or --resend")?;
+            (SavedTransfer::load(&path)?, path)
+        }
     };
-    if let Err(why) = signed.clone().verify(gate.genesis().network, &Zip215) {
-        return Ok(invalid(why, terminal));
-    }
-
-    if let Some(order) = &args.order {
-        unsettled::record(&gate, &signed, order.save_transfer.as_deref(), order.allow_duplicate, terminal)?;
+    match signed.clone().verify(gate.genesis().network, &Zip215) {
+        Ok(_) => {}
+        // These are faults of the file or of the folder, and not of the transfer.
+        Err(why @ (Invalid::WrongNetwork | Invalid::BadSignature)) => bail!(
+            "cannot resend {}: {why}. Nothing was sent, but the transfer may have been paid before. Do not pay again: \
+             use its own network's --dir, or an undamaged copy, or `ridgeline lookup {}`",
+            file.display(),
+            signed.transfer.id()
+        ),
+        Err(why) => return Ok(invalid(why, terminal)),
     }
 
     // From here on money may have moved, so nothing may end in the exit code that says it has not.
-    let file = file.unwrap_or_else(|| gate.unsettled_file(signed.transfer.id()));
     let archive = args.database.existing(&gate.network).filter(|_| args.order.is_none());
     let archive = archive.map(|location| Archive::new(location, gate.network.genesis().clone()));
     let sending =
@@ -202,6 +214,10 @@ impl Sending<'_> {
         let kept = self.keep(receipt, saved);
         let code = receipt::show(receipt, self.gate.genesis(), self.terminal);
         match kept {
+            Ok(()) if matches!(receipt.settlement.outcome, Outcome::Paid(_)) => {
+                // If this fails it stays unsettled, which stops a second payment just as well.
+                drop(unsettled::note_paid(self.gate, &self.transfer));
+            }
             Ok(()) => self.forget(),
             Err(why) => self.terminal.warn(format!("{why:#}\nTo get the receipt again: {}", self.resend_command())),
         }
@@ -209,9 +225,7 @@ impl Sending<'_> {
     }
 
     fn keep(&self, receipt: &Verified<Receipt>, saved: Result<SavedReceipt>) -> Result<()> {
-        let mut token = ReadToken::default();
-        token.observe_receipt(receipt);
-        let remembered = self.gate.remember(&token, &self.gate.genesis().directory);
+        let remembered = self.gate.remember_receipt(receipt);
         if let Some(path) = &self.receipt_file {
             save_new(path, &saved?)?;
         }

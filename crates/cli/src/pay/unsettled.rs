@@ -1,10 +1,12 @@
-//! M2: the signed transfers whose outcome this client has not learnt, each in a file of its own.
+//! M2: the signed transfers whose outcome this client has not learnt, each in a file of its own; and the paid orders
+//! that have a reference, which are kept for good.
 
 use crate::gate::Gate;
 use crate::saving::save_new;
 use crate::terminal::Terminal;
 use anyhow::{Context, Result, bail, ensure};
-use protocol::{Amount, SignedTransfer, Transfer, TransferId, codec};
+use archive::calendar;
+use protocol::{Amount, SignedTransfer, Timing, Transfer, TransferId, codec};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -38,15 +40,16 @@ impl SavedTransfer {
 }
 
 /// Saves a new transfer before it is sent, and in `copy` too. Unless `may_duplicate`, it refuses one that repeats a
-/// payment whose outcome is unknown: whoever runs a failed command again means to pay once.
+/// payment whose outcome is unknown: whoever runs a failed command again means to pay once. Returns the transfer to
+/// send, and its file. For an order that has just been paid, that is the earlier transfer.
 pub fn record(
     gate: &Gate,
-    signed: &SignedTransfer,
+    signed: SignedTransfer,
     copy: Option<&Path>,
     may_duplicate: bool,
     terminal: &Terminal,
-) -> Result<()> {
-    let (file, saved) = (gate.unsettled_file(signed.transfer.id()), SavedTransfer::of(signed));
+) -> Result<(SignedTransfer, PathBuf)> {
+    let file = gate.unsettled_file(signed.transfer.id());
     let folder = file.parent().expect("it is in a folder");
     // Held until the file is there, so that of two commands at once the second sees the first.
     let lock = fs::create_dir_all(folder).and_then(|()| File::open(folder));
@@ -62,7 +65,38 @@ pub fn record(
             earlier.display()
         );
     }
-    copy.into_iter().chain([&*file]).try_for_each(|path| save_new(path, &saved))
+    // Only after the unsettled ones, since another command may be moving it from there to here.
+    let paid = gate.paid_file(&signed.transfer);
+    if !may_duplicate && paid.try_exists()? {
+        let earlier = SavedTransfer::load(&paid).context("this order was paid before, so nothing was sent")?;
+        let said = format!("this order was paid before, by the transfer {}", earlier.transfer.id());
+        let advice = "To make a second payment, give it another --reference, or add --allow-duplicate";
+        // So long after, it may as well be meant as a new payment, and exit code 0 would say that one was made.
+        ensure!(
+            earlier.transfer.timing(calendar::now()) != Timing::PastGrace,
+            "{said}, so nothing was sent.\nTo get its receipt:\n  ridgeline pay {} --resend {}\n{advice}",
+            gate.as_options(),
+            paid.display()
+        );
+        terminal.warn(format!("{said}, and is not paid again. What follows is of that transfer.\n{advice}"));
+        copy.into_iter().try_for_each(|path| save_new(path, &SavedTransfer::of(&earlier)))?;
+        return Ok((earlier, paid));
+    }
+    copy.into_iter().chain([&*file]).try_for_each(|path| save_new(path, &SavedTransfer::of(&signed)))?;
+    Ok((signed, copy.map_or(file, Path::to_owned)))
+}
+
+/// A command may be killed after its last step, so whoever runs it again cannot be told from one who pays anew, except
+/// by the reference. A transfer that has one is therefore never forgotten, and moves to its order's file in one step.
+pub fn note_paid(gate: &Gate, transfer: &Transfer) -> std::io::Result<()> {
+    let (file, paid) = (gate.unsettled_file(transfer.id()), gate.paid_file(transfer));
+    if transfer.reference.as_str().is_empty() {
+        return fs::remove_file(file);
+    }
+    let sync = |folder: &Path| File::open(folder)?.sync_all();
+    let folder = paid.parent().expect("it is in a folder");
+    fs::create_dir_all(folder).and_then(|()| sync(&folder.join("..")))?;
+    fs::rename(file, &paid).and_then(|()| sync(folder))
 }
 
 fn find_duplicate(folder: &Path, new: &Transfer, terminal: &Terminal) -> Result<Option<PathBuf>> {

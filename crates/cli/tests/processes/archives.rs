@@ -118,7 +118,9 @@ fn a_merchant_finds_its_own_transfers_and_is_told_when_the_archive_is_behind() {
     let rig = Rig::start(2);
     let (shop, today) = (Merchant(0).address(), archive::calendar::show(now())[..10].to_owned());
     let tokens = [0, 1].map(|n| add_token(&rig, &format!("m{n}"), &format!("history:{}", Merchant(n).address())));
-    let (_gateway, nobody) = gateway(&rig, "--anonymous pay --archive network/archive.sqlite");
+    let pays = add_token(&rig, "gate", "pay");
+    let (_gateway, nobody) = gateway(&rig, "--archive network/archive.sqlite");
+    let gate = nobody.bearing(&pays);
     let [api, rival] = tokens.map(|token| nobody.bearing(&token));
     assert_eq!(api.get(&format!("/v1/accounts/{shop}/history")).kind(), (503, "archive-down"));
 
@@ -134,7 +136,7 @@ fn a_merchant_finds_its_own_transfers_and_is_told_when_the_archive_is_behind() {
     assert_eq!(rig.shell.json("verify old.json", 0)["id"], id);
 
     archive.stop();
-    let second = nobody.pay(&rig.fare(Wallet(1), Merchant(0), 40));
+    let second = gate.pay(&rig.fare(Wallet(1), Merchant(0), 40));
     let (api, id) = (api.having_seen(&second), second.json["receipt"]["id"].as_str().unwrap());
     let pages = ["history?", "transfers?reference=a&", &format!("statements/{today}?")]
         .map(|it| format!("accounts/{shop}/{it}"));

@@ -44,13 +44,13 @@ fn bad_payments_are_refused_before_anything_is_saved_or_sent() {
     assert!(shell.json("pay --from w0 --to m0 --amount x", 2)["error"].as_str().unwrap().contains("whole number"));
 
     save(shell, "forged.json", &rig.transfer(wallet, merchant, 1).sign(&merchant.key()));
-    shell.refuses("pay --resend forged.json", 5, "signature");
+    shell.refuses("pay --resend forged.json", 1, "signature");
     save(shell, "edited.json", &rig.fare(wallet, merchant, 777));
     shell.write("edited.json", &shell.read("edited.json").replace(":777", ":778"));
     shell.refuses("pay --resend edited.json", 1, "edited");
     save(shell, "ours.json", &rig.fare(wallet, merchant, 1));
     shell.json("init --dir other --wallets 1 --ignore-size", 0);
-    shell.refuses("pay --resend ours.json --dir other", 5, "another network");
+    shell.refuses("pay --resend ours.json --dir other", 1, "another network");
 }
 
 #[test]

@@ -122,6 +122,23 @@ fn a_token_opens_only_its_scopes_and_only_until_it_is_removed() {
     eventually("the old token is refused", || shop.submit(&fare, 0).status == 401);
 }
 
+/// A gate that was off for two minutes must ask the archive what became of its fare. If that took the scope `history`,
+/// whoever steals the gate could list all of the merchant's riders.
+#[test]
+fn a_gate_can_look_up_its_own_old_fare_with_a_token_that_lists_no_riders() {
+    let rig = Rig::start(1);
+    let (token, _archive) = (add_token(&rig, "gate", "pay"), Service::start(&rig, "archive"));
+    let (_gateway, nobody) = gateway(&rig, "--archive network/archive.sqlite");
+    let (gate, fare) = (nobody.bearing(&token), rig.fare(Wallet(0), Merchant(0), 250));
+    assert_eq!(gate.pay(&fare).status, 200);
+    for page in ["history", "feed", "transfers", "statements/2027-01-01", "balance"] {
+        assert_eq!(gate.get(&format!("/v1/accounts/{}/{page}?reference=a", fare.transfer.payee)).status, 403);
+    }
+    assert_eq!(nobody.get(&format!("/v1/transfers/{}", fare.transfer.id())).status, 401);
+    let found = gate.get_patiently(&format!("/v1/transfers/{}", fare.transfer.id()));
+    assert_eq!(found.status, 200, "{}", found.text);
+}
+
 #[test]
 fn whatever_is_wrong_with_a_request_is_a_problem_without_an_outcome() {
     let rig = Rig::stopped(1, |_| ());
@@ -189,7 +206,7 @@ fn gateways_share_a_port_let_in_their_origin_and_answer_before_they_stop() {
     let address = app.url.replace("http://", "");
     let body = format!(r#"{{"bytes":"{}"}}"#, BASE64.encode(codec::encode(&rig.fare(Wallet(0), Merchant(0), 1))));
     let mut stream = TcpStream::connect(&address).unwrap();
-    let head = format!("host: gateway\r\nexpect: 100-continue\r\ncontent-length: {}", body.len());
+    let head = format!("host: gateway\r\nread-token: none\r\nexpect: 100-continue\r\ncontent-length: {}", body.len());
     write!(stream, "POST /v1/transfers?wait_ms=500 HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
     stream.read_exact(&mut [0; 12]).unwrap();
 

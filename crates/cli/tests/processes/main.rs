@@ -17,6 +17,8 @@ mod example_gate;
 mod gateway;
 mod hostile_peers;
 mod monitoring;
+mod paying_once;
+mod read_tokens;
 mod retirements;
 mod rig;
 mod rolling;

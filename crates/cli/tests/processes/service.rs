@@ -60,7 +60,7 @@ impl Drop for Service {
 pub struct Caller {
     pub url: String,
     pub agent: ureq::Agent,
-    headers: Vec<(&'static str, String)>,
+    pub headers: Vec<(&'static str, String)>,
 }
 
 #[derive(Debug)]
@@ -68,14 +68,16 @@ pub struct Answer {
     pub status: u16,
     pub text: String,
     pub json: Value,
+    /// From its body, or a statement's header.
+    pub read_token: Option<String>,
 }
 
-/// Starts a gateway with those options, and returns a caller without a token.
+/// Starts a gateway with those options, and returns a caller that has no bearer token, and has seen nothing.
 pub fn gateway(rig: &Rig, options: &str) -> (Service, Caller) {
     let service = Service::start(rig, &format!("gateway --listen 127.0.0.1:0 {options}"));
     let url = service.json()["url"].as_str().unwrap().into();
     let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().into();
-    (service, Caller { url, agent, headers: Vec::new() })
+    (service, Caller { url, agent, headers: vec![("Read-Token", "none".into())] })
 }
 
 pub fn add_token(rig: &Rig, name: &str, scopes: &str) -> String {
@@ -88,7 +90,8 @@ pub fn decode<T: borsh::BorshDeserialize>(json: &Value) -> T {
 
 impl Caller {
     pub fn with(&self, header: &'static str, value: impl ToString) -> Self {
-        Self { headers: [&self.headers[..], &[(header, value.to_string())]].concat(), ..self.clone() }
+        let others = self.headers.iter().filter(|(name, _)| *name != header).cloned();
+        Self { headers: others.chain([(header, value.to_string())]).collect(), ..self.clone() }
     }
 
     pub fn bearing(&self, token: &str) -> Self {
@@ -96,7 +99,7 @@ impl Caller {
     }
 
     pub fn having_seen(&self, answer: &Answer) -> Self {
-        self.with("Read-Token", answer.json["read_token"].as_str().unwrap())
+        self.with("Read-Token", answer.read_token.as_ref().expect("the answer has a read token"))
     }
 
     pub fn get(&self, path: &str) -> Answer {
@@ -131,7 +134,9 @@ impl Caller {
                 (&status.into(), "application/problem+json")
             );
         }
-        Answer { status, text, json }
+        let in_header = head.headers.get("read-token").map(|it| it.to_str().unwrap());
+        let read_token = json["read_token"].as_str().or(in_header).map(String::from);
+        Answer { status, text, json, read_token }
     }
 }
 

@@ -9,8 +9,9 @@ use archive::{Archive, Cursor, Direction, Page, Statement, calendar};
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{HeaderName, header};
 use axum::response::IntoResponse;
+use client::ReadToken;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -134,10 +135,15 @@ pub struct List<T> {
     whole_since: Option<Time>,
     /// Whether `as_of` is more than ten seconds ago.
     behind: bool,
+    /// The request's token, and this page.
+    read_token: String,
 }
 
-fn list<A, T: for<'a> From<&'a A>>(Page { items, next, freshness }: Page<A>) -> Json<List<T>> {
+fn list<A, T: for<'a> From<&'a A>>((page, mut seen): (Page<A>, ReadToken), token: &ReadToken) -> Json<List<T>> {
+    let Page { items, next, freshness } = page;
+    seen.merge(token);
     Json(List {
+        read_token: seen.to_string(),
         items: items.iter().map(T::from).collect(),
         next: next.map(|cursor| cursor.to_string()),
         as_of: freshness.as_of.into(),
@@ -162,7 +168,12 @@ pub async fn history(
 ) -> Result<Json<List<Movement>>, Problem> {
     caller.require(Scope::History(Some(account)))?;
     let (cursor, limit) = paging.parse(Cursor::END)?;
-    ask_archive(&gateway, patience, move |archive| archive.history(account, cursor, limit, &token)).await.map(list)
+    let floor = token.clone();
+    let question = move |archive: &Archive| {
+        let page = archive.history(account, cursor, limit, &floor)?;
+        archive.token_of_movements(account, &page.items).map(|seen| (page, seen))
+    };
+    Ok(list(ask_archive(&gateway, patience, question).await?, &token))
 }
 
 /// Follow an account's debits and credits, oldest first
@@ -170,7 +181,7 @@ pub async fn history(
 /// It waits up to `wait_ms` for the first. Whoever goes on from `next` sees each exactly once, in the order in which
 /// the balance changed, through any gateway and any archive of the network.
 #[utoipa::path(get, path = "/v1/accounts/{address}/feed", tag = "archive", security(("token" = [])),
-    params(("address" = Address, Path), Paging, Wait),
+    params(("address" = Address, Path), Paging, Wait, SeenHeader),
     responses((status = 200, description = "What follows the cursor, which may be nothing", body = List<Movement>)))]
 pub async fn feed(
     State(gateway): State<Arc<Gateway>>,
@@ -178,14 +189,19 @@ pub async fn feed(
     Path(Address(account)): Path<Address>,
     Query(paging): Query<Paging>,
     Patience(patience): Patience,
+    Seen(token): Seen,
 ) -> Result<Json<List<Movement>>, Problem> {
     caller.require(Scope::History(Some(account)))?;
     let ((cursor, limit), deadline) = (paging.parse(Cursor::START)?, Instant::now() + patience);
     loop {
         let left = deadline.saturating_duration_since(Instant::now());
-        let page = ask_archive(&gateway, left, move |archive| archive.feed(account, cursor, limit)).await?;
+        let question = move |archive: &Archive| {
+            let page = archive.feed(account, cursor, limit)?;
+            archive.token_of_movements(account, &page.items).map(|seen| (page, seen))
+        };
+        let (page, seen) = ask_archive(&gateway, left, question).await?;
         if !page.items.is_empty() || Instant::now() + POLL_INTERVAL > deadline {
-            return Ok(list(page));
+            return Ok(list((page, seen), &token));
         }
         sleep(POLL_INTERVAL).await;
     }
@@ -217,8 +233,12 @@ pub async fn by_reference(
     let reference = if search.reference.is_empty() { Err("it is empty".into()) } else { search.reference.parse() };
     let reference = reference.map_err(|why: String| Problem::malformed("reference", why))?;
     let (cursor, limit) = paging.parse(Cursor::END)?;
-    let question = move |archive: &Archive| archive.by_reference(account, &reference, cursor, limit, &token);
-    ask_archive(&gateway, patience, question).await.map(list)
+    let floor = token.clone();
+    let question = move |archive: &Archive| {
+        let page = archive.by_reference(account, &reference, cursor, limit, &floor)?;
+        archive.token_of_transfers(&page.items).map(|seen| (page, seen))
+    };
+    Ok(list(ask_archive(&gateway, patience, question).await?, &token))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -236,7 +256,8 @@ pub struct Zone {
 #[utoipa::path(get, path = "/v1/accounts/{address}/statements/{day}", tag = "archive", security(("token" = [])),
     params(("address" = Address, Path), ("day" = String, Path, format = Date), Zone, Wait, SeenHeader),
     responses(
-        (status = 200, description = "It reconciles", body = String, content_type = "text/csv"),
+        (status = 200, description = "It reconciles", body = String, content_type = "text/csv",
+            headers(("Read-Token" = String, description = "The request's token, and this statement"))),
         (status = 409, description = "`gap`: this archive never got some of that day's blocks"),
     ))]
 pub async fn statement(
@@ -245,21 +266,31 @@ pub async fn statement(
     Path((Address(account), date)): Path<(Address, String)>,
     Query(Zone { zone }): Query<Zone>,
     Patience(patience): Patience,
-    Seen(token): Seen,
+    Seen(mut token): Seen,
 ) -> Result<impl IntoResponse, Problem> {
     caller.require(Scope::History(Some(account)))?;
     let day =
         calendar::day(&date, zone.as_deref().unwrap_or("UTC")).map_err(|why| Problem::new(Kind::Malformed, why))?;
-    let started = Instant::now();
-    let statement = ask_archive(&gateway, patience, move |it| it.statement(account, day.clone(), &token)).await?;
+    let (started, floor) = (Instant::now(), token.clone());
+    let statement = ask_archive(&gateway, patience, move |it| it.statement(account, day.clone(), &floor)).await?;
     let next_piece = move |statement, patience| async move {
         let (piece, statement) = patiently(Statement::next_piece, statement, patience).await?;
         Ok::<_, archive::Error>(piece.map(|piece| (piece, statement)))
     };
     // The first piece is all that most statements have, so their failures still get a status.
-    let (first, statement) = next_piece(statement, patience.saturating_sub(started.elapsed()))
-        .await?
-        .expect("a statement has a first piece");
+    let left = || patience.saturating_sub(started.elapsed());
+    let (first, statement) = next_piece(statement, left()).await?.expect("a statement has a first piece");
+    // Q2: the token goes out before the lines, so the later pieces are read once for it, and again to be sent.
+    let mut ahead = statement.clone();
+    token.merge(ahead.token());
+    while let Some((_, further)) = next_piece(ahead, patience).await? {
+        token.merge(further.token());
+        ahead = further;
+    }
+    let headers = [
+        (header::CONTENT_TYPE, "text/csv; charset=utf-8".into()),
+        (HeaderName::from_static("read-token"), token.to_string()),
+    ];
     let pieces = stream::iter([Ok(first)]).chain(stream::try_unfold(statement, move |it| next_piece(it, patience)));
-    Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], Body::from_stream(pieces)))
+    Ok((headers, Body::from_stream(pieces)))
 }

@@ -89,6 +89,7 @@ async fn allow(origin: HeaderValue, request: Request, next: Next) -> Response {
         next.run(request).await
     };
     response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+    response.headers_mut().insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("read-token"));
     response
 }
 

@@ -84,7 +84,7 @@ pub struct Hints {
 /// transfer that the read token has seen, nor before the archive has every shard up to the time of the request.
 /// Without `expiry`, it takes over ten seconds to be sure of that. So `wait_ms` is then 15,000 by default, and with much
 /// less, a transfer that is not there is `behind`.
-/// Scope: the `history` of its payer or its payee.
+/// Scope: `pay`, or the `history` of its payer or its payee.
 #[utoipa::path(get, path = "/v1/transfers/{id}", tag = "archive", security(("token" = [])),
     params(("id" = TransferId, Path), Hints, Wait, SeenHeader),
     responses(
@@ -100,7 +100,12 @@ pub async fn look_up(
     Patience(patience): Patience,
     Seen(token): Seen,
 ) -> Result<Json<Settled>, Problem> {
-    caller.require_any_history()?;
+    // A gate must learn what became of its own fares, with a token that lists no riders. An id covers a random nonce,
+    // so only those who have seen the transfer know it.
+    let is_gate = caller.may(Scope::Pay);
+    if !is_gate {
+        caller.require_any_history()?;
+    }
     let expiry = hints.expiry.as_deref().map(calendar::parse).transpose();
     let expiry = expiry.map_err(|why| Problem::malformed("expiry", why))?;
     let (absence, seen) = (expiry.map_or(Absence::AsOf(calendar::now()), Absence::Expired), token.clone());
@@ -111,7 +116,7 @@ pub async fn look_up(
     let (receipt, _) =
         found.await?.ok_or_else(|| Problem::new(Kind::NotFound, format!("no shard has executed {id}")))?;
     let parties = [receipt.transfer.payer, receipt.transfer.payee];
-    if !parties.into_iter().any(|party| caller.may(Scope::History(Some(party)))) {
+    if !is_gate && !parties.into_iter().any(|party| caller.may(Scope::History(Some(party)))) {
         return Err(caller.lacks("history of the payer or the payee"));
     }
     Ok(Json(Settled::new(&receipt, token)))

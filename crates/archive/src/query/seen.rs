@@ -1,0 +1,65 @@
+//! Q2: the read token of whoever has been shown a list.
+
+use super::account::Account;
+use super::{Archive, ArchivedTransfer, Movement};
+use crate::Error;
+use crate::sql::{Connection, values};
+use client::ReadToken;
+use protocol::{Address, Anchor, Outcome, Position, Settlement, codec};
+use std::collections::BTreeMap;
+
+impl Archive {
+    /// As if the reader had the receipt of each.
+    pub fn token_of_transfers<'a>(
+        &self,
+        shown: impl IntoIterator<Item = &'a ArchivedTransfer>,
+    ) -> Result<ReadToken, Error> {
+        let last = last_of_each_stream(shown);
+        self.database.with(|sql| token_of(sql, &last))
+    }
+
+    pub fn token_of_movements(&self, account: Address, shown: &[Movement]) -> Result<ReadToken, Error> {
+        if shown.is_empty() {
+            return Ok(ReadToken::default());
+        }
+        self.account(account, |account| account.token_of(shown))
+    }
+}
+
+impl Account<'_> {
+    pub fn token_of(&mut self, shown: &[Movement]) -> Result<ReadToken, Error> {
+        let mut token = token_of(self.sql, &last_of_each_stream(shown.iter().filter_map(Movement::transfer)))?;
+        // A credit that is listed without its transfer has no receipt here. It is among those that the owners have applied.
+        if shown.iter().any(|movement| movement.transfer().is_none()) {
+            for progress in self.coverage.shards.iter().filter(|progress| self.was_in(progress.shard)) {
+                token.observe_credits(progress.shard, progress.height, &progress.counts);
+            }
+        }
+        Ok(token)
+    }
+}
+
+/// A shard's later transfer to the same shard stands for its earlier ones.
+fn last_of_each_stream<'a>(shown: impl IntoIterator<Item = &'a ArchivedTransfer>) -> Vec<Settlement> {
+    let (mut last, place) = (BTreeMap::new(), |it: &Settlement| (it.position.height, it.position.index));
+    for &ArchivedTransfer { settlement, .. } in shown {
+        let receiver = if let Outcome::Paid(credit) = settlement.outcome { Some(credit.shard) } else { None };
+        let kept = last.entry((settlement.position.shard, receiver)).or_insert(settlement);
+        if place(kept) < place(&settlement) {
+            *kept = settlement;
+        }
+    }
+    last.into_values().collect()
+}
+
+fn token_of(sql: &mut dyn Connection, settlements: &[Settlement]) -> Result<ReadToken, Error> {
+    let mut token = ReadToken::default();
+    for settlement in settlements {
+        let Position { shard, height, .. } = settlement.position;
+        let row =
+            sql.query("SELECT anchor FROM blocks WHERE shard = $1 AND height = $2", &values![shard, height])?.pop();
+        let mut row = row.ok_or_else(|| Error::Damaged(format!("block {height} of shard {shard}: it is missing")))?;
+        token.observe_settlement(settlement, codec::decode::<Anchor>(&row.bytes()?)?.header());
+    }
+    Ok(token)
+}

@@ -1,0 +1,84 @@
+//! M2, M4: nothing that `pay` says or forgets leads its user to pay twice.
+
+use crate::rig::{Rig, now};
+use fleet::Derived::{Merchant, Wallet};
+use protocol::{GRACE, Transfer, codec};
+use serde_json::{Value, json};
+use std::time::Instant;
+use std::{fs, process::Stdio, thread};
+
+fn debited(rig: &Rig) -> u64 {
+    10_000 - rig.shell.json("balance w0 --timeout 100", 0)["balance"].as_u64().unwrap()
+}
+
+/// A command that is killed after its last step leaves what one that ends does.
+#[test]
+fn an_order_with_a_reference_is_paid_once_however_often_it_is_run() {
+    let rig = Rig::start(1);
+    let (shell, pay) =
+        (&rig.shell, "pay --from w0 --to m0 --amount 250 --reference order-1 --expires-in 110 --timeout 100");
+    let first = shell.json(pay, 0);
+    assert_eq!(shell.json(pay, 0)["id"], first["id"]);
+    shell.says(pay, 0, "paid before");
+    assert_eq!(debited(&rig), 250);
+
+    // Past its grace, it is neither paid again nor passed off as a new payment.
+    let file = fs::read_dir(shell.path("network/client/paid")).unwrap().next().unwrap().unwrap().path();
+    let old = Transfer { expiry: now() - 2 * GRACE, ..rig.transfer(Wallet(0), Merchant(0), 250) };
+    let old = Transfer { reference: "order-1".parse().unwrap(), ..old }.sign(&Wallet(0).key());
+    let (Transfer { payer, payee, .. }, signed) = (&old.transfer, hex::encode(codec::encode(&old)));
+    let saved = json!({ "id": old.transfer.id(), "payer": payer, "payee": payee, "amount": 250, "signed": signed });
+    for text in [saved.to_string(), "damaged".into()] {
+        fs::write(&file, text).unwrap();
+        shell.says(pay, 1, "paid before");
+    }
+    assert_eq!(debited(&rig), 250);
+
+    assert_ne!(shell.json(&format!("{pay} --allow-duplicate"), 0)["id"], first["id"]);
+    assert_eq!(debited(&rig), 500);
+
+    // One that was declined has moved no money, and is made anew.
+    let dear = pay.replace("250", "20000");
+    shell.json(&dear, 3);
+    shell.json("pay --from m0 --to w0 --amount 20000 --timeout 100", 0);
+    shell.json(&dear, 0);
+}
+
+#[test]
+fn a_payment_that_is_killed_at_any_moment_and_run_again_is_paid_once() {
+    const ORDERS: u32 = 30;
+    let rig = Rig::start(1);
+    let order = |n| format!("pay --from w0 --to m0 --amount 1 --reference order-{n} --expires-in 110 --timeout 100");
+    let began = Instant::now();
+    rig.shell.json(&order(0), 0);
+    let usual = began.elapsed();
+    for n in 1..=ORDERS {
+        let mut child = rig.shell.command(&order(n)).stdout(Stdio::null()).spawn().unwrap();
+        thread::sleep(usual * 3 * n / (2 * ORDERS));
+        child.kill().and_then(|()| child.wait()).unwrap();
+        let again = rig.shell.command(&order(n)).output().unwrap();
+        if !again.status.success() {
+            let said = String::from_utf8(again.stderr).unwrap();
+            let advice = said.lines().find_map(|line| line.strip_prefix("  ridgeline ")).expect(&said);
+            rig.shell.json(&format!("{advice} --timeout 100"), 0);
+        }
+    }
+    assert_eq!(debited(&rig), u64::from(ORDERS) + 1);
+}
+
+#[test]
+fn a_resend_from_a_damaged_file_or_another_networks_folder_does_not_deny_a_paid_transfer() {
+    let rig = Rig::start(1);
+    let shell = &rig.shell;
+    shell.json("pay --from w0 --to m0 --amount 250 --save-transfer fare.json --timeout 100", 0);
+    shell.json("init --dir rehearsal --wallets 1 --ignore-size", 0);
+    let mut saved: Value = serde_json::from_str(&shell.read("fare.json")).unwrap();
+    let mut bytes = hex::decode(saved["signed"].as_str().unwrap()).unwrap();
+    *bytes.iter_mut().nth_back(5).unwrap() ^= 1;
+    saved["signed"] = hex::encode(bytes).into();
+    shell.write("damaged.json", &saved.to_string());
+
+    for line in ["fare.json --dir rehearsal", "damaged.json"] {
+        shell.says(&format!("pay --resend {line}"), 1, "may have been paid");
+    }
+}

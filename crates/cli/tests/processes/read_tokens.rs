@@ -1,0 +1,103 @@
+//! Q2: a read includes every transfer that its client was shown as final, in whichever way.
+
+use crate::rig::{Rig, SHARD, eventually, seats_of};
+use crate::service::{Service, gateway};
+use fleet::Derived::{Merchant, Wallet};
+use protocol::Time;
+
+#[test]
+fn a_balance_includes_a_fare_that_any_command_or_list_has_shown() {
+    // More than a statement reads at a time, so the fare is not in its first piece.
+    const EARLIER: usize = 4200;
+    let rig = Rig::start(2);
+    let shell = &rig.shell;
+    let mut at_home = (0..).map(Wallet).filter(|&wallet| rig.shard_of(wallet) == SHARD);
+    let (payer, neighbour) = (at_home.next().unwrap(), at_home.next().unwrap());
+    let payee = (0..).map(Wallet).find(|&wallet| rig.shard_of(wallet) != SHARD).unwrap();
+    let _archive = Service::start(&rig, "archive");
+    let earlier = rig.pay(&Vec::from_iter((0..EARLIER).map(|_| rig.fare(payer, neighbour, 1))));
+    assert!(earlier.iter().all(|payment| payment.word() == "paid"));
+
+    // The payee's shard is not up together with the payer's from here on, so it cannot learn of the credit.
+    rig.kill(seats_of(rig.shard_of(payee)));
+    let order = format!("--from {payer} --to {payee} --amount 5 --reference r1");
+    let paid = shell.json(&format!("pay {order} --receipt fare.json --state rider --timeout 100"), 0);
+    let (id, day) = (paid["id"].as_str().unwrap(), archive::calendar::show(Time(paid["time"].as_u64().unwrap())));
+    let day = &day[..10];
+    let lookup = format!("lookup {id}");
+    eventually("it is archived", || {
+        shell.command(&format!("{lookup} --state rider")).output().unwrap().status.success()
+    });
+
+    let commands = [
+        "verify fare.json".into(),
+        "verify fare.json --online --timeout 100".into(),
+        lookup,
+        format!("history {payer}"),
+        format!("history {payee} --reference r1"),
+        format!("feed {payer} --count {}", EARLIER + 1),
+        format!("statement {payer} {day} --timeout 100"),
+    ];
+    let run = |client: usize, line: &str| {
+        shell.command(line).env("RIDGELINE_STATE", format!("client-{client}")).output().unwrap()
+    };
+    for (client, line) in commands.iter().enumerate() {
+        assert!(String::from_utf8(run(client, line).stdout).unwrap().contains(id), "`{line}` does not show the fare");
+    }
+    let (_gateway, api) = gateway(&rig, "--anonymous history:all,balance:all --archive network/archive.sqlite");
+    let (from, to) = (payer.address(), payee.address());
+    let cursor = api.get_patiently(&format!("/v1/accounts/{from}/history?limit=2")).json["next"].take();
+    let pages = [
+        format!("/v1/transfers/{id}"),
+        format!("/v1/accounts/{from}/history"),
+        format!("/v1/accounts/{from}/feed?cursor={}", cursor.as_str().unwrap()),
+        format!("/v1/accounts/{to}/transfers?reference=r1"),
+        format!("/v1/accounts/{from}/statements/{day}"),
+    ]
+    .map(|path| (api.get_patiently(&path), path));
+    pages.iter().for_each(|(page, path)| assert!(page.text.contains(id), "{path} does not show the fare"));
+
+    rig.kill(seats_of(SHARD));
+    rig.restart(seats_of(rig.shard_of(payee)));
+    rig.wait_ready();
+    let balance = format!("/v1/accounts/{to}/balance");
+    assert_eq!(api.get_patiently(&balance).json["balance"], "10000", "to one who has seen nothing");
+    let mut stale = Vec::new();
+    for (client, line) in commands.iter().enumerate() {
+        stale.extend((run(client, &format!("balance {payee} --timeout 0.7")).status.code() != Some(6)).then_some(line));
+    }
+    for (page, path) in &pages {
+        let is_held =
+            page.read_token.is_some() && api.having_seen(page).get(&format!("{balance}?wait_ms=700")).status == 504;
+        stale.extend((!is_held).then_some(path));
+    }
+    assert!(stale.is_empty(), "the next balance leaves out the fare that these showed: {stale:#?}");
+
+    rig.restart(seats_of(SHARD));
+    for client in 0..commands.len() {
+        assert!(run(client, &format!("balance {payee} --timeout 100")).stdout.starts_with(b"10,005"));
+    }
+    pages
+        .iter()
+        .for_each(|(page, _)| assert_eq!(api.having_seen(page).get_patiently(&balance).json["balance"], "10005"));
+}
+
+#[test]
+fn a_request_without_a_read_token_is_refused_and_told_what_to_send() {
+    let rig = Rig::stopped(1, |_| ());
+    let (_gateway, newcomer) = gateway(&rig, "--anonymous pay,balance:all,history:all");
+    let mut forgetful = newcomer.clone();
+    forgetful.headers.clear();
+    let (shop, fare) = (Merchant(0).address(), rig.fare(Wallet(0), Merchant(0), 1));
+
+    let pages =
+        ["balance", "history", "feed", "transfers", "statements/2027-01-01"].map(|it| format!("accounts/{shop}/{it}"));
+    let paths = pages.into_iter().chain(["shards/0/reading".into(), format!("transfers/{}", fare.transfer.id())]);
+    let ask = |path| [&forgetful, &newcomer].map(|caller| caller.get(&format!("/v1/{path}?wait_ms=0&reference=a")));
+    for [refused, taken] in paths.map(ask).chain([[forgetful.submit(&fare, 0), newcomer.submit(&fare, 0)]]) {
+        assert_eq!(refused.kind(), (400, "malformed"));
+        assert!(refused.text.contains("`Read-Token: none`"), "{}", refused.text);
+        assert!(matches!(taken.status, 501 | 504), "{}", taken.text);
+    }
+    assert_eq!(forgetful.get("/v1/genesis").status, 200);
+}

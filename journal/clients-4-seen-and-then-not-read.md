@@ -1,0 +1,16 @@
+# A balance left out a fare that had just been shown as paid (clients-4, promises-3)
+
+**How it showed.** `lookup`, `verify`, `history`, `feed` or a gateway's list showed a fare. The payee's shard was stalled, and the next balance lacked it.
+
+**Cause.** Only `pay` and `balance` wrote the read token, and lists carried none.
+
+**Fix.** The archive makes the token of whatever it lists (`query/seen.rs`), as if the reader had each receipt. For a credit whose transfer it does not have yet, it
+takes all that the account's shards have applied. The commands save that before they print, statements too. A gateway returns it as `read_token`, or in a
+statement's header. The console keeps its token across a reload.
+
+**Tests.** `a_balance_includes_a_fare_that_any_command_or_list_has_shown`, in `crates/cli/tests/processes/read_tokens.rs`, tries twelve ways.
+`a_credit_that_is_listed_before_its_transfer_is_archived_is_in_the_token` is among the archive's.
+
+**Cost.** A query for each pair of shards in a page. A gateway reads a statement of over 4,096 lines twice, once before its first byte. The commands that ask an
+archive need a folder that they can write to, and `verify` has `--state`. After a page with a credit whose payer's shard is not archived yet, the next page
+is `behind` until it is. A receipt that old keys forged, and offline `verify` accepted, can hold up that client's reads until its token is deleted.

@@ -1,0 +1,13 @@
+# `pay`, killed near its end and run again, paid twice (promises-10)
+
+**How it showed.** 50 of 50 orders were paid twice when the kill came just after the saved transfer was removed.
+
+**Cause.** The command forgot the transfer before it exited. Forgetting later only narrows that window.
+
+**Fix.** A paid transfer with a reference is never forgotten: it moves to `paid/`, under its order's name, in one step. Within its grace the same order
+resends it, warns, and ends with its receipt. Later the order is refused, since exit code 0 would pass an old payment off as next month's.
+An order without a reference cannot be told from a second payment, and [cli.md](../docs/cli.md#paying) says so.
+
+**Tests.** The first two of `crates/cli/tests/processes/paying_once.rs`.
+
+**Cost.** A small file and two syncs for each paid order with a reference. Whoever uses one reference for many equal payments needs `--allow-duplicate`.
