@@ -1,20 +1,26 @@
-// A fare gate in the browser. The SDK signs here and verifies here: the gateway only carries bytes.
+// A fare gate in the browser. The SDK signs here and verifies here: the gateway only carries bytes. It follows the rules
+// of "One ride, one charge" in docs/gateway.md, and trusts no gateway to say that a fare was never executed.
 
-import { Client, decode, encode, type Payment, SignedTransfer, Wallet } from "@ridgeline/sdk";
-import { useEffect, useMemo, useState } from "preact/hooks";
+import { Client, isPastGrace, type Payment, Wallet } from "@ridgeline/sdk";
+import { useEffect, useLayoutEffect, useMemo, useState } from "preact/hooks";
 import { call, GATEWAY } from "./api.js";
+import { Keeper, type Kept } from "./kept.js";
 import { Proof } from "./proof.js";
 import { type Access, TokenForm } from "./token.js";
 import { grouped, millis, sentence, shortened } from "./words.js";
 
 const PATIENCE = { patienceMs: 3_000 };
+/** Between two questions after a fare that is unsettled. */
+const PAUSE_MS = 2_000;
 const FARES = { Bus: 175n, Metro: 250n, "Private train": 1_000_000n };
 
-const HEADLINES: Record<Payment["outcome"], [headline: string, meaning: string]> = {
+const HEADLINES: Record<Payment["outcome"] | "barred", [headline: string, meaning: string]> = {
   paid: ["Open", "Paid, and final."],
   declined: ["Closed: declined", "The card has too little. That is final, and no money moved."],
   expired: ["Closed: expired", "The fare reached its shard too late. That is final, and no money moved."],
-  invalid: ["Closed: invalid", "This fare can never be paid."],
+  "never-executed": ["Closed: never executed", "No money moved, and none will."],
+  invalid: ["Closed: barred", "The fare that this page kept is damaged, and may have been paid."],
+  barred: ["Closed: barred", "Nobody trusted has said what became of this card's last fare. The gate goes on asking."],
   unknown: ["Closed: unknown", "It may yet be paid. The next tap sends the same bytes, so it cannot be paid twice."],
 };
 
@@ -40,19 +46,6 @@ export function GatePage(access: Access) {
   return <Gate {...access} client={state.client} genesis={`${shortened(state.pinned)}, ${source}`} />;
 }
 
-/** A signed fare is kept from before it is sent until its outcome is final, so that it outlasts a reload. */
-function unsettledOf({ genesis }: Client) {
-  const name = `unsettled fare on ${genesis.network}`;
-  return {
-    get() {
-      const text = localStorage.getItem(name);
-      return text === null ? null : decode(SignedTransfer, Uint8Array.from(JSON.parse(text)));
-    },
-    keep: (fare: SignedTransfer) => localStorage.setItem(name, JSON.stringify([...encode(SignedTransfer, fare)])),
-    forget: () => localStorage.removeItem(name),
-  };
-}
-
 function useDemoAccounts({ genesis }: Client) {
   const derive = () => ({
     card: Wallet.demo(genesis, "wallet", 0),
@@ -62,24 +55,58 @@ function useDemoAccounts({ genesis }: Client) {
 }
 
 function Gate({ client, genesis, ...access }: Access & { client: Client; genesis: string }) {
-  const unsettled = unsettledOf(client);
+  const keeper = useMemo(() => new Keeper(client), [client]);
   const { card, merchant } = useDemoAccounts(client);
-  const [amount, setAmount] = useState(FARES.Metro);
+  const [kept, setKept] = useState(() => keeper.get());
+  const [amount, setAmount] = useState(kept?.fare.transfer.amount ?? FARES.Metro);
   const [isBusy, setBusy] = useState(false);
-  const [last, setLast] = useState<{ payment: Payment; ms: number; bearer: string }>();
+  const [last, setLast] = useState<{ fare: Kept["fare"]; payment: Payment; ms: number; bearer: string }>();
 
   const tap = async () => {
+    const earlier = keeper.get();
+    setKept(earlier);
+    // Another tab has left it. It stands only for a ride at its own price.
+    if (earlier && earlier.fare.transfer.amount !== amount) return setAmount(earlier.fare.transfer.amount);
     setBusy(true);
     const began = performance.now();
-    const fare = unsettled.get() ?? (await client.sign(card, { to: merchant, amount, reference: "console" }));
-    unsettled.keep(fare);
-    const payment = await client.pay(fare, PATIENCE);
-    if (payment.outcome !== "unknown" || isBeyondAsking(payment)) unsettled.forget();
-    setLast({ payment, ms: performance.now() - began, bearer: access.bearer });
+    const fare = earlier?.fare ?? (await client.sign(card, { to: merchant, amount, reference: "console" }));
+    if (!earlier) keeper.keep(fare);
+    const payment = earlier?.settled ?? (await keeper.pay(fare, PATIENCE));
+    setLast({ fare, payment, ms: performance.now() - began, bearer: access.bearer });
     setBusy(false);
   };
 
-  const [payment, waiting] = [last?.payment, !isBusy && unsettled.get()];
+  // Rule 2: a settled fare is forgotten only once its outcome is on the screen.
+  useLayoutEffect(() => {
+    if (last && "receipt" in last.payment) keeper.forget(last.fare);
+    setKept(keeper.get());
+  }, [keeper, last]);
+
+  // Rule 5. What it learns is kept for the next tap.
+  useEffect(() => {
+    if (!kept || isBusy) return;
+    const stop = new AbortController();
+    const ask = async () => {
+      const { fare, settled } = keeper.get() ?? {};
+      if (fare && !settled) await keeper.pay(fare, { ...PATIENCE, signal: stop.signal });
+      if (!stop.signal.aborted) timer = setTimeout(ask, PAUSE_MS);
+    };
+    let timer = setTimeout(ask, PAUSE_MS);
+    return () => {
+      stop.abort();
+      clearTimeout(timer);
+    };
+  }, [keeper, kept, isBusy]);
+
+  const settleAsOperator = () => {
+    if (last) keeper.forget(last.fare);
+    setLast(undefined);
+  };
+
+  const [payment, waiting] = [last?.payment, !isBusy && kept];
+  const isOld = last?.payment.outcome === "unknown" && isPastGrace(last.fare.transfer);
+  const outcome = isBusy ? undefined : isOld ? "barred" : payment?.outcome;
+  const isBarred = outcome === "barred" || outcome === "invalid";
   if (payment?.outcome === "unknown" && payment.reason === "unauthorized" && last?.bearer === access.bearer) {
     return <TokenForm scopes="pay,balance:all,operate" {...access} />;
   }
@@ -95,9 +122,14 @@ function Gate({ client, genesis, ...access }: Access & { client: Client; genesis
           ))}
         </fieldset>
         <button type="button" class="reader" disabled={isBusy} onClick={tap}>
-          {waiting ? "Tap again" : "Tap"}
+          {waiting && !isBarred ? "Tap again" : "Tap"}
         </button>
-        <Outcome payment={isBusy ? undefined : payment} idle={isBusy ? "Waiting for a receipt…" : "Ready"} />
+        <Outcome outcome={outcome} idle={isBusy ? "Waiting for a receipt…" : "Ready"} />
+        {isBarred && (
+          <button type="button" onClick={settleAsOperator}>
+            As the operator, write that fare off
+          </button>
+        )}
         <Balances client={client} after={payment} />
       </section>
       <section class="panel" aria-label="Receipt">
@@ -121,18 +153,12 @@ function Gate({ client, genesis, ...access }: Access & { client: Client; genesis
   );
 }
 
-/** M3: no shard can execute it any more. A real gate would hand it to the back office; a demo card just goes on. */
-function isBeyondAsking(payment: Payment): boolean {
-  return payment.outcome === "unknown" && ["past-grace", "not-in-archive"].includes(payment.reason);
-}
-
-function Outcome({ payment, idle }: { payment?: Payment; idle: string }) {
-  const [headline, meaning] = payment ? HEADLINES[payment.outcome] : [idle, ""];
-  const isOver = payment && isBeyondAsking(payment);
+function Outcome({ outcome, idle }: { outcome?: keyof typeof HEADLINES; idle: string }) {
+  const [headline, meaning] = outcome ? HEADLINES[outcome] : [idle, ""];
   return (
-    <output class={payment?.outcome}>
+    <output class={outcome}>
       <b>{headline}</b>
-      <span class="note">{isOver ? "It is too old to be paid now. The next tap is a new fare." : meaning}</span>
+      <span class="note">{meaning}</span>
     </output>
   );
 }

@@ -4,12 +4,16 @@
 //! echo "0 250" | RIDGELINE_TOKEN=rlt_… cargo run --example gate -- http://127.0.0.1:8080 network/genesis.json gate-state toll1…
 //! ```
 //!
-//! Each line of input is a tap: a demo wallet's number, and the fare. Each line of output is what the gate does. Three
-//! rules keep a rider from paying twice, or riding free:
+//! Each line of input is a tap: a demo wallet's number, and the fare. Each line of output is what the gate does. It
+//! follows the rules of "One ride, one charge" in docs/gateway.md, which the comments cite by number. Its folder has:
 //!
-//! 1. A signed fare is on disk before it is sent, and stays there until its outcome is final.
-//! 2. While a card has such a fare, its next tap sends those same bytes again. It never signs anew.
-//! 3. Only a receipt that the gate has verified itself opens the barrier.
+//! ```text
+//! unsettled/CARD        the card's signed fare, from before it is sent until it is settled
+//! owed/CARD-PRICE-ID    a paid fare, until the barrier has opened for it
+//! receipts/ID           every receipt
+//! ```
+//!
+//! `RIDGELINE_TRUSTED_GATEWAY` is the URL of a gateway whose "never executed" settles a fare. By default there is none.
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
@@ -21,24 +25,48 @@ use serde_json::{Value, json};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::mpsc::{self, SyncSender};
+use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
 /// How long the gateway may keep a rider waiting.
 const WAIT_MS: u64 = 1000;
-/// With no rider for this long, the gate turns to the fares whose outcome it does not know.
-const LULL: Duration = Duration::from_secs(1);
+/// Between two rounds of asking after the unsettled fares.
+const PAUSE: Duration = Duration::from_secs(1);
 
 struct Gate {
-    http: ureq::Agent,
-    url: String,
-    token: String,
+    gateways: Gateways,
     genesis: Genesis,
     /// Grows as the shards change committees.
     committees: Committees,
     merchant: Address,
     unsettled: PathBuf,
+    owed: PathBuf,
     receipts: PathBuf,
+}
+
+#[derive(Clone)]
+struct Gateways {
+    http: ureq::Agent,
+    url: String,
+    /// Rule 4.
+    trusted: Option<String>,
+    token: String,
+}
+
+/// What has been said of a fare.
+enum Answer {
+    /// It is not verified yet.
+    Receipt(Box<Receipt>),
+    /// By the trusted gateway.
+    NeverExecuted,
+}
+
+enum Event {
+    Tap(String),
+    /// Of the fare in that file, whose rider is not at the gate.
+    Late(PathBuf, Box<SignedTransfer>, Answer),
+    End,
 }
 
 fn main() -> Result<()> {
@@ -48,107 +76,146 @@ fn main() -> Result<()> {
     let genesis: Genesis = serde_json::from_slice(&fs::read(genesis)?)?;
     let limit = Some(Duration::from_millis(2 * WAIT_MS));
     let mut gate = Gate {
-        http: ureq::Agent::config_builder().http_status_as_error(false).timeout_global(limit).build().into(),
-        url,
-        token: std::env::var("RIDGELINE_TOKEN").context("set RIDGELINE_TOKEN")?,
+        gateways: Gateways {
+            http: ureq::Agent::config_builder().http_status_as_error(false).timeout_global(limit).build().into(),
+            url,
+            trusted: std::env::var("RIDGELINE_TRUSTED_GATEWAY").ok().filter(|url| !url.is_empty()),
+            token: std::env::var("RIDGELINE_TOKEN").context("set RIDGELINE_TOKEN")?,
+        },
         committees: Committees::new(&genesis),
         genesis,
         merchant: merchant.parse()?,
         unsettled: Path::new(&state).join("unsettled"),
+        owed: Path::new(&state).join("owed"),
         receipts: Path::new(&state).join("receipts"),
     };
-    fs::create_dir_all(&gate.unsettled).and_then(|()| fs::create_dir_all(&gate.receipts))?;
+    [&gate.unsettled, &gate.owed, &gate.receipts].into_iter().try_for_each(fs::create_dir_all)?;
 
-    // A restart needs no code of its own: what was in mid-fare is in `unsettled`, like any unknown outcome.
-    let (reader, taps) = mpsc::sync_channel(0);
-    std::thread::spawn(move || std::io::stdin().lines().map_while(Result::ok).try_for_each(|tap| reader.send(tap)));
+    // A restart needs no code of its own: what was in mid-fare is in `unsettled` or in `owed`.
+    let (reader, events) = mpsc::sync_channel(0);
+    let (gateways, unsettled, asker) = (gate.gateways.clone(), gate.unsettled.clone(), reader.clone());
+    thread::spawn(move || {
+        for round in 0.. {
+            thread::sleep(PAUSE);
+            ask_after_unsettled(&gateways, &unsettled, round, &asker).unwrap_or_else(|why| eprintln!("{why:#}"));
+        }
+    });
+    thread::spawn(move || {
+        let taps = std::io::stdin().lines().map_while(Result::ok).map(Event::Tap);
+        taps.chain([Event::End]).try_for_each(|event| reader.send(event)).is_ok()
+    });
     loop {
-        match taps.recv_timeout(LULL) {
-            Ok(tap) => {
+        match events.recv()? {
+            Event::Tap(tap) => {
                 let (wallet, fare) = tap.split_once(' ').context("a tap is a wallet's number and a fare")?;
                 gate.tap(&SecretKey::derived("wallet", wallet.parse()?), Amount(fare.parse()?))?;
             }
-            Err(RecvTimeoutError::Timeout) => gate.settle_old_fares()?,
-            Err(RecvTimeoutError::Disconnected) => return gate.settle_old_fares(),
+            Event::Late(file, fare, answer) => {
+                if let Some(outcome) = gate.settle(&file, &fare, Ok(answer))? {
+                    println!("late: {outcome}");
+                }
+            }
+            Event::End => return Ok(()),
         }
     }
 }
 
+/// Rule 5. It runs on a thread of its own, so that no rider waits for another's fare. Those past their grace take
+/// turns, one in each round, since the others must be asked after while their shards still remember them.
+fn ask_after_unsettled(gateways: &Gateways, folder: &Path, round: usize, gate: &SyncSender<Event>) -> Result<()> {
+    let fares = files_in(folder)?.into_iter().filter_map(|file| Some((load(&file).ok()?, file)));
+    let (old, young): (Vec<_>, Vec<_>) = fares.partition(|(fare, _)| is_past_grace(fare));
+    // Rule 1: one of them may have been saved this instant.
+    sync(folder)?;
+    for (fare, file) in young.iter().chain(old.get(round % old.len().max(1))) {
+        match gateways.ask(fare) {
+            Ok(answer) => gate.send(Event::Late(file.clone(), Box::new(fare.clone()), answer))?,
+            Err(why) => complain(file, fare, &why),
+        }
+    }
+    Ok(())
+}
+
 impl Gate {
-    /// A real card signs for itself, and the gate never sees its key.
     fn tap(&mut self, card: &SecretKey, amount: Amount) -> Result<()> {
-        let (payer, payee) = (Address(card.public()), self.merchant);
+        let payer = Address(card.public());
+        let outcome = if self.owed_ride(payer, amount)?.is_some() { "paid" } else { self.charge(card, amount)? };
+        match self.owed_ride(payer, amount)? {
+            // Rule 2: in this order, a kill may give a ride away, and never charges twice.
+            Some(ride) => {
+                println!("open");
+                fs::remove_file(ride)?;
+                sync(&self.owed)?;
+            }
+            None => println!("closed: {outcome}"),
+        }
+        Ok(())
+    }
+
+    fn owed_ride(&self, payer: Address, amount: Amount) -> Result<Option<PathBuf>> {
+        let start = format!("{payer}-{}-", amount.0);
+        let is_theirs = |file: &PathBuf| file.file_name().is_some_and(|it| it.to_string_lossy().starts_with(&start));
+        Ok(files_in(&self.owed)?.into_iter().find(is_theirs))
+    }
+
+    /// Returns what the rider is told. A real card signs for itself, and the gate never sees its key.
+    fn charge(&mut self, card: &SecretKey, amount: Amount) -> Result<&'static str> {
+        const UNKNOWN: &str = "unknown, tap again";
+        const BARRED: &str = "barred until an earlier fare is settled, see staff";
+        let (payer, payee, network) = (Address(card.public()), self.merchant, self.genesis.network);
         let file = self.unsettled.join(payer.to_string());
-        if !file.exists() {
-            let mut nonce = [0; 16];
-            aws_lc_rs::rand::fill(&mut nonce).ok().context("no randomness")?;
-            let (reference, expiry) = ("gate-17".parse().map_err(anyhow::Error::msg)?, now() + DEFAULT_LIFETIME);
-            let transfer = Transfer { network: self.genesis.network, payer, payee, amount, nonce, reference, expiry };
-            save(&file, &codec::encode(&transfer.sign(card)))?;
-        }
-        match self.settle(&file)? {
-            Some("paid") => println!("open"),
-            Some(outcome) => println!("closed: {outcome}"),
-            // To let the rider through all the same is a business decision. The fare may yet be paid either way.
-            None => println!("closed: unknown, tap again"),
-        }
-        Ok(())
-    }
 
-    /// The rider has gone. A fare that turns out paid is owed a ride or a refund.
-    fn settle_old_fares(&mut self) -> Result<()> {
-        let files = fs::read_dir(&self.unsettled)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-        for file in files.iter().filter(|file| file.extension().is_none()) {
-            match self.settle(file)? {
+        // Rule 3: nothing new is signed until the card's earlier fare is settled.
+        if file.try_exists()? {
+            // What is in a damaged file, or is another network's, may have been paid all the same.
+            let Some(earlier) = load(&file).ok().filter(|fare| fare.clone().verify(network, &Zip215).is_ok()) else {
+                eprintln!("{} is damaged, or of another network", file.display());
+                return Ok(BARRED);
+            };
+            match self.settle(&file, &earlier, self.gateways.ask(&earlier))? {
+                None => return Ok(if is_past_grace(&earlier) { BARRED } else { UNKNOWN }),
+                Some(outcome) if earlier.transfer.amount == amount => return Ok(outcome),
                 Some(outcome) => println!("late: {outcome}"),
-                // The next would fare no better, and a rider may be waiting.
-                None => break,
             }
         }
-        Ok(())
-    }
 
-    /// M4's word for the fare in `file`, or None while it is unknown.
-    fn settle(&mut self, file: &Path) -> Result<Option<&'static str>> {
-        let fare: SignedTransfer = codec::decode(&fs::read(file)?)?;
+        let mut nonce = [0; 16];
+        aws_lc_rs::rand::fill(&mut nonce).ok().context("no randomness")?;
+        let (reference, expiry) = ("gate-17".parse().map_err(anyhow::Error::msg)?, now() + DEFAULT_LIFETIME);
+        let fare = Transfer { network, payer, payee, amount, nonce, reference, expiry }.sign(card);
         // A gateway's "invalid" proves nothing, but the gate can see that for itself.
-        let outcome = match fare.clone().verify(self.genesis.network, &Zip215).map(|_| self.ask(&fare)) {
-            Err(_) => "invalid",
-            Ok(Ok(Some(receipt))) => {
-                save(&self.receipts.join(fare.transfer.id().to_string()), &codec::encode(&*receipt))?;
-                receipt.settlement.outcome.word()
-            }
-            Ok(Ok(None)) => "never executed",
-            Ok(Err(why)) => {
-                eprintln!("{why:#}");
-                return Ok(None);
-            }
-        };
-        fs::remove_file(file)?;
-        File::open(&self.unsettled)?.sync_all()?;
-        Ok(Some(outcome))
+        if fare.clone().verify(network, &Zip215).is_err() {
+            return Ok("invalid");
+        }
+        save(&file, &codec::encode(&fare))?;
+        Ok(self.settle(&file, &fare, self.gateways.ask(&fare))?.unwrap_or(UNKNOWN))
     }
 
-    /// None if the archive says that it never was executed. Any error leaves the outcome unknown.
-    fn ask(&mut self, fare: &SignedTransfer) -> Result<Option<Verified<Receipt>>> {
-        let Transfer { expiry, .. } = fare.transfer;
-        let answer = if now() <= expiry + GRACE {
-            let body = json!({ "bytes": BASE64.encode(codec::encode(fare)) });
-            let request = self.http.post(format!("{}/v1/transfers?wait_ms={WAIT_MS}", self.url));
-            read(request.header("Authorization", format!("Bearer {}", self.token)).send(body.to_string())?)?
+    /// Rule 4: returns the outcome, if `answer` settles the fare in `file`.
+    fn settle(&mut self, file: &Path, fare: &SignedTransfer, answer: Result<Answer>) -> Result<Option<&'static str>> {
+        let (Transfer { payer, amount, .. }, id) = (&fare.transfer, fare.transfer.id());
+        let verified = answer.and_then(|answer| match answer {
+            Answer::Receipt(receipt) => self.verify(*receipt).map(Some),
+            // Of a damaged fare, it would be the answer to another question.
+            Answer::NeverExecuted => Ok(fare.clone().verify(self.genesis.network, &Zip215).map(|_| None)?),
+        });
+        let Ok(receipt) = verified.inspect_err(|why| complain(file, fare, why)) else { return Ok(None) };
+        if let Some(receipt) = &receipt {
+            save(&self.receipts.join(id.to_string()), &codec::encode(&**receipt))?;
+        }
+        // A tap or the operator may have settled it while the answer was on its way.
+        if load(file).ok().as_ref() != Some(fare) {
+            return Ok(None);
+        }
+        let outcome = receipt.map_or("never executed", |receipt| receipt.settlement.outcome.word());
+        if outcome == "paid" {
+            fs::rename(file, self.owed.join(format!("{payer}-{}-{id}", amount.0)))?;
+            sync(&self.owed)?;
         } else {
-            // M3: the shard has forgotten it, and can no longer execute it.
-            let (id, expiry) = (fare.transfer.id(), archive::calendar::show(expiry));
-            let answer = self.get(&format!("/v1/transfers/{id}?expiry={expiry}&wait_ms={WAIT_MS}"))?;
-            if answer["type"] == "urn:ridgeline:problem:not-found" {
-                return Ok(None);
-            }
-            answer
-        };
-        ensure!(answer["receipt"].is_object(), "no receipt: {}", answer["detail"]);
-        let receipt: Receipt = decode(&answer["receipt"])?;
-        ensure!(receipt.transfer == fare.transfer, "the receipt is another transfer's");
-        self.verify(receipt).map(Some)
+            fs::remove_file(file)?;
+        }
+        sync(&self.unsettled)?;
+        Ok(Some(outcome))
     }
 
     /// M5: learns the shard's later committees as it needs them, each proven by an earlier one.
@@ -169,13 +236,60 @@ impl Gate {
     }
 
     fn get(&self, path: &str) -> Result<Value> {
-        read(
-            self.http
-                .get(format!("{}{path}", self.url))
-                .header("Authorization", format!("Bearer {}", self.token))
-                .call()?,
-        )
+        self.gateways.get(&self.gateways.url, path)
     }
+}
+
+impl Gateways {
+    /// Any error leaves the fare unsettled.
+    fn ask(&self, fare: &SignedTransfer) -> Result<Answer> {
+        if !is_past_grace(fare) {
+            let body = json!({ "bytes": BASE64.encode(codec::encode(fare)) });
+            let request = self.http.post(format!("{}/v1/transfers?wait_ms={WAIT_MS}", self.url));
+            return receipt_of(fare, &read(self.with_headers(request).send(body.to_string())?)?);
+        }
+        // M3: the shard has forgotten it, and can no longer execute it.
+        let (id, expiry) = (fare.transfer.id(), archive::calendar::show(fare.transfer.expiry));
+        let look_up = |url: &String| {
+            let answer = self.get(url, &format!("/v1/transfers/{id}?expiry={expiry}&wait_ms={WAIT_MS}"))?;
+            let is_denied = answer["type"] == "urn:ridgeline:problem:not-found";
+            if is_denied && self.trusted.as_ref() == Some(url) {
+                Ok(Answer::NeverExecuted)
+            } else {
+                receipt_of(fare, &answer)
+            }
+        };
+        match &self.trusted {
+            Some(trusted) if *trusted != self.url => look_up(trusted).or_else(|_| look_up(&self.url)),
+            _ => look_up(&self.url),
+        }
+    }
+
+    fn get(&self, url: &str, path: &str) -> Result<Value> {
+        read(self.with_headers(self.http.get(format!("{url}{path}"))).call()?)
+    }
+
+    /// A gate reads no balance, so it keeps no read token.
+    fn with_headers<B>(&self, request: ureq::RequestBuilder<B>) -> ureq::RequestBuilder<B> {
+        request.header("Authorization", format!("Bearer {}", self.token)).header("Read-Token", "none")
+    }
+}
+
+fn receipt_of(fare: &SignedTransfer, answer: &Value) -> Result<Answer> {
+    ensure!(answer["receipt"].is_object(), "no receipt: the gateway says {}", answer["detail"]);
+    let receipt: Receipt = decode(&answer["receipt"])?;
+    ensure!(receipt.transfer == fare.transfer, "the receipt is another transfer's");
+    Ok(Answer::Receipt(Box::new(receipt)))
+}
+
+/// With what the operator needs to look it up.
+fn complain(file: &Path, fare: &SignedTransfer, why: &anyhow::Error) {
+    let (id, expiry) = (fare.transfer.id(), archive::calendar::show(fare.transfer.expiry));
+    eprintln!("{} is unsettled (id {id}, expiry {expiry}): {why:#}", file.display());
+}
+
+fn is_past_grace(fare: &SignedTransfer) -> bool {
+    now() > fare.transfer.expiry + GRACE
 }
 
 fn read(response: ureq::http::Response<ureq::Body>) -> Result<Value> {
@@ -191,7 +305,21 @@ fn save(path: &Path, bytes: &[u8]) -> Result<()> {
     let draft = path.with_extension("new");
     File::create(&draft).and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all()))?;
     fs::rename(draft, path)?;
-    Ok(File::open(path.with_file_name(""))?.sync_all()?)
+    sync(&path.with_file_name(""))
+}
+
+fn sync(folder: &Path) -> Result<()> {
+    Ok(File::open(folder)?.sync_all()?)
+}
+
+fn load(file: &Path) -> Result<SignedTransfer> {
+    Ok(codec::decode(&fs::read(file)?)?)
+}
+
+/// Without the drafts that `save` was cut short in.
+fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let files = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    Ok(files.into_iter().filter(|file| file.extension().is_none()).collect())
 }
 
 fn now() -> Time {

@@ -1,6 +1,6 @@
 // Pays and reads through gateways, trusting only the genesis.
 
-import { type Address, knownDemoAddresses, parseAddress, type Signer } from "./account.js";
+import { type Address, parseAddress } from "./account.js";
 import { type Balance, BalanceRead } from "./balance.js";
 import { decode, encode, type Hex } from "./borsh.js";
 import { GOVERNANCE } from "./certificate.js";
@@ -10,8 +10,18 @@ import { type Gateway, type GatewayOptions, Gateways, type Patience } from "./ga
 import { type Genesis, genesisFromBytes, genesisHash } from "./genesis.js";
 import { Receipt } from "./receipt.js";
 import { ReadToken } from "./token.js";
-import { type Fare, GRACE_MS, millisOf, SignedTransfer, signTransfer, transferId, verifyTransfer } from "./transfer.js";
+import {
+  expiryOf,
+  type Fare,
+  isPastGrace,
+  millisOf,
+  SignedTransfer,
+  signTransfer,
+  transferId,
+  verifyTransfer,
+} from "./transfer.js";
 import { Trust } from "./trust.js";
+import { knownDemoAddresses, type Signer } from "./wallet.js";
 
 /** The directory changes with every step of a move, and is tens of kilobytes. */
 const DIRECTORY_INTERVAL_MS = 10_000;
@@ -24,7 +34,9 @@ export type Payment =
   | { outcome: "declined"; receipt: Receipt }
   /** Final: no money moved, and none will. */
   | { outcome: "expired"; receipt: Receipt }
-  /** These bytes can never be paid. The SDK has seen that for itself, and sent nothing. */
+  /** Past its grace, and `trustedGateway` says that no shard ran it. That is its word, with no receipt. */
+  | { outcome: "never-executed"; detail: string }
+  /** These bytes can never be paid, so none were sent. If they come from a damaged file, the true ones may have been paid. */
   | { outcome: "invalid"; reason: Verdict; detail: string }
   /** It may have been paid, or may yet be. Pay the same signed transfer again; never sign anew. */
   | { outcome: "unknown"; reason: Reason; detail: string };
@@ -85,6 +97,8 @@ export class Client {
     try {
       verifyTransfer(signed, this.genesis.network);
       const receipt = await this.#gateways.persist(patience, (gateway) => this.#settle(signed, gateway));
+      if (receipt === null)
+        return { outcome: "never-executed", detail: "the trusted gateway says that no shard ran it" };
       this.readToken.observeReceipt(receipt);
       this.#followDirectory(receipt);
       return { outcome: receipt.settlement.outcome.kind, receipt };
@@ -139,16 +153,16 @@ export class Client {
     this.directory({ patienceMs: DIRECTORY_PATIENCE_MS }).catch(() => {});
   }
 
-  /** The gateway's status and `outcome` are never looked at: only a receipt says what happened. */
-  async #settle(signed: SignedTransfer, gateway: Gateway): Promise<Receipt> {
+  /** The gateway's status and `outcome` are never looked at: only a receipt says what happened. Null if it never ran. */
+  async #settle(signed: SignedTransfer, gateway: Gateway): Promise<Receipt | null> {
     const { transfer } = signed;
-    const [id, expiry] = [transferId(transfer), millisOf(transfer.expiry)];
-    const isForgotten = this.#now() > expiry + GRACE_MS;
+    const [id, isForgotten] = [transferId(transfer), isPastGrace(transfer, this.#now())];
     const answer = isForgotten
-      ? await gateway.ask(`/v1/transfers/${id}?expiry=${new Date(expiry + 1).toISOString()}`)
+      ? await gateway.ask(`/v1/transfers/${id}?expiry=${expiryOf(transfer)}`)
       : await gateway.ask("/v1/transfers", { body: encode(SignedTransfer, signed) });
     if (isForgotten && answer.isProblem("not-found")) {
-      throw new Unknown("not-in-archive", "it can no longer be executed, and the archive says that it never was");
+      if (gateway.isTrusted) return null;
+      throw new Unknown("not-in-archive", "a gateway says that it was never executed, and nothing proves that");
     }
     if (isForgotten && answer.isProblem("no-archive")) {
       throw new Unknown("past-grace", "its shard has forgotten it, and this gateway has no archive to ask");

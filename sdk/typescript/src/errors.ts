@@ -68,7 +68,7 @@ export type Reason =
   | "stale"
   /** The shard no longer remembers the transfer, and no archive has said what became of it. */
   | "past-grace"
-  /** Past its grace, and the archive says that it was never executed. That is the archive's word: nothing proves it. */
+  /** Past its grace, and a gateway that is not trusted for that says it was never executed. It may have been paid. */
   | "not-in-archive"
   /** The receipt is signed with retired keys, and no archive has shown that its block is a true one. */
   | "retired-keys"

@@ -12,13 +12,19 @@ const LONGEST_PAUSE_MS = 1_000;
 /** A page of warrants or a large network's directory is a small part of this. */
 const MOST_ANSWER_BYTES = 16 << 20;
 
-const GATEWAY_REASONS: Reason[] = ["busy", "past-grace", "too-early", "unreachable", "timed-out", "stalled"];
+/** One validator can choose among these. Whether a transfer is past its grace, our own clock says. */
+const GATEWAY_REASONS: Reason[] = ["busy", "too-early", "unreachable", "timed-out", "stalled"];
 /** Asking again would change nothing. */
 const LASTING_REASONS: Reason[] = ["unauthorized", "not-in-archive"];
 
 export interface GatewayOptions {
   /** One URL, or several of the same network. When one fails, stalls or lies, the next is tried. */
   gateways: string | string[];
+  /**
+   * The URL of a gateway whose word is taken that a transfer was never executed, which nothing can prove. If it lies, a
+   * rider pays twice. There is none unless given. It is asked in turn with the others, and trusted for nothing else.
+   */
+  trustedGateway?: string;
   /** From `ridgeline token add`. */
   bearer?: string;
   fetch?: typeof fetch;
@@ -31,13 +37,15 @@ export interface Patience {
   signal?: AbortSignal;
 }
 
+const canonical = (url: string) => new URL(url).href.replace(/\/$/, "");
+
 export class Gateways {
   readonly #urls: string[];
   readonly #options: GatewayOptions;
   #turn = 0;
 
   constructor(options: GatewayOptions) {
-    this.#urls = [options.gateways].flat().map((url) => new URL(url).href.replace(/\/$/, ""));
+    this.#urls = [...new Set([options.gateways, options.trustedGateway ?? []].flat().map(canonical))];
     if (this.#urls.length === 0) throw new TypeError("give the URL of at least one gateway");
     this.#options = options;
   }
@@ -75,13 +83,18 @@ export class Gateway {
     private readonly signal: AbortSignal | undefined,
   ) {}
 
+  get isTrusted(): boolean {
+    return this.options.trustedGateway !== undefined && canonical(this.options.trustedGateway) === this.url;
+  }
+
   /** A GET, or a POST of `body`. */
   async ask(path: string, { body, readToken }: { body?: Uint8Array; readToken?: string } = {}): Promise<Answer> {
     const waitMs = Math.max(0, Math.min(TURN_MS, Math.ceil(this.deadline - performance.now())));
     const { bearer, fetch = globalThis.fetch } = this.options;
     const headers = {
       ...(bearer && { authorization: `Bearer ${bearer}` }),
-      ...(readToken && { "read-token": readToken }),
+      // The client keeps its own token, and never takes the gateway's. So only a read needs to send it.
+      "read-token": readToken ?? "none",
       ...(body && { "content-type": "application/json" }),
     };
     // A gateway that hands out committee after committee, ever so slowly, must not hold us past the deadline either.

@@ -1,6 +1,6 @@
 // README.md is the manual, and docs/formats.md gives the bytes.
 
-export { type Address, parseAddress, type Signer, Wallet } from "./account.js";
+export { type Address, parseAddress } from "./account.js";
 export type { Balance } from "./balance.js";
 export { decode, encode, type Hex } from "./borsh.js";
 export { GOVERNANCE, type Header, headerHash, shardName } from "./certificate.js";
@@ -14,4 +14,14 @@ export { Proof } from "./hash.js";
 export { Reading, verifyReading } from "./reading.js";
 export { anchoredHeader, Receipt, verifyInHistory, verifyReceipt } from "./receipt.js";
 export { ReadToken } from "./token.js";
-export { type Fare, SignedTransfer, signTransfer, type Transfer, transferId, verifyTransfer } from "./transfer.js";
+export {
+  expiryOf,
+  type Fare,
+  isPastGrace,
+  SignedTransfer,
+  signTransfer,
+  Transfer,
+  transferId,
+  verifyTransfer,
+} from "./transfer.js";
+export { type Signer, Wallet } from "./wallet.js";

@@ -1,12 +1,13 @@
 // M2: a transfer has no sequence number. A nonce makes it unique, and an expiry bounds how long it is remembered.
 
 import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { Address, isUsable, isWeak, keyOf, knownDemoAddresses, parseAddress, type Signer } from "./account.js";
+import { Address, isUsable, isWeak, keyOf, parseAddress } from "./account.js";
 import { type Hex, hex, limited, string, struct, u64, type Value } from "./borsh.js";
 import { DemoAccount, ensure } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import { hashOf } from "./hash.js";
 import { Signature, verifySignature } from "./signature.js";
+import { knownDemoAddresses, type Signer } from "./wallet.js";
 
 const DEFAULT_LIFETIME_MS = 30_000;
 const MAX_LIFETIME_MS = 120_000;
@@ -45,6 +46,16 @@ export function millisOf(time: bigint): number {
   return Number(time / 1000n);
 }
 
+/** M3: whether its shard has forgotten it, and can no longer execute it, by this machine's clock. */
+export function isPastGrace({ expiry }: Transfer, now = Date.now()): boolean {
+  return now > millisOf(expiry) + GRACE_MS;
+}
+
+/** In RFC 3339, to the microsecond, as a look-up takes it. */
+export function expiryOf({ expiry }: Transfer): string {
+  return new Date(millisOf(expiry)).toISOString().replace("Z", `${String(expiry % 1000n).padStart(3, "0")}Z`);
+}
+
 export interface Fare {
   to: Address;
   amount: bigint;
@@ -67,7 +78,7 @@ export async function signTransfer(
   const payee = parseAddress(to);
   if (!genesis.derivedKeys && knownDemoAddresses().has(payee)) throw new DemoAccount(`the payee ${payee}`);
   const transfer = { network: genesis.network, payer: payer.address, payee, amount, nonce, reference, expiry };
-  return { transfer, signature: await payer.sign(transferId(transfer)) };
+  return { transfer, signature: await payer.sign(transfer) };
 }
 
 /** M4: throws `Invalid` if it can never be paid. */

@@ -1,9 +1,12 @@
 // examples/gate.ts as a process that is killed in mid-fare, in front of real validators, a gateway and an archive.
 
 import assert from "node:assert/strict";
-import { existsSync, readdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { once } from "node:events";
+import { existsSync, mkdirSync, readdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { join } from "node:path";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import * as sdk from "../src/index.js";
@@ -13,6 +16,7 @@ import { GENESIS } from "./stage.js";
 
 const GATE = fileURLToPath(new URL("../examples/gate.js", import.meta.url));
 const UNKNOWN = "closed: unknown, tap again";
+const BARRED = "closed: barred until an earlier fare is settled, see staff";
 const MERCHANT = sdk.Wallet.demo(GENESIS, "merchant", 0).address;
 const wallet = (number: number) => sdk.Wallet.demo(GENESIS, "wallet", number);
 
@@ -27,22 +31,107 @@ async function outcome(gate: Process, line: string): Promise<string | undefined>
   return (said === UNKNOWN ? await gate.line() : said).replace("open", "paid").split(": ").at(-1);
 }
 
-test("a rider pays once, through unknown outcomes and restarts", async (context) => {
+/** What the barrier does in the end, for a rider who taps as often as told to. */
+async function ride(gate: Process, line: string): Promise<string> {
+  let said = "";
+  await eventually("the gate has an outcome", async () => {
+    for (said = await tap(gate, line); said.startsWith("late: "); ) said = await gate.line();
+    return said !== UNKNOWN;
+  });
+  return said;
+}
+
+/** The URL of a gateway that says of everything that it was never executed. */
+async function denier(context: TestContext): Promise<string> {
+  const server = createServer((_, answer) => answer.writeHead(404).end('{"type":"urn:ridgeline:problem:not-found"}'));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+/** One shard and a gateway, for a gate whose token has only the scope `pay`. */
+async function station(context: TestContext, hasArchive = false) {
   const network = new Network();
   context.after(() => network.close());
-  await network.init("--shards 1 --archive");
-  const bearer = await network.token("gate", `pay,balance:all,history:${MERCHANT}`);
+  await network.init(hasArchive ? "--shards 1 --archive" : "--shards 1");
+  const [token, bearer] = [await network.token("gate", "pay"), await network.token("test", "pay,balance:all")];
   const pids = await network.up();
-  network.start("archive");
-  const { url, genesis } = await network.gateway("--archive network/archive.sqlite");
+  if (hasArchive) network.start("archive");
+  const { url, genesis } = await network.gateway(hasArchive ? "--archive network/archive.sqlite" : "--dir network");
   const client = await sdk.Client.connect(genesis, { gateways: url, bearer }, PATIENT);
+  mkdirSync(join(network.folder, "gate/unsettled"), { recursive: true });
 
-  const start = () =>
-    network.spawn(process.execPath, [GATE, url, "network/genesis.json", "gate", MERCHANT], { RIDGELINE_TOKEN: bearer });
+  const start = (gateway = url, trusted = "") =>
+    network.spawn(process.execPath, [GATE, gateway, "network/genesis.json", "gate", MERCHANT], {
+      RIDGELINE_TOKEN: token,
+      RIDGELINE_TRUSTED_GATEWAY: trusted,
+    });
   const unsettled = (number: number) => join(network.folder, "gate/unsettled", wallet(number).address);
   const signalThree = (signal: string) => {
     for (const seat of [4, 5, 6]) process.kill(pids[`shard-0-seat-${seat}`] as number, signal);
   };
+  const sign = (number: number, amount: bigint, lifetimeMs = 110_000) =>
+    client.sign(wallet(number), { to: MERCHANT, amount, lifetimeMs });
+  /** As if the gate had been killed with it. */
+  const leave = (number: number, fare: sdk.SignedTransfer) => {
+    writeFileSync(join(network.folder, "draft"), sdk.encode(sdk.SignedTransfer, fare));
+    renameSync(join(network.folder, "draft"), unsettled(number));
+  };
+  /** After another payment in the one shard, so that it includes all that is final by now. */
+  const debited = async (number: number) => {
+    assert.equal((await client.pay(await sign(99, 1n), PATIENT)).outcome, "paid");
+    return 10_000n - (await client.balance(wallet(number).address, PATIENT)).balance;
+  };
+  return { network, url, client, start, unsettled, signalThree, sign, leave, debited };
+}
+
+test("a fare that is paid late opens the barrier once, and only at its own price", async (context) => {
+  const { start, signalThree, sign, leave, debited } = await station(context);
+  const gate = start();
+  signalThree("SIGSTOP");
+  assert.equal(await tap(gate, "0 250"), UNKNOWN);
+  signalThree("SIGCONT");
+  assert.equal(await gate.line(), "late: paid");
+  assert.deepEqual([await ride(gate, "0 250"), await debited(0)], ["open", 250n]);
+  assert.deepEqual([await ride(gate, "0 250"), await debited(0)], ["open", 500n]);
+
+  leave(1, await sign(1, 1n));
+  assert.deepEqual([await ride(gate, "1 5000"), await debited(1)], ["open", 5001n]);
+  assert.deepEqual([await ride(gate, "1 1"), await debited(1)], ["open", 5001n]);
+
+  // It dies just as it would open, since nobody reads its output.
+  await once(gate.child.stdout.destroy(), "close");
+  gate.type("2 250");
+  await eventually("it has died", () => gate.child.exitCode !== null);
+  assert.deepEqual([await ride(start(), "2 250"), await debited(2)], ["open", 250n]);
+});
+
+test("a card whose fare nobody trusted can settle is told so, and holds up no other", async (context) => {
+  const { client, start, unsettled, sign, leave, debited } = await station(context);
+  for (let number = 0; number < 8; number++) leave(number, await sign(number, 250n, -2 * GRACE_MS));
+  const paid = await sign(8, 250n);
+  await client.pay(paid, PATIENT);
+  leave(8, { ...paid, signature: (await sign(8, 250n)).signature });
+  writeFileSync(unsettled(9), "damaged");
+
+  const deceived = start(await denier(context), "http://127.0.0.1:1");
+  for (let taps = 0; taps < 3; taps++) assert.equal(await tap(deceived, "0 250"), BARRED);
+  await deceived.stop();
+
+  const gate = start();
+  for (const line of ["0 250", "0 300", "8 250", "9 250"]) assert.equal(await tap(gate, line), BARRED);
+  leave(10, await sign(10, 250n));
+  assert.equal(await gate.line(), "late: paid");
+  assert.equal(await ride(gate, "11 250"), "open");
+  assert.deepEqual([await debited(0), await debited(8)], [0n, 250n]);
+
+  // The operator settles it.
+  rmSync(unsettled(0));
+  assert.deepEqual([await ride(gate, "0 250"), await debited(0)], ["open", 250n]);
+});
+
+test("a rider pays once, through unknown outcomes and restarts", async (context) => {
+  const { network, url, client, start, unsettled, signalThree, leave, debited } = await station(context, true);
 
   // Settled at once, and past its grace a minute later: a gate that was off for that long must ask the archive.
   const old = await client.sign(wallet(3), { to: MERCHANT, amount: 40n, lifetimeMs: 3_000 });
@@ -75,13 +164,15 @@ test("a rider pays once, through unknown outcomes and restarts", async (context)
   assert.deepEqual(await Promise.all([0, 1, 2].map(balance)), [9_750n, 9_750n, 9_700n]);
 
   await sleep(millisOf(neverSent.transfer.expiry) + GRACE_MS + 1 - Date.now());
-  gate = start();
-  const leave = (number: number, fare: sdk.SignedTransfer) => {
-    writeFileSync(join(network.folder, "draft"), sdk.encode(sdk.SignedTransfer, fare));
-    renameSync(join(network.folder, "draft"), unsettled(number));
-    return gate.line();
-  };
-  assert.equal(await leave(3, old), `late: ${oldOutcome}`);
-  assert.equal(await leave(4, neverSent), "late: never executed");
+  gate = start(await denier(context));
+  leave(3, old);
+  assert.deepEqual([await tap(gate, "3 40"), await tap(gate, "3 40")], [BARRED, BARRED]);
+  await gate.stop("SIGKILL");
+
+  gate = start(url, url);
+  assert.equal(await gate.line(), `late: ${oldOutcome}`);
+  leave(4, neverSent);
+  assert.equal(await gate.line(), "late: never executed");
+  assert.deepEqual([await ride(gate, "3 40"), await debited(3)], ["open", 40n]);
   assert.equal(await balance(4), 10_000n);
 });

@@ -44,6 +44,7 @@ test("only a receipt says what happened, whatever the gateway calls it", async (
     [problem(422, "invalid", { outcome: "invalid" }), "unknown: other"],
     [problem(404, "not-found", { reason: "not-in-archive" }), "unknown: other"],
     [problem(504, "unknown", { reason: "stalled" }), "unknown: stalled"],
+    [problem(504, "unknown", { reason: "past-grace" }), "unknown: other"],
     [problem(401, "unauthorized"), "unknown: unauthorized"],
     [new Response(new ReadableStream({ pull: (it) => it.enqueue(new Uint8Array(1 << 20)) })), "unknown: unreachable"],
   ];
@@ -96,6 +97,17 @@ test("past its grace a transfer is looked up, and the archive's no is no proof",
   assert.equal(await outcome(problem(404, "not-found")), "unknown: not-in-archive");
   assert.equal(await outcome(problem(501, "no-archive")), "unknown: past-grace");
   assert.equal(await outcome(problem(503, "behind")), "unknown: other");
+});
+
+test("only the gateway that is named for it is believed that a transfer never ran, and only past its grace", async () => {
+  const outcome = async (ofTrusted: () => unknown, ageMs = 90_001) => {
+    const answer = ({ host }: { host: string }) => (host === "b" ? ofTrusted() : problem(404, "not-found"));
+    const { client } = stage(answer, { trustedGateway: "http://b/", now: () => NOW + ageMs });
+    return [word(await client.pay(FARE, ONCE)), word(await client.pay(FARE, ONCE))];
+  };
+  assert.deepEqual(await outcome(() => problem(404, "not-found")), ["unknown: not-in-archive", "never-executed"]);
+  assert.deepEqual(await outcome(() => problem(503, "behind")), ["unknown: not-in-archive", "unknown: other"]);
+  assert.deepEqual(await outcome(() => problem(404, "not-found"), 0), ["unknown: other", "unknown: other"]);
 });
 
 test("a caller can give up, and the outcome is unknown", async () => {

@@ -100,7 +100,7 @@ test("seeds give the pinned addresses, buckets and signatures", () => {
   const { id, amount, expiry, ...rest } = VECTORS.transfer;
   const transfer = { ...rest, amount: BigInt(amount), expiry: BigInt(expiry) };
   assert.equal(sdk.transferId(transfer), id);
-  assert.equal(sdk.Wallet.demo(GENESIS, "wallet", 0).sign(id), VECTORS.signatures.transfer.signature);
+  assert.equal(sdk.Wallet.demo(GENESIS, "wallet", 0).sign(transfer), VECTORS.signatures.transfer.signature);
 });
 
 test("a genesis is the same from JSON and from bytes, and its receipts verify", () => {

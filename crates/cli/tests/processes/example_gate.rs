@@ -14,17 +14,22 @@ use std::time::Duration;
 use std::{fs, thread};
 
 const UNKNOWN: &str = "closed: unknown, tap again";
+const BARRED: &str = "closed: barred until an earlier fare is settled, see staff";
 
 struct Gate(Service);
 
 impl Gate {
     fn start(rig: &Rig, url: &str, token: &str) -> Self {
+        Self(Service::spawn(&mut Self::command(rig, url, token)))
+    }
+
+    fn command(rig: &Rig, url: &str, token: &str) -> Command {
         let program = Path::new(BINARY).with_file_name("examples/gate");
         assert!(program.exists(), "run `cargo test` without --test, so that it builds the examples");
         let mut command = Command::new(program);
         command.args([url, "network/genesis.json", "gate", &Merchant(0).address().to_string()]);
         command.current_dir(rig.shell.path("")).env_clear().env("RIDGELINE_TOKEN", token).stdin(Stdio::piped());
-        Self(Service::spawn(&mut command))
+        command
     }
 
     fn present(&mut self, wallet: u64, fare: u64) {
@@ -34,6 +39,19 @@ impl Gate {
     fn tap(&mut self, wallet: u64, fare: u64) -> String {
         self.present(wallet, fare);
         self.0.line()
+    }
+
+    /// What the barrier does in the end, for a rider who taps as often as told to.
+    fn ride(&mut self, wallet: u64, fare: u64) -> String {
+        let mut said = String::new();
+        eventually("the gate has an outcome", || {
+            said = self.tap(wallet, fare);
+            while said.starts_with("late: ") {
+                said = self.0.line();
+            }
+            said != UNKNOWN
+        });
+        said
     }
 
     /// The outcome, whether it came while the rider stood there or afterwards.
@@ -48,10 +66,124 @@ fn unsettled(rig: &Rig, wallet: u64) -> PathBuf {
     rig.shell.path(&format!("gate/unsettled/{}", Wallet(wallet).address()))
 }
 
+/// As if the gate had been killed with it.
+fn leave(rig: &Rig, wallet: u64, fare: &SignedTransfer) {
+    fs::create_dir_all(rig.shell.path("gate/unsettled")).unwrap();
+    fs::write(rig.shell.path("draft"), codec::encode(fare)).unwrap();
+    fs::rename(rig.shell.path("draft"), unsettled(rig, wallet)).unwrap();
+}
+
+/// After another payment in the one shard, so that it includes all that is final by now.
+fn debited(rig: &Rig, wallet: u64) -> u64 {
+    rig.shell.json("pay --from w99 --to m1 --amount 1 --timeout 100", 0);
+    10_000 - rig.shell.json(&format!("balance w{wallet} --timeout 100"), 0)["balance"].as_u64().unwrap()
+}
+
+/// The URL of a gateway that says of everything that it was never executed.
+fn denier() -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let body = r#"{"type":"urn:ridgeline:problem:not-found"}"#;
+            let _ = write!(
+                stream,
+                "HTTP/1.1 404 Not Found\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+                body.len()
+            );
+            let _ = stream.read_to_end(&mut Vec::new());
+        }
+    });
+    url
+}
+
+fn never_sent(rig: &Rig, wallet: u64) -> SignedTransfer {
+    Transfer { expiry: now() - 2 * GRACE, ..rig.transfer(Wallet(wallet), Merchant(0), 250) }.sign(&Wallet(wallet).key())
+}
+
+#[test]
+fn a_fare_that_is_paid_late_opens_the_barrier_once_and_only_at_its_own_price() {
+    let rig = Rig::start(1);
+    let token = add_token(&rig, "gate", "pay");
+    let (_gateway, api) = gateway(&rig, "");
+    let mut gate = Gate::start(&rig, &api.url, &token);
+
+    let stopped = Vec::from_iter(seats_of(SHARD).skip(4));
+    stopped.iter().for_each(|&id| rig.validators.pause(id).unwrap());
+    assert_eq!(gate.tap(0, 250), UNKNOWN);
+    stopped.iter().for_each(|&id| rig.validators.resume(id).unwrap());
+    assert_eq!(gate.0.line(), "late: paid");
+    assert_eq!((gate.ride(0, 250), debited(&rig, 0)), ("open".into(), 250));
+    assert_eq!((gate.ride(0, 250), debited(&rig, 0)), ("open".into(), 500));
+
+    leave(&rig, 1, &rig.fare(Wallet(1), Merchant(0), 1));
+    assert_eq!((gate.ride(1, 5000), debited(&rig, 1)), ("open".into(), 5001));
+    assert_eq!((gate.ride(1, 1), debited(&rig, 1)), ("open".into(), 5001));
+    drop(gate);
+
+    // It dies just as it would open, since nobody reads its output.
+    let mut doomed = Gate::command(&rig, &api.url, &token).stdout(Stdio::piped()).spawn().unwrap();
+    drop(doomed.stdout.take());
+    writeln!(doomed.stdin.as_ref().unwrap(), "2 250").unwrap();
+    assert!(!doomed.wait().unwrap().success());
+    assert_eq!((Gate::start(&rig, &api.url, &token).ride(2, 250), debited(&rig, 2)), ("open".into(), 250));
+}
+
+#[test]
+fn a_card_whose_fare_nobody_can_settle_is_told_so_and_holds_up_no_other() {
+    let rig = Rig::start(1);
+    let token = add_token(&rig, "gate", "pay");
+    let (_gateway, api) = gateway(&rig, "");
+    (0..8).for_each(|wallet| leave(&rig, wallet, &never_sent(&rig, wallet)));
+    let mut damaged = rig.fare(Wallet(8), Merchant(0), 250);
+    rig.pay(std::slice::from_ref(&damaged));
+    damaged.signature = rig.fare(Wallet(8), Merchant(0), 250).signature;
+    leave(&rig, 8, &damaged);
+    fs::write(unsettled(&rig, 9), "damaged").unwrap();
+
+    let mut gate = Gate::start(&rig, &api.url, &token);
+    assert_eq!([gate.tap(0, 250), gate.tap(0, 300), gate.tap(8, 250), gate.tap(9, 250)], [BARRED; 4]);
+    leave(&rig, 10, &rig.fare(Wallet(10), Merchant(0), 250));
+    assert_eq!(gate.0.line(), "late: paid");
+    assert_eq!(gate.ride(11, 250), "open");
+    assert_eq!([debited(&rig, 0), debited(&rig, 8)], [0, 250]);
+
+    // The operator settles it.
+    fs::remove_file(unsettled(&rig, 0)).unwrap();
+    assert_eq!((gate.ride(0, 250), debited(&rig, 0)), ("open".into(), 250));
+}
+
+#[test]
+fn only_the_gateway_that_the_operator_names_is_believed_that_a_fare_never_ran() {
+    let rig = Rig::stopped(1, |_| ());
+    let (fare, liar) = (never_sent(&rig, 0), denier());
+    leave(&rig, 0, &fare);
+    for trusted in ["", "http://127.0.0.1:1"] {
+        let mut gate =
+            Gate(Service::spawn(Gate::command(&rig, &liar, "any").env("RIDGELINE_TRUSTED_GATEWAY", trusted)));
+        assert_eq!([gate.tap(0, 250), gate.tap(0, 250)], [BARRED; 2]);
+        assert_eq!(fs::read(unsettled(&rig, 0)).unwrap(), codec::encode(&fare));
+    }
+    let gate = Service::spawn(Gate::command(&rig, &liar, "any").env("RIDGELINE_TRUSTED_GATEWAY", denier()));
+    assert_eq!(gate.line(), "late: never executed");
+}
+
+/// clients-10. To sign anew could charge twice, and to open could give a ride without a receipt.
+#[test]
+fn a_card_whose_fare_was_lost_in_a_long_outage_rides_again_without_the_operator() {
+    let rig = Rig::start(1);
+    let token = add_token(&rig, "gate", "pay");
+    let (_gateway, api) = gateway(&rig, "");
+    leave(&rig, 0, &never_sent(&rig, 0));
+    let mut gate = Gate::start(&rig, &api.url, &token);
+    assert_eq!(gate.ride(1, 250), "open");
+    protocol::fixtures::expected_failure("clients-10", "barred", || assert_eq!(gate.ride(0, 250), "open"));
+}
+
 #[test]
 fn a_rider_pays_once_through_unknown_outcomes_and_restarts() {
     let rig = Rig::start(1);
-    let token = add_token(&rig, "gate", &format!("pay,history:{}", Merchant(0).address()));
+    let token = add_token(&rig, "gate", "pay");
     let _archive = Service::start(&rig, "archive");
     let (_gateway, api) = gateway(&rig, "--archive network/archive.sqlite");
     let balance =
@@ -88,12 +220,17 @@ fn a_rider_pays_once_through_unknown_outcomes_and_restarts() {
 
     let never_sent = Transfer { payer: Wallet(4).address(), ..old.transfer.clone() }.sign(&Wallet(4).key());
     thread::sleep((old.transfer.expiry + GRACE).since(now()));
-    let gate = Gate::start(&rig, &api.url, &token);
-    for (wallet, fare, outcome) in [(3, &old, old_outcome), (4, &never_sent, "never executed")] {
-        fs::write(rig.shell.path("draft"), codec::encode(fare)).unwrap();
-        fs::rename(rig.shell.path("draft"), unsettled(&rig, wallet)).unwrap();
-        assert_eq!(gate.0.line(), format!("late: {outcome}"));
-    }
+    let mut deceived = Gate::start(&rig, &denier(), &token);
+    leave(&rig, 3, &old);
+    assert_eq!([deceived.tap(3, 40), deceived.tap(3, 40)], [BARRED; 2]);
+    drop(deceived);
+
+    let mut gate =
+        Gate(Service::spawn(Gate::command(&rig, &api.url, &token).env("RIDGELINE_TRUSTED_GATEWAY", &api.url)));
+    assert_eq!(gate.0.line(), format!("late: {old_outcome}"));
+    leave(&rig, 4, &never_sent);
+    assert_eq!(gate.0.line(), "late: never executed");
+    assert_eq!((gate.ride(3, 40), debited(&rig, 3)), ("open".into(), 40));
     assert_eq!(balance(4), 10_000);
 }
 

@@ -1,0 +1,61 @@
+// Whatever signs for an account.
+
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+import { type Address, addressOf } from "./account.js";
+import { type Hex, pair, string, u64 } from "./borsh.js";
+import { DemoAccount } from "./errors.js";
+import { hashOf } from "./hash.js";
+import { sign } from "./signature.js";
+import { type Transfer, transferId } from "./transfer.js";
+
+/** Whatever holds an account's key: a `Wallet`, a card, a secure element. */
+export interface Signer {
+  readonly address: Address;
+  /**
+   * The Ed25519 signature of `transferId(transfer)`. A gate may have been tampered with, so a card judges the payee and
+   * the amount, and works out the id itself. It throws to refuse. It never signs a hash that it is handed.
+   */
+  sign(transfer: Transfer): Hex | Promise<Hex>;
+}
+
+/** A key in this program's memory. */
+export class Wallet implements Signer {
+  readonly address: Address;
+  readonly #seed: Uint8Array;
+
+  /** From the 32 secret bytes of an Ed25519 key. */
+  constructor(seed: Uint8Array) {
+    this.#seed = Uint8Array.from(seed);
+    this.address = addressOf(ed25519.getPublicKey(seed));
+  }
+
+  /** The secret of a new wallet. Keep it: nothing else can spend from the account. */
+  static newSeed(): Uint8Array {
+    return randomBytes(32);
+  }
+
+  /** An account whose key anyone can work out. Throws unless `genesis` is that of a demo network. */
+  static demo(genesis: { derivedKeys: boolean }, label: DemoLabel, number: number): Wallet {
+    if (genesis.derivedKeys !== true) throw new DemoAccount(`demo ${label} ${number}`);
+    return new Wallet(hexToBytes(hashOf("derived", pair(string, u64), [label, BigInt(number)])));
+  }
+
+  sign(transfer: Transfer): Hex {
+    return sign(transferId(transfer), this.#seed);
+  }
+}
+
+const DEMO_LABELS = ["wallet", "merchant"] as const;
+type DemoLabel = (typeof DEMO_LABELS)[number];
+/** Of each label. There is no end to the demo accounts, so not all can be known by their addresses. */
+const DEMO_ACCOUNTS_RECOGNIZED = 100;
+let demoAddresses: ReadonlySet<Address> | undefined;
+
+/** Those of the first demo accounts, which are the ones that get copied from a rehearsal into a real configuration. */
+export function knownDemoAddresses(): ReadonlySet<Address> {
+  const first = (label: DemoLabel) =>
+    Array.from({ length: DEMO_ACCOUNTS_RECOGNIZED }, (_, at) => Wallet.demo({ derivedKeys: true }, label, at).address);
+  demoAddresses ??= new Set(DEMO_LABELS.flatMap(first));
+  return demoAddresses;
+}
