@@ -1,5 +1,6 @@
 //! What governance's orders have left a shard to remember, or to confirm.
 
+use crate::standstill::Resuming;
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Bucket, Directory, Height, HistoryRoot, Route, ShardId};
 use std::collections::BTreeMap;
@@ -18,6 +19,8 @@ pub(crate) struct Duties {
     pub is_passing_on: bool,
     /// G2: the history up to the last such block. A shard that holds no bucket has touched no money since.
     pub passed_on_until: HistoryRoot,
+    /// X5: the shard has stood still, and waits for governance to say who sits now.
+    pub resuming: Option<Resuming>,
 }
 
 impl Duties {

@@ -2,7 +2,7 @@
 
 use crate::Rejected;
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Committee, Epoch, Member, Rejoin, SEATS, Seat, Time};
+use protocol::{BlockId, Committee, Domain, Epoch, Hash, Introduction, Lineage, Member, Rejoin, SEATS, Seat, Time};
 use std::time::Duration;
 
 /// The least block time between two rejoins of one seat. Each drains the pipeline, so a liar must not do it at will.
@@ -71,6 +71,32 @@ impl Rejoins {
         let unforgiven = self.last(rejoin.seat).map(|last| last.forgiven_at.since(time.max(last.time)));
         let forgiven_at = time + unforgiven.unwrap_or_default() + FORGIVEN_AFTER;
         self.0[rejoin.seat.index()] = Some(Rejoined { epoch: rejoin.epoch, nonce: rejoin.nonce, time, forgiven_at });
+    }
+}
+
+/// M5: a running hash of the blocks that have changed the shard's keys. Keys that have left can sign other successions
+/// that lead to the keys which sit. This is how those vouch for the true ones.
+#[derive(Clone, Copy, BorshSerialize)]
+pub(crate) struct KeyChanges(Hash);
+
+impl KeyChanges {
+    pub const NONE: Self = Self(Hash::ZERO);
+
+    /// A block cannot hold its own hash, so its child does this.
+    pub fn push(&mut self, end: BlockId) {
+        self.0 = Hash::of(Domain::KeyChanges, &(self.0, end));
+    }
+
+    /// As the state after `tip` has them, if the lineage is true. The start of a rescue is left out: it may have no
+    /// certificate, and so no succession, and its charter vouches for it (G5).
+    pub fn of(lineage: &Lineage, tip: BlockId) -> Self {
+        let (all, mut changes) = (lineage.since(Epoch(0)), Self::NONE);
+        let starts: Vec<_> =
+            all.iter().filter(|it| it.succession().is_none()).filter_map(Introduction::origin).collect();
+        let successions = all.iter().filter(|it| it.succession().is_some() && it.changes_keys());
+        let ends = successions.filter_map(Introduction::origin);
+        ends.filter(|end| *end != tip && !starts.contains(end)).for_each(|end| changes.push(end));
+        changes
     }
 }
 

@@ -73,6 +73,12 @@ impl Executed {
         self.minutes.as_ref().is_some_and(|minutes| minutes.header.successor.is_some())
     }
 
+    /// Whether other keys sign its children than signed it.
+    pub(crate) fn changes_keys(&self) -> bool {
+        let is_replaced = |minutes: &Arc<Minutes>| minutes.header.signers != self.state.committee.signers();
+        self.ends_epoch() && self.minutes.as_ref().is_some_and(is_replaced)
+    }
+
     /// In the order of the block's records.
     pub fn settlements(&self) -> impl Iterator<Item = &Settlement> {
         self.minutes.iter().flat_map(|minutes| minutes.settlements())

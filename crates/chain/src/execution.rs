@@ -151,9 +151,12 @@ impl<'a> Execution<'a> {
         };
         execution.advance_horizon(parent.time);
         execution.open_duties();
+        execution.notice_standstill(parent.time);
         if let Some(charter) = charter {
             execution.state.seat(charter.committee.clone());
             execution.confirm_committee();
+        } else if parent.changes_keys() {
+            execution.state.key_changes.push(parent.id);
         }
         Ok(execution)
     }
@@ -191,6 +194,9 @@ impl<'a> Execution<'a> {
             // M3: a validator with an older tip remembers more, but only of what `admit` refuses as closed.
             Checked::Transfer(id, _) if self.has_executed(&id) => Err(Rejected::Duplicate),
             Checked::Transfer(id, transfer) => Ok(Checked::Transfer(id, self.state.admit(transfer, self.time)?)),
+            Checked::Slice(slice) if self.waits_for_governance_to_vouch_for(slice.sender()) => {
+                Err(Rejected::AwaitsGovernance)
+            }
             Checked::Slice(slice) if self.doubts_committee_of(slice.sender()) => Err(Rejected::Gap),
             Checked::Slice(slice) => {
                 self.state.streams.admit(slice)?;
@@ -207,6 +213,9 @@ impl<'a> Execution<'a> {
                 Ok(Checked::Health(health))
             }
             Checked::Health(_) => Err(Rejected::Stale),
+            Checked::Committee(next) if self.waits_for_governance_to_vouch_for(next.shard()) => {
+                Err(Rejected::AwaitsGovernance)
+            }
             Checked::Committee(next) if self.doubts_committee_of(next.shard()) => Err(Rejected::Gap),
             Checked::Committee(next) => Ok(Checked::Committee(next)),
         }
@@ -247,6 +256,7 @@ impl<'a> Execution<'a> {
                     self.receive(slice.sender(), source.height, entry);
                     self.note_received(slice.sender(), position, entry);
                 }
+                self.resume_after(slice);
             }
             Checked::Rejoin(rejoin) => {
                 self.state.rejoins.record(rejoin, self.time);

@@ -26,6 +26,7 @@ mod precedence;
 mod proofs;
 mod skimming;
 mod snapshot;
+mod standstill;
 mod state;
 mod streams;
 

@@ -2,7 +2,7 @@
 
 use crate::Acknowledged;
 use crate::duties::Duties;
-use crate::epoch::Rejoins;
+use crate::epoch::{KeyChanges, Rejoins};
 use crate::machine::{Admitted, Machine, Outbox};
 use crate::memory::Horizon;
 use crate::streams::Streams;
@@ -23,6 +23,7 @@ pub(crate) struct State {
     pub duties: Arc<Duties>,
     /// The one that signs the next block.
     pub committee: Arc<Committee>,
+    pub key_changes: KeyChanges,
     pub rejoins: Rejoins,
     /// M3: what is remembered, and what is refused instead.
     pub horizon: Horizon,
@@ -66,17 +67,25 @@ impl State {
             machine: self.machine.seal(),
             counts: StreamCounts::hash_table(&self.streams.table()),
             directory: *self.directory_hash.get_or_insert_with(|| self.directory.hash()),
-            bookkeeping: bookkeeping(&self.horizon, &self.rejoins, &self.duties, &self.streams.books()),
+            bookkeeping: bookkeeping(
+                (&self.committee, self.key_changes),
+                &self.horizon,
+                &self.rejoins,
+                &self.duties,
+                &self.streams.books(),
+            ),
         }
     }
 }
 
-/// `peers` are each one's committee and what it has acknowledged, by slot.
+/// `peers` are each one's committee and what it has acknowledged, by slot. A header names only the keys of the shard's
+/// `own` committee, so without this a snapshot could change its endpoints or its first leader.
 pub(crate) fn bookkeeping(
+    own: (&Committee, KeyChanges),
     horizon: &Horizon,
     rejoins: &Rejoins,
     duties: &Duties,
     peers: &[(Hash, Acknowledged)],
 ) -> Hash {
-    Hash::of(Domain::Bookkeeping, &(horizon, rejoins, duties, peers))
+    Hash::of(Domain::Bookkeeping, &(own, horizon, rejoins, duties, peers))
 }

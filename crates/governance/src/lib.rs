@@ -144,6 +144,7 @@ impl Governance {
             &Confirmation::Flushed { round, height, history } => {
                 self.settling.on_flushed(shard, Flush { round, height, history })
             }
+            Confirmation::Resumed => {}
         }
     }
 

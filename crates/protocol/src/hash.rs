@@ -33,6 +33,7 @@ pub enum Domain {
     Governance = 15,
     Charter = 16,
     Signers = 17,
+    KeyChanges = 18,
     // Digests that get signed.
     Transfer = 32,
     Statement = 33,

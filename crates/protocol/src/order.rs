@@ -30,6 +30,8 @@ pub enum Confirmation {
     Flushed { round: u64, height: Height, history: HistoryRoot },
     /// G4: a validator has signed this many final rejoins that are not forgiven yet, which is too many.
     KeepsRejoining { validator: PublicKey, rejoins: u32 },
+    /// X5: it has stood still. Governance need only acknowledge this, as it does every entry.
+    Resumed,
 }
 
 /// G2: a part of a handover. Anyone can grind keys into one bucket, so a handover may be of any size; a parcel is not.

@@ -29,6 +29,10 @@ fn the_feed_and_statements_keep_the_order_in_which_a_balance_changed() {
     // Each fare is paid at the true time, and its credit lands under the clocks given.
     for (amount, landing) in [(1, now), (2, now + YEAR), (3, now), (4, now - YEAR), (5, now)] {
         world.pay(payer, shop, amount, "");
+        // X5: after a jump, the shard takes credits only once governance has heard of it.
+        world.at(landing, |world| world.block(SHARDS[1], []));
+        world.block(ShardId::GOVERNANCE, world.slice(SHARDS[1], ShardId::GOVERNANCE));
+        world.at(landing, |world| world.block(SHARDS[1], world.slice(ShardId::GOVERNANCE, SHARDS[1])));
         world.at(landing, |world| world.block(SHARDS[1], world.slice(SHARDS[0], SHARDS[1])));
         books.catch_up(&world, SHARDS);
         let page = books.archive.feed(fixtures::address(shop), cursor, 9).unwrap();

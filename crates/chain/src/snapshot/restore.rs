@@ -3,6 +3,7 @@
 
 use super::{Head, Item, Part, Tip};
 use crate::backlog::Backlog;
+use crate::epoch::KeyChanges;
 use crate::error::certified;
 use crate::machine::Machine;
 use crate::memory::{Memory, Minutes};
@@ -14,8 +15,8 @@ use ledger::{Import, Version};
 use protocol::codec::{VERSION, decode};
 use protocol::merkle::{Frontier, Proof};
 use protocol::{
-    Committees, Directory, Epoch, FinalHeader, Genesis, Hash, Header, Height, Introduction, Invalid, Lineage, Link,
-    Record, ShardId, StateRoots, StreamCounts, StreamEntry, Verifier,
+    Committee, Committees, Directory, Epoch, FinalHeader, Genesis, Hash, Header, Height, Introduction, Invalid,
+    Lineage, Link, Record, ShardId, StateRoots, StreamCounts, StreamEntry, Verifier,
 };
 use std::collections::BTreeMap;
 use std::fmt;
@@ -232,6 +233,7 @@ impl Restore {
             directory_hash: Some(head.roots.directory),
             duties: head.duties,
             committee: Arc::new(lineage.latest().clone()),
+            key_changes: KeyChanges::of(&lineage, tip.header.id()),
             rejoins: head.rejoins,
             horizon: head.horizon,
             history,
@@ -283,7 +285,7 @@ impl Head {
         certified(ends_at_tip && lineage.since(Epoch(0)).len() == self.introductions.len(), "successions")?;
         certified(self.roots.hash() == header.state, "roots")?;
         certified(self.links().map(Link::hash).collect::<Frontier>().root() == header.links, "links")?;
-        self.verify_against_roots()
+        self.verify_against_roots((lineage.latest(), KeyChanges::of(lineage, header.id())))
     }
 
     /// The same at height 0. There the genesis fixes the state, and the warrant of an added shard fixes its committee.
@@ -301,20 +303,20 @@ impl Head {
         let stateless = Chain::at_genesis(lineage.clone(), genesis.clone(), None);
         certified(self.roots == StateRoots { machine, ..stateless.roots() }, "roots")?;
         certified(self.links().eq(stateless.links()), "links")?;
-        self.verify_against_roots()
+        self.verify_against_roots((lineage.latest(), KeyChanges::NONE))
     }
 
     fn links(&self) -> impl Iterator<Item = &Link> {
         self.peers.iter().map(|(link, ..)| link)
     }
 
-    fn verify_against_roots(&self) -> Result<(), BadSnapshot> {
+    fn verify_against_roots(&self, own: (&Committee, KeyChanges)) -> Result<(), BadSnapshot> {
         certified(self.directory.hash() == self.roots.directory, "directory")?;
         let counts: Vec<_> = self.links().map(|link| link.counts).collect();
         certified(StreamCounts::hash_table(&counts) == self.roots.counts, "links")?;
         let books: Vec<_> = self.peers.iter().map(|(_, committee, acked)| (committee.hash(), *acked)).collect();
         certified(
-            bookkeeping(&self.horizon, &self.rejoins, &self.duties, &books) == self.roots.bookkeeping,
+            bookkeeping(own, &self.horizon, &self.rejoins, &self.duties, &books) == self.roots.bookkeeping,
             "bookkeeping",
         )
     }

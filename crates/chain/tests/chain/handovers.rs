@@ -135,6 +135,8 @@ fn the_new_owner_follows_the_old_ones_steady_clock_as_far_as_its_own_time() {
         all.order(B, START);
         all.a.run_until(seconds(600));
         deliver(&all.governance, &mut all.a, seconds(600));
+        all.b.commit_at(own_time, []);
+        resume(&mut all.b, &mut all.governance);
         deliver(&all.a, &mut all.b, own_time);
         assert_eq!(all.b.tip().steady_time(), steady_time);
     }
@@ -150,6 +152,35 @@ fn a_handover_under_clocks_that_are_a_year_ahead_is_served_at_once_and_forgets_n
 
     assert_eq!(deliver(&all.a, &mut all.b, START), paid);
     assert_eq!(all.b.commit([pay(RIDER, (B, 1), 1, 1)])[0].outcome.word(), "paid");
+}
+
+#[test]
+fn a_shard_that_stood_still_takes_credits_only_once_it_has_all_that_governance_had_sent_when_it_heard() {
+    let (mut all, later) = (Parties::new(), seconds(21));
+    all.b.commit([pay((B, 0), (A, 4), 7, 0)]);
+    let credit = entry(&all.b.slice_for(&all.a));
+    assert_eq!(all.a.rejection_on(all.a.tip(), later, credit.clone()), Rejected::AwaitsGovernance);
+    all.a.commit_at(later, []);
+
+    // A slice from before governance has heard shows nothing, however it is dated.
+    all.order(B, later);
+    let early = all.governance.slice_for(&all.a);
+    all.governance.commit([entry(&all.a.slice_for(&all.governance))]);
+    let mut misled = all.a.clone();
+    misled.commit([entry(&early)]);
+    assert_eq!(misled.rejection(credit.clone()), Rejected::AwaitsGovernance);
+
+    // Nor does the acknowledgement alone, without the entries before it.
+    let heard = all.governance.slice_for(&all.a);
+    let log: merkle::Log = heard.entries.iter().map(StreamEntry::hash).collect();
+    let entries_proof = log.prove(0..0, heard.link.counts.sent);
+    all.a.commit([entry(&Slice { entries: Vec::new(), entries_proof, ..heard })]);
+    all.a = restore(A, &parts(&all.a)).unwrap();
+    assert_eq!(all.a.rejection(credit.clone()), Rejected::AwaitsGovernance);
+
+    all.a.commit([entry(&early)]);
+    all.a.commit([credit]);
+    assert_eq!(all.a.holds((A, 4)), 7);
 }
 
 #[test]

@@ -102,6 +102,7 @@ impl Model {
 
 struct World {
     chains: [Chain; 2],
+    governance: Chain,
     model: Model,
     transfers: [Vec<Transfer>; 2],
     slices: [Vec<Slice>; 2],
@@ -114,6 +115,7 @@ impl World {
         let model = Model { balances: funded.collect(), ..Model::default() };
         Self {
             chains: [A, B].map(open),
+            governance: open(ShardId::GOVERNANCE),
             model,
             transfers: Default::default(),
             slices: Default::default(),
@@ -142,10 +144,14 @@ impl World {
         let (us, time, mut model) = (step.shard, self.time, self.model.clone());
         let entries: Vec<_> = step.offers.iter().filter_map(|offer| self.entry(us, offer)).collect();
         let chain = &mut self.chains[us];
+        let stood_still = time.since(chain.tip().time()) > ridgeline_chain::MAX_STEP;
         let mut draft = chain.draft(chain.tip(), time, Seat::new(us));
         for entry in entries {
             match (draft.add(entry.clone(), &Zip215), entry) {
                 (added, Entry::Transfer(signed)) => assert_eq!(added.is_ok(), model.pay(us, &signed.transfer, time)),
+                (added, Entry::Slice(_)) if stood_still => {
+                    assert!(matches!(added, Err(Rejected::AwaitsGovernance | Rejected::Stale)));
+                }
                 (added, Entry::Slice(slice)) if slice.span().start > model.cursors[1 - us] as u64 => {
                     assert!(matches!(added, Err(Rejected::Gap | Rejected::Stale)));
                 }
@@ -163,6 +169,9 @@ impl World {
         }
         if step.restarts {
             *chain = restore(chain.shard(), &parts(chain)).unwrap();
+        }
+        if stood_still {
+            resume(chain, &mut self.governance);
         }
         let (peer, from) = ([B, A][us], step.slice_from.index(model.streams[us].len() + 1));
         self.slices[us].extend(chain.slice(peer, from as u64, chain.acknowledged(peer).epoch));

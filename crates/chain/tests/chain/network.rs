@@ -223,6 +223,12 @@ impl Drive for Chain {
     }
 }
 
+/// X5: governance hears that the shard has stood still, and the shard hears that it has.
+pub fn resume(shard: &mut Chain, governance: &mut Chain) {
+    governance.commit([entry(&shard.slice_for(governance))]);
+    shard.commit([entry(&governance.slice_for(shard))]);
+}
+
 /// A lying leader's block: an honest one with more entries, and the body's hash to match.
 pub fn stuffed(honest: &Executed, entries: impl IntoIterator<Item = Entry>) -> Arc<Block> {
     let mut block = Block::clone(&block(honest));

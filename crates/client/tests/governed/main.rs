@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod commands;
+mod forged_successions;
 mod gate;
 mod long_life;
 mod moves;
@@ -12,5 +13,6 @@ mod rejoins;
 mod rescue;
 mod seats;
 mod shards;
+mod standstills;
 mod stolen_keys;
 mod top_ups;

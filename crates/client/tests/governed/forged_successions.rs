@@ -1,7 +1,7 @@
 //! M5: a snapshot of a true block, signed by the keys that sit, whose successions were forged with keys that have left.
 
 use crate::network::{A, Network, Setting, millis, secs};
-use chain::Chain;
+use chain::{BadSnapshot, Chain, Restore};
 use protocol::wire::{CatchUp, PartId, PeerMessage, SnapshotPart};
 use protocol::*;
 use std::sync::mpsc;
@@ -10,23 +10,31 @@ use validator::Input;
 /// Three keys that have left, and two liars that sit.
 const THIEVES: [usize; 5] = [0, 1, 2, 5, 6];
 
-/// The first part of the chain's snapshot, with one forged succession in place of the true ones. It leads to the keys that
-/// sit, but gives one of them another address.
-fn forged_head(chain: &Chain) -> Vec<u8> {
-    let (head, known) = (chain.snapshot().unwrap().part(0).unwrap(), chain.lineage().since(Epoch(0)).to_vec());
-    let mut last = known.last().unwrap().succession().unwrap().clone();
-    last.next.members[3].endpoint = "elsewhere.invalid:7000".into();
-    let (signers, successor) = (fixtures::committee(A).signers(), Some(last.next.hash()));
-    let header = Header { signers, successor, ..last.end.header };
+/// The true succession, but for what `change` does to it, under the first keys.
+fn forge(model: &Introduction, change: impl Fn(&mut Succession)) -> Introduction {
+    let mut model = model.succession().unwrap().clone();
+    change(&mut model);
+    let (signers, successor) = (fixtures::committee(A).signers(), Some(model.next.hash()));
+    let header = Header { signers, successor, ..model.end.header };
     let statement = Statement { kind: Kind::Commit, epoch: header.epoch, view: View(0), block: header.id() };
     let end = FinalHeader { header, certificate: fixtures::certify(A, statement, THIEVES) };
-    let forged: Vec<Introduction> = vec![Succession { end, next: last.next }.into()];
+    Succession { end, next: model.next }.into()
+}
+
+/// The first part of the chain's snapshot, with other successions.
+fn head_with(chain: &Chain, forged: Vec<Introduction>) -> Vec<u8> {
+    let (head, known) = (chain.snapshot().unwrap().part(0).unwrap(), chain.lineage().since(Epoch(0)).to_vec());
     // The version and the number of parts come before them.
     [&head[..6], &codec::encode(&forged), &head[6 + codec::encoded_len(&known)..]].concat()
 }
 
-/// A standby that knows the newest directory asks a liar for its snapshot.
-fn seat_a_standby(is_forged: bool) {
+/// One succession stands for all. It leads to the keys that sit, but gives one of them another address.
+fn forged_head(chain: &Chain) -> Vec<u8> {
+    let last = chain.lineage().since(Epoch(0)).last().unwrap();
+    head_with(chain, vec![forge(last, |it| it.next.members[3].endpoint = "elsewhere.invalid:7000".into())])
+}
+
+fn after_three_replacements() -> Network {
     let mut network = Network::start(Setting::paused(2, 4));
     network.is_quiet = true;
     for validator in network.committee(A).keys().into_iter().take(3) {
@@ -34,6 +42,12 @@ fn seat_a_standby(is_forged: bool) {
     }
     network.wait_until_settled();
     network.wait(secs(2));
+    network
+}
+
+/// A standby that knows the newest directory asks a liar for its snapshot.
+fn seat_a_standby(is_forged: bool) {
+    let mut network = after_three_replacements();
     let chain = network.foremost(A).chain();
     let (snapshot, head) = (chain.snapshot().unwrap(), is_forged.then(|| forged_head(chain)));
     let (seated, spare) = (network.committee(A).keys(), network.state().spares()[0].key);
@@ -69,4 +83,19 @@ fn a_true_snapshot_with_forged_successions_is_refused() {
 #[test]
 fn control_the_same_snapshot_with_its_true_successions() {
     seat_a_standby(false);
+}
+
+/// Each leads to the very committee that sits. Whoever kept it would pass it on, and call true receipts forged.
+#[test]
+fn a_snapshot_is_refused_if_an_earlier_succession_is_forged_or_left_out() {
+    let network = after_three_replacements();
+    let chain = network.foremost(A).chain();
+    let begin = |all| Restore::begin(network.genesis.clone(), A, &head_with(chain, all), &Zip215).map(drop);
+    let [first, second, third] = chain.lineage().since(Epoch(0)) else { panic!() };
+    begin(vec![first.clone(), second.clone(), third.clone()]).unwrap();
+
+    let ends_early = forge(first, |it| it.end.header.height = Height(1));
+    for forged in [vec![ends_early, second.clone(), third.clone()], vec![forge(third, |_| {})]] {
+        assert!(matches!(begin(forged), Err(BadSnapshot::Mismatch("bookkeeping"))));
+    }
 }

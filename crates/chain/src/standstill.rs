@@ -1,0 +1,44 @@
+//! X5: a shard that has stood still knows only the committees of before, whose keys may have left meanwhile. So it tells
+//! governance, and takes nothing from a ledger shard until it has applied all that governance had sent when it heard.
+
+use crate::MAX_STEP;
+use crate::execution::Execution;
+use borsh::{BorshDeserialize, BorshSerialize};
+use protocol::{Confirmation, ShardId, Slice, Time};
+use std::sync::Arc;
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Resuming {
+    /// Governance has heard once it acknowledges this many of our entries. No header from before can show that, however
+    /// it is dated.
+    Told { entries: u64 },
+    /// It has, and its own stream had this many entries then.
+    Heard { entries: u64 },
+}
+
+impl Execution<'_> {
+    /// Before the first entry. Clocks that go back may hide a standstill, so that counts as one. Governance needs no such
+    /// rule: while it stands still, it orders no change of keys.
+    pub(crate) fn notice_standstill(&mut self, parent: Time) {
+        if !(parent..=parent + MAX_STEP).contains(&self.time) && self.chain.shard() != ShardId::GOVERNANCE {
+            self.confirm(Confirmation::Resumed);
+            let entries = self.state.streams.counts(ShardId::GOVERNANCE).sent;
+            Arc::make_mut(&mut self.state.duties).resuming = Some(Resuming::Told { entries });
+        }
+    }
+
+    /// After a slice has been applied.
+    pub(crate) fn resume_after(&mut self, slice: &Slice) {
+        let needed = match self.state.duties.resuming.filter(|_| slice.sender() == ShardId::GOVERNANCE) {
+            Some(Resuming::Told { entries }) if slice.link.counts.received >= entries => slice.link.counts.sent,
+            Some(Resuming::Heard { entries }) => entries,
+            _ => return,
+        };
+        let is_behind = self.state.streams.counts(ShardId::GOVERNANCE).received < needed;
+        Arc::make_mut(&mut self.state.duties).resuming = is_behind.then_some(Resuming::Heard { entries: needed });
+    }
+
+    pub(crate) fn waits_for_governance_to_vouch_for(&self, peer: ShardId) -> bool {
+        self.state.duties.resuming.is_some() && peer != ShardId::GOVERNANCE
+    }
+}
