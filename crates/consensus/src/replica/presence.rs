@@ -122,6 +122,7 @@ impl Replica {
     /// lost, which would vouch for anything.
     pub(super) fn on_roll_call(&mut self, from: Seat, nonce: [u8; 16], blocks: &impl Blocks) {
         self.peers.set_active(from, false);
+        self.clocks.tell_again();
         if self.voting.is_recovering() {
             return;
         }

@@ -115,6 +115,7 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
         ("new_view", agreement(Agreement::NewView(Box::new(std::array::from_fn(|_| report()))))),
         ("equivocation", agreement(Agreement::Equivocation(equivocation()))),
         ("heartbeat", agreement(Agreement::Heartbeat(heartbeat))),
+        ("clock", agreement(Agreement::Clock(Time(9)))),
         ("roll_call", agreement(Agreement::RollCall { nonce: [0x55; 16] })),
         ("roll_answer", agreement(Agreement::RollAnswer(roll_answer))),
         ("forward", PeerMessage::Forward(vec![Entry::Slice(Box::new(slice_of(5..5)))])),
