@@ -7,7 +7,7 @@ use protocol::{CLOCK_TOLERANCE, ClosedExpiries, Epoch, GRACE, Genesis, Height, S
 use std::ops::Range;
 
 pub(crate) const COLUMNS: &str =
-    "shard, height, time, steady_time, epoch, directory_version, counts, flushed, closed, is_empty, retired";
+    "shard, height, time, steady_time, passed, epoch, directory_version, counts, flushed, closed, is_empty, retired";
 
 /// The last block of a shard that is written. All before it are written too, or are in a recorded gap.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,6 +19,8 @@ pub struct Progress {
     pub time: Time,
     /// The earlier of that block's time and its steady clock's (M3).
     pub(crate) steady_time: Time,
+    /// The highest that this has been, as far as our own clock bore it out. No later movement is dated before it.
+    pub(crate) passed: Time,
     /// G2: all its blocks that touched money are written or in a recorded gap, and nothing more will come of it.
     pub retired: bool,
     pub(crate) epoch: Epoch,
@@ -39,6 +41,7 @@ impl Progress {
             height,
             time,
             steady_time: time,
+            passed: time,
             retired: false,
             epoch,
             directory_version,
@@ -57,6 +60,7 @@ impl Progress {
             height,
             time: if time.distance(calendar::now()) <= 2 * CLOCK_TOLERANCE { time } else { steady_time },
             steady_time,
+            passed: Time(row.number()?),
             epoch: Epoch(row.number()?),
             directory_version: row.number()?,
             counts: codec::decode(&row.bytes()?)?,

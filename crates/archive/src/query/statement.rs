@@ -44,7 +44,7 @@ impl Archive {
             let is_over = owner.time.min(now) >= day.end + CLOSES_AFTER;
             owner.require(is_over || (now < day.end && now.since(owner.time) <= BEHIND_AFTER))?;
             // Until the steady clock is there too, clocks that go back could still date a movement in this day (M3).
-            let is_closed = is_over && owner.steady_time >= day.end + CLOSES_AFTER;
+            let is_closed = is_over && owner.passed >= day.end + CLOSES_AFTER;
             let end = if is_over { day.end } else { Time(owner.time.0 + 1).min(day.end) };
             let start = day.start.min(end);
             Ok(Statement {

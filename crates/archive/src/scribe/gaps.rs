@@ -1,6 +1,6 @@
 //! The two ways in which a shard's rows stop following its blocks: some blocks are lost, or the shard retires.
 
-use super::rows::{date_of, unless_in_future};
+use super::rows::{date_of, passed_after, steady_time_of};
 use super::{Scribe, advance, checkpoint_rows, lock, replace_checkpoint};
 use crate::progress::Progress;
 use crate::sql::{Connection, Durability, values};
@@ -36,7 +36,7 @@ impl Scribe {
             if written.height < chain.tip().id().height {
                 record_gap(sql, &written, time, &used, chain.directory().version, |bucket| chain.route(bucket))?;
                 subtrees::write_peaks(sql, shard, chain.history())?;
-                advance(sql, &written, &chain)?;
+                advance(sql, &written, &chain, passed_after(written.passed, steady_time_of(chain.tip())))?;
             }
             replace_checkpoint(sql, &chain, &parts)
         })?;
@@ -94,15 +94,14 @@ fn record_gap(
     route: impl Fn(Bucket) -> Route,
 ) -> Result<(), Error> {
     let (closed_before, used_after) = (codec::encode(&from.closed), codec::encode(used));
-    sql.insert("gaps", &[&values![from.shard, from.steady_time, until, closed_before, used_after]])?;
-    let steady_time = unless_in_future(from.steady_time);
+    // No movement in the gap is dated before this, however far behind the clocks were.
+    let passed = passed_after(from.passed, Time(0));
+    let (since, until) = (from.steady_time.max(passed), until.max(passed));
+    sql.insert("gaps", &[&values![from.shard, since, until, closed_before, used_after]])?;
     for (bucket, route) in Bucket::all().map(|bucket| (bucket, route(bucket))) {
         if route.generation > Generation(1) {
             let query = "INSERT INTO owners_after_gaps VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING";
-            sql.query(
-                query,
-                &values![bucket, from.shard, route.generation, route.shard, directory_version, steady_time],
-            )?;
+            sql.query(query, &values![bucket, from.shard, route.generation, route.shard, directory_version, passed])?;
         }
     }
     Ok(())

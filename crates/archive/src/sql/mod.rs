@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use std::sync::{Condvar, Mutex};
 
 /// N4: of the tables, and of the encoded values in them.
-const FORMAT: u64 = 1;
+const FORMAT: u64 = 2;
 const SCHEMA: &str = include_str!("schema.sql");
 const MOST_CONNECTIONS: usize = 8;
 

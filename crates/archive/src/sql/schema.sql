@@ -12,6 +12,7 @@ CREATE TABLE shards (
     height BIGINT NOT NULL,
     time BIGINT NOT NULL,
     steady_time BIGINT NOT NULL,    -- the same, or its steady clock's (M3) if that is earlier
+    passed BIGINT NOT NULL,         -- the highest `steady_time` that our clock bore out; it closes days
     epoch BIGINT NOT NULL,
     directory_version BIGINT NOT NULL,
     counts BYTEA NOT NULL,          -- encoded: how far its streams have come
@@ -94,7 +95,7 @@ CREATE TABLE owners (
     bucket BIGINT NOT NULL,
     generation BIGINT NOT NULL,
     shard BIGINT NOT NULL,
-    steady_time BIGINT NOT NULL,    -- of the one before, as it handed over (M3); 0 if that was in our future
+    steady_time BIGINT NOT NULL,    -- of the one before, as it handed over (M3), unless in our future; at least its `passed`
     PRIMARY KEY (bucket, generation)
 ) /* clustered */;
 
@@ -106,7 +107,7 @@ CREATE TABLE owners_after_gaps (
     generation BIGINT NOT NULL,
     shard BIGINT NOT NULL,
     directory_version BIGINT NOT NULL,
-    steady_time BIGINT NOT NULL,    -- of `gap_shard`, before the gap; 0 if that was in our future
+    steady_time BIGINT NOT NULL,    -- what `gap_shard` had `passed` before the gap
     PRIMARY KEY (bucket, gap_shard, generation)
 ) /* clustered */;
 

@@ -5,6 +5,7 @@ mod clocks;
 mod denials;
 mod gaps;
 mod hard_cases;
+mod misdated;
 mod model;
 mod retirements;
 mod world;

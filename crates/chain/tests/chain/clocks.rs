@@ -231,8 +231,8 @@ fn clocks_that_have_served_a_probation_get_no_second_one_if_they_soon_jump_again
 
 /// An hour's outage, and then one transfer at each of the given minutes.
 #[test]
-fn closed_expiries_catch_up_after_an_outage_only_as_far_as_the_transfers_that_have_run() {
-    for (minutes, late_s) in [(&[][..], 60 * MINUTE), (&[0], 13 * MINUTE), (&[0, 20], 0)] {
+fn closed_expiries_catch_up_after_an_outage_whether_or_not_transfers_run() {
+    for minutes in [&[][..], &[0], &[0, 20]] {
         let (mut a, back) = (open(A), shifted(START, 60 * MINUTE));
         a.commit_at(back, []);
         for &minute in minutes {
@@ -241,30 +241,75 @@ fn closed_expiries_catch_up_after_an_outage_only_as_far_as_the_transfers_that_ha
         }
         a.run_until(shifted(back, 40 * MINUTE));
         let closed_until = *a.closed_expiries().ranges().last().unwrap().end();
-        let expected = shifted(a.tip().time() - GRACE, -late_s);
+        let expected = a.tip().time() - GRACE;
         assert!(closed_until.distance(expected) <= STEP, "{minutes:?}: {:?}", a.tip().time().since(closed_until));
+        assert!(closed_until < expected);
     }
 }
 
 #[test]
-fn clocks_that_are_ahead_for_hours_close_nothing_if_no_transfer_runs() {
-    let mut a = open(A);
+fn clocks_that_are_ahead_in_an_idle_shard_close_only_the_time_that_they_showed_and_only_after_the_probation() {
+    let (mut a, ahead) = (open(A), shifted(START, YEAR));
     a.run_until(seconds(60));
-    a.commit_at(shifted(START, YEAR), []);
-    a.run_until(shifted(START, YEAR + 120 * MINUTE));
-    let true_time = shifted(START, 121 * MINUTE);
-    assert!(a.closed_expiries().ranges().all(|closed| *closed.end() <= true_time - GRACE));
+    a.commit_at(ahead, []);
+    for wrong_s in [PROBATION.as_secs() as i64 - 5, 120 * MINUTE] {
+        a.run_until(shifted(ahead, wrong_s));
+        let true_time = shifted(START, 60 + wrong_s);
+        let early: Vec<_> = a.closed_expiries().ranges().filter(|closed| *closed.end() > true_time - GRACE).collect();
+        assert_eq!(early.len(), usize::from(wrong_s == 120 * MINUTE));
+        assert!(early.iter().all(|closed| *closed.start() == ahead && *closed.end() < a.tip().time() - GRACE));
+    }
 }
 
 #[test]
 fn a_transfer_that_expired_in_an_outage_is_refused_for_good_once_as_much_time_has_passed_again() {
-    let (mut a, outage_s) = (open(A), 60 * MINUTE);
-    let fare = Transfer { expiry: shifted(START, outage_s), ..transfer((A, 0), (B, 0), 1, 0) };
-    a.commit_at(fare.expiry, []);
-    a.run_until(shifted(fare.expiry, outage_s));
+    let (mut a, expiry_s) = (open(A), 50 * MINUTE);
+    let (fare, back) =
+        (Transfer { expiry: shifted(START, expiry_s), ..transfer((A, 0), (B, 0), 1, 0) }, shifted(START, 60 * MINUTE));
+    a.commit_at(back, []);
+    a.run_until(shifted(back, expiry_s));
     assert!(!a.closed_expiries().contains(fare.expiry), "the clocks may have been an hour ahead");
-    a.run_until(shifted(fare.expiry, outage_s) + GRACE + TICK);
+    a.run_until(shifted(back, expiry_s) + GRACE + TICK);
     assert_eq!(a.rejection_on(a.tip(), fare.expiry, signed(&fare)), CLOSED);
+}
+
+/// An hour's outage, and five minutes under right clocks. Then they go back to the middle of the outage.
+fn is_taken_after_an_outage_and_a_setback(shard: ShardId, entry: impl Fn(&Chain, Time) -> Entry) -> bool {
+    let (mut chain, then) = (open(shard), shifted(START, 30 * MINUTE));
+    chain.run_until(shifted(START, 2 * MINUTE));
+    chain.commit_at(shifted(START, 60 * MINUTE), []);
+    chain.run_until(shifted(START, 65 * MINUTE));
+    chain.draft(chain.tip(), then, Seat::new(0)).add(entry(&chain, then), &Zip215).is_ok()
+}
+
+/// Promise 5 of docs/guarantees.md.
+#[test]
+fn a_minute_after_its_expiry_a_transfer_can_never_execute() {
+    fixtures::expected_failure("clocks-x1", "it runs after its grace", || {
+        let fare = |_: &Chain, expiry| signed(&Transfer { expiry, ..transfer((A, 0), (B, 0), 1, 0) });
+        assert!(!is_taken_after_an_outage_and_a_setback(A, fare), "it runs after its grace");
+    });
+}
+
+#[test]
+fn clocks_that_go_back_do_not_revive_a_command_that_expired_in_an_outage() {
+    fixtures::expected_failure("clocks-x1", "it is obeyed after its expiry", || {
+        assert!(!is_taken_after_an_outage_and_a_setback(ShardId::GOVERNANCE, command), "it is obeyed after its expiry");
+    });
+}
+
+#[test]
+fn clocks_that_go_back_do_not_revive_the_reports_of_an_outage() {
+    let report = |_: &Chain, time| {
+        let (key, missed) = (fixtures::validator_key(A, Seat::new(0)), fixtures::validator_key(A, Seat::new(6)));
+        let seen = Observations { absent_ms: vec![(missed.public(), u32::MAX)], ..fixtures::all_well(A) };
+        let (validator, condition) = (key.public(), Condition::Seated(seen));
+        let health = Health { validator, process: fixtures::PROCESS, time, condition, testimony: None };
+        Entry::Health(Box::new(health.sign(fixtures::NETWORK, &key)))
+    };
+    fixtures::expected_failure("clocks-x2", "an old report is heard", || {
+        assert!(!is_taken_after_an_outage_and_a_setback(ShardId::GOVERNANCE, report), "an old report is heard");
+    });
 }
 
 #[test]
@@ -302,7 +347,7 @@ fn clocks_that_go_back_do_not_revive_the_reports_that_once_missed_a_validator() 
     let (missed, then) = (fixtures::validator_key(A, Seat::new(6)).public(), seconds(100));
     let seen = Observations { absent_ms: vec![(missed, u32::MAX)], ..fixtures::all_well(A) };
     let complaint = |seat| report(&fixtures::validator_key(A, seat), then, Condition::Seated(seen.clone()));
-    let mut reports: Vec<_> = Seat::all().take(BACKING).map(complaint).collect();
+    let mut reports: Vec<_> = Seat::all().take(SEATS - BACKING).map(complaint).collect();
     reports.push(report(&spare, then, Condition::Spare));
     let decisions = |chain: &Chain| chain.governance().unwrap().totals().decisions;
 
