@@ -2,6 +2,7 @@
 
 mod bench;
 mod calling_off;
+mod old_stalls;
 mod placing;
 mod policy;
 mod rescue;

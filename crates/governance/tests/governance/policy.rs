@@ -10,13 +10,29 @@ fn with_standbys(genesis: &mut Genesis) {
 }
 
 #[test]
+fn it_takes_four_who_have_long_missed_a_validator_to_have_it_replaced() {
+    const LONG: u32 = u32::MAX;
+    let accounts: [(&[u32], bool); 4] =
+        [(&[LONG; 2], false), (&[LONG; 3], false), (&[LONG, LONG, LONG, 1], false), (&[LONG; 4], true)];
+    for (absences_ms, is_replaced) in accounts {
+        // Some others say that all is well, and the rest say nothing that counts.
+        for hearers in 0..=2 {
+            let mut bench = Bench::new(4, with_standbys);
+            bench.run(60, |_, seat, observed| match (observed.shard, seat.index()) {
+                (A, seat) if seat < absences_ms.len() => observed.absent_ms = vec![(key(A, 6), absences_ms[seat])],
+                (A, seat) if seat < absences_ms.len() + hearers => {}
+                (A, _) => observed.shard = B,
+                _ => {}
+            });
+            assert_eq!(!bench.causes().is_empty(), is_replaced, "{absences_ms:?}, {hearers}: {:?}", bench.causes());
+        }
+    }
+}
+
+#[test]
 fn it_takes_three_to_be_believed() {
-    let complaints: [fn(&mut Observations); 4] = [
-        |it| it.absent_ms = vec![(key(A, 6), u32::MAX)],
-        |it| it.delay_ms = u32::MAX,
-        |it| it.transfers_per_s = 20_000,
-        |it| it.stalled_ms = Some(u32::MAX),
-    ];
+    let complaints: [fn(&mut Observations); 3] =
+        [|it| it.delay_ms = u32::MAX, |it| it.transfers_per_s = 20_000, |it| it.stalled_ms = Some(u32::MAX)];
     for (index, complain) in complaints.into_iter().enumerate() {
         for witnesses in [2, 3] {
             let mut bench = Bench::new(4, with_standbys);
@@ -105,7 +121,7 @@ fn a_standby_is_not_dismissed_for_the_time_that_governance_was_down() {
     let mut bench = Bench::new(1, with_standbys);
     bench.command(Action::Replace { validator: key(A, 0), standby: None });
     let back = bench.state.time() + Duration::from_secs(3600);
-    for second in 0..=10 {
+    for second in 0..=20 {
         assert_eq!(bench.state.seatings().len(), 1);
         bench.state.begin_block(back + Duration::from_secs(second));
         bench.state.end_block();
@@ -118,7 +134,7 @@ fn a_standby_is_not_dismissed_for_reports_that_were_lost_with_a_leader_of_govern
     let mut bench = Bench::new(1, with_standbys);
     bench.command(Action::Replace { validator: key(A, 0), standby: None });
     let began = bench.state.time();
-    for second in 1..=18 {
+    for second in 1..=28 {
         assert_eq!(bench.state.seatings().len(), 1);
         bench.state.begin_block(began + Duration::from_secs(second));
         bench.state.set_leader(protocol::Seat::new(usize::from(second >= 8)));

@@ -40,7 +40,7 @@ impl Docket {
         }
     }
 
-    /// It must have come from its validator, or have been verified. Reports wait for each other, to share a block.
+    /// It must have been verified. Reports wait for each other, to share a block.
     pub fn offer_report(&mut self, report: Box<SignedHealth>, by: Moment) {
         let validator = report.health.validator;
         if self.reports.get(&validator).is_none_or(|held| held.health.time < report.health.time) {

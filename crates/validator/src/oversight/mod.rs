@@ -1,11 +1,13 @@
 //! One validator's dealings with governance that go by no stream. No fare waits for any of it.
 
 mod bulletins;
+mod leaps;
 mod load;
 mod lookout;
 mod reporter;
 
 pub use bulletins::Bulletins;
+pub use leaps::Leaps;
 pub use lookout::Lookout;
 pub use reporter::Reporter;
 

@@ -154,6 +154,7 @@ fn a_standby_that_dies_while_it_follows_a_stalled_shard_does_not_hold_up_the_res
             return world.agenda.after(ms(10), move |world| destroy_the_follower(world, repair_after_ms));
         };
         world.destroy(world.holders[&seating.incoming.key][0]);
+        world.destroy(world.seat(3));
         let survivors = world.directory().committees[A.slot()].keys()[..3].to_vec();
         world.agenda.after(ms(repair_after_ms), move |world| world.keep_repairing(A, survivors));
     }
@@ -165,7 +166,8 @@ fn a_standby_that_dies_while_it_follows_a_stalled_shard_does_not_hold_up_the_res
         is_rescued(mix.clone(), |world| {
             world.agenda.after(ms(0), move |world| {
                 world.checks.observe(Seen::Struck(A));
-                (3..7).for_each(|seat| world.destroy(world.seat(seat)));
+                // It takes four to begin a replacement, so the fourth goes with the follower.
+                (4..7).for_each(|seat| world.destroy(world.seat(seat)));
                 destroy_the_follower(world, repair_after_ms);
             });
         });

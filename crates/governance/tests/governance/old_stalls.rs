@@ -1,10 +1,6 @@
 //! G4: a shard is drained for three stalls "within 60 s", and not for stalls that are long past.
 
-#[allow(dead_code)]
-#[path = "governance/bench.rs"]
-mod bench;
-
-use bench::{A, Bench};
+use crate::bench::{A, Bench};
 use protocol::{Action, ShardId};
 use ridgeline_governance::Cause;
 
