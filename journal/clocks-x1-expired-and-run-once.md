@@ -1,0 +1,14 @@
+# What expired in an outage can still run, once, if clocks go back (clocks-x1)
+
+Open. Promise 5 says that a transfer can never execute a minute after its expiry. That was once reworded to fit this case, and is now promised again.
+
+**What it takes.** A shard has an outage. Then three honest validators' clocks, and two more, go back to a time within it that is not closed yet (M3). A fare or a command
+that expired unused at that time is then taken. Nothing runs twice, and the archive has not denied the fare. Before [money-10](money-10-two-liars-and-one-wrong-clock.md), one wrong clock was enough.
+
+**Why no rule removes it.** Take a shard that is down from 8:00 to 9:00, and comes back with clocks that show 8:30. Take another that is down from 8:00 to 8:30, with right clocks.
+Each is offered a fare that expires at 8:31. Every validator sees the same in both, since a stopwatch does not run through a restart. The second must pay, so the first does.
+
+**The narrower case.** If the shard first makes blocks at 9:00, it could refuse every expiry below the highest block time ever. But that log is also the log of clocks that were ahead
+and are put right. One block that is dated a year ahead would stop all fares for a year. Operators could go on only with commands that expire in over a year, and so in effect never.
+
+**Tests,** expected to fail, in `chain/tests/chain/clocks.rs`: `a_minute_after_its_expiry_a_transfer_can_never_execute` and `clocks_that_go_back_do_not_revive_a_command_that_expired_in_an_outage`.
