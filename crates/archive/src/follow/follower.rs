@@ -99,6 +99,13 @@ impl<'a> Follower<'a> {
     fn step(&mut self, scribe: &mut Option<Scribe>) -> Result<ControlFlow<()>, Error> {
         let Shared { database, settings, .. } = self.shared;
         scribe.as_mut().map_or(Ok(()), Scribe::write)?;
+        // Rows that the database has lost show at the next write. But a shard that has retired may give nothing more to write.
+        if let Some(ours) = scribe
+            && self.source.is_exhausted()
+            && Scribe::written_height(database, self.shard)? < ours.height()
+        {
+            return Err(Error::Rewound(self.shard));
+        }
         if self.has_retired()? {
             return Ok(ControlFlow::Break(()));
         }

@@ -1,6 +1,7 @@
 use super::deadline::time_left;
 use super::{Connection, Durability, Row, Value};
 use crate::Error;
+use futures_util::TryStreamExt;
 use std::collections::HashMap;
 use std::error::Error as _;
 use std::pin::pin;
@@ -26,7 +27,7 @@ const WRITER_SETTINGS: &str = "
     SET idle_in_transaction_session_timeout = '30s'; SET lock_timeout = '5s';
     SELECT pg_terminate_backend(pid) FROM pg_stat_activity
     WHERE application_name = 'ridgeline archive' AND usename = current_user AND datname = current_database()
-      AND state = 'active' AND wait_event_type = 'Client' AND query_start < now() - interval '20s'";
+      AND state = 'active' AND wait_event = 'ClientRead' AND query_start < now() - interval '20s'";
 
 pub(super) struct Postgres {
     client: Client,
@@ -105,7 +106,10 @@ impl Connection for Postgres {
             };
             Ok(Row(row.columns().iter().enumerate().map(value).collect::<Result<Vec<_>, _>>()?.into_iter()))
         };
-        self.wait(self.client.query(&statement, &borrowed(parameters)))?.iter().map(convert).collect()
+        // A row at a time, since a checkpoint may take longer to arrive than one wait may last.
+        let mut found = pin!(self.wait(self.client.query_raw(&statement, borrowed(parameters)))?);
+        let rows = std::iter::from_fn(|| self.wait(found.try_next()).transpose());
+        rows.map(|row| convert(&row?)).collect()
     }
 
     fn insert(&mut self, table: &str, rows: &[&[Value]]) -> Result<(), Error> {

@@ -74,7 +74,10 @@ fn a_standby_that_may_accept_gaps_makes_none_where_no_block_is_lost() {
 #[test]
 fn an_archive_without_a_key_outlasts_a_restart_of_its_database() {
     let server = Postgres::start();
-    let rig = Rig::tuned(1, short_log);
+    let rig = Rig::tuned(1, |tuning| {
+        short_log(tuning);
+        tuning.store.retain_bytes = 256 << 10;
+    });
     let _archive = Service::start(&rig, &format!("archive --database {}", server.url()));
     // A step at a time, so that it is never behind by as much as the validators keep.
     eventually("the first block is gone", || {
