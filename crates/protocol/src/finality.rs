@@ -241,6 +241,10 @@ impl Committees {
         let governance = self.0.get_mut(&ShardId::GOVERNANCE).expect("every genesis has governance");
         warrant.successions.iter().try_for_each(|succession| governance.extend(succession, verifier))?;
         let at = governance.verify(warrant.at, verifier)?.into_inner();
+        // A committee that ended before the charter was made cannot have listed it.
+        let end = governance.since(at.header.epoch).first().and_then(Introduction::succession);
+        let is_in_time = end.is_none_or(|end| end.end.header.directory_version >= warrant.charter.number);
+        require(is_in_time, Invalid::RetiredKeys(ShardId::GOVERNANCE))?;
         // What was known already has not been looked at, and must not be passed on.
         let successions = governance.path_to(at.header.epoch).iter().filter_map(Introduction::succession);
         let successions = successions.cloned().collect();

@@ -5,7 +5,10 @@ use super::{Shared, Stop};
 use crate::{Error, IfMissing, Scribe, calendar};
 use chain::Chain;
 use protocol::wire::{Archived, FinalRun};
-use protocol::{Committee, Epoch, Height, Introduction, Invalid, ShardId, Verified, Warrant, Zip215, codec};
+use protocol::{
+    Charter, Committee, Committees, Epoch, Height, Introduction, Invalid, SEATS, ShardId, Verified, Warrant, Zip215,
+    codec,
+};
 use std::fmt::Display;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
@@ -144,9 +147,9 @@ impl<'a> Follower<'a> {
     fn begin(&mut self) -> Result<Option<Chain>, Error> {
         let (Shared { genesis, settings, .. }, shard) = (self.shared, self.shard);
         if genesis.directory.committee(shard).is_none() {
-            let founding = self.lineage_after(Epoch(0)).0.into_iter().next();
+            let founding = self.founding_warrant();
             if founding.is_none() {
-                self.miss(&"none of its validators has shown its warrant");
+                self.miss(&"nobody has shown its warrant under the present keys of governance");
                 self.stop.sleep(RETRY_PAUSE);
             }
             return Ok(founding.map(|warrant| Chain::founded(genesis.clone(), warrant)));
@@ -162,6 +165,23 @@ impl<'a> Follower<'a> {
                 path.display()
             ))),
         }
+    }
+
+    /// X5: an added shard's first state holds governance's keys as of its charter. Older keys can prove the same charter, and
+    /// leave the later ones out. So a warrant by other keys than the present ones is made anew from governance's state.
+    fn founding_warrant(&self) -> Option<Verified<Warrant>> {
+        let Shared { client, runtime, genesis, .. } = self.shared;
+        let founds = |charter: &Charter| charter.committee.shard() == self.shard && charter.start.is_none();
+        let keys = runtime.block_on(client.directory()).ok()?.committee(ShardId::GOVERNANCE)?.signers();
+        let mut shown = self.lineage_after(Epoch(0)).0.into_iter();
+        shown.find(|warrant| founds(&warrant.charter) && warrant.at.header.signers == keys).or_else(|| {
+            let mut governance = Source::new(client.clone(), runtime.clone(), ShardId::GOVERNANCE);
+            (0..SEATS).take_while(|_| !self.stop.is_asked()).find_map(|_| {
+                let state = governance.state(genesis);
+                governance.failed();
+                Committees::new(genesis).verify_warrant(state.ok()?.bulletin()?.warrant(founds)?, &Zip215).ok()
+            })
+        })
     }
 
     fn advance(&mut self, scribe: &mut Scribe) -> Result<(), Error> {

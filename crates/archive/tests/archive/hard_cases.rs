@@ -174,7 +174,6 @@ fn one_liar_cannot_stop_an_archive_that_is_behind_a_rescue() {
 /// The archive's client knows that governance has changed a key. Its directory lists the charter, so `Session::admit`
 /// takes any warrant of it, and `Follower::begin` starts from what `verify_warrant` returns.
 #[test]
-#[ignore = "a limit that the documents admit"]
 fn old_keys_of_governance_cannot_stop_an_archive_of_an_added_shard() {
     let mut world = World::new();
     world.block(ShardId::GOVERNANCE, []);

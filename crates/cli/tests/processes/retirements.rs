@@ -231,3 +231,37 @@ fn only_the_true_receipts_of_a_retired_shard_are_found_in_its_history() {
     assert_eq!(notice.history.includes(header, &decode::<Proof>(&ask(header.height).json)), Ok(()));
     assert_eq!(ask(until.next()).kind(), (404, "not-found"));
 }
+
+/// The archive's client is shown the forged warrant first, here through its checkpoint, and keeps it.
+#[test]
+fn old_keys_of_governance_that_prove_a_true_charter_anew_do_not_stop_an_archive() {
+    let (rig, governance) = (admin::start(1, 8), ShardId::GOVERNANCE);
+    let genesis = rig.network.genesis().clone();
+    let read_key = |id| node::key_file::read(&rig.network.folder(id).join(node::KEY_FILE)).unwrap();
+    let keys = Vec::from_iter(seats_of(governance).map(read_key));
+    let old = rig.block_on(audit::pull(&rig.client, &genesis, governance, DEADLINE)).unwrap().bulletin().unwrap().at;
+    admin(&rig, "replace gov/3");
+    admin(&rig, "add-shard");
+    let payments = rig.pay(&rig.fares(200));
+
+    let present = rig.block_on(audit::pull(&rig.client, &genesis, governance, DEADLINE)).unwrap();
+    let warrant = present.bulletin().unwrap().warrant(|_| true).unwrap();
+    let header = Header { state: warrant.roots.hash(), ..old.header };
+    let statement = Statement { kind: Kind::Vote, block: header.id(), ..old.certificate.statement };
+    let digest = statement.digest(&genesis.scope(governance));
+    let signatures = Seat::all().zip(keys).map(|(seat, key)| (seat, key.sign(&digest))).collect();
+    let at = FinalHeader { header, certificate: Certificate { statement, signatures } };
+    let forged = Introduction::Warrant(Box::new(Warrant { successions: Vec::new(), at, ..warrant }));
+    Committees::new(&genesis).admit(&forged, &Zip215).unwrap();
+    let checkpoint = client::Checkpoint { introductions: vec![forged], directory: None };
+    std::fs::write(rig.network.checkpoint_file(), codec::encode(&checkpoint)).unwrap();
+
+    let mut archive = Service::start(&rig, "archive");
+    let location = Location::Sqlite(rig.shell.path("network/archive.sqlite"));
+    let reader = Archive::new(location, genesis);
+    eventually("the added shard is archived", || {
+        assert_eq!(archive.child.try_wait().unwrap(), None, "the archive has stopped");
+        reader.progress().is_ok_and(|shards| shards.get(1).is_some_and(|added| added.height > Height(0)))
+    });
+    assert_archived(&rig, "network/archive.sqlite", &payments);
+}
