@@ -19,7 +19,7 @@ fn pay(network: &mut Network, payer: u64, payee: u64, amount: u64) -> Outcome {
 fn top_up(network: &mut Network) -> u64 {
     let home = |account: u64| network.genesis.directory.shard_of(&address(account));
     let treasury = RIDERS.clone().find(|&it| home(it) == A).unwrap();
-    let rider = (MERCHANTS.end..).find(|&it| home(it) == B).unwrap();
+    let rider = MERCHANTS.clone().find(|&it| home(it) == B).unwrap();
     network.meddle(|_, _, message| !matches!(message, PeerMessage::Relay(_)));
     assert!(matches!(pay(network, treasury, rider, 1000), Outcome::Paid(_)));
     network.wait(secs(3));
@@ -30,7 +30,7 @@ fn top_up(network: &mut Network) -> u64 {
 fn a_rider_who_holds_the_receipt_of_a_top_up_is_not_declined_for_want_of_it() {
     let mut network = Network::start(Setting::paused(2, 0));
     let rider = top_up(&mut network);
-    let fare = pay(&mut network, rider, MERCHANTS.start, 250);
+    let fare = pay(&mut network, rider, RIDERS.start, 250);
     fixtures::expected_failure("known-10", "250 is Declined", || {
         assert!(matches!(fare, Outcome::Paid(_)), "3 s after the receipt for 1,000, 250 is {fare:?}");
     });
@@ -43,5 +43,5 @@ fn a_top_up_can_be_spent_once_a_balance_shows_it() {
     let rider = top_up(&mut network);
     network.meddle(|_, _, _| true);
     assert_eq!(network.balance(rider), 1000);
-    assert!(matches!(pay(&mut network, rider, MERCHANTS.start, 250), Outcome::Paid(_)));
+    assert!(matches!(pay(&mut network, rider, RIDERS.start, 250), Outcome::Paid(_)));
 }
