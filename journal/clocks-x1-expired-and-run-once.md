@@ -10,5 +10,6 @@ Each is offered a fare that expires at 8:31. Every validator sees the same in bo
 
 **The narrower case.** If the shard first makes blocks at 9:00, it could refuse every expiry below the highest block time ever. But that log is also the log of clocks that were ahead
 and are put right. One block that is dated a year ahead would stop all fares for a year. Operators could go on only with commands that expire in over a year, and so in effect never.
+It was tried in governance. The old command was then refused, and so was a fresh one after ten seconds of clocks that were ahead (`clocks_that_were_ahead_make_no_fresh_command_expire`). So it was undone.
 
 **Tests,** expected to fail, in `chain/tests/chain/clocks.rs`: `a_minute_after_its_expiry_a_transfer_can_never_execute` and `clocks_that_go_back_do_not_revive_a_command_that_expired_in_an_outage`.
