@@ -6,12 +6,17 @@ use crate::link::Link;
 use crate::tls::{Tls, proven_key};
 use protocol::{Member, NetworkId, PublicKey, SecretKey};
 use std::future::poll_fn;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
+use std::{io, thread};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 /// Short, since the kernel repeats a lost SYN ever more slowly, and a new attempt starts afresh.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Longer than resolvers take to give up. So a peer, which is dialled once at a time, holds one thread at most.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Who we are to the other side.
@@ -20,6 +25,8 @@ pub(crate) struct Identity {
     pub network: NetworkId,
     role: Role,
     tls: Tls,
+    /// It blocks, and cannot be cancelled.
+    resolve: fn(&str) -> io::Result<Vec<SocketAddr>>,
 }
 
 /// A dialler that waits for our answer to its hello.
@@ -31,11 +38,12 @@ pub(crate) struct Caller {
 
 impl Identity {
     pub fn new(key: &SecretKey, network: NetworkId, role: Role) -> Self {
-        Self { key: key.public(), network, role, tls: Tls::new(key) }
+        let resolve = |endpoint: &str| Ok(endpoint.to_socket_addrs()?.collect());
+        Self { key: key.public(), network, role, tls: Tls::new(key), resolve }
     }
 
     pub async fn dial(&self, member: &Member) -> Result<Link, LinkError> {
-        let socket = within(CONNECT_TIMEOUT, connect(&member.endpoint)).await?;
+        let socket = self.connect(&member.endpoint).await?;
         within(HANDSHAKE_TIMEOUT, async {
             let tls = self.tls.dial(socket.peer_addr()?.ip())?;
             let mut link = Link::new(socket, tls)?;
@@ -52,6 +60,28 @@ impl Identity {
             }
         })
         .await
+    }
+
+    async fn connect(&self, endpoint: &str) -> Result<TcpStream, LinkError> {
+        let mut socket = Err(io::Error::new(io::ErrorKind::NotFound, "the host name has no address").into());
+        for address in within(LOOKUP_TIMEOUT, self.look_up(endpoint)).await? {
+            socket = within(CONNECT_TIMEOUT, async { Ok(TcpStream::connect(address).await?) }).await;
+            if socket.is_ok() {
+                break;
+            }
+        }
+        socket
+    }
+
+    /// On a thread of its own. In the runtime's pool, a name that is slow to fail would hold up the other names, and the
+    /// end of the program.
+    async fn look_up(&self, endpoint: &str) -> Result<Vec<SocketAddr>, LinkError> {
+        if let Ok(address) = endpoint.parse() {
+            return Ok(vec![address]);
+        }
+        let ((answer, answered), resolve, endpoint) = (oneshot::channel(), self.resolve, endpoint.to_owned());
+        thread::Builder::new().name("lookup".into()).spawn(move || drop(answer.send(resolve(&endpoint))))?;
+        Ok(answered.await.map_err(io::Error::other)??)
     }
 
     pub async fn answer(&self, socket: TcpStream) -> Result<Caller, LinkError> {
@@ -73,10 +103,6 @@ impl Identity {
 
 async fn within<T>(limit: Duration, work: impl Future<Output = Result<T, LinkError>>) -> Result<T, LinkError> {
     timeout(limit, work).await.unwrap_or(Err(LinkError::TimedOut))
-}
-
-async fn connect(endpoint: &str) -> Result<TcpStream, LinkError> {
-    Ok(TcpStream::connect(endpoint).await?)
 }
 
 async fn secure(link: &mut Link) -> Result<PublicKey, LinkError> {
@@ -115,12 +141,53 @@ mod tests {
         (Identity::new(&wallet(0), NETWORK, Role::Validator), listener, member)
     }
 
+    /// To it, the host name `5` is that of this machine, and takes five seconds to look up.
+    fn client_with_slow_names() -> Identity {
+        let resolve = |endpoint: &str| {
+            let (seconds, port) = endpoint.split_once(':').unwrap();
+            thread::sleep(Duration::from_secs(seconds.parse().unwrap()));
+            Ok(vec![SocketAddr::from(([127, 0, 0, 1], port.parse().unwrap()))])
+        };
+        Identity { resolve, ..Identity::new(&wallet(1), NETWORK, Role::Client) }
+    }
+
+    async fn reaches(client: &Identity, lookup_s: u64) -> bool {
+        let (_, listener, member) = listening().await;
+        let member = Member { endpoint: member.endpoint.replace("127.0.0.1", &lookup_s.to_string()), ..member };
+        tokio::select! {
+            accepted = listener.accept() => accepted.is_ok(),
+            _ = client.dial(&member) => false,
+        }
+    }
+
+    #[tokio::test]
+    async fn a_name_that_takes_five_seconds_to_look_up_is_reached() {
+        assert!(reaches(&client_with_slow_names(), 5).await);
+    }
+
+    #[test]
+    fn lookups_that_hang_hold_up_neither_another_nor_the_end_of_the_program() {
+        const HANG_S: u64 = 40;
+        let began = std::time::Instant::now();
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(8).build().unwrap();
+        let is_reached = runtime.block_on(async {
+            for _ in 0..20 {
+                tokio::spawn(async { reaches(&client_with_slow_names(), HANG_S).await });
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            reaches(&client_with_slow_names(), 0).await
+        });
+        drop(runtime);
+        assert_eq!((is_reached, began.elapsed().as_secs() < HANG_S), (true, true));
+    }
+
     #[tokio::test]
     async fn a_dialler_of_another_version_is_refused_and_told_ours() {
         let (validator, listener, member) = listening().await;
         let newer = async {
             let tls = Tls::new(&wallet(1)).dial([127, 0, 0, 1].into()).unwrap();
-            let mut link = Link::new(connect(&member.endpoint).await.unwrap(), tls).unwrap();
+            let mut link = Link::new(TcpStream::connect(&member.endpoint).await.unwrap(), tls).unwrap();
             secure(&mut link).await.unwrap();
             link.outbox().extend(NEXT_VERSION);
             hear_hello(&mut link).await.unwrap()

@@ -14,6 +14,8 @@ use store::{Disk, Folder};
 
 pub const CONFIG_FILE: &str = "node.toml";
 pub const KEY_FILE: &str = "validator.key";
+/// The key's name until its disk is made. Nobody has been shown such a key, so it can be thrown away with its disk.
+const UNFINISHED_KEY_FILE: &str = "unfinished.key";
 /// Takes the place of the key, once that is retired.
 pub const RETIRED_FILE: &str = "retired";
 /// The log and the snapshots.
@@ -24,15 +26,23 @@ pub(crate) const OWNER_PREFIX: &str = "owner-";
 pub(crate) const OLD_COPY_FILE: &str = "old-copy";
 
 /// R3: makes a new key together with its disk, which is the only way in which a disk is new rather than lost.
-/// The files that `config` points to need not exist yet.
+/// The files that `config` points to need not exist yet. If it is cut short, it can be run again.
 pub fn create(folder: &Path, config: &NodeConfig) -> Result<PublicKey, Error> {
-    if let Some(path) = [KEY_FILE, DATA_FOLDER].map(|name| folder.join(name)).into_iter().find(|path| path.exists()) {
-        return Err(Error::Exists(path));
-    }
+    let [key_path, data, unfinished] = [KEY_FILE, DATA_FOLDER, UNFINISHED_KEY_FILE].map(|name| folder.join(name));
     let made = fs::create_dir_all(folder).and_then(|()| File::open(folder.join(".."))?.sync_all());
-    made.map_err(Error::file("make", folder))?;
+    // Locked, so that a run which is under way is not taken for one that was cut short.
+    let held = made.and_then(|()| File::open(folder)).and_then(|held| held.lock().map(|()| held));
+    let held = held.map_err(Error::file("make", folder))?;
+    if unfinished.exists() && !key_path.exists() {
+        let cleared = if data.exists() { fs::remove_dir_all(&data).and_then(|()| held.sync_all()) } else { Ok(()) };
+        cleared.and_then(|()| fs::remove_file(&unfinished)).map_err(Error::file("clear", folder))?;
+    }
+    if let Some(path) = [&key_path, &data].into_iter().find(|path| path.exists()) {
+        return Err(Error::Exists(path.clone()));
+    }
     config.save(folder)?;
     let key = key_file::generate();
+    key_file::write(&unfinished, &key)?;
     let end = crate::format(lock_data(folder, key.public())?, config.store.clone())?;
     static SWEPT: Once = Once::new();
     SWEPT.call_once(|| drop(bookmark::sweep()));
@@ -40,22 +50,30 @@ pub fn create(folder: &Path, config: &NodeConfig) -> Result<PublicKey, Error> {
     if let Ok(mut bookmark) = BookmarkFile::open(key.public(), folder) {
         bookmark.change(|it| it.after_sync(end))?;
     }
-    key_file::write(&folder.join(KEY_FILE), &key)?;
+    let named = held.sync_all().and_then(|()| fs::rename(&unfinished, &key_path)).and_then(|()| held.sync_all());
+    named.map_err(Error::file("write the key file", &key_path))?;
     Ok(key.public())
 }
 
 /// M5: erases the key, so that whoever gets the disk later cannot sign for a committee of the past.
 pub(crate) fn retire(folder: &Path, key: PublicKey) -> Result<(), Error> {
-    let (note, path) = (folder.join(RETIRED_FILE), folder.join(KEY_FILE));
+    // The note first, so that the next start can finish what a kill has cut short. The key goes even if that fails.
+    let note = folder.join(RETIRED_FILE);
+    let noted = fs::write(&note, format!("Governance has retired the key {key}. This folder can be deleted.\n"));
+    let noted = noted.and_then(|()| File::open(folder)?.sync_all());
+    erase_key(folder).and(noted.map_err(Error::file("write", &note)))
+}
+
+pub(crate) fn erase_key(folder: &Path) -> Result<(), Error> {
+    let path = folder.join(KEY_FILE);
     let erase = || {
         let mut file = File::options().write(true).open(&path)?;
         let zeros = vec![0; file.metadata()?.len() as usize];
         file.write_all(&zeros).and(file.sync_all())?;
         fs::remove_file(&path)?;
-        fs::write(&note, format!("Governance has retired the key {key}. This folder can be deleted.\n"))?;
         File::open(folder)?.sync_all()
     };
-    erase().map_err(Error::file("erase the retired key", &path))
+    if path.exists() { erase().map_err(Error::file("erase the retired key", &path)) } else { Ok(()) }
 }
 
 /// Whether some process runs the validator of this folder.
@@ -122,4 +140,19 @@ pub(crate) fn read_opening(
         None => return Ok(Chain::stateless(genesis, shard)),
     };
     Chain::from_genesis_in_steps(genesis, shard, &bytes, breathe).map_err(|why| Error::invalid("opening", &path, why))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_retirement_is_noted_before_the_key_is_touched() {
+        let folder = tempfile::tempdir().unwrap();
+        // The erasure gets no further than its first step.
+        fs::create_dir(folder.path().join(KEY_FILE)).unwrap();
+
+        assert!(retire(folder.path(), key_file::generate().public()).is_err());
+        assert!(folder.path().join(RETIRED_FILE).exists());
+    }
 }

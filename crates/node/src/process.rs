@@ -3,7 +3,7 @@
 use crate::bookmark::{Age, BookmarkFile};
 use crate::breather::Breather;
 use crate::clock::Clock;
-use crate::folder::{OLD_COPY_FILE, RETIRED_FILE, lock_data, read_opening, retire};
+use crate::folder::{OLD_COPY_FILE, RETIRED_FILE, erase_key, lock_data, read_opening, retire};
 use crate::shell::{Ending, Shell, news_channel};
 use crate::watch::Watch;
 use crate::writer::Writer;
@@ -24,8 +24,6 @@ use validator::{Core, Setup, Validator};
 
 /// Enough for all the clients, peers and strangers that the links allow.
 const OPEN_FILES: u64 = 16_384;
-/// They exist only while host names are being looked up.
-const RESOLVER_THREADS: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
@@ -53,6 +51,7 @@ pub fn run_with<C: Core>(
 ) -> Result<(), Error> {
     let config = NodeConfig::load(folder)?;
     if folder.join(RETIRED_FILE).exists() {
+        erase_key(folder)?;
         tracing::info!("this validator is retired, and its key erased; its folder can be deleted");
         return Ok(());
     }
@@ -72,8 +71,7 @@ pub fn run_with<C: Core>(
         disk.create(OLD_COPY_FILE).and_then(|_| disk.sync_names()).map_err(Error::file("make", &mark))?;
     }
 
-    let mut runtime = tokio::runtime::Builder::new_current_thread();
-    let runtime = runtime.enable_all().max_blocking_threads(RESOLVER_THREADS).build().map_err(Error::Resources)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Error::Resources)?;
     let Recovered { log, mut replay, damage, end } = load(folder, &config, &genesis, &key, &disk, &runtime)?;
     forgo_huge_pages();
     if let Some(damage) = damage {

@@ -94,6 +94,19 @@ fn a_network_made_from_public_keys_alone_pays_and_outlasts_the_loss_of_a_site() 
 }
 
 #[test]
+fn the_making_of_keys_can_be_run_again_after_it_was_killed() {
+    let (_desk, hosts) = prepare("");
+    let (shell, keys) = (&hosts[0].shell, format!("deploy keys --host {}", hosts[0].name));
+    // The system ends it when it fills the first segment of the first log.
+    let limited = format!("ulimit -c 0; ulimit -f 16; exec '{}' {keys}", crate::shell::BINARY);
+    let killed = std::process::Command::new("sh").args(["-c", &limited]).current_dir(shell.path("")).output().unwrap();
+    let mut folders = fs::read_dir(shell.path("network/validators")).unwrap();
+    assert!(!killed.status.success() && folders.next().unwrap().unwrap().path().join(node::DATA_FOLDER).exists());
+
+    assert_eq!(shell.events(&keys, 0), shell.events(&keys, 0));
+}
+
+#[test]
 fn keys_that_are_missing_doubled_or_slipped_in_are_found_out() {
     let (desk, hosts) = prepare("");
     let keys = gather_keys(&desk, &hosts);

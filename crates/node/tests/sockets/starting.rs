@@ -87,6 +87,18 @@ fn a_lost_disk_cannot_be_made_new_again() {
 }
 
 #[test]
+fn an_erasure_of_the_key_that_was_cut_short_is_finished_by_the_next_start() {
+    let shard = Shard::create();
+    let folder = shard.folder(0);
+    fs::write(folder.join(ridgeline_node::RETIRED_FILE), "").unwrap();
+
+    for _ in 0..2 {
+        ridgeline_node::run(&folder, Options::default()).unwrap();
+        assert!(!folder.join(KEY_FILE).exists());
+    }
+}
+
+#[test]
 fn a_key_file_is_private_checked_and_never_overwritten() {
     let home = tempfile::tempdir().unwrap();
     let (path, key) = (home.path().join("wallet.key"), key_file::generate());
