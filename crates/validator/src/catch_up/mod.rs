@@ -36,6 +36,8 @@ const FAIR_PACE_PER_BYTE: Duration = Duration::from_nanos(125);
 const MOST_SLOWDOWNS: u32 = 12;
 /// Long enough to hear it from every peer, while two keep us waiting.
 const GONE_BELIEVED_FOR: Duration = Duration::from_secs(10);
+/// With a tip that has not moved for this long, every peer has been asked for blocks, and a snapshot wastes nothing.
+const STRANDED_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct CatchUp {
@@ -49,6 +51,8 @@ pub struct CatchUp {
     reached: Height,
     /// When agreement last brought us beyond that by itself.
     agreed_at: Moment,
+    /// Our tip, and since when it has been that.
+    tip: Option<(Height, Moment)>,
     /// A height that peers claim to have, and from when on to believe it.
     hearsay: Option<(Height, Moment)>,
     /// Until when we believe each peer that it no longer has the blocks above our tip.
@@ -197,6 +201,7 @@ impl CatchUp {
         if tip > self.reached {
             (self.reached, self.agreed_at) = (tip, now);
         }
+        self.tip = self.tip.filter(|&(height, _)| height == tip).or(Some((tip, now)));
         let peers = replica.peers();
         let is_stuck = !replica.is_active() || now.since(self.agreed_at) > STUCK_AFTER;
         let believed = Seat::all().filter(|&seat| is_stuck && !peers.is_quiet(seat, now));
@@ -222,8 +227,9 @@ impl CatchUp {
             self.slowdowns = MOST_SLOWDOWNS.min(self.slowdowns + 1);
         }
         // One peer's word could be a lie that costs us a whole snapshot. But in a stalled shard, fewer than three may
-        // be left who are ahead of us (G5).
-        let doubted = if peers.1.is_stalled { 0 } else { FAULTS };
+        // be left who are ahead of us (G5). And nobody marks governance, or any shard while governance is down.
+        let is_stranded = self.tip.is_some_and(|(_, since)| now.since(since) > STRANDED_AFTER);
+        let doubted = if peers.1.is_stalled || is_stranded { 0 } else { FAULTS };
         let blocks_are_gone = self.gone_until.iter().filter(|&&until| now < until).count() > doubted;
         if !blocks_are_gone && blocks.chain().has_state() {
             if let Some(peer) = self.runs.next_ahead(peers, tip, now) {

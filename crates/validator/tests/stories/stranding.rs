@@ -3,7 +3,7 @@
 use crate::stage::{Disk, HONEST, Shard, fare, key};
 use protocol::wire::{Agreement, CatchUp, Heartbeat, PartId, PeerMessage, Reply, Request, Standing};
 use protocol::{Entry, Epoch, Height, Moment, Rejoin, Seat, View, fixtures};
-use ridgeline_validator::{ClientId, Input};
+use ridgeline_validator::{ClientId, Config, Input};
 use std::time::Duration;
 
 const AT_ONCE: Option<Duration> = Some(Duration::ZERO);
@@ -51,6 +51,36 @@ fn boasting_liars_cannot_hide_the_only_validator_that_is_ahead() {
 
     shard.submit(&fare(0, 10), 0..5);
     shard.wait_until("a fare is final", |shard| !shard.settlements.is_empty());
+}
+
+/// Nobody marks governance as stalled, or any shard while governance is down.
+#[test]
+fn two_peers_are_believed_that_blocks_are_gone_once_nothing_else_has_helped_for_long() {
+    let mut shard = Shard::honest_with(Config { recent_blocks_bytes: 0, ..Config::default() });
+    for amount in 1..=40 {
+        shard.submit(&fare(0, amount), [0]);
+        shard.wait(Duration::from_millis(100));
+    }
+    shard.wait(Duration::from_secs(3));
+    shard.meddling.logs_pruned = true;
+    let height = shard.status(3).final_height;
+    [0, 1, 2, 5, 6].into_iter().for_each(|seat| shard.kill(seat));
+    for seat in 0..3 {
+        // It loses one of its first blocks, and so the state, and keeps its last vote.
+        let disk = shard.disk(seat);
+        (1..6).for_each(|page| disk.flip_bit("log-000000000000", page * 8 * store::PAGE_BYTES as u64));
+        shard.restart(seat, disk);
+        assert!(shard.status(seat).final_height < height);
+    }
+    for (seat, peer) in (0..5).flat_map(|seat| (0..3).map(move |peer| (seat, peer))).filter(|it| it.0 != it.1) {
+        shard.flood(seat, [Input::LinkUp(key(peer))]);
+    }
+
+    shard.wait(Duration::from_secs(10));
+    shard.wait_until("they have the state", |shard| (0..3).all(|seat| shard.status(seat).final_height >= height));
+    let paid = shard.settlements.len();
+    shard.submit(&fare(1, 10), 0..5);
+    shard.wait_until("a fare is final", |shard| shard.settlements.len() > paid);
 }
 
 #[test]
