@@ -54,7 +54,7 @@ pub struct Args {
     /// How many shards to work on side by side
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     at_once: u16,
-    /// How long to wait for a validator to come back, and for a shard to be whole
+    /// How long to wait for the command to end, for a validator to come back, and for a shard to be whole
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = seconds)]
     timeout: Duration,
 }
@@ -248,7 +248,7 @@ impl Roll<'_> {
             return Ok(());
         };
         announce("restarting", "Restarting");
-        run_command(command, member, name.as_deref())?;
+        run_command(command, member, name.as_deref(), self.args.timeout)?;
 
         let after = before.map(|before| self.wait_for_new_process(member, place, before)).transpose()?;
         let Some(Process { build, .. }) = after.flatten() else {
@@ -305,12 +305,26 @@ impl Roll<'_> {
     }
 }
 
-fn run_command(line: &str, Member { key, endpoint }: &Member, name: Option<&str>) -> Result<()> {
+fn run_command(line: &str, Member { key, endpoint }: &Member, name: Option<&str>, patience: Duration) -> Result<()> {
     let (host, port) = endpoint.rsplit_once(':').unwrap_or((endpoint, ""));
     let mut command = Command::new("/bin/sh");
     command.args(["-c", line]).stdin(Stdio::null()).stdout(io::stderr());
     command.envs([("HOST", host), ("PORT", port), ("KEY", &key.to_string()), ("NAME", name.unwrap_or_default())]);
-    let status = command.status().context("cannot run /bin/sh")?;
+    let (mut shell, began) = (command.spawn().context("cannot run /bin/sh")?, Instant::now());
+    let status = loop {
+        if let Some(status) = shell.try_wait()? {
+            break status;
+        }
+        if began.elapsed() > patience {
+            // Not waited for: a process that hangs on a dead disk does not end even so.
+            let _ = shell.kill();
+            bail!(
+                "the command for {endpoint} has not ended within --timeout, so nobody else is restarted. Its shell is \
+                 killed, but what that has started may still restart the validator"
+            );
+        }
+        thread::sleep(LOOK_INTERVAL);
+    };
     ensure!(status.success(), "the command for {endpoint} has failed ({status}), so nobody else is restarted");
     Ok(())
 }

@@ -91,15 +91,17 @@ fn pids(supervisor: &Supervisor) -> serde_json::Map<String, serde_json::Value> {
 }
 
 /// Reports the validators that die or retire, and starts new standbys, until none is left.
-fn watch(supervisor: &Supervisor, host: Option<&str>, mut started: Vec<ValidatorId>, terminal: &Terminal) {
+fn watch(supervisor: &Supervisor, host: Option<&str>, started: Vec<ValidatorId>, terminal: &Terminal) {
     let mut network = supervisor.network().clone();
+    // By key, since the name of a folder that was deleted is used again.
+    let mut started: Vec<_> = started.into_iter().map(|id| network.member(id).key).collect();
     while !supervisor.running().is_empty() {
         network.refresh();
         for id in network.validators().into_iter().skip(network.size().validators()) {
-            if started.contains(&id) || !chosen(&network, host).contains(&id) {
+            if started.contains(&network.member(id).key) || !chosen(&network, host).contains(&id) {
                 continue;
             }
-            started.push(id);
+            started.push(network.member(id).key);
             match supervisor.start_these(&[id], &|_| ()) {
                 Ok(()) => terminal.result(
                     json!({ "event": "started", "validator": id.to_string(), "pid": supervisor.pid(id) }),

@@ -96,6 +96,20 @@ fn a_command_that_restarts_nothing_is_found_out_at_the_first_seat_or_standby() {
     }
 }
 
+#[test]
+fn a_command_that_does_not_return_stops_it_after_its_timeout() {
+    let rig = admin::start(1, 0);
+    let mut said = String::new();
+    // On a busy machine, three seconds may run out before it has tried anyone.
+    eventually("it runs the command", || {
+        let roll = rig.shell.command("roll --shard 0 --timeout 3 --restart").arg("exec sleep 30").output().unwrap();
+        assert_eq!(roll.status.code(), Some(1));
+        said = String::from_utf8([roll.stdout, roll.stderr].concat()).unwrap();
+        said.contains("Restarting")
+    });
+    assert!(said.contains("has not ended within --timeout"), "{said}");
+}
+
 /// Runs `roll`, and restarts each validator that it names with the program given. Returns its last event.
 fn roll_onto(rig: &Rig, options: &str, program: &str, started: &mut Vec<Service>) -> Value {
     let mut roll = rig.shell.command(&format!("roll --shard 0 --timeout 100 --json {options} --restart"));

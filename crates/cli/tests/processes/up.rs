@@ -85,6 +85,21 @@ fn up_outlasts_a_killed_validator_stops_on_ctrl_c_and_resumes() {
 }
 
 #[test]
+fn a_standby_that_has_the_name_of_a_deleted_one_is_started() {
+    let (shell, host) = (Shell::new(), private_host());
+    shell.json(&format!("init --wallets 10 --host {host} --ignore-size"), 0);
+    let up = Up::start(&shell);
+
+    for port in [7900, 7901] {
+        assert_eq!(shell.json(&format!("standby {host}:{port}"), 0)["validator"], "standby-0");
+        let pid = up.expect("started")["pid"].as_i64().unwrap();
+        kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
+        up.expect("exited");
+        std::fs::remove_dir_all(shell.path("network/validators/standby-0")).unwrap();
+    }
+}
+
+#[test]
 fn no_validator_outlives_a_killed_up_not_even_a_frozen_one() {
     let shell = Shell::new();
     shell.json(&format!("init --wallets 10 --host {} --ignore-size", private_host()), 0);
