@@ -179,7 +179,8 @@ more than move money has its ancestors checked (`forgery.rs`), and that survivor
 Two limits stand, both by reading. A lying leader that pauses on purpose can stretch its followers' timeout from 200 ms to
 1 s, and be that much slower without being deposed (L3). And one `ridgeline admin` command sees the last one's effect by
 waiting for a block younger than itself, not by a token: if the operator's clock is behind governance's, a lagging
-validator can still show it the state from before. Within one command it never goes back.
+validator can still show it the state from before. Within one command it never goes back. (That has since been
+[mended](operators-x1-small-things.md).)
 
 | The change to a test | Verdict |
 |---|---|

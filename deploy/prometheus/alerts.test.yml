@@ -18,6 +18,21 @@ tests:
               summary: Shard 1 has fewer than five validators that take part
               runbook: docs/runbooks.md#a-shard-has-no-quorum
 
+  # Standbys that nobody scrapes have taken most seats. It pages only once the blocks stop.
+  - interval: 1m
+    input_series:
+      - { series: 'ridgeline_standing{standing="active", shard="1", instance="1-0"}', values: 1x60 }
+      - { series: 'ridgeline_final_time_seconds{shard="1", instance="1-0"}', values: 0+60x9 540x50 }
+    alert_rule_test:
+      - { alertname: ShardHasNoQuorum, eval_time: 9m }
+      - alertname: ShardHasNoQuorum
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: page, shard: "1" }
+            exp_annotations:
+              summary: Shard 1 has fewer than five validators that take part
+              runbook: docs/runbooks.md#a-shard-has-no-quorum
+
   - interval: 1m
     input_series:
       - { series: 'ridgeline_governance_stalled{shard="gov", of="0"}', values: 0x60 }

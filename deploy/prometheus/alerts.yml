@@ -2,8 +2,11 @@
 groups:
   - name: ridgeline-riders
     rules:
+      # A shard that makes blocks has a quorum, even if some of its seats have gone to standbys that are not scraped.
       - alert: ShardHasNoQuorum
-        expr: sum by (shard) (ridgeline_standing{standing="active", shard!="gov"}) < 5
+        expr: >-
+          sum by (shard) (ridgeline_standing{standing="active", shard!="gov"}) < 5
+          unless abs(quantile by (shard) (0.5, ridgeline_final_time_seconds - timestamp(ridgeline_final_time_seconds))) < 5
         for: 30s
         labels: { severity: page }
         annotations:

@@ -10,13 +10,14 @@ mod send;
 use crate::connection::connected;
 use crate::terminal::{Code, Terminal};
 use crate::{fresh, seconds};
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use client::{Client, Options, Unknown};
 use fleet::Network;
 use governance::Governance;
 use protocol::SecretKey;
+use std::fs;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -104,6 +105,38 @@ struct Admin<'a> {
 impl Admin<'_> {
     /// Verified from the genesis, and with all that was decided before now.
     async fn state(&self) -> Result<Governance> {
+        let (began, decided) = (Instant::now(), self.last_decision());
+        loop {
+            let state = self.recent_state().await?;
+            if state.totals().decisions >= decided {
+                return Ok(state);
+            }
+            ensure!(
+                began.elapsed() < self.patience,
+                "no validator of governance has shown decision {decided}, which {} says was made; see `ridgeline status`",
+                self.decision_note().display()
+            );
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    /// To a clock that is behind, a lagging validator's state looks recent. So commands leave their decision's number.
+    fn decision_note(&self) -> PathBuf {
+        self.network.client_folder().join(format!("decided-{:.8}", self.network.genesis().network))
+    }
+
+    fn last_decision(&self) -> u64 {
+        fs::read_to_string(self.decision_note()).ok().and_then(|text| text.parse().ok()).unwrap_or(0)
+    }
+
+    /// A folder that cannot be written to is no reason to fail a command that is decided.
+    fn note_decision(&self, number: u64) {
+        let highest = number.max(self.last_decision()).to_string();
+        let _ =
+            fs::create_dir_all(self.network.client_folder()).and_then(|()| fs::write(self.decision_note(), highest));
+    }
+
+    async fn recent_state(&self) -> Result<Governance> {
         match fresh::governance(&self.client, self.patience).await {
             Ok(state) => Ok(state),
             Err(Unknown::Stale) => Err(anyhow!(

@@ -78,7 +78,7 @@ impl Admin<'_> {
             return Ok(files::present(&signed, file, self.terminal));
         }
         if let Err(why) = state.authorize(&signed, state.time(), &Zip215) {
-            return Ok(self.refuse(format!("{why}. Name their keys with --key, or collect signatures with --draft")));
+            return Ok(self.refuse(with_advice(why)));
         }
         self.send(signed, how.no_wait).await
     }
@@ -161,6 +161,7 @@ impl Admin<'_> {
 
     async fn conclude(&self, decision: &Decision, no_wait: bool) -> Code {
         let number = decision.number;
+        self.note_decision(number);
         if let Err(why) = &decision.outcome {
             return self.refuse(format!("{why} (decision {number})"));
         }
@@ -184,6 +185,16 @@ impl Admin<'_> {
     }
 }
 
+/// Of a command that was signed here and now.
+fn with_advice(why: BadCommand) -> String {
+    match why {
+        BadCommand::UnderSigned { .. } | BadCommand::Stranger(_) => {
+            format!("{why}. Name their keys with --key, or collect signatures with --draft")
+        }
+        _ => why.to_string(),
+    }
+}
+
 /// The refusal in other words, if it may be only because somebody has not reported.
 fn silence(why: &Refused, state: &Governance) -> Option<String> {
     let directory = state.directory();
@@ -204,5 +215,16 @@ fn silence(why: &Refused, state: &Governance) -> Option<String> {
             Some("no other shard is serving and reports that it is healthy; see `ridgeline status`".into())
         }
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_are_asked_for_only_if_they_would_help() {
+        assert!(with_advice(BadCommand::UnderSigned { signed: 1, needed: 2 }).contains("--key"));
+        assert!(!with_advice(BadCommand::ExpiryClosed { until: protocol::Time(0) }).contains("--key"));
     }
 }

@@ -1,9 +1,9 @@
 //! `ridgeline admin`, `standby` and `status`, as operators use them.
 
 use crate::books::Books;
-use crate::rig::{DEADLINE, Rig, SHARD, eventually, seat, seats_of};
+use crate::rig::{DEADLINE, Rig, SHARD, eventually, overlook_standstills, seat, seats_of};
 use client::{CommandError, Options, Payment, Unknown};
-use fleet::{Derived, Tuning, ValidatorId};
+use fleet::{Derived, Plan, Tuning, ValidatorId};
 use governance::BadCommand;
 use protocol::*;
 use serde_json::{Value, json};
@@ -16,8 +16,12 @@ pub fn start(shards: usize, standbys: usize) -> Rig {
 }
 
 pub fn start_tuned(shards: usize, standbys: usize, tune: impl FnOnce(&mut Tuning)) -> Rig {
+    start_planned(shards, standbys, |plan| tune(&mut plan.config))
+}
+
+fn start_planned(shards: usize, standbys: usize, change: impl FnOnce(&mut Plan)) -> Rig {
     let rig = Rig::planned(|plan| {
-        tune(&mut plan.config);
+        change(plan);
         (plan.shards, plan.standbys, plan.config.validator.report_interval_ms) = (shards, standbys, 300);
     });
     rig.validators.start_all(&|_| ()).unwrap();
@@ -47,7 +51,7 @@ fn decisions(rig: &Rig) -> Vec<Value> {
 
 #[test]
 fn a_command_is_drafted_signed_apart_and_obeyed_once_and_only_whole() {
-    let rig = start(2, 0);
+    let rig = start_planned(2, 0, overlook_standstills);
     let shell = &rig.shell;
     std::fs::rename(shell.path("network/operators"), shell.path("keys")).unwrap();
     shell.says("admin move --from 0 --to 1 --buckets 100 --dry-run", 0, "from shard 0 to shard 1");
@@ -149,6 +153,20 @@ fn a_shard_is_not_called_drained_while_it_has_buckets() {
 
     rig.shell.says("admin drain 1 --timeout 100", 8, "shard 1 is still being drained");
     assert_eq!(status(&rig)["shards"][2]["assessed"]["role"], "draining");
+}
+
+/// Whatever the clock says. Here no validator has the decision, as a lagging one would not.
+#[test]
+fn no_state_is_shown_that_is_older_than_the_last_commands_decision() {
+    let rig = start(1, 0);
+    let number = admin(&rig, "set-policy dead_after_ms=77000")["decision"].as_u64().unwrap();
+    let note = format!("network/client/decided-{:.8}", rig.network.genesis().network);
+    let noted = std::fs::read_to_string(rig.shell.path(&note)).ok();
+
+    std::fs::create_dir_all(rig.network.client_folder()).unwrap();
+    rig.shell.write(&note, "1000");
+    rig.shell.says("admin settings --timeout 10", 1, "decision 1000");
+    assert_eq!(noted, Some(number.to_string()));
 }
 
 #[test]

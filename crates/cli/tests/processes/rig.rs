@@ -39,6 +39,13 @@ pub fn seats_of(shard: ShardId) -> impl Iterator<Item = ValidatorId> {
     Seat::all().map(move |seat| ValidatorId::Seated(shard, seat))
 }
 
+/// Even a paused governance marks shards as stalled if this machine stands still for seconds, and forgets their reports.
+/// That is for tests which count every decision, or every stream that has carried something.
+pub fn overlook_standstills(plan: &mut Plan) {
+    let policy = &mut plan.government.policy;
+    (policy.stalled_after_ms, policy.report_life_ms) = (u32::MAX, 1000 * DEADLINE.as_secs() as u32);
+}
+
 pub fn supervise(network: Network) -> Supervisor {
     Supervisor::new(network, |_, folder| fleet::node_command(Path::new(BINARY), folder)).unwrap()
 }

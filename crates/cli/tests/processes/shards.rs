@@ -1,7 +1,7 @@
 //! Shards that pay each other.
 
 use crate::books::Books;
-use crate::rig::{DEADLINE, MERCHANTS, Rig, WALLETS, eventually, seats_of};
+use crate::rig::{DEADLINE, MERCHANTS, Rig, WALLETS, eventually, overlook_standstills, seats_of};
 use client::{ReadToken, Subject};
 use fleet::Derived;
 use protocol::{ShardId, SignedTransfer};
@@ -70,7 +70,12 @@ fn credits_land_once_while_both_shards_lose_their_leaders() {
 
 #[test]
 fn audit_balances_under_load_and_claims_nothing_without_every_shard() {
-    let rig = Rig::start(3);
+    let rig = Rig::planned(|plan| {
+        plan.shards = 3;
+        overlook_standstills(plan);
+    });
+    rig.validators.start_all(&|_| ()).unwrap();
+    rig.wait_ready();
     let loaded = AtomicBool::new(true);
     rig.pay(&rig.fares(200));
 
