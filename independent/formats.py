@@ -187,8 +187,8 @@ class Decoder:
         buckets = [bucket for bucket, _, _ in placement]
         require(buckets[:1] == [0] and buckets == sorted(set(buckets)), "Malformed")
         committees = self.list(self.committee)
-        # The standbys, the access keys, the assignments, those who are leaving, and the stalled shards.
-        for item in self.member, self.hash, lambda: self.take(34), self.member, lambda: self.take(2):
+        # The standbys, the access keys, the archives, the assignments, those who are leaving, and the stalled shards.
+        for item in self.member, self.hash, self.hash, lambda: self.take(34), self.member, lambda: self.take(2):
             self.list(item)
         retired = self.list(lambda: Retirement(*self.fields("HQQ32s")))
         self.list(lambda: (self.take(10), self.list(self.hash)))  # the halts

@@ -55,7 +55,7 @@ def manifests(stage, home):
     (stage.folder / "bad.yaml").write_text(files[-1].read_text().replace("nodeSelector", "nodeSelecter"))
     stage.run(*validate, "bad.yaml", fails=True)
 
-    pods = [it["spec"]["template"] for it in objects if it["kind"] == "StatefulSet" and it["metadata"]["name"] != "archive"]
+    pods = [it["spec"]["template"] for it in objects if it["kind"] == "StatefulSet" and not it["metadata"]["name"].startswith("archive")]
     budgets_keep_quorums([it["spec"] for it in objects if it["kind"] == "PodDisruptionBudget"], pods)
     topology = next(it for it in objects if it["kind"] == "ConfigMap")["data"]["topology.toml"]
     pods_make_their_keys(stage, topology, pods)

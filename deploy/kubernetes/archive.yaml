@@ -1,26 +1,17 @@
-# It needs the secret `archive`, with genesis.json, access.key, archive.key and database, a postgres:// URL.
-apiVersion: v1
-kind: Service
-metadata: { name: archive-pods, namespace: ${namespace} }
-spec:
-  clusterIP: None
-  publishNotReadyAddresses: true
-  selector: { app.kubernetes.io/component: archive }
-  ports:
-    - { name: monitor, port: 8445 }
----
+# Archive ${number}. It needs the secret `${name}`, with genesis.json, access.key, archive.key and database, a postgres:// URL.
+# The key is number ${number} of the topology's `archive_keys`. No other archive may use that database, or its disks.
 apiVersion: apps/v1
 kind: StatefulSet
-metadata: { name: archive, namespace: ${namespace} }
+metadata: { name: ${name}, namespace: ${namespace} }
 spec:
   serviceName: archive-pods
   replicas: ${replicas}
   podManagementPolicy: Parallel
   selector:
-    matchLabels: { app.kubernetes.io/component: archive }
+    matchLabels: { app.kubernetes.io/component: archive, app.kubernetes.io/instance: ${name} }
   template:
     metadata:
-      labels: { app.kubernetes.io/name: ridgeline, app.kubernetes.io/component: archive }
+      labels: { app.kubernetes.io/name: ridgeline, app.kubernetes.io/component: archive, app.kubernetes.io/instance: ${name} }
     spec:
       terminationGracePeriodSeconds: 120
       automountServiceAccountToken: false
@@ -56,7 +47,7 @@ spec:
           env:
             - name: RIDGELINE_ARCHIVE
               valueFrom:
-                secretKeyRef: { name: archive, key: database }
+                secretKeyRef: { name: ${name}, key: database }
           ports:
             - { name: monitor, containerPort: 8445 }
           resources:
@@ -67,7 +58,7 @@ spec:
             - { name: state, mountPath: /var/lib/ridgeline }
           securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
       volumes:
-        - { name: secret, secret: { secretName: archive } }
+        - { name: secret, secret: { secretName: ${name} } }
   volumeClaimTemplates:
     - metadata: { name: state }
       spec:

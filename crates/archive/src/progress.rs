@@ -30,7 +30,7 @@ pub struct Progress {
     flushed: Vec<Height>,
     pub(crate) closed: ClosedExpiries,
     /// It holds no bucket.
-    is_empty: bool,
+    pub is_empty: bool,
 }
 
 impl Progress {

@@ -8,6 +8,7 @@ use archive::{Location, Settings, Share, Watch};
 use fleet::Network;
 use serde_json::json;
 use std::path::PathBuf;
+use std::time::Duration;
 
 pub const KEY_FILE: &str = "archive.key";
 const DATABASE_FILE: &str = "archive.sqlite";
@@ -44,6 +45,10 @@ pub struct Args {
     /// Of one shard's blocks. After a crash, at most this much is fetched again
     #[arg(long, value_name = "BYTES", default_value_t = 64 << 20)]
     checkpoint_every: u64,
+    /// Validators keep a block until the database has held it for this long. Make it longer than a failover or a
+    /// restore may take the database back
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = crate::seconds)]
+    sign_after: Duration,
 }
 
 #[derive(clap::Args)]
@@ -79,6 +84,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         opening: Box::new(move |shard| network.opening(shard)),
         checkpoint_every_bytes: args.checkpoint_every,
         accept_gaps: args.accept_gaps,
+        sign_after: args.sign_after,
     };
     serve(async |stop| {
         let _monitor = args.monitor.start(Watch::new(genesis.clone(), &settings))?;

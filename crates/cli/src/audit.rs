@@ -8,6 +8,7 @@ use anyhow::Result;
 use audit::{Progress, Report};
 use client::Options;
 use fleet::Network;
+use protocol::ShardId;
 use serde::Serialize;
 use serde_json::json;
 use std::time::Duration;
@@ -39,12 +40,19 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let genesis = network.genesis();
     fleet::allow_all_open_files()?;
     let draw = |Progress { step, done, total }| terminal.progress(step, done as u64, total as u64);
-    let audited = connected(&network, Options::default(), async |client| {
-        audit::audit(&client, genesis, args.timeout, &draw).await
+    let (audited, directory) = connected(&network, Options::default(), async |client| {
+        let audited = audit::audit(&client, genesis, args.timeout, &draw).await;
+        if audited.is_err() {
+            let _ = client.governance(Duration::from_secs(1)).await;
+        }
+        (audited, client.directory().await)
     })?;
     let report = match audited {
         Ok(report) => report,
         Err(why) => {
+            if why.shard != ShardId::GOVERNANCE && directory.is_ok_and(|it| it.placement.count_of(why.shard) == 0) {
+                terminal.warn(crate::orders::way_past_empty_shard(why.shard));
+            }
             terminal.result(json!({ "outcome": "unknown", "reason": why.to_string() }), format!("unknown: {why}"));
             return Ok(Code::Unknown);
         }

@@ -127,6 +127,7 @@ fn plan(topology: &Topology, terminal: &Terminal) {
     if let Err(why) = topology.check_keys() {
         terminal.warn(why);
     }
+    topology.archive_warning().inspect(|why| terminal.warn(why));
     let Crowding { on_a_host, in_a_site } = topology.crowding();
     let (mut lines, mut rows) = (Vec::new(), Vec::new());
     for post in topology.posts() {
@@ -156,6 +157,7 @@ fn genesis(topology: &Topology, args: GenesisArgs, terminal: &Terminal) -> Resul
     let derived = Accounts::Derived { wallets: args.wallets.unwrap_or(0), merchants: args.merchants };
     let (accounts, dir) = (args.balances.map_or(derived, Accounts::Csv), &args.network.dir);
     let network = deploy::assemble(topology, &introduced, &accounts, dir, &terminal.fleet_progress())?;
+    topology.archive_warning().inspect(|why| terminal.warn(why));
     let next =
         format!("Copy genesis.json and openings/ from {} to each host, and run `deploy check` there.", dir.display());
     describe(&network, &next, terminal);

@@ -36,13 +36,19 @@ impl Reader {
     fn run(args: ReaderArgs, terminal: &Terminal, work: impl FnOnce(&Self) -> Result<Code>) -> Result<Code> {
         let gate = Gate::open(args.gate)?;
         let archive = Archive::new(args.database.location(&gate.network), gate.network.genesis().clone());
-        work(&Self { archive, gate }).or_else(|error| {
+        let reader = Self { archive, gate };
+        work(&reader).or_else(|error| {
             let problem = match error.downcast_ref() {
                 Some(why) if why.is_too_soon() => "behind",
                 Some(Error::Gap { .. }) => "gap",
                 _ => return Err(error),
             };
             terminal.warn(&error);
+            if let Some(&Error::Behind { shard, .. }) = error.downcast_ref()
+                && reader.archive.progress().is_ok_and(|all| all.iter().any(|it| it.shard == shard && it.is_empty))
+            {
+                terminal.warn(crate::orders::way_past_empty_shard(shard));
+            }
             terminal
                 .result(json!({ "outcome": "unknown", "problem": problem, "reason": error.to_string() }), "unknown");
             Ok(Code::Unknown)

@@ -118,7 +118,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         require_room(plan.size(), dir)?;
     }
     let archive_key = args.archive.then(node::key_file::generate);
-    plan.config.validator.archives.extend(archive_key.iter().map(protocol::SecretKey::public));
+    plan.government.archives.extend(archive_key.iter().map(protocol::SecretKey::public));
     let network = Network::create(dir, &plan, &terminal.fleet_progress())?;
     archive_key.iter().try_for_each(|key| node::key_file::write(&dir.join(crate::archive::KEY_FILE), key))?;
     if args.endpoints.is_some() {

@@ -2,7 +2,7 @@
 
 use crate::terminal::grouped;
 use governance::{Governance, Rescue, Role};
-use protocol::{Directory, ShardId};
+use protocol::{Condition, Directory, ShardId};
 use serde::Serialize;
 
 #[derive(Serialize)]
@@ -33,7 +33,13 @@ pub fn pending(state: &Governance) -> Vec<Order> {
     let seatings = state.seatings().iter().map(|it| {
         let what =
             format!("give seat {} of shard {} to {:?} at {}", it.seat, it.shard, it.incoming.key, it.incoming.endpoint);
-        let waits_for = if it.ordered { "the shard to seat it" } else { "the standby to catch up" };
+        let waits_for = match state.report(&it.incoming.key) {
+            _ if it.ordered => "the shard to seat it",
+            Some(health) if health.condition == Condition::Backfilling => {
+                "the standby to fetch the blocks that the archives lack"
+            }
+            _ => "the standby to catch up",
+        };
         order(Some(it.decision), vec![it.shard], what, waits_for.into())
     });
     let rescues = state.rescues().iter().map(|it| Order {
@@ -54,11 +60,25 @@ pub fn pending(state: &Governance) -> Vec<Order> {
                 let verb = if role == Role::Retiring { "retire" } else { "drain" };
                 (verb, format!("{:?} to flush their streams, so that its buckets settle", state.awaited_flushes()))
             }
+            role if role.is_draining() && is_empty && !state.is_archived(shard) => {
+                let what = format!("{} shard {shard}", if role == Role::Retiring { "retire" } else { "drain" });
+                let waits_for =
+                    "the archives to sign for its last blocks, which takes them and its validators running".into();
+                return Some(Order { waits_for, ..order(None, vec![shard], what, String::new()) });
+            }
             _ => return None,
         };
         Some(order(None, vec![shard], format!("{verb} shard {shard}"), waits_for))
     });
     rescues.chain(seatings).chain(moves).chain(roles).collect()
+}
+
+/// G2: for a command that is held up by a shard which holds no bucket.
+pub fn way_past_empty_shard(shard: ShardId) -> String {
+    format!(
+        "Shard {shard} holds no accounts. If it was drained and switched off, start it again, or retire it as it is: \
+         `ridgeline admin retire {shard}`"
+    )
 }
 
 fn rescue_waits_for(rescue: &Rescue, directory: &Directory) -> String {

@@ -216,8 +216,12 @@ impl Roll<'_> {
                 let processes = statuses.iter().flatten().map(|status| status.process);
                 return Ok((committee.members.iter().cloned().zip(processes).collect(), leadership.leader));
             }
+            let is_late = began.elapsed() >= self.args.timeout;
+            if is_late && shard != ShardId::GOVERNANCE && directory.placement.count_of(shard) == 0 {
+                self.terminal.warn(crate::orders::way_past_empty_shard(shard));
+            }
             ensure!(
-                began.elapsed() < self.args.timeout,
+                !is_late,
                 "shard {shard} is not whole (seat {}), so nobody else is restarted. See `ridgeline status --shard {shard}`",
                 missing.join(", ")
             );

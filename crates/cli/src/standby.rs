@@ -34,7 +34,7 @@ pub struct Args {
     /// Where it serves /metrics, /health and /ready
     #[arg(long, value_name = "HOST:PORT")]
     monitor: Option<String>,
-    /// The key of an archive for which it is to keep blocks, as the other validators do; may be repeated
+    /// The key of an archive for which it is to keep blocks, besides those that governance lists; may be repeated
     #[arg(long = "archive-key", value_name = "KEY", value_parser = crate::keys::public_key)]
     archives: Vec<PublicKey>,
     #[command(flatten)]
@@ -48,6 +48,8 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let mut tuning = if shares_the_disk { Tuning::default() } else { alone };
     tuning.validator.contacts = governance_now(&network).unwrap_or_default();
     tuning.validator.archives = args.archives;
+    // Or governance's removal of that archive would not reach this validator.
+    tuning.validator.archives.retain(|key| !network.genesis().directory.archives.contains(key));
     let id = network.add_standby(&args.endpoint, args.listen.as_deref(), &tuning)?;
 
     let (key, endpoint, folder) = (network.member(id).key, &args.endpoint, network.folder(id));

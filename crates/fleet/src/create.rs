@@ -109,6 +109,7 @@ pub(crate) struct Founding {
     pub members: Vec<Member>,
     pub standbys: usize,
     pub access_keys: Vec<PublicKey>,
+    pub archives: Vec<PublicKey>,
     pub constitution: Constitution,
 }
 
@@ -159,7 +160,13 @@ fn make_all_keys(dir: &Path, plan: &Plan, places: &[Place], progress: OnProgress
         policy: plan.government.policy.clone(),
         sites: members.iter().zip(places).filter_map(site).collect(),
     };
-    Ok(Founding { members, standbys: plan.standbys, access_keys: vec![access_key.public()], constitution })
+    Ok(Founding {
+        members,
+        standbys: plan.standbys,
+        access_keys: vec![access_key.public()],
+        archives: plan.government.archives.clone(),
+        constitution,
+    })
 }
 
 fn write_openings(dir: &Path, shards: usize, balances: &Balances, progress: OnProgress) -> Result<Vec<Opening>> {
@@ -200,7 +207,7 @@ pub(crate) fn config_of(id: ValidatorId, listen: &str, tuning: &Tuning) -> NodeC
 }
 
 fn genesis(accounts: &Accounts, openings: Vec<Opening>, founding: Founding) -> Result<Genesis> {
-    let Founding { members, standbys, access_keys, constitution } = founding;
+    let Founding { members, standbys, access_keys, archives, constitution } = founding;
     let mut network = NetworkId([0; 16]);
     aws_lc_rs::rand::fill(&mut network.0).map_err(|_| anyhow!("the system has no random numbers to give"))?;
     let (seated, standbys) = members.split_at(members.len() - standbys);
@@ -216,6 +223,7 @@ fn genesis(accounts: &Accounts, openings: Vec<Opening>, founding: Founding) -> R
         committees: seated.as_chunks().0.iter().enumerate().map(committee).collect(),
         standbys: standbys.to_vec(),
         access_keys,
+        archives,
         notices: Default::default(),
     };
     let derived_keys = matches!(accounts, Accounts::Derived { .. });

@@ -12,6 +12,8 @@ pub struct Government {
     /// How many of them must sign a command.
     pub threshold: u32,
     pub policy: Policy,
+    /// N3: the keys of the archives for which validators keep blocks.
+    pub archives: Vec<PublicKey>,
 }
 
 #[derive(Clone, Debug)]
@@ -24,7 +26,7 @@ pub enum OperatorKeys {
 
 impl Default for Government {
     fn default() -> Self {
-        Self { operators: OperatorKeys::Made(3), threshold: 2, policy: Policy::default() }
+        Self { operators: OperatorKeys::Made(3), threshold: 2, policy: Policy::default(), archives: Vec::new() }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Where a topology puts its validators.
 
 use protocol::{Address, SEATS, SecretKey};
-use ridgeline_fleet::deploy::{Crowding, Post, Topology};
+use ridgeline_fleet::deploy::{Crowding, Post, Topology, files};
 use std::collections::BTreeMap;
 
 /// `sites` has the number of hosts in each.
@@ -82,4 +82,32 @@ fn names_that_would_escape_a_path_or_a_manifest_and_ports_that_would_clash_are_r
         let refusal = topology(4, &[2; 4], more).unwrap_err().to_string();
         assert!(refusal.contains(phrase), "{refusal}");
     }
+}
+
+#[test]
+fn the_example_has_two_whole_archives_and_a_topology_with_fewer_is_warned_of() {
+    let example = include_str!("../../../deploy/topology.toml");
+    let file = |topology: &Topology, path: &str| {
+        files(topology).into_iter().find(|(name, _)| name.ends_with(path)).unwrap_or_else(|| panic!("no {path}")).1
+    };
+    let plain = Topology::parse(example.into()).unwrap();
+    assert_eq!(plain.archive_warning(), None);
+    for number in [1, 2] {
+        assert!(
+            file(&plain, &format!("front-{number}.example/ridgeline.target")).contains("ridgeline-archive@1-1.service")
+        );
+        let unit = file(&plain, &format!("front-{number}.example/ridgeline-archive@.service"));
+        assert!(unit.contains(&format!("This is archive {number}:")));
+    }
+
+    let (start, end) = example.split_at(example.find("# [kubernetes]").unwrap());
+    let clustered = Topology::parse(start.to_owned() + &end.replace("# ", "")).unwrap();
+    for name in ["archive", "archive2"] {
+        let manifest = file(&clustered, &format!("{name}.yaml"));
+        assert!(manifest.contains("replicas: 1") && manifest.contains(&format!("{{ name: {name}, key: database }}")));
+    }
+
+    let one = format!("archive_keys = ['{}']", Address(SecretKey::derived("archive", 0).public()));
+    assert!(topology(1, &[2; 4], &one).unwrap().archive_warning().unwrap().contains("only one archive"));
+    assert!(topology(1, &[2; 4], "").unwrap().archive_warning().unwrap().contains("will be lost"));
 }

@@ -40,6 +40,7 @@ pub enum Act {
         epoch: Epoch,
         start: BlockId,
     },
+    SetArchives(Vec<PublicKey>),
 }
 
 impl Governance {
@@ -59,6 +60,7 @@ impl Governance {
             }
             Act::SetSite(key, site) => drop(self.sites.insert(key, site)),
             Act::SetAccessKeys(keys) => self.change(Change::AccessKeys(keys)),
+            Act::SetArchives(keys) => self.change(Change::Archives(keys)),
             Act::SetPolicy(policy) => {
                 if self.policy.paused && !policy.paused {
                     self.unpaused_at = self.time;
@@ -92,6 +94,7 @@ impl fmt::Display for Act {
             Self::Dismiss(key) => write!(f, "dismiss the standby {key:?}, and retire its key"),
             Self::SetSite(key, site) => write!(f, "put {key:?} in site {site}"),
             Self::SetAccessKeys(keys) => write!(f, "let clients connect with the access keys {keys:?}, and no others"),
+            Self::SetArchives(keys) => write!(f, "keep every block for the archives {keys:?}, and no others"),
             Self::SetPolicy(policy) => write!(f, "set the policy to {policy}"),
             Self::SetOperators(Operators { keys, threshold }) => write!(f, "obey any {threshold} of {keys:?}"),
             Self::Halt { shard, survivors, members } => {

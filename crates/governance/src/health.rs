@@ -3,7 +3,9 @@
 
 use crate::{Governance, Witnesses};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{BACKING, Bucket, Caught, ClosedExpiries, Health, Observations, PublicKey, SEATS, ShardId, Time};
+use protocol::{
+    BACKING, Bucket, Caught, ClosedExpiries, Health, Height, Observations, PublicKey, SEATS, ShardId, Time,
+};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::fmt;
@@ -132,6 +134,17 @@ impl Governance {
     pub(crate) fn forgery_witnesses(&self, shard: ShardId, member: &PublicKey) -> Option<Vec<PublicKey>> {
         let witnesses = self.observations(shard).filter(|(_, observed)| observed.forgers.contains(member));
         Some(witnesses.map(|(key, _)| key).collect::<Vec<_>>()).filter(|keys| keys.len() >= BACKING)
+    }
+
+    /// N3: the height that three say every archive has signed for.
+    pub(crate) fn believed_archived(&self, shard: ShardId) -> Height {
+        let mut heights: Vec<_> = self.observations(shard).map(|(_, observed)| observed.archived).collect();
+        heights.sort_by_key(|&height| Reverse(height));
+        heights.get(BACKING - 1).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn is_dead(&self, shard: ShardId, member: &PublicKey) -> bool {
+        believed(&self.absence(shard, member)) >= self.policy.dead_after_ms.max(1)
     }
 
     pub(crate) fn delays(&self, shard: ShardId) -> Witnesses {

@@ -2,7 +2,7 @@
 
 use crate::planner::Planner;
 use crate::{Act, Governance, Refused, Role, Warning};
-use protocol::{Action, Member, Policy, PublicKey, Run, SEATS, ShardId};
+use protocol::{Action, Directory, Member, Policy, PublicKey, Run, SEATS, ShardId};
 
 /// Of shards, of standbys and of access keys, each.
 const MOST_LISTED: usize = 1024;
@@ -40,7 +40,22 @@ impl Governance {
             Action::AddShard { standbys } => self.plan_founding(&standbys)?,
             Action::Drain { shard } => self.plan_drain(shard, Role::Drained)?,
             Action::Retire { shard } if self.ledger_role(shard)? == Role::Founding => Plan::of([Act::Retire(shard)]),
-            Action::Retire { shard } => self.plan_drain(shard, Role::Retiring)?,
+            Action::Retire { shard } => self.plan_retirement(shard)?,
+            Action::Abandon { shard } => {
+                let role = self.ledger_role(shard)?;
+                require(role.is_draining() && self.is_unneeded(shard), Refused::StillNeeded(shard))?;
+                Plan::of([Act::Retire(shard)])
+            }
+            Action::AddArchive { key } => {
+                let archives = &self.directory.archives;
+                require(key.is_usable() && !archives.contains(&key), Refused::KeyTaken(key))?;
+                require(archives.len() < Directory::MOST_ARCHIVES, Refused::Full)?;
+                Plan::of([Act::SetArchives([&archives[..], &[key]].concat())])
+            }
+            Action::RemoveArchive { key } => {
+                let rest: Vec<_> = self.directory.archives.iter().copied().filter(|other| *other != key).collect();
+                Plan::of((rest != self.directory.archives).then_some(Act::SetArchives(rest)))
+            }
             Action::Refill { shard } => {
                 let role = self.ledger_role(shard)?;
                 require(role.is_draining(), Refused::WrongRole(shard, role))?;
@@ -140,6 +155,15 @@ impl Governance {
         let mut planner = Planner::new(&after);
         require(planner.spread(shard, planner.free(shard)), Refused::NoRecipient)?;
         Ok(Plan::of([set_role].into_iter().chain(planner.acts())))
+    }
+
+    fn plan_retirement(&self, shard: ShardId) -> Result<Plan, Refused> {
+        let mut plan = self.plan_drain(shard, Role::Retiring)?;
+        let is_unneeded = self.is_unneeded(shard);
+        require(!is_unneeded || self.can_retire_safely(shard), Refused::Unarchived(shard))?;
+        let may_be_awaited = !(self.directory.archives.is_empty() || is_unneeded && self.is_archived(shard));
+        plan.warnings.extend(may_be_awaited.then_some(Warning::ServesArchives(shard)));
+        Ok(plan)
     }
 
     fn plan_founding(&self, standbys: &[PublicKey]) -> Result<Plan, Refused> {

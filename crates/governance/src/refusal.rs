@@ -50,6 +50,13 @@ pub enum Refused {
     NotStalled(ShardId),
     #[error("a rescue takes three or four distinct survivors, each of that shard")]
     BadSurvivors,
+    #[error(
+        "shard {0} is down, and the archives have not signed for its last blocks. Start its validators and the archives. \
+         If its disks are lost, `ridgeline admin retire {0} --lose-history` gives those blocks up"
+    )]
+    Unarchived(ShardId),
+    #[error("shard {0} is not drained, or its buckets have not settled")]
+    StillNeeded(ShardId),
     #[error("shard {0} is still being drained; `ridgeline admin watch` follows that")]
     StillDraining(ShardId),
 }
@@ -66,4 +73,9 @@ pub enum Warning {
     Silent(PublicKey),
     #[error("{0} is not named as a survivor, but it still reports: be sure that its disk is lost")]
     StillAlive(PublicKey),
+    #[error(
+        "the validators of shard {0} go on until the archives have its last blocks, and then stop by themselves. \
+         Until then, keep them running and keep their folders"
+    )]
+    ServesArchives(ShardId),
 }

@@ -18,6 +18,8 @@ pub struct Seating {
     pub since: Time,
     /// Whether the standby has caught up, and the shard has been told to seat it.
     pub ordered: bool,
+    /// N3: whether it has caught up, and then gone on to fetch what the archives lack.
+    pub has_backfilled: bool,
 }
 
 /// How badly a validator would fit beside others. The less, the better.
@@ -110,17 +112,32 @@ impl Governance {
         if self.directory.standby(&incoming.key).is_some() {
             self.change(Change::Assign(incoming.key, shard));
         }
-        self.seatings.push(Seating { shard, seat, incoming, decision, since: self.time, ordered: false });
+        self.seatings.push(Seating {
+            shard,
+            seat,
+            incoming,
+            decision,
+            since: self.time,
+            ordered: false,
+            has_backfilled: false,
+        });
     }
 
     pub(crate) fn advance_seatings(&mut self) {
         for index in 0..self.seatings.len() {
-            let Seating { shard, seat, ref incoming, ordered, .. } = self.seatings[index];
+            let Seating { shard, seat, incoming, ordered, .. } = self.seatings[index].clone();
             let sitting = self.directory.committees[shard.slot()].keys();
-            let caught_up =
-                self.report(&incoming.key).is_some_and(|it| it.condition == Condition::Following { caught_up: true });
+            let caught_up = match self.report(&incoming.key).map(|health| &health.condition) {
+                Some(&Condition::Following { caught_up }) => caught_up,
+                // N3: whoever leaves takes a copy of the unarchived blocks along, unless it is gone already.
+                Some(Condition::Backfilling) => {
+                    self.seatings[index].has_backfilled = true;
+                    self.is_dead(shard, &sitting[seat.index()])
+                }
+                _ => false,
+            };
             if !ordered && (caught_up || sitting.contains(&incoming.key)) {
-                self.order(shard, Order::Seat { sitting: Box::new(sitting), seat, member: incoming.clone() });
+                self.order(shard, Order::Seat { sitting: Box::new(sitting), seat, member: incoming });
                 self.seatings[index].ordered = true;
             }
         }

@@ -4,7 +4,7 @@ use crate::planner::Planner;
 use crate::policy::STALLS_TOO_MANY;
 use crate::{Act, Cause, Governance, Verdict};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Change, Charter, Committee, Member, PublicKey, SEATS, Scope, Seat, ShardId, StreamEntry, Time};
+use protocol::{Change, Charter, Committee, Height, Member, PublicKey, SEATS, Scope, Seat, ShardId, StreamEntry, Time};
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -51,6 +51,8 @@ pub(crate) struct Shard {
     pub rejoiners: BTreeMap<PublicKey, u32>,
     /// When it last gained or lost a bucket.
     pub moved_at: Time,
+    /// N3: three of its validators have said that the archives have its blocks up to here. Kept up only while it drains.
+    pub archived: Height,
 }
 
 impl Shard {
@@ -66,6 +68,7 @@ impl Shard {
             seated_at: None,
             rejoiners: BTreeMap::new(),
             moved_at: time,
+            archived: Height(0),
         }
     }
 }
@@ -98,14 +101,24 @@ impl Governance {
     pub(crate) fn is_at_rest(&self, shard: ShardId) -> bool {
         match self.shard(shard).role {
             Role::Serving | Role::Retired => true,
-            Role::Resting | Role::Drained => self.is_unneeded(shard),
+            Role::Resting | Role::Drained => self.is_unneeded(shard) && self.is_archived(shard),
             Role::Founding | Role::Filling | Role::Retiring => false,
         }
     }
 
     /// It is empty, and its former buckets have settled: no fare, credit or read needs it.
-    fn is_unneeded(&self, shard: ShardId) -> bool {
+    pub fn is_unneeded(&self, shard: ShardId) -> bool {
         !self.is_moving(shard) && !self.may_carry_credits(shard)
+    }
+
+    /// N3: whether the archives have every block of an emptied shard that its retirement notice would cover.
+    pub fn is_archived(&self, shard: ShardId) -> bool {
+        self.directory.archives.is_empty() || self.shard(shard).archived >= self.settling.flush(shard).history.height
+    }
+
+    /// N3: validators that run wait for the archives by themselves.
+    pub(crate) fn can_retire_safely(&self, shard: ShardId) -> bool {
+        self.is_archived(shard) || self.is_beating(shard)
     }
 
     pub(crate) fn set_role(&mut self, shard: ShardId, role: Role, decision: u64) {
@@ -146,6 +159,9 @@ impl Governance {
     pub(crate) fn advance_shards(&mut self) {
         for shard in self.ledger_shards().collect::<Vec<_>>() {
             let Shard { role, decision, .. } = *self.shard(shard);
+            if role.is_draining() {
+                self.shard_mut(shard).archived = self.shard(shard).archived.max(self.believed_archived(shard));
+            }
             let acts = match role {
                 Role::Filling if self.is_recipient(shard) && !self.is_moving(shard) => self.fill(shard),
                 _ if role.is_draining() => self.keep_draining(shard),
@@ -177,7 +193,9 @@ impl Governance {
     }
 
     fn retire_the_emptied(&mut self) {
-        let is_due = |&shard: &ShardId| self.shard(shard).role == Role::Retiring && self.is_unneeded(shard);
+        let is_due = |&shard: &ShardId| {
+            self.shard(shard).role == Role::Retiring && self.is_unneeded(shard) && self.can_retire_safely(shard)
+        };
         let due: Vec<_> = self.ledger_shards().filter(is_due).collect();
         due.into_iter().for_each(|shard| self.decide(Cause::Settled { shard }, Ok(vec![Act::Retire(shard)])));
     }

@@ -77,6 +77,17 @@ pub enum Action {
         shard: ShardId,
         survivors: Vec<PublicKey>,
     },
+    /// N3.
+    AddArchive {
+        key: PublicKey,
+    },
+    RemoveArchive {
+        key: PublicKey,
+    },
+    /// Retires an emptied shard that is down, though the archives lack its last blocks.
+    Abandon {
+        shard: ShardId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -169,6 +180,13 @@ impl fmt::Display for Action {
             Self::SetSite { validator, site } => write!(f, "count the validator {validator} as being in site {site}"),
             Self::GrantAccess { key } => write!(f, "let clients connect with the access key {key}"),
             Self::RevokeAccess { key } => write!(f, "revoke the access key {key}"),
+            Self::AddArchive { key } => write!(f, "keep every block until the archive {key} has it"),
+            Self::RemoveArchive { key } => {
+                write!(f, "keep no more blocks for the archive {key}. What it lacks may be lost to it for good")
+            }
+            Self::Abandon { shard } => {
+                write!(f, "retire {shard:?} for good, and give up those of its blocks that the archives lack")
+            }
             Self::Pause => f.write_str("stop governance from acting unprompted"),
             Self::Resume => f.write_str("let governance act unprompted"),
             Self::SetPolicy { policy } => write!(f, "set the policy to {policy}"),

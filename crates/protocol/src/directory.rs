@@ -21,6 +21,8 @@ pub struct Directory {
     pub standbys: Vec<Member>,
     /// N1: the keys with which clients may connect.
     pub access_keys: Vec<PublicKey>,
+    /// N3: the archives for which every validator keeps its shard's blocks.
+    pub archives: Vec<PublicKey>,
     /// A genesis has none, and only a genesis is kept as JSON.
     #[serde(skip)]
     pub notices: Notices,
@@ -79,9 +81,12 @@ pub enum Change {
         heights: Vec<Height>,
         settled: Vec<Run>,
     },
+    Archives(Vec<PublicKey>),
 }
 
 impl Directory {
+    pub const MOST_ARCHIVES: usize = 16;
+
     pub fn hash(&self) -> Hash {
         let [all, charters] = self.halves();
         Hash::node(&all, &charters)
@@ -179,6 +184,7 @@ impl Directory {
             }
             Change::Forget(key) => notices.leaving.retain(|member| member.key != *key),
             Change::AccessKeys(keys) => self.access_keys.clone_from(keys),
+            Change::Archives(keys) => self.archives.clone_from(keys),
             Change::Stalled(shard, stalled) => {
                 notices.stalled.retain(|other| other != shard);
                 notices.stalled.extend(stalled.then_some(*shard));

@@ -55,6 +55,7 @@ pub fn genesis(openings: Vec<Opening>) -> Genesis {
         committees: (0..=openings.len()).map(|slot| committee(ShardId::from_slot(slot))).collect(),
         standbys: Vec::new(),
         access_keys: vec![access_key().public()],
+        archives: Vec::new(),
         notices: Notices::default(),
     };
     let operators = Operators { keys: (0..3).map(|number| operator_key(number).public()).collect(), threshold: 2 };
@@ -88,6 +89,7 @@ pub fn all_well(shard: ShardId) -> Observations {
         transfers_per_s: 0,
         hot: Vec::new(),
         silent_ms: Vec::new(),
+        archived: Default::default(),
     }
 }
 

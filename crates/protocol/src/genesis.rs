@@ -43,6 +43,8 @@ pub enum GenesisError {
     Placement,
     #[error("the key {0} is weak, is no Ed25519 key, or is listed twice")]
     Key(PublicKey),
+    #[error("the archive's key {0} is unusable, is listed twice, or is one too many")]
+    Archive(PublicKey),
     #[error("its balances add up to more than 64 bits hold")]
     Supply,
     #[error("its operators' keys are not distinct and usable, or its threshold is not between one and their number")]
@@ -67,6 +69,12 @@ impl Genesis {
         let mut keys = directory.validators().map(|member| member.key).chain(directory.access_keys.iter().copied());
         if let Some(key) = keys.find(|key| !key.is_usable() || !seen.insert(*key)) {
             return Err(GenesisError::Key(key));
+        }
+        let mut archives = BTreeSet::new();
+        let is_bad = |key: &&PublicKey| !key.is_usable() || !archives.insert(**key);
+        if let Some(&key) = directory.archives.iter().find(is_bad).or(directory.archives.get(Directory::MOST_ARCHIVES))
+        {
+            return Err(GenesisError::Archive(key));
         }
         let operators = &self.constitution.operators;
         if *operators != Operators::default() && !operators.can_command() {

@@ -2,8 +2,8 @@
 
 use crate::error::require;
 use crate::{
-    Ballot, BlockId, Bucket, Check, Domain, Epoch, FAULTS, Hash, Invalid, NetworkId, Process, PublicKey, SEATS, Scope,
-    SecretKey, ShardId, Signature, Time, View, codec,
+    Ballot, BlockId, Bucket, Check, Domain, Epoch, FAULTS, Hash, Height, Invalid, NetworkId, Process, PublicKey, SEATS,
+    Scope, SecretKey, ShardId, Signature, Time, View, codec,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -31,6 +31,8 @@ pub enum Condition {
         caught_up: bool,
     },
     Seated(Observations),
+    /// N3: it has caught up with that shard, and is still fetching the earlier blocks that the archives lack.
+    Backfilling,
 }
 
 /// Spans of time are by the validator's own stopwatch, so that holding a report back cannot lengthen them.
@@ -53,6 +55,8 @@ pub struct Observations {
     pub hot: Vec<(Bucket, u32)>,
     /// From governance's own validators: the shards that they have asked in vain for a sign of life, and for how long.
     pub silent_ms: Vec<(ShardId, u32)>,
+    /// N3: up to here, every archive has signed for the shard's blocks.
+    pub archived: Height,
 }
 
 /// An [`Equivocation`](crate::Equivocation) that names its author by key, so that it outlasts the epoch.
@@ -95,7 +99,7 @@ impl Health {
     pub fn observations(&self) -> Option<&Observations> {
         match &self.condition {
             Condition::Seated(observations) => Some(observations),
-            Condition::Spare | Condition::Following { .. } => None,
+            Condition::Spare | Condition::Following { .. } | Condition::Backfilling => None,
         }
     }
 }

@@ -55,6 +55,24 @@ number!(
     Amount(u64)
 );
 
+impl Height {
+    const APART: u64 = 1 << 63;
+
+    /// N3: what a log files a record under that comes long after its time. Only a read of just this finds it.
+    pub fn apart(self) -> Self {
+        Self(self.0 | Self::APART)
+    }
+
+    pub fn is_apart(self) -> bool {
+        self.0 & Self::APART != 0
+    }
+
+    /// Undoes [`Self::apart`].
+    pub fn plain(self) -> Self {
+        Self(self.0 & !Self::APART)
+    }
+}
+
 impl Amount {
     pub const ZERO: Self = Self(0);
 

@@ -99,6 +99,11 @@ impl BlockTree {
         block
     }
 
+    /// N3.
+    pub fn backfill(&mut self, run: FinalRun) {
+        self.unwritten.push(Stored::Backfilled(Box::new(run)));
+    }
+
     /// Says whether it is small enough to be a block at all.
     pub fn keep_proposed(&mut self, block: &Arc<Block>) -> bool {
         let fits = block.is_within_limits();

@@ -25,8 +25,10 @@ pub struct Config {
     pub snapshot_every_bytes: u64,
     /// L4: how much of the newest final blocks stays in memory for peers that are behind. The rest comes from disk.
     pub recent_blocks_bytes: usize,
-    /// N3: the keys of the archives that must have a block before it may leave the log.
+    /// N3: archives that must have a block before it may leave the log, besides those that the directory lists.
     pub archives: Vec<PublicKey>,
+    /// Listed archives that it does not wait for. It is for disks that are too full for the shard to hear of a removal.
+    pub ignored_archives: Vec<PublicKey>,
     /// G4: how often it reports to governance when there is no news. Keep it under half of the policy's
     /// `report_life_ms`.
     pub report_interval_ms: u32,
@@ -47,6 +49,7 @@ impl Default for Config {
             snapshot_every_bytes: 256 << 20,
             recent_blocks_bytes: 2 << 20,
             archives: Vec::new(),
+            ignored_archives: Vec::new(),
             report_interval_ms: 2_000,
             contacts: Vec::new(),
         }

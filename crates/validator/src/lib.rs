@@ -5,6 +5,7 @@
 //! [`consensus::Replica`] over the `block_tree`, is written down by `durability`, and leaves the `desk` again as a
 //! receipt. Its credit goes on by the `relay`.
 
+mod backfill;
 mod block_tree;
 mod catch_up;
 mod config;

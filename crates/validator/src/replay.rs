@@ -1,10 +1,12 @@
 //! What a validator writes to its log, and how it starts again from that.
 
 use crate::block_tree::BlockTree;
+use crate::server::Holdings;
 use crate::{Config, Core, Input, LogRecord, Validator};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Chain;
 use consensus::{Blocks, Replica, VotingState};
+use protocol::wire::FinalRun;
 use protocol::{AlreadyChecked, Block, Certificate, Height, Now, SecretKey, Verifier, codec};
 use protocol::{Committees, Genesis, Moment, ShardId, WINDOW, Warrant};
 use std::collections::VecDeque;
@@ -24,6 +26,8 @@ pub enum Stored {
     Voting(Box<VotingState>),
     /// Of the committee that signs the blocks after it: a new shard's first, or a rescue's.
     Warrant(Box<Warrant>),
+    /// N3: final blocks from below the tip, which are kept for the archives and never executed.
+    Backfilled(Box<FinalRun>),
 }
 
 impl Stored {
@@ -32,6 +36,7 @@ impl Stored {
             Self::Block(block) => block.header.height,
             Self::Final(certificate) => certificate.block().height,
             Self::Warrant(warrant) => warrant.charter.start.map_or(Height(0), |start| start.height).next(),
+            Self::Backfilled(run) => run.certificate.block().height.apart(),
             Self::Born | Self::Voting(_) => Height(0),
         };
         LogRecord { height, bytes: codec::encode(self) }
@@ -85,6 +90,7 @@ pub struct Replay {
     /// The highest block that the records call final, whether or not they lead to it.
     named_final: Height,
     bytes_since_base: u64,
+    holdings: Holdings,
 }
 
 impl Replay {
@@ -100,6 +106,7 @@ impl Replay {
             born: false,
             distrusted: false,
             bytes_since_base: 0,
+            holdings: Holdings::default(),
         }
     }
 
@@ -111,9 +118,10 @@ impl Replay {
     /// Blocks that lack their parent are not executed. Peers have the final ones too.
     pub fn record(&mut self, bytes: &[u8]) {
         let chain = &mut self.chain;
-        match codec::decode(bytes) {
+        match codec::decode(bytes).inspect(|stored| self.holdings.replay(stored)) {
             Err(_) => self.distrust(),
             Ok(Stored::Born) => self.born = true,
+            Ok(Stored::Backfilled(_)) => {}
             Ok(Stored::Voting(voting)) => self.voting = Some(*voting),
             Ok(Stored::Warrant(warrant)) => {
                 match Committees::new(chain.genesis()).verify_warrant(*warrant, &AlreadyChecked) {
@@ -170,7 +178,8 @@ impl Replay {
         for block in self.orphans {
             blocks.keep_branch(block.header.id(), vec![block]);
         }
-        let mut validator = Validator::new(setup, blocks, found, self.standby, self.bytes_since_base, now);
+        let mut validator =
+            Validator::new(setup, blocks, found, self.standby, self.bytes_since_base, now).holding(self.holdings);
         // N3: a base above the genesis is a saved snapshot. A validator that refuses transfers is long in making another.
         if self.base > Height(0) {
             validator.handle(Input::SnapshotSaved(self.base), now);

@@ -1,33 +1,37 @@
-//! N3: how much of the log may go: what a snapshot covers, and every configured archive has.
+//! N3: how much of the log may go: what a snapshot covers, and every archive has.
 //!
-//! Only the operator's configuration can hold the log, and only an archive's own signature can release it. What the
+//! Only the directory and the operator's configuration can hold the log, and only an archive's own signature can release it. What the
 //! archives have said is not stored, so after a restart nothing goes until they say it again.
 
 use crate::outbox::Outbox;
-use crate::{Event, Output};
+use crate::{Config, Event, Output};
 use protocol::wire::{Archived, Refusal};
-use protocol::{Height, Invalid, PublicKey, Scope, ShardId, Verifier};
+use protocol::{Directory, Height, Invalid, PublicKey, Scope, ShardId, Verifier};
 use std::collections::BTreeMap;
 
+#[derive(Default)]
 pub struct Retention {
-    archives: BTreeMap<PublicKey, Height>,
+    /// Each with its latest word.
+    archives: BTreeMap<PublicKey, Option<Archived>>,
     /// The heights of the last few snapshots, newest first.
     snapshots: [Option<Height>; 4],
 }
 
 impl Retention {
-    pub fn new(archives: &[PublicKey]) -> Self {
-        Self { archives: archives.iter().map(|&key| (key, Height(0))).collect(), snapshots: [None; 4] }
+    /// Governance has no transfers, and so no archive follows it.
+    pub fn heed(&mut self, shard: ShardId, directory: &Directory, config: &Config, out: &mut Outbox) {
+        let is_awaited = |key: &&PublicKey| shard != ShardId::GOVERNANCE && !config.ignored_archives.contains(key);
+        let keys = directory.archives.iter().chain(&config.archives).filter(is_awaited);
+        let archives = keys.map(|&key| (key, self.archives.get(&key).copied().flatten())).collect();
+        if std::mem::replace(&mut self.archives, archives) != self.archives {
+            self.prune(out);
+        }
     }
 
-    pub fn on_snapshot_saved(&mut self, shard: ShardId, height: Height, out: &mut Outbox) {
-        // Governance has no transfers, and so no archive follows it.
-        if shard == ShardId::GOVERNANCE {
-            return out.push(Output::Prune(height));
-        }
+    pub fn on_snapshot_saved(&mut self, height: Height, out: &mut Outbox) {
         self.snapshots.rotate_right(1);
         self.snapshots[0] = Some(height);
-        for (&archive, &has) in self.archives.iter().filter(|&(_, &has)| Some(has) < self.snapshots[3]) {
+        for (archive, has) in self.heights().filter(|&(_, has)| Some(has) < self.snapshots[3]) {
             out.event(Event::ArchiveBehind { archive, has });
         }
         self.prune(out);
@@ -41,21 +45,35 @@ impl Retention {
         out: &mut Outbox,
     ) -> Result<(), Refusal> {
         let has = self.archives.get_mut(&word.archive).ok_or(Refusal::Invalid(Invalid::WrongSubject))?;
-        if word.height > *has {
+        if word.height > has.map_or(Height(0), |last| last.height) {
             verifier.require(&[word.check(scope)]).map_err(Refusal::Invalid)?;
-            *has = word.height;
+            *has = Some(*word);
             self.prune(out);
         }
         Ok(())
     }
 
-    pub fn is_archived(&self, height: Height) -> bool {
-        self.archives.values().all(|&has| has >= height)
+    pub fn words(&self) -> Vec<Archived> {
+        self.archives.values().flatten().copied().collect()
+    }
+
+    /// No archive needs a block up to this height.
+    pub fn archived(&self) -> Height {
+        self.heights().map(|(_, has)| has).min().unwrap_or(Height(u64::MAX))
+    }
+
+    /// The log need not have kept a block up to this height.
+    pub fn released(&self) -> Option<Height> {
+        self.snapshots[0].map(|covered| covered.min(self.archived()))
+    }
+
+    fn heights(&self) -> impl Iterator<Item = (PublicKey, Height)> {
+        self.archives.iter().map(|(&key, word)| (key, word.map_or(Height(0), |word| word.height)))
     }
 
     fn prune(&self, out: &mut Outbox) {
-        if let Some(covered) = self.snapshots[0] {
-            out.push(Output::Prune(self.archives.values().copied().fold(covered, Height::min)));
+        if let Some(released) = self.released() {
+            out.push(Output::Prune(released));
         }
     }
 }

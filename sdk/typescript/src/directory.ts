@@ -33,6 +33,7 @@ export const Directory = struct({
   committees: list(Committee),
   standbys: list(Member),
   accessKeys: list(Key),
+  archives: list(Key),
   assignments: list(pair(Key, Shard)),
   leaving: list(Member),
   stalled: list(Shard),

@@ -64,6 +64,7 @@ interface GenesisFile {
     }[];
     standbys: Directory["standbys"];
     access_keys: Hex[];
+    archives: Hex[];
   };
 }
 
@@ -93,6 +94,7 @@ function directoryOf({ directory }: GenesisFile): Directory {
     })),
     standbys: directory.standbys,
     accessKeys: directory.access_keys,
+    archives: directory.archives,
     assignments: [],
     leaving: [],
     stalled: [],

@@ -1,5 +1,6 @@
 //! The thread that keeps one shard written.
 
+use super::signing::Signing;
 use super::source::Source;
 use super::{Shared, Stop};
 use crate::{Error, IfMissing, Scribe, calendar};
@@ -10,16 +11,13 @@ use protocol::{
     codec,
 };
 use std::fmt::Display;
-use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 /// Once it has caught up, it asks this often. Each request and each transaction then serves many blocks.
 const PACE: Duration = Duration::from_millis(250);
 const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(2);
 const LONGEST_BETWEEN_CHECKPOINTS: Duration = Duration::from_secs(600);
-/// N3: a validator that has restarted, or is new, must hear of the last checkpoint again.
-const REMINDER_INTERVAL: Duration = Duration::from_secs(30);
-const FAREWELLS: usize = 3;
+const RETIRED_PAUSE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// An archive that is well writes each shard more often than this.
 const WRITER_PATIENCE: Duration = Duration::from_secs(5);
@@ -31,20 +29,22 @@ pub(super) struct Follower<'a> {
     shard: ShardId,
     source: Source,
     checkpoint: Checkpoint,
+    signing: Signing,
     is_retired: bool,
+    /// Whether the database has all of the retired shard.
+    has_ended: bool,
     complained_at: Option<Instant>,
 }
 
 struct Checkpoint {
     height: Height,
     taken_at: Instant,
-    told_at: Option<Instant>,
     bytes_since: u64,
 }
 
 impl Checkpoint {
     fn at(height: Height) -> Self {
-        Self { height, taken_at: Instant::now(), told_at: None, bytes_since: 0 }
+        Self { height, taken_at: Instant::now(), bytes_since: 0 }
     }
 }
 
@@ -57,12 +57,14 @@ impl<'a> Follower<'a> {
             shard,
             source,
             checkpoint: Checkpoint::at(Height(0)),
+            signing: Signing::default(),
             is_retired: false,
+            has_ended: false,
             complained_at: None,
         }
     }
 
-    /// Until it is told to stop, or the shard retires. A database that fails is waited for.
+    /// Until it is told to stop. A database that fails is waited for.
     pub fn run(mut self) -> Result<(), Error> {
         while !self.stop.is_asked() {
             match self.follow() {
@@ -77,9 +79,8 @@ impl<'a> Follower<'a> {
     fn follow(&mut self) -> Result<(), Error> {
         let mut scribe = self.resume()?;
         while !self.stop.is_asked() {
-            match self.step(&mut scribe) {
-                Ok(ControlFlow::Break(())) => return Ok(()),
-                Ok(ControlFlow::Continue(())) => self.remind(),
+            match self.step(&mut scribe).and_then(|()| self.remind()) {
+                Ok(()) => {}
                 // The state in memory is kept, since the validators may no longer have the blocks since the checkpoint.
                 Err(error @ Error::Database(_)) => {
                     self.complain(&error);
@@ -92,6 +93,7 @@ impl<'a> Follower<'a> {
     }
 
     fn resume(&mut self) -> Result<Option<Scribe>, Error> {
+        (self.signing, self.has_ended) = Default::default();
         let scribe = Scribe::resume(self.shared.database.clone(), self.shared.genesis.clone(), self.shard)?;
         self.checkpoint = Checkpoint::at(scribe.as_ref().map_or(Height(0), Scribe::height));
         self.source.succeeded();
@@ -99,7 +101,7 @@ impl<'a> Follower<'a> {
         Ok(scribe)
     }
 
-    fn step(&mut self, scribe: &mut Option<Scribe>) -> Result<ControlFlow<()>, Error> {
+    fn step(&mut self, scribe: &mut Option<Scribe>) -> Result<(), Error> {
         let Shared { database, settings, .. } = self.shared;
         scribe.as_mut().map_or(Ok(()), Scribe::write)?;
         // Rows that the database has lost show at the next write. But a shard that has retired may give nothing more to write.
@@ -110,7 +112,9 @@ impl<'a> Follower<'a> {
             return Err(Error::Rewound(self.shard));
         }
         if self.has_retired()? {
-            return Ok(ControlFlow::Break(()));
+            // Its validators go when they are told so, and one of them may be down for long.
+            self.stop.sleep(RETIRED_PAUSE);
+            return Ok(());
         }
         let is_stuck = self.source.has_dropped_them();
         match scribe {
@@ -122,23 +126,20 @@ impl<'a> Follower<'a> {
             Some(ours) if (is_stuck && settings.accept_gaps) || !ours.chain().has_state() => self.skip(ours)?,
             Some(ours) => self.advance(ours)?,
         }
-        Ok(ControlFlow::Continue(()))
+        Ok(())
     }
 
-    /// G2, N3: ends a retired shard once its last blocks are written, and lets its validators go.
+    /// G2, N3: ends a retired shard once its last blocks are written.
     fn has_retired(&mut self) -> Result<bool, Error> {
         let Some(directory) = self.source.retirement() else { return Ok(false) };
         self.is_retired = true;
         let gives_up = self.source.is_exhausted() && self.shared.settings.accept_gaps;
         let if_missing = if gives_up { IfMissing::RecordGap } else { IfMissing::Wait };
         if !Scribe::retire(&self.shared.database, &directory, self.shard, if_missing)? {
-            return Ok(false);
+            return if self.has_ended { Err(Error::Rewound(self.shard)) } else { Ok(false) };
         }
-        tracing::info!("shard {} has retired", self.shard);
-        for _ in 0..FAREWELLS {
-            self.checkpoint = Checkpoint::at(Height(u64::MAX));
-            self.remind();
-            self.stop.sleep(RETRY_PAUSE);
+        if !std::mem::replace(&mut self.has_ended, true) {
+            tracing::info!("shard {} has retired", self.shard);
         }
         Ok(true)
     }
@@ -232,21 +233,34 @@ impl<'a> Follower<'a> {
         // The shards' turns are spread, since they all fill at the same rate.
         let every = self.shared.settings.checkpoint_every_bytes;
         let due = every - every / 128 * u64::from(self.shard.0 % 64);
-        if self.checkpoint.bytes_since >= due || self.checkpoint.taken_at.elapsed() > LONGEST_BETWEEN_CHECKPOINTS {
+        // G2: a drain is done only once we have signed for the shard's last block that touched money.
+        let chain = scribe.chain();
+        let ends_drain =
+            chain.passed_on_until() > self.checkpoint.height && chain.directory().placement.count_of(self.shard) == 0;
+        if ends_drain
+            || self.checkpoint.bytes_since >= due
+            || self.checkpoint.taken_at.elapsed() > LONGEST_BETWEEN_CHECKPOINTS
+        {
             scribe.checkpoint()?;
             self.checkpoint = Checkpoint::at(scribe.height());
         }
         Ok(())
     }
 
-    fn remind(&mut self) {
-        let Checkpoint { height, told_at, .. } = &mut self.checkpoint;
-        if let Some(key) = &self.shared.settings.key
-            && told_at.is_none_or(|at| at.elapsed() > REMINDER_INTERVAL)
-        {
-            *told_at = Some(Instant::now());
-            self.source.tell(Archived::sign(&self.shared.genesis.scope(self.shard), *height, key));
+    fn remind(&mut self) -> Result<(), Error> {
+        let Shared { settings, database, genesis, .. } = self.shared;
+        let Some(key) = &settings.key else { return Ok(()) };
+        self.signing.note(if self.has_ended { Height(u64::MAX) } else { self.checkpoint.height });
+        if let Some(height) = self.signing.due(settings.sign_after) {
+            // It may have failed over to a replica since the last write.
+            if self.has_ended {
+                self.has_retired()?;
+            } else if Scribe::checkpoint_height(database, self.shard)? < height {
+                return Err(Error::Rewound(self.shard));
+            }
+            self.source.tell(Archived::sign(&genesis.scope(self.shard), height, key));
         }
+        Ok(())
     }
 
     fn skip(&mut self, scribe: &mut Scribe) -> Result<(), Error> {
@@ -287,8 +301,12 @@ impl<'a> Follower<'a> {
 
     fn miss(&mut self, why: &dyn Display) {
         self.source.failed();
-        let is_lost = self.source.has_dropped_them() || (self.is_retired && self.source.is_exhausted());
-        if is_lost && !self.shared.settings.accept_gaps {
+        if self.is_retired && self.source.is_exhausted() && !self.source.has_dropped_them() {
+            self.complain(
+                &"it has retired, and none of its validators gives its last blocks. Start them if their folders are \
+                  left. If not, restore the database from an archive that has those blocks, or start with --accept-gaps",
+            );
+        } else if self.source.has_dropped_them() && !self.shared.settings.accept_gaps {
             self.complain(
                 &"its validators no longer have the blocks that come next. Restore the database from an archive that \
                   has them, or start with --accept-gaps to go on without them",

@@ -1,6 +1,7 @@
 //! The archive's process: one thread for each shard that it follows, and one client that they share.
 
 mod follower;
+mod signing;
 mod source;
 mod turns;
 
@@ -26,6 +27,8 @@ pub struct Settings {
     pub share: Share,
     /// N3: with it, the archive tells validators what they need no longer keep for it.
     pub key: Option<SecretKey>,
+    /// It signs only for what the database has held for this long.
+    pub sign_after: Duration,
     /// Where a shard's opening balances are. They are needed until its first checkpoint.
     pub opening: Box<dyn Fn(ShardId) -> PathBuf + Send + Sync>,
     /// Of a shard's blocks. After a crash, this much at most is fetched and executed again.

@@ -78,7 +78,7 @@ impl Source {
                     ONCE.call_once(|| {
                         tracing::warn!(
                             "seat {seat} of shard {shard}, and perhaps others, will not keep blocks for this archive: \
-                             add {} to `archives` in their node.toml",
+                             run `ridgeline admin add-archive {}`",
                             word.archive
                         );
                     });

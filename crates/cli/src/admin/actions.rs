@@ -70,10 +70,14 @@ pub enum Wish {
     },
     /// Drain a shard, wait for every credit that was routed to it, and retire it for good
     ///
-    /// Its validators then erase their keys and stop. It waits until the moves out of it have settled.
+    /// It waits until the moves out of it have settled. Its validators erase their keys and stop once the archives have
+    /// its last blocks.
     Retire {
         /// Its number
         shard: ShardId,
+        /// For a drained shard whose disks are lost: give up those of its blocks that the archives lack
+        #[arg(long)]
+        lose_history: bool,
         #[command(flatten)]
         how: How,
     },
@@ -145,6 +149,22 @@ pub enum Wish {
         #[command(flatten)]
         how: How,
     },
+    /// Have every validator keep its blocks until another archive has them
+    AddArchive {
+        /// Its public key, or the address that `ridgeline keygen` printed
+        #[arg(value_parser = public_key)]
+        key: PublicKey,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Keep no more blocks for an archive. What it lacks may be lost to it for good
+    RemoveArchive {
+        /// As `ridgeline admin settings` lists it
+        #[arg(value_parser = public_key)]
+        key: PublicKey,
+        #[command(flatten)]
+        how: How,
+    },
     /// Stop governance from replacing validators and moving load unprompted
     ///
     /// It still marks shards as stalled, obeys commands, and finishes what is under way.
@@ -205,7 +225,10 @@ impl Wish {
             }
             Self::Drain { shard, how } => (Action::Drain { shard }, how),
             Self::Refill { shard, how } => (Action::Refill { shard }, how),
-            Self::Retire { shard, how } => (Action::Retire { shard }, how),
+            Self::Retire { shard, lose_history: false, how } => (Action::Retire { shard }, how),
+            Self::Retire { shard, lose_history: true, how } => (Action::Abandon { shard }, how),
+            Self::AddArchive { key, how } => (Action::AddArchive { key }, how),
+            Self::RemoveArchive { key, how } => (Action::RemoveArchive { key }, how),
             Self::AddStandby { key, endpoint, site, how } => {
                 (Action::AddStandby { member: Member { key, endpoint }, site }, how)
             }

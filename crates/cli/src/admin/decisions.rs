@@ -115,8 +115,11 @@ pub fn settings(state: &Governance, terminal: &Terminal) -> Code {
     lines.extend(listed(&operators.keys));
     lines.push("Access keys".into());
     lines.extend(listed(access_keys));
+    let archives = &state.directory().archives;
+    lines.push("Archives".into());
+    lines.extend(listed(archives));
     let next = state.next_sequence();
-    let json = json!({ "policy": policy, "operators": operators, "access_keys": access_keys, "next_command": next });
+    let json = json!({ "policy": policy, "operators": operators, "access_keys": access_keys, "archives": archives, "next_command": next });
     terminal.result(json, lines.join("\n"));
     Code::Done
 }

@@ -175,6 +175,9 @@ impl Overview {
                 match (state.report(&member.key).map(|health| &health.condition), directory.assignment(&member.key)) {
                     (None, _) => "silent".into(),
                     (Some(Condition::Following { caught_up: true }), Some(shard)) => format!("following shard {shard}"),
+                    (Some(Condition::Backfilling), Some(shard)) => {
+                        format!("fetching shard {shard}'s unarchived blocks")
+                    }
                     (Some(_), Some(shard)) => format!("catching up with shard {shard}"),
                     (Some(_), None) => "spare".into(),
                 };

@@ -19,7 +19,7 @@ pub fn start_tuned(shards: usize, standbys: usize, tune: impl FnOnce(&mut Tuning
     start_planned(shards, standbys, |plan| tune(&mut plan.config))
 }
 
-fn start_planned(shards: usize, standbys: usize, change: impl FnOnce(&mut Plan)) -> Rig {
+pub fn start_planned(shards: usize, standbys: usize, change: impl FnOnce(&mut Plan)) -> Rig {
     let rig = Rig::planned(|plan| {
         change(plan);
         (plan.shards, plan.standbys, plan.config.validator.report_interval_ms) = (shards, standbys, 300);

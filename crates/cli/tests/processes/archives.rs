@@ -210,7 +210,7 @@ fn validators_keep_their_log_for_the_configured_archive_and_for_nobody_else() {
     assert!(seats_of(SHARD).all(|id| has_first_block(&rig, id)));
 
     node::key_file::write(&rig.shell.path("network/archive.key"), &key).unwrap();
-    let _archive = Service::start(&rig, "archive --checkpoint-every 100000");
+    let _archive = Service::start(&rig, "archive --checkpoint-every 100000 --sign-after 0");
     eventually("the log is released", || {
         payments.extend(rig.pay(&rig.fares(200)));
         seats_of(SHARD).all(|id| !has_first_block(&rig, id))

@@ -15,6 +15,7 @@ mod deploying;
 mod disks;
 mod example_gate;
 mod gateway;
+mod history;
 mod hostile_peers;
 mod monitoring;
 mod paying_once;

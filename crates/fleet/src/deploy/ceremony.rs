@@ -44,8 +44,7 @@ impl Part {
 
 /// Makes the folders and keys that are missing, so it can be run again. No key is ever replaced.
 pub fn make_keys(topology: &Topology, part: &Part, dir: &Path) -> Result<Vec<Introduced>> {
-    let validator = ValidatorConfig { archives: keys(&topology.archive_keys), ..ValidatorConfig::default() };
-    let tuning = Tuning { verify_threads: 0, store: Default::default(), validator };
+    let tuning = Tuning { verify_threads: 0, store: Default::default(), validator: ValidatorConfig::default() };
     let introduce = |post: &Post| {
         let folder = dir.join(VALIDATORS_FOLDER).join(post.id.to_string());
         let key = if folder.join(node::KEY_FILE).exists() {
@@ -77,6 +76,7 @@ pub fn assemble(
         standbys: topology.standbys.into(),
         members,
         access_keys: keys(&topology.access_keys),
+        archives: keys(&topology.archive_keys),
         constitution,
     };
     create::in_new_folder(dir, topology.shards.into(), accounts, progress, || Ok(founding))
@@ -133,6 +133,7 @@ pub fn check(topology: &Topology, part: &Part, dir: &Path) -> Result<Network> {
         directory.access_keys == keys(&topology.access_keys),
         "the genesis has other access keys than the topology"
     );
+    ensure!(directory.archives == keys(&topology.archive_keys), "the genesis has other archives than the topology");
 
     for &Post { id, .. } in part.posts(topology)? {
         let ours = node::key_file::read(&network.folder(id).join(node::KEY_FILE))?.public();

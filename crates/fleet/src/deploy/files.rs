@@ -33,7 +33,7 @@ fn fill(template: &str, values: &[(&str, &dyn ToString)]) -> String {
 }
 
 fn units(topology: &Topology) -> Files {
-    let archives = topology.running(Service::Archive);
+    let archives = topology.archives();
     let mut files = Files::new();
     for host in &topology.hosts {
         let mut add =
@@ -47,9 +47,13 @@ fn units(topology: &Topology) -> Files {
             add("ridgeline-gateway.service", text!("systemd/ridgeline-gateway.service"));
             wanted.push("ridgeline-gateway.service".into());
         }
-        if let Some(index) = archives.iter().position(|archive| archive.name == host.name) {
-            add("ridgeline-archive@.service", text!("systemd/ridgeline-archive@.service"));
-            wanted.push(format!("ridgeline-archive@{}-{}.service", index + 1, archives.len()));
+        for (number, hosts) in (1..).zip(&archives) {
+            let Some(index) = hosts.iter().position(|archive| archive.name == host.name) else { continue };
+            add(
+                "ridgeline-archive@.service",
+                &fill(text!("systemd/ridgeline-archive@.service"), &[("number", &number)]),
+            );
+            wanted.push(format!("ridgeline-archive@{}-{}.service", index + 1, hosts.len()));
         }
         let wants = wanted.iter().map(|unit| format!("Wants={unit}")).collect::<Vec<_>>().join("\n");
         add("ridgeline.target", &fill(text!("systemd/ridgeline.target"), &[("host", &host.name), ("wants", &wants)]));
@@ -86,12 +90,17 @@ fn manifests(topology: &Topology, kubernetes: &Kubernetes) -> Files {
         let values: [(_, &dyn ToString); _] = [("name", id), ("shard", &shard), ("rivals", &rivals), ("site", site)];
         files.push(file(&id.to_string(), fill(text!("kubernetes/validator.yaml"), &values)));
     }
-    for (service, name, template) in [
-        (Service::Gateway, "gateway", text!("kubernetes/gateway.yaml")),
-        (Service::Archive, "archive", text!("kubernetes/archive.yaml")),
-    ] {
-        let replicas = topology.running(service).len();
-        files.extend((replicas > 0).then(|| file(name, fill(template, &[("replicas", &replicas)]))));
+    let replicas = topology.running(Service::Gateway).len();
+    files.extend(
+        (replicas > 0).then(|| file("gateway", fill(text!("kubernetes/gateway.yaml"), &[("replicas", &replicas)]))),
+    );
+    for (number, hosts) in (1..).zip(topology.archives()) {
+        if number == 1 {
+            files.push(file("archive-pods", fill(text!("kubernetes/archive-pods.yaml"), &[])));
+        }
+        let name = if number == 1 { "archive".into() } else { format!("archive{number}") };
+        let values: [(_, &dyn ToString); _] = [("name", &name), ("number", &number), ("replicas", &hosts.len())];
+        files.push(file(&name, fill(text!("kubernetes/archive.yaml"), &values)));
     }
     files
 }

@@ -148,9 +148,38 @@ impl Topology {
         self.hosts.iter().filter(|host| host.runs(service)).collect()
     }
 
+    /// N3: the hosts of each archive. They are dealt out to the keys in turn, and those of one key share its shards.
+    pub(super) fn archives(&self) -> Vec<Vec<&Host>> {
+        let (hosts, count) = (self.running(Service::Archive), self.archive_keys.len().max(1));
+        (0..count.min(hosts.len())).map(|first| hosts.iter().copied().skip(first).step_by(count).collect()).collect()
+    }
+
+    /// What could lose history, or fill the validators' disks.
+    pub fn archive_warning(&self) -> Option<&'static str> {
+        match (self.archive_keys.len(), self.archives().len()) {
+            (0, _) => Some(
+                "`archive_keys` is empty, so validators keep no history for anyone: receipts and statements will be lost",
+            ),
+            (1, _) => Some(
+                "there is only one archive, so its database will be the only copy of all receipts and statements. List a \
+                 second key in `archive_keys`, and give that archive a database of its own",
+            ),
+            (keys, run) if run < keys => Some(
+                "fewer hosts run an archive than `archive_keys` has keys. Run the others yourself, or the validators' disks \
+                 will fill",
+            ),
+            _ => None,
+        }
+    }
+
     pub(super) fn government(&self) -> Government {
         let operators = OperatorKeys::Given(keys(&self.operators));
-        Government { operators, threshold: self.threshold, policy: self.policy.clone() }
+        Government {
+            operators,
+            threshold: self.threshold,
+            policy: self.policy.clone(),
+            archives: keys(&self.archive_keys),
+        }
     }
 
     /// Names end up in file names, units and manifests, so only plain ones pass.

@@ -1,5 +1,6 @@
 //! The state machine alone, fed with reports and confirmations by hand. Whole networks are in the client's tests.
 
+mod archives;
 mod bench;
 mod calling_off;
 mod old_stalls;

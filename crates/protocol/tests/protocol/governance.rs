@@ -52,6 +52,7 @@ pub fn health() -> SignedHealth {
         transfers_per_s: 5,
         hot: vec![(Bucket::new(6), 7)],
         silent_ms: vec![(NEW, 8)],
+        archived: Height(9),
     };
     Health {
         validator: key.public(),

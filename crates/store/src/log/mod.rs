@@ -81,7 +81,7 @@ impl<D: Disk> Log<D> {
         if self.last_batch_pages == 0 && self.disk.free_bytes().is_ok_and(|free| free < self.config.min_free_bytes) {
             self.make_room()?;
         }
-        let (bytes, highest) = segment::join_records(records);
+        let bytes = segment::join_records(records);
         self.rotate_for(page::pages_for(bytes.len()));
         let &Segment { number: first_kept, first_batch, .. } = self.first_kept();
         self.next.claim = self.next.claim.max(first_batch);
@@ -93,7 +93,7 @@ impl<D: Disk> Log<D> {
             return Err(error).doing("write and sync", &segment::name(segment.number));
         }
         self.last_batch_pages = pages.len() as u64;
-        segment.note_batch(segment.used..segment.used + self.last_batch_pages, highest);
+        segment.note_batch(segment.used..segment.used + self.last_batch_pages, &bytes);
         self.next.batch += 1;
         self.released_below = first_kept;
         Ok(())

@@ -127,12 +127,10 @@ impl Survey {
             }
             segment.used = found.at + 1;
             if let Some(batch) = found.whole {
-                let mut highest = None;
                 for (height, record) in segment::split_records(&batch) {
                     replay(height, record);
-                    highest = highest.max(Some(height));
                 }
-                segment.note_batch(segment.used - page::pages_for(batch.len())..segment.used, highest);
+                segment.note_batch(segment.used - page::pages_for(batch.len())..segment.used, &batch);
                 self.next = Label { batch: found.label.batch + 1, claim: found.label.claim };
                 self.last_gap.iter_mut().for_each(|gap| gap.spares_the_newest = !self.is_mixed);
                 (whole_below, self.unreadable) = (segment.used, None);

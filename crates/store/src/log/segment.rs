@@ -28,45 +28,58 @@ pub(super) struct Segment {
     /// The page at which each run of batches starts, and the highest record in it. Heights may go down as well as up,
     /// as they do after a view change.
     spans: Vec<(u64, Option<Height>)>,
+    /// The batch of each record that is filed [apart](Height::apart). Those are in no span.
+    apart: Vec<(Height, Range<u64>)>,
 }
 
 impl Segment {
     pub fn new(number: u64, length: u64, first_batch: u64) -> Self {
-        Self { number, length, used: 0, first_batch, highest: None, spans: Vec::new() }
+        Self { number, length, used: 0, first_batch, highest: None, spans: Vec::new(), apart: Vec::new() }
     }
 
     pub fn used_bytes(&self) -> u64 {
         self.used * PAGE_BYTES as u64
     }
 
-    pub fn note_batch(&mut self, pages: Range<u64>, highest: Option<Height>) {
+    pub fn note_batch(&mut self, pages: Range<u64>, batch: &[u8]) {
+        let mut highest = None;
+        for (height, _) in split_records(batch) {
+            self.highest = self.highest.max(Some(height.plain()));
+            if height.is_apart() {
+                self.apart.push((height, pages.clone()));
+            } else {
+                highest = highest.max(Some(height));
+            }
+        }
         match self.spans.last_mut() {
             Some((start, span_highest)) if pages.start - *start < SPAN_PAGES => {
                 *span_highest = highest.max(*span_highest);
             }
             _ => self.spans.push((pages.start, highest)),
         }
-        self.highest = self.highest.max(highest);
         self.used = pages.end;
         self.length = self.length.max(pages.end);
     }
 
-    /// The pages that hold all of its records of this height and above.
+    /// The pages that hold all of its records that a read from this height finds.
     pub fn pages_from(&self, height: Height) -> Option<Range<u64>> {
+        if height.is_apart() {
+            let batches = self.apart.iter().filter(|(filed, _)| *filed == height).map(|(_, pages)| pages.clone());
+            return batches.reduce(|first, last| first.start..last.end);
+        }
         self.spans.iter().find(|(_, highest)| *highest >= Some(height)).map(|&(start, _)| start..self.used)
     }
 }
 
-/// Each record is its height (8 bytes), its length (4 bytes) and its bytes. Also returns the highest height.
-pub(super) fn join_records<'a>(records: impl IntoIterator<Item = (Height, &'a [u8])>) -> (Vec<u8>, Option<Height>) {
-    let (mut batch, mut highest) = (Vec::new(), None);
+/// Each record is its height (8 bytes), its length (4 bytes) and its bytes.
+pub(super) fn join_records<'a>(records: impl IntoIterator<Item = (Height, &'a [u8])>) -> Vec<u8> {
+    let mut batch = Vec::new();
     for (height, bytes) in records {
         batch.extend(height.0.to_le_bytes());
         batch.extend(u32::try_from(bytes.len()).expect("records are far below 4 GiB").to_le_bytes());
         batch.extend_from_slice(bytes);
-        highest = highest.max(Some(height));
     }
-    (batch, highest)
+    batch
 }
 
 pub(super) fn split_records(mut batch: &[u8]) -> impl Iterator<Item = (Height, &[u8])> {

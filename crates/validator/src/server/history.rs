@@ -100,6 +100,12 @@ pub fn run_in_records(records: &[Vec<u8>], from: Height) -> Result<FinalRun, NoR
         match stored {
             Stored::Block(block) => drop(blocks.insert(block.header.id(), block)),
             Stored::Final(certificate) => certificates.push(certificate),
+            Stored::Backfilled(mut run) => {
+                run.blocks.retain(|block| block.header.height >= from);
+                if run.blocks.first().is_some_and(|first| first.header.height == from) {
+                    return Ok(*run);
+                }
+            }
             Stored::Born | Stored::Voting(_) | Stored::Warrant(_) => {}
         }
     }

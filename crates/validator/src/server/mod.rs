@@ -2,7 +2,10 @@
 //! queued and paced, so that however much is asked, voting goes on.
 
 mod history;
+mod holdings;
 mod shelf;
+
+pub use holdings::Holdings;
 
 use crate::block_tree::BlockTree;
 use crate::outbox::Outbox;
@@ -33,8 +36,17 @@ const NEW_SNAPSHOT_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Asker {
-    Peer { key: PublicKey, is_member: bool },
+    Peer {
+        key: PublicKey,
+        is_member: bool,
+    },
     Client(ClientId, u64),
+    /// N3: a validator that backfills. If we fail to find its block, we have none below `next` either.
+    Backfiller {
+        key: PublicKey,
+        from: Height,
+        next: Height,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,6 +59,7 @@ pub enum Want {
 #[derive(Default)]
 pub struct Server {
     recent: Recent,
+    pub holdings: Holdings,
     /// For our committee, for other validators and for clients, served in turns. Agreement waits for the first, and
     /// only two of its askers can be hostile.
     lanes: [Lane; 3],
@@ -84,6 +97,14 @@ impl Server {
         jobs.push_back((asker, want));
     }
 
+    /// The log may have dropped the blocks up to `released`.
+    pub fn ask_for_past(&mut self, key: PublicKey, from: Height, released: Height, out: &mut Outbox) {
+        match self.holdings.next_held(from) {
+            next if next > from || from.is_apart() => Asker::Backfiller { key, from, next }.refuse(Refusal::Gone, out),
+            _ => self.ask(Asker::Backfiller { key, from, next: from.max(released).next() }, Want::Final(from), out),
+        }
+    }
+
     pub fn forget(&mut self, client: ClientId) {
         let gone = Asker::Client(client, 0);
         let Lane { jobs, early, shelf } = &mut self.lanes[gone.lane()];
@@ -97,6 +118,7 @@ impl Server {
         for executed in &finalized.blocks {
             let block = executed.block().expect("only the base has no block").clone();
             self.recent.push(block, (executed.id() == tip).then(|| certificate.clone()));
+            self.holdings.add(executed.id().height, executed.id().height);
         }
         for Lane { jobs, early, .. } in &mut self.lanes {
             let due = early.extract_if(.., |&mut (_, from)| from <= tip.height);
@@ -152,7 +174,7 @@ impl Server {
     fn read_log(&mut self, reading: Reading, out: &mut Outbox) {
         self.reads_issued += 1;
         let id = ReadId(self.reads_issued);
-        out.push(Output::ReadLog { id, from: reading.from, max_bytes: reading.max_bytes });
+        out.push(Output::ReadLog { id, from: self.holdings.filed_under(reading.from), max_bytes: reading.max_bytes });
         self.reading.insert(id, reading);
     }
 
@@ -201,7 +223,9 @@ impl Server {
         let bytes = part.as_ref().map_or(0, |part| part.bytes.len()) + if is_new { NEW_SNAPSHOT_BYTES } else { 0 };
         match (part, asker) {
             (None, _) => asker.refuse(Refusal::Gone, out),
-            (Some(part), Asker::Peer { key, .. }) => out.send(key, PeerMessage::CatchUp(CatchUp::Part(part))),
+            (Some(part), Asker::Peer { key, .. } | Asker::Backfiller { key, .. }) => {
+                out.send(key, PeerMessage::CatchUp(CatchUp::Part(part)))
+            }
             (Some(part), Asker::Client(client, ticket)) => out.reply(client, Reply::Snapshot { ticket, part }),
         }
         bytes
@@ -217,7 +241,7 @@ impl Asker {
     fn lane(self) -> usize {
         match self {
             Self::Peer { is_member: true, .. } => 0,
-            Self::Peer { is_member: false, .. } => 1,
+            Self::Peer { is_member: false, .. } | Self::Backfiller { .. } => 1,
             Self::Client(..) => 2,
         }
     }
@@ -226,6 +250,7 @@ impl Asker {
     fn is(self, other: Self) -> bool {
         match (self, other) {
             (Self::Client(one, _), Self::Client(other, _)) => one == other,
+            (Self::Backfiller { key, .. }, Self::Backfiller { key: other, .. }) => key == other,
             _ => self == other,
         }
     }
@@ -234,6 +259,7 @@ impl Asker {
         let bytes = codec::encoded_len(&run);
         match self {
             Self::Peer { key, .. } => out.send(key, PeerMessage::CatchUp(CatchUp::Final(run))),
+            Self::Backfiller { key, .. } => out.send(key, PeerMessage::CatchUp(CatchUp::Past(run))),
             Self::Client(client, ticket) => out.reply(client, Reply::Blocks { ticket, run }),
         }
         bytes
@@ -243,7 +269,10 @@ impl Asker {
     fn refuse(self, why: Refusal, out: &mut Outbox) {
         match self {
             Self::Peer { key, .. } if why == Refusal::Gone => out.send(key, PeerMessage::CatchUp(CatchUp::Gone)),
-            Self::Peer { .. } => {}
+            Self::Backfiller { key, from, next } if why == Refusal::Gone => {
+                out.send(key, PeerMessage::CatchUp(CatchUp::NoPast { from, next }));
+            }
+            Self::Peer { .. } | Self::Backfiller { .. } => {}
             Self::Client(client, ticket) => out.reply(client, Reply::Refused { ticket, why }),
         }
     }

@@ -6,6 +6,7 @@ mod requests;
 mod rescue;
 mod standby;
 
+use crate::backfill::Backfill;
 use crate::block_tree::BlockTree;
 use crate::catch_up::{CatchUp, Contacts};
 use crate::config::millis;
@@ -20,12 +21,13 @@ use crate::relay::Relay;
 use crate::replay::Found;
 use crate::retention::Retention;
 use crate::roster::Known;
-use crate::server::Server;
+use crate::server::{Holdings, Server};
 use crate::{Core, Event, Input, Output, Setup};
 use chain::{Chain, Executed, MAX_OPTIONAL_REJOINS};
 use consensus::{Blocks, Note, Outgoing, Replica};
 use protocol::wire::{Leadership, PeerMessage, Standing, Status};
-use protocol::{BuildId, Entry, Moment, Now, Process, PublicKey, Rejoin, Strength, Verifier};
+use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, Strength, Verifier};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +51,7 @@ pub struct Validator {
     forwarder: Forwarder,
     relay: Relay,
     catch_up: CatchUp,
+    backfill: Backfill,
     server: Server,
     known: Known,
     rations: Rations,
@@ -92,7 +95,7 @@ impl Core for Validator {
             }
             Input::SnapshotSaved(height) => {
                 self.durability.on_snapshot_saved(height);
-                self.retention.on_snapshot_saved(self.blocks.chain().shard(), height, &mut self.out);
+                self.retention.on_snapshot_saved(height, &mut self.out);
             }
             Input::SnapshotFailed(_) => self.durability.on_snapshot_failed(now.moment),
             Input::LogRead(read, records) => {
@@ -142,6 +145,7 @@ impl Core for Validator {
             relay.deadline(),
             desk.reads.deadline(),
             self.catch_up.deadline(),
+            self.backfill.deadline(),
             self.server.deadline(),
             self.durability.deadline(),
             self.rejoin_due,
@@ -181,12 +185,13 @@ impl Validator {
             bulletins: Bulletins::default(),
             lookout: Lookout::new(now.moment),
             durability: Durability::new(config.snapshot_every_bytes, logged_bytes, entropy[0]),
-            retention: Retention::new(&config.archives),
+            retention: Retention::default(),
             desk: Desk::new(config.payer_rate),
             proposer: Proposer::new(config),
             forwarder: Forwarder::default(),
             relay: Relay::new(millis(config.slice_interval_ms)),
             catch_up: CatchUp::default(),
+            backfill: Backfill::default(),
             server: Server::new(config.recent_blocks_bytes),
             rations: Rations::default(),
             leadership: None,
@@ -202,6 +207,17 @@ impl Validator {
         };
         validator.heed_directory();
         validator
+    }
+
+    pub(crate) fn holding(mut self, holdings: Holdings) -> Self {
+        self.server.holdings = holdings;
+        self
+    }
+
+    /// N3: the heights of the final blocks that an archive may still need.
+    fn unarchived(&self) -> RangeInclusive<Height> {
+        let tip = self.blocks.tip().height;
+        self.retention.archived().min(tip).next()..=tip
     }
 
     /// Lets agreement move, and tells the other parts what came of it.
@@ -349,7 +365,7 @@ impl Validator {
             &mut self.blocks,
             self.replica.voting(),
             ready.send_after_sync,
-            ready.must_sync,
+            ready.must_sync | std::mem::take(&mut self.backfill.must_sync),
             now,
             &mut self.out,
         );
@@ -371,6 +387,8 @@ impl Validator {
 
     /// All that no fare waits for.
     fn do_chores(&mut self, now: Moment) {
+        let has_room = !self.desk.disk_low && !self.blocks.is_paused();
+        let wanted = if has_room { self.unarchived() } else { Height(1)..=Height(0) };
         let Self { replica, blocks, desk, relay, out, .. } = self;
         let chain = blocks.chain();
         relay.advance(replica, chain, now, out);
@@ -379,7 +397,9 @@ impl Validator {
         let listed = self.bulletins.directory(chain).committee(chain.shard());
         let committee = listed.filter(|listed| listed.epoch > chain.committee().epoch).unwrap_or(chain.committee());
         let is_stalled = self.bulletins.directory(chain).is_stalled(chain.shard());
-        self.catch_up.advance(replica, &Contacts { committee, us: self.key, is_stalled }, blocks, now, out);
+        let contacts = Contacts { committee, us: self.key, is_stalled };
+        self.catch_up.advance(replica, &contacts, blocks, now, out);
+        self.backfill.advance(&wanted, &self.server.holdings, &contacts, now, out);
         self.server.advance(blocks, now, out);
         self.durability.snapshot_if_due(chain, now, out);
         if now >= self.sweep_due {

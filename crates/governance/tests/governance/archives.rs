@@ -1,0 +1,117 @@
+//! N3: governance sends nobody away with blocks that the archives lack.
+
+use crate::bench::{A, B, Bench, key, standby};
+use protocol::*;
+use ridgeline_governance::{Refused, Role};
+use std::time::Duration;
+
+const LAST: Height = Height(70);
+
+fn bench() -> Bench {
+    Bench::new(2, |genesis| {
+        genesis.directory.archives = vec![SecretKey::derived("archive", 0).public()];
+        genesis.directory.standbys = vec![standby(0, "spare")];
+        genesis.constitution.policy.paused = true;
+    })
+}
+
+/// Until shard B is empty and its buckets have settled. Two of its validators claim that the archives have everything.
+fn empty(bench: &mut Bench, action: Action, amend: impl Fn(&mut Observations)) {
+    bench.command(action);
+    while !bench.state.is_unneeded(B) {
+        bench.run(1, |_, seat, seen| {
+            seen.archived = Height(if seat.index() < FAULTS { u64::MAX } else { LAST.0 - 1 });
+            amend(seen);
+        });
+        for (shard, order) in std::mem::take(&mut bench.orders) {
+            if let Order::Flush { round } = order {
+                let history = HistoryRoot { height: LAST, root: Hash::ZERO };
+                bench.state.confirm(shard, &Confirmation::Flushed { round, height: LAST, history });
+            }
+        }
+    }
+}
+
+fn stall_b(seen: &mut Observations) {
+    seen.stalled_ms = (seen.shard == B).then_some(60_000);
+}
+
+#[test]
+fn a_drain_is_done_only_once_three_say_that_the_archives_have_the_last_blocks() {
+    let mut bench = bench();
+    empty(&mut bench, Action::Drain { shard: B }, |_| ());
+    assert!(!bench.state.is_done(1));
+
+    bench.run(1, |_, seat, seen| seen.archived = if seat.index() < BACKING { LAST } else { Height(0) });
+    assert!(bench.state.is_done(1));
+    bench.run(9, |_, _, seen| stall_b(seen));
+    bench.command(Action::Retire { shard: B });
+    bench.run(1, |_, _, seen| stall_b(seen));
+    assert_eq!(bench.state.role(B), Some(Role::Retired));
+}
+
+#[test]
+fn a_shard_that_is_down_with_unarchived_blocks_retires_only_if_those_are_given_up() {
+    let mut bench = bench();
+    assert_eq!(bench.state.plan(&Action::Abandon { shard: B }), Err(Refused::StillNeeded(B)));
+    empty(&mut bench, Action::Drain { shard: B }, |_| ());
+    bench.run(9, |_, _, seen| stall_b(seen));
+    assert_eq!(bench.state.plan(&Action::Retire { shard: B }), Err(Refused::Unarchived(B)));
+    bench.command(Action::Abandon { shard: B });
+    assert_eq!(bench.state.role(B), Some(Role::Retired));
+}
+
+#[test]
+fn a_retirement_that_was_ordered_earlier_waits_while_its_shard_is_down_with_unarchived_blocks() {
+    let mut bench = bench();
+    empty(&mut bench, Action::Retire { shard: B }, stall_b);
+    bench.run(9, |_, _, seen| stall_b(seen));
+    assert_eq!(bench.state.role(B), Some(Role::Retiring));
+    bench.run(1, |_, _, _| ());
+    assert_eq!(bench.state.role(B), Some(Role::Retired));
+}
+
+/// The standby reports that it backfills, and shard A's validators miss `absent`. Says whether a seat change is ordered.
+fn backfill(bench: &mut Bench, seconds: u32, absent: Option<PublicKey>) -> bool {
+    for _ in 0..seconds {
+        let time = bench.state.time() + Duration::from_secs(1);
+        bench.state.begin_block(time);
+        let seen = Observations { absent_ms: Vec::from_iter(absent.map(|key| (key, 60_000))), ..fixtures::all_well(A) };
+        let seated = (0..SEATS).map(|seat| (key(A, seat), Condition::Seated(seen.clone())));
+        for (validator, condition) in seated.chain([(standby(0, "spare").key, Condition::Backfilling)]) {
+            bench.state.hear(&Health { validator, process: fixtures::PROCESS, time, condition, testimony: None });
+        }
+        bench.state.end_block();
+    }
+    bench.state.seatings().iter().any(|seating| seating.ordered)
+}
+
+#[test]
+fn a_validator_keeps_its_seat_while_its_successor_backfills_unless_it_is_dead() {
+    let mut bench = bench();
+    bench.command(Action::Replace { validator: key(A, 3), standby: None });
+    assert!(!backfill(&mut bench, 600, None));
+    assert_eq!(bench.state.seatings().len(), 1, "the standby was given up");
+    assert!(backfill(&mut bench, 1, Some(key(A, 3))));
+}
+
+#[test]
+fn a_standby_that_has_backfilled_for_long_is_seated_when_it_is_through() {
+    let mut bench = bench();
+    bench.command(Action::Replace { validator: key(A, 3), standby: None });
+    backfill(&mut bench, 600, None);
+    let (validator, time) = (standby(0, "spare").key, bench.state.time() + Duration::from_secs(1));
+    let condition = Condition::Following { caught_up: true };
+    bench.state.begin_block(time);
+    bench.state.hear(&Health { validator, process: fixtures::PROCESS, time, condition, testimony: None });
+    bench.state.end_block();
+    assert!(bench.state.seatings().iter().any(|seating| seating.ordered));
+}
+
+#[test]
+fn a_standby_that_backfills_for_ever_does_not_keep_another_seat_from_being_mended() {
+    let mut bench = bench();
+    bench.command(Action::Replace { validator: key(A, 3), standby: None });
+    assert!(!backfill(&mut bench, 130, Some(key(A, 5))));
+    assert!(bench.state.seatings().is_empty());
+}

@@ -1,0 +1,119 @@
+//! N3: the blocks that an archive lacks outlast every disk that first held them.
+
+use crate::stage::{Disk, SHARD, Shard, own_transfer};
+use protocol::wire::{Archived, CatchUp, PeerMessage, Reply, Request, Standing};
+use protocol::{Block, Height, SEATS, SecretKey, fixtures};
+use ridgeline_validator::{ClientId, Config, Input};
+use std::sync::Arc;
+use std::time::Duration;
+
+fn archive() -> SecretKey {
+    SecretKey::derived("archive", 0)
+}
+
+fn busy_shard() -> Shard {
+    let mut shard = Shard::honest_with(Config { archives: vec![archive().public()], ..Config::default() });
+    for number in 0..80 {
+        shard.submit(&own_transfer(number), 0..SEATS);
+        shard.wait(Duration::from_millis(100));
+    }
+    shard
+}
+
+/// It is told that the blocks are gone, as by three peers that are new themselves, and so takes a snapshot.
+fn lose_disk(shard: &mut Shard, seat: usize, mut tamper: impl FnMut(usize, &mut CatchUp) -> bool + 'static) {
+    let installed = shard.snapshots_installed;
+    shard.kill(seat);
+    shard.tamper(move |from, to, message| match message {
+        PeerMessage::CatchUp(message) if to == seat => {
+            if matches!(message, CatchUp::Final(run) if run.blocks[0].header.height == Height(1)) {
+                *message = CatchUp::Gone;
+            }
+            if let CatchUp::Branch(blocks) = message {
+                blocks.retain(|block| block.header.height > Height(1));
+            }
+            tamper(from, message).then_some(Duration::ZERO)
+        }
+        _ => Some(Duration::ZERO),
+    });
+    shard.restart(seat, Disk::default());
+    shard.wait_until("it has rejoined", |shard| shard.status(seat).standing == Standing::Active);
+    assert!(shard.snapshots_installed > installed);
+    shard.wait(Duration::from_secs(5));
+}
+
+/// What a validator gives an archive that asks for the blocks from a height on, until it refuses or `until` is reached.
+fn served(shard: &mut Shard, seat: usize, mut from: Height, until: Height) -> Vec<Arc<Block>> {
+    let mut blocks = Vec::new();
+    while from <= until {
+        shard.meddling.replies.clear();
+        shard.flood(seat, [Input::Request(ClientId(0), Request::Blocks { ticket: 0, from })]);
+        let is_answer = |(_, reply): &(_, Reply)| matches!(reply, Reply::Blocks { .. } | Reply::Refused { .. });
+        shard.wait_until("it answers", |shard| shard.meddling.replies.iter().any(is_answer));
+        let Some((_, Reply::Blocks { run, .. })) = shard.meddling.replies.drain(..).find(is_answer) else { break };
+        from = run.certificate.block().height.next();
+        blocks.extend(run.blocks.into_iter().filter(|block| block.header.height <= until));
+    }
+    blocks
+}
+
+#[test]
+fn unarchived_blocks_outlast_the_loss_of_all_seven_disks_in_turn_and_a_restart() {
+    let mut shard = busy_shard();
+    let early = shard.status(0).final_height;
+    let first_blocks = served(&mut shard, 0, Height(1), early);
+    (0..SEATS).for_each(|seat| lose_disk(&mut shard, seat, |_, _| true));
+    let tip = shard.status(0).final_height;
+    shard.restart(3, shard.disk(3));
+    shard.wait(Duration::from_secs(1));
+    shard.set_network(|_, _, message| !matches!(message, PeerMessage::CatchUp(_)));
+    shard.restart(4, shard.disk(4));
+
+    for seat in 0..SEATS {
+        let blocks = served(&mut shard, seat, Height(1), tip);
+        assert_eq!(blocks.len() as u64, tip.0, "seat {seat} lacks blocks that no archive has");
+        assert!(blocks.starts_with(&first_blocks));
+    }
+}
+
+#[test]
+fn one_honest_holder_is_enough_though_others_forge_deny_and_keep_silent() {
+    let mut shard = busy_shard();
+    let tip = shard.status(0).final_height;
+    let true_blocks = served(&mut shard, 0, Height(1), tip);
+    lose_disk(&mut shard, 6, |from, message| {
+        match (from, &mut *message) {
+            (0, CatchUp::Past(run)) => Arc::make_mut(&mut run.blocks[0]).header.state.0[0] ^= 1,
+            (1, CatchUp::Past(run)) => run.blocks.iter_mut().for_each(|it| Arc::make_mut(it).body.entries.clear()),
+            (0 | 1, CatchUp::Archived(words)) => {
+                let word = Archived::sign(&fixtures::committee(SHARD).scope, Height(1), &archive());
+                words.push(Archived { height: Height(u64::MAX), ..word });
+            }
+            (2 | 3, CatchUp::Past(run)) => {
+                *message = CatchUp::NoPast { from: run.blocks[0].header.height, next: Height(u64::MAX) };
+            }
+            (4, CatchUp::Past(_)) => return false,
+            _ => {}
+        }
+        true
+    });
+    assert!(served(&mut shard, 6, Height(1), tip) == true_blocks, "it lacks true blocks");
+}
+
+#[test]
+fn what_the_archives_have_signed_for_is_not_fetched_though_only_peers_have_heard_them() {
+    let mut shard = busy_shard();
+    let signed = shard.status(0).final_height;
+    let word = Archived::sign(&fixtures::committee(SHARD).scope, signed, &archive());
+    for seat in 0..SEATS {
+        shard.flood(seat, [Input::Request(ClientId(0), Request::Archived { ticket: 0, word })]);
+    }
+    shard.wait(Duration::from_secs(3));
+    let tip = shard.status(0).final_height;
+    lose_disk(&mut shard, 6, |_, _| true);
+
+    assert_eq!(served(&mut shard, 6, signed.next(), tip).len() as u64, tip.0 - signed.0);
+    let asks_for_archived =
+        |message: &PeerMessage| matches!(message, PeerMessage::CatchUp(CatchUp::WantPast { from }) if *from <= signed);
+    assert_eq!(shard.meddling.sent.iter().filter(|(.., message)| asks_for_archived(message)).count(), 1);
+}
