@@ -1,6 +1,7 @@
 //! The blocks as agreement sees them: the chain, those at hand that are not executed yet, and what of all this still
 //! has to be written down.
 
+use crate::intake::Intake;
 use crate::replay::Stored;
 use chain::{Chain, Executed, Finalized};
 use consensus::Blocks;
@@ -20,6 +21,7 @@ const MAX_UNFINAL_BYTES: usize = 3 * MAX_BLOCK_BYTES;
 
 pub struct BlockTree {
     chain: Chain,
+    pub intake: Intake,
     /// What the leader has sent. It saves fetching a block that we did not vote for.
     proposed: BTreeMap<BlockId, Arc<Block>>,
     fetched: BTreeMap<BlockId, Arc<Block>>,
@@ -35,7 +37,17 @@ pub struct BlockTree {
 impl BlockTree {
     pub fn new(chain: Chain) -> Self {
         let (proposed, fetched, unwritten, finalized) = Default::default();
-        Self { chain, proposed, fetched, wanted: None, paused: false, unwritten, finalized, stranded: None }
+        Self {
+            chain,
+            intake: Intake::default(),
+            proposed,
+            fetched,
+            wanted: None,
+            paused: false,
+            unwritten,
+            finalized,
+            stranded: None,
+        }
     }
 
     /// Of a new shard, for one of its founders.
@@ -201,6 +213,15 @@ impl BlockTree {
         Ok(missing)
     }
 
+    fn check(&mut self, block: &Arc<Block>, verifier: &dyn Verifier) -> bool {
+        // A block is held only once we or an honest voter have checked it.
+        if let Some(held) = self.chain.get(&block.header.hash()) {
+            return held.block() == Some(block);
+        }
+        let parent = self.chain.get(&block.header.parent).expect("the parent was obtained");
+        self.chain.execute(parent, block.clone(), verifier).map(|executed| self.hold(executed)).is_ok()
+    }
+
     fn hold_vouched(&mut self, block: &Arc<Block>) {
         if self.chain.get(&block.header.hash()).is_none() {
             let parent = self.chain.get(&block.header.parent).expect("blocks are held from the tip up");
@@ -264,7 +285,7 @@ impl Blocks for BlockTree {
     fn has_room_after(&self, parent: BlockId) -> bool {
         // G5: a rescue's start becomes final only with its first child.
         let is_small = |parent: &Arc<Executed>| parent.bytes_since(self.chain.tip()) < MAX_UNFINAL_BYTES;
-        self.chain.get(&parent.hash).is_some_and(is_small) || parent == self.origin()
+        (self.chain.get(&parent.hash).is_some_and(is_small) || parent == self.origin()) && self.intake.allows_vote()
     }
 
     fn obtain(&mut self, block: BlockId) -> bool {
@@ -272,16 +293,12 @@ impl Blocks for BlockTree {
     }
 
     fn obtain_checked(&mut self, block: BlockId, verifier: &dyn Verifier) -> bool {
-        self.gather(block).is_some_and(|unheld| unheld.iter().all(|block| self.execute(block, verifier)))
+        self.gather(block).is_some_and(|unheld| unheld.iter().all(|block| self.check(block, verifier)))
     }
 
     fn execute(&mut self, block: &Arc<Block>, verifier: &dyn Verifier) -> bool {
-        // A block is held only once we or an honest voter have checked it.
-        if let Some(held) = self.chain.get(&block.header.hash()) {
-            return held.block() == Some(block);
-        }
-        let parent = self.chain.get(&block.header.parent).expect("the parent was obtained");
-        self.chain.execute(parent, block.clone(), verifier).map(|executed| self.hold(executed)).is_ok()
+        self.intake.checked(block);
+        self.check(block, verifier)
     }
 
     fn holds_forgery(&self, block: &Block, verifier: &dyn Verifier) -> bool {

@@ -21,6 +21,9 @@ pub struct Config {
     pub slice_interval_ms: u32,
     /// M7: the transfers a second that one payer gets on one connection.
     pub payer_rate: u32,
+    /// M8: the most entries a second that the shard takes. It bounds what a lying leader can cost in memory and on
+    /// disk. A leader that has a higher one than its followers is deposed when it uses it.
+    pub shard_rate: u32,
     /// N3: about how much log is written between snapshots.
     pub snapshot_every_bytes: u64,
     /// L4: how much of the newest final blocks stays in memory for peers that are behind. The rest comes from disk.
@@ -46,6 +49,7 @@ impl Default for Config {
             longest_block_interval_ms: 40,
             slice_interval_ms: 700,
             payer_rate: 5_000,
+            shard_rate: 10_000,
             snapshot_every_bytes: 256 << 20,
             recent_blocks_bytes: 2 << 20,
             archives: Vec::new(),

@@ -15,6 +15,7 @@ mod detours;
 mod durability;
 mod event;
 mod forwarder;
+mod intake;
 mod io;
 mod outbox;
 mod oversight;

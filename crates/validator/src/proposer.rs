@@ -39,7 +39,8 @@ impl Proposer {
         }
         let others_wait = relay.has_arrivals() || self.rejoins.iter().any(Option::is_some);
         let work_at = if others_wait { Moment(0) } else { desk.pool.ready_at().min(desk.docket.ready_at()) };
-        work_at.max(self.pacer.next_turn(desk.pool.queued(), replica)).min(replica.idle_block_due())
+        let turn = self.pacer.next_turn(desk.pool.queued(), replica).max(blocks.intake.next_turn());
+        work_at.max(turn).min(replica.idle_block_due())
     }
 
     pub fn propose_if_due(
@@ -62,7 +63,7 @@ impl Proposer {
 
         // Credits go first, so that the block's own transfers can spend them.
         relay.add_arrivals(&mut draft, chain, verifier, now.moment, out);
-        let taken = desk.take(self.pacer.room(), verifier, now.moment, out);
+        let taken = desk.take(self.pacer.room().min(blocks.intake.room()), verifier, now.moment, out);
         let entries: Vec<_> = taken.iter().map(|(_, transfer)| Entry::Transfer(transfer.clone())).collect();
         draft.warm(&entries);
         for ((id, transfer), entry) in taken.into_iter().zip(entries) {
@@ -79,6 +80,7 @@ impl Proposer {
         if !draft.is_empty() || now.moment >= replica.idle_block_due() {
             let executed = draft.finish();
             let block = blocks.hold(executed);
+            blocks.intake.proposed(&block);
             self.pacer.proposed(block.header.height, block.body.entries.len(), now.moment);
             replica.propose(block, now.moment);
         }

@@ -60,6 +60,10 @@ impl Memory {
         self.history.forget_before(height.0);
     }
 
+    pub fn size(&self) -> (usize, usize) {
+        (self.blocks.len(), self.blocks.front().map_or(0, |&(first, _)| (self.index.end() - first) as usize))
+    }
+
     pub fn minutes(&self, height: Height) -> Option<&Arc<Minutes>> {
         let at = height.0.checked_sub(self.history.kept().start)?;
         self.blocks.get(at as usize).map(|(_, minutes)| minutes)

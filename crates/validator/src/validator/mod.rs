@@ -188,7 +188,7 @@ impl Validator {
             retention: Retention::default(),
             desk: Desk::new(config.payer_rate),
             proposer: Proposer::new(config),
-            forwarder: Forwarder::default(),
+            forwarder: Forwarder::new(config.shard_rate),
             relay: Relay::new(millis(config.slice_interval_ms)),
             catch_up: CatchUp::default(),
             backfill: Backfill::default(),
@@ -223,6 +223,7 @@ impl Validator {
     /// Lets agreement move, and tells the other parts what came of it.
     fn agree(&mut self, now: Now) {
         self.blocks.begin_turn(self.durability.is_backed_up());
+        self.blocks.intake.begin_turn(self.setup.config.shard_rate, now.moment);
         while let Some((leader, message)) = self.catch_up.straggling.waking.release(now.moment) {
             self.replica.handle(leader, message, &mut self.blocks, now);
         }
@@ -243,6 +244,9 @@ impl Validator {
             } else {
                 self.desk.pool.begin_view(self.replica.is_leader(), now.moment);
                 self.forwarder.begin_view(now.moment);
+            }
+            if !leads_on {
+                self.blocks.intake.begin_view();
             }
             self.proposer.pacer.begin_view();
             self.relay.begin_view(now.moment);

@@ -1,11 +1,11 @@
 //! Leaders that sign nothing wrong, and cost a shard its service or its memory for as long as they like.
 
 use crate::stage::{HONEST, Shard, key, own_transfer};
-use consensus::Note;
+use consensus::{Note, Reason};
 use protocol::Kind::Vote;
 use protocol::wire::{Agreement, PeerMessage, Request};
-use protocol::{Entry, Height, MAX_BLOCK_ENTRIES, SignedTransfer, fixtures};
-use ridgeline_validator::{ClientId, Input};
+use protocol::{Entry, Height, MAX_BLOCK_ENTRIES, SignedTransfer, Transfer, fixtures};
+use ridgeline_validator::{ClientId, Config, Input};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -100,6 +100,37 @@ fn a_leader_cannot_fill_block_after_block_with_transfers_of_a_payer_who_has_noth
 #[test]
 fn a_leader_cannot_fill_block_after_block_with_one_payers_transfers_to_itself() {
     assert_bounded(|nonce| fixtures::transfer(0, 0, 1, nonce));
+}
+
+/// M8: it keeps to the shard's rate, here 100 a second, with transfers that are remembered for as long as can be.
+#[test]
+fn a_leader_under_which_the_memory_of_transfers_keeps_growing_is_deposed() {
+    let mut shard = Shard::with_liars(&[0, 1], Config { shard_rate: 100, ..Config::default() });
+    let (mut head, mut sent) = (shard.origin(), 0);
+    while shard.status(2).leadership.view.0 == 0 {
+        assert!(sent < 12_000, "it still leads, with {:?} remembered", shard.validator(2).chain().memory_size());
+        let expiry = shard.now().time + Duration::from_secs(110);
+        let junk = |it| Transfer { expiry, ..fixtures::transfer(9, 4, 1, it).transfer }.sign(&fixtures::wallet(9));
+        head = shard.propose(0, &head, (sent..sent + 9).map(junk), HONEST);
+        shard.show(Vote, 0, &head, HONEST);
+        sent += 9;
+        shard.wait(Duration::from_millis(130));
+    }
+    assert!(shard.notes.iter().any(|note| matches!(note, Note::Suspected(_, Reason::Bloats))), "after {sent}");
+}
+
+/// M8: an honest leader that is offered twice the shard's rate keeps to it, and its followers keep voting.
+#[test]
+fn an_honest_leader_keeps_to_the_shards_rate_and_is_not_suspected() {
+    let mut shard = Shard::honest_with(Config { shard_rate: 1_000, ..Config::default() });
+    shard.tamper(|_, _, _| Some(Duration::from_millis(10)));
+    for tick in 0..500 {
+        let fares = (0..20).map(|it| Input::Request(ClientId(0), Request::Pay(own_transfer(tick * 20 + it))));
+        shard.flood(0, fares);
+        shard.wait(Duration::from_millis(10));
+    }
+    let paid = shard.settlements.len();
+    assert!((4_000..=5_600).contains(&paid) && suspicions(&shard) == 0, "{paid} in 5 s, and {:?}", shard.notes);
 }
 
 /// For seven views no proposal and no new view gets through, as under wrong clocks or heavy loss. Then the network is

@@ -13,6 +13,13 @@ fn full_block(shard: &mut Shard, parent: &Block) -> Block {
     shard.block(0, parent, (first..first + MAX_BLOCK_ENTRIES as u64).map(own_transfer))
 }
 
+/// M8 would spread these stories' blocks over many seconds. The bounds on runs must hold at any rate.
+fn at_any_rate(config: Config) -> Shard {
+    let mut shard = Shard::with_liars(&[0, 1], Config { shard_rate: u32::MAX, ..config });
+    shard.separate();
+    shard
+}
+
 /// Asks a validator for all its final blocks, as an archive does. The stage refuses an answer that fits no frame.
 fn assert_serves_all_blocks(shard: &mut Shard, seat: usize) {
     let (mut from, tip) = (Height(1), shard.status(seat).final_height);
@@ -30,7 +37,7 @@ fn assert_serves_all_blocks(shard: &mut Shard, seat: usize) {
 
 #[test]
 fn a_leader_that_withholds_final_certificates_cannot_make_a_run_too_long_to_serve() {
-    let mut shard = Shard::with_two_liars();
+    let mut shard = at_any_rate(Config::default());
     let mut head = shard.origin();
     for _ in 0..12 {
         let next = full_block(&mut shard, &head);
@@ -54,7 +61,7 @@ fn a_leader_that_withholds_final_certificates_cannot_make_a_run_too_long_to_serv
 /// offered the blocks by hash, and as one run. Its own log must still be one that it can serve.
 #[test]
 fn liars_cannot_feed_a_validator_more_under_one_certificate_than_it_can_pass_on() {
-    let mut shard = Shard::with_two_liars();
+    let mut shard = at_any_rate(Config::default());
     let mut head = shard.origin();
     for _ in 0..12 {
         head = full_block(&mut shard, &head);
@@ -74,8 +81,7 @@ fn liars_cannot_feed_a_validator_more_under_one_certificate_than_it_can_pass_on(
 #[test]
 fn a_snapshot_leaves_no_stretch_of_the_log_that_is_too_long_to_serve() {
     let config = Config { recent_blocks_bytes: 0, archives: vec![neighbour(0)], ..Config::default() };
-    let mut shard = Shard::with_liars(&[0, 1], config);
-    shard.separate();
+    let mut shard = at_any_rate(config);
     let mut head = shard.origin();
     for height in 1..=18 {
         head = if height <= 9 { full_block(&mut shard, &head) } else { shard.block(0, &head, []) };

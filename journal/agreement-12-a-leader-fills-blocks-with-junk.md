@@ -1,0 +1,22 @@
+# A leader fills blocks with transfers that cost it nothing (agreement-12, known-8)
+
+**How it showed.** One lying leader made 81,920 transfers final in a second, of a payer who had nothing or who paid itself. That was 15 MB in
+each log, and nobody suspected it. At 160 bytes a result it comes to 2.4 GB of each validator's memory, and the manifests ask for 1 GiB.
+
+**Cause.** M7's limits bind only an honest leader. Transfers have no fee, so a liar with many keys looks like a real crowd.
+
+**Fix** (M8, `validator/src/intake.rs`). There are two rules.
+
+1. A shard takes 10,000 entries or KiB a second. An honest leader keeps to that, and followers hold back their votes from one that does not.
+   They go by their stopwatches, so no format changes, and a leader gains nothing by how it dates its blocks.
+2. A follower suspects a leader under which the memory of transfers has grown by a million records. The rate alone would not do: after a stall a
+   shard forgets nothing for 15 minutes, which is 1.7 GB at the full rate. Two liars in a row now add about 320 MB. That figure is worked out from the 160 bytes, and was not measured.
+
+**Tests.** `a_leader_cannot_fill_block_after_block_with_…` (three), `a_leader_under_which_the_memory_of_transfers_keeps_growing_is_deposed`,
+`an_honest_leader_keeps_to_the_shards_rate_and_is_not_suspected`.
+
+**Cost.** A lone shard's highest rate falls from about 50,000 fares a second to under 10,000. Its share of twice rush hour is 2,500. A handover goes at
+10 MB a second at most. A shard whose memory grows by a million honest fares changes its leader once. The new setting `shard_rate` raises
+all three, if every validator of the shard has it; raise their memory with it.
+
+**What remains.** Liars that take turns with their voters get up to 1.9 times the rate. A liar that has money can open accounts with a unit each, and those stay.
