@@ -15,7 +15,8 @@ each log, and nobody suspected it. At 160 bytes a result it comes to 2.4 GB of e
 **Tests.** `a_leader_cannot_fill_block_after_block_with_…` (three), `a_leader_under_which_the_memory_of_transfers_keeps_growing_is_deposed`,
 `an_honest_leader_keeps_to_the_shards_rate_and_is_not_suspected`.
 
-**Cost.** A lone shard's highest rate falls from about 50,000 fares a second to under 10,000. Its share of twice rush hour is 2,500. A handover goes at
+**Cost.** A lone shard's highest rate falls from about 50,000 fares a second to about 10,000: offered 20,000 for 12 s on real processes,
+it paid 11,000 a second, changed its leader twice, and told the rest `busy`. Its share of twice rush hour is 2,500. A handover goes at
 10 MB a second at most. A shard whose memory grows by a million honest fares changes its leader once. The new setting `shard_rate` raises
 all three, if every validator of the shard has it; raise their memory with it.
 

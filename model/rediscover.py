@@ -22,6 +22,15 @@ BUGS["block time never goes back"] = [
     (BLOCK_TIME, "self >= parent || parent.since(self) > MIN_SETBACK", "self >= parent"),
     (BLOCK_TIME, " && !self.is_in_future(clock))", ")"),
 ]
+BUGS["a leader that serves only its followers is kept"] = [
+    ("crates/validator/src/detours.rs", "self.forgiven_at.since(now) > self.borne(now)\n", "now == Moment::NEVER\n"),
+]
+BUGS["the highest final certificate is dropped"] = [
+    ("crates/consensus/src/replica/follow.rs", "rfind(|&&key| key != (self.known_final, true))", "next_back()"),
+]
+BUGS["a leader may trickle credits"] = [
+    ("crates/validator/src/relay/mod.rs", "is_overdue || outflow.lags(peer, chain, backlog_patience, now)", "is_overdue"),
+]
 SEEDS_AT_A_TIME = 1000
 
 

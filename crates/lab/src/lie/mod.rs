@@ -17,9 +17,11 @@ mod rounds;
 mod slander;
 mod stage;
 mod stale_read;
+mod tricks;
 mod withhold;
 
 pub use random::Memory;
+pub use tricks::Trick;
 
 use crate::workload::Lie;
 use collusion::Collusion;
@@ -89,6 +91,12 @@ impl Liar {
         if std::mem::replace(&mut self.lie, lie) != lie {
             self.tactics = lie.map_or(Vec::new(), tactics);
         }
+    }
+
+    /// In place of a lie. With none, it is honest again.
+    pub fn set_tricks(&mut self, tricks: &[Trick]) {
+        let collusion = (!tricks.is_empty()).then(|| Box::new(Collusion) as Box<dyn Tactic>);
+        self.tactics = tricks.iter().map(|trick| trick.tactic()).chain(collusion).collect();
     }
 
     /// What it has seen as a [`Lie::Random`]. An attacker need not forget that when its process is restarted.

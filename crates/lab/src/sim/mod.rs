@@ -21,6 +21,7 @@ mod network;
 mod operators;
 mod recovery;
 mod riders;
+mod rush;
 mod service;
 mod storage;
 #[cfg(test)]
@@ -52,7 +53,14 @@ pub struct Run {
     pub fingerprint: u64,
 }
 
-/// Plays one seed, and prints as much of it as `detail` asks for.
+/// Plays one seed, with its rush if it has one, and prints as much of it as `detail` asks for.
 pub fn run(seed: u64, detail: Detail) -> Run {
-    world::World::new(mix::Mix::draw(seed), detail).play()
+    let mut run = world::World::new(mix::Mix::draw(seed), detail).play();
+    if let Some(plan) = rush::Plan::of_seed(seed).filter(|_| run.violation.is_none()) {
+        let rush = plan.world(seed, detail).play();
+        (run.violation, run.fingerprint) = (rush.violation, run.fingerprint ^ rush.fingerprint);
+        (run.steps, run.simulated) = (run.steps + rush.steps, run.simulated + rush.simulated);
+        (run.blocks, run.transfers) = (run.blocks + rush.blocks, run.transfers + rush.transfers);
+    }
+    run
 }

@@ -133,6 +133,7 @@ impl World {
         self.trace.answer(self.now(), Party::Gate(gate), &errand, &done);
         self.checks.observe(Seen::Answered(number, &errand, &done));
         self.service.hear(number, &done);
+        let is_of_rush = self.rush.hear(number, &done, self.now());
         let token = &mut self.riders.tokens[errand.rider];
         match (done, errand.wish) {
             (Done::Read(Ok(read)), Wish::Read(account)) => {
@@ -141,6 +142,9 @@ impl World {
                 self.read_the_other_half(number, errand.rider, account);
             }
             (Done::Pay(Payment::Invalid(_)), _) => {}
+            (Done::Pay(payment), _) if is_of_rush => {
+                payment.receipt().into_iter().for_each(|it| token.observe_receipt(it))
+            }
             (Done::Pay(payment), Wish::Pay(signed)) if payment.receipt().is_some() => {
                 payment.receipt().inspect(|receipt| token.observe_receipt(receipt));
                 payment.receipt().inspect(|receipt| self.spring_disaster(receipt));

@@ -13,6 +13,7 @@ use super::network::{Network, Packet, Parties, Party};
 use super::operators::Operators;
 use super::recovery::Phase;
 use super::riders::Riders;
+use super::rush::Rush;
 use super::service::Service;
 use super::trace::{Detail, Trace};
 use fastrand::Rng;
@@ -44,6 +45,7 @@ pub struct World {
     pub storm: Storm,
     pub phase: Phase,
     pub service: Service,
+    pub rush: Rush,
     pub longest_recovery: Duration,
     pub checks: Checks,
     pub trace: Trace,
@@ -67,6 +69,7 @@ impl World {
             storm: Storm::default(),
             phase: Phase::Storm,
             service: Service::default(),
+            rush: Rush::default(),
             longest_recovery: Duration::ZERO,
             checks: Checks::new(&cast, &machines, verifier.clone()),
             trace: Trace::new(detail, &mix, &machines),

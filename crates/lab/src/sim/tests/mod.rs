@@ -4,6 +4,7 @@ mod crashes;
 mod governance;
 mod planted;
 mod rescues;
+mod rushes;
 mod story;
 
 use super::mix::Mix;

@@ -1,0 +1,160 @@
+//! L3: a follower that knows itself to be behind has no grievance, so this leader tries to keep its followers behind.
+//!
+//! It leads by itself, with empty blocks. Two followers vote for all of them, and two pairs take turns. The pair that sat
+//! out is then sent all that it lacks at once, certificates first.
+
+use super::{Stage, Tactic};
+use chain::Chain;
+use protocol::wire::{Agreement, Heartbeat, Leadership, PeerMessage, Proposal, Request};
+use protocol::{AlreadyChecked, Certificate, Height, Kind, Moment, PublicKey, QUORUM, Seat, Signature, Statement};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use validator::{Input, Output};
+
+/// It first stays silent for so long, each time just short of the timeout, which its followers then raise.
+const LESSONS: [Duration; 2] = [Duration::from_millis(170), Duration::from_millis(380)];
+const TURN: Duration = Duration::from_millis(300);
+
+pub struct Bury {
+    blocks_a_turn: usize,
+    lead: Option<Lead>,
+}
+
+struct Lead {
+    leadership: Leadership,
+    chain: Chain,
+    /// The two that always vote, the pair that votes in this turn, and the pair that sits out.
+    followers: Vec<PublicKey>,
+    /// Those that are left, the next one last.
+    lessons: Vec<Duration>,
+    turn_ends: Moment,
+    /// Of this turn.
+    proposals: Vec<Agreement>,
+    locks: Vec<Agreement>,
+    finals: Vec<Agreement>,
+    round: Option<(Statement, BTreeMap<Seat, Signature>)>,
+}
+
+impl Bury {
+    pub fn new(blocks_a_turn: usize) -> Self {
+        Self { blocks_a_turn, lead: None }
+    }
+}
+
+impl Tactic for Bury {
+    fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
+        match (&input, &mut self.lead) {
+            (Input::Request(_, Request::Pay(_)) | Input::Message(_, PeerMessage::Forward(_)), _) => None,
+            (Input::Message(_, PeerMessage::Relay(_) | PeerMessage::CatchUp(_)), Some(_)) => None,
+            (Input::Message(from, PeerMessage::Agreement(Agreement::Ballot(ballot))), Some(lead)) => {
+                let (statement, signatures) = lead.round.as_mut()?;
+                if *statement == ballot.statement {
+                    signatures.insert(stage.committee().seat_of(from)?, ballot.signature);
+                    lead.end_round(stage);
+                }
+                None
+            }
+            _ => Some(input),
+        }
+    }
+
+    fn say(&mut self, output: Output, _: &mut Stage) -> Option<Output> {
+        let Output::Send(_, PeerMessage::Agreement(message)) = &output else { return Some(output) };
+        (self.lead.is_none() || matches!(message, Agreement::RollAnswer(_))).then_some(output)
+    }
+
+    fn scheme(&mut self, stage: &mut Stage) {
+        self.lead.take_if(|lead| lead.leadership != stage.leadership());
+        let (replica, tip) = (stage.validator.replica(), stage.chain().tip().id());
+        let is_idle = replica.voting().is_open() && replica.voting().head() == tip && tip != stage.chain().origin();
+        if self.lead.is_none() && replica.is_leader() && is_idle {
+            self.lead = Some(Lead::new(stage));
+        }
+        let Some(lead) = self.lead.as_mut().filter(|lead| lead.round.is_none()) else { return };
+        let is_done = lead.proposals.is_empty() || lead.proposals.len() == self.blocks_a_turn;
+        if is_done && stage.now.moment < lead.turn_ends {
+            return;
+        }
+        if is_done {
+            lead.end_turn(stage);
+        }
+        if let Some(lesson) = lead.lessons.pop() {
+            lead.turn_ends = stage.now.moment + lesson;
+        } else {
+            lead.propose(stage);
+        }
+    }
+
+    fn deadline(&self) -> Moment {
+        let between_turns = self.lead.as_ref().filter(|lead| lead.round.is_none());
+        between_turns.map_or(Moment::NEVER, |lead| lead.turn_ends)
+    }
+}
+
+impl Lead {
+    fn new(stage: &mut Stage) -> Self {
+        let mut followers = stage.committee().keys().to_vec();
+        followers.retain(|&key| key != stage.key.public());
+        stage.rng.shuffle(&mut followers);
+        let (proposals, locks, finals, round) = Default::default();
+        let (leadership, chain, turn_ends) = (stage.leadership(), stage.chain().clone(), stage.now.moment);
+        Self {
+            leadership,
+            chain,
+            followers,
+            lessons: LESSONS.into_iter().rev().collect(),
+            turn_ends,
+            proposals,
+            locks,
+            finals,
+            round,
+        }
+    }
+
+    fn propose(&mut self, stage: &mut Stage) {
+        let Leadership { epoch, view, leader } = self.leadership;
+        let executed = self.chain.draft(self.chain.tip(), stage.now.time, leader).finish();
+        let block = self.chain.insert(executed).block().expect("it was just made").clone();
+        let statement = Statement { kind: Kind::Propose, epoch, view, block: block.header.id() };
+        let proposal = Agreement::Proposal(Proposal { ballot: stage.sign(statement), block });
+        self.proposals.push(proposal.clone());
+        self.begin_round(Statement { kind: Kind::Vote, ..statement }, proposal, stage);
+    }
+
+    fn begin_round(&mut self, statement: Statement, call: Agreement, stage: &mut Stage) {
+        self.round = Some((statement, [(self.leadership.leader, stage.sign(statement).signature)].into()));
+        stage.tell(self.followers[..4].to_vec(), call);
+    }
+
+    fn end_round(&mut self, stage: &mut Stage) {
+        let Some((statement, signatures)) = self.round.take_if(|(_, signatures)| signatures.len() >= QUORUM) else {
+            return;
+        };
+        let certificate = Certificate { statement, signatures: signatures.into_iter().collect() };
+        let message = Agreement::Certificate(certificate.clone());
+        if certificate.is_final() {
+            self.chain.finalize(&certificate.verify(self.chain.committee(), &AlreadyChecked).expect("five signed it"));
+            self.finals.push(message);
+        } else {
+            self.locks.push(message.clone());
+            self.begin_round(Statement { kind: Kind::Commit, ..statement }, message, stage);
+        }
+    }
+
+    fn end_turn(&mut self, stage: &mut Stage) {
+        let (count, newest_lock) = (self.proposals.len(), self.locks.last().cloned());
+        self.finals.drain(..self.finals.len().saturating_sub(3 * count));
+        let burst = self.finals.iter().cloned().chain(self.locks.drain(..)).chain(self.proposals.drain(..));
+        burst.chain(newest_lock).for_each(|message| stage.tell(self.followers[4..].to_vec(), message));
+        // The others stay as far behind as lets them vote, so that nobody fetches from them.
+        if let Some(old) = self.finals.iter().rev().nth(count + 1) {
+            stage.tell(self.followers[..2].to_vec(), old.clone());
+        }
+        self.followers[2..].rotate_left(2);
+        self.turn_ends = stage.now.moment + TURN;
+        let (Leadership { epoch, view, .. }, sent_at) = (self.leadership, stage.now.moment);
+        let beat =
+            Heartbeat { epoch, view, final_height: Height(0), active: true, proposal: None, sent_at, echo: None };
+        stage.tell(self.followers.clone(), Agreement::Heartbeat(beat));
+    }
+}
