@@ -89,10 +89,11 @@ fn they_still_have_those_blocks_after_a_restart() {
     shard.assert_one_history();
 }
 
-/// Nothing is pruned, and the settings are the defaults. But 4.6 MB of blocks have only one certificate.
+/// Nothing is pruned, and the settings are the defaults, but that M8 lets the blocks come at once. 4.6 MB of them have only
+/// one certificate.
 #[test]
 fn a_long_run_under_one_certificate_sends_nobody_for_a_snapshot() {
-    let mut shard = Shard::with_liars(&[0], Config::default());
+    let mut shard = Shard::with_liars(&[0], Config { shard_rate: u32::MAX, ..Config::default() });
     let locked = leave_a_lock_above_a_run(&mut shard, 1400);
 
     shard.wait_until("the locked block is final", |shard| shard.is_final(&locked));
