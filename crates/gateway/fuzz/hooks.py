@@ -14,17 +14,20 @@ REAL = json.loads(os.environ["RIDGELINE_FUZZ_REAL"])
 @schemathesis.hook
 def before_call(context, case, kwargs):
     # A long wait in which nothing happens tests no more than a short one.
-    wait = (case.query or {}).get("wait_ms", 5000)
-    if type(wait) is int and 0 <= wait <= 30_000:
-        case.query = {**(case.query or {}), "wait_ms": wait % 450}
+    wait = str((case.query or {}).get("wait_ms", 5000))
+    if wait.isascii() and wait.isdigit() and int(wait) <= 30_000:
+        case.query = {**(case.query or {}), "wait_ms": int(wait) % 450}
 
-    if case.meta is None or case.meta.generation.mode.is_negative or random.random() < 0.5:
+    if case.meta is None or case.meta.generation.mode.is_negative:
+        return
+    # No handler is reached without a true one, so this is replaced more often.
+    if "Read-Token" in (case.headers or {}) and random.random() < 0.9:
+        case.headers["Read-Token"] = random.choice([REAL["token"], "none"])
+    if random.random() < 0.5:
         return
     for name, values in REAL["path"].items():
         if name in (case.path_parameters or {}):
             case.path_parameters[name] = random.choice(values)
-    if "Read-Token" in (case.headers or {}):
-        case.headers["Read-Token"] = random.choice([REAL["token"], "none"])
     if "zone" in (case.query or {}):
         case.query["zone"] = "UTC"
     if case.body and case.method == "POST":
