@@ -21,7 +21,7 @@ pub enum Error {
     Unfit(String),
     #[error("the archive's database is damaged: {0}. Restore it from a backup")]
     Damaged(String),
-    /// It was restored from a backup, or lost its last moments in a power cut.
+    /// It was restored from a backup, or replaced by a replica that lags.
     #[error("the database no longer has all of shard {0} that was written to it")]
     Rewound(ShardId),
     /// One validator's answer. Another's may do.

@@ -73,7 +73,8 @@ impl Postgres {
     }
 
     pub fn restart(&self) {
-        let options = format!("-c listen_addresses='' -k {}", self.folder.path().display());
+        // So that a crash does lose what was not synced.
+        let options = format!("-c wal_writer_delay=10s -c listen_addresses='' -k {}", self.folder.path().display());
         succeed(self.program("pg_ctl").args(["start", "--wait", "--timeout=120", "--log=log", "-o", &options]));
     }
 

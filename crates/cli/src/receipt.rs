@@ -16,7 +16,7 @@ use protocol::{
 };
 use serde_json::json;
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 /// Check a saved receipt
 ///
@@ -115,10 +115,11 @@ fn warn_of_retirement(anchor: &Anchor, checkpoint: Option<&Checkpoint>, terminal
 fn check_old_keys(anchor: &Anchor, network: &Network, archive: &Archive, patience: Duration) -> Result<(), Doubt> {
     // The signers choose all that their ancestor's header says, its shard too.
     let (signed, header) = (&anchor.certified.header, anchor.header());
-    let history = connected(network, Options::default(), async |client| history_for(signed, &client, patience).await);
+    let deadline = Instant::now() + patience;
+    let history = connected(network, Options::default(), async |client| history_for(signed, &client, deadline).await);
     let Some(history) = history.map_err(|why| Doubt::Unknown(format!("{why:#}")))?? else { return Ok(()) };
     let retired = Invalid::RetiredKeys(signed.shard);
-    let proof = patiently(patience, || archive.prove_block(signed.shard, header.height, history.height));
+    let proof = patiently(time_until(deadline), || archive.prove_block(signed.shard, header.height, history.height));
     let proof = proof.map_err(|why| Doubt::Unknown(format!("{retired}, and {why}")))?;
     if proof.is_some_and(|proof| history.includes(header, &proof).is_ok()) {
         return Ok(());
@@ -126,15 +127,19 @@ fn check_old_keys(anchor: &Anchor, network: &Network, archive: &Archive, patienc
     Err(Doubt::Invalid(format!("{retired}, and its block is not in that shard's history")))
 }
 
+fn time_until(deadline: Instant) -> Duration {
+    deadline.saturating_duration_since(Instant::now())
+}
+
 /// The one in the shard's retirement notice, or else under its present keys. None if those are the header's own.
-async fn history_for(signed: &Header, client: &Client, patience: Duration) -> Result<Option<HistoryRoot>, Doubt> {
+async fn history_for(signed: &Header, client: &Client, deadline: Instant) -> Result<Option<HistoryRoot>, Doubt> {
     let shard = signed.shard;
     let silent = async |who: &str, why| Doubt::Unknown(format!("{who} gave no answer: {}", explain(why, client).await));
     // Only a header that is younger than this command shows which keys sit. If our clock is behind, it must also be
     // younger than the receipt, or its history could end before a true block.
     let now = Time::from(SystemTime::now());
     let after = if signed.time.is_in_future(now) { now } else { now.max(signed.time) };
-    let directory = match fresh::governance_after(now, client, patience).await {
+    let directory = match fresh::governance_after(now, client, time_until(deadline)).await {
         Ok(state) => state.directory().clone(),
         Err(why) => return Err(silent("governance", why).await),
     };
@@ -142,7 +147,7 @@ async fn history_for(signed: &Header, client: &Client, patience: Duration) -> Re
         return Ok(Some(notice.history));
     }
     // The directory may still list these keys, since governance hears of a change only after the shard has made it.
-    let present = match fresh::header_after(after, client, shard, patience).await {
+    let present = match fresh::header_after(after, client, shard, time_until(deadline)).await {
         Ok(header) => header,
         Err(why) => return Err(silent("its shard", why).await),
     };

@@ -48,7 +48,7 @@ impl fmt::Display for Location {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Durability {
-    /// A power cut may undo the transaction, but only whole, and only with all that followed it.
+    /// In SQLite, a power cut may undo the transaction, but only whole, and only with all that followed it.
     Lazy,
     Synced,
 }

@@ -137,11 +137,9 @@ impl Connection for Postgres {
         Ok(())
     }
 
-    fn begin(&mut self, durability: Durability) -> Result<(), Error> {
-        self.execute(match durability {
-            Durability::Lazy => "BEGIN; SET LOCAL synchronous_commit = off",
-            Durability::Synced => "BEGIN; SET LOCAL synchronous_commit = on",
-        })
+    /// The server can crash alone, and the archive would then need blocks again that it has been given already.
+    fn begin(&mut self, _: Durability) -> Result<(), Error> {
+        self.execute("BEGIN; SET LOCAL synchronous_commit = on")
     }
 
     fn create(&mut self, schema: &str) -> Result<bool, Error> {

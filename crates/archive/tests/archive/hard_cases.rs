@@ -203,7 +203,6 @@ fn old_keys_of_governance_cannot_stop_an_archive_of_an_added_shard() {
 
 /// Every shard stalls for an hour. Then all run for another, and two of them take no fare.
 #[test]
-#[ignore = "a limit that the documents admit"]
 fn a_shard_without_fares_does_not_hold_up_denials_for_ever_after_a_stall() {
     let mut world = World::new();
     let mut books = Books::in_sqlite(&world);
@@ -219,7 +218,6 @@ fn a_shard_without_fares_does_not_hold_up_denials_for_ever_after_a_stall() {
 
 /// A day is closed. Then the shard's clocks are back in it for 20 minutes.
 #[test]
-#[ignore = "a limit that the documents admit"]
 fn a_closed_statement_gains_no_line_from_clocks_that_stay_behind() {
     let mut world = World::new();
     let mut books = Books::in_sqlite(&world);

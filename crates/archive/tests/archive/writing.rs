@@ -153,6 +153,20 @@ fn a_database_that_has_gone_back_in_time_gets_no_hole() {
     assert_eq!(restored.history(payer, &ReadToken::default()).unwrap().len(), 4);
 }
 
+/// Going back to the checkpoint would need blocks that nobody keeps for an archive without a key.
+#[test]
+fn a_crash_of_postgres_undoes_no_write() {
+    let (server, mut world) = (Postgres::start(), World::new());
+    let (mut books, payer) = (Books::at(server.location(), &world), world.wallet_in(SHARDS[0]));
+    for _ in 0..10 {
+        world.pay(payer, payer, 1, "");
+        books.catch_up(&world, [SHARDS[0]]);
+    }
+    server.crash();
+    server.restart();
+    assert_eq!(books.history(payer, &ReadToken::default()).unwrap().len(), 20);
+}
+
 #[test]
 fn another_networks_database_is_refused() {
     let books = Books::in_sqlite(&World::new());

@@ -1,5 +1,6 @@
 //! An archive's database that is misnamed, shared with a standby, restarted, frozen or cut off.
 
+use crate::admin;
 use crate::archives::{has_first_block, short_log};
 use crate::rig::{Rig, SHARD, eventually, seats_of};
 use crate::service::{Service, gateway};
@@ -217,7 +218,10 @@ fn exit_code_within(seconds: u64, what: &str, service: &mut Service) -> Option<i
 /// The limits leave a busy machine room, and are still below the 30 s after which any connection is given up.
 #[test]
 fn no_command_route_or_signal_waits_for_a_frozen_database() {
-    let (server, rig) = (Postgres::start(), Rig::start(1));
+    let (server, rig) = (Postgres::start(), admin::start(1, 1));
+    // Only an archive can vouch for a receipt whose keys have left.
+    rig.shell.json("pay --from w1 --to m0 --amount 1 --receipt old.json --timeout 100", 0);
+    admin::admin(&rig, "replace 0/3");
     let (url, shop) = (server.url(), fleet::Derived::Merchant(0).address());
     let mut archive = Service::start(&rig, &format!("archive --database {url}"));
     let (mut front, api) = gateway(&rig, &format!("--anonymous history:all --archive {url}"));
@@ -229,6 +233,7 @@ fn no_command_route_or_signal_waits_for_a_frozen_database() {
     for (line, code) in [
         ("pay --resend fare.json --timeout 10", 0),
         (&format!("lookup {id} --timeout 1"), 1),
+        ("verify old.json --online --timeout 4", 6),
         ("history m0 --timeout 1", 1),
         ("feed m0 --timeout 1", 1),
         ("statement m0 2020-01-01 --timeout 1", 1),
