@@ -49,7 +49,7 @@ fn a_standby_takes_over(options: &str) {
         tuning.validator.archives = vec![key.public()];
     });
     node::key_file::write(&rig.shell.path("network/archive.key"), &key).unwrap();
-    let line = format!("archive --database {} --checkpoint-every 10000 {options}", server.url());
+    let line = format!("archive --database {} --checkpoint-every 10000 --sign-after 0 {options}", server.url());
     let standby = Service::start(&rig, &line);
     assert_found(&rig, pay(&rig), &server.url());
     standby.signal(Signal::STOP);
