@@ -85,7 +85,7 @@ pub fn proofs(input: &[u8]) {
 
 pub fn true_checkpoint() -> Checkpoint {
     let directory = Some((genesis().directory.clone(), SAMPLES.chain.read(None).unwrap()));
-    Checkpoint { introductions: SAMPLES.chain.lineage().since(Epoch(0)).to_vec(), directory }
+    Checkpoint { introductions: SAMPLES.chain.lineage().since(Epoch(0)).to_vec(), directory, copy: None }
 }
 
 fn leaf(number: u8) -> Hash {
@@ -112,7 +112,7 @@ pub fn proof_seeds() -> Vec<Vec<u8>> {
 pub fn session(input: &[u8]) {
     let Ok(replies) = codec::decode::<Vec<(u8, Reply)>>(input) else { return };
     let mut now = Now { moment: Moment(1_000_000), time: SAMPLES.chain.tip().time() };
-    let options = Options { check_signatures: false, ..Options::default() };
+    let options = Options { check_signatures: false, trust_genesis: true, ..Options::default() };
     let mut session = Session::new(genesis(), options, Arc::new(Remembering));
     let read = Operation::Read(Subject::Account(SAMPLES.fares[0].transfer.payer), ReadToken::default());
     for operation in [read].into_iter().chain(SAMPLES.fares.iter().cloned().map(Operation::Pay)) {

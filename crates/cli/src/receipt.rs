@@ -11,8 +11,8 @@ use archive::Archive;
 use client::{BadReceipt, Checkpoint, Client, Options, SavedReceipt, Summary};
 use fleet::Network;
 use protocol::{
-    Anchor, Committees, Genesis, Header, Height, HistoryRoot, Invalid, Outcome, Receipt, SEATS, Strength, Time,
-    Verified, codec,
+    Anchor, Committees, Directory, Genesis, Header, Height, HistoryRoot, Invalid, Outcome, Receipt, SEATS, Strength,
+    Time, Verified, codec,
 };
 use serde_json::json;
 use std::path::PathBuf;
@@ -21,8 +21,9 @@ use std::time::{Duration, Instant, SystemTime};
 /// Check a saved receipt
 ///
 /// It needs only the network's genesis.json. It exits as `pay` would have: 0 for paid, 3 for declined, 4 for expired;
-/// and with 5 if the receipt proves nothing. Offline, it believes whoever has gathered the keys of an earlier committee or
-/// of a retired shard. So check a stranger's receipt with --online.
+/// and with 5 if the receipt proves nothing. Offline, it exits with 6 if the checkpoint in the network's folder shows that the
+/// receipt's keys have left. If they have left since, it believes whoever holds three of them. So check a stranger's receipt
+/// with --online.
 ///
 /// Once a shard has replaced more than about twelve validators, its receipts leave the oldest changes out. It then takes those
 /// from the checkpoint in the network's folder, and exits with 6 if they are not there.
@@ -53,6 +54,12 @@ enum Doubt {
     Unknown(String),
 }
 
+/// What is known offline of the keys that signed a receipt.
+enum Keys {
+    MaySit,
+    HaveLeft,
+}
+
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open(&args.network.dir)?;
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
@@ -60,11 +67,16 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let checkpoint = std::fs::read(network.checkpoint_file()).ok().and_then(|bytes| codec::decode(&bytes).ok());
     let offline = saved.map_err(Doubt::Invalid).and_then(|saved| verify_offline(&saved, &network, checkpoint.as_ref()));
     let verdict = match offline {
-        Ok(receipt) if args.online => {
+        Ok((receipt, _)) if args.online => {
             let archive = Archive::new(args.database.location(&network), network.genesis().clone());
             check_old_keys(&receipt.anchor, &network, &archive, args.timeout).map(|()| receipt)
         }
-        offline => offline.inspect(|receipt| warn_of_retirement(&receipt.anchor, checkpoint.as_ref(), terminal)),
+        Ok((receipt, Keys::MaySit)) => Ok(receipt),
+        Ok((receipt, Keys::HaveLeft)) => Err(Doubt::Unknown(format!(
+            "its keys have left shard {}, so anyone may hold them by now. Check it with --online",
+            receipt.anchor.certified.header.shard
+        ))),
+        Err(doubt) => Err(doubt),
     };
     let (outcome, code, summary, why) = match verdict {
         Ok(receipt) => {
@@ -89,26 +101,30 @@ fn verify_offline(
     saved: &SavedReceipt,
     network: &Network,
     checkpoint: Option<&Checkpoint>,
-) -> Result<Verified<Receipt>, Doubt> {
+) -> Result<(Verified<Receipt>, Keys), Doubt> {
     let (genesis, path) = (network.genesis(), network.checkpoint_file());
     let mut committees = checkpoint.map_or_else(|| Committees::new(genesis), |it| it.committees(genesis));
-    saved.verify_knowing(genesis.network, &mut committees).map_err(|why| match why {
-        BadReceipt::NeedsCheckpoint(..) => Doubt::Unknown(format!(
-            "{why}. Copy the payer's checkpoint to {}, or get a whole receipt with `ridgeline lookup --receipt`",
-            path.display()
-        )),
-        _ => Doubt::Invalid(why.to_string()),
-    })
-}
-
-fn warn_of_retirement(anchor: &Anchor, checkpoint: Option<&Checkpoint>, terminal: &Terminal) {
-    let (shard, known) = (anchor.certified.header.shard, checkpoint.and_then(|it| it.directory.as_ref()));
-    if known.is_some_and(|(directory, _)| directory.is_retired(shard)) {
-        terminal.warn(format!(
-            "shard {shard} has retired, so anyone may hold its keys by now. Unless you have had this receipt since \
-             before that, check it with --online"
-        ));
-    }
+    let receipt = match saved.verify_knowing(genesis.network, &mut committees) {
+        Ok(receipt) => receipt,
+        Err(BadReceipt::RetiredKeys(receipt)) => return Ok((*receipt, Keys::HaveLeft)),
+        Err(why @ BadReceipt::NeedsCheckpoint(..)) => {
+            return Err(Doubt::Unknown(format!(
+                "{why}. Copy the payer's checkpoint to {}, or get a whole receipt with `ridgeline lookup --receipt`",
+                path.display()
+            )));
+        }
+        // If it verifies from the genesis, keys that have left forged either it or the checkpoint's successions.
+        Err(why) => {
+            return saved.verify(genesis).map(|it| (it, Keys::HaveLeft)).or(Err(Doubt::Invalid(why.to_string())));
+        }
+    };
+    // The directory tells of changes in shards whose successions this client has never fetched.
+    let header = &receipt.anchor.certified.header;
+    let lineage = committees.lineage(header.shard).expect("it has just vouched for the header");
+    let mut directories = checkpoint.into_iter().flat_map(|it| it.directory.iter().chain(&it.copy));
+    let is_damaged = |directory: &Directory| directory.committees.is_empty();
+    let may_sit = directories.all(|(it, _)| is_damaged(it) || lineage.require_present_keys(header, it).is_ok());
+    Ok((receipt, if may_sit { Keys::MaySit } else { Keys::HaveLeft }))
 }
 
 /// M5: a header by keys that no longer sit counts only if it is in its shard's true history.

@@ -105,6 +105,9 @@ pub enum BadReceipt {
     /// It may be good or forged.
     #[error("the receipt leaves out the committees of shard {0} up to epoch {1}, which are not known here")]
     NeedsCheckpoint(ShardId, Epoch),
+    /// It may be good or forged. Its signatures hold, so it counts once its block is shown to be in its shard's history.
+    #[error("the receipt is signed by keys that are known to have left shard {}", .0.anchor.certified.header.shard)]
+    RetiredKeys(Box<Verified<Receipt>>),
 }
 
 impl SavedReceipt {
@@ -136,8 +139,8 @@ impl SavedReceipt {
         self.verify_knowing(genesis.network, &mut Committees::new(genesis))
     }
 
-    /// As [`verify`](Self::verify), for someone who knows more than the genesis: where keys are known to have
-    /// been replaced, nothing above their last block is accepted. `committees` learns the receipt's successions.
+    /// As [`verify`](Self::verify), for someone who knows more than the genesis: keys that are known to have
+    /// been replaced prove nothing by themselves. `committees` learns the receipt's successions.
     pub fn verify_knowing(
         &self,
         network: NetworkId,
@@ -161,6 +164,12 @@ impl SavedReceipt {
             committees.admit(introduction, &Zip215)?;
         }
         let receipt = receipt.verify(committees, &Zip215)?;
-        if Summary::of(&receipt) == self.summary { Ok(receipt) } else { Err(BadReceipt::Altered) }
+        if Summary::of(&receipt) != self.summary {
+            return Err(BadReceipt::Altered);
+        }
+        if committees.lineage(shard).is_some_and(|lineage| lineage.has_superseded(&receipt.anchor.certified.header)) {
+            return Err(BadReceipt::RetiredKeys(Box::new(receipt)));
+        }
+        Ok(receipt)
     }
 }

@@ -22,6 +22,11 @@ fn network() -> (Genesis, TcpListener) {
     (genesis, listener)
 }
 
+/// Governance does not run here.
+fn options() -> Options {
+    Options { trust_genesis: true, ..Options::default() }
+}
+
 fn decline(transfer: &Transfer) -> Reply {
     let settlement = Settlement {
         id: transfer.id(),
@@ -85,7 +90,7 @@ async fn serve(listener: TcpListener, mut garbled: usize) {
 async fn a_link_that_is_closed_for_garbage_is_dialled_again_and_the_fare_resent() {
     let (genesis, listener) = network();
     tokio::spawn(serve(listener, 2));
-    let client = Client::new(&genesis, fixtures::access_key(), Options::default());
+    let client = Client::new(&genesis, fixtures::access_key(), options());
 
     let Payment::Declined(receipt) = client.pay(fixtures::transfer(0, 1, 250, 0), PATIENCE).await else { panic!() };
     assert_eq!(client.save(&receipt).await.unwrap().verify(&genesis), Ok(*receipt));
@@ -97,7 +102,7 @@ async fn a_link_that_is_closed_for_garbage_is_dialled_again_and_the_fare_resent(
 async fn a_lane_ends_every_operation_under_its_own_tag() {
     let (genesis, listener) = network();
     tokio::spawn(serve(listener, 0));
-    let (lane, mut done) = Client::new(&genesis, fixtures::access_key(), Options::default()).lane();
+    let (lane, mut done) = Client::new(&genesis, fixtures::access_key(), options()).lane();
 
     (1..=500).for_each(|tag| lane.start(tag, Operation::Pay(fixtures::transfer(0, 1, tag, 0)), PATIENCE));
     let mut tags = Vec::new();
@@ -114,7 +119,7 @@ async fn a_lane_ends_every_operation_under_its_own_tag() {
 async fn patience_runs_out_when_nobody_lets_the_client_in() {
     let (genesis, listener) = network();
     tokio::spawn(serve(listener, 0));
-    let client = Client::new(&genesis, SecretKey::derived("stranger", 0), Options::default());
+    let client = Client::new(&genesis, SecretKey::derived("stranger", 0), options());
 
     let payment = client.pay(fixtures::transfer(0, 1, 250, 0), Duration::from_millis(300)).await;
     assert_eq!(payment, Payment::Unknown(Unknown::Unreachable(SHARD)));

@@ -143,6 +143,28 @@ impl Lineage {
         require(is_present && !directory.is_retired(header.shard), Invalid::RetiredKeys(header.shard))
     }
 
+    /// Whether it leads to the keys of `known`.
+    pub fn reaches(&self, known: &Committee) -> bool {
+        self.as_of(known.epoch).signers() == known.signers()
+    }
+
+    /// Whether it has passed the epoch of `known` with other keys. If `known` is true, keys that have left forged it.
+    pub fn contradicts(&self, known: &Committee) -> bool {
+        self.latest().epoch >= known.epoch && !self.reaches(known)
+    }
+
+    /// Its first committee alone.
+    pub fn beginning(&self) -> Self {
+        let founding = self.introductions.first().filter(|first| first.origin().is_none());
+        Self { first: self.first.clone(), introductions: founding.into_iter().cloned().collect() }
+    }
+
+    /// M5: whether a verified header is by keys that it shows to have left. The block that hands over is named by its
+    /// succession, and so is true.
+    pub fn has_superseded(&self, header: &Header) -> bool {
+        !self.is_signed_since(header, self.latest()) && !self.hands_over_at(header.id())
+    }
+
     /// Whether an introduction names this very block as the last before its committee.
     pub fn hands_over_at(&self, block: BlockId) -> bool {
         self.introductions.iter().any(|introduction| introduction.origin() == Some(block))
@@ -212,6 +234,17 @@ impl Committees {
 
     pub fn lineage(&self, shard: ShardId) -> Option<&Lineage> {
         self.0.get(&shard)
+    }
+
+    /// In place of what was known of that shard.
+    pub fn replace(&mut self, lineage: Lineage) {
+        self.0.insert(lineage.first.shard(), lineage);
+    }
+
+    /// Goes back to what the genesis says of a shard.
+    pub fn forget(&mut self, shard: ShardId) {
+        let beginning = self.0.remove(&shard).map(|lineage| lineage.beginning());
+        self.0.extend(beginning.filter(|it| it.introductions.is_empty()).map(|it| (shard, it)));
     }
 
     pub fn extend(&mut self, succession: &Succession, verifier: &dyn Verifier) -> Result<(), Invalid> {

@@ -32,6 +32,10 @@ impl Session {
         self.hush_directory(now.moment);
         let reading = self.verify_reading(from, reading, now.moment).map_err(Unknown::BadAnswer)?;
         let at = reading.at.clone();
+        if !self.is_well_formed(state.directory()) {
+            return Err(Unknown::BadAnswer(Invalid::BadProof));
+        }
+        self.hear_governance(state.directory().clone(), reading, now)?;
         let has_seen_later =
             at.header.height < self.governed_height || state.directory().version < self.directory.version;
         if has_seen_later || now.time.distance(at.header.time) > self.options.max_header_age {
@@ -50,7 +54,6 @@ impl Session {
             }
         }
         self.end_query(op);
-        self.adopt_directory(state.directory().clone(), reading, now.moment);
         self.finish(op, Done::Govern(Ok(Box::new(Governed { at, state }))));
         Ok(())
     }

@@ -13,6 +13,7 @@ mod query;
 mod read;
 mod shard;
 mod trust;
+mod vouching;
 
 pub use checkpoint::Checkpoint;
 
@@ -28,6 +29,7 @@ use shard::{Link, Shard};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
+use vouching::Vouched;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -48,6 +50,9 @@ pub struct Options {
     pub max_header_age: Duration,
     /// Operations beyond this many at once end as [`Unknown::Overloaded`].
     pub max_pending: usize,
+    /// G1: do not wait to hear governance before the first fare or read. Only for a caller who knows that no key has
+    /// left since the genesis.
+    pub trust_genesis: bool,
 }
 
 impl Default for Options {
@@ -60,6 +65,7 @@ impl Default for Options {
             stalled_patience: Duration::from_secs(1),
             max_header_age: Duration::from_secs(10),
             max_pending: 1 << 20,
+            trust_genesis: false,
         }
     }
 }
@@ -131,9 +137,11 @@ pub struct Session {
     network: NetworkId,
     verifier: Arc<dyn Verifier>,
     committees: Committees,
+    vouched: Vouched,
+    /// The one that governance has vouched for, or a ledger shard's newer copy.
     directory: Arc<Directory>,
-    /// None for the directory of the genesis.
-    directory_proof: Option<Reading>,
+    /// None unless it is such a copy.
+    copy_proof: Option<Reading>,
     /// Before this, a mere hint that the directory has changed starts no fetch.
     directory_quiet_until: Moment,
     /// How often something has waited for so long that the directory was fetched.
@@ -157,12 +165,13 @@ impl Session {
     /// `genesis` must be valid. Nothing is dialled until it is needed.
     pub fn new(genesis: &Genesis, options: Options, verifier: Arc<dyn Verifier>) -> Self {
         Self {
+            vouched: Vouched::new(genesis, options.trust_genesis),
             options,
             network: genesis.network,
             verifier,
             committees: Committees::new(genesis),
             directory: Arc::new(genesis.directory.clone()),
-            directory_proof: None,
+            copy_proof: None,
             directory_quiet_until: Moment(0),
             doubts: 0,
             governed_height: Height(0),
@@ -182,6 +191,7 @@ impl Session {
     /// It ends in an [`Output::Done`], after `patience` at the latest.
     pub fn start(&mut self, operation: Operation, patience: Duration, now: Now) -> OpId {
         let op = self.next_op();
+        let needs_keys = matches!(operation, Operation::Pay(_) | Operation::Read(..));
         let shard = match &operation {
             Operation::Pay(signed) => self.directory.shard_of(&signed.transfer.payer),
             Operation::Read(subject, _) => self.shard_of(*subject),
@@ -202,6 +212,9 @@ impl Session {
             Operation::Ask(_, seat, question) => self.start_question(op, shard, seat, question, give_up, now.moment),
             Operation::Govern(command) => self.start_governing(op, command, give_up, now.moment),
         }
+        if needs_keys {
+            self.consult_governance(now);
+        }
         op
     }
 
@@ -210,8 +223,23 @@ impl Session {
         if let Some(state) = self.shards.get_mut(shard.slot())
             && !std::mem::replace(&mut state.in_use, true)
         {
-            for (seat, member) in Seat::all().zip(&state.committee.members) {
-                self.senders.insert(member.key, Sender { shard, seat });
+            self.link_members(shard, |_| false);
+        }
+    }
+
+    /// Dials those that are not linked for this shard yet, or `has_moved`. A false committee may name the validators of
+    /// another shard, and must not take their links.
+    fn link_members(&mut self, shard: ShardId, has_moved: impl Fn(&Member) -> bool) {
+        let governance = self.shards[ShardId::GOVERNANCE.slot()].proven.iter();
+        let others = governance.chain(&self.vouched.directory.committees).filter(|other| other.shard() != shard);
+        for (seat, member) in Seat::all().zip(&self.shards[shard.slot()].committee.members) {
+            let sender = Sender { shard, seat };
+            let is_new = self.senders.get(&member.key).is_none_or(|known| known.shard != shard);
+            if is_new && others.clone().any(|other| other.seat_of(&member.key).is_some()) {
+                continue;
+            }
+            self.senders.insert(member.key, sender);
+            if is_new || has_moved(member) {
                 self.outputs.push(Output::Connect(member.clone()));
             }
         }
@@ -221,6 +249,7 @@ impl Session {
     pub fn handle_reply(&mut self, from: PublicKey, reply: Reply, now: Now) {
         let Some(&from) = self.senders.get(&from) else { return };
         let Some(reply) = self.hold_if_committee_unknown(from, reply, now.moment) else { return };
+        let Some(reply) = self.hold_for_governance(from, reply, now) else { return };
         match reply {
             Reply::Settled { anchor, settlements } => self.on_settled(from, *anchor, settlements, now.moment),
             Reply::NotTaken { id, why } => self.on_not_taken(from, id, why, now.moment),
@@ -257,7 +286,7 @@ impl Session {
             match timer {
                 Timer::Fare(op) => self.on_fare_timer(op, now.moment),
                 Timer::Detour(op) => self.send_copy(op, now.moment),
-                Timer::Query(op) => self.on_query_timer(op, now.moment),
+                Timer::Query(op) => self.on_query_timer(op, now),
                 Timer::Budget(shard) => self.spend_budgets(shard, now.moment),
             }
         }
@@ -299,10 +328,11 @@ impl Session {
         (peer.link, peer.asked_successions) = (link, None);
         self.follow_leader(sender.shard, now);
         self.requery_after_link_change(sender, now);
+        self.look_for_governance(now);
     }
 
     fn knows(&self, shard: ShardId) -> bool {
-        shard.slot() < self.shards.len() && !self.directory.is_retired(shard)
+        self.directory.committee(shard).is_some() && !self.directory.is_retired(shard)
     }
 
     fn next_op(&mut self) -> OpId {

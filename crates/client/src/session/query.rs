@@ -78,11 +78,13 @@ impl Session {
         if query.shard != from.shard || !std::mem::take(&mut query.awaited[from.seat.index()]) {
             return;
         }
+        let asks_governance =
+            from.shard == ShardId::GOVERNANCE && matches!(query.purpose, Purpose::Directory | Purpose::Govern(_));
         let verdict = match (&query.purpose, reply) {
             (_, Reply::Refused { why, .. }) => Err(Unknown::Refused(why)),
             (Purpose::Read(_), Reply::Reading { reading, .. }) => self.on_reading(op, from, *reading, now),
             (Purpose::Directory, Reply::Directory { reading, directory, .. }) => {
-                self.on_directory(op, from, *reading, *directory, now.moment)
+                self.on_directory(op, from, *reading, *directory, now)
             }
             (Purpose::Govern(_), Reply::Governance { reading, state, .. }) => {
                 self.on_governance(op, from, *reading, &state, now)
@@ -97,17 +99,27 @@ impl Session {
             self.on_no_answer(op, from, why, now.moment);
         }
         self.follow_leader(from.shard, now.moment);
+        if asks_governance {
+            self.release_held_replies(now);
+        }
     }
 
-    pub(super) fn on_query_timer(&mut self, op: OpId, now: Moment) {
-        let query = &self.queries[&op];
+    pub(super) fn on_query_timer(&mut self, op: OpId, clocks: Now) {
+        let (query, now) = (&self.queries[&op], clocks.moment);
         if now >= query.give_up {
             let state = &self.shards[query.shard.slot()];
             let why = match query.purpose {
                 Purpose::Question(seat, _) if !state.is_up(seat) => Unknown::Unreachable(query.shard),
                 _ => query.why.unwrap_or_else(|| state.silence()),
             };
-            return self.abandon_query(op, why);
+            return match query.purpose {
+                Purpose::Read(_) => self.abandon_query(op, self.vouched.explain(why)),
+                Purpose::Directory if query.shard == ShardId::GOVERNANCE => {
+                    self.end_query(op);
+                    self.on_silent_governance(clocks)
+                }
+                _ => self.abandon_query(op, why),
+            };
         }
         if let Purpose::Read(_) | Purpose::Govern(_) = query.purpose {
             self.doubt_directory(query.shard, query.started, now);

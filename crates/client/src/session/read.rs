@@ -75,7 +75,7 @@ impl Session {
                 let owner = directory.shard_of(&account);
                 owner != shard && owner != before.shard_of(&account)
             });
-            if has_moved || directory.is_retired(shard) {
+            if has_moved || !self.knows(shard) {
                 self.take_step(op, subject, now);
             }
         }
@@ -124,7 +124,7 @@ impl Session {
     /// Q5: what the token has seen of moves that have settled, it holds only as a version of the directory. So either the
     /// header is from after that version, or we hold as new a one, and the header is from after the flush that it lists.
     fn check_against_directory(&mut self, op: OpId, reading: &Reading, now: Moment) -> Result<(), Unknown> {
-        let (header, directory, slots) = (&reading.at.header, self.directory.clone(), self.shards.len());
+        let (header, directory, slots) = (&reading.at.header, self.directory.clone(), self.directory.committees.len());
         let is_from_owner = reading.account.as_ref().is_none_or(|proof| {
             proof.generation() >= self.routed(&proof.account).generation
                 && proof.owners.shards.iter().all(|owner| owner.slot() < slots)

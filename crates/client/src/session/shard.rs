@@ -4,8 +4,11 @@ use super::leader::LeaderGuess;
 use super::pacing::{Budget, Waits};
 use crate::{OpId, Unknown};
 use protocol::wire::Reply;
-use protocol::{Committee, Epoch, FinalHeader, Moment, SEATS, Seat};
+use protocol::{Committee, Epoch, FinalHeader, Lineage, Moment, SEATS, Seat, codec};
 use std::collections::{BTreeSet, VecDeque};
+
+/// For each seat apart, so that a liar can crowd out only its own replies.
+const MAX_HELD_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Link {
@@ -20,16 +23,35 @@ pub(super) enum Link {
 #[derive(Default)]
 pub(super) struct Peer {
     pub link: Link,
-    /// Its replies under a committee that is not known yet.
-    pub held: Vec<Reply>,
-    pub held_bytes: usize,
+    /// Its replies under a committee that is not known yet, and those that wait for governance.
+    held: Vec<Reply>,
+    held_bytes: usize,
+    /// Its account of the shard's committees, while that has not reached the keys that governance lists.
+    pub trial: Option<Lineage>,
     /// When it was asked for the successions after which epoch, while it has not answered.
     pub asked_successions: Option<(Moment, Epoch)>,
+}
+
+impl Peer {
+    pub fn hold(&mut self, reply: Reply) {
+        let bytes = self.held_bytes + codec::encoded_len(&reply);
+        if bytes <= MAX_HELD_BYTES {
+            self.held_bytes = bytes;
+            self.held.push(reply);
+        }
+    }
+
+    pub fn take_held(&mut self) -> Vec<Reply> {
+        self.held_bytes = 0;
+        std::mem::take(&mut self.held)
+    }
 }
 
 pub(super) struct Shard {
     /// The newest that is known: whom to dial.
     pub committee: Committee,
+    /// The newest that its successions have proven.
+    pub proven: Option<Committee>,
     pub in_use: bool,
     pub peers: [Peer; SEATS],
     pub leader: LeaderGuess,
@@ -58,6 +80,7 @@ impl Shard {
     pub fn new(committee: Committee) -> Self {
         Self {
             committee,
+            proven: None,
             in_use: false,
             peers: Default::default(),
             leader: LeaderGuess::default(),

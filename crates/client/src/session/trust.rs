@@ -1,23 +1,21 @@
 //! M5, G1: follows the committees and the directory from the genesis, by certificates alone.
 
 use super::query::Purpose;
-use super::shard::{Link, Shard};
+use super::shard::Link;
 use super::{Output, Sender, Session};
 use crate::{OpId, Unknown};
 use protocol::wire::{Reply, Request};
 use protocol::{
-    AlreadyChecked, Anchor, Committees, Directory, Epoch, FinalHeader, Header, Introduction, Invalid, Moment, Now,
-    Reading, Retirement, Seat, ShardId, Verified, Verifier, codec,
+    AlreadyChecked, Anchor, Committees, Directory, Epoch, FinalHeader, Header, Introduction, Invalid, Lineage, Moment,
+    Now, Reading, Seat, ShardId, Verified, Verifier,
 };
 use std::sync::Arc;
 use std::time::Duration;
 
 const CERTIFICATES_REMEMBERED: usize = 4;
-/// For each seat apart, so that a liar can crowd out only its own replies.
-const MAX_HELD_BYTES: usize = 1 << 20;
 const ASK_SUCCESSIONS_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
-const DIRECTORY_PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const DIRECTORY_PATIENCE: Duration = Duration::from_secs(2);
 /// The least time between two fetches from one shard: a liar can say `Moved` to everything.
 const DIRECTORY_PAUSE: Duration = Duration::from_millis(100);
 /// An operation that takes this long may be knocking at a shard whose validators have all been replaced.
@@ -55,7 +53,7 @@ impl Session {
         }
         let is_checked = !self.options.verify_each && self.shards[from.shard.slot()].verified.contains(&claim);
         let verified = verify(&self.committees, if is_checked { &AlreadyChecked } else { &*self.verifier })?;
-        self.require_present_keys(&claim.header)?;
+        self.require_present_keys(&self.committees, &claim.header)?;
         if is_checked {
             return Ok(verified);
         }
@@ -75,31 +73,73 @@ impl Session {
 
     /// M5: refuses a verified header whose keys are known to have left. Nobody guards those, and five of them can sign
     /// anything below their last block. Whoever sits now can prove all that they could.
-    pub(super) fn require_present_keys(&self, header: &Header) -> Result<(), Invalid> {
+    pub(super) fn require_present_keys(&self, committees: &Committees, header: &Header) -> Result<(), Invalid> {
         let shard = header.shard;
-        let lineage = self.committees.lineage(shard).ok_or(Invalid::UnknownCommittee(shard, header.epoch))?;
+        let lineage = committees.lineage(shard).ok_or(Invalid::UnknownCommittee(shard, header.epoch))?;
         let is_since = |known: Option<&_>| known.is_none_or(|known| lineage.is_signed_since(header, known));
-        let newest = self.shards.get(shard.slot()).map(|state| &state.committee);
+        let proven = self.shards.get(shard.slot()).and_then(|state| state.proven.as_ref());
         // The block that hands over is the shard's newest until the next committee has made one.
-        let is_present = is_since(newest) || lineage.hands_over_at(header.id());
-        if is_present && is_since(self.directory.committee(shard)) && !self.directory.is_retired(shard) {
+        let is_present = is_since(proven) || lineage.hands_over_at(header.id());
+        let mut directories = [&*self.vouched.directory].into_iter().chain(self.copy_about(shard));
+        if is_present && directories.all(|it| is_since(it.committee(shard)) && !it.is_retired(shard)) {
             Ok(())
         } else {
             Err(Invalid::RetiredKeys(shard))
         }
     }
 
-    /// A warrant by earlier keys of governance counts only if the directory lists its charter.
-    pub(super) fn admit(&mut self, introduction: &Introduction) -> Result<(), Invalid> {
+    /// A warrant by earlier keys of governance counts only if governance's own directory lists its charter.
+    pub(super) fn admit(&self, committees: &mut Committees, introduction: &Introduction) -> Result<(), Invalid> {
         let committee = introduction.committee();
         if let Introduction::Warrant(warrant) = introduction
-            && self.committees.lineage(committee.shard()).is_none_or(|known| known.latest().epoch < committee.epoch)
-            && !self.directory.notices.charters.contains(&warrant.charter)
+            && committees.lineage(committee.shard()).is_none_or(|known| known.latest().epoch < committee.epoch)
+            && !self.vouched.directory.notices.charters.contains(&warrant.charter)
         {
-            let warrant = self.committees.verify_warrant((**warrant).clone(), &*self.verifier)?;
-            self.require_present_keys(&warrant.at.header)?;
+            let warrant = committees.verify_warrant((**warrant).clone(), &*self.verifier)?;
+            self.require_present_keys(committees, &warrant.at.header)?;
         }
-        self.committees.admit(introduction, &*self.verifier)
+        committees.admit(introduction, &*self.verifier)
+    }
+
+    /// M5: keys that have left can name successors of their own, so a peer's successions count only once they lead to
+    /// the keys that governance lists. Until then they are its `trial`. Says whether the shard's lineage has changed.
+    fn follow_introductions(&mut self, from: Sender, introductions: &[Introduction]) -> (bool, Result<(), Invalid>) {
+        let (shard, directory) = (from.shard, self.vouched.directory.clone());
+        let reaches = |lineage: &Lineage| directory.committee(shard).is_none_or(|listed| lineage.reaches(listed));
+        let epoch = |all: &Committees| all.lineage(shard).map(|lineage| lineage.latest().epoch);
+        let is_false = |all: &Committees, shard| {
+            all.lineage(shard).zip(directory.committee(shard)).is_some_and(|(it, listed)| it.contradicts(listed))
+        };
+        let is_behind = !self.committees.lineage(shard).is_some_and(reaches);
+        let trial = self.shards[shard.slot()].peer_mut(from.seat).trial.take().filter(|_| is_behind);
+        let (mut committees, was_on_trial) = (self.committees.clone(), trial.is_some());
+        trial.into_iter().for_each(|trial| committees.replace(trial));
+
+        let before = epoch(&committees);
+        let verdict = introductions.iter().try_for_each(|introduction| {
+            if introduction.committee().shard() != shard {
+                return Err(Invalid::WrongCommittee);
+            }
+            self.admit(&mut committees, introduction)
+        });
+        // A warrant brings governance's successions with it.
+        if let Some(robbed) = [shard, ShardId::GOVERNANCE].into_iter().find(|&it| is_false(&committees, it)) {
+            return (false, verdict.and(Err(Invalid::RetiredKeys(robbed))));
+        }
+        let has_grown = epoch(&committees) > before;
+        if has_grown && committees.lineage(shard).is_some_and(reaches) {
+            self.committees = committees;
+            return (true, verdict);
+        }
+        let lineage = committees.lineage(shard);
+        self.shards[shard.slot()].peer_mut(from.seat).trial = if has_grown {
+            lineage.filter(|_| verdict.is_ok()).cloned()
+        } else {
+            // What we hold may be false, and the reason why nothing follows from it.
+            let beginning = lineage.filter(|_| is_behind && !was_on_trial).map(Lineage::beginning);
+            beginning.filter(|beginning| Some(beginning.latest().epoch) < before)
+        };
+        (false, verdict)
     }
 
     /// An honest validator that is a moment behind a change of keys still shows the old ones.
@@ -126,12 +166,7 @@ impl Session {
         if self.committees.lineage(from.shard).is_some_and(|lineage| lineage.signers_of(header).is_some()) {
             return Some(reply);
         }
-        let peer = self.shards[from.shard.slot()].peer_mut(from.seat);
-        let bytes = peer.held_bytes + codec::encoded_len(&reply);
-        if bytes <= MAX_HELD_BYTES {
-            peer.held_bytes = bytes;
-            peer.held.push(reply);
-        }
+        self.shards[from.shard.slot()].peer_mut(from.seat).hold(reply);
         None
     }
 
@@ -145,13 +180,8 @@ impl Session {
     pub(super) fn on_successions(&mut self, from: Sender, successions: &[Introduction], now: Now) {
         let Sender { shard, seat } = from;
         let Some((_, asked_after)) = self.shards[shard.slot()].peer_mut(seat).asked_successions.take() else { return };
-        let before = self.known_epoch(shard);
-        let verdict = successions.iter().try_for_each(|introduction| {
-            if introduction.committee().shard() != shard {
-                return Err(Invalid::WrongCommittee);
-            }
-            self.admit(introduction)
-        });
+        let was_on_trial = self.shards[shard.slot()].peer_mut(seat).trial.is_some();
+        let (has_changed, verdict) = self.follow_introductions(from, successions);
         if let Err(why) = verdict {
             self.count_bad_reply(why);
             if why == Invalid::RetiredKeys(ShardId::GOVERNANCE) {
@@ -161,19 +191,19 @@ impl Session {
 
         let known = self.known_epoch(shard);
         let state = &mut self.shards[shard.slot()];
-        if known == asked_after {
+        if state.peer_mut(seat).trial.is_some() {
+            return self.ask_successions(from, now.moment);
+        }
+        if !has_changed && (was_on_trial || known == asked_after) {
             // It could not back its claim.
-            let peer = state.peer_mut(seat);
-            (peer.held, peer.held_bytes) = (Vec::new(), 0);
-            return;
+            return drop(state.peer_mut(seat).take_held());
         }
         let mut held = Vec::new();
-        for other in Seat::all().filter(|&other| other == seat || known > before) {
+        for other in Seat::all().filter(|&other| other == seat || has_changed) {
             let key = state.committee.key(other);
-            let peer = state.peer_mut(other);
-            peer.held_bytes = 0;
-            held.extend(peer.held.drain(..).map(|reply| (key, reply)));
+            held.extend(state.peer_mut(other).take_held().into_iter().map(|reply| (key, reply)));
         }
+        self.vouched.confirm_soon(now.moment);
         // Before the committee changes hands, which would lose what a departing validator has passed on.
         for (key, reply) in held {
             self.handle_reply(key, reply, now);
@@ -190,9 +220,13 @@ impl Session {
         let (seat, not_before) = state.directory_turn;
         if now >= not_before {
             state.directory_turn = (seat.after(1), now + DIRECTORY_PAUSE);
-            let op = self.next_op();
-            self.start_query(op, Purpose::Directory, Sender { shard, seat }, now + DIRECTORY_PATIENCE, now);
+            self.start_fetch(Sender { shard, seat }, now);
         }
+    }
+
+    pub(super) fn start_fetch(&mut self, first: Sender, now: Moment) {
+        let op = self.next_op();
+        self.start_query(op, Purpose::Directory, first, now + DIRECTORY_PATIENCE, now);
     }
 
     /// Turns to governance if something that began at `started` has waited suspiciously long, or has nobody to wait
@@ -213,43 +247,28 @@ impl Session {
         self.directory_quiet_until = self.directory_quiet_until.max(now + DIRECTORY_PAUSE);
     }
 
-    /// An old directory ends the fetch too. Whatever called for a newer one will call again, on the next seat.
+    /// An old copy ends the fetch too. Whatever called for a newer one will call again, on the next seat.
     pub(super) fn on_directory(
         &mut self,
         op: OpId,
         from: Sender,
         reading: Reading,
         directory: Directory,
-        now: Moment,
+        now: Now,
     ) -> Result<(), Unknown> {
-        if directory.hash() != reading.roots.directory {
+        if directory.hash() != reading.roots.directory || !self.is_well_formed(&directory) {
             return Err(Unknown::BadAnswer(Invalid::BadProof));
         }
         // This header's news of a directory is the very one in hand.
-        self.hush_directory(now);
-        let reading = self.verify_reading(from, reading, now).map_err(Unknown::BadAnswer)?;
+        self.hush_directory(now.moment);
+        let reading = self.verify_reading(from, reading, now.moment).map_err(Unknown::BadAnswer)?;
+        if from.shard == ShardId::GOVERNANCE {
+            self.hear_governance(Arc::new(directory), reading, now)?;
+        } else {
+            self.adopt_copy(Arc::new(directory), reading, now.moment);
+        }
         self.end_query(op);
-        self.adopt_directory(Arc::new(directory), reading, now);
         Ok(())
-    }
-
-    /// `proof` must hold its hash. An older one than ours changes nothing.
-    pub(super) fn adopt_directory(&mut self, directory: Arc<Directory>, proof: Verified<Reading>, now: Moment) {
-        if directory.version <= self.directory.version {
-            return;
-        }
-        self.directory_proof = Some(proof.into_inner());
-        self.shards.extend(directory.committees.iter().skip(self.shards.len()).cloned().map(Shard::new));
-        let before = std::mem::replace(&mut self.directory, directory.clone());
-        for &Retirement { shard, .. } in &directory.notices.retired {
-            if std::mem::take(&mut self.shards[shard.slot()].in_use) {
-                let links = self.senders.extract_if(.., |_, sender| sender.shard == shard);
-                self.outputs.extend(links.map(|(key, _)| Output::Disconnect(key)));
-            }
-        }
-        directory.shards().for_each(|shard| self.adopt_newest_committee(shard, now));
-        self.reroute_fares(now);
-        self.reroute_reads(&before, now);
     }
 
     /// A shard that the genesis lacks begins in epoch 1, so asking for what follows 0 fetches its charter.
@@ -260,6 +279,7 @@ impl Session {
     fn ask_successions(&mut self, from: Sender, now: Moment) {
         let known = self.known_epoch(from.shard);
         let state = &mut self.shards[from.shard.slot()];
+        let known = state.peer_mut(from.seat).trial.as_ref().map_or(known, |trial| trial.latest().epoch);
         let (key, up) = (state.committee.key(from.seat), state.is_up(from.seat));
         let asked = &mut state.peer_mut(from.seat).asked_successions;
         if up && asked.is_none_or(|(at, _)| now.since(at) >= ASK_SUCCESSIONS_AGAIN_AFTER) {
@@ -270,12 +290,19 @@ impl Session {
 
     /// The directory may say whom to dial before the successions that prove their certificates have been fetched.
     pub(super) fn adopt_newest_committee(&mut self, shard: ShardId, now: Moment) {
-        let proven = self.committees.lineage(shard).map(|lineage| lineage.latest());
+        let proven = self.committees.lineage(shard).map(|lineage| lineage.latest().clone());
+        let listed = self.copy_about(shard).into_iter().chain([&*self.vouched.directory]);
+        // Of equals, the last counts.
+        let candidates = proven.iter().chain(listed.filter_map(|directory| directory.committee(shard)));
+        let newest = candidates.max_by_key(|next| next.epoch).cloned();
         let state = &mut self.shards[shard.slot()];
-        let candidates = self.directory.committee(shard).into_iter().chain(proven);
-        let newer = candidates.filter(|next| next.epoch > state.committee.epoch).max_by_key(|next| next.epoch);
-        let Some(next) = newer else { return };
+        state.proven = proven;
+        let Some(next) = newest.filter(|next| *next != state.committee) else { return };
         let old = std::mem::replace(&mut state.committee, next.clone());
+        if next.epoch <= old.epoch {
+            // The old one was false, and so may be what its certificates said of the leader.
+            state.leader = Default::default();
+        }
         if !state.in_use {
             return;
         }
@@ -288,14 +315,11 @@ impl Session {
         }
         let mut old_peers = std::mem::take(&mut state.peers);
         for (seat, member) in Seat::all().zip(&next.members) {
-            self.senders.insert(member.key, Sender { shard, seat });
             if let Some(old_seat) = old.seat_of(&member.key) {
                 *state.peer_mut(seat) = std::mem::take(&mut old_peers[old_seat.index()]);
             }
-            if !old.members.contains(member) {
-                self.outputs.push(Output::Connect(member.clone()));
-            }
         }
+        self.link_members(shard, |member| !old.members.contains(member));
         self.follow_leader(shard, now);
     }
 }

@@ -63,7 +63,7 @@ impl Connector {
         let merge = move |driver: &mut super::Driver| {
             let _ = found.clone().map(|found| driver.session.restore(found, driver.now().moment));
             let ours = driver.session.checkpoint();
-            let has_news = !ours.introductions.is_empty() || ours.directory.is_some();
+            let has_news = !ours.introductions.is_empty() || ours.directory.is_some() || ours.copy.is_some();
             Some(ours).filter(|ours| has_news && found.as_ref() != Some(ours))
         };
         match client.visit(merge).await {

@@ -32,7 +32,8 @@ pub(super) async fn ask(mut links: Links, contact: &Member, mut known: Committee
             break;
         }
     }
-    Ok(Checkpoint { introductions, directory: Some((*directory, *reading)) })
+    // Even a header of governance may be an old one, so it does not count as governance's word.
+    Ok(Checkpoint { introductions, directory: None, copy: Some((*directory, *reading)) })
 }
 
 /// Sends the request once the link is up, and returns the next reply that is not news of a leader.

@@ -7,6 +7,7 @@ mod gate;
 mod long_life;
 mod moves;
 mod network;
+mod old_keys;
 mod policy;
 mod reads;
 mod rejoins;

@@ -8,7 +8,7 @@ use protocol::{
     Action, Committees, Epoch, Header, Introduction, Invalid, MAX_SUCCESSIONS, PublicKey, SEATS, Seat, Zip215, codec,
     fixtures,
 };
-use ridgeline_client::SavedReceipt;
+use ridgeline_client::{BadReceipt, SavedReceipt};
 
 fn replace(validator: PublicKey) -> Action {
     Action::Replace { validator, standby: None }
@@ -31,9 +31,10 @@ fn all_seven_seats_are_replaced_and_old_receipts_still_verify() {
 
     let mut committees = network.gate.session.committees().clone();
     let new_receipt = network.gate.fares.last().unwrap().answer.clone().unwrap().0;
-    for receipt in [old_receipt, new_receipt] {
+    for (receipt, has_left) in [(old_receipt, true), (new_receipt, false)] {
         SavedReceipt::new(&receipt, &committees).verify(&network.genesis).unwrap();
-        SavedReceipt::new(&receipt, &committees).verify_knowing(network.genesis.network, &mut committees).unwrap();
+        let verdict = SavedReceipt::new(&receipt, &committees).verify_knowing(network.genesis.network, &mut committees);
+        assert_eq!(verdict, if has_left { Err(BadReceipt::RetiredKeys(Box::new(receipt))) } else { Ok(receipt) });
     }
     let tip = network.foremost(A).chain().final_header().unwrap().header.clone();
     let by_the_old_keys = fixtures::finalize(&Header { epoch: first.epoch, signers: first.signers(), ..tip });

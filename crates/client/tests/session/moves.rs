@@ -83,7 +83,7 @@ fn the_keys_of_a_shard_that_is_known_to_have_retired_prove_no_fare_and_no_direct
     assert_eq!((stage.done(op), stage.session.counters().bad_replies), (None, 1));
     let revived = Directory { version: 99, ..genesis().directory };
     let proof = State::of(C, 5).knowing(&revived).reading();
-    let checkpoint = Checkpoint { introductions: Vec::new(), directory: Some((revived, proof)) };
+    let checkpoint = Checkpoint { introductions: Vec::new(), directory: Some((revived, proof)), copy: None };
     assert_eq!(stage.session.restore(checkpoint, stage.now().moment), Err(Invalid::RetiredKeys(C)));
     stage.reply(A, 0, Settled::paying(&[fare(0)]).fast());
     assert!(matches!(stage.payment(op), Payment::Paid(_)));

@@ -59,7 +59,7 @@ impl Stage {
         let seats = committees.flat_map(|c| Seat::all().map(|seat| (c.key(seat), (c.shard(), seat.index()))));
         let newcomers = (1..=2).map(|epoch| committee_in(epoch).key(Seat::new(6)));
         Self {
-            session: Session::new(&genesis, options, Arc::new(Zip215)),
+            session: Session::new(&genesis, Options { trust_genesis: true, ..options }, Arc::new(Zip215)),
             connected: BTreeMap::new(),
             seats: seats.chain(newcomers.chain([standby().public()]).map(|key| (key, (A, 6)))).collect(),
             moment: Moment(0),

@@ -71,7 +71,7 @@ fn old_keys_prove_no_directory_in_a_checkpoint() {
     let mut stage = after(succession(&committee_in(1), 50));
     let forged = directory_moving(account_in(A), C, 2);
     let reading = State::of(A, 49).knowing(&forged).reading();
-    let checkpoint = Checkpoint { introductions: Vec::new(), directory: Some((forged, reading)) };
+    let checkpoint = Checkpoint { introductions: Vec::new(), directory: Some((forged, reading)), copy: None };
     assert_eq!(stage.session.restore(checkpoint, Moment(0)), Err(RETIRED));
     assert_eq!(stage.session.directory().version, 0);
 }
@@ -104,7 +104,7 @@ fn old_keys_of_governance_rescue_a_shard_only_if_the_directory_lists_that_rescue
     let warrant = Bulletin { introductions: Vec::new(), at, roots, directory: listing.clone() }.warrant(|_| true);
     let rescue = vec![Introduction::Warrant(Box::new(warrant.unwrap()))];
 
-    let mut stage = told_of(governance);
+    let mut stage = told_of(governance.clone());
     let op = stage.pay(&fare(0));
     let show_rescue = |stage: &mut Stage| {
         stage.reply(A, 0, Settled::paying(&[fare(0)]).in_epoch(2).fast());
@@ -112,7 +112,7 @@ fn old_keys_of_governance_rescue_a_shard_only_if_the_directory_lists_that_rescue
     };
     show_rescue(&mut stage);
     assert_eq!(stage.done(op), None);
-    let checkpoint = Checkpoint { introductions: rescue.clone(), directory: None };
+    let checkpoint = Checkpoint { introductions: rescue.clone(), directory: None, copy: None };
     assert_eq!(stage.session.restore(checkpoint, Moment(0)), Err(Invalid::RetiredKeys(ShardId::GOVERNANCE)));
     let is_for_directory = |request| matches!(request, Request::Directory { .. });
     assert!(stage.sent().into_iter().any(|sent| sent.shard == ShardId::GOVERNANCE && is_for_directory(sent.request)));
@@ -120,8 +120,22 @@ fn old_keys_of_governance_rescue_a_shard_only_if_the_directory_lists_that_rescue
     let proof = State::of(B, 9).knowing(&listing).reading();
     stage
         .session
-        .restore(Checkpoint { introductions: Vec::new(), directory: Some((listing, proof)) }, Moment(0))
+        .restore(
+            Checkpoint { introductions: Vec::new(), directory: Some((listing.clone(), proof)), copy: None },
+            Moment(0),
+        )
         .unwrap();
+    show_rescue(&mut stage);
+    assert_eq!(stage.done(op), None, "a ledger shard's copy does not speak for governance");
+
+    let mut state = State::of(ShardId::GOVERNANCE, 9).knowing(&listing).reading();
+    state.at = fixtures::finalize(&Header { epoch: Epoch(1), signers: governance.signers(), ..state.at.header });
+    let statement = Statement { kind: Kind::Commit, ..state.at.certificate.statement };
+    state.at.certificate = fixtures::certify(ShardId::GOVERNANCE, statement, 0..QUORUM);
+    let end = fixtures::finalize(&Header { successor: Some(governance.hash()), ..header(ShardId::GOVERNANCE, 5) });
+    let introductions = vec![Succession { end, next: governance }.into()];
+    let checkpoint = Checkpoint { introductions, directory: Some((listing, state)), copy: None };
+    stage.session.restore(checkpoint, Moment(0)).unwrap();
     show_rescue(&mut stage);
     assert_eq!(stage.payment(op).word(), "paid");
 }

@@ -124,6 +124,7 @@ fn receipts_get_their_verdicts() {
         let saved = SavedReceipt { version: codec::VERSION, summary: Summary::of(&receipt), proof, needs_epoch: None };
         match saved.verify_knowing(genesis().network, &mut committees) {
             Err(BadReceipt::Invalid(why)) => Err(why.into()),
+            Err(BadReceipt::RetiredKeys(_)) => Ok(()),
             verified => verified.map(drop).map_err(malformed),
         }
     });

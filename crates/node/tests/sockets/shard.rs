@@ -102,7 +102,8 @@ impl Shard {
     }
 
     pub fn client(&self) -> Client {
-        Client::new(&self.genesis, access_key(), client::Options::default())
+        // Governance does not run here.
+        Client::new(&self.genesis, access_key(), client::Options { trust_genesis: true, ..Default::default() })
     }
 
     /// One after another, so each is in a block of its own.

@@ -1,19 +1,14 @@
 //! What the keys of an earlier committee can do to a client. The validators and the session are real. At no time are
 //! more than two of a committee's seven faulty: when a liar has been replaced, another validator turns.
 
-#![allow(dead_code)]
-
-#[path = "governed/gate.rs"]
-mod gate;
-#[path = "governed/network.rs"]
-mod network;
-
-use gate::{MERCHANTS, RIDERS, address, patient};
-use network::{A, B, GATE, Network, Setting, millis, secs, standby};
+use crate::gate::{MERCHANTS, RIDERS, address, patient};
+use crate::network::{A, B, GATE, GOV, Network, Setting, millis, secs, standby};
 use protocol::merkle::Proof;
 use protocol::wire::{Agreement, Leadership, PeerMessage, Reply, Request};
 use protocol::*;
-use ridgeline_client::{Checkpoint, Done, Operation, Output, Payment, ReadToken, SavedReceipt, Subject};
+use ridgeline_client::{
+    BadReceipt, Checkpoint, Done, Operation, Output, Payment, ReadToken, SavedReceipt, Subject, Unknown,
+};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use validator::Input;
@@ -30,13 +25,27 @@ fn account_in(network: &Network, shard: ShardId, mut accounts: std::ops::Range<u
 }
 
 fn after_three_replacements() -> Network {
+    checkpoint_and_three_replacements().1
+}
+
+/// The checkpoint is from before them. Its client cannot know that the keys have left, until it hears governance again.
+fn checkpoint_and_three_replacements() -> (Checkpoint, Network) {
     let mut network = Network::start(Setting::paused(2, 3));
     network.is_quiet = true;
+    network.perform(Operation::Govern(None));
+    let checkpoint = network.gate.session.checkpoint();
     for seat in 2..5 {
         network.carry_out(Action::Replace { validator: key_of(seat), standby: None });
     }
     network.wait_until_settled();
     network.wait(secs(1));
+    (checkpoint, network)
+}
+
+fn with_a_stale_checkpoint() -> Network {
+    let (checkpoint, mut network) = checkpoint_and_three_replacements();
+    network.wait(secs(15));
+    restart_from(&mut network, checkpoint);
     network
 }
 
@@ -134,7 +143,9 @@ fn show_false_directory(network: &mut Network, change: impl Fn(&mut Directory)) 
     let now = network.now();
     let read = network.gate.session.start(Operation::Read(Subject::Counts(A), ReadToken::default()), secs(1), now);
     say(network, Reply::Reading { ticket: read.0, reading: reading.clone() });
-    say(network, Reply::Directory { ticket: read.0 + 1, reading, directory: Box::new(directory) });
+    for ticket in read.0 + 1..read.0 + 3 {
+        say(network, Reply::Directory { ticket, reading: reading.clone(), directory: Box::new(directory.clone()) });
+    }
 }
 
 fn restart_from(network: &mut Network, checkpoint: Checkpoint) {
@@ -226,30 +237,125 @@ fn a_false_succession_does_not_make_true_receipts_invalid() {
     assert_eq!(saved.verify_knowing(network.genesis.network, &mut committees).map(drop), Ok(()));
 }
 
+/// The client believes the succession, since it has not heard of the change. The last one leads to no epoch as late as
+/// governance's directory, so nothing contradicts it. But no true succession follows from it either.
+#[test]
+fn a_client_that_has_believed_a_false_succession_recovers_once_it_hears_governance() {
+    let [far_ahead, impostors] = false_successors();
+    let takes_links = Committee { members: fixtures::committee(GOV).members, ..far_ahead.clone() };
+    for (next, is_restarted) in
+        [far_ahead, takes_links, impostors].into_iter().flat_map(|it| [(it.clone(), true), (it, false)])
+    {
+        let mut network = with_a_stale_checkpoint();
+        show_false_succession(&mut network, next.clone());
+        assert_eq!(network.gate.session.committees().lineage(A).unwrap().latest(), &next);
+        if is_restarted {
+            let checkpoint = network.gate.session.checkpoint();
+            restart_from(&mut network, checkpoint);
+        }
+        let fare = fare(&network, A, 1);
+        assert_eq!(pay(&mut network, fare).word(), "paid");
+        let saved = network.gate.session.checkpoint().committees(&network.genesis);
+        assert_eq!(saved.lineage(A).unwrap().since(Epoch(0)).len(), 3);
+    }
+}
+
 /// Only shard A's old keys are stolen. Shard B and governance have never had a fault, nor a change of keys.
 #[test]
 fn one_shards_old_keys_do_not_cut_a_client_off_from_the_whole_network_for_good() {
-    let mut network = after_three_replacements();
-    network.replace_session(patient());
-    show_false_directory(&mut network, |directory| directory.committees[B.slot()].members[6] = standby(99).1);
-
-    let checkpoint = network.gate.session.checkpoint();
-    restart_from(&mut network, checkpoint);
-    let rider = account_in(&network, B, RIDERS);
-    let read = network.perform(Operation::Read(Subject::Account(address(rider)), ReadToken::default()));
-    let governed = network.perform(Operation::Govern(None));
-    let answers = [matches!(read, Done::Read(Ok(_))), matches!(governed, Done::Govern(Ok(_)))];
-    let version = network.gate.session.directory().version;
-    assert_eq!(answers, [true; 2], "a read in shard B, and governance's state, with a directory of version {version}");
+    fn impostors(shard: ShardId) -> Committee {
+        let members = std::array::from_fn(|seat| standby(90 + seat as u64).1);
+        Committee { epoch: Epoch(9), members, ..fixtures::committee(shard) }
+    }
+    let lies: [fn(&mut Directory); 7] = [
+        |it| it.committees[B.slot()].members[6] = standby(99).1,
+        |it| it.committees[B.slot()] = impostors(B),
+        |it| it.committees[GOV.slot()] = impostors(GOV),
+        |it| it.committees[GOV.slot()].members[6] = standby(99).1,
+        |it| it.committees[A.slot()] = Committee { members: fixtures::committee(GOV).members, ..impostors(A) },
+        |it| it.notices.retired.push(Retirement { shard: B, version: 1, history: HistoryRoot::default() }),
+        |it| {
+            it.committees.push(impostors(ShardId(2)));
+            it.placement = Placement::even(3);
+        },
+    ];
+    for (number, is_restarted) in (0..lies.len()).flat_map(|number| [(number, true), (number, false)]) {
+        let mut network = with_a_stale_checkpoint();
+        show_false_directory(&mut network, lies[number]);
+        assert_eq!(network.gate.session.directory().version, u64::MAX, "it cannot know better yet");
+        network.wait(secs(1));
+        if is_restarted {
+            let checkpoint = network.gate.session.checkpoint();
+            restart_from(&mut network, checkpoint);
+        }
+        let rider = account_in(&network, B, RIDERS);
+        let read = || Operation::Read(Subject::Account(address(rider)), ReadToken::default());
+        // The first may be refused at once, by the false directory.
+        network.perform(read());
+        network.wait(millis(100));
+        let (read, governed) = (network.perform(read()), network.perform(Operation::Govern(None)));
+        let answers = [matches!(read, Done::Read(Ok(_))), matches!(governed, Done::Govern(Ok(_)))];
+        assert_eq!(answers, [true; 2], "a read in shard B, and governance's state, after lie {number}");
+        assert_eq!(network.gate.session.checkpoint().copy, None);
+    }
 }
 
-/// Release builds abort on a panic, so this ends a gateway.
+/// Release builds abort on a panic, so this would end a gateway.
 #[test]
 fn a_false_directory_does_not_crash_a_client() {
+    let lies: [fn(&mut Directory); 4] = [
+        |it| it.notices.retired.push(Retirement { shard: ShardId(999), version: 1, history: HistoryRoot::default() }),
+        |it| it.placement = Placement::even(9),
+        |it| it.committees.clear(),
+        |it| it.committees[B.slot()].scope.shard = ShardId(999),
+    ];
+    for lie in lies {
+        let mut network = with_a_stale_checkpoint();
+        show_false_directory(&mut network, lie);
+        assert_eq!(network.gate.session.counters().bad_replies, 1);
+        let fare = fare(&network, B, 1);
+        assert_eq!(pay(&mut network, fare).word(), "paid");
+    }
+}
+
+fn claim_as_paid(network: &mut Network, too_much: &SignedTransfer) -> &'static str {
+    let settlement = paid(&too_much.transfer, Height(1));
+    let certified = forge(Header { records: Record::Settlement(settlement).hash(), ..header(network, Epoch(0)) });
+    network.gate.session.connect(A);
+    pay_while(network, too_much, settled(settlement, certified)).word()
+}
+
+#[test]
+fn one_shards_old_keys_pay_no_fare_of_another_shard() {
+    let mut network = with_a_stale_checkpoint();
+    let too_much = fare(&network, B, 5_000_000);
+    assert_eq!(claim_as_paid(&mut network, &too_much), "declined");
+}
+
+#[test]
+fn a_client_with_a_stale_checkpoint_takes_no_receipt_from_keys_that_have_left() {
+    let mut network = with_a_stale_checkpoint();
+    let too_much = fare(&network, A, 5_000_000);
+    fixtures::expected_failure("clients-17", "a forgery was believed", || {
+        assert_eq!(claim_as_paid(&mut network, &too_much), "declined", "a forgery was believed");
+    });
+}
+
+#[test]
+fn while_governance_is_down_a_checkpoint_pays_and_a_new_client_charges_nobody() {
     let mut network = after_three_replacements();
+    network.perform(Operation::Govern(None));
+    let (checkpoint, governance) = (network.gate.session.checkpoint(), network.committee(GOV).keys());
+    network.kill(governance);
     network.replace_session(patient());
-    let retirement = Retirement { shard: ShardId(999), version: 1, history: HistoryRoot::default() };
-    show_false_directory(&mut network, |directory| directory.notices.retired.push(retirement));
+    let (unsent, rider) = (fare(&network, A, 1), account_in(&network, A, RIDERS));
+    assert_eq!(pay(&mut network, unsent), Payment::Unknown(Unknown::Unreachable(GOV)));
+    assert_eq!(network.foremost(A).chain().balance(&address(rider)), Some(Amount(1_000_000)));
+
+    restart_from(&mut network, checkpoint);
+    let (began, sent) = (network.now().moment, fare(&network, A, 1));
+    assert_eq!(pay(&mut network, sent).word(), "paid");
+    assert!(network.now().moment.since(began) < millis(500));
 }
 
 /// ONE replacement, and three keys. The leader shows a block to four honest validators, keeps their votes, and hides the
@@ -332,7 +438,20 @@ fn three_keys_forge_no_receipt_for_an_offline_verifier_that_knows_of_the_change(
     assert_eq!(committees.lineage(A).unwrap().latest().keys(), network.committee(A).keys());
     let verdict = saved.verify_knowing(network.genesis.network, &mut committees);
     let (outcome, certificate) = (&saved.summary.outcome, &saved.summary.certificate);
-    assert!(verdict.is_err(), "a transfer that expired verifies as {outcome}, under a {certificate} certificate");
+    assert!(
+        matches!(verdict, Err(BadReceipt::RetiredKeys(_))),
+        "a transfer that expired verifies as {outcome}, under a {certificate} certificate"
+    );
+}
+
+#[test]
+fn three_keys_forge_no_receipt_for_an_offline_verifier_with_only_the_genesis() {
+    let (network, _, forged) = forged_with_three_keys();
+    let first = Committees::new(&network.genesis);
+    let saved = SavedReceipt::new(&forged.verify(&first, &Zip215).unwrap(), &first);
+    fixtures::expected_failure("clients-12", "verifies as paid", || {
+        assert!(saved.verify(&network.genesis).is_err(), "it verifies as {}", saved.summary.outcome);
+    });
 }
 
 /// Four honest validators of the genesis still sit, and have their links up.

@@ -1,0 +1,271 @@
+//! G1: only governance speaks for the network. A ledger shard's newer copy of the directory routes, names whom to dial,
+//! and tells of keys that have left. But its signers may have left themselves, so it lasts only while governance's own
+//! directory does not show that. The same goes for a shard's successions.
+
+use super::query::Purpose;
+use super::shard::{Link, Shard};
+use super::trust::DIRECTORY_PATIENCE;
+use super::{Output, Sender, Session};
+use crate::Unknown;
+use protocol::wire::Reply;
+use protocol::{Bucket, Directory, Genesis, Header, Moment, Now, Reading, Seat, ShardId, Time, Verified};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Governance is asked about a ledger shard's news this long after it, so that a burst of news costs it one answer.
+const CONFIRM_AFTER: Duration = Duration::from_secs(1);
+/// A client that is in use asks governance this often even without news, which a thief would hide.
+const REFRESH_AFTER: Duration = Duration::from_secs(60);
+
+/// What governance itself has last proved.
+pub(super) struct Vouched {
+    pub directory: Arc<Directory>,
+    /// None for the directory of the genesis, until governance has proved that.
+    pub proof: Option<Reading>,
+    time: Time,
+    /// Why there is no such word yet. Until there is, no fare is sent and no answer is taken.
+    pub lacking: Option<Unknown>,
+    /// From when the next operation asks governance about what others have said since.
+    confirm_at: Moment,
+    asked_at: Option<Moment>,
+    /// Whether the last question got no recent answer.
+    is_silent: bool,
+    /// Since when the copy's word on who sits in governance is set aside, or has been taken up again.
+    doubt: (bool, Moment),
+}
+
+impl Vouched {
+    pub fn new(genesis: &Genesis, is_trusted: bool) -> Self {
+        Self {
+            directory: Arc::new(genesis.directory.clone()),
+            proof: None,
+            time: genesis.time,
+            lacking: (!is_trusted).then_some(Unknown::Unreachable(ShardId::GOVERNANCE)),
+            confirm_at: Moment::NEVER,
+            asked_at: None,
+            is_silent: false,
+            doubt: (false, Moment(0)),
+        }
+    }
+
+    pub fn confirm_by(&mut self, moment: Moment) {
+        self.confirm_at = self.confirm_at.min(moment);
+    }
+
+    pub fn confirm_soon(&mut self, now: Moment) {
+        self.confirm_by(now + CONFIRM_AFTER);
+    }
+
+    /// Why an operation that has met with this silence has no answer.
+    pub fn explain(&self, silence: Unknown) -> Unknown {
+        self.lacking.filter(|_| silence == Unknown::TimedOut).unwrap_or(silence)
+    }
+}
+
+impl Session {
+    /// Before an operation. Only a client that has never heard governance waits for the answer.
+    pub(super) fn consult_governance(&mut self, now: Now) {
+        let Vouched { lacking, confirm_at, time, .. } = self.vouched;
+        if lacking.is_some() || now.moment >= confirm_at || now.time.since(time) > REFRESH_AFTER {
+            self.ask_governance(now.moment);
+        }
+    }
+
+    pub(super) fn ask_governance(&mut self, now: Moment) {
+        if self.vouched.asked_at.is_none_or(|at| now.since(at) >= DIRECTORY_PATIENCE) {
+            self.vouched.asked_at = Some(now);
+            self.start_fetch(self.first_to_ask(ShardId::GOVERNANCE), now);
+        }
+    }
+
+    /// Returns the reply unless it has to wait for governance. A shard's old keys must not answer for another shard's
+    /// accounts, so one that claims such an account waits too, unless governance has just been heard, or is silent (G2).
+    pub(super) fn hold_for_governance(&mut self, from: Sender, reply: Reply, now: Now) -> Option<Reply> {
+        let is_anothers = |bucket: Bucket| self.vouched.directory.placement.route(bucket).shard != from.shard;
+        let has_moved = match &reply {
+            Reply::Settled { settlements, .. } => settlements.iter().any(|(it, _)| is_anothers(it.bucket)),
+            Reply::Reading { reading, .. } => reading.account.iter().any(|it| is_anothers(it.account.bucket())),
+            _ => return Some(reply),
+        };
+        let may_know_better = !self.vouched.is_silent && !self.is_recent(self.vouched.time, now);
+        if self.vouched.lacking.is_none() && !(has_moved && may_know_better) {
+            return Some(reply);
+        }
+        self.shards[from.shard.slot()].peer_mut(from.seat).hold(reply);
+        self.ask_governance(now.moment);
+        None
+    }
+
+    fn is_recent(&self, time: Time, now: Now) -> bool {
+        now.time.since(time) <= self.options.max_header_age
+    }
+
+    /// `proof` must be governance's, and hold the directory's hash. An old one may hide a change of keys.
+    pub(super) fn hear_governance(
+        &mut self,
+        directory: Arc<Directory>,
+        proof: Verified<Reading>,
+        now: Now,
+    ) -> Result<(), Unknown> {
+        if !self.is_recent(proof.at.header.time, now) {
+            match &mut self.vouched.lacking {
+                Some(why) => *why = Unknown::Stale,
+                None => self.vouch(directory, proof, now.moment),
+            }
+            return Err(Unknown::Stale);
+        }
+        if directory.version < self.vouched.directory.version {
+            return Err(Unknown::Stale);
+        }
+        let time = proof.at.header.time;
+        self.vouch(directory, proof, now.moment);
+        // Governance's clocks may have gone back (L6).
+        (self.vouched.time, self.vouched.is_silent) = (time, false);
+        (self.vouched.confirm_at, self.vouched.asked_at) = (Moment::NEVER, None);
+        if self.copy_proof.is_some() {
+            self.vouched.confirm_soon(now.moment);
+        }
+        Ok(())
+    }
+
+    /// As [`Self::hear_governance`], however old the proof is.
+    pub(super) fn vouch(&mut self, directory: Arc<Directory>, proof: Verified<Reading>, now: Moment) {
+        let known = &mut self.vouched;
+        let is_news = directory.version > known.directory.version;
+        if !is_news && (known.proof.is_some() || directory.version < known.directory.version) {
+            return;
+        }
+        (known.directory, known.time) = (directory.clone(), proof.at.header.time);
+        known.proof = Some(proof.into_inner());
+        let was_lacking = known.lacking.take().is_some();
+
+        self.forget_false_lineages();
+        let copy = self.copy_proof.take().filter(|_| self.directory.version > directory.version);
+        self.copy_proof = copy.filter(|copy| self.is_vouched_for(&copy.at.header));
+        self.vouched.doubt.0 = false;
+        self.route_by(if self.copy_proof.is_some() { self.directory.clone() } else { directory }, now);
+        for shard in self.all_shards().filter(|_| was_lacking) {
+            self.shards[shard.slot()].followed = None;
+            self.follow_leader(shard, now);
+        }
+    }
+
+    fn is_vouched_for(&self, header: &Header) -> bool {
+        self.committees.lineage(header.shard).is_some_and(|lineage| {
+            lineage.signers_of(header).is_some()
+                && lineage.require_present_keys(header, &self.vouched.directory).is_ok()
+        })
+    }
+
+    pub(super) fn forget_false_lineages(&mut self) {
+        for listed in &self.vouched.directory.committees {
+            if self.committees.lineage(listed.shard()).is_some_and(|lineage| lineage.contradicts(listed)) {
+                self.committees.forget(listed.shard());
+            }
+        }
+    }
+
+    /// `proof` must hold its hash. One that is no newer than ours changes nothing.
+    pub(super) fn adopt_copy(&mut self, directory: Arc<Directory>, proof: Verified<Reading>, now: Moment) {
+        if directory.version > self.directory.version {
+            self.copy_proof = Some(proof.into_inner());
+            self.vouched.confirm_soon(now);
+            self.route_by(directory, now);
+        }
+    }
+
+    /// Old keys can prove any directory, and the session's tables are indexed by what it says.
+    pub(super) fn is_well_formed(&self, directory: &Directory) -> bool {
+        let is_listed = |shard: ShardId| shard != ShardId::GOVERNANCE && directory.committee(shard).is_some();
+        let known = &self.vouched.directory;
+        (directory.version < known.version || directory.committees.len() >= known.committees.len())
+            && directory.committees.iter().enumerate().all(|(slot, committee)| committee.shard().slot() == slot)
+            && directory.placement.is_whole(is_listed)
+            && directory.notices.retired.iter().all(|retirement| is_listed(retirement.shard))
+    }
+
+    /// It may be older than the one before, which was then false.
+    fn route_by(&mut self, directory: Arc<Directory>, now: Moment) {
+        self.shards.extend(directory.committees.iter().skip(self.shards.len()).cloned().map(Shard::new));
+        let before = std::mem::replace(&mut self.directory, directory.clone());
+        for shard in self.all_shards() {
+            if !self.knows(shard) && before.version != directory.version {
+                self.hang_up_on(shard);
+            }
+        }
+        directory.shards().for_each(|shard| self.adopt_newest_committee(shard, now));
+        for shard in directory.shards() {
+            if self.shards[shard.slot()].in_use {
+                self.link_members(shard, |_| false);
+            }
+        }
+        self.reroute_fares(now);
+        self.reroute_reads(&before, now);
+    }
+
+    fn hang_up_on(&mut self, shard: ShardId) {
+        let state = &mut self.shards[shard.slot()];
+        if std::mem::take(&mut state.in_use) {
+            state.peers = Default::default();
+            let links = self.senders.extract_if(.., |_, sender| sender.shard == shard);
+            self.outputs.extend(links.map(|(key, _)| Output::Disconnect(key)));
+        }
+    }
+
+    /// The copy, if there is one and it is heeded about this shard.
+    pub(super) fn copy_about(&self, shard: ShardId) -> Option<&Directory> {
+        let is_set_aside = shard == ShardId::GOVERNANCE && self.vouched.doubt.0;
+        (self.copy_proof.is_some() && !is_set_aside).then_some(&*self.directory)
+    }
+
+    /// A question for governance's directory has got no recent answer. A false copy could name impostors for governance,
+    /// and a true one may be all that leads to it. So the copy's committee and the proven one take turns.
+    pub(super) fn on_silent_governance(&mut self, now: Now) {
+        let governance = ShardId::GOVERNANCE;
+        self.vouched.is_silent = true;
+        let is_disputed = self.directory.committee(governance) != self.vouched.directory.committee(governance);
+        let (is_set_aside, since) = self.vouched.doubt;
+        if is_disputed && now.moment.since(since) >= DIRECTORY_PATIENCE {
+            self.vouched.doubt = (!is_set_aside, now.moment);
+            self.adopt_newest_committee(governance, now.moment);
+        }
+        let is_awaited =
+            !self.fares.is_empty() || self.queries.values().any(|it| matches!(it.purpose, Purpose::Read(_)));
+        if is_awaited && (self.vouched.lacking.is_some() || is_disputed) {
+            self.ask_governance(now.moment);
+            self.ask_the_way_to_governance(now.moment);
+        }
+        self.release_held_replies(now);
+    }
+
+    /// All of governance that a new client knows may have been replaced. The shards that it uses would know.
+    pub(super) fn look_for_governance(&mut self, now: Moment) {
+        let governance = &self.shards[ShardId::GOVERNANCE.slot()];
+        if self.vouched.lacking.is_some() && Seat::all().all(|seat| governance.link(seat) == Link::Down) {
+            self.ask_the_way_to_governance(now);
+        }
+    }
+
+    fn ask_the_way_to_governance(&mut self, now: Moment) {
+        let is_busy = |state: &Shard| !state.fares.is_empty() || !state.queries.is_empty();
+        let is_fetching = |shard: ShardId| {
+            let mut queries = self.shards[shard.slot()].queries.iter();
+            queries.any(|op| matches!(self.queries[op].purpose, Purpose::Directory))
+        };
+        let used =
+            self.all_shards().skip(1).filter(|&shard| is_busy(&self.shards[shard.slot()]) && !is_fetching(shard));
+        used.collect::<Vec<_>>().into_iter().for_each(|shard| self.fetch_directory(shard, now));
+    }
+
+    /// Those that must still wait are held again.
+    pub(super) fn release_held_replies(&mut self, now: Now) {
+        let mut held = Vec::new();
+        for state in &mut self.shards {
+            for seat in Seat::all() {
+                let key = state.committee.key(seat);
+                held.extend(state.peer_mut(seat).take_held().into_iter().map(|reply| (key, reply)));
+            }
+        }
+        held.into_iter().for_each(|(key, reply)| self.handle_reply(key, reply, now));
+    }
+}
