@@ -11,6 +11,7 @@
 //! unsettled/CARD        the card's signed fare, from before it is sent until it is settled
 //! owed/CARD-PRICE-ID    a paid fare, until the barrier has opened for it
 //! receipts/ID           every receipt
+//! directory             who sits where, as governance last proved it, so that the gate can start while that is down
 //! ```
 //!
 //! `RIDGELINE_TRUSTED_GATEWAY` is the URL of a gateway whose "never executed" settles a fare. By default there is none.
@@ -18,8 +19,8 @@
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use protocol::{
-    Address, Amount, Committees, DEFAULT_LIFETIME, Epoch, GRACE, Genesis, Invalid, Receipt, SecretKey, SignedTransfer,
-    Time, Transfer, Verified, Zip215, codec,
+    Address, Amount, Committees, DEFAULT_LIFETIME, Directory, Epoch, GRACE, Genesis, Header, Height, HistoryRoot,
+    Reading, Receipt, SecretKey, ShardId, SignedTransfer, Time, Transfer, Verified, Zip215, codec,
 };
 use serde_json::{Value, json};
 use std::fs::{self, File};
@@ -33,12 +34,22 @@ use std::time::{Duration, UNIX_EPOCH};
 const WAIT_MS: u64 = 1000;
 /// Between two rounds of asking after the unsettled fares.
 const PAUSE: Duration = Duration::from_secs(1);
+/// An older header of governance may hide a change of keys.
+const RECENT: Duration = Duration::from_secs(10);
+/// The gate asks governance this often, since a thief would tell it no news. A rider waits this little for that.
+const REFRESH: Duration = Duration::from_secs(60);
+const REFRESH_WAIT_MS: u64 = 200;
 
 struct Gate {
     gateways: Gateways,
     genesis: Genesis,
     /// Grows as the shards change committees.
     committees: Committees,
+    /// With the time at which governance proved it.
+    directory: Option<(Time, Directory)>,
+    directory_file: PathBuf,
+    /// When governance was last asked, whether or not it answered.
+    asked_at: Time,
     merchant: Address,
     unsettled: PathBuf,
     owed: PathBuf,
@@ -75,6 +86,7 @@ fn main() -> Result<()> {
     };
     let genesis: Genesis = serde_json::from_slice(&fs::read(genesis)?)?;
     let limit = Some(Duration::from_millis(2 * WAIT_MS));
+    let directory_file = Path::new(&state).join("directory");
     let mut gate = Gate {
         gateways: Gateways {
             http: ureq::Agent::config_builder().http_status_as_error(false).timeout_global(limit).build().into(),
@@ -83,6 +95,9 @@ fn main() -> Result<()> {
             token: std::env::var("RIDGELINE_TOKEN").context("set RIDGELINE_TOKEN")?,
         },
         committees: Committees::new(&genesis),
+        directory: fs::read(&directory_file).ok().and_then(|bytes| codec::decode(&bytes).ok()),
+        directory_file,
+        asked_at: Time(0),
         genesis,
         merchant: merchant.parse()?,
         unsettled: Path::new(&state).join("unsettled"),
@@ -218,21 +233,89 @@ impl Gate {
         Ok(Some(outcome))
     }
 
-    /// M5: learns the shard's later committees as it needs them, each proven by an earlier one.
+    /// M5: a receipt counts if the keys that sit have signed it, or vouch for its block.
     fn verify(&mut self, receipt: Receipt) -> Result<Verified<Receipt>> {
-        loop {
-            let shard = match receipt.clone().verify(&self.committees, &Zip215) {
-                Err(Invalid::UnknownCommittee(shard, _)) => shard,
-                verdict => return verdict.context("the receipt is forged"),
-            };
-            let latest = |all: &Committees| all.lineage(shard).map_or(Epoch(0), |lineage| lineage.latest().epoch);
+        let signed = receipt.anchor.certified.header.clone();
+        // One shard's old keys must not answer for another's accounts. But the account may have moved.
+        let is_enough = |(time, known): &(Time, Directory)| {
+            known.shard_of(&receipt.transfer.payer) == signed.shard || now().distance(*time) <= RECENT
+        };
+        if !self.directory.as_ref().is_some_and(is_enough) {
+            self.hear_governance(WAIT_MS)?;
+        } else if now().distance(self.asked_at) > REFRESH {
+            // Fares flow while governance is down.
+            self.hear_governance(REFRESH_WAIT_MS).unwrap_or_else(|why| eprintln!("{why:#}"));
+        }
+        self.meet_signers(&signed)?;
+        let receipt = receipt.verify(&self.committees, &Zip215).context("the receipt is forged")?;
+        if self.has_left(&signed) {
+            let (history, block) = (self.history_of(signed.shard)?, receipt.anchor.header());
+            let span = format!("height={}&until={}&wait_ms={WAIT_MS}", block.height, history.height);
+            let proof = decode(&self.get(&format!("/v1/shards/{}/history-proof?{span}", signed.shard))?);
+            let is_included = proof.is_ok_and(|proof| history.includes(block, &proof).is_ok());
+            ensure!(is_included, "its keys have left, and nothing shows that its block is in the shard's history");
+        }
+        Ok(receipt)
+    }
+
+    fn hear_governance(&mut self, wait_ms: u64) -> Result<()> {
+        self.asked_at = now();
+        let answer = self.get(&format!("/v1/directory?wait_ms={wait_ms}"))?;
+        let (directory, reading): (Directory, _) = (decode(&answer)?, self.reading(&answer["reading"])?);
+        let Header { shard, time, .. } = reading.at.header;
+        ensure!(shard == ShardId::GOVERNANCE && now().distance(time) <= RECENT, "no recent word of governance");
+        ensure!(directory.hash() == reading.roots.directory, "the directory is forged");
+        let is_older = self.directory.as_ref().is_some_and(|(_, known)| known.version > directory.version);
+        ensure!(!is_older && !directory.committees.is_empty(), "the directory is out of date");
+        save(&self.directory_file, &codec::encode(self.directory.insert((time, directory))))
+    }
+
+    fn reading(&mut self, json: &Value) -> Result<Verified<Reading>> {
+        let reading: Reading = decode(json)?;
+        self.meet_signers(&reading.at.header)?;
+        let reading = reading.verify(&self.committees, &Zip215)?;
+        ensure!(!self.has_left(&reading.at.header), "it is signed by keys that have left");
+        Ok(reading)
+    }
+
+    /// As governance recorded it when the shard retired, or else as the shard's present keys sign it.
+    fn history_of(&mut self, shard: ShardId) -> Result<HistoryRoot> {
+        if let Some(notice) = self.directory.as_ref().and_then(|(_, known)| known.retirement(shard)) {
+            return Ok(notice.history);
+        }
+        let answer = self.get(&format!("/v1/shards/{shard}/reading?wait_ms={WAIT_MS}"))?;
+        let present = self.reading(&answer["reading"])?.into_inner().at.header;
+        ensure!(present.shard == shard, "the reading is another shard's");
+        Ok(HistoryRoot { height: Height(present.height.0.saturating_sub(1)), root: present.history })
+    }
+
+    /// Of a verified header.
+    fn has_left(&self, header: &Header) -> bool {
+        let lineage = self.committees.lineage(header.shard).expect("it has vouched for the header");
+        let is_gone = |(_, known): &(_, Directory)| lineage.require_present_keys(header, known).is_err();
+        lineage.has_superseded(header) || self.directory.as_ref().is_some_and(is_gone)
+    }
+
+    /// Learns the shard's later committees as it needs them, each proven by an earlier one.
+    fn meet_signers(&mut self, header: &Header) -> Result<()> {
+        let shard = header.shard;
+        let latest = |all: &Committees| all.lineage(shard).map_or(Epoch(0), |lineage| lineage.latest().epoch);
+        let knows = |all: &Committees| all.lineage(shard).is_some_and(|lineage| lineage.signers_of(header).is_some());
+        // Keys that have left can name successors of their own, from which no true committee follows.
+        let listed = self.directory.as_ref().and_then(|(_, known)| known.committee(shard));
+        let is_astray = self.committees.lineage(shard).zip(listed).is_some_and(|(it, listed)| !it.reaches(listed));
+        if is_astray {
+            self.committees.forget(shard);
+        }
+        while !knows(&self.committees) {
             let known = latest(&self.committees);
             let answer = self.get(&format!("/v1/shards/{shard}/committees?after={known}"))?;
             for introduction in answer["introductions"].as_array().into_iter().flatten() {
                 self.committees.admit(&decode(introduction)?, &Zip215)?;
             }
-            ensure!(latest(&self.committees) > known, "nobody vouches for the receipt's committee");
+            ensure!(latest(&self.committees) > known, "nobody vouches for the committee that signed it");
         }
+        Ok(())
     }
 
     fn get(&self, path: &str) -> Result<Value> {

@@ -8,6 +8,7 @@
 //     unsettled/CARD        the card's signed fare, from before it is sent until it is settled
 //     owed/CARD-PRICE-ID    a paid fare, until the barrier has opened for it
 //     receipts/ID           every receipt
+//     checkpoint            who sits where, so that the gate can start while governance is down
 //
 // RIDGELINE_TRUSTED_GATEWAY is the URL of a gateway whose "never executed" settles a fare. By default there is none.
 
@@ -44,10 +45,13 @@ if (!url || !genesisFile || !state || !merchant || !bearer) {
   process.exit(2);
 }
 const trustedGateway = process.env.RIDGELINE_TRUSTED_GATEWAY || undefined;
+const checkpointFile = join(state, "checkpoint");
+let checkpoint: Uint8Array | undefined = fs.existsSync(checkpointFile) ? fs.readFileSync(checkpointFile) : undefined;
 const client = new Client(genesisFromJson(fs.readFileSync(genesisFile, "utf8")), {
   gateways: url,
   trustedGateway,
   bearer,
+  checkpoint,
 });
 const [unsettled, owed, receipts] = [join(state, "unsettled"), join(state, "owed"), join(state, "receipts")];
 for (const folder of [unsettled, owed, receipts]) fs.mkdirSync(folder, { recursive: true });
@@ -63,6 +67,7 @@ for await (const line of createInterface({ input: process.stdin })) {
   await tap(card, merchant, BigInt(fare));
   atTheGate = undefined;
 }
+keepCheckpoint();
 process.exit();
 
 async function tap(card: Signer, to: string, amount: bigint): Promise<void> {
@@ -105,6 +110,7 @@ async function charge(card: Signer, to: string, amount: bigint): Promise<string>
 async function askAfterUnsettled(): Promise<void> {
   for (let round = 0; ; round++) {
     await sleep(PAUSE_MS);
+    keepCheckpoint();
     const fares = fs.readdirSync(unsettled).flatMap((card) => {
       const fare = card.endsWith(".new") ? null : read(join(unsettled, card));
       return fare === null ? [] : [{ card, fare, isOld: isPastGrace(fare.transfer) }];
@@ -134,6 +140,12 @@ async function settle(file: string, fare: SignedTransfer, isOurs = () => true): 
   } else fs.rmSync(file);
   sync(unsettled);
   return payment.outcome.replace("-", " ");
+}
+
+function keepCheckpoint(): void {
+  const latest = client.checkpoint();
+  if (checkpoint === undefined || Buffer.compare(latest, checkpoint) !== 0) save(checkpointFile, latest);
+  checkpoint = latest;
 }
 
 /** Null for a file that is damaged, or another network's. What was in it may have been paid all the same. */

@@ -14,13 +14,35 @@ export type Value<C> = C extends Codec<infer T> ? T : never;
 export type Hex = string;
 
 class Input {
-  constructor(public rest: Uint8Array) {}
+  #at = 0;
+  readonly #view: DataView;
+
+  constructor(private readonly bytes: Uint8Array) {
+    this.#view = new DataView(bytes.buffer, bytes.byteOffset, bytes.byteLength);
+  }
+
+  get left(): number {
+    return this.bytes.length - this.#at;
+  }
 
   take(count: number): Uint8Array {
-    ensure(count <= this.rest.length, "Malformed", "the bytes end too soon");
-    const taken = this.rest.subarray(0, count);
-    this.rest = this.rest.subarray(count);
-    return taken;
+    return this.bytes.subarray(this.#skip(count), this.#at);
+  }
+
+  number(size: 1 | 2 | 4): number {
+    const at = this.#skip(size);
+    if (size === 1) return this.#view.getUint8(at);
+    return size === 2 ? this.#view.getUint16(at, true) : this.#view.getUint32(at, true);
+  }
+
+  u64(): bigint {
+    return this.#view.getBigUint64(this.#skip(8), true);
+  }
+
+  #skip(count: number): number {
+    ensure(count <= this.left, "Malformed", "the bytes end too soon");
+    this.#at += count;
+    return this.#at - count;
   }
 }
 
@@ -33,7 +55,7 @@ export function encode<T>(codec: Codec<T>, value: T): Uint8Array {
 export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
   const input = new Input(bytes);
   const value = codec.read(input);
-  ensure(input.rest.length === 0, "Malformed", "bytes are left over");
+  ensure(input.left === 0, "Malformed", "bytes are left over");
   return value;
 }
 
@@ -50,20 +72,22 @@ export function limited<T>(inner: Codec<T>, holds: (value: T) => boolean, rule: 
   return converted(inner, checked, checked);
 }
 
-function unsigned(size: number): Codec<bigint> {
-  return {
-    read: (input) => input.take(size).reduceRight((sum, byte) => (sum << 8n) | BigInt(byte), 0n),
-    write(value, output) {
-      ensure(BigInt.asUintN(8 * size, value) === value, "Malformed", `${value} does not fit ${size} unsigned bytes`);
-      for (let index = 0; index < size; index++) output.push(Number((value >> BigInt(8 * index)) & 0xffn));
-    },
-  };
+function writeUnsigned(size: number, value: bigint, output: number[]): void {
+  ensure(BigInt.asUintN(8 * size, value) === value, "Malformed", "a number does not fit its unsigned bytes");
+  for (let index = 0; index < size; index++) output.push(Number((value >> BigInt(8 * index)) & 0xffn));
 }
 
-export const u8 = converted(unsigned(1), Number, BigInt);
-export const u16 = converted(unsigned(2), Number, BigInt);
-export const u32 = converted(unsigned(4), Number, BigInt);
-export const u64 = unsigned(8);
+function unsigned(size: 1 | 2 | 4): Codec<number> {
+  return { read: (input) => input.number(size), write: (value, output) => writeUnsigned(size, BigInt(value), output) };
+}
+
+export const u8 = unsigned(1);
+export const u16 = unsigned(2);
+export const u32 = unsigned(4);
+export const u64: Codec<bigint> = {
+  read: (input) => input.u64(),
+  write: (value, output) => writeUnsigned(8, value, output),
+};
 
 /** One of `choices`, by its number. */
 export function oneOf<const T>(choices: readonly T[]): Codec<T> {
@@ -93,7 +117,7 @@ export function array<T>(item: Codec<T>, length: number): Codec<T[]> {
   return {
     read(input) {
       // Every item takes a byte at least, so a count that lies cannot make us allocate.
-      ensure(length <= input.rest.length, "Malformed", "the bytes end too soon");
+      ensure(length <= input.left, "Malformed", "the bytes end too soon");
       return Array.from({ length }, () => item.read(input));
     },
     write(items, output) {
@@ -116,11 +140,17 @@ export function list<T>(item: Codec<T>): Codec<T[]> {
 // By default a decoder mends bad bytes and drops a byte order mark, and the text would no longer hash as it came.
 const UTF8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
-export const string: Codec<string> = converted(
-  list(u8),
-  (utf8) => parsing("a string is not UTF-8", () => UTF8.decode(Uint8Array.from(utf8))),
-  (text) => [...new TextEncoder().encode(text)],
-);
+export const string: Codec<string> = {
+  read(input) {
+    const utf8 = input.take(u32.read(input));
+    return parsing("a string is not UTF-8", () => UTF8.decode(utf8));
+  },
+  write(text, output) {
+    const utf8 = new TextEncoder().encode(text);
+    u32.write(utf8.length, output);
+    bytes(utf8.length).write(utf8, output);
+  },
+};
 
 export function option<T>(inner: Codec<T>): Codec<T | null> {
   return {

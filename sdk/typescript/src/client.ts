@@ -3,7 +3,6 @@
 import { type Address, parseAddress } from "./account.js";
 import { type Balance, BalanceRead } from "./balance.js";
 import { decode, encode, type Hex } from "./borsh.js";
-import { GOVERNANCE } from "./certificate.js";
 import type { Directory } from "./directory.js";
 import { ensure, Invalid, type Reason, Unknown, type Verdict } from "./errors.js";
 import { type Gateway, type GatewayOptions, Gateways, type Patience } from "./gateway.js";
@@ -14,7 +13,6 @@ import {
   expiryOf,
   type Fare,
   isPastGrace,
-  millisOf,
   SignedTransfer,
   signTransfer,
   transferId,
@@ -25,6 +23,7 @@ import { knownDemoAddresses, type Signer } from "./wallet.js";
 
 /** The directory changes with every step of a move, and is tens of kilobytes. */
 const DIRECTORY_INTERVAL_MS = 10_000;
+const DOUBT_INTERVAL_MS = 1_000;
 const DIRECTORY_PATIENCE_MS = 1_000;
 
 /** M4: a client learns exactly one of these. Only `paid` means that money moved. */
@@ -44,6 +43,13 @@ export type Payment =
 export interface Options extends GatewayOptions {
   /** What an earlier run, or another client, has seen. */
   readToken?: ReadToken;
+  /**
+   * What `checkpoint()` gave in an earlier run. Without one, a client must hear governance before its first fare or read.
+   * An old one hides the changes of keys since, until the client hears governance again.
+   */
+  checkpoint?: Uint8Array | undefined;
+  /** Do not wait to hear governance. Only for a caller who knows that no key has left since the genesis. */
+  trustGenesis?: boolean;
   /** Q4: a balance is refused if its header is older than this, or as far in the future: 10 s unless given. */
   maxHeaderAgeMs?: number;
   /** The calendar, as `Date.now` gives it. */
@@ -58,7 +64,7 @@ export class Client {
   readonly #now: () => number;
   readonly #maxHeaderAgeMs: number;
   readonly #isStale = (millis: number) => Math.abs(this.#now() - millis) > this.#maxHeaderAgeMs;
-  #directoryDue = 0;
+  #directoryAskedAt = -Infinity;
 
   /** It sends nothing yet, so a gate can start while the network is down. */
   constructor(
@@ -67,9 +73,11 @@ export class Client {
   ) {
     this.readToken = options.readToken ?? new ReadToken();
     this.#gateways = new Gateways(options);
-    this.#trust = new Trust(genesis);
     this.#now = options.now ?? Date.now;
     this.#maxHeaderAgeMs = options.maxHeaderAgeMs ?? 10_000;
+    this.#trust = new Trust(genesis, this.#gateways, { now: this.#now, maxHeaderAgeMs: this.#maxHeaderAgeMs });
+    if (options.trustGenesis) this.#trust.trustGenesis();
+    if (options.checkpoint) this.#trust.restore(options.checkpoint);
     // Worked out now, so that the first rider does not wait for it.
     if (!genesis.derivedKeys) knownDemoAddresses();
   }
@@ -96,11 +104,12 @@ export class Client {
   async pay(signed: SignedTransfer, patience: Patience = {}): Promise<Payment> {
     try {
       verifyTransfer(signed, this.genesis.network);
-      const receipt = await this.#gateways.persist(patience, (gateway) => this.#settle(signed, gateway));
+      const receipt = await this.#persist(patience, (gateway) => this.#settle(signed, gateway));
       if (receipt === null)
         return { outcome: "never-executed", detail: "the trusted gateway says that no shard ran it" };
       this.readToken.observeReceipt(receipt);
-      this.#followDirectory(receipt);
+      const isNews = receipt.anchor.certified.header.directoryVersion > this.#trust.directory.version;
+      if (isNews) this.#followDirectory(DIRECTORY_INTERVAL_MS);
       return { outcome: receipt.settlement.outcome.kind, receipt };
     } catch (error) {
       if (error instanceof Invalid) return { outcome: "invalid", reason: error.verdict, detail: error.message };
@@ -112,7 +121,7 @@ export class Client {
   /** A proven, recent balance that includes all that the read token has seen. Throws `Unknown` if there is none. */
   async balance(account: Address, patience: Patience = {}): Promise<Balance> {
     const read = new BalanceRead(parseAddress(account), this.readToken, this.#trust, this.#isStale);
-    return this.#gateways.persist(patience, (gateway) => read.attempt(gateway));
+    return this.#persist(patience, (gateway) => read.attempt(gateway));
   }
 
   /**
@@ -122,35 +131,42 @@ export class Client {
    */
   async verify(receipt: Uint8Array, patience: Patience = {}): Promise<Receipt> {
     const decoded = decode(Receipt, receipt);
+    await this.#gateways.persist(patience, (gateway) => this.#trust.hearGovernance(gateway));
     await this.#gateways.persist(patience, (gateway) =>
       this.#trust.requireSigners(decoded.anchor.certified.header, gateway),
     );
-    this.#trust.verifyReceipt(decoded);
-    await this.#gateways.persist(patience, async (gateway) => {
-      // An old directory hides a change of keys, and a shard's old keys can sign a header of any date.
-      const { shard, time } = await this.#trust.fetchDirectory(gateway);
-      if (shard !== GOVERNANCE || this.#isStale(millisOf(time))) {
-        throw new Unknown("stale", "no recent header of governance shows which keys sit now");
-      }
-      await this.#trust.checkOldKeys(decoded, gateway);
-    });
+    this.#trust.judge(decoded);
+    await this.#gateways.persist(patience, (gateway) => this.#trust.checkOldKeys(decoded, gateway));
     this.readToken.observeReceipt(decoded);
     return decoded;
   }
 
-  /** The newest that is proven. Throws `Unknown` if no gateway has a proof. */
+  /** The newest that any gateway proves. Throws `Unknown` if none has a proof. */
   async directory(patience: Patience = {}): Promise<Directory> {
-    await this.#gateways.persist(patience, (gateway) => this.#trust.fetchDirectory(gateway));
+    const fetch = (gateway: Gateway) => this.#trust.fetchDirectory(gateway);
+    await this.#gateways.persist(patience, (gateway) => this.#gateways.askAll(gateway.patience, fetch));
     return this.#trust.directory;
   }
 
-  /** A client that only pays must hear of retirements too. No fare waits for this. */
-  #followDirectory({ anchor }: Receipt): void {
-    const isNews = anchor.certified.header.directoryVersion > this.#trust.directory.version;
-    if (!isNews || performance.now() < this.#directoryDue) return;
-    this.#directoryDue = performance.now() + DIRECTORY_INTERVAL_MS;
-    // If it fails, a later receipt brings the same news.
-    this.directory({ patienceMs: DIRECTORY_PATIENCE_MS }).catch(() => {});
+  /** Who sits where, as far as this client has verified it. Keep it, and give it to the next client. */
+  checkpoint(): Uint8Array {
+    return this.#trust.checkpoint();
+  }
+
+  #persist<T>(patience: Patience, attempt: (gateway: Gateway) => Promise<T>): Promise<T> {
+    return this.#gateways.persist(patience, async (gateway) => {
+      await this.#trust.begin(gateway);
+      return attempt(gateway).finally(() => this.#trust.wantsNews && this.#followDirectory(DOUBT_INTERVAL_MS));
+    });
+  }
+
+  /** A client that only pays must hear of changes of keys too. No fare waits for this. */
+  #followDirectory(intervalMs: number): void {
+    if (performance.now() < this.#directoryAskedAt + intervalMs) return;
+    this.#directoryAskedAt = performance.now();
+    // If it fails, a later answer gives the same cause.
+    const fetch = (gateway: Gateway) => this.#trust.fetchDirectory(gateway);
+    this.#gateways.askAll({ patienceMs: DIRECTORY_PATIENCE_MS }, fetch).catch(() => {});
   }
 
   /** The gateway's status and `outcome` are never looked at: only a receipt says what happened. Null if it never ran. */

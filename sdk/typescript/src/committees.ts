@@ -37,6 +37,8 @@ export type Introduction = Value<typeof Introduction>;
 
 interface Term {
   committee: Committee;
+  /** Absent for a committee of the genesis. */
+  introduction?: Introduction;
   /** Its last block, once that is known. */
   end?: Value<typeof BlockId>;
 }
@@ -55,6 +57,34 @@ export class Committees {
   /** A shard that the genesis lacks begins in epoch 1, so asking for what follows 0 fetches its warrant. */
   latestEpoch(shard: number): bigint {
     return this.#latest(shard)?.committee.epoch ?? 0n;
+  }
+
+  /** All that it has admitted, governance's first. */
+  introductions(): Introduction[] {
+    return [...this.#lineages.values()].flat().flatMap(({ introduction }) => introduction ?? []);
+  }
+
+  /** Whether the shard's lineage leads to the keys of `known`. */
+  reaches(known: Committee): boolean {
+    const then = this.#termAt(known.scope.shard, known.epoch);
+    return then !== undefined && signersOf(then.committee) === signersOf(known);
+  }
+
+  /** Whether it has passed the epoch of `known` with other keys. If `known` is true, keys that have left forged it. */
+  contradicts(known: Committee): boolean {
+    const latest = this.#latest(known.scope.shard);
+    return latest !== undefined && latest.committee.epoch >= known.epoch && !this.reaches(known);
+  }
+
+  /** Goes back to what the genesis says of a shard. */
+  forget(shard: number): void {
+    const first = this.#lineages.get(shard)?.[0];
+    if (first === undefined || first.introduction !== undefined) this.#lineages.delete(shard);
+    else this.#lineages.set(shard, [{ committee: first.committee }]);
+  }
+
+  knowsSigners(header: Header): boolean {
+    return this.#termOf(header) !== undefined;
   }
 
   /** Whether later introductions could bring the keys that the header names. */
@@ -99,10 +129,14 @@ export class Committees {
     ensure(sameScope(next, latest.committee) && next.epoch === end.header.epoch + 1n, "WrongCommittee");
     ensure(end.header.successor === hashOf("committee", Committee, next), "WrongSubject");
     verifyCertificate(end, latest.committee);
-    this.#handOver(latest, end.certificate.statement.block, next);
+    this.#handOver(latest, end.certificate.statement.block, {
+      committee: next,
+      introduction: { kind: "succession", end, next },
+    });
   }
 
-  #admitWarrant({ charter, successions, at, roots, directory, proof }: Warrant, known?: Directory): void {
+  #admitWarrant(warrant: Warrant, known?: Directory): void {
+    const { charter, successions, at, roots, directory, proof } = warrant;
     const { committee, start } = charter;
     const latest = this.#latest(committee.scope.shard);
     if (latest !== undefined && committee.epoch <= latest.committee.epoch) return;
@@ -119,21 +153,21 @@ export class Committees {
       ensure(isListed, "RetiredKeys");
     }
 
+    const term: Term = { committee, introduction: { ...warrant, kind: "warrant" } };
     if (latest === undefined) {
       ensure(start === null, "UnknownCommittee");
-      this.#lineages.set(committee.scope.shard, [{ committee }]);
+      this.#lineages.set(committee.scope.shard, [term]);
     } else {
       ensure(sameScope(committee, latest.committee), "WrongCommittee");
       // G5: the one epoch between may have begun, and finalized nothing.
       ensure(start !== null && latest.committee.epoch + 2n >= committee.epoch, "UnknownCommittee");
-      this.#handOver(latest, start, committee);
+      this.#handOver(latest, start, term);
     }
   }
 
   /** By the keys of `known`, or by later keys that follow from those. */
-  #isSignedSince({ shard, epoch, signers }: Header, known: Committee): boolean {
-    const [keys, then] = [signersOf(known), this.#termAt(shard, known.epoch)];
-    return signers === keys || (epoch > known.epoch && then !== undefined && signersOf(then.committee) === keys);
+  #isSignedSince({ epoch, signers }: Header, known: Committee): boolean {
+    return signers === signersOf(known) || (epoch > known.epoch && this.reaches(known));
   }
 
   #termAt(shard: number, epoch: bigint): Term | undefined {
@@ -149,8 +183,8 @@ export class Committees {
     return this.#lineages.get(shard)?.at(-1);
   }
 
-  #handOver(latest: Term, end: Value<typeof BlockId>, next: Committee): void {
+  #handOver(latest: Term, end: Value<typeof BlockId>, next: Term): void {
     latest.end = end;
-    this.#lineages.get(next.scope.shard)?.push({ committee: next });
+    this.#lineages.get(next.committee.scope.shard)?.push(next);
   }
 }

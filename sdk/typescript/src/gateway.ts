@@ -1,7 +1,7 @@
 // The way to the gateways, and what to do when one lets us down. Nothing that comes back is believed here.
 
 import { base64 } from "@scure/base";
-import { Invalid, parsing, type Reason, Unknown } from "./errors.js";
+import { ensure, Invalid, parsing, type Reason, Unknown } from "./errors.js";
 
 /** How long one gateway may take over a request, before another has its turn. */
 const TURN_MS = 2_000;
@@ -11,6 +11,13 @@ const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 1_000;
 /** A page of warrants or a large network's directory is a small part of this. */
 const MOST_ANSWER_BYTES = 16 << 20;
+/** Decoding takes the caller's thread. A receipt is a few kilobytes, and a reading a few more. */
+const MOST_PROOF_BYTES = 128 << 10;
+/** A directory of 2,000 shards, or a warrant after 1,600 changes of governance's keys. */
+const MOST_LISTING_BYTES = 2 << 20;
+const LISTINGS = /^\/v1\/(genesis|directory|shards\/\w+\/committees)\b/;
+/** Once one gateway has answered a question that all were asked, the others have this long. */
+const STRAGGLERS_MS = 250;
 
 /** One validator can choose among these. Whether a transfer is past its grace, our own clock says. */
 const GATEWAY_REASONS: Reason[] = ["busy", "too-early", "unreachable", "timed-out", "stalled"];
@@ -72,6 +79,21 @@ export class Gateways {
       }
     }
   }
+
+  /** Runs `attempt` with every gateway at once, so that none can hide what another knows. Fails only if all do. */
+  async askAll({ patienceMs = 10_000, signal }: Patience, attempt: (gateway: Gateway) => Promise<unknown>) {
+    const deadline = performance.now() + patienceMs;
+    const attempts = this.#urls.map((url) => attempt(new Gateway(url, this.#options, deadline, signal)));
+    await Promise.any(attempts).catch(({ errors }: AggregateError) => Promise.reject(errors[this.#turn]));
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    await Promise.race([
+      Promise.allSettled(attempts),
+      new Promise((resolve) => {
+        timer = setTimeout(resolve, STRAGGLERS_MS);
+      }),
+    ]);
+    clearTimeout(timer);
+  }
 }
 
 /** One gateway, for the length of one attempt. */
@@ -82,6 +104,11 @@ export class Gateway {
     private readonly deadline: number,
     private readonly signal: AbortSignal | undefined,
   ) {}
+
+  /** What is left of the attempt's. */
+  get patience(): Patience {
+    return { patienceMs: this.deadline - performance.now(), ...(this.signal && { signal: this.signal }) };
+  }
 
   get isTrusted(): boolean {
     return this.options.trustedGateway !== undefined && canonical(this.options.trustedGateway) === this.url;
@@ -110,7 +137,10 @@ export class Gateway {
         signal: stop.signal,
         ...(body && { method: "POST", body: JSON.stringify({ bytes: base64.encode(body) }) }),
       });
-      return new Answer(response.status, await jsonOf(response));
+      const [mostBytes, mostJson] = LISTINGS.test(path)
+        ? [MOST_LISTING_BYTES, MOST_ANSWER_BYTES]
+        : [MOST_PROOF_BYTES, 8 * MOST_PROOF_BYTES];
+      return new Answer(response.status, await jsonOf(response, mostJson), mostBytes);
     } catch (error) {
       if (stop.signal.aborted) throw new Unknown("timed-out", `${this.url} did not answer in time`);
       throw new Unknown("unreachable", `no answer from ${this.url}: ${error}`);
@@ -121,12 +151,12 @@ export class Gateway {
   }
 }
 
-async function jsonOf({ body }: Response): Promise<unknown> {
+async function jsonOf({ body }: Response, most: number): Promise<unknown> {
   const [reader, decoder] = [body?.getReader(), new TextDecoder()];
   let text = "";
   for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
     text += decoder.decode(chunk.value, { stream: true });
-    if (text.length > MOST_ANSWER_BYTES) {
+    if (text.length > most) {
       await reader?.cancel();
       throw new RangeError("its answer is too long");
     }
@@ -139,6 +169,7 @@ export class Answer {
   constructor(
     private readonly status: number,
     private readonly json: unknown,
+    private readonly mostBytes: number,
   ) {}
 
   #at(path: string[]): unknown {
@@ -149,14 +180,15 @@ export class Answer {
   bytes(...path: string[]): Uint8Array {
     const text = this.#at([...path, "bytes"]);
     if (typeof text !== "string") throw this.#problem();
+    ensure(text.length <= (this.mostBytes / 3) * 4, "Malformed", "it is longer than any true one");
     return parsing("its bytes are not base64", () => base64.decode(text));
   }
 
-  /** The same for each object of a list. */
-  listOfBytes(name: string): Uint8Array[] {
+  /** The same for each object of a list, as it is needed. */
+  *listOfBytes(name: string): Iterable<Uint8Array> {
     const items = this.#at([name]);
     if (!Array.isArray(items)) throw this.#problem();
-    return items.map((_, index) => this.bytes(name, String(index)));
+    for (const index of items.keys()) yield this.bytes(name, String(index));
   }
 
   isProblem(name: string): boolean {

@@ -1,41 +1,141 @@
 // M5, G1: follows the committees and the directory from the genesis, by certificates alone.
+//
+// Only governance speaks for the network. A ledger shard's newer copy of the directory, and a shard's successions, may be
+// the work of keys that have left. So they last only while governance's own directory does not show that.
 
-import { decode, type Hex } from "./borsh.js";
-import { type Header, shardName } from "./certificate.js";
+import { bucketOf } from "./account.js";
+import { decode, encode, type Hex, list, option, pair, struct } from "./borsh.js";
+import { type Committee, GOVERNANCE, type Header, shardName, slotOf } from "./certificate.js";
 import { Committees, Introduction } from "./committees.js";
-import { Directory, directoryHash, type Retirement, retirementOf } from "./directory.js";
-import { ensure, Invalid, Unknown } from "./errors.js";
-import type { Gateway } from "./gateway.js";
+import { Directory, directoryHash, type Retirement, retirementOf, routeOf } from "./directory.js";
+import { ensure, Invalid, Unknown, type Verdict } from "./errors.js";
+import type { Gateway, Gateways } from "./gateway.js";
 import type { Genesis } from "./genesis.js";
 import { Proof } from "./hash.js";
 import { Reading, verifyReading } from "./reading.js";
 import { anchoredHeader, Receipt, verifyInHistory, verifyReceipt } from "./receipt.js";
+import { millisOf } from "./transfer.js";
+
+/** A client that is in use asks governance this often even without news, which a thief would hide. */
+const REFRESH_AFTER_MS = 60_000;
+/** What a false succession or a false copy makes of a true answer. */
+const DOUBTS: Verdict[] = ["UnknownCommittee", "OutsideEpoch", "RetiredKeys"];
+
+const Checkpoint = struct({ introductions: list(Introduction), directory: option(pair(Directory, Reading)) });
+
+export interface Clock {
+  now: () => number;
+  maxHeaderAgeMs: number;
+}
 
 export class Trust {
   readonly #network: Hex;
   readonly #committees: Committees;
-  #directory: Directory;
+  /** What governance itself has last proved. There is no proof for the genesis. */
+  #vouched: { directory: Directory; proof?: Reading };
+  /** The date of governance's latest word. Until there is one, no answer is taken. */
+  #heardAt: number | undefined;
+  #copy: { directory: Directory; header: Header } | undefined;
+  #isInDoubt = false;
 
-  constructor({ network, directory }: Genesis) {
+  constructor(
+    { network, directory }: Genesis,
+    private readonly gateways: Gateways,
+    private readonly clock: Clock,
+  ) {
     this.#network = network;
     this.#committees = new Committees(directory.committees);
-    this.#directory = directory;
+    this.#vouched = { directory };
   }
 
   /** The newest that has been proven. */
   get directory(): Directory {
-    return this.#directory;
+    return (this.#copy ?? this.#vouched).directory;
+  }
+
+  /** Whether governance should be asked, in the background. */
+  get wantsNews(): boolean {
+    if (this.#heardAt === undefined) return false;
+    return this.#isInDoubt || this.#copy !== undefined || this.clock.now() - this.#heardAt > REFRESH_AFTER_MS;
+  }
+
+  trustGenesis(): void {
+    this.#heardAt = this.clock.now();
+  }
+
+  checkpoint(): Uint8Array {
+    const { directory, proof } = this.#vouched;
+    const introductions = this.#committees.introductions();
+    return encode(Checkpoint, {
+      introductions,
+      directory: proof && this.#heardAt !== undefined ? [directory, proof] : null,
+    });
+  }
+
+  /** Takes whatever verifies. One that is damaged costs only fetching it again. */
+  restore(bytes: Uint8Array): void {
+    const unlessInvalid = (step: () => void) => {
+      try {
+        step();
+      } catch (error) {
+        if (!(error instanceof Invalid)) throw error;
+      }
+    };
+    unlessInvalid(() => {
+      const { introductions, directory } = decode(Checkpoint, bytes);
+      for (const introduction of introductions) unlessInvalid(() => this.#committees.admit(introduction));
+      if (directory === null) return;
+      const [listing, proof] = directory;
+      // It may be older than the committees.
+      verifyReading(proof, this.#committees);
+      ensure(proof.at.header.shard === GOVERNANCE && directoryHash(listing) === proof.roots.directory, "BadProof");
+      this.#vouch(listing, proof);
+      this.#heardAt = millisOf(proof.at.header.time);
+    });
+  }
+
+  /** An old directory hides a change of keys, and a shard's old keys can sign a header of any date. */
+  async hearGovernance(gateway: Gateway): Promise<void> {
+    await this.gateways.askAll(gateway.patience, async (each) => {
+      const { shard, time } = await this.fetchDirectory(each);
+      if (shard !== GOVERNANCE || !this.#isRecent(millisOf(time))) {
+        throw new Unknown("stale", "no recent header of governance shows which keys sit now");
+      }
+    });
+  }
+
+  /** Before anything is sent: a rider is not charged by a client that could believe no receipt. */
+  async begin(gateway: Gateway): Promise<void> {
+    if (this.#heardAt === undefined) await this.hearGovernance(gateway);
   }
 
   /** `isOld`: only an archive has it. Otherwise its shard can prove it again, under the keys that sit now. */
   async receipt(bytes: Uint8Array, gateway: Gateway, isOld: boolean): Promise<Receipt> {
     const receipt = decode(Receipt, bytes);
     const { header } = receipt.anchor.certified;
-    await this.meetSigners(header, gateway);
-    this.verifyReceipt(receipt);
-    ensure(isOld || !this.#committees.isSuperseded(header, this.#directory), "RetiredKeys");
+    await this.#maySpeakFor(header, bucketOf(receipt.transfer.payer), gateway);
+    await this.#noting(async () => {
+      await this.meetSigners(header, gateway);
+      this.verifyReceipt(receipt);
+      ensure(isOld || !this.#isSuperseded(header), "RetiredKeys");
+    });
     await this.checkOldKeys(receipt, gateway);
     return receipt;
+  }
+
+  /** Throws `Invalid` only if no false succession can be the cause. */
+  judge(receipt: Receipt): void {
+    const { shard, epoch } = receipt.anchor.certified.header;
+    try {
+      this.verifyReceipt(receipt);
+    } catch (error) {
+      const isOld = epoch < (this.#listed(shard)?.epoch ?? 0n);
+      if (!(isOld && error instanceof Invalid && DOUBTS.includes(error.verdict))) throw error;
+      throw new Unknown(
+        "retired-keys",
+        "it is of an epoch whose keys have left, and its committee is not the known one",
+      );
+    }
   }
 
   verifyReceipt(receipt: Receipt): void {
@@ -63,55 +163,153 @@ export class Trust {
 
   async reading(bytes: Uint8Array, gateway: Gateway): Promise<Reading> {
     const reading = decode(Reading, bytes);
-    await this.meetSigners(reading.at.header, gateway);
-    this.#verifyReading(reading);
+    if (reading.account) await this.#maySpeakFor(reading.at.header, bucketOf(reading.account.account), gateway);
+    await this.#noting(async () => {
+      await this.meetSigners(reading.at.header, gateway);
+      this.#verifyReading(reading);
+    });
     return reading;
   }
 
   /** Returns the header that proved the gateway's copy, which may be of any age. */
   async fetchDirectory(gateway: Gateway): Promise<Header> {
     const answer = await gateway.ask("/v1/directory");
-    const [directory, reading] = [decode(Directory, answer.bytes()), decode(Reading, answer.bytes("reading"))];
-    await this.#fetchCommittees(reading.at.header, gateway);
+    const reading = decode(Reading, answer.bytes("reading"));
+    const { header } = reading.at;
+    await this.#fetchSigners(header, gateway);
     this.#verifyReading(reading);
+    const directory = decode(Directory, answer.bytes());
     ensure(directoryHash(directory) === reading.roots.directory, "BadProof");
-    if (directory.version > this.#directory.version) this.#directory = directory;
-    return reading.at.header;
+    const isInPlace = directory.committees.every(({ scope }, slot) => slotOf(scope.shard) === slot);
+    const [governance] = directory.committees;
+    ensure(isInPlace && governance !== undefined, "BadProof");
+
+    if (header.shard !== GOVERNANCE) {
+      if (directory.version <= this.directory.version) return header;
+      // It must not cut us off from governance. If it is true, governance's own successions bear it out.
+      await this.#fetchCommittees(GOVERNANCE, () => !this.#committees.reaches(governance), gateway);
+      ensure(this.#committees.reaches(governance), "UnknownCommittee");
+      this.#verifyReading(reading);
+      if (directory.version > this.directory.version) this.#copy = { directory, header };
+    } else if (directory.version >= this.#vouched.directory.version) {
+      this.#vouch(directory, reading);
+      if (this.#isRecent(millisOf(header.time))) [this.#heardAt, this.#isInDoubt] = [millisOf(header.time), false];
+    }
+    return header;
+  }
+
+  #vouch(directory: Directory, proof: Reading): void {
+    this.#vouched = { directory, proof };
+    this.#forgetFalseLineages();
+    const copy = this.#copy;
+    const isRefuted = (header: Header) => !this.#committees.knowsSigners(header) || this.#hasLeft(header, directory);
+    if (copy && (copy.directory.version <= directory.version || isRefuted(copy.header))) this.#copy = undefined;
+  }
+
+  /** Says whether there were any. */
+  #forgetFalseLineages(among = this.#vouched.directory.committees): boolean {
+    const contradicted = among.filter((listed) => this.#committees.contradicts(listed));
+    for (const { scope } of contradicted) this.#committees.forget(scope.shard);
+    return contradicted.length > 0;
+  }
+
+  /** A shard's old keys must not answer for another shard's accounts. An account may have moved, so ask governance. */
+  async #maySpeakFor({ shard }: Header, bucket: number, gateway: Gateway): Promise<void> {
+    const isOwner = routeOf(this.#vouched.directory, bucket).shard === shard;
+    if (!isOwner && !this.#isRecent(this.#heardAt ?? -Infinity)) await this.hearGovernance(gateway);
+  }
+
+  async #noting(verify: () => Promise<void>): Promise<void> {
+    try {
+      await verify();
+    } catch (error) {
+      this.#isInDoubt ||= error instanceof Invalid && DOUBTS.includes(error.verdict);
+      throw error;
+    }
+  }
+
+  #isRecent(millis: number): boolean {
+    return Math.abs(this.clock.now() - millis) <= this.clock.maxHeaderAgeMs;
+  }
+
+  #listed(shard: number): Committee | undefined {
+    return this.#vouched.directory.committees[slotOf(shard)];
   }
 
   /** Learns the committee that signed `header`, if the gateway can show it. */
   async meetSigners(header: Header, gateway: Gateway): Promise<void> {
     try {
-      await this.#fetchCommittees(header, gateway);
+      await this.#fetchSigners(header, gateway);
     } catch (error) {
       if (!(error instanceof Invalid && error.verdict === "RetiredKeys")) throw error;
       // A warrant by old keys is true if a newer directory lists it.
       await this.fetchDirectory(gateway);
-      await this.#fetchCommittees(header, gateway);
+      await this.#fetchSigners(header, gateway);
     }
     // A rescue may have passed over the committee that our directory names (G5).
-    const isNewer = header.directoryVersion > this.#directory.version;
-    if (isNewer && this.#committees.isSuperseded(header, this.#directory)) await this.fetchDirectory(gateway);
+    const isNewer = header.directoryVersion > this.directory.version;
+    if (isNewer && this.#isSuperseded(header)) await this.fetchDirectory(gateway);
   }
 
   /** A gateway that lags has not heard of the newest keys, so its silence about them proves no forgery. */
   async requireSigners(header: Header, gateway: Gateway): Promise<void> {
     await this.meetSigners(header, gateway);
-    if (this.#committees.lacksSigners(header)) {
+    if (this.#lacksSigners(header)) {
       throw new Unknown("stale", `no gateway has shown which keys sit in epoch ${header.epoch} of its shard`);
     }
   }
 
-  /** Fetches the shard's later committees, for as long as there are more and the signers of `header` are unknown. */
-  async #fetchCommittees(header: Header, gateway: Gateway): Promise<void> {
+  /** A lineage that has not reached governance's word may be false, and so tells nothing against a header. */
+  #lacksSigners(header: Header): boolean {
+    const isUnproven = this.#isBehind(header.shard) && !this.#committees.knowsSigners(header);
+    return isUnproven || this.#committees.lacksSigners(header);
+  }
+
+  #isBehind(shard: number): boolean {
+    const listed = this.#listed(shard);
+    return listed !== undefined && !this.#committees.reaches(listed);
+  }
+
+  async #fetchSigners(header: Header, gateway: Gateway): Promise<void> {
     const { shard } = header;
+    const isLacking = () => this.#lacksSigners(header);
+    const mayBeFalse = isLacking() && this.#isBehind(shard) && this.#committees.latestEpoch(shard) > 0n;
+    await this.#fetchCommittees(shard, isLacking, gateway).catch((error) => {
+      if (!(mayBeFalse && error instanceof Invalid)) throw error;
+    });
+    // What we held may be why nothing follows from it.
+    if (mayBeFalse && isLacking() && this.#isBehind(shard)) {
+      this.#committees.forget(shard);
+      await this.#fetchCommittees(shard, isLacking, gateway);
+    }
+  }
+
+  /** Fetches the shard's later committees, for as long as there are more and they are lacking. */
+  async #fetchCommittees(shard: number, isLacking: () => boolean, gateway: Gateway): Promise<void> {
     let known = -1n;
-    while (known < this.#committees.latestEpoch(shard) && this.#committees.lacksSigners(header)) {
+    while (known < this.#committees.latestEpoch(shard) && isLacking()) {
       known = this.#committees.latestEpoch(shard);
       const answer = await gateway.ask(`/v1/shards/${shardName(shard)}/committees?after=${known}`);
+      let last = known;
       for (const bytes of answer.listOfBytes("introductions")) {
-        this.#committees.admit(decode(Introduction, bytes), this.#directory);
+        const introduction = decode(Introduction, bytes);
+        const { scope, epoch } = introduction.kind === "warrant" ? introduction.charter.committee : introduction.next;
+        if (scope.shard !== shard || epoch <= last) break;
+        last = epoch;
+        this.#admit(introduction, shard);
+        // Each takes milliseconds, and a rider may be waiting.
+        await new Promise((resolve) => setTimeout(resolve));
       }
+    }
+  }
+
+  #admit(introduction: Introduction, shard: number): void {
+    // A warrant brings governance's successions with it.
+    const listed = [shard, GOVERNANCE].flatMap((it) => this.#listed(it) ?? []);
+    try {
+      this.#committees.admit(introduction, this.#vouched.directory);
+    } finally {
+      ensure(!this.#forgetFalseLineages(listed), "RetiredKeys");
     }
   }
 
@@ -120,14 +318,25 @@ export class Trust {
     ensure(!this.#hasRetiredKeys(reading.at.header), "RetiredKeys");
   }
 
+  #directories(): Directory[] {
+    return [this.#vouched.directory, this.directory];
+  }
+
+  #isSuperseded(header: Header): boolean {
+    return this.#directories().some((directory) => this.#committees.isSuperseded(header, directory));
+  }
+
   #hasRetiredKeys(header: Header): boolean {
-    const hasRetired = retirementOf(this.#directory, header.shard) !== undefined;
-    return hasRetired || this.#committees.isSuperseded(header, this.#directory);
+    return this.#directories().some((directory) => this.#hasLeft(header, directory));
+  }
+
+  #hasLeft(header: Header, directory: Directory): boolean {
+    return retirementOf(directory, header.shard) !== undefined || this.#committees.isSuperseded(header, directory);
   }
 
   /** As governance recorded it when the shard retired, or else as the shard's present keys sign it. */
   async #historyOf(shard: number, gateway: Gateway): Promise<Retirement["history"]> {
-    const retirement = retirementOf(this.#directory, shard);
+    const retirement = retirementOf(this.#vouched.directory, shard);
     if (retirement !== undefined) return retirement.history;
     const answer = await gateway.ask(`/v1/shards/${shardName(shard)}/reading`);
     const { header } = (await this.reading(answer.bytes("reading"), gateway)).at;

@@ -43,8 +43,7 @@ const [TRUE, FORGED] = [receipt("declined"), receipt("7 votes")];
 
 /** A client that has the directory, and a gateway that otherwise says what it is told to. */
 async function knowing(directory: Directory, introduction: Introduction, say: (call: Call) => unknown, now = NOW) {
-  const isGovernanceNew = directory.committees[slotOf(GOVERNANCE)]?.epoch !== 0n;
-  const proof = shown({ shard: isGovernanceNew ? 1 : GOVERNANCE, ageMs: NOW - now, directory });
+  const proof = shown({ shard: GOVERNANCE, ageMs: NOW - now, directory });
   const answer = (call: Call) => {
     if (call.path === "/v1/directory") return { ...json(Directory, directory), ...proof };
     return call.path.endsWith("/committees") ? { introductions: [json(Introduction, introduction)] } : say(call);

@@ -18,6 +18,7 @@ mod gateway;
 mod history;
 mod hostile_peers;
 mod monitoring;
+mod old_keys_at_the_gate;
 mod paying_once;
 mod read_tokens;
 mod retirements;

@@ -1,14 +1,6 @@
 //! M5: `examples/gate.rs` before a gateway that has five keys of a committee which has left.
 
-#![allow(dead_code)]
-
-#[path = "processes/rig.rs"]
-mod rig;
-#[path = "processes/service.rs"]
-mod service;
-#[path = "processes/shell.rs"]
-mod shell;
-
+use crate::{rig, service, shell};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use protocol::merkle::Proof;
 use protocol::*;
@@ -64,14 +56,32 @@ fn shown(value: &impl borsh::BorshSerialize) -> Value {
     json!({ "bytes": BASE64.encode(codec::encode(value)) })
 }
 
+/// With a header of governance of this moment.
+fn proven(directory: &Directory) -> Value {
+    let (zero, governance) = (Hash::ZERO, fixtures::committee(ShardId::GOVERNANCE));
+    let counts = StreamCounts::hash_table(&[]);
+    let roots = StateRoots { machine: zero, counts, directory: directory.hash(), bookkeeping: zero };
+    let header = Header { shard: governance.shard(), time: rig::now(), state: roots.hash(), ..header(&governance, 9) };
+    let reading = Reading { at: fixtures::finalize(&header), roots, counts: Vec::new(), account: None };
+    json!({ "bytes": shown(directory)["bytes"], "reading": shown(&reading) })
+}
+
+fn genesis() -> Genesis {
+    fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }])
+}
+
 /// It declines wallet 0's fares under the present keys, and says that all others are paid, under the first keys.
-fn serve(listener: TcpListener) {
+fn serve(listener: TcpListener, has_governance_heard: bool) {
     let first = fixtures::committee(SHARD);
     let mut next = Committee { epoch: Epoch(1), ..first.clone() };
     next.members[6].key = SecretKey::derived("standby", 0).public();
     let end = commit(Header { successor: Some(next.hash()), ..header(&first, 50) });
     let introduction = Introduction::from(Succession { end, next: next.clone() });
     let paid = Outcome::Paid(CreditRoute { shard: SHARD, position: None, generation: Generation(1) });
+    let mut directory = genesis().directory;
+    if has_governance_heard {
+        directory.apply(&Change::Committee(next.clone()));
+    }
 
     for stream in listener.incoming() {
         let mut stream = BufReader::new(stream.unwrap());
@@ -84,6 +94,7 @@ fn serve(listener: TcpListener) {
                 json!({ "receipt": shown(&receipt(fare, Outcome::Declined, header(&next, 60))) })
             }
             Ok(fare) => json!({ "receipt": shown(&receipt(fare, paid, header(&first, 1))) }),
+            Err(_) if head[0].contains("/v1/directory") => proven(&directory),
             Err(_) => json!({ "introductions": [shown(&introduction)] }),
         };
         let answer = answer.to_string();
@@ -92,25 +103,33 @@ fn serve(listener: TcpListener) {
     }
 }
 
-#[test]
-fn the_gate_does_not_open_for_keys_that_it_has_seen_leave() {
+/// What the gate does at each wallet's tap.
+fn taps<const N: usize>(has_governance_heard: bool, wallets: [u64; N]) -> [String; N] {
     let program = Path::new(shell::BINARY).with_file_name("examples/gate");
-    assert!(program.exists(), "first run `cargo build --package ridgeline-cli --example gate`");
+    assert!(program.exists(), "run `cargo test` without --test, so that it builds the examples");
     let folder = tempfile::TempDir::new().unwrap();
-    let genesis = fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }]);
-    std::fs::write(folder.path().join("genesis.json"), serde_json::to_vec(&genesis).unwrap()).unwrap();
+    std::fs::write(folder.path().join("genesis.json"), serde_json::to_vec(&genesis()).unwrap()).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    std::thread::spawn(move || serve(listener));
+    std::thread::spawn(move || serve(listener, has_governance_heard));
 
     let mut command = Command::new(program);
     command.args([&url, "genesis.json", "gate", &fixtures::address(9).to_string()]);
     command.current_dir(folder.path()).env_clear().env("RIDGELINE_TOKEN", "any").stdin(Stdio::piped());
     let gate = service::Service::spawn(&mut command);
-    let tap = |wallet: u64| {
+    wallets.map(|wallet| {
         writeln!(gate.child.stdin.as_ref().unwrap(), "{wallet} 250").unwrap();
         gate.line()
-    };
-    assert_eq!(tap(0), "closed: declined", "this receipt teaches it the present keys");
-    assert_eq!(tap(1), "closed: unknown, tap again");
+    })
+}
+
+/// The first receipt teaches it the present keys.
+#[test]
+fn the_gate_does_not_open_for_keys_that_it_has_seen_leave() {
+    assert_eq!(taps(false, [0, 1]), ["closed: declined", "closed: unknown, tap again"]);
+}
+
+#[test]
+fn a_new_gate_does_not_open_for_keys_that_governance_has_seen_leave() {
+    assert_eq!(taps(true, [1, 0]), ["closed: unknown, tap again", "closed: declined"]);
 }
