@@ -4,6 +4,7 @@ import asyncio
 import base64
 import json
 import random
+import shutil
 from datetime import timedelta
 
 import aiohttp
@@ -254,6 +255,8 @@ class Client:
     async def run_command_line(self):
         network, folder = self.traffic.network, self.traffic.network.out / "command-line"
         folder.mkdir()
+        # With a checkpoint, `verify` would exit with 6 whenever a seat changes hands just after the payment.
+        shutil.copy(network.folder / "genesis.json", folder)
         key, saved, receipt = folder / "payer.key", folder / "transfer.json", folder / "receipt.json"
         options = "--state", folder / "state", "--timeout", 3
         while self.traffic.running:
@@ -279,7 +282,7 @@ class Client:
                 self.traffic.signed.append(bytes.fromhex(paid["signed"]))
             if receipt.exists():
                 paid["proof"] = json.loads(receipt.read_text())["proof"]
-                paid["verify_code"] = (await network.command("verify", receipt))["code"]
+                paid["verify_code"] = (await network.command("verify", receipt, "--dir", folder))["code"]
             self.traffic.record.add("command-pay", client=self.name, **paid)
             saved.unlink(missing_ok=True)
             receipt.unlink(missing_ok=True)

@@ -105,6 +105,8 @@ fn main() -> Result<()> {
         receipts: Path::new(&state).join("receipts"),
     };
     [&gate.unsettled, &gate.owed, &gate.receipts].into_iter().try_for_each(fs::create_dir_all)?;
+    // Ahead of the first rider. If it fails, the first fare asks again.
+    gate.hear_governance(REFRESH_WAIT_MS).unwrap_or_else(|why| eprintln!("{why:#}"));
 
     // A restart needs no code of its own: what was in mid-fare is in `unsettled` or in `owed`.
     let (reader, events) = mpsc::sync_channel(0);

@@ -60,6 +60,8 @@ let atTheGate: string | undefined;
 
 // A restart needs no code of its own: what was in mid-fare is in `unsettled` or in `owed`.
 void askAfterUnsettled();
+// Ahead of the first rider. If it fails, the first fare asks again.
+client.directory().catch(() => {});
 for await (const line of createInterface({ input: process.stdin })) {
   const [wallet = "", fare = ""] = line.split(" ");
   const card = Wallet.demo(client.genesis, "wallet", Number(wallet));

@@ -209,7 +209,8 @@ fn old_receipts_outlast_all_seven_seats_and_the_old_keys_prove_nothing_new() {
     rig.replace_client();
     books.pay_until_all_seven_sign(&rig);
     rig.shell.says("status --shard 0 --wait 100", 0, "north");
-    assert_eq!(rig.shell.json("verify old.json", 0)["outcome"], "paid");
+    assert_eq!(rig.shell.json("verify old.json --dir elsewhere", 0)["outcome"], "paid");
+    rig.shell.says("verify old.json", 6, "Check it with --online");
     let committees = rig.block_on(rig.client.committees()).unwrap();
     assert!(Receipt::clone(&old).verify(&committees, &Zip215).is_ok());
 

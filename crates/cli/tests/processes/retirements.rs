@@ -118,7 +118,7 @@ fn only_the_true_receipts_of_an_earlier_committee_are_found_in_the_history_that_
 
     assert_eq!(rig.shell.json("verify true.json --online --timeout 100", 0)["outcome"], "paid");
     for name in ["forged.json", "disguised.json"] {
-        rig.shell.json(&format!("verify {name}"), 0);
+        rig.shell.says(&format!("verify {name}"), 6, "its keys have left shard 0");
         rig.shell.says(&format!("verify {name} --online --timeout 100"), 5, "not in that shard's history");
     }
 }
@@ -218,8 +218,7 @@ fn only_the_true_receipts_of_a_retired_shard_are_found_in_its_history() {
     assert_eq!(rig.shell.json("verify true.json --online --timeout 100", 0)["outcome"], "paid");
     rig.shell.says("verify true.json --online --timeout 100 --database none.sqlite", 6, "have been retired");
     for name in ["forged.json", "disguised.json"] {
-        // Offline, it can only warn.
-        rig.shell.says(&format!("verify {name}"), 0, "shard 0 has retired");
+        rig.shell.says(&format!("verify {name}"), 6, "its keys have left shard 0");
         rig.shell.says(&format!("verify {name} --online --timeout 100"), 5, "not in that shard's history");
     }
 
@@ -253,7 +252,7 @@ fn old_keys_of_governance_that_prove_a_true_charter_anew_do_not_stop_an_archive(
     let at = FinalHeader { header, certificate: Certificate { statement, signatures } };
     let forged = Introduction::Warrant(Box::new(Warrant { successions: Vec::new(), at, ..warrant }));
     Committees::new(&genesis).admit(&forged, &Zip215).unwrap();
-    let checkpoint = client::Checkpoint { introductions: vec![forged], directory: None };
+    let checkpoint = client::Checkpoint { introductions: vec![forged], directory: None, copy: None };
     std::fs::write(rig.network.checkpoint_file(), codec::encode(&checkpoint)).unwrap();
 
     let mut archive = Service::start(&rig, "archive");

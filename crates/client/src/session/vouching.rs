@@ -28,6 +28,8 @@ pub(super) struct Vouched {
     /// From when the next operation asks governance about what others have said since.
     confirm_at: Moment,
     asked_at: Option<Moment>,
+    /// Whether to go on asking while it is `lacking`, even if no operation waits.
+    is_eager: bool,
     /// Whether the last question got no recent answer.
     is_silent: bool,
     /// Since when the copy's word on who sits in governance is set aside, or has been taken up again.
@@ -43,6 +45,7 @@ impl Vouched {
             lacking: (!is_trusted).then_some(Unknown::Unreachable(ShardId::GOVERNANCE)),
             confirm_at: Moment::NEVER,
             asked_at: None,
+            is_eager: false,
             is_silent: false,
             doubt: (false, Moment(0)),
         }
@@ -63,6 +66,14 @@ impl Vouched {
 }
 
 impl Session {
+    /// Asks governance ahead of need, and until it answers, so that the first fare does not depend on it.
+    pub fn prepare(&mut self, now: Moment) {
+        if self.vouched.lacking.is_some() {
+            self.vouched.is_eager = true;
+            self.ask_governance(now);
+        }
+    }
+
     /// Before an operation. Only a client that has never heard governance waits for the answer.
     pub(super) fn consult_governance(&mut self, now: Now) {
         let Vouched { lacking, confirm_at, time, .. } = self.vouched;
@@ -231,7 +242,7 @@ impl Session {
         }
         let is_awaited =
             !self.fares.is_empty() || self.queries.values().any(|it| matches!(it.purpose, Purpose::Read(_)));
-        if is_awaited && (self.vouched.lacking.is_some() || is_disputed) {
+        if (self.vouched.lacking.is_some() && (is_awaited || self.vouched.is_eager)) || (is_awaited && is_disputed) {
             self.ask_governance(now.moment);
             self.ask_the_way_to_governance(now.moment);
         }

@@ -51,7 +51,8 @@ pub struct Client {
 
 impl Client {
     /// Must be called within a tokio runtime. A shard's validators are dialled when it is first used. It knows only the
-    /// genesis, and needs one of the validators listed there: a client of a long-lived network comes from a [`Connector`].
+    /// genesis, so it needs one of the validators listed there, and must hear governance before its first fare or read. A client
+    /// of a long-lived network comes from a [`Connector`].
     pub fn new(genesis: &Genesis, access_key: SecretKey, options: Options) -> Self {
         Self::drive(Session::new(genesis, options, Arc::new(Zip215)), net::Links::client(&access_key, genesis.network))
     }
@@ -66,14 +67,19 @@ impl Client {
     pub fn connect_all(&self) {
         let connect = |driver: &mut Driver| {
             driver.session.directory().clone().shards().for_each(|shard| driver.session.connect(shard));
+            driver.session.prepare(driver.now().moment);
         };
         let _ = self.commands.try_send(Command::Visit(Box::new(connect)));
     }
 
     /// Dials the validators of `shard` ahead of need.
     pub fn connect(&self, shard: ShardId) {
+        let connect = move |driver: &mut Driver| {
+            driver.session.connect(shard);
+            driver.session.prepare(driver.now().moment);
+        };
         // If the queue is full, the first operation will dial.
-        let _ = self.commands.try_send(Command::Visit(Box::new(move |driver| driver.session.connect(shard))));
+        let _ = self.commands.try_send(Command::Visit(Box::new(connect)));
     }
 
     /// Dropping the future does not call the transfer back.
