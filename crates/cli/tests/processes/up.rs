@@ -121,8 +121,12 @@ fn two_hosts_each_run_their_part_of_one_network() {
     shell.refuses("up --host elsewhere.example", 1, "no validator");
 
     let _ledger = Up::start_some(&shell, &format!("--host {}", hosts[1]), 7);
-    shell.json("pay --from w0 --to m0 --amount 1 --timeout 100", 0);
     shell.says("status", 7, "gov    0/7");
-    let _governance = Up::start_some(&shell, &format!("--host {}", hosts[0]), 7);
+    // G1: a client must hear governance once. After that, it needs only the payer's shard.
+    shell.says("pay --from w1 --to m0 --amount 1 --timeout 3", 6, "shard gov");
+    let mut governance = Up::start_some(&shell, &format!("--host {}", hosts[0]), 7);
     shell.json("status --wait 100", 0);
+    governance.process.kill().unwrap();
+    eventually("governance is gone", || governance.living() == 0);
+    shell.json("pay --from w0 --to m0 --amount 1 --timeout 100", 0);
 }
