@@ -132,7 +132,11 @@ fn old_keys_of_governance_rescue_a_shard_only_if_the_directory_lists_that_rescue
     state.at = fixtures::finalize(&Header { epoch: Epoch(1), signers: governance.signers(), ..state.at.header });
     let statement = Statement { kind: Kind::Commit, ..state.at.certificate.statement };
     state.at.certificate = fixtures::certify(ShardId::GOVERNANCE, statement, 0..QUORUM);
-    let end = fixtures::finalize(&Header { successor: Some(governance.hash()), ..header(ShardId::GOVERNANCE, 5) });
+    let end = fixtures::finalize(&Header {
+        successor: Some(governance.hash()),
+        directory_version: 2,
+        ..header(ShardId::GOVERNANCE, 5)
+    });
     let introductions = vec![Succession { end, next: governance }.into()];
     let checkpoint = Checkpoint { introductions, directory: Some((listing, state)), copy: None };
     stage.session.restore(checkpoint, Moment(0)).unwrap();
