@@ -169,6 +169,17 @@ fn validators_that_were_down_when_their_retired_shard_was_archived_still_erase_t
     eventually("the last two have erased their keys", || seats_of(SHARD).all(|id| !rig.network.can_run(id)));
 }
 
+#[test]
+fn a_validator_that_missed_its_replacement_and_its_shards_retirement_erases_its_key() {
+    let rig = start(2, 1, 1, |_| ());
+    drop(rig.pay(&rig.fares(40)));
+    rig.kill([seat(3)]);
+    admin(&rig, "replace 0/3");
+    admin(&rig, "retire 0");
+    rig.restart([seat(3)]);
+    eventually("it has erased its key", || !rig.network.can_run(seat(3)));
+}
+
 /// It follows docs/runbooks.md, "An archive has lost its database".
 #[test]
 fn an_archive_that_loses_its_database_is_restored_from_the_other() {
