@@ -59,6 +59,8 @@ pub fn run(seed: u64, detail: Detail) -> Run {
     if let Some(plan) = rush::Plan::of_seed(seed).filter(|_| run.violation.is_none()) {
         let rush = plan.world(seed, detail).play();
         (run.violation, run.fingerprint) = (rush.violation, run.fingerprint ^ rush.fingerprint);
+        // Only a trick reaches this mark. The others must be reached without a rush's help.
+        run.marks.extend(rush.marks.get(&Mark::SliceOverlapped));
         (run.steps, run.simulated) = (run.steps + rush.steps, run.simulated + rush.simulated);
         (run.blocks, run.transfers) = (run.blocks + rush.blocks, run.transfers + rush.transfers);
     }

@@ -63,11 +63,13 @@ impl Plan {
         liars.extend(rng.bool().then(|| (ShardId::GOVERNANCE, rng.usize(1..=2), vec![Trick::HideReports])));
         // Credits take long to be late. At the full rate that costs much processor time, so it is rare.
         let is_full = rng.u8(..8) < if trickles { 1 } else { 5 };
+        let skews_dates = rng.u8(..3) == 0;
+        liars.extend((!trickles && rng.u8(..3) == 0).then(|| (PAYEES, 1, vec![Trick::RepeatCredits])));
         Some(Self {
             fares_per_second: if is_full { FULL_RATE } else { 100 },
             length: if trickles { LONGEST_CREDIT + ms(5000) } else { GRACE + ms(3000) },
             liars,
-            skews_dates: rng.u8(..3) == 0,
+            skews_dates,
         })
     }
 

@@ -5,8 +5,10 @@
 
 use super::{Stage, Tactic};
 use chain::Chain;
-use protocol::wire::{Agreement, Heartbeat, Leadership, PeerMessage, Proposal, Request};
-use protocol::{AlreadyChecked, Certificate, Height, Kind, Moment, PublicKey, QUORUM, Seat, Signature, Statement};
+use protocol::wire::{Agreement, Heartbeat, Leadership, PeerMessage, Proposal, Relay, Request};
+use protocol::{
+    AlreadyChecked, Certificate, Entry, Height, Kind, Moment, PublicKey, QUORUM, Seat, Signature, Statement,
+};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use validator::{Input, Output};
@@ -17,6 +19,8 @@ const TURN: Duration = Duration::from_millis(300);
 
 pub struct Bury {
     blocks_a_turn: usize,
+    /// If it repeats credits: the slices that wait for a block, the newest last.
+    slices: Option<Vec<Entry>>,
     lead: Option<Lead>,
 }
 
@@ -37,12 +41,26 @@ struct Lead {
 
 impl Bury {
     pub fn new(blocks_a_turn: usize) -> Self {
-        Self { blocks_a_turn, lead: None }
+        Self { blocks_a_turn, slices: None, lead: None }
+    }
+
+    pub fn repeating_credits() -> Self {
+        Self { slices: Some(Vec::new()), ..Self::new(1) }
     }
 }
 
 impl Tactic for Bury {
     fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
+        if let (Input::Message(from, PeerMessage::Relay(Relay::Slice(slice))), Some(slices)) =
+            (&input, &mut self.slices)
+        {
+            // It acknowledges nothing, so the answer begins far back.
+            let again = Relay::WantSlice { from: 0, known: slice.source.header.epoch };
+            stage.send(vec![*from], PeerMessage::Relay(again));
+            slices.drain(..slices.len().saturating_sub(8));
+            slices.push(Entry::Slice(slice.clone()));
+            return None;
+        }
         match (&input, &mut self.lead) {
             (Input::Request(_, Request::Pay(_)) | Input::Message(_, PeerMessage::Forward(_)), _) => None,
             (Input::Message(_, PeerMessage::Relay(_) | PeerMessage::CatchUp(_)), Some(_)) => None,
@@ -81,7 +99,7 @@ impl Tactic for Bury {
         if let Some(lesson) = lead.lessons.pop() {
             lead.turn_ends = stage.now.moment + lesson;
         } else {
-            lead.propose(stage);
+            lead.propose(self.slices.as_mut().map(std::mem::take).unwrap_or_default(), stage);
         }
     }
 
@@ -111,9 +129,12 @@ impl Lead {
         }
     }
 
-    fn propose(&mut self, stage: &mut Stage) {
+    fn propose(&mut self, mut slices: Vec<Entry>, stage: &mut Stage) {
         let Leadership { epoch, view, leader } = self.leadership;
-        let executed = self.chain.draft(self.chain.tip(), stage.now.time, leader).finish();
+        let mut draft = self.chain.draft(self.chain.tip(), stage.now.time, leader);
+        slices.sort_by_key(|entry| if let Entry::Slice(slice) = entry { slice.span().end } else { 0 });
+        slices.into_iter().for_each(|slice| _ = draft.add(slice, &AlreadyChecked));
+        let executed = draft.finish();
         let block = self.chain.insert(executed).block().expect("it was just made").clone();
         let statement = Statement { kind: Kind::Propose, epoch, view, block: block.header.id() };
         let proposal = Agreement::Proposal(Proposal { ballot: stage.sign(statement), block });

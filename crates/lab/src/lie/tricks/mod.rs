@@ -18,6 +18,8 @@ pub enum Trick {
     Trickle,
     /// Makes only empty blocks, and buries its followers in their certificates by turns.
     Bury { blocks_a_turn: usize },
+    /// Leads in the same way, but fills its blocks with slices that repeat what has landed. No honest leader does (X2).
+    RepeatCredits,
     /// Ends the epoch as often as it may, and suspects every honest leader.
     EndEpochs,
     /// In governance: answers the reports of standbys, and puts them in no block.
@@ -30,6 +32,7 @@ impl Trick {
             Self::ServeOnlyFollowers { says_busy } => Box::new(ServeOnlyFollowers { says_busy }),
             Self::Trickle => Box::<trickle::Trickle>::default(),
             Self::Bury { blocks_a_turn } => Box::new(bury::Bury::new(blocks_a_turn)),
+            Self::RepeatCredits => Box::new(bury::Bury::repeating_credits()),
             Self::EndEpochs => Box::<EndEpochs>::default(),
             Self::HideReports => Box::new(HideReports),
         }
