@@ -170,6 +170,17 @@ impl Governance {
         Hash::of(Domain::Governance, self)
     }
 
+    /// M7: a liar's bytes could swell a hundredfold in memory, so they are held to a proven root before they are decoded.
+    pub fn decode_under(root: &Hash, bytes: &[u8]) -> Option<Self> {
+        struct Encoded<'a>(&'a [u8]);
+        impl BorshSerialize for Encoded<'_> {
+            fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+                writer.write_all(self.0)
+            }
+        }
+        (Hash::of(Domain::Governance, &Encoded(bytes)) == *root).then(|| protocol::codec::decode(bytes).ok())?
+    }
+
     pub fn directory(&self) -> &Arc<Directory> {
         &self.directory
     }

@@ -1,5 +1,6 @@
 //! A shard's log: a hash chain of headers, each over a body of entries.
 
+use crate::codec::{read_padded, write_padded};
 use crate::error::require;
 use crate::{
     Check, Committee, Domain, Epoch, Hash, Height, Invalid, Seat, SecretKey, ShardId, Signature, SignedCommand,
@@ -101,10 +102,10 @@ pub enum Entry {
     Slice(Box<Slice>),
     Rejoin(Rejoin),
     /// Only in governance's log.
-    Command(Box<SignedCommand>),
+    Command(#[borsh(serialize_with = "write_padded", deserialize_with = "read_padded")] Box<SignedCommand>),
     /// Only in governance's log.
     Health(Box<SignedHealth>),
-    Successions(SuccessionPage),
+    Successions(#[borsh(serialize_with = "write_padded", deserialize_with = "read_padded")] SuccessionPage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

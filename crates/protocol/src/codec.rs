@@ -21,11 +21,32 @@ pub fn encoded_len<T: BorshSerialize + ?Sized>(value: &T) -> usize {
     borsh::object_length(value).expect("counting bytes cannot fail")
 }
 
-/// Decodes all of `bytes`. A claimed length allocates at most a mebibyte before its elements arrive, so the caller's
-/// limit on `bytes` also limits memory.
+/// Decodes all of `bytes`. A claimed length allocates at most a mebibyte before its elements arrive, and what would
+/// swell in memory is [padded](PADDED_BYTES). So the caller's limit on `bytes` also limits memory.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Malformed> {
     let what = std::any::type_name::<T>().rsplit("::").next().unwrap_or_default();
     borsh::from_slice(bytes).map_err(|source| Malformed { what, source })
+}
+
+/// M7: an entry of a block or a stream takes hundreds of bytes in memory, however little it says. So the kinds that can
+/// say little are filled up with zeros to this length. No frame then swells much, and none has to be refused.
+pub const PADDED_BYTES: usize = 128;
+
+pub(crate) fn write_padded<T: BorshSerialize>(value: &T, writer: &mut impl std::io::Write) -> std::io::Result<()> {
+    value.serialize(writer)?;
+    writer.write_all(&[0; PADDED_BYTES][..padding(value)])
+}
+
+pub(crate) fn read_padded<T: BorshSerialize + BorshDeserialize>(reader: &mut impl std::io::Read) -> std::io::Result<T> {
+    let (value, mut padded) = (T::deserialize_reader(reader)?, [0; PADDED_BYTES]);
+    reader.read_exact(&mut padded[..padding(&value)])?;
+    if padded == [0; PADDED_BYTES] { Ok(value) } else { refuse("its padding is not zero") }
+}
+
+fn padding(value: &impl BorshSerialize) -> usize {
+    // Writing stops at the buffer's end, so a large value costs no more than a small one.
+    let mut room = &mut [0; PADDED_BYTES][..];
+    value.serialize(&mut room).map_or(0, |()| room.len())
 }
 
 pub(crate) fn refuse<T>(why: &str) -> std::io::Result<T> {

@@ -19,7 +19,6 @@ use crate::memory::{Horizon, Minutes};
 use crate::state::State;
 use crate::{Acknowledged, Chain};
 use borsh::{BorshDeserialize, BorshSerialize};
-use governance::Governance;
 use ledger::{Cutting, Outline, Piece};
 use protocol::codec::{VERSION, encode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
@@ -90,7 +89,8 @@ enum Item {
     Stream(Frontier),
     /// The next run of that stream's backlog.
     Entries(Proof, Vec<StreamEntry>),
-    Governance(Arc<Governance>),
+    /// Encoded, so that it can be checked before it is decoded.
+    Governance(Vec<u8>),
     Outline(Outline),
     Accounts(Piece),
     /// The tip first and then each one's parent, so that every header is proven by the one before.
@@ -244,7 +244,7 @@ impl Taken {
                 .extend(runs.iter().map(|(run, proof)| Source::Entries(proof.clone(), entries.clone(), run.clone())));
         }
         match &self.state.machine {
-            Machine::Governance(governance) => sources.push(Source::Ready(Item::Governance(governance.clone()))),
+            Machine::Governance(governance) => sources.push(Source::Ready(Item::Governance(encode(governance)))),
             Machine::Ledger(version) => {
                 let ledger = version.ledger();
                 sources.push(Source::Ready(Item::Outline(ledger.outline())));

@@ -123,9 +123,10 @@ impl Restore {
         match (item, &mut self.machine) {
             (Item::Stream(forgotten), _) => self.begin_stream(forgotten)?,
             (Item::Entries(proof, entries), _) => self.add_entries(&proof, entries)?,
-            (Item::Governance(governance), Arriving::Nothing) => {
-                certified(governance.root() == root, "state of governance")?;
-                self.machine = Arriving::Governance(governance);
+            (Item::Governance(bytes), Arriving::Nothing) => {
+                let governance = Governance::decode_under(&root, &bytes);
+                certified(governance.is_some(), "state of governance")?;
+                self.machine = governance.map(Arc::new).map_or(Arriving::Nothing, Arriving::Governance);
             }
             (Item::Outline(outline), Arriving::Nothing) => {
                 self.machine = Arriving::Ledger(Import::begin(outline, &root)?)

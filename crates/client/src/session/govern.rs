@@ -4,7 +4,7 @@ use super::query::Purpose;
 use super::{Sender, Session};
 use crate::{Done, Governed, OpId, Unknown};
 use governance::Governance;
-use protocol::{Invalid, Moment, Now, Reading, SEATS, ShardId, SignedCommand, codec};
+use protocol::{Invalid, Moment, Now, Reading, SEATS, ShardId, SignedCommand};
 
 impl Session {
     /// A query goes round the table, so a leader that leaves a command out is held to it by its followers (L3).
@@ -26,12 +26,11 @@ impl Session {
         state: &[u8],
         now: Now,
     ) -> Result<(), Unknown> {
-        let state = codec::decode::<Governance>(state).ok().filter(|state| state.root() == reading.roots.machine);
-        let state = state.ok_or(Unknown::BadAnswer(Invalid::BadProof))?;
         // This header's news of a directory is the very one in hand.
         self.hush_directory(now.moment);
         let reading = self.verify_reading(from, reading, now.moment).map_err(Unknown::BadAnswer)?;
-        let at = reading.at.clone();
+        let state = Governance::decode_under(&reading.roots.machine, state);
+        let (state, at) = (state.ok_or(Unknown::BadAnswer(Invalid::BadProof))?, reading.at.clone());
         if !self.is_well_formed(state.directory()) {
             return Err(Unknown::BadAnswer(Invalid::BadProof));
         }

@@ -117,3 +117,34 @@ fn a_reference_cannot_steer_a_terminal_or_forge_a_line() {
     }
     assert!(codec::decode::<Reference>(&codec::encode("Zürich → 東京")).is_ok());
 }
+
+/// M7. Each is the shortest of its kind, with the size of what it boxes.
+#[test]
+fn no_entry_takes_over_ten_times_its_bytes_in_memory() {
+    fn check<T: BorshSerialize + BorshDeserialize + PartialEq + std::fmt::Debug>(entry: T, boxed: usize) {
+        let (bytes, memory) = (codec::encode(&entry), size_of::<T>() + boxed);
+        assert!(memory <= 10 * bytes.len(), "{} bytes take {memory}: {entry:?}", bytes.len());
+        assert_eq!(codec::decode::<T>(&bytes).unwrap(), entry);
+    }
+    let resumed = StreamEntry::Confirmation(Box::new(Confirmation::Resumed));
+    check(resumed.clone(), size_of::<Confirmation>());
+    check(samples::credit(0), 0);
+    check(StreamEntry::Change(Box::new(Change::Stalled(PEER, true))), size_of::<Change>());
+    check(StreamEntry::Order(Box::new(Order::Flush { round: 0 })), size_of::<Order>());
+    check(StreamEntry::Parcel(Box::new(Parcel::Accounts(Vec::new()))), size_of::<Parcel>());
+
+    let command = Command { network: fixtures::NETWORK, sequence: 0, expiry: Time(0), action: Action::Pause };
+    let (validator, process) = (samples::key(0).public(), codec::decode(&vec![0; size_of::<Process>()]).unwrap());
+    let health = Health { validator, process, time: Time(0), condition: Condition::Spare, testimony: None };
+    let signature = samples::transfer().signature;
+    check(Entry::Transfer(samples::transfer()), 0);
+    check(Entry::Rejoin(samples::rejoin()), 0);
+    check(Entry::Slice(Box::new(samples::slice_of(0..0))), size_of::<Slice>());
+    check(Entry::Command(Box::new(SignedCommand::unsigned(command))), size_of::<SignedCommand>());
+    check(Entry::Health(Box::new(SignedHealth { health, signature })), size_of::<SignedHealth>());
+    check(Entry::Successions(SuccessionPage { sender: PEER, successions: Vec::new() }), 0);
+
+    let mut bytes = codec::encode(&resumed);
+    *bytes.last_mut().unwrap() = 1;
+    assert!(codec::decode::<StreamEntry>(&bytes).is_err(), "padding has one encoding too");
+}
