@@ -37,6 +37,8 @@ pub struct Opening {
 pub enum GenesisError {
     #[error("it has format version {0}, and this build reads version {VERSION}")]
     Version(u16),
+    #[error("its directory is not of version 0")]
+    Changed,
     #[error("it needs one committee for governance and then one for each opening, in order, all in epoch 0")]
     Committees,
     #[error("its placement does not give every bucket to one of its ledger shards, in generation 1")]
@@ -56,6 +58,10 @@ impl Genesis {
         let directory = &self.directory;
         if self.version != VERSION {
             return Err(GenesisError::Version(self.version));
+        }
+        // Every change adds 1 to it, so a high one would overflow some day.
+        if directory.version != 0 {
+            return Err(GenesisError::Changed);
         }
         let expected = (0..=self.openings.len()).map(|slot| (self.scope(ShardId::from_slot(slot)), Epoch(0)));
         if !directory.committees.iter().map(|committee| (committee.scope, committee.epoch)).eq(expected) {

@@ -25,6 +25,8 @@ fn each_flaw_of_a_genesis_is_named() {
         assert_eq!(genesis.validate(), Err(why));
     };
     refused(GenesisError::Version(0), &|genesis| genesis.version = 0);
+    refused(GenesisError::Changed, &|genesis| genesis.directory.version = u64::MAX - 2);
+    refused(GenesisError::Changed, &|genesis| genesis.directory.version = 1);
     refused(GenesisError::Supply, &|genesis| genesis.openings[0].total = Amount(u64::MAX));
     refused(GenesisError::Committees, &|genesis| genesis.directory.committees.swap(1, 2));
     refused(GenesisError::Committees, &|genesis| genesis.directory.committees[1].epoch = Epoch(1));
