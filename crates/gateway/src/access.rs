@@ -3,7 +3,7 @@
 use crate::Gateway;
 use crate::problem::{Kind, Problem};
 use axum::extract::FromRequestParts;
-use axum::http::{header, request::Parts};
+use axum::http::{HeaderMap, header, request::Parts};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use protocol::{Address, Hash};
 use serde::{Deserialize, Serialize};
@@ -145,8 +145,11 @@ fn digest(secret: &[u8]) -> Hash {
 pub struct Access {
     file: PathBuf,
     anonymous: Arc<[Scope]>,
-    tokens: RwLock<HashMap<Hash, Arc<[Scope]>>>,
+    tokens: RwLock<HashMap<Hash, (Holder, Arc<[Scope]>)>>,
 }
+
+/// The name of a token.
+pub(crate) type Holder = Arc<str>;
 
 impl Access {
     /// Everybody has the `anonymous` scopes, with a token or without.
@@ -161,12 +164,21 @@ impl Access {
 
     /// A file that cannot be used changes nothing.
     pub(crate) fn reload(&self) -> Result<(), BadTokens> {
-        let granted = |token: Token| (token.sha256, [&token.scopes[..], &self.anonymous].concat().into());
-        let tokens = Tokens::load(&self.file)?.0.into_values().map(granted).collect();
+        let granted = |(name, token): (String, Token)| {
+            (token.sha256, (name.into(), [&token.scopes[..], &self.anonymous].concat().into()))
+        };
+        let tokens = Tokens::load(&self.file)?.0.into_iter().map(granted).collect();
         let old = std::mem::replace(&mut *self.tokens.write().expect("nothing panics under this lock"), tokens);
         // Only now, so that no request waits for it.
         drop(old);
         Ok(())
+    }
+
+    /// The holder and the scopes of a request's token, if that is known here.
+    pub(crate) fn identify(&self, headers: &HeaderMap) -> Option<(Holder, Arc<[Scope]>)> {
+        let bearer = headers.get(header::AUTHORIZATION)?.as_bytes().split_at_checked(7);
+        let (_, secret) = bearer.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"bearer "))?;
+        self.tokens.read().expect("nothing panics under this lock").get(&digest(secret)).cloned()
     }
 
     pub(crate) fn file(&self) -> &Path {
@@ -177,7 +189,7 @@ impl Access {
 /// Whoever sent the request. One who could do nothing is refused before the rest of it is looked at.
 pub(crate) struct Caller {
     scopes: Arc<[Scope]>,
-    has_token: bool,
+    pub holder: Option<Holder>,
 }
 
 impl Caller {
@@ -196,7 +208,7 @@ impl Caller {
     }
 
     pub fn lacks(&self, scope: &str) -> Problem {
-        let kind = if self.has_token { Kind::Forbidden } else { Kind::Unauthorized };
+        let kind = if self.holder.is_some() { Kind::Forbidden } else { Kind::Unauthorized };
         Problem::new(kind, format!("this needs a token with the scope {scope}; ask the gateway's operator for one"))
     }
 }
@@ -206,16 +218,14 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Problem> {
         let access = &gateway.access;
-        let Some(value) = parts.headers.get(header::AUTHORIZATION) else {
+        if !parts.headers.contains_key(header::AUTHORIZATION) {
             if access.anonymous.is_empty() {
                 return Err(Problem::new(Kind::Unauthorized, "send a token in the header `Authorization: Bearer …`"));
             }
-            return Ok(Self { scopes: access.anonymous.clone(), has_token: false });
-        };
-        let bearer = value.as_bytes().split_at_checked(7).filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"bearer "));
-        let tokens = access.tokens.read().expect("nothing panics under this lock");
-        match bearer.and_then(|(_, secret)| tokens.get(&digest(secret))) {
-            Some(scopes) => Ok(Self { scopes: scopes.clone(), has_token: true }),
+            return Ok(Self { scopes: access.anonymous.clone(), holder: None });
+        }
+        match access.identify(&parts.headers) {
+            Some((holder, scopes)) => Ok(Self { scopes, holder: Some(holder) }),
             None => Err(Problem::new(Kind::Unauthorized, "the bearer token is not known here, or was removed")),
         }
     }

@@ -5,8 +5,10 @@
 
 mod access;
 mod extract;
+mod fares;
 mod json;
 mod pages;
+mod places;
 mod problem;
 mod routes;
 mod server;
@@ -34,6 +36,7 @@ pub struct Gateway {
     genesis: Arc<Genesis>,
     access: Access,
     signatures: Signatures,
+    fares: Arc<fares::Fares>,
     /// For fares alone. Validators ration work by connection (M7), so no flood of reads may share their links.
     payer: Client,
     reader: Client,
@@ -61,7 +64,8 @@ impl Gateway {
         let (signatures, counters, pages) = (Signatures::start(), Arc::<watch::Counters>::default(), Pages::default());
         let survey = Survey::new(connector.clone(), counters.latest_waits.clone());
         let (genesis, audits) = (connector.genesis.clone(), Audits::new(connector));
-        Self { genesis, access, signatures, payer, reader, archive, counters, survey, audits, pages }
+        let fares = Arc::default();
+        Self { genesis, access, signatures, fares, payer, reader, archive, counters, survey, audits, pages }
     }
 
     pub fn with_pages(self, pages: Pages) -> Self {

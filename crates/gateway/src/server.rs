@@ -1,17 +1,20 @@
 //! The socket, TLS, and the life of connections.
 
+use crate::places::{Place, Places, Weighed};
 use crate::{Gateway, routes};
 use axum::Router;
 use axum::http::HeaderValue;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -19,6 +22,10 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObj
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
 const MOST_CONNECTIONS: usize = 1 << 15;
+/// Of the process's open files, at most half: for validators, the archive, the tokens and the monitor.
+const FILES_KEPT_BACK: usize = 2048;
+/// Connections that have lost their places, and have not closed yet.
+const MOST_LEAVING: usize = 32;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 /// For the head of a request, and so also for an idle connection: a gate should not shake hands for every rider.
 const HEAD_PATIENCE: Duration = Duration::from_secs(120);
@@ -83,20 +90,32 @@ impl Listener {
         let (stop, stopping) = watch::channel(());
         tokio::select! {
             () = until => {}
-            () = self.accept(router, stopping) => {}
+            () = self.accept(gateway.clone(), router, stopping) => {}
             () = watch_tokens(gateway) => {}
         }
         let _ = stop.send(());
         let _ = timeout(DRAIN_PATIENCE, stop.closed()).await;
     }
 
-    async fn accept(self, router: Router, stopping: watch::Receiver<()>) {
-        let room = Arc::new(Semaphore::new(MOST_CONNECTIONS));
-        while let Ok(place) = room.clone().acquire_owned().await {
+    async fn accept(self, gateway: Arc<Gateway>, router: Router, stopping: watch::Receiver<()>) {
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+        let most = MOST_CONNECTIONS.min(files - FILES_KEPT_BACK.min(files / 2));
+        let (places, room) = (Places::new(most), Arc::new(Semaphore::new(most + MOST_LEAVING)));
+        while let Ok(file) = room.clone().acquire_owned().await {
             match self.socket.accept().await {
                 Ok((stream, _)) => {
-                    let served = greet(stream, self.tls.clone(), router.clone(), stopping.clone());
-                    tokio::spawn(async move { (served.await, place) });
+                    let _ = stream.set_nodelay(true);
+                    let place = places.take();
+                    let desk = Desk { gateway: gateway.clone(), router: router.clone(), place: place.clone() };
+                    let served = greet(Weighed(stream, place.clone()), self.tls.clone(), desk, stopping.clone());
+                    tokio::spawn(async move {
+                        tokio::select! {
+                            biased;
+                            () = place.lost() => {}
+                            () = served => {}
+                        }
+                        drop(file);
+                    });
                 }
                 Err(error) => {
                     tracing::warn!("cannot accept a connection: {error}");
@@ -107,21 +126,32 @@ impl Listener {
     }
 }
 
-async fn greet(stream: TcpStream, tls: Option<Tls>, router: Router, stopping: watch::Receiver<()>) {
-    let _ = stream.set_nodelay(true);
-    let Some(Tls(acceptor)) = tls else { return converse(stream, router, stopping).await };
+/// What serves one connection.
+struct Desk {
+    gateway: Arc<Gateway>,
+    router: Router,
+    place: Arc<Place>,
+}
+
+async fn greet(stream: Weighed, tls: Option<Tls>, desk: Desk, stopping: watch::Receiver<()>) {
+    let Some(Tls(acceptor)) = tls else { return converse(stream, desk, stopping).await };
     if let Ok(Ok(stream)) = timeout(HANDSHAKE_PATIENCE, acceptor.accept(stream)).await {
-        converse(stream, router, stopping).await;
+        converse(stream, desk, stopping).await;
     }
 }
 
 /// A connection that fails is its client's business.
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, mut stopping: watch::Receiver<()>) {
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, desk: Desk, mut stopping: watch::Receiver<()>) {
+    let router = TowerToHyperService::new(desk.router);
+    let service = service_fn(|request: hyper::Request<hyper::body::Incoming>| {
+        desk.place.begin_request(desk.gateway.access.identify(request.headers()).map(|(holder, _)| holder));
+        router.call(request)
+    });
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEAD_PATIENCE)
         .max_buf_size(MOST_HEAD_BYTES)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+        .serve_connection(TokioIo::new(stream), service);
     let mut connection = std::pin::pin!(connection);
     tokio::select! {
         _ = &mut connection => {}
@@ -142,6 +172,8 @@ async fn watch_tokens(gateway: Arc<Gateway>) {
             let changed = Some(fs::metadata(gateway.access.file()).and_then(|file| file.modified()).ok());
             if let Some(Err(error)) = (changed != seen).then(|| gateway.access.reload()) {
                 tracing::warn!("{error}. The earlier tokens still hold");
+                // What mends it, such as another owner or a free descriptor, need not change the file's time.
+                return None;
             }
             changed
         };

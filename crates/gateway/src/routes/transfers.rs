@@ -48,7 +48,7 @@ pub async fn submit(
     let signed: SignedTransfer = submission.bytes.decode().map_err(|why| Problem::malformed("bytes", why))?;
     let unpaid = |kind, detail, receipt| Problem::new(kind, detail).with_receipt(Settled::new(receipt, token.clone()));
     let counted = gateway.counters.begin();
-    let payment = pay(&gateway, signed, patience).await;
+    let payment = pay(&gateway, &caller, signed, patience).await;
     counted.end(&payment);
     match &payment {
         Payment::Paid(receipt) => Ok(Json(Settled::new(receipt, token))),
@@ -59,12 +59,23 @@ pub async fn submit(
     }
 }
 
-async fn pay(gateway: &Gateway, signed: SignedTransfer, patience: Duration) -> Payment {
+async fn pay(gateway: &Gateway, caller: &Caller, signed: SignedTransfer, patience: Duration) -> Payment {
     if let Err(invalid) = signed.transfer.check_form(gateway.genesis.network) {
         return Payment::Invalid(invalid);
     }
+    let Some(turn) = gateway.fares.admit(caller.holder.clone(), signed.transfer.id()) else {
+        return Payment::Unknown(Unknown::Overloaded);
+    };
     match gateway.signatures.holds(signed.check()).await {
-        Some(true) => gateway.payer.pay(signed, patience).await,
+        Some(true) => {
+            // A fare goes on after its caller has hung up, so it must go on counting too.
+            let payer = gateway.payer.clone();
+            let paying = tokio::spawn(async move {
+                let _turn = turn;
+                payer.pay(signed, patience).await
+            });
+            paying.await.unwrap_or(Payment::Unknown(Unknown::Stopped))
+        }
         Some(false) => Payment::Invalid(Invalid::BadSignature),
         None => Payment::Unknown(Unknown::Stopped),
     }

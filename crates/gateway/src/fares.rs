@@ -1,0 +1,103 @@
+//! M7: how many fares each token has under way, so that a stolen gate cannot take the gateway from the others.
+
+use crate::MOST_PENDING;
+use crate::access::Holder;
+use protocol::TransferId;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+/// Of one token. A gateway's 10,000 fares a second need a quarter of this.
+const MOST_FARES: usize = 4096;
+/// Of one token, once half of the gateway's places are taken. A gate needs a few.
+const MOST_FARES_IN_A_CROWD: usize = 16;
+/// Of one transfer, from one token. Each copy hears every answer to every other, so their cost is quadratic.
+const MOST_COPIES: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Fares(Mutex<UnderWay>);
+
+#[derive(Default)]
+struct UnderWay {
+    count: usize,
+    /// Callers without a token have one share between them.
+    shares: HashMap<Option<Holder>, Share>,
+}
+
+#[derive(Default)]
+struct Share {
+    count: usize,
+    copies: HashMap<TransferId, usize>,
+    was_named: bool,
+}
+
+/// The fare counts until this is dropped.
+pub(crate) struct Turn {
+    fares: Arc<Fares>,
+    holder: Option<Holder>,
+    id: TransferId,
+}
+
+impl Fares {
+    /// The log names a token that is refused, so that it can be removed.
+    pub fn admit(self: &Arc<Self>, holder: Option<Holder>, id: TransferId) -> Option<Turn> {
+        let UnderWay { count, shares } = &mut *self.lock();
+        let most = if *count < MOST_PENDING / 2 { MOST_FARES } else { MOST_FARES_IN_A_CROWD };
+        let share = shares.entry(holder.clone()).or_default();
+        if share.count >= most || share.copies.get(&id) == Some(&MOST_COPIES) {
+            if !std::mem::replace(&mut share.was_named, true) {
+                let who = holder.map_or("callers without a token".into(), |name| format!("the token {name:?}"));
+                tracing::warn!("refusing fares of {who}: {} are under way, or too many copies of one", share.count);
+            }
+            return None;
+        }
+        *share.copies.entry(id).or_default() += 1;
+        share.count += 1;
+        *count += 1;
+        Some(Turn { fares: self.clone(), holder, id })
+    }
+
+    fn lock(&self) -> MutexGuard<'_, UnderWay> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let UnderWay { count, shares } = &mut *self.fares.lock();
+        let share = shares.get_mut(&self.holder).expect("a share lasts as long as its turns");
+        let copies = share.copies.get_mut(&self.id).expect("and so does a count of copies");
+        *copies -= 1;
+        if *copies == 0 {
+            share.copies.remove(&self.id);
+        }
+        share.count -= 1;
+        if share.count == 0 {
+            shares.remove(&self.holder);
+        }
+        *count -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn offer(fares: &Arc<Fares>, holder: &str, count: usize) -> Vec<Turn> {
+        let id = |number: usize| protocol::codec::decode(&[number.to_le_bytes(); 4].concat()).unwrap();
+        (0..count).filter_map(|number| fares.admit(Some(holder.into()), id(number))).collect()
+    }
+
+    #[test]
+    fn a_hundred_stolen_tokens_leave_room_for_thousands_of_gates() {
+        let fares = Arc::default();
+        let stolen: Vec<_> = (0..100).map(|thief| offer(&fares, &format!("thief {thief}"), 5000)).collect();
+        assert_eq!((stolen[0].len(), stolen[99].len()), (MOST_FARES, MOST_FARES_IN_A_CROWD));
+        let honest: Vec<_> = (0..5000).flat_map(|gate| offer(&fares, &format!("gate {gate}"), 3)).collect();
+        assert_eq!(honest.len(), 15_000);
+        assert!(fares.lock().count < MOST_PENDING);
+
+        drop((stolen, honest));
+        let left = fares.lock();
+        assert_eq!((left.count, left.shares.len()), (0, 0));
+    }
+}
