@@ -124,3 +124,19 @@ async fn patience_runs_out_when_nobody_lets_the_client_in() {
     let payment = client.pay(fixtures::transfer(0, 1, 250, 0), Duration::from_millis(300)).await;
     assert_eq!(payment, Payment::Unknown(Unknown::Unreachable(SHARD)));
 }
+
+/// M7: a stranger can have a gateway start a read that nobody will answer, and hang up.
+#[tokio::test]
+async fn reads_whose_callers_have_gone_do_not_fill_the_session() {
+    let (genesis, listener) = network();
+    tokio::spawn(serve(listener, 0));
+    let client = Client::new(&genesis, fixtures::access_key(), Options { max_pending: 1000, ..Options::default() });
+    for _ in 0..5000 {
+        let mut token = ReadToken::default();
+        let read = client.read(Subject::Counts(ShardId::GOVERNANCE), &mut token, PATIENCE);
+        // It is started, and dropped at once.
+        tokio::select! { biased; _ = read => {}, () = std::future::ready(()) => {} }
+        client.counters().await.unwrap();
+    }
+    assert_eq!(client.status(SHARD, SEAT, PATIENCE).await, Err(Unknown::Refused(Refusal::NotReady)));
+}

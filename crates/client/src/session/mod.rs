@@ -218,6 +218,13 @@ impl Session {
         op
     }
 
+    /// Ends a read or a question without an [`Output::Done`]. False if `op` is none that is under way: a fare or a
+    /// command is never called back.
+    pub fn drop_query(&mut self, op: OpId) -> bool {
+        let is_query = self.queries.get(&op).is_some_and(|it| !matches!(it.purpose, query::Purpose::Govern(Some(_))));
+        is_query.then(|| self.end_query(op)).is_some()
+    }
+
     /// Dials the validators of `shard` ahead of need.
     pub fn connect(&mut self, shard: ShardId) {
         if let Some(state) = self.shards.get_mut(shard.slot())
@@ -248,6 +255,9 @@ impl Session {
     /// The link has proven that the sender holds `from`.
     pub fn handle_reply(&mut self, from: PublicKey, reply: Reply, now: Now) {
         let Some(&from) = self.senders.get(&from) else { return };
+        if !self.shards[from.shard.slot()].peer_mut(from.seat).is_heard(&reply, now.moment) {
+            return;
+        }
         let Some(reply) = self.hold_if_committee_unknown(from, reply, now.moment) else { return };
         let Some(reply) = self.hold_for_governance(from, reply, now) else { return };
         match reply {

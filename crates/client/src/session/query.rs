@@ -162,7 +162,7 @@ impl Session {
 
     fn on_no_answer(&mut self, op: OpId, from: Sender, why: Unknown, now: Moment) {
         if let Unknown::BadAnswer(why) = why {
-            self.count_bad_reply(why);
+            self.charge_bad_proof(from, why, now);
         }
         let query = self.queries.get_mut(&op).expect("a query without an answer goes on");
         let shard = query.shard;

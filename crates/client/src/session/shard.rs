@@ -6,6 +6,7 @@ use crate::{OpId, Unknown};
 use protocol::wire::Reply;
 use protocol::{Committee, Epoch, FinalHeader, Lineage, Moment, SEATS, Seat, codec};
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 /// For each seat apart, so that a liar can crowd out only its own replies.
 const MAX_HELD_BYTES: usize = 1 << 20;
@@ -30,9 +31,44 @@ pub(super) struct Peer {
     pub trial: Option<Lineage>,
     /// When it was asked for the successions after which epoch, while it has not answered.
     pub asked_successions: Option<(Moment, Epoch)>,
+    /// For its successions that led nowhere, and for its other replies that did not verify. They are kept apart, since
+    /// an honest validator's successions may be what its other replies need.
+    pub debt_for_successions: Debt,
+    pub debt_for_proofs: Debt,
+}
+
+/// M7: a reply that fails has cost the check of a certificate. Its sender pays for that in time, and is not heard while
+/// it is too far behind.
+#[derive(Default)]
+pub(super) struct Debt {
+    paid_at: Moment,
+}
+
+impl Debt {
+    const CREDIT: Duration = Duration::from_secs(2);
+    const FOR_A_LIE: Duration = Duration::from_millis(200);
+    const FOR_A_SLIP: Duration = Duration::from_millis(20);
+
+    pub fn charge(&mut self, may_be_honest: bool, now: Moment) {
+        self.paid_at = self.paid_at.max(now) + if may_be_honest { Self::FOR_A_SLIP } else { Self::FOR_A_LIE };
+    }
+
+    pub fn is_too_high(&self, now: Moment) -> bool {
+        self.paid_at > now + Self::CREDIT
+    }
 }
 
 impl Peer {
+    pub fn is_heard(&self, reply: &Reply, now: Moment) -> bool {
+        match reply {
+            Reply::Successions { .. } => !self.debt_for_successions.is_too_high(now),
+            Reply::Settled { .. } | Reply::Reading { .. } | Reply::Directory { .. } | Reply::Governance { .. } => {
+                !self.debt_for_proofs.is_too_high(now)
+            }
+            _ => true,
+        }
+    }
+
     pub fn hold(&mut self, reply: Reply) {
         let bytes = self.held_bytes + codec::encoded_len(&reply);
         if bytes <= MAX_HELD_BYTES {

@@ -142,10 +142,16 @@ impl Session {
         (false, verdict)
     }
 
-    /// An honest validator that is a moment behind a change of keys still shows the old ones.
-    pub(super) fn count_bad_reply(&mut self, why: Invalid) {
+    pub(super) fn charge_bad_proof(&mut self, from: Sender, why: Invalid, now: Moment) {
+        let may_be_honest = self.count_bad_reply(why);
+        self.shards[from.shard.slot()].peer_mut(from.seat).debt_for_proofs.charge(may_be_honest, now);
+    }
+
+    /// Says whether it may be honest: a validator that is a moment behind a change of keys still shows the old ones.
+    fn count_bad_reply(&mut self, why: Invalid) -> bool {
         let may_be_honest = matches!(why, Invalid::RetiredKeys(shard) if !self.directory.is_retired(shard));
         self.counters.bad_replies += u64::from(!may_be_honest);
+        may_be_honest
     }
 
     /// Returns the reply unless it has to wait for successions. Whoever shows a new committee is the one asked for
@@ -182,11 +188,12 @@ impl Session {
         let Some((_, asked_after)) = self.shards[shard.slot()].peer_mut(seat).asked_successions.take() else { return };
         let was_on_trial = self.shards[shard.slot()].peer_mut(seat).trial.is_some();
         let (has_changed, verdict) = self.follow_introductions(from, successions);
-        if let Err(why) = verdict {
-            self.count_bad_reply(why);
-            if why == Invalid::RetiredKeys(ShardId::GOVERNANCE) {
-                self.fetch_directory(ShardId::GOVERNANCE, now.moment);
-            }
+        let may_be_honest = verdict.err().is_none_or(|why| self.count_bad_reply(why));
+        if !has_changed {
+            self.shards[shard.slot()].peer_mut(seat).debt_for_successions.charge(may_be_honest, now.moment);
+        }
+        if verdict == Err(Invalid::RetiredKeys(ShardId::GOVERNANCE)) {
+            self.fetch_directory(ShardId::GOVERNANCE, now.moment);
         }
 
         let known = self.known_epoch(shard);

@@ -12,6 +12,8 @@ use tokio::time::Instant;
 const COMMANDS_PER_TURN: usize = 256;
 const FIRST_REDIAL_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_REDIAL_PAUSE: Duration = Duration::from_millis(500);
+/// It looks for callers that have gone after this many new operations, or a quarter as many as are under way.
+const STARTS_PER_SWEEP: usize = 256;
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 
 #[expect(clippy::large_enum_variant, reason = "nearly every command is the large one")]
@@ -37,6 +39,7 @@ pub(super) struct Driver {
     wanted: HashMap<PublicKey, Wanted>,
     redials: BTreeSet<(Moment, PublicKey)>,
     callers: HashMap<OpId, Caller>,
+    starts_since_sweep: usize,
     began: Instant,
 }
 
@@ -49,6 +52,7 @@ impl Driver {
             wanted: HashMap::new(),
             redials: BTreeSet::new(),
             callers: HashMap::new(),
+            starts_since_sweep: 0,
             began: Instant::now(),
         }
     }
@@ -86,9 +90,20 @@ impl Driver {
         match command {
             Command::Start(operation, patience, caller) => {
                 self.callers.insert(self.session.start(operation, patience, now), caller);
+                self.starts_since_sweep += 1;
+                if self.starts_since_sweep >= STARTS_PER_SWEEP.max(self.callers.len() / 4) {
+                    self.drop_forsaken_queries();
+                }
             }
             Command::Visit(visit) => visit(self),
         }
+    }
+
+    /// M7: otherwise whoever asks a gateway and hangs up could fill its session at no cost.
+    fn drop_forsaken_queries(&mut self) {
+        let is_gone = |caller: &Caller| matches!(caller, Caller::Waiting(caller) if caller.is_closed());
+        self.callers.retain(|&op, caller| !(is_gone(caller) && self.session.drop_query(op)));
+        self.starts_since_sweep = 0;
     }
 
     fn receive(&mut self, now: Now) {

@@ -4,6 +4,7 @@ mod following;
 mod forge;
 mod hedging;
 mod moves;
+mod noise;
 mod reads;
 mod receipts;
 mod saved;
