@@ -63,7 +63,7 @@ enum Keys {
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open(&args.network.dir)?;
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
-    let saved = serde_json::from_slice::<SavedReceipt>(&bytes).map_err(|why| format!("it is not a receipt: {why}"));
+    let saved = crate::saving::parse::<SavedReceipt>(&bytes).map_err(|why| format!("it is not a receipt: {why}"));
     let checkpoint = std::fs::read(network.checkpoint_file()).ok().and_then(|bytes| codec::decode(&bytes).ok());
     let offline = saved.map_err(Doubt::Invalid).and_then(|saved| verify_offline(&saved, &network, checkpoint.as_ref()));
     let verdict = match offline {

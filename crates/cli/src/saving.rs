@@ -18,3 +18,8 @@ pub fn write_synced(mut file: File, text: &str) -> io::Result<()> {
     writeln!(file, "{text}")?;
     file.sync_all()
 }
+
+/// The parser's complaint quotes the file, which may be a stranger's, so it is kept to one printable line.
+pub fn parse<T: serde::de::DeserializeOwned>(json: &[u8]) -> anyhow::Result<T> {
+    serde_json::from_slice(json).map_err(|why| anyhow::anyhow!(why.to_string().replace(char::is_control, "\u{fffd}")))
+}

@@ -58,7 +58,7 @@ impl Terminal {
     /// One of many results. It fails once nobody reads them.
     pub fn stream(&self, json: impl Serialize, text: impl Display) -> std::io::Result<()> {
         self.end_step();
-        let line = if self.json { serde_json::to_string(&json).expect("results are JSON") } else { text.to_string() };
+        let line = if self.json { serde_json::to_string(&json).expect("results are JSON") } else { harmless(text) };
         writeln!(stdout(), "{line}")
     }
 
@@ -71,7 +71,7 @@ impl Terminal {
 
     pub fn warn(&self, text: impl Display) {
         self.end_step();
-        let _ = writeln!(stderr(), "warning: {text}");
+        let _ = writeln!(stderr(), "warning: {}", harmless(text));
     }
 
     pub fn error(&self, text: &str) {
@@ -79,7 +79,7 @@ impl Terminal {
             return self.for_programs(serde_json::json!({ "error": text }));
         }
         self.end_step();
-        let _ = writeln!(stderr(), "error: {text}");
+        let _ = writeln!(stderr(), "error: {}", harmless(text));
     }
 
     /// A bar on a terminal; elsewhere, a line as each step begins.
@@ -87,7 +87,7 @@ impl Terminal {
         if self.json {
             return;
         }
-        let name = step.to_string();
+        let name = harmless(step);
         let mut current = self.step.lock().expect("drawing does not panic");
         if current.as_ref().is_none_or(|(shown, _)| *shown != name) {
             current.take().inspect(|(_, bar)| bar.abandon());
@@ -113,6 +113,14 @@ impl Terminal {
     fn end_step(&self) {
         self.step.lock().expect("drawing does not panic").take().inspect(|(_, bar)| bar.abandon());
     }
+}
+
+/// Files and governance's records hold text that strangers chose. None of it may steer the terminal.
+fn harmless(text: impl Display) -> String {
+    let turns_text = |it| matches!(it, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    let steers = |it: char| (it.is_control() && it != '\n' && it != '\t') || turns_text(it);
+    // A statement's lines end as those of any CSV.
+    text.to_string().split("\r\n").map(|line| line.replace(steers, "\u{fffd}")).collect::<Vec<_>>().join("\r\n")
 }
 
 /// 1234567 as 1,234,567.

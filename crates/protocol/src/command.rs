@@ -153,7 +153,7 @@ impl SignedCommand {
     }
 }
 
-/// What an operator reads before signing.
+/// What an operator reads before signing. Whoever drafted it chose its names, so they are quoted and escaped.
 impl fmt::Display for Action {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
@@ -168,16 +168,20 @@ impl fmt::Display for Action {
             Self::Refill { shard } => write!(f, "give {shard:?} its share of the buckets again"),
             Self::Retire { shard } => write!(f, "drain {shard:?}, then retire it and its validators' keys for good"),
             Self::AddStandby { member: Member { key, endpoint }, site } => {
-                write!(f, "add the standby {key} at {endpoint}")?;
-                site.iter().try_for_each(|site| write!(f, ", in site {site}"))
+                write!(f, "add the standby {key} at {}", quoted(endpoint))?;
+                site.iter().try_for_each(|site| write!(f, ", in site {}", quoted(site)))
             }
             Self::RemoveStandby { key } => write!(f, "remove the standby {key}, and retire its key"),
             Self::Replace { validator, standby: None } => write!(f, "replace the validator {validator} with a standby"),
             Self::Replace { validator, standby: Some(standby) } => {
                 write!(f, "replace the validator {validator} with the standby {standby}")
             }
-            Self::SetEndpoint { validator, endpoint } => write!(f, "reach the validator {validator} at {endpoint}"),
-            Self::SetSite { validator, site } => write!(f, "count the validator {validator} as being in site {site}"),
+            Self::SetEndpoint { validator, endpoint } => {
+                write!(f, "reach the validator {validator} at {}", quoted(endpoint))
+            }
+            Self::SetSite { validator, site } => {
+                write!(f, "count the validator {validator} as being in site {}", quoted(site))
+            }
             Self::GrantAccess { key } => write!(f, "let clients connect with the access key {key}"),
             Self::RevokeAccess { key } => write!(f, "revoke the access key {key}"),
             Self::AddArchive { key } => write!(f, "keep every block until the archive {key} has it"),
@@ -201,6 +205,12 @@ impl fmt::Display for Action {
             ),
         }
     }
+}
+
+/// A plain name stands as it is. Any other is put in quotes, in printable ASCII, so that it cannot pass for our own words.
+fn quoted(name: &str) -> String {
+    let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b".:-_[]".contains(&it));
+    if is_plain { name.into() } else { format!("\"{}\"", name.escape_default()) }
 }
 
 fn listed(keys: &[PublicKey]) -> String {

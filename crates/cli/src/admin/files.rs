@@ -78,7 +78,7 @@ pub fn sign_with(signed: &mut SignedCommand, keys: &[SecretKey], vouches: bool) 
 /// One command with the signatures of all its copies. Each copy is verified, so that a bad signature displaces no good one.
 pub fn read(files: &[PathBuf]) -> Result<SignedCommand> {
     let read_one = |file: &PathBuf| -> Result<SignedCommand> {
-        let signed: SignedCommand = serde_json::from_slice(&fs::read(file)?)?;
+        let signed: SignedCommand = crate::saving::parse(&fs::read(file)?)?;
         ensure!(Zip215.all_valid(&signed.checks()?), "a signature does not match: it was changed after it was signed");
         Ok(signed)
     };

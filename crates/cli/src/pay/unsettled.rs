@@ -30,7 +30,7 @@ impl SavedTransfer {
 
     pub fn load(path: &Path) -> Result<SignedTransfer> {
         let load = || {
-            let saved: Self = serde_json::from_slice(&fs::read(path)?)?;
+            let saved: Self = crate::saving::parse(&fs::read(path)?)?;
             let signed = codec::decode(&hex::decode(&saved.signed)?)?;
             ensure!(Self::of(&signed) == saved, "it has been edited: its fields differ from what was signed");
             Ok(signed)
