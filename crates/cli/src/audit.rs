@@ -36,7 +36,7 @@ struct Verdict<'a> {
 }
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
-    let network = Network::open(&args.network.dir)?;
+    let network = Network::open_as_operator(&args.network.dir)?;
     let genesis = network.genesis();
     fleet::allow_all_open_files()?;
     let draw = |Progress { step, done, total }| terminal.progress(step, done as u64, total as u64);

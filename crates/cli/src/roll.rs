@@ -94,7 +94,7 @@ struct Roll<'a> {
 }
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
-    let network = Network::open(&args.network.dir)?;
+    let network = Network::open_as_operator(&args.network.dir)?;
     fleet::allow_all_open_files()?;
     let runtime = runtime()?;
     let (stop, stopped) = tokio::sync::oneshot::channel::<()>();

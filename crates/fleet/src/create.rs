@@ -2,7 +2,10 @@
 
 use crate::balances::Balances;
 use crate::endpoints::{Place, is_endpoint};
-use crate::network::{ACCESS_KEY_FILE, GENESIS_FILE, MEMBER_FILE, OPENINGS_FOLDER, VALIDATORS_FOLDER, opening_file};
+use crate::network::{
+    ACCESS_KEY_FILE, GENESIS_FILE, MEMBER_FILE, OPENINGS_FOLDER, OPERATORS_ACCESS_KEY_FILE, VALIDATORS_FOLDER,
+    opening_file,
+};
 use crate::progress::Meter;
 use crate::{Endpoints, Government, Network, OnProgress, Size, Step, ValidatorId};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -151,8 +154,12 @@ pub(crate) fn in_new_folder(
 
 fn make_all_keys(dir: &Path, plan: &Plan, places: &[Place], progress: OnProgress) -> Result<Founding> {
     let members = make_validators(dir, plan, places, progress)?;
-    let access_key = node::key_file::generate();
-    node::key_file::write(&dir.join(ACCESS_KEY_FILE), &access_key)?;
+    let mut access_keys = Vec::new();
+    for file in [ACCESS_KEY_FILE, OPERATORS_ACCESS_KEY_FILE] {
+        let key = node::key_file::generate();
+        node::key_file::write(&dir.join(file), &key)?;
+        access_keys.push(key.public());
+    }
 
     let site = |(member, place): (&Member, &Place)| Some((member.key, place.site.clone()?));
     let constitution = Constitution {
@@ -163,7 +170,7 @@ fn make_all_keys(dir: &Path, plan: &Plan, places: &[Place], progress: OnProgress
     Ok(Founding {
         members,
         standbys: plan.standbys,
-        access_keys: vec![access_key.public()],
+        access_keys,
         archives: plan.government.archives.clone(),
         constitution,
     })

@@ -3,6 +3,7 @@
 //! ```text
 //! genesis.json                 all that anyone trusts; written last, so its presence means that the rest is there
 //! access.key                   lets a client connect; it cannot move money
+//! operators-access.key         the same, for operators' commands alone: it goes to no gateway or archive
 //! contacts                     optional: validators that a client asks for the directory, `KEY HOST:PORT` on each line
 //! client/                      what clients keep between runs, such as their checkpoint
 //! operators/operator-0.key     commands governance, together with others; only if the keys were made with the network
@@ -23,6 +24,7 @@ use std::{fmt, fs, io};
 
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
 pub(crate) const ACCESS_KEY_FILE: &str = "access.key";
+pub(crate) const OPERATORS_ACCESS_KEY_FILE: &str = "operators-access.key";
 pub(crate) const OPENINGS_FOLDER: &str = "openings";
 pub(crate) const VALIDATORS_FOLDER: &str = "validators";
 pub(crate) const OPERATORS_FOLDER: &str = "operators";
@@ -65,6 +67,7 @@ pub struct Network {
     genesis: Arc<Genesis>,
     /// By number: the standbys that were made in this folder after the genesis.
     later: BTreeMap<usize, Member>,
+    access_key_file: &'static str,
 }
 
 impl Network {
@@ -77,9 +80,19 @@ impl Network {
             "no network in {}: it has no {GENESIS_FILE}. Name another folder, or make one with `ridgeline init`",
             dir.display()
         );
-        let mut network =
-            Self { dir: dir.into(), genesis: Arc::new(node::read_genesis(&genesis)?), later: BTreeMap::new() };
+        let genesis = Arc::new(node::read_genesis(&genesis)?);
+        let mut network = Self { dir: dir.into(), genesis, later: BTreeMap::new(), access_key_file: ACCESS_KEY_FILE };
         network.refresh();
+        Ok(network)
+    }
+
+    /// M7: it connects with the operators' own access key, if the folder has one. The thief of a key can crowd out its
+    /// other holders, and must not keep out those who are to revoke it.
+    pub fn open_as_operator(dir: impl AsRef<Path>) -> Result<Self> {
+        let mut network = Self::open(dir)?;
+        if network.dir.join(OPERATORS_ACCESS_KEY_FILE).exists() {
+            network.access_key_file = OPERATORS_ACCESS_KEY_FILE;
+        }
         Ok(network)
     }
 
@@ -103,7 +116,7 @@ impl Network {
     }
 
     pub fn access_key(&self) -> Result<SecretKey> {
-        Ok(node::key_file::read(&self.dir.join(ACCESS_KEY_FILE))?)
+        Ok(node::key_file::read(&self.dir.join(self.access_key_file))?)
     }
 
     /// Where clients keep what they need between runs, unless they are given a folder of their own.

@@ -248,7 +248,7 @@ impl Wish {
                 let key = names.access_key(&key)?;
                 ensure!(
                     key != names.network.access_key()?.public(),
-                    "that is the key with which this command connects. Grant another, make it this folder's access.key, \
+                    "that is the key with which this command connects. Grant another, put it in place of this one's file, \
                      and then revoke this one"
                 );
                 (Action::RevokeAccess { key }, how)

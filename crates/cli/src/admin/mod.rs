@@ -72,7 +72,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         Verb::Show(args) => return files::show(args, terminal),
         _ => {}
     }
-    let network = Network::open(&args.dir)?;
+    let network = Network::open_as_operator(&args.dir)?;
     connected(&network, Options::default(), async |client| {
         let admin = Admin { network: &network, client, patience: args.timeout, terminal };
         let state = admin.state().await?;

@@ -48,7 +48,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
-    let network = Network::open(&args.network.dir)?;
+    let network = Network::open_as_operator(&args.network.dir)?;
     let genesis = network.genesis();
     fleet::allow_all_open_files()?;
     let (survey, link_error) = connected(&network, Options::default(), async |client| {

@@ -18,6 +18,8 @@ use tokio::task::{AbortHandle, JoinSet};
 /// Enough for all the validators of 48 shards to dial at once.
 const MAX_HALF_OPEN: usize = 384;
 const MAX_CLIENTS: usize = 8192;
+/// Allowances and turns are by connection, so this bounds what one access key can take. A gateway has up to four.
+const MAX_CLIENTS_OF_A_KEY: usize = 64;
 const ACCEPTS_PER_TURN: usize = 8;
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
@@ -120,8 +122,13 @@ impl Links {
         }
     }
 
+    /// A key that has too many connections loses its oldest, so that idle or dead ones cannot lock its holders out.
     /// When all places are taken, the access key that has the most gives one up to any other.
     fn find_room_for_client(&mut self, key: PublicKey) -> Word {
+        let own: Vec<_> = self.clients().filter(|(_, open)| open.key == key).map(|(id, _)| id).collect();
+        if own.len() >= MAX_CLIENTS_OF_A_KEY {
+            self.close(own[0], LinkError::Full);
+        }
         if self.open.len() < MAX_CLIENTS || self.clients().count() < MAX_CLIENTS {
             return Word::Welcome;
         }
