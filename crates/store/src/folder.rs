@@ -3,7 +3,7 @@
 use crate::error::Doing;
 use crate::{Disk, DiskFile, Error, PAGE_BYTES, Page};
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,7 +35,8 @@ impl Folder {
     /// Makes the folder if it is missing. Its parent must exist.
     pub fn lock(path: &Path) -> Result<Self, Error> {
         let name = path.display().to_string();
-        match fs::create_dir(path) {
+        // Its log holds riders' travel.
+        match fs::DirBuilder::new().mode(0o700).create(path) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
             made => made.and_then(|()| File::open(path.join(".."))?.sync_all()).doing("make", &name)?,
         }

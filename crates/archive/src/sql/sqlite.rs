@@ -4,6 +4,7 @@ use super::{Connection, Durability, Row, Value};
 use crate::Error;
 use rusqlite::types::{Assign, ValueRef};
 use rusqlite::{ErrorCode, OpenFlags, params_from_iter};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,13 @@ pub(super) fn open(path: &Path, writes: bool) -> Result<rusqlite::Connection, Er
     }
     if !writes && !path.exists() {
         return Err(Error::Database(format!("{} does not exist; `ridgeline archive` makes it", path.display())));
+    }
+    if writes {
+        // It holds riders' travel. SQLite gives its other files the same mode, and says what is wrong if this fails.
+        // Closing a file drops all of this process's locks on it, so no other thread may open it meanwhile.
+        static MAKING: std::sync::Mutex<()> = std::sync::Mutex::new(());
+        let _making = MAKING.lock();
+        drop(std::fs::File::options().write(true).create_new(true).mode(0o600).open(path));
     }
     let flags = if writes { OpenFlags::default() } else { OpenFlags::SQLITE_OPEN_READ_ONLY };
     let connection = rusqlite::Connection::open_with_flags(path, flags)?;
