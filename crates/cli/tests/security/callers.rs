@@ -1,0 +1,145 @@
+//! M7: neither a stranger nor one stolen gate keeps the other gates from a gateway.
+
+use crate::rig::{DEADLINE, Rig, eventually, now};
+use crate::service::{Caller, Service, add_token, gateway};
+use crate::shell::BINARY;
+use crate::tools::*;
+use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
+use fleet::Derived::{Merchant, Wallet};
+use protocol::{SignedTransfer, Transfer, codec};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+use std::time::Duration;
+
+/// It may open that many files, and writes to `gateway.log`.
+fn logging_gateway(rig: &Rig, files: usize) -> (Service, Caller) {
+    let script =
+        format!("ulimit -n {files} && exec \"$0\" gateway --dir network --listen 127.0.0.1:0 --json 2> gateway.log");
+    let service = Service::spawn(Command::new("sh").args(["-c", &script, BINARY]).current_dir(rig.shell.path("")));
+    let url = service.json()["url"].as_str().unwrap().into();
+    (service, Caller { url, agent: ureq::Agent::new_with_defaults(), headers: Vec::new() })
+}
+
+fn dial(gate: &Caller, bytes: &[u8]) -> TcpStream {
+    let mut socket = TcpStream::connect(gate.url.trim_start_matches("http://")).unwrap();
+    socket.set_read_timeout(Some(DEADLINE)).unwrap();
+    // It may be turned out meanwhile.
+    let _ = socket.write_all(bytes);
+    socket
+}
+
+fn submission(token: &str, fare: &SignedTransfer) -> Vec<u8> {
+    let body = serde_json::json!({ "bytes": BASE64.encode(codec::encode(fare)) }).to_string();
+    let head =
+        format!("Host: x\r\nAuthorization: Bearer {token}\r\nRead-Token: none\r\nContent-Length: {}", body.len());
+    format!("POST /v1/transfers?wait_ms=30000 HTTP/1.1\r\n{head}\r\n\r\n{body}").into()
+}
+
+/// The status and the body of the next answer.
+fn answer(socket: &TcpStream) -> (u16, String) {
+    let mut reader = BufReader::new(socket);
+    let head: Vec<_> = reader.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
+    let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")).expect("an answer");
+    let mut body = vec![0; length.parse().unwrap()];
+    reader.read_exact(&mut body).unwrap();
+    (head[0][9..12].parse().unwrap(), String::from_utf8(body).unwrap())
+}
+
+/// How many have been neither answered nor closed.
+fn waiting(sockets: &[TcpStream]) -> usize {
+    let waits = |socket: &&TcpStream| {
+        socket.set_nonblocking(true).unwrap();
+        socket.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    };
+    sockets.iter().filter(waits).count()
+}
+
+#[test]
+fn a_strangers_idle_connections_keep_no_gate_out() {
+    let _sockets = take_the_sockets();
+    let rig = start(1, 0);
+    let token = add_token(&rig, "gate", "pay");
+    // With so few files, it has places for 256.
+    let (_service, gate) = logging_gateway(&rig, 512);
+    let fare = || submission(&token, &rig.fare(Wallet(0), Merchant(0), 1));
+    let mut early = dial(&gate, &fare());
+    assert_eq!(answer(&early).0, 200);
+
+    let idle: Vec<_> = (0..600).map(|_| dial(&gate, b"GET /v1/gene")).collect();
+    eventually("the idlest are turned out", || waiting(&idle) == 255);
+    assert_eq!(answer(&dial(&gate, &fare())).0, 200);
+    early.write_all(&fare()).unwrap();
+    assert_eq!(answer(&early).0, 200);
+}
+
+#[test]
+fn few_unfinished_long_requests_are_kept() {
+    let _sockets = take_the_sockets();
+    let rig = Rig::stopped(1, |_| ());
+    fleet::allow_all_open_files().unwrap();
+    let (_service, stranger) = gateway(&rig, "");
+    let head = format!("GET /v1/genesis HTTP/1.1\r\nX: {}", "x".repeat(20_000));
+    let unfinished: Vec<_> = (0..1500).map(|_| dial(&stranger, head.as_bytes())).collect();
+    eventually("all but 1,024 are turned out", || waiting(&unfinished) == 1024);
+}
+
+#[test]
+fn thousands_of_gates_that_connect_at_once_under_one_token_are_all_served() {
+    let _sockets = take_the_sockets();
+    let rig = start(1, 0);
+    let token = add_token(&rig, "gates", "pay");
+    let (_service, gate) = gateway(&rig, "");
+    let mut gates: Vec<_> = (0..2500).map(|_| dial(&gate, b"")).collect();
+    let fares = rig.fares(2500);
+    gates.iter_mut().zip(&fares).for_each(|(gate, fare)| gate.write_all(&submission(&token, fare)).unwrap());
+    for (mut gate, fare) in gates.iter().zip(&fares) {
+        // On the same connection, for as long as the shard is busy.
+        let mut answered = answer(gate);
+        while answered.0 == 504 {
+            gate.write_all(&submission(&token, fare)).unwrap();
+            answered = answer(gate);
+        }
+        assert_eq!(answered.0, 200, "{}", answered.1);
+    }
+}
+
+#[test]
+fn a_stolen_gate_has_few_copies_under_way_even_if_it_hangs_up() {
+    let rig = start(1, 0);
+    let [stolen, honest] = ["stolen", "honest"].map(|name| add_token(&rig, name, "pay"));
+    let (_service, gate) = logging_gateway(&rig, 1024);
+    // Every validator refuses it, and so it stays for its 30 s.
+    let expiry = now() + Duration::from_secs(86_400);
+    let refused = Transfer { expiry, ..rig.transfer(Wallet(1), Merchant(0), 1) }.sign(&Wallet(1).key());
+    let request = submission(&stolen, &refused);
+
+    let copies: Vec<_> = (0..100).map(|_| dial(&gate, &request)).collect();
+    eventually("all but 32 are refused", || waiting(&copies) == 32);
+    drop(copies);
+    assert!(answer(&dial(&gate, &request)).1.contains("\"reason\":\"busy\""));
+    assert_eq!(answer(&dial(&gate, &submission(&honest, &rig.fare(Wallet(0), Merchant(0), 1)))).0, 200);
+    let log = rig.shell.read("gateway.log");
+    assert!(log.contains("the token \"stolen\"") && !log.contains("honest"), "{log}");
+}
+
+/// The file is first unusable, and is then mended in a way that leaves its time as it was, as `chown` would.
+#[test]
+fn a_removed_token_stops_working_though_the_first_read_of_the_new_file_failed() {
+    let rig = Rig::stopped(1, |_| ());
+    let token = add_token(&rig, "gate", "pay");
+    let (_service, gate) = logging_gateway(&rig, 1024);
+    let request = format!("GET /v1/overview HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n\r\n");
+    let status = || answer(&dial(&gate, request.as_bytes())).0;
+    assert_eq!(status(), 403);
+
+    let put = |text| {
+        rig.shell.write("next.json", text);
+        std::fs::File::open(rig.shell.path("next.json")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        std::fs::rename(rig.shell.path("next.json"), rig.shell.path("network/tokens.json")).unwrap();
+    };
+    put("{");
+    eventually("the read has failed", || rig.shell.read("gateway.log").contains("earlier tokens still hold"));
+    put("{}");
+    eventually("the token is refused", || status() == 401);
+}
