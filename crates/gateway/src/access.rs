@@ -145,11 +145,12 @@ fn digest(secret: &[u8]) -> Hash {
 pub struct Access {
     file: PathBuf,
     anonymous: Arc<[Scope]>,
-    tokens: RwLock<HashMap<Hash, (Holder, Arc<[Scope]>)>>,
+    tokens: RwLock<HashMap<Hash, Granted>>,
 }
 
 /// The name of a token.
 pub(crate) type Holder = Arc<str>;
+type Granted = (Holder, Arc<[Scope]>);
 
 impl Access {
     /// Everybody has the `anonymous` scopes, with a token or without.
@@ -175,7 +176,7 @@ impl Access {
     }
 
     /// The holder and the scopes of a request's token, if that is known here.
-    pub(crate) fn identify(&self, headers: &HeaderMap) -> Option<(Holder, Arc<[Scope]>)> {
+    pub(crate) fn identify(&self, headers: &HeaderMap) -> Option<Granted> {
         let bearer = headers.get(header::AUTHORIZATION)?.as_bytes().split_at_checked(7);
         let (_, secret) = bearer.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"bearer "))?;
         self.tokens.read().expect("nothing panics under this lock").get(&digest(secret)).cloned()
