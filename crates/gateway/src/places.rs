@@ -49,6 +49,8 @@ struct State {
     since: u64,
     bytes: usize,
     is_heavy: bool,
+    /// It has just become heavy. Those whom that turned out are to close before it reads more.
+    must_yield: bool,
 }
 
 impl Room {
@@ -122,6 +124,7 @@ impl Place {
         state.bytes = state.bytes.saturating_add(bytes);
         if state.bytes > LIGHT_BYTES && !std::mem::replace(&mut state.is_heavy, true) {
             lock(&self.places.0).heavy.enter(&state, self.lost.clone());
+            state.must_yield = true;
         }
     }
 }
@@ -152,6 +155,10 @@ impl Weighed {
 
 impl AsyncRead for Weighed {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if std::mem::take(&mut lock(&self.1.state).must_yield) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let before = buffer.filled().len();
         let read = Pin::new(&mut self.0).poll_read(context, buffer);
         self.1.weigh(buffer.filled().len() - before);
