@@ -19,6 +19,9 @@ followers at once, within the budget that it had. A larger quota was tried too, 
 **Tests.** `a_leader_that_says_busy_to_every_client_cannot_starve_the_shard`, `a_leader_that_the_gate_cannot_reach_does_not_starve_the_shard`,
 `a_leader_that_teaches_its_followers_patience_cannot_starve_the_shard`, `a_leader_that_takes_only_what_is_forwarded_cannot_starve_the_shard`.
 
+On real processes at 1,250 fares a second, with the leader out of reach, all of 12,541 fares now got receipts where none had. With a leader
+170 ms late, 9 of 40,242 ended as unknown. The simulator now plays such leaders in its [rushes](../docs/simulator.md#rushes).
+
 **Cost.** Followers cannot tell such a leader from an overload, or from a client that writes only to them. Those now change the view too,
 at first after 2.5 s and soon only every 20 s. `control_clients_that_crowd_the_followers_depose_honest_leaders_ever_more_seldom` bounds that;
 it replaces a control that forbade any change. A liar that leads just after such a spell is borne for up to 20 s. One that fails its

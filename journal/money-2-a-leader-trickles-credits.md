@@ -16,7 +16,8 @@ none capped its stream at about 650 credits a second (known-6). Neither was depo
 3. A slice with over twice as much news takes the watched one's place (`forwarder::outdoes`).
 
 **Tests.** `credits_land_though_the_senders_leader_trickles_them`, `credits_land_though_the_receivers_leader_trickles_them`,
-`credits_land_though_a_liar_of_each_shard_keeps_the_followers_content_with_one_credit`, `credits_keep_up_though_the_payers_leader_holds_slices_back`, and
+`credits_land_though_a_liar_of_each_shard_keeps_the_followers_content_with_one_credit`, `credits_keep_up_though_the_payers_leader_holds_slices_back`,
+`a_follower_that_steps_in_is_asked_for_the_whole_backlog`, and
 `a_stream_of_1250_credits_a_second_keeps_up_though_both_its_leaders_trickle`, in which no credit may be 20 s old.
 
 **Cost.** While a backlog takes over 5 s to drain, as after a stall, some slices are sent twice. A leader that trickles is still not deposed.
