@@ -44,10 +44,9 @@ impl Reader {
                 _ => return Err(error),
             };
             terminal.warn(&error);
-            if let Some(&Error::Behind { shard, .. }) = error.downcast_ref()
-                && reader.archive.progress().is_ok_and(|all| all.iter().any(|it| it.shard == shard && it.is_empty))
-            {
-                terminal.warn(crate::orders::way_past_empty_shard(shard));
+            let shards = reader.archive.progress().unwrap_or_default().into_iter().filter(|it| !it.retired);
+            if let Some(slowest) = shards.min_by_key(|it| it.time).filter(|it| problem == "behind" && it.is_empty) {
+                terminal.warn(crate::orders::way_past_empty_shard(slowest.shard));
             }
             terminal
                 .result(json!({ "outcome": "unknown", "problem": problem, "reason": error.to_string() }), "unknown");

@@ -103,30 +103,30 @@ fn standbys_that_are_told_of_no_archive_keep_their_new_shard_for_the_one_that_go
 
 #[test]
 fn a_shard_that_is_switched_off_retires_only_once_it_is_archived_and_the_commands_that_it_stops_say_so() {
-    let rig = start(2, 0, 1, |_| ());
+    let (rig, shard) = (start(2, 0, 1, |_| ()), ShardId(1));
     let state = || rig.block_on(rig.client.governance(DEADLINE)).unwrap().state;
     let switch_off = || {
-        rig.kill(seats_of(SHARD));
-        eventually("it is marked stalled", || state().directory().is_stalled(SHARD));
+        rig.kill(seats_of(shard));
+        eventually("it is marked stalled", || state().directory().is_stalled(shard));
     };
     let payments = rig.pay(&rig.fares(300));
-    admin(&rig, "drain 0 --no-wait");
-    eventually("its buckets have settled", || state().is_unneeded(SHARD));
+    admin(&rig, "drain 1 --no-wait");
+    eventually("its buckets have settled", || state().is_unneeded(shard));
     rig.shell.says("status --wait 100 --timeout 20", 0, "waiting for the archives");
     switch_off();
-    rig.shell.says("admin retire 0", 8, "the archives have not signed");
+    rig.shell.says("admin retire 1", 8, "the archives have not signed");
 
-    rig.restart(seats_of(SHARD));
+    rig.restart(seats_of(shard));
     let _archive = Service::start(&rig, "archive --sign-after 1");
-    eventually("the drain is done", || state().role_in_words(SHARD).unwrap() == "drained");
+    eventually("the drain is done", || state().role_in_words(shard).unwrap() == "drained");
     switch_off();
     let lookup = format!("lookup {} --timeout 3", "0".repeat(64));
-    for (line, code) in [("audit --timeout 5", 6), ("status", 7), ("roll --dry-run --shard 0 --timeout 3", 1)] {
-        rig.shell.says(line, code, "ridgeline admin retire 0");
+    for (line, code) in [("audit --timeout 5", 6), ("status", 7), ("roll --dry-run --shard 1 --timeout 3", 1)] {
+        rig.shell.says(line, code, "ridgeline admin retire 1");
     }
-    rig.shell.says(&lookup, 6, "ridgeline admin retire 0");
+    rig.shell.says(&lookup, 6, "ridgeline admin retire 1");
 
-    admin(&rig, "retire 0");
+    admin(&rig, "retire 1");
     assert_eq!(rig.shell.json("audit", 0)["outcome"], "balanced");
     wait_for_archive(&rig, DATABASE);
     assert_archived(&rig, DATABASE, &payments);
