@@ -4,7 +4,7 @@ use super::health::Health;
 use super::survey::{Named, Shard, Standby, Survey};
 use crate::terminal::grouped;
 use protocol::wire::Status;
-use protocol::{SEATS, Seat};
+use protocol::{FAULTS, SEATS, Seat};
 use std::collections::BTreeMap;
 
 /// Of a list that may be long. `--json` has all.
@@ -28,6 +28,9 @@ impl Shard {
             (Health::Refusing, _) => troubles.push("it refuses fresh transfers".into()),
             _ => {}
         }
+        let sites = || self.members.iter().filter_map(|member| member.site.as_ref());
+        let crowded = sites().find(|site| sites().filter(|other| other == site).count() > FAULTS);
+        troubles.extend(crowded.map(|site| format!("it would stop with the site {site}; replace a seat there")));
         troubles.extend((!missing.is_empty()).then(|| format!("not ready: seat {}", missing.join(", "))));
         (!troubles.is_empty()).then(|| format!("shard {}: {}", self.shard, troubles.join("; ")))
     }

@@ -195,3 +195,11 @@ fn nothing_is_made_from_a_topology_that_has_a_key_of_the_example_or_of_a_demo() 
     shell.write("topology.toml", &edited);
     shell.events(make_keys, 0);
 }
+
+#[test]
+fn a_deployed_network_begins_paused_so_that_late_hosts_keep_their_seats() {
+    let (desk, hosts) = prepare("");
+    gather_keys(&desk, &hosts);
+    desk.says("deploy genesis --balances balances.csv all.keys", 0, "admin resume");
+    assert!(node::read_genesis(&desk.path("network/genesis.json")).unwrap().constitution.policy.paused);
+}

@@ -98,6 +98,8 @@ impl Topology {
     pub fn parse(text: String) -> Result<Self> {
         let mut topology: Self = toml::from_str(&text)?;
         topology.check_form()?;
+        // Hosts are started one after another, and the late ones must not lose their seats meanwhile.
+        topology.policy.paused = true;
         (topology.posts, topology.text) = (place(&topology)?, text);
         let Crowding { on_a_host, in_a_site } = topology.crowding();
         ensure!(
