@@ -101,6 +101,14 @@ impl Identity {
     }
 }
 
+/// Whether the holder of this member's key answers at its endpoint, in this network. It need not let `key` in.
+pub async fn probe(key: &SecretKey, network: NetworkId, member: &Member) -> Result<(), LinkError> {
+    match Identity::new(key, network, Role::Client).dial(member).await {
+        Ok(_) | Err(LinkError::NotListed(_) | LinkError::Full) => Ok(()),
+        Err(why) => Err(why),
+    }
+}
+
 async fn within<T>(limit: Duration, work: impl Future<Output = Result<T, LinkError>>) -> Result<T, LinkError> {
     timeout(limit, work).await.unwrap_or(Err(LinkError::TimedOut))
 }

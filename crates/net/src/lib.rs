@@ -36,5 +36,6 @@ mod tls;
 mod wakeups;
 
 pub use error::LinkError;
+pub use handshake::probe;
 pub use links::{Event, Links, Remote};
 pub use socket::listen;

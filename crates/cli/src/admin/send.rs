@@ -7,7 +7,8 @@ use crate::terminal::Code;
 use anyhow::{Context, Result};
 use client::CommandError;
 use governance::{BadCommand, Decision, Governance, Refused, Verdict};
-use protocol::{Action, PublicKey, SignedCommand, Zip215};
+use net::LinkError;
+use protocol::{Action, Member, PublicKey, SignedCommand, Zip215};
 use serde_json::json;
 use std::fmt::Display;
 use std::path::PathBuf;
@@ -16,6 +17,9 @@ use std::time::{Duration, Instant};
 /// Of a command that is sent at once: if its fate is unknown, that does not last long.
 const PROMPT_EXPIRY: Duration = Duration::from_secs(120);
 const DRAFT_EXPIRY: Duration = Duration::from_secs(3600);
+/// How long an address is tried, since its validator may have been started just now.
+const LONGEST_START: Duration = Duration::from_secs(30);
+const REDIAL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Signing and sending")]
@@ -140,7 +144,30 @@ impl Admin<'_> {
         Code::Unknown
     }
 
+    /// Governance cannot dial, and enough seats at wrong addresses would put it beyond every later command.
+    async fn try_address(&self, action: &Action) -> Result<(), String> {
+        let member = match action {
+            Action::SetEndpoint { validator, endpoint } => Member { key: *validator, endpoint: endpoint.clone() },
+            Action::AddStandby { member, .. } => member.clone(),
+            _ => return Ok(()),
+        };
+        let (stranger, network) = (node::key_file::generate(), self.network.genesis().network);
+        let mut why = LinkError::TimedOut;
+        let tries = async {
+            while let Err(error) = net::probe(&stranger, network, &member).await {
+                why = error;
+                tokio::time::sleep(REDIAL_INTERVAL).await;
+            }
+        };
+        let answered = tokio::time::timeout(self.patience.min(LONGEST_START), tries).await;
+        answered
+            .map_err(|_| format!("that validator does not answer at {} ({why}). Start it there first", member.endpoint))
+    }
+
     async fn send(&self, signed: SignedCommand, no_wait: bool) -> Result<Code> {
+        if let Err(why) = self.try_address(&signed.command.action).await {
+            return Ok(self.refuse(why));
+        }
         let why = match self.client.command(signed.clone(), self.patience).await {
             Ok(decision) => return Ok(self.conclude(&decision, no_wait).await),
             Err(CommandError::Bad(why)) => return Ok(self.turn_down(why)),

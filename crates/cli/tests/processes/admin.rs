@@ -377,3 +377,31 @@ fn a_command_whose_decision_is_forgotten_ends_as_unknown() {
     eventually("all have forgotten", || seats_of(ShardId::GOVERNANCE).all(|id| rig.status(id).final_height >= height));
     rig.shell.says("admin submit old.json --timeout 100", 6, "may have been carried out");
 }
+
+#[test]
+fn an_address_at_which_the_validator_does_not_answer_is_refused() {
+    let rig = start(1, 0);
+    let (own, anothers) = (rig.network.member(seat(3)).endpoint.clone(), &rig.network.member(seat(4)).endpoint);
+    let (nobodys, stranger) = (own.replace(":70", ":79"), node::key_file::generate().public());
+    for line in [
+        format!("set-endpoint 0/3 {nobodys}"),
+        format!("set-endpoint 0/3 {anothers}"),
+        format!("add-standby {stranger} {nobodys}"),
+    ] {
+        eventually("it is refused", || {
+            let output = rig.shell.command(&format!("admin {line} --no-wait --timeout 3")).output().unwrap();
+            assert!(!output.status.success(), "`{line}` was accepted");
+            output.status.code() == Some(8) && String::from_utf8_lossy(&output.stdout).contains("does not answer at")
+        });
+    }
+    assert_eq!(status(&rig)["shards"][1]["members"][3]["endpoint"], own.as_str());
+}
+
+#[test]
+fn status_names_a_site_with_which_a_shard_would_stop() {
+    let rig = start(1, 0);
+    for index in 0..3 {
+        admin(&rig, &format!("set-site 0/{index} north"));
+    }
+    rig.shell.says("status --wait 100 --timeout 20", 0, "shard 0: it would stop with the site north");
+}

@@ -73,6 +73,7 @@ fn standbys_that_are_told_of_no_archive_keep_their_new_shard_for_the_one_that_go
     let host = rig.network.member(seat(0)).endpoint.rsplit_once(':').unwrap().0.to_owned();
     fs::create_dir(rig.shell.path("elsewhere")).unwrap();
     rig.shell.write("elsewhere/genesis.json", &rig.shell.read("network/genesis.json"));
+    let mut listings = Vec::new();
     for port in 7900..7907 {
         let made = rig.shell.json(&format!("standby {host}:{port} --dir elsewhere"), 0);
         let folder = rig.shell.path(made["folder"].as_str().unwrap());
@@ -80,10 +81,11 @@ fn standbys_that_are_told_of_no_archive_keep_their_new_shard_for_the_one_that_go
         let mut tuning = Tuning { verify_threads: 0, store: config.store.clone(), validator: config.validator.clone() };
         short_log(&mut tuning);
         NodeConfig { store: tuning.store, validator: tuning.validator, ..config }.save(&folder).unwrap();
-        admin(&rig, &format!("add-standby {} {host}:{port}", made["key"].as_str().unwrap()));
+        listings.push(format!("add-standby {} {host}:{port}", made["key"].as_str().unwrap()));
     }
     let elsewhere = supervise(Network::open(rig.shell.path("elsewhere")).unwrap());
     elsewhere.start_all(&|_| ()).unwrap();
+    listings.iter().for_each(|line| _ = admin(&rig, line));
     admin(&rig, "add-shard");
 
     let mut payments = Vec::new();
