@@ -83,6 +83,13 @@ pub fn way_past_empty_shard(shard: ShardId) -> String {
 
 fn rescue_waits_for(rescue: &Rescue, directory: &Directory) -> String {
     let silent: Vec<_> = rescue.awaited().collect();
+    if let Some(key) =
+        rescue.unconfirmed().filter(|_| silent.is_empty() && !rescue.chartered && rescue.start().is_some())
+    {
+        return format!(
+            "a second survivor to confirm what {key:?} says. If that lasts, order the rescue again without it"
+        );
+    }
     if rescue.chartered {
         "the new committee's first block".into()
     } else if !silent.is_empty() {
@@ -116,8 +123,16 @@ mod tests {
         let (members, mut next) = (committee.keys(), committee.keys());
         next[2] = SecretKey::derived("standby", 0).public();
         directory.standbys.push(Member { key: next[2], endpoint: "standby:1".into() });
-        let behind =
-            Testimony { halt: 1, epoch: Epoch(0), members, lock_view: View(0), lock, tail: Vec::new(), ending: None };
+        let behind = Testimony {
+            halt: 1,
+            epoch: Epoch(0),
+            members,
+            lock_view: View(0),
+            lock,
+            tail: Vec::new(),
+            ending: None,
+            proof: None,
+        };
         let voted = Testimony { ending: Some((lock, next)), ..behind.clone() };
         let moved_on = Testimony { epoch: Epoch(1), members: next, ..behind.clone() };
 

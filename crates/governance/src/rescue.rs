@@ -1,6 +1,6 @@
 //! G5: restarts a shard that has lost three or more validators for good, from what the survivors hold.
 //!
-//! The operators vouch that the survivors are honest, so their word is taken without certificates. Three survivors
+//! The operators vouch that the survivors are honest, so their word on what they have not signed is taken. Three survivors
 //! include one of any five who committed and three of any seven who voted, which is all that S5's argument needs.
 
 use crate::plan::require;
@@ -8,7 +8,7 @@ use crate::{Act, Cause, Governance, Plan, Refused, Warning};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{
     BACKING, BlockId, Change, Charter, Committee, Directory, Epoch, Halt, Hash, Height, Member, PublicKey, QUORUM,
-    SEATS, ShardId, Testimony,
+    SEATS, ShardId, Testimony, View,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,7 +35,7 @@ impl Rescue {
     pub fn start(&self) -> Option<(Epoch, BlockId)> {
         let testimonies: Vec<_> =
             self.survivors.iter().map(|(_, testimony)| testimony.as_ref()).collect::<Option<_>>()?;
-        let highest = testimonies.iter().max_by_key(|it| (it.epoch, it.lock_view, it.lock.height))?;
+        let highest = testimonies.iter().max_by_key(|it| rank(it))?;
         let mut start = highest.lock;
         let mut backers = testimonies.iter().copied().filter(|it| lists(it, start)).collect::<Vec<_>>();
         while let Some(next) = backed_child(&backers, start) {
@@ -50,6 +50,19 @@ impl Rescue {
             .then_some((highest.epoch, start))
     }
 
+    /// The survivor with the highest lock, unless a second one confirms its committee, and either a certificate or that
+    /// second one confirms the lock. A charter cannot be taken back, so none is made from a block that may not exist.
+    pub fn unconfirmed(&self) -> Option<PublicKey> {
+        let given = || self.survivors.iter().filter_map(|(key, testimony)| Some((*key, testimony.as_ref()?)));
+        let (key, highest) = given().max_by_key(|(_, it)| rank(it))?;
+        let is_certified = highest.proof.as_ref().is_some_and(|(shard, _)| *shard == self.shard);
+        let confirms = |it: &Testimony| {
+            (it.epoch, it.members) == (highest.epoch, highest.members)
+                && (is_certified || (it.lock_view, it.lock) == (highest.lock_view, highest.lock))
+        };
+        (!given().any(|(other, it)| other != key && confirms(it))).then_some(key)
+    }
+
     /// If all have testified and there is still no start: a standby to which the shard was giving a seat. If that seat was
     /// a survivor's, the rescue must be ordered again with this standby as a survivor too.
     pub fn newcomer(&self, directory: &Directory) -> Option<PublicKey> {
@@ -58,6 +71,10 @@ impl Rescue {
         let mut seated = testimonies.flat_map(|it| it.ending.map_or(it.members, |(_, next)| next));
         seated.find(|key| directory.standby(key).is_some() && self.survivors.iter().all(|(named, _)| named != key))
     }
+}
+
+fn rank(testimony: &Testimony) -> (Epoch, View, Height) {
+    (testimony.epoch, testimony.lock_view, testimony.lock.height)
 }
 
 fn hash_at(testimony: &Testimony, height: Height) -> Option<Hash> {
@@ -86,7 +103,9 @@ impl Governance {
     /// A standby that follows the shard may be named too: the shard may have seated it just before it stalled.
     pub(crate) fn plan_rescue(&self, shard: ShardId, survivors: Vec<PublicKey>) -> Result<Plan, Refused> {
         self.ledger_role(shard)?;
-        require(self.directory.is_stalled(shard), Refused::NotStalled(shard))?;
+        // A rescue cannot be called off. So one that waits must be open to another, even if the shard runs again.
+        let is_waiting = self.rescues.iter().any(|rescue| rescue.shard == shard && !rescue.chartered);
+        require(self.directory.is_stalled(shard) || is_waiting, Refused::NotStalled(shard))?;
         let committee = &self.directory.committees[shard.slot()];
         let followers = self.directory.standbys.iter().filter(|it| self.directory.assignment(&it.key) == Some(shard));
         let (named, unnamed): (Vec<_>, Vec<_>) = followers.partition(|it| survivors.contains(&it.key));
@@ -125,8 +144,9 @@ impl Governance {
             self.rescues[index] = rescue.clone();
             // Survivors who have not even reached the committee in the directory will testify again when they have.
             let listed = self.directory.committees[rescue.shard.slot()].epoch;
-            if let Some((highest, start)) =
-                rescue.start().filter(|&(highest, _)| highest >= listed && !rescue.chartered)
+            if let Some((highest, start)) = rescue
+                .start()
+                .filter(|&(highest, _)| highest >= listed && !rescue.chartered && rescue.unconfirmed().is_none())
             {
                 let head = |it: &Testimony| Height(it.lock.height.0.saturating_add(it.tail.len() as u64));
                 let heads =

@@ -47,7 +47,11 @@ impl Governance {
 
     /// The standbys that are free, and say that they are ready.
     pub fn spares(&self) -> Vec<&Member> {
-        let is_ready = |key| self.report(key).is_some_and(|health| health.condition == Condition::Spare);
+        self.free_standbys(Condition::Spare)
+    }
+
+    fn free_standbys(&self, condition: Condition) -> Vec<&Member> {
+        let is_ready = |key| self.report(key).is_some_and(|health| health.condition == condition);
         self.directory
             .standbys
             .iter()
@@ -67,6 +71,19 @@ impl Governance {
             on_its_host: others.clone().filter(|other| host(other) == host(candidate)).count(),
             in_its_site: others.filter(|other| site.is_some() && self.site(&other.key) == site).count(),
         }
+    }
+
+    /// Whether the best standby for this validator's seat would crowd a host or a site, where the validator does not.
+    pub(crate) fn would_crowd(&self, shard: ShardId, validator: &PublicKey) -> bool {
+        let crowds = |plan: Plan| plan.warnings.iter().any(|warning| matches!(warning, Warning::Crowded(_)));
+        !self.is_crowded(shard, validator) && self.plan_replacement(validator, None).is_ok_and(crowds)
+    }
+
+    /// Whether a seated validator shares its host with another seat, or its site with two.
+    fn is_crowded(&self, shard: ShardId, validator: &PublicKey) -> bool {
+        let members = self.directory.committees[shard.slot()].members.iter();
+        let others = members.clone().filter(|it| it.key != *validator);
+        members.filter(|it| it.key == *validator).any(|it| self.crowding(it, others.clone()).is_too_much())
     }
 
     /// Fills the empty seats with the candidates that crowd the others least, and among equals with the first.
@@ -96,12 +113,17 @@ impl Governance {
         let at_risk = !is_absent(validator) && committee.keys().iter().filter(|key| is_absent(key)).count() >= FAULTS;
         require(!at_risk, Refused::QuorumAtRisk(shard))?;
 
+        // R3: a wiped standby is a fault until its rejoin is final, so it takes only a seat that is one already.
+        let mut spares = self.spares();
+        if is_absent(validator) {
+            spares.extend(self.free_standbys(Condition::Wiped));
+        }
         let mut seats = committee.members.clone().map(Some);
         seats[seat.index()] = None;
-        let (mut members, mut warnings) = self.complete(seats.clone(), self.spares())?;
+        let (mut members, mut warnings) = self.complete(seats.clone(), spares.clone())?;
         if let Some(chosen) = named {
             let (better, best_is_fine) = (members[seat.index()].key, warnings.is_empty());
-            let spare = self.spares().into_iter().find(|spare| spare.key == chosen).ok_or(Refused::NotSpare(chosen))?;
+            let spare = spares.into_iter().find(|spare| spare.key == chosen).ok_or(Refused::NotSpare(chosen))?;
             (members, warnings) = self.complete(seats, vec![spare])?;
             require(warnings.is_empty() || !best_is_fine, Refused::Crowded { chosen, better })?;
         }

@@ -10,6 +10,7 @@
 //! | `verify-N`, only if the config asks for them | `verifier` | large batches of signatures |
 //! | `monitor`, only if the config asks for it | `watch` | metrics, health and readiness |
 
+mod acquaintances;
 mod backup;
 mod bookmark;
 mod breather;

@@ -7,7 +7,7 @@ use crate::folder::{OLD_COPY_FILE, RETIRED_FILE, erase_key, lock_data, read_open
 use crate::shell::{Ending, Shell, news_channel};
 use crate::watch::Watch;
 use crate::writer::Writer;
-use crate::{CONFIG_FILE, DATA_FOLDER, Error, KEY_FILE, NodeConfig, Recovered, Waker, key_file};
+use crate::{CONFIG_FILE, DATA_FOLDER, Error, KEY_FILE, NodeConfig, Recovered, Waker, acquaintances, key_file};
 use monitor::Monitor;
 use net::Links;
 use protocol::wire::{Standing, Status};
@@ -49,7 +49,9 @@ pub fn run_with<C: Core>(
     options: Options,
     wrap: impl FnOnce(Validator, Waker) -> C,
 ) -> Result<(), Error> {
-    let config = NodeConfig::load(folder)?;
+    let mut config = NodeConfig::load(folder)?;
+    config.validator.acquaintances = acquaintances::read(folder);
+    config.validator.contacts.extend(acquaintances::read_contacts(&folder.join(&config.genesis)));
     if folder.join(RETIRED_FILE).exists() {
         erase_key(folder)?;
         tracing::info!("this validator is retired, and its key erased; its folder can be deleted");
@@ -112,7 +114,7 @@ pub fn run_with<C: Core>(
     let ending = runtime.block_on(async {
         waker.stop_on_signals()?;
         let links = Links::validator(&key, genesis.network, listener)?;
-        io::Result::Ok(Shell::new(core, links, &mut writer, news, clock)?.run().await)
+        io::Result::Ok(Shell::new(core, folder, links, &mut writer, news, clock)?.run().await)
     });
     runtime.shutdown_background();
     writer.finish();

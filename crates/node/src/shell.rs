@@ -7,6 +7,7 @@ use net::{Event, LinkError, Links, Remote};
 use protocol::{Now, PublicKey, codec};
 use std::collections::HashSet;
 use std::io;
+use std::path::Path;
 use std::time::Duration;
 use store::Folder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -75,6 +76,7 @@ impl Waker {
 
 pub(crate) struct Shell<'a, C> {
     core: C,
+    folder: &'a Path,
     links: Links,
     writer: &'a mut Writer<Folder>,
     news: mpsc::Receiver<News>,
@@ -89,13 +91,14 @@ pub(crate) struct Shell<'a, C> {
 impl<'a, C: Core> Shell<'a, C> {
     pub fn new(
         core: C,
+        folder: &'a Path,
         links: Links,
         writer: &'a mut Writer<Folder>,
         news: mpsc::Receiver<News>,
         clock: Clock,
     ) -> io::Result<Self> {
         let (alarm, crowding) = (Alarm::new()?, CrowdingMeter::start(clock.moment()));
-        Ok(Self { core, links, writer, news, clock, alarm, crowding, refusing: HashSet::new(), retired: false })
+        Ok(Self { core, folder, links, writer, news, clock, alarm, crowding, refusing: HashSet::new(), retired: false })
     }
 
     pub async fn run(mut self) -> Result<Ending, store::Error> {
@@ -206,6 +209,11 @@ impl<'a, C: Core> Shell<'a, C> {
             Output::Prune(height) => self.writer.give(Job::Prune(height)),
             Output::ReadLog { id, from, max_bytes } => self.writer.give(Job::Read { id, from, max_bytes }),
             Output::Roster(roster) => self.links.set_roster(&roster.validators, &roster.access_keys),
+            Output::Remember(acquaintances) => {
+                if let Err(why) = crate::acquaintances::write(self.folder, &acquaintances) {
+                    tracing::warn!("cannot note who the validators are, so the next start may need contacts: {why}");
+                }
+            }
             Output::Retire => self.retired = true,
             Output::Event(event) => crate::events::log(&event),
         }

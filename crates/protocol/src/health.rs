@@ -2,8 +2,8 @@
 
 use crate::error::require;
 use crate::{
-    Ballot, BlockId, Bucket, Check, Domain, Epoch, FAULTS, Hash, Height, Invalid, NetworkId, Process, PublicKey, SEATS,
-    Scope, SecretKey, ShardId, Signature, Time, View, codec,
+    Ballot, BlockId, Bucket, Certificate, Check, Committee, Domain, Epoch, FAULTS, Hash, Height, Invalid, Member,
+    NetworkId, Process, PublicKey, SEATS, Scope, Seat, SecretKey, ShardId, Signature, Time, View, codec,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -33,6 +33,8 @@ pub enum Condition {
     Seated(Observations),
     /// N3: it has caught up with that shard, and is still fetching the earlier blocks that the archives lack.
     Backfilling,
+    /// R3: a standby without a shard, whose disk is lost. It can take a seat, but must rejoin before it votes.
+    Wiped,
 }
 
 /// Spans of time are by the validator's own stopwatch, so that holding a report back cannot lengthen them.
@@ -79,6 +81,20 @@ pub struct Testimony {
     pub tail: Vec<Hash>,
     /// The last of those blocks, if it ends the epoch, and who sits in the next.
     pub ending: Option<(BlockId, [PublicKey; SEATS])>,
+    /// The shard, and its certificate of the lock. None while the lock is the epoch's origin.
+    pub proof: Option<(ShardId, Certificate)>,
+}
+
+impl Testimony {
+    /// That `members` have certified the lock. Whether they ever sat is for governance to judge.
+    fn checks(&self, network: NetworkId) -> Result<Vec<Check>, Invalid> {
+        let Some((shard, certificate)) = &self.proof else { return Ok(Vec::new()) };
+        let is_of_the_lock = (certificate.statement.view, certificate.block()) == (self.lock_view, self.lock);
+        require(is_of_the_lock, Invalid::BadProof)?;
+        let (scope, members) =
+            (Scope { network, shard: *shard }, self.members.map(|key| Member { key, endpoint: String::new() }));
+        certificate.checks(&Committee { scope, epoch: self.epoch, members, first_leader: Seat::new(0) })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -99,7 +115,7 @@ impl Health {
     pub fn observations(&self) -> Option<&Observations> {
         match &self.condition {
             Condition::Seated(observations) => Some(observations),
-            Condition::Spare | Condition::Following { .. } | Condition::Backfilling => None,
+            Condition::Spare | Condition::Wiped | Condition::Following { .. } | Condition::Backfilling => None,
         }
     }
 }
@@ -116,6 +132,9 @@ impl SignedHealth {
                 require(ballots[0].statement.contradicts(&ballots[1].statement), Invalid::NoConflict)?;
                 checks.extend(ballots.map(|ballot| ballot.check(&Scope { network, shard: *shard }, *liar)));
             }
+        }
+        if let Some(testimony) = &health.testimony {
+            checks.extend(testimony.checks(network)?);
         }
         Ok(checks)
     }

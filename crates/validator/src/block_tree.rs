@@ -232,6 +232,15 @@ impl BlockTree {
         }
     }
 
+    /// G5, L4: whether a child of this start might make a run too long to serve, while there is a nearer certificate to
+    /// fetch: one of the survivors has voted for the start. There is none for what an earlier rescue has added.
+    fn is_too_far(&self, start: BlockId) -> bool {
+        self.chain.get(&start.hash).is_some_and(|start| {
+            start.block().is_some_and(|block| block.header.epoch <= self.chain.lineage().latest().epoch)
+                && start.bytes_since(self.chain.tip()) + MAX_BLOCK_BYTES > MAX_RUN_BYTES
+        })
+    }
+
     fn at_hand(&self, block: BlockId) -> Option<&Arc<Block>> {
         let proposed = || self.proposed.get(&block).filter(|block| block.body.hash() == block.header.body);
         self.fetched.get(&block).or_else(proposed)
@@ -285,7 +294,8 @@ impl Blocks for BlockTree {
     fn has_room_after(&self, parent: BlockId) -> bool {
         // G5: a rescue's start becomes final only with its first child.
         let is_small = |parent: &Arc<Executed>| parent.bytes_since(self.chain.tip()) < MAX_UNFINAL_BYTES;
-        (self.chain.get(&parent.hash).is_some_and(is_small) || parent == self.origin()) && self.intake.allows_vote()
+        (self.chain.get(&parent.hash).is_some_and(is_small) || parent == self.origin() && !self.is_too_far(parent))
+            && self.intake.allows_vote()
     }
 
     fn obtain(&mut self, block: BlockId) -> bool {
@@ -310,5 +320,50 @@ impl Blocks for BlockTree {
         self.drop_settled();
         self.unwritten.push(Stored::Final(Certificate::clone(certificate)));
         self.finalized.push((finalized, Certificate::clone(certificate)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{
+        Amount, Bulletin, Charter, Committees, Entry, MAX_BLOCK_ENTRIES, Placement, ShardId, StateRoots, fixtures,
+    };
+
+    #[test]
+    fn a_voter_far_behind_a_rescues_start_gets_a_nearer_certificate_before_it_votes() {
+        let (shard, funds) = (ShardId(0), [(fixtures::address(0), Amount(1))]);
+        let (file, opening) = ledger::opening::write(&Placement::even(1), shard, &funds).unwrap();
+        let genesis = Arc::new(fixtures::genesis(vec![opening]));
+        let mut blocks = BlockTree::new(Chain::from_genesis(genesis.clone(), shard, &file).unwrap());
+        let (mut held, mut fare) = (vec![blocks.chain.tip().id()], fixtures::transfer(0, 0, 1, 0));
+        let head = |blocks: &BlockTree, held: &[BlockId]| blocks.chain.get(&held[held.len() - 1].hash).unwrap().clone();
+        while head(&blocks, &held).bytes_since(blocks.chain.tip()) + MAX_BLOCK_BYTES <= MAX_RUN_BYTES {
+            let parent = head(&blocks, &held);
+            let mut draft = blocks.chain.draft(&parent, genesis.time, Seat::new(0));
+            for _ in 0..MAX_BLOCK_ENTRIES {
+                fare.transfer.nonce = (u128::from_le_bytes(fare.transfer.nonce) + 1).to_le_bytes();
+                draft.add(Entry::Transfer(fare.clone()), &AlreadyChecked).unwrap();
+            }
+            let executed = draft.finish();
+            held.push(blocks.hold(executed).header.id());
+        }
+        let start = held[held.len() - 1];
+
+        let governance = Chain::from_genesis(genesis.clone(), ShardId::GOVERNANCE, &[]).unwrap();
+        let first = governance.draft(governance.tip(), genesis.time, Seat::new(0)).finish();
+        let (mut directory, zero) = (genesis.directory.clone(), Hash::ZERO);
+        let committee = Committee { epoch: Epoch(2), ..fixtures::committee(shard) };
+        directory.notices.charters.push(Charter { number: 1, committee, start: Some(start) });
+        let roots = StateRoots { machine: zero, counts: zero, directory: directory.hash(), bookkeeping: zero };
+        let at = fixtures::finalize(&protocol::Header { state: roots.hash(), ..first.block().unwrap().header.clone() });
+        let warrant = Bulletin { introductions: Vec::new(), at, roots, directory }.warrant(|_| true).unwrap();
+        blocks.expect(Committees::new(&genesis).verify_warrant(warrant, &AlreadyChecked).unwrap());
+
+        assert_eq!(blocks.origin(), start);
+        assert!(!blocks.has_room_after(start), "a full child would make a run that it cannot serve");
+        let nearer = fixtures::finalize(&head(&blocks, &held[..3]).block().unwrap().header).certificate;
+        blocks.finalize(&nearer.verify(&fixtures::committee(shard), &AlreadyChecked).unwrap());
+        assert!(blocks.has_room_after(start));
     }
 }

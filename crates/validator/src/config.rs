@@ -37,6 +37,9 @@ pub struct Config {
     pub report_interval_ms: u32,
     /// G3: validators that a standby may ask for the directory, should all of those in the genesis be gone.
     pub contacts: Vec<Member>,
+    /// G3: what an earlier process was told to remember. It is no setting.
+    #[serde(skip)]
+    pub acquaintances: crate::Acquaintances,
 }
 
 impl Default for Config {
@@ -56,6 +59,7 @@ impl Default for Config {
             ignored_archives: Vec::new(),
             report_interval_ms: 2_000,
             contacts: Vec::new(),
+            acquaintances: Default::default(),
         }
     }
 }

@@ -84,10 +84,26 @@ pub enum Output {
     },
     /// Among the first outputs, and again whenever it changes.
     Roster(Roster),
+    /// G3: keep this beside the key, in place of the last, and hand it to the next process in its [`Config`](crate::Config).
+    Remember(Acquaintances),
     /// G3, M5: governance has retired this validator's key. Erase it, and stop.
     Retire,
     /// For the operator's log.
     Event(Event),
+}
+
+/// G3: the validators of the newest directory that this one has known. They are only asked, and never trusted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Acquaintances {
+    pub directory_version: u64,
+    pub validators: Vec<Member>,
+}
+
+impl Acquaintances {
+    /// Nobody, once a directory is known that is as new.
+    pub(crate) fn beyond(&self, directory: &protocol::Directory) -> &[Member] {
+        if self.directory_version > directory.version { &self.validators } else { &[] }
+    }
 }
 
 /// N1: who may connect, and where to dial.

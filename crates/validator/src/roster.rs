@@ -1,6 +1,6 @@
 //! N1: which validators and clients this one knows, by the certified state.
 
-use crate::Roster;
+use crate::{Config, Roster};
 use chain::{Chain, Executed};
 use protocol::{Directory, Entry, Member, PublicKey, Seat, ShardId};
 use std::collections::BTreeMap;
@@ -13,7 +13,8 @@ pub struct Known {
 
 impl Known {
     /// `directory` is the newest that is known. A shard's own word on its committee may be newer still (X5).
-    pub fn at_tip(chain: &Chain, directory: &Directory, contacts: &[Member]) -> Self {
+    pub fn at_tip(chain: &Chain, directory: &Directory, config: &Config) -> Self {
+        let contacts = &config.contacts;
         let listed = contacts.iter().chain(&directory.notices.leaving).chain(directory.validators());
         let mut members: BTreeMap<PublicKey, &Member> = listed.map(|member| (member.key, member)).collect();
         let mut seats = BTreeMap::new();
@@ -28,6 +29,9 @@ impl Known {
                 }
             }
         }
+        // G3: the endpoints in an old directory may have changed since.
+        let newer = contacts.iter().filter(|_| directory.version == 0).chain(config.acquaintances.beyond(directory));
+        members.extend(newer.map(|member| (member.key, member)));
         let validators = members.into_values().cloned().collect();
         Self {
             roster: Roster { validators, access_keys: directory.access_keys.clone() },

@@ -163,3 +163,50 @@ fn a_snapshot_of_height_0_with_other_balances_than_the_genesis_fixes_is_refused(
     assert!(matches!(restore(A, &parts(&forged)), Err(BadSnapshot::Mismatch("roots"))));
     assert!(matches!(restore(B, &parts(&open(A))), Err(BadSnapshot::Mismatch("shard"))));
 }
+
+/// "Where the growth ends" in docs/governance.md. The longest addresses bring it nearer.
+#[test]
+fn a_snapshot_can_be_sent_after_thousands_of_changes_of_keys() {
+    const GOV: ShardId = ShardId::GOVERNANCE;
+    /// Commits the entry, and empty blocks until no order to change a seat is open.
+    fn commit(chain: &mut Chain, make: impl FnOnce(&Chain, Time) -> Entry) {
+        let time = chain.tip().time() + std::time::Duration::from_secs(1);
+        let mut entry = Some(make(chain, time));
+        while entry.is_some() || chain.governance().unwrap().seatings().iter().any(|seating| seating.ordered) {
+            let mut draft = chain.draft(chain.tip(), time, Seat::new(3));
+            entry.take().into_iter().for_each(|entry| draft.add(entry, &AlreadyChecked).unwrap());
+            let executed = chain.insert(draft.finish());
+            let epoch = chain.committee().epoch;
+            let statement = Statement { kind: Kind::Commit, epoch, view: View(0), block: executed.id() };
+            let signatures = Seat::all().take(QUORUM).map(|seat| (seat, *BLANK)).collect();
+            chain.finalize(&Certificate { statement, signatures }.verify(chain.committee(), &AlreadyChecked).unwrap());
+        }
+    }
+    static BLANK: std::sync::LazyLock<Signature> = std::sync::LazyLock::new(|| fixtures::wallet(0).sign(&Hash::ZERO));
+    let order = |chain: &mut Chain, action| {
+        commit(chain, |chain, time| {
+            Entry::Command(fixtures::endorse(chain.governance().unwrap().draft(action, time)).into())
+        });
+    };
+    let report = |chain: &mut Chain, validator, condition| {
+        commit(chain, |_, time| {
+            let health = Health { validator, process: fixtures::PROCESS, time, condition, testimony: None };
+            Entry::Health(Box::new(SignedHealth { health, signature: *BLANK }))
+        });
+    };
+
+    let mut chain = open(GOV);
+    for change in 0..6_500 {
+        let (key, endpoint) = (SecretKey::derived("standby", change).public(), format!("{change:0>250}:7000"));
+        order(&mut chain, Action::AddStandby { member: Member { key, endpoint }, site: None });
+        report(&mut chain, key, Condition::Spare);
+        let validator = chain.committee().key(Seat::new(change as usize % SEATS));
+        order(&mut chain, Action::Replace { validator, standby: Some(key) });
+        report(&mut chain, key, Condition::Following { caught_up: true });
+    }
+    assert_eq!(chain.committee().epoch, Epoch(6_500));
+    let bytes = chain.snapshot().unwrap().part(0).unwrap().len();
+    fixtures::expected_failure("rescue-x2", "fits no frame", || {
+        assert!(bytes <= wire::MAX_FRAME_BYTES, "the first part has {bytes} bytes, and fits no frame");
+    });
+}

@@ -179,6 +179,7 @@ impl Overview {
                         format!("fetching shard {shard}'s unarchived blocks")
                     }
                     (Some(_), Some(shard)) => format!("catching up with shard {shard}"),
+                    (Some(Condition::Wiped), None) => "wiped".into(),
                     (Some(_), None) => "spare".into(),
                 };
             Standby { named: name(member), state, build }

@@ -85,3 +85,41 @@ fn commands_gateways_and_archives_start_from_their_checkpoints_or_from_contacts(
     shell.json("status --dir newcomer --wait 100 --timeout 20", 0);
     shell.json("audit --dir newcomer --timeout 100", 0);
 }
+
+#[test]
+fn validators_find_the_network_after_every_seat_has_changed_hands() {
+    // Standbys of the genesis would be found where it lists them. These come later.
+    let rig = admin::start(1, 0);
+    new_machine(&rig, "elsewhere");
+    let host = rig.network.member(crate::rig::seat(0)).endpoint.rsplit_once(':').unwrap().0.to_owned();
+    let make = |port| (port, rig.shell.json(&format!("standby {host}:{port} --dir elsewhere"), 0)["key"].clone());
+    let made: Vec<_> = (7900..7915).map(make).collect();
+    let elsewhere = crate::rig::supervise(fleet::Network::open(rig.shell.path("elsewhere")).unwrap());
+    elsewhere.start_all(&|_| ()).unwrap();
+    for (port, key) in made {
+        admin(&rig, &format!("add-standby {} {host}:{port}", key.as_str().unwrap()));
+    }
+    let first: Vec<_> = [ShardId(0), ShardId::GOVERNANCE].into_iter().flat_map(seats_of).collect();
+    for id in &first {
+        admin(&rig, &format!("replace {id}"));
+    }
+    eventually("all of them have retired", || first.iter().all(|&id| !node::is_running(&rig.network.folder(id))));
+    let state = || rig.block_on(rig.client.governance(crate::rig::DEADLINE)).unwrap().state;
+    let directory = state().directory().clone();
+    let keys = [directory.committee(ShardId(0)).unwrap().members[3].key, directory.standbys[0].key];
+    let processes =
+        || keys.map(|key| state().report(&key).map(|health| (health.process, health.observations().is_some())));
+    eventually("both report", || processes().iter().all(Option::is_some));
+
+    let [seated, spare] = keys.map(|key| elsewhere.network().find(&key).unwrap());
+    let before = processes();
+    [seated, spare].into_iter().for_each(|id| elsewhere.kill(id).unwrap());
+    fs::remove_dir_all(elsewhere.network().folder(seated).join(node::DATA_FOLDER)).unwrap();
+    [seated, spare].into_iter().for_each(|id| elsewhere.start(id).unwrap());
+    eventually("governance hears from both new processes", || {
+        processes()
+            .iter()
+            .zip(before)
+            .all(|(now, before)| now.zip(before).is_some_and(|(now, before)| now.0 != before.0 && now.1 == before.1))
+    });
+}

@@ -224,3 +224,44 @@ fn a_survivor_whose_snapshot_is_damaged_still_testifies_to_its_last_votes() {
         network.audit();
     }
 }
+
+/// The operators name the lost seats. One of those comes back and does not hear of the halt. So the shard runs, and the
+/// rescue waits for ever.
+#[test]
+fn a_mistaken_rescue_can_be_ordered_again_though_the_shard_runs() {
+    let mut network = Network::start(Setting::paused(2, 5));
+    let keys = network.committee(A).keys();
+    network.kill(keys[..3].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(A));
+    network.order(Action::Rescue { shard: A, survivors: keys[..3].to_vec() });
+    let governance = network.committee(crate::network::GOV).keys();
+    network.meddle(move |from, to, message| match message {
+        PeerMessage::Oversight(protocol::wire::Oversight::Bulletin(_)) => to != keys[0],
+        PeerMessage::Relay(_) => !governance.contains(&from),
+        _ => true,
+    });
+    network.boot([keys[0]]);
+    network.until("it runs", |network| !network.state().directory().is_stalled(A));
+
+    let again = Action::Rescue { shard: A, survivors: keys[3..].to_vec() };
+    assert_eq!(network.state().plan(&again).err(), None);
+    let decision = network.order(again);
+    network.meddle(|_, _, _| true);
+    network.see_through(decision);
+    network.until("seven are active", |network| network.committee(A).keys().iter().all(|&key| network.is_active(key)));
+    network.open_gates();
+    network.audit();
+}
+
+/// The brief would have load moved off any shard that stalls. G5 says why no timeout may do that.
+#[test]
+fn the_riders_of_a_shard_without_a_quorum_are_moved_to_another() {
+    protocol::fixtures::expected_failure("promises-11", "its buckets are where they were", || {
+        let mut network = Network::start(Setting::unpaused(2, 3));
+        let held = |network: &Network| network.state().directory().placement.count_of(A);
+        let before = held(&network);
+        network.kill(network.committee(A).keys()[..3].to_vec());
+        network.wait(secs(120));
+        assert!(held(&network) < before, "two minutes later its buckets are where they were");
+    });
+}

@@ -197,3 +197,66 @@ fn a_shard_carries_its_own_changes_of_keys_and_with_its_warrant_all_of_governanc
         assert!(codec::encoded_len(succession) - addresses - dependencies <= 1_240 - 21 * SEATS);
     }
 }
+
+#[test]
+fn a_spare_with_an_empty_disk_takes_a_dead_seat_and_is_counted_for_nothing_else() {
+    let mut network = Network::start(Setting::unpaused(1, 1));
+    let (spare, dead) = (standby(0).1.key, network.committee(A).keys()[6]);
+    network.kill([spare]);
+    network.machine(spare).disk = Disk::default();
+    network.boot([spare]);
+    network.wait(secs(10));
+    assert!(network.state().spares().is_empty());
+
+    network.kill([dead]);
+    network
+        .until("it has the seat", |network| network.committee(A).seat_of(&spare).is_some() && network.is_active(spare));
+    network.open_gates();
+    network.audit();
+}
+
+/// The only ledger shard is down while all of governance is replaced, by standbys that it knows or by later ones.
+fn sleep_through_a_new_governance(knows_the_standbys: bool) -> Network {
+    let mut network = Network::start(Setting::paused(1, if knows_the_standbys { 7 } else { 0 }));
+    network.is_quiet = true;
+    let (sleepers, old) = (network.committee(A).keys(), network.committee(GOV).keys());
+    network.kill(sleepers);
+    for (key, member) in (0..7).map(standby).filter(|_| !knows_the_standbys) {
+        network.order(Action::AddStandby { member, site: None });
+        network.install(key, None);
+    }
+    network.until("seven are spare", |network| network.state().spares().len() == 7);
+    old.into_iter().for_each(|key| _ = network.carry_out(replace(key)));
+    network.until("all have retired", |network| old.iter().all(|key| network.machines[key].retired));
+    network
+}
+
+fn wake_and_find_governance(mut network: Network) {
+    network.boot(protocol::fixtures::committee(A).keys());
+    network.wait(secs(120));
+    assert!(!network.state().directory().is_stalled(A), "two minutes later governance has not heard of the shard");
+}
+
+#[test]
+fn a_lone_shard_finds_a_whole_new_governance_among_the_standbys_that_it_knew() {
+    wake_and_find_governance(sleep_through_a_new_governance(true));
+}
+
+#[test]
+fn a_lone_shard_finds_a_governance_of_strangers_by_its_contacts() {
+    let mut network = sleep_through_a_new_governance(false);
+    let contacts = network.committee(GOV).members.to_vec();
+    protocol::fixtures::committee(A)
+        .keys()
+        .into_iter()
+        .for_each(|key| network.machine(key).contacts = contacts.clone());
+    wake_and_find_governance(network);
+}
+
+#[test]
+fn a_lone_shard_finds_a_governance_of_strangers_by_itself() {
+    let network = sleep_through_a_new_governance(false);
+    protocol::fixtures::expected_failure("rescue-x1", "has not heard of the shard", || {
+        wake_and_find_governance(network)
+    });
+}

@@ -82,3 +82,21 @@ fn the_root_vouches_for_the_decoded_state() {
     *bytes.last_mut().unwrap() ^= 1;
     assert_ne!(codec::decode::<Governance>(&bytes).unwrap().root(), bench.state.root());
 }
+
+/// The seats of shard A's first two validators are in the north, as is the only standby, unless `site` says otherwise.
+fn missing_the_last_seat(site: &str, absent_ms: u32) -> Bench {
+    let mut bench = Bench::new(1, |genesis| {
+        genesis.directory.standbys = vec![standby(0, "x")];
+        genesis.constitution.sites = [key(A, 0), key(A, 1)].map(|key| (key, "north".into())).into();
+        genesis.constitution.sites.extend([(standby(0, "x").key, site.into())]);
+    });
+    bench.run(10, |_, _, observed| observed.absent_ms = vec![(key(A, 6), absent_ms)]);
+    bench
+}
+
+#[test]
+fn a_late_host_keeps_its_seat_for_five_minutes_if_the_standby_would_be_a_third_in_its_site() {
+    assert_eq!(missing_the_last_seat("south", 10_000).state.seatings().len(), 1);
+    assert_eq!(missing_the_last_seat("north", 299_000).state.seatings().len(), 0);
+    assert_eq!(missing_the_last_seat("north", 300_000).state.seatings().len(), 1);
+}

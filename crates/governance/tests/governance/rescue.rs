@@ -18,6 +18,7 @@ fn holds(epoch: u64, view: u64, lock: u8, tail: &[u8]) -> Testimony {
         lock: block(lock),
         tail: tail.iter().map(|&name| block(name).hash).collect(),
         ending: None,
+        proof: None,
     }
 }
 

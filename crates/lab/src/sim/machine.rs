@@ -310,6 +310,8 @@ impl World {
                 machine.fate = Fate::Retired;
                 self.stop(index, true);
             }
+            // A simulated validator begins every life with the genesis and its disk alone.
+            Output::Remember(_) => {}
             Output::Roster(roster) => self.set_roster(index, &roster),
             Output::Write(..) | Output::SaveSnapshot(_) | Output::Prune(_) | Output::ReadLog { .. } => {
                 self.use_disk(index, output);

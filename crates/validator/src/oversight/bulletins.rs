@@ -1,5 +1,6 @@
 //! G1: asking for the directory, for a validator that no stream brings it to; and answering those who ask.
 
+use crate::Config;
 use crate::outbox::Outbox;
 use chain::Chain;
 use protocol::wire::{Oversight, PeerMessage};
@@ -50,24 +51,24 @@ impl Bulletins {
         due
     }
 
-    /// Until governance has answered, a validator without a final block asks `contacts` too: all whom the genesis lists for
-    /// governance may have been replaced.
-    pub fn ask(
-        &mut self,
-        chain: &Chain,
-        (governance, target): (&Committee, Seat),
-        contacts: &[Member],
-        out: &mut Outbox,
-    ) {
+    /// Until governance has answered, a validator without a final block asks its acquaintances and contacts too: all
+    /// whom the genesis lists may have been replaced. So does one whose disk is older than what it remembers.
+    pub fn ask(&mut self, chain: &Chain, (governance, target): (&Committee, Seat), config: &Config, out: &mut Outbox) {
         let directory = self.directory(chain);
         let is_lost = chain.final_header().is_none() && !self.latest.as_ref().is_some_and(|it| it.is_from_governance());
+        let acquaintances = config.acquaintances.beyond(directory);
         let (turn, by_turns) = (self.asked / ANOTHER_ONE_IN, self.asked % ANOTHER_ONE_IN);
         let mut whom = vec![governance.key(if by_turns == 0 { target.after(turn) } else { target })];
-        if is_lost && self.asked > 1 {
-            let others: Vec<_> = directory.validators().collect();
-            let others = if contacts.is_empty() || by_turns == 0 { others } else { contacts.iter().collect() };
-            // A stride of one more than a committee reaches another shard each time.
-            whom.push(others[(self.asked * (Seat::COUNT as u64 + 1) % others.len() as u64) as usize].key);
+        if (is_lost || !acquaintances.is_empty()) && self.asked > 1 {
+            let contacts: Vec<_> = config.contacts.iter().chain(acquaintances).collect();
+            let other = if contacts.is_empty() || by_turns == 0 {
+                let others: Vec<_> = directory.validators().collect();
+                // A stride of one more than a committee reaches another shard each time.
+                others[(self.asked * (Seat::COUNT as u64 + 1) % others.len() as u64) as usize]
+            } else {
+                contacts[((self.asked - turn) % contacts.len() as u64) as usize]
+            };
+            whom.push(other.key);
         }
         let has_only_hearsay = self.latest.as_ref().is_some_and(|it| !it.is_from_governance());
         let version = directory.version + u64::from(!is_lost && !has_only_hearsay);
@@ -75,11 +76,13 @@ impl Bulletins {
         whom.into_iter().for_each(|key| self.send_question(key, version, out));
     }
 
-    /// All of governance that we know may have been replaced while our shard stood still. Other shards would know.
-    pub fn ask_another_shard(&mut self, chain: &Chain, dice: u64, out: &mut Outbox) {
+    /// All of governance that we know may have been replaced while our shard stood still. Other shards would know, and so
+    /// would the standbys that took those seats, and `contacts`.
+    pub fn ask_another_shard(&mut self, chain: &Chain, contacts: &[Member], dice: u64, out: &mut Outbox) {
         let directory = self.directory(chain);
         let others = directory.sitting().filter(|it| ![chain.shard(), ShardId::GOVERNANCE].contains(&it.shard()));
-        let others: Vec<_> = others.flat_map(Committee::keys).collect();
+        let unseated = directory.standbys.iter().chain(contacts).map(|member| member.key);
+        let others: Vec<_> = others.flat_map(Committee::keys).chain(unseated).collect();
         if let Some(at) = dice.checked_rem(others.len() as u64) {
             self.send_question(others[at as usize], directory.version + 1, out);
         }

@@ -171,7 +171,7 @@ impl Validator {
     ) -> Self {
         let Setup { key, config, verifier, entropy } = &setup;
         let chain = blocks.chain();
-        let known = Known::at_tip(chain, chain.directory(), &config.contacts);
+        let known = Known::at_tip(chain, chain.directory(), config);
         let decision = chain.governance().map_or(0, |state| state.totals().decisions);
         let mut out = Outbox::default();
         out.push(Output::Roster(known.roster.clone()));
@@ -315,11 +315,18 @@ impl Validator {
     }
 
     fn refresh_roster(&mut self) {
-        let known = Known::at_tip(self.chain(), self.bulletins.directory(self.chain()), &self.setup.config.contacts);
+        let known = Known::at_tip(self.chain(), self.bulletins.directory(self.chain()), &self.setup.config);
         if known.roster != self.known.roster {
             self.out.push(Output::Roster(known.roster.clone()));
         }
         self.known = known;
+
+        let (chain, kept) = (self.blocks.chain(), &mut self.setup.config.acquaintances);
+        let directory = self.bulletins.directory(chain);
+        if directory.version > kept.directory_version && !directory.validators().eq(&kept.validators) {
+            (kept.directory_version, kept.validators) = (directory.version, directory.validators().cloned().collect());
+            self.out.push(Output::Remember(kept.clone()));
+        }
     }
 
     /// A leader puts what waits in a block; a follower passes some of it on.
