@@ -96,7 +96,7 @@ With governance in play:
 | **A validator that lost its disk never caught up, once most of its first peers had been replaced.** `a_validator_that_loses_its_disk_catches_up_from_those_…` | Seed 170 of the first 300. Earlier tests had replaced seats, and lost disks, but not both in one shard | It knew the new committee from a bulletin, but judged each seat by the link to whoever had sat there in the genesis. So it asked only the one peer that was left, and needs three to say that the blocks are gone | A newcomer is always worth asking |
 | **A leader that held slices back made a move crawl**, at about 8 s a step for as long as it led. `a_leader_of_governance_that_neither_sends_nor_takes_slices_…` | Seed 1141: a twin led governance, and a dozen steps took more than a minute. Credits pay that wait once, so nothing had noticed | Followers waited 4.4 s and more before they sent what the leader had not, and senders 2.4 s before they turned from it. Nobody deposes such a leader | While a move waits, both wait a second, and followers a timeout more for each seat. Such a leader still costs every step seconds |
 | **A validator that was behind crashed when a bucket came back to its shard**, with no lie needed; and a lying leader could have fed such a slice to any follower that lagged. `a_follower_that_is_behind_survives_the_return_of_a_bucket_…` | Three seeds in 8,000 (2005, 4026, 8245). Earlier tests moved buckets there and back between two shards, where the returning slice acknowledges entries that the follower has not sent, and is rejected for that | A follower tries a slice on its own tip before it forwards it. A certified slice was trusted to fit, but it fits only the true log. Through a third shard nothing showed that it came too early | `chain/src/precedence.rs`: parcels, orders, routes and confirmations are checked against the branch before they are applied |
-| **A rescue waited for ever for one survivor's testimony.** `a_survivor_whose_last_votes_were_overtaken_…` | One seed in 8,000 (3267) | A deposed leader's last block had lost to a final one of the same height, and was dropped. A survivor testified only if it held its last block, or if that was below its tip | It also testifies if what it lists at its tip's height is another block. One whose very lock is above its tip and on a lost branch still does not; no seed has shown that |
+| **A rescue waited for ever for one survivor's testimony.** `a_survivor_whose_last_votes_were_overtaken_…` | One seed in 8,000 (3267) | A deposed leader's last block had lost to a final one of the same height, and was dropped. A survivor testified only if it held its last block, or if that was below its tip | It also testifies if what it lists at its tip's height is another block. One whose very lock is above its tip and on a lost branch came later: [known-4](known-4-a-survivor-on-a-lost-branch.md) |
 | **A rescued shard never started, if one survivor was far behind.** The newcomers took their snapshots from it. `a_survivor_that_is_far_behind_gets_a_snapshot_…` | One seed in 15,000 (14244) | It takes three peers' word that blocks are gone before a snapshot is fetched, and only two survivors were ahead | One peer's word is enough while the shard is marked stalled |
 | **A validator that lost its disk asked only governance's first members for the directory**, so it was stranded once they and most of its peers were replaced. `a_validator_that_loses_its_disk_finds_governance_…` | By reading, after the first; then shown by the story | Only a validator without state asked others, and this one has its opening balances | Anyone without a final block does |
 
