@@ -66,16 +66,16 @@ impl Vouched {
 }
 
 impl Session {
-    /// Asks governance ahead of need, and until it answers, so that the first fare does not depend on it.
+    /// Asks governance ahead of need, so that the first fare neither waits for it nor goes by an old checkpoint.
     pub fn prepare(&mut self, now: Moment) {
-        if self.vouched.lacking.is_some() {
-            self.vouched.is_eager = true;
-            self.ask_governance(now);
-        }
+        self.vouched.is_eager = true;
+        self.ask_governance(now);
     }
 
     /// Before an operation. Only a client that has never heard governance waits for the answer.
     pub(super) fn consult_governance(&mut self, now: Now) {
+        // A header that wrong clocks have dated ahead must not stay recent until then.
+        self.vouched.time = self.vouched.time.min(now.time);
         let Vouched { lacking, confirm_at, time, .. } = self.vouched;
         if lacking.is_some() || now.moment >= confirm_at || now.time.since(time) > REFRESH_AFTER {
             self.ask_governance(now.moment);
