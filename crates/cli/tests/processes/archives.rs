@@ -238,12 +238,17 @@ fn an_archive_that_comes_too_late_records_a_gap_only_when_told_to() {
     rig.shell.json(&format!("lookup {} --timeout 100", later["id"].as_str().unwrap()), 0);
 }
 
-/// Every twentieth, from the command line: each comes with the committees that it needs, and verifies offline.
+/// Every twentieth, from the command line: each comes with the committees that it needs, and verifies from the genesis alone.
 fn assert_receipts(rig: &Rig, payments: &[Payment]) {
+    std::fs::create_dir_all(rig.shell.path("stranger")).unwrap();
+    rig.shell.write("stranger/genesis.json", &rig.shell.read("network/genesis.json"));
     for receipt in payments.iter().step_by(payments.len() / 20).filter_map(Payment::receipt) {
         let id = receipt.settlement.id;
         rig.shell.json(&format!("lookup {id} --receipt {id}.json --timeout 100"), 0);
-        assert_eq!(rig.shell.json(&format!("verify {id}.json"), 0)["balance"], receipt.settlement.balance.0);
+        assert_eq!(
+            rig.shell.json(&format!("verify {id}.json --dir stranger"), 0)["balance"],
+            receipt.settlement.balance.0
+        );
     }
 }
 
