@@ -5,12 +5,14 @@
 **Cause.** Only `pay` and `balance` wrote the read token, and lists carried none.
 
 **Fix.** The archive makes the token of whatever it lists (`query/seen.rs`), as if the reader had each receipt. For a credit whose transfer it does not have yet, it
-takes all that the account's shards have applied. The commands save that before they print, statements too. A gateway returns it as `read_token`, or in a
-statement's header. The console keeps its token across a reload.
+takes all that the account's shards have applied, and their headers' dependencies (Q5). An independent review found those missing: if the payer had just moved, or
+the credit was forwarded, the payer's balance could still lack the debit. The commands save that before they print, statements too. A gateway returns it as `read_token`, or in a
+statement's header. The console keeps its token across a reload, with the balances that it has shown.
 
 **Tests.** `a_balance_includes_a_fare_that_any_command_or_list_has_shown`, in `crates/cli/tests/processes/read_tokens.rs`, tries twelve ways.
-`a_credit_that_is_listed_before_its_transfer_is_archived_is_in_the_token` is among the archive's.
+`a_credit_that_is_listed_before_its_transfer_is_archived_is_in_the_token` and the two `the_token_of_a_listed_credit_…` are among the archive's.
+The console's is the last of `web/test/hearsay.test.ts`.
 
-**Cost.** A query for each pair of shards in a page. A gateway reads a statement of over 4,096 lines twice, once before its first byte. The commands that ask an
+**Cost.** A column in the archive's table `shards`. A query for each pair of shards in a page. A gateway reads a statement of over 4,096 lines twice, once before its first byte. The commands that ask an
 archive need a folder that they can write to, and `verify` has `--state`. After a page with a credit whose payer's shard is not archived yet, the next page
 is `behind` until it is. A receipt that old keys forged, and offline `verify` accepted, can hold up that client's reads until its token is deleted.

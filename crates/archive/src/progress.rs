@@ -6,8 +6,8 @@ use client::ReadToken;
 use protocol::{CLOCK_TOLERANCE, ClosedExpiries, Epoch, GRACE, Genesis, Height, ShardId, StreamCounts, Time, codec};
 use std::ops::Range;
 
-pub(crate) const COLUMNS: &str =
-    "shard, height, time, steady_time, passed, epoch, directory_version, counts, flushed, closed, is_empty, retired";
+pub(crate) const COLUMNS: &str = "shard, height, time, steady_time, passed, epoch, directory_version, counts, flushed, dependencies, \
+     closed, is_empty, retired";
 
 /// The last block of a shard that is written. All before it are written too, or are in a recorded gap.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +28,7 @@ pub struct Progress {
     pub(crate) counts: Vec<StreamCounts>,
     /// Q5: by slot, the heights that its directory lists.
     flushed: Vec<Height>,
+    pub(crate) dependencies: Vec<(ShardId, Height)>,
     pub(crate) closed: ClosedExpiries,
     /// It holds no bucket.
     pub is_empty: bool,
@@ -47,6 +48,7 @@ impl Progress {
             directory_version,
             counts,
             flushed,
+            dependencies: Vec::new(),
             closed,
             is_empty: false,
         }
@@ -65,6 +67,7 @@ impl Progress {
             directory_version: row.number()?,
             counts: codec::decode(&row.bytes()?)?,
             flushed: codec::decode(&row.bytes()?)?,
+            dependencies: codec::decode(&row.bytes()?)?,
             closed: codec::decode(&row.bytes()?)?,
             is_empty: row.number()? != 0,
             retired: row.number()? != 0,

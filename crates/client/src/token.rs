@@ -98,8 +98,13 @@ impl ReadToken {
 
     /// Q5: a verified header follows these in other shards. So no earlier owner's word on a bucket is taken any more.
     pub(crate) fn observe_causes(&mut self, header: &Header) {
-        header.dependencies.iter().for_each(|&(shard, height)| self.heights.raise(shard, height));
-        self.directory_version = self.directory_version.max(header.directory_version);
+        self.observe_dependencies(&header.dependencies, header.directory_version);
+    }
+
+    /// Q5, for an archive, which keeps no more than this of a header that it has verified.
+    pub fn observe_dependencies(&mut self, dependencies: &[(ShardId, Height)], directory_version: u64) {
+        dependencies.iter().for_each(|&(shard, height)| self.heights.raise(shard, height));
+        self.directory_version = self.directory_version.max(directory_version);
     }
 
     pub fn directory_version(&self) -> u64 {

@@ -33,6 +33,8 @@ impl Account<'_> {
         if shown.iter().any(|movement| movement.transfer().is_none()) {
             for progress in self.coverage.shards.iter().filter(|progress| self.was_in(progress.shard)) {
                 token.observe_credits(progress.shard, progress.height, &progress.counts);
+                // Q5: the payer may have just moved, or an earlier owner may have sent the credit on.
+                token.observe_dependencies(&progress.dependencies, progress.directory_version);
             }
         }
         Ok(token)

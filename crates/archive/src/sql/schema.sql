@@ -17,6 +17,7 @@ CREATE TABLE shards (
     directory_version BIGINT NOT NULL,
     counts BYTEA NOT NULL,          -- encoded: how far its streams have come
     flushed BYTEA NOT NULL,         -- encoded: the heights of the last flushes, as its directory lists them
+    dependencies BYTEA NOT NULL,    -- encoded: those of its header (Q5)
     closed BYTEA NOT NULL,          -- encoded: its closed expiries (M3)
     is_empty BIGINT NOT NULL,       -- it holds no bucket
     retired BIGINT NOT NULL         -- and all its blocks that touched money are written, or are in a gap
