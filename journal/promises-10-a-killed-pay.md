@@ -8,6 +8,10 @@
 resends it, warns, and ends with its receipt. Later the order is refused, since exit code 0 would pass an old payment off as next month's.
 An order without a reference cannot be told from a second payment, and [cli.md](../docs/cli.md#paying) says so.
 
-**Tests.** The first two of `crates/cli/tests/processes/paying_once.rs`.
+An independent review found two more ways. A kill just after `--save-transfer` wrote its copy left a transfer that could be resent, and that the folder
+did not know; the copy is now written last. And a damaged file in `unsettled/` was taken for one that a crash had cut short, so its order was paid again.
+Files now get there by a rename, and a damaged one stops every new payment from that folder until someone deletes it.
+
+**Tests.** The first two and the last two of `crates/cli/tests/processes/paying_once.rs`.
 
 **Cost.** A small file and two syncs for each paid order with a reference. Whoever uses one reference for many equal payments needs `--allow-duplicate`.

@@ -82,7 +82,15 @@ pub fn record(
         copy.into_iter().try_for_each(|path| save_new(path, &SavedTransfer::of(&earlier)))?;
         return Ok((earlier, paid));
     }
-    copy.into_iter().chain([&*file]).try_for_each(|path| save_new(path, &SavedTransfer::of(&signed)))?;
+    // Whole or not at all, so that a damaged file is never taken for one that was cut short and not sent.
+    let (saved, draft) = (SavedTransfer::of(&signed), folder.with_extension("new"));
+    drop(fs::remove_file(&draft));
+    save_new(&draft, &saved)?;
+    let placed = fs::rename(&draft, &file).and_then(|()| File::open(folder)?.sync_all());
+    let placed = placed.with_context(|| format!("cannot write {}", file.display()));
+    // The copy comes last, since it can be resent: the order must be known here by then.
+    let copied = placed.and_then(|()| copy.map_or(Ok(()), |path| save_new(path, &saved)));
+    copied.inspect_err(|_| drop(fs::remove_file(&file)))?;
     Ok((signed, copy.map_or(file, Path::to_owned)))
 }
 
@@ -106,10 +114,21 @@ fn find_duplicate(folder: &Path, new: &Transfer, terminal: &Terminal) -> Result<
             Ok(old) if *new == (Transfer { nonce: new.nonce, expiry: new.expiry, ..old.transfer.clone() }) => {
                 return Ok(Some(path));
             }
-            // One that is gone has just been settled. One that a crash cut short was never sent.
+            // One that is gone has just been settled.
+            Err(why) if path.exists() && is_named_by_id(&path) => bail!(
+                "{why:#}\nThat transfer may have been paid, and may be this order's, so nothing was sent. Its id begins \
+                 with the file's name. Once it has expired, look for it with `ridgeline history`, and then delete the \
+                 file.\nTo pay all the same, add --allow-duplicate"
+            ),
             Err(why) if path.exists() => terminal.warn(format!("{why:#}")),
             _ => {}
         }
     }
     Ok(None)
+}
+
+/// Others are not this command's.
+fn is_named_by_id(path: &Path) -> bool {
+    let stem = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".json"));
+    stem.is_some_and(|stem| hex::decode(stem).is_ok())
 }

@@ -105,7 +105,7 @@ fn running_a_payment_again_while_its_outcome_is_unknown_signs_no_twin() {
 
     shell.says(&format!("{pay} --timeout 100"), 1, "--resend network/client/unsettled/");
     assert_eq!(unsettled(&rig), 1);
-    // A file that a crash cut short stands in nobody's way.
+    // A stray file stands in nobody's way.
     shell.write("network/client/unsettled/torn.json", "{");
     shell.json(&format!("{pay} --timeout 100 --reference another"), 0);
     shell.json(&format!("{pay} --timeout 100 --allow-duplicate"), 0);

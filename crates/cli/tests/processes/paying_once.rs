@@ -82,3 +82,43 @@ fn a_resend_from_a_damaged_file_or_another_networks_folder_does_not_deny_a_paid_
         shell.says(&format!("pay --resend {line}"), 1, "may have been paid");
     }
 }
+
+#[test]
+fn an_order_whose_unsettled_file_is_damaged_is_not_paid_again() {
+    let rig = Rig::stopped(1, |_| ());
+    let (shell, pay) = (&rig.shell, "pay --from w0 --to m0 --amount 250 --reference order-1 --expires-in 110");
+    let unknown = shell.json(&format!("{pay} --timeout 0"), 6);
+    let file = unknown["transfer_file"].as_str().unwrap();
+    let whole = shell.read(file);
+    rig.validators.start_all(&|_| ()).unwrap();
+    // It did reach its shard, unknown to this folder.
+    shell.json(&format!("pay --resend {file} --state elsewhere --timeout 100"), 0);
+
+    for damaged in [&whole.replace("250", "251"), &whole[..40], ""] {
+        shell.write(file, damaged);
+        shell.says(&format!("{pay} --timeout 100"), 1, "may have been paid");
+    }
+    fs::remove_file(shell.path(file)).unwrap();
+    shell.json("pay --from w0 --to m0 --amount 1 --timeout 100", 0);
+    assert_eq!(debited(&rig), 251);
+}
+
+/// A copy can be resent. If a kill left one that the folder knows nothing of, the order would be paid beside it.
+#[test]
+fn a_transfer_is_copied_only_once_it_is_among_the_unsettled() {
+    let rig = Rig::stopped(1, |_| ());
+    let (shell, pay) = (&rig.shell, "pay --from w0 --to m0 --amount 250 --reference order-1 --timeout 0");
+    // One whose copy cannot be made was never sent, and stands in nobody's way.
+    shell.says(&format!("{pay} --save-transfer missing/copy.json"), 1, "cannot write");
+    for attempt in 0..20 {
+        let (copy, state) = (format!("copy-{attempt}.json"), format!("state-{attempt}"));
+        let line = format!("{pay} --save-transfer {copy} --state {state}");
+        let mut child = shell.command(&line).stdout(Stdio::null()).spawn().unwrap();
+        while !fs::metadata(shell.path(&copy)).is_ok_and(|it| it.len() > 0) && child.try_wait().unwrap().is_none() {
+            thread::yield_now();
+        }
+        child.kill().and_then(|()| child.wait()).unwrap();
+        shell.says(&format!("{pay} --state {state}"), 1, "may have been paid");
+    }
+    shell.json(pay, 6);
+}
