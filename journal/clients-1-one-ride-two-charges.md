@@ -8,7 +8,8 @@ fare of 1 opened for a ride of 5,000 (clients-1). A gateway that kept a receipt 
 
 **Fix.** All three gates follow [one set of rules](../docs/gateway.md#one-ride-one-charge). The SDK no longer passes on a gateway's
 `past-grace`, and has the option `trustedGateway`. Two more cases came to light, and the same rules cover them: a kept fare whose file was damaged was dropped
-as invalid, and after a reload the console showed a kept fare at another price.
+as invalid, and after a reload the console showed a kept fare at another price. An independent review found a third: the console's operator could write off a fare whose
+receipt had come since its card was barred. That fare is now kept.
 
 **Tests.** `crates/cli/tests/processes/example_gate.rs`, `sdk/typescript/test/{gate,pay}.test.ts`, `web/test/hearsay.test.ts`.
 

@@ -99,7 +99,8 @@ function Gate({ client, genesis, ...access }: Access & { client: Client; genesis
   }, [keeper, kept, isBusy]);
 
   const settleAsOperator = () => {
-    if (last) keeper.forget(last.fare);
+    // Rule 2: its receipt may have come since the card was barred.
+    if (last && !keeper.get()?.settled) keeper.forget(last.fare);
     setLast(undefined);
   };
 
@@ -130,7 +131,7 @@ function Gate({ client, genesis, ...access }: Access & { client: Client; genesis
             As the operator, write that fare off
           </button>
         )}
-        <Balances client={client} after={payment} />
+        <Balances client={client} keeper={keeper} after={payment} />
       </section>
       <section class="panel" aria-label="Receipt">
         <div class="heading">
@@ -163,26 +164,34 @@ function Outcome({ outcome, idle }: { outcome?: keyof typeof HEADLINES; idle: st
   );
 }
 
-function Balances({ client, after }: { client: Client; after?: Payment }) {
-  const { card, merchant } = useDemoAccounts(client);
+interface Reader {
+  client: Client;
+  keeper: Keeper;
+  after?: Payment;
+}
+
+function Balances(reader: Reader) {
+  const { card, merchant } = useDemoAccounts(reader.client);
   return (
     <table aria-label="Balances">
       <tbody>
-        <Balance name="The card" account={card.address} client={client} after={after} />
-        <Balance name="The merchant" account={merchant} client={client} after={after} />
+        <Balance name="The card" account={card.address} {...reader} />
+        <Balance name="The merchant" account={merchant} {...reader} />
       </tbody>
     </table>
   );
 }
 
 /** Read anew after each tap. The client's read token makes it include that fare, whichever shard the account is on. */
-function Balance({ name, account, client, after }: { name: string; account: string; client: Client; after?: Payment }) {
+function Balance({ name, account, client, keeper, after }: Reader & { name: string; account: string }) {
   const [shown, show] = useState({ where: "", amount: "…" });
   useEffect(() => {
     const stop = new AbortController();
     show((shown) => ({ ...shown, amount: "…" }));
+    keeper.shareToken();
     client
       .balance(account, { signal: stop.signal })
+      .finally(() => keeper.shareToken())
       .then(({ balance, reading }) => ({
         where: `proven by shard ${reading.at.header.shard}`,
         amount: grouped(balance),
@@ -190,7 +199,7 @@ function Balance({ name, account, client, after }: { name: string; account: stri
       .catch(() => ({ where: "no proof came", amount: "unknown" }))
       .then((read) => stop.signal.aborted || show(read));
     return () => stop.abort();
-  }, [client, account, after]);
+  }, [client, keeper, account, after]);
   return (
     <tr class="balance">
       <td title={account}>{name}</td>

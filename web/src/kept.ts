@@ -24,7 +24,7 @@ export class Keeper {
   constructor(private readonly client: Client) {
     this.#fareKey = `fare on ${client.genesis.network}`;
     this.#tokenKey = `read token on ${client.genesis.network}`;
-    this.#shareToken();
+    this.shareToken();
   }
 
   get(): Kept | null {
@@ -48,7 +48,7 @@ export class Keeper {
   async pay(fare: SignedTransfer, patience: Patience): Promise<Payment> {
     const payment = await this.client.pay(fare, patience);
     if ("receipt" in payment && this.#holds(fare)) this.keep(fare, payment.receipt);
-    this.#shareToken();
+    this.shareToken();
     return payment;
   }
 
@@ -61,7 +61,8 @@ export class Keeper {
     return this.get()?.fare.signature === fare.signature;
   }
 
-  #shareToken(): void {
+  /** With the other tabs, and with this one after a reload. */
+  shareToken(): void {
     const stored = localStorage.getItem(this.#tokenKey);
     if (stored !== null) this.client.readToken.merge(ReadToken.parse(stored));
     localStorage.setItem(this.#tokenKey, this.client.readToken.toString());
