@@ -8,7 +8,8 @@
 that is missing, and a hole in the log above it. A copy of a log that is being written can have a hole near its end with no
 fault at all. So one that falls short is made once more, and the second must yield what the first named.
 
-**Test.** `a_validator_whose_disk_does_not_yield_its_state_is_not_backed_up`, on real processes.
+**Test.** `a_validator_whose_disk_does_not_yield_its_state_is_not_backed_up`, on real processes. The test of other versions
+had left a snapshot of junk in place, and expected a backup to succeed. It now expects the refusal, and success once the junk is gone.
 
 **Cost.** Under load, a backup now and then takes twice as long. One fails while its validator has fetched a snapshot and
 has not saved it yet.

@@ -52,6 +52,8 @@ fn a_genesis_opening_log_snapshot_or_backup_of_another_version_is_refused_and_le
     fs::write(rig.shell.path(&snapshot), page).unwrap();
     refused_with(&rig, &snapshot, raise_page, &[&node, &back_up]);
 
+    rig.shell.refuses(&back_up, 1, "it has had height 9, and yields only 0");
+    fs::remove_file(rig.shell.path(&snapshot)).unwrap();
     rig.shell.json(&back_up, 0);
     fs::remove_dir_all(rig.network.data(seat(3))).unwrap();
     refused_with(&rig, "backup/backup.json", from_the_future, &[&format!("restore backup {FOLDER}")]);
