@@ -44,6 +44,15 @@ impl Error {
         move |cause| Self::File { action, path: path.to_owned(), cause }
     }
 
+    /// Whether a file is there for us to read, and does not yield what it should.
+    pub(crate) fn may_be_damage(&self) -> bool {
+        use io::ErrorKind::{NotFound, PermissionDenied};
+        match self {
+            Self::File { cause, .. } => !matches!(cause.kind(), NotFound | PermissionDenied),
+            other => matches!(other, Self::Invalid { .. }),
+        }
+    }
+
     pub(crate) fn invalid(what: &'static str, path: &Path, why: impl ToString) -> Self {
         Self::Invalid { what, path: path.to_owned(), why: why.to_string().trim_end().to_owned() }
     }

@@ -4,7 +4,7 @@ use crate::{Error, LogEnd};
 use chain::{Chain, Restore};
 use protocol::{Genesis, Height, ShardId, Zip215};
 use std::sync::Arc;
-use store::{Config, Damage, Disk, Log, SnapshotReader};
+use store::{Config, Damage, Disk, FileKind, Log, SnapshotReader};
 use validator::Replay;
 
 pub struct Recovered<D: Disk> {
@@ -34,9 +34,16 @@ pub fn recover<D: Disk>(
     opening: impl FnOnce() -> Result<Chain, Error>,
     breathe: impl Fn(),
 ) -> Result<Recovered<D>, Error> {
-    let mut replay = match newest_snapshot(&disk, genesis, shard, &breathe)? {
-        None if shard.is_none() => Replay::standby(genesis.clone()),
-        snapshot => Replay::new(snapshot.map_or_else(opening, Ok)?),
+    let has_log = || disk.list().is_ok_and(|names| names.iter().any(|it| FileKind::of(it) == Some(FileKind::Segment)));
+    let (mut replay, bad_opening) = match (newest_snapshot(&disk, genesis, shard, &breathe)?, shard) {
+        (Some(snapshot), _) => (Replay::new(snapshot), None),
+        (None, None) => (Replay::standby(genesis.clone()), None),
+        (None, Some(shard)) => match opening() {
+            Err(why) if why.may_be_damage() && has_log() => {
+                (Replay::new(Chain::stateless(genesis.clone(), shard)), Some(why))
+            }
+            opened => (Replay::new(opened?), None),
+        },
     };
     let mut last_record = Vec::new();
     let (log, damage) = Log::open(disk, config, |_, record| {
@@ -44,6 +51,12 @@ pub fn recover<D: Disk>(
         replay.record(record);
         breathe();
     })?;
+    // Peers have the state too. But at a first start it is a slip, which they probably share.
+    match bad_opening {
+        Some(why) if replay.has_run() => tracing::warn!("starting without the opening balances: {why}"),
+        Some(why) => return Err(why),
+        None => {}
+    }
     // R3: every batch ends with the whole voting state. Earlier ones add only blocks, which can be fetched again.
     if damage.as_ref().is_some_and(|damage| !damage.spares_the_newest) {
         replay.distrust();

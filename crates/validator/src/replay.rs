@@ -165,6 +165,11 @@ impl Replay {
         self.named_final
     }
 
+    /// Whether the records are those of a validator that has been started before.
+    pub fn has_run(&self) -> bool {
+        self.voting.is_some()
+    }
+
     /// R3: the log's end is damaged, or it is a restored backup.
     pub fn distrust(&mut self) {
         self.distrusted = true;

@@ -42,6 +42,22 @@ async fn a_whole_shard_resumes_from_its_snapshots_and_logs() {
 }
 
 #[tokio::test]
+async fn a_validator_that_has_run_passes_over_a_damaged_file_of_opening_balances() {
+    let mut shard = Shard::running();
+    shard.pay(1).await;
+    shard.status_when(3, |status| status.final_height.0 > 0).await;
+    shard.stop(3);
+    shard.files(3, "snapshot-").iter().for_each(|snapshot| fs::remove_file(snapshot).unwrap());
+    flip_first_bit(&shard.folder(3).join("../opening"));
+
+    shard.start(3);
+
+    assert_eq!(shard.epoch_when_active(3).await, 0, "it needs no rejoin");
+    [0, 1].into_iter().for_each(|seat| shard.stop(seat));
+    shard.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
 async fn a_damaged_snapshot_is_passed_over() {
     let mut shard = seasoned_shard().await;
     shard.stop(3);
