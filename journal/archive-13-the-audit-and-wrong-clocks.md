@@ -11,3 +11,11 @@ that clock has its present snapshots refused. Counting from the later of the two
 in `crates/audit/tests/audit/true_books.rs`.
 
 **Cost.** None to speak of: a true credit without a debit is reported about 30 s after the snapshots were fetched.
+
+**An independent review** got UNBALANCED all the same, with one liar in a shard whose clocks were 35 s ahead. Only the liar's old snapshots
+passed for recent, and one of them was dated past the margin. Now five of the sender's seats must each show such a snapshot, and otherwise the
+outcome is `unknown`. Test: `one_liar_cannot_make_true_books_unbalanced_in_a_shard_whose_clocks_are_far_ahead`. The cost is a second
+more, and that a true credit without a debit is `unknown` while fewer than five answer.
+
+**Still open.** If that shard also stalls just as the fare becomes final, its honest followers show the same old block. The receiver's state does
+not say from which height a credit came, so there is only the clock to go by. `nor_if_that_shard_stalls_in_the_moment_of_a_fare` is expected to fail.

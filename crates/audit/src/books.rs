@@ -1,19 +1,21 @@
 //! The arithmetic of an audit. It is given verified figures, and must survive any that a broken shard could certify.
 
 use chain::{BadSnapshot, Chain, Restore};
-use protocol::{Amount, Directory, Genesis, Height, Link, ShardId, Time};
+use protocol::{Amount, Directory, Genesis, Height, Link, QUORUM, Seat, ShardId, Time};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// More than the clocks of a shard that can be read are ahead of ours. A block that is dated this long after the first
-/// cuts were in hand was made after them, so it holds the debit of every credit in them.
+/// cuts were in hand was made after them, so it holds the debit of every credit in them. Clocks that are further ahead
+/// make an old block seem so late, but then only a liar's snapshots pass for recent. So it takes those of five seats.
 const CLOCK_MARGIN: Duration = Duration::from_secs(30);
 
 /// A shard's ends of all its streams, at one height.
 pub(crate) struct Ends {
     shard: ShardId,
+    served_by: Seat,
     height: Height,
     time: Time,
     /// By peer, with the values of the last entries sent.
@@ -21,11 +23,11 @@ pub(crate) struct Ends {
 }
 
 impl Ends {
-    pub fn of(restore: &Restore) -> Result<Self, BadSnapshot> {
+    pub fn of(restore: &Restore, served_by: Seat) -> Result<Self, BadSnapshot> {
         let streams = restore.streams().ok_or(BadSnapshot::Incomplete)?;
         let links = streams.map(|(link, kept)| (link.peer, (link.clone(), kept.map(|entry| entry.value()).collect())));
         let header = restore.header().ok_or(BadSnapshot::Incomplete)?;
-        Ok(Self { shard: header.shard, height: header.height, time: header.time, links: links.collect() })
+        Ok(Self { shard: header.shard, served_by, height: header.height, time: header.time, links: links.collect() })
     }
 
     fn total(&self, value: fn(&Link) -> u128) -> u128 {
@@ -120,8 +122,9 @@ pub enum Discrepancy {
 
 pub(crate) struct Books {
     report: Report,
-    /// The streams yet to be compared, by sender and receiver: the receiver's cursor at its first cut.
-    open: BTreeMap<(ShardId, ShardId), u64>,
+    /// The streams yet to be compared, by sender and receiver: the receiver's cursor at its first cut, and the sender's
+    /// seats that have shown a late block which falls short of it.
+    open: BTreeMap<(ShardId, ShardId), (u64, BTreeSet<Seat>)>,
     /// By our own clock, when all the first cuts were in hand.
     cut_at: Time,
     streams: usize,
@@ -152,7 +155,7 @@ impl Books {
             report.counted_twice = report.counted_twice.saturating_add(credited.saturating_sub(debited));
             let carries_fares = from != to && from != ShardId::GOVERNANCE && to != ShardId::GOVERNANCE;
             if carries_fares || (sent, debited, received, credited) != (0, 0, 0, 0) {
-                open.insert((from, to), received);
+                open.insert((from, to), (received, BTreeSet::new()));
             }
         }
         let found = report.balances.saturating_add(report.in_flight).saturating_sub(report.counted_twice);
@@ -169,10 +172,13 @@ impl Books {
     pub fn compare(&mut self, readings: Vec<Ends>) {
         let readings: BTreeMap<_, _> = readings.iter().map(|ends| (ends.shard, ends)).collect();
         let report = &mut self.report;
-        self.open.retain(|&(from, to), &mut first_cursor| {
+        self.open.retain(|&(from, to), &mut (first_cursor, ref mut deniers)| {
             let (sender, receiver) = (readings[&from], readings[&to]);
             let ((sent, _), (entries, credited)) = (sender.sent(to), receiver.received(from));
             if sent < first_cursor && sender.time > self.cut_at + CLOCK_MARGIN {
+                deniers.insert(sender.served_by);
+            }
+            if deniers.len() >= QUORUM {
                 report.discrepancies.push(Discrepancy::CreditWithoutDebit { from, to, sent, received: first_cursor });
                 return false;
             }

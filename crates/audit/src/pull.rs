@@ -55,7 +55,7 @@ pub async fn pull(
     shard: ShardId,
     patience: Duration,
 ) -> Result<Chain, Unavailable> {
-    from_any(source, genesis, shard, 0, Extent::Whole(0), patience, Restore::finish).await
+    from_any(source, genesis, shard, 0, Extent::Whole(0), patience, |restore, _| restore.finish()).await
 }
 
 /// Q3: in a shard that holds the version `settled_in`, all that retired shards sent has landed.
@@ -66,11 +66,11 @@ pub(crate) async fn pull_cut(
     settled_in: u64,
     patience: Duration,
 ) -> Result<Cut, Unavailable> {
-    let cut = |restore: Restore| Ok(Cut::new(Ends::of(&restore)?, &restore.finish()?));
+    let cut = |restore: Restore, seat| Ok(Cut::new(Ends::of(&restore, seat)?, &restore.finish()?));
     from_any(source, genesis, shard, 0, Extent::Whole(settled_in), patience, cut).await
 }
 
-/// Each `round` begins at another follower, since one may serve the same snapshot for a while.
+/// Each `round` begins at another seat, since one may serve the same snapshot for a while.
 pub(crate) async fn pull_ends(
     source: &impl Source,
     genesis: &Arc<Genesis>,
@@ -78,7 +78,8 @@ pub(crate) async fn pull_ends(
     round: usize,
     patience: Duration,
 ) -> Result<Ends, Unavailable> {
-    from_any(source, genesis, shard, round % (SEATS - 1), Extent::Streams, patience, |restore| Ends::of(&restore)).await
+    let ends = |restore, seat| Ends::of(&restore, seat);
+    from_any(source, genesis, shard, round % SEATS, Extent::Streams, patience, ends).await
 }
 
 async fn from_any<T: Send + 'static>(
@@ -88,7 +89,7 @@ async fn from_any<T: Send + 'static>(
     skip: usize,
     extent: Extent,
     patience: Duration,
-    digest: fn(Restore) -> Result<T, BadSnapshot>,
+    digest: fn(Restore, Seat) -> Result<T, BadSnapshot>,
 ) -> Result<T, Unavailable> {
     let seats = source.seats(shard).await;
     let (started, mut asked) = (Instant::now(), 0);
@@ -96,7 +97,7 @@ async fn from_any<T: Send + 'static>(
         let seat = seats[(skip + asked) % SEATS];
         let attempt = async {
             let restore = from_one(source, genesis, shard, seat, extent).await?;
-            Ok(compute(move || digest(restore)).await?)
+            Ok(compute(move || digest(restore, seat)).await?)
         };
         asked += 1;
         let pulled = timeout(patience, attempt).await.unwrap_or(Err(Failure::Silent(Unknown::TimedOut)));

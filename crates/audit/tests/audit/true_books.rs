@@ -172,3 +172,73 @@ async fn true_books_are_not_unbalanced_by_old_snapshots_of_a_shard_whose_clocks_
     let report = audit(&served, &genesis, PATIENCE, &|_| ()).await.unwrap();
     assert!(report.is_balanced(), "{:?}", report.discrepancies);
 }
+
+/// A's clocks are 35 s ahead, and the auditor's runs. A's first seat lies: it serves true snapshots, but old ones.
+#[derive(Clone)]
+struct FarAhead {
+    others: Served,
+    /// From before the fare: one that passes for recent at once, and one that does 14 s later.
+    old: [Snapshot; 2],
+    /// What A's honest validators serve in each second, and the last from then on.
+    honest: Vec<Snapshot>,
+    began: tokio::time::Instant,
+}
+
+impl FarAhead {
+    fn new() -> (Arc<Genesis>, Self) {
+        let (genesis, [mut governance, mut a, mut b]) = open();
+        let at = |seconds| fixtures::START + Duration::from_secs(seconds);
+        let (now, [payer, payee]) = (at(20), [A, B].map(|shard| wallets_in(shard).next().unwrap()));
+        let fare = Transfer { expiry: at(80), ..fixtures::transfer(payer, payee, 30, 1).transfer };
+        let [.., first, second] = [0, 13, 26, 39, 54].map(|seconds| grow(&mut a, at(seconds), []));
+        grow(&mut a, at(55), [Entry::Transfer(fare.sign(&fixtures::wallet(payer)))]);
+        let credit = slice(&a, &b).unwrap();
+        let snapshots =
+            [(B, vec![grow(&mut b, now, [credit])]), (ShardId::GOVERNANCE, vec![grow(&mut governance, now, [])])]
+                .into();
+        let honest = (56..90).map(|seconds| grow(&mut a, at(seconds), [])).collect();
+        let directory = genesis.directory.clone().into();
+        let others = Served { snapshots, readings: Arc::default(), old_governance: None, directory, now };
+        (genesis, Self { others, old: [first, second], honest, began: tokio::time::Instant::now() })
+    }
+}
+
+impl Source for FarAhead {
+    async fn seats(&self, shard: ShardId) -> [Seat; SEATS] {
+        self.others.seats(shard).await
+    }
+
+    async fn part(&self, shard: ShardId, seat: Seat, id: PartId) -> Result<Vec<u8>, Unknown> {
+        let second = self.began.elapsed().as_secs() as usize;
+        let snapshot = match (shard, seat.index()) {
+            (A, 0) => &self.old[usize::from(second >= 14)],
+            (A, _) => &self.honest[second.min(self.honest.len() - 1)],
+            _ => return self.others.part(shard, seat, id).await,
+        };
+        snapshot.part(id.index).ok_or(Unknown::Refused(Refusal::Gone))
+    }
+
+    async fn known_directory(&self) -> Result<Arc<Directory>, Unknown> {
+        self.others.known_directory().await
+    }
+
+    fn now(&self) -> Time {
+        self.others.now + self.began.elapsed()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_liar_cannot_make_true_books_unbalanced_in_a_shard_whose_clocks_are_far_ahead() {
+    let (genesis, served) = FarAhead::new();
+    let report = audit(&served, &genesis, Duration::from_secs(18), &|_| ()).await.unwrap();
+    assert_eq!((report.discrepancies, report.streams_unmatched), (vec![], vec![(A, B)]));
+}
+
+/// The fare's block is final and its credit has landed. But A stalls before any honest follower hears of that.
+#[tokio::test(start_paused = true)]
+async fn nor_if_that_shard_stalls_in_the_moment_of_a_fare() {
+    let (genesis, mut served) = FarAhead::new();
+    served.honest = vec![served.old[1].clone()];
+    let report = audit(&served, &genesis, Duration::from_secs(18), &|_| ()).await.unwrap();
+    fixtures::expected_failure("archive-13", "CreditWithoutDebit", || assert_eq!(report.discrepancies, []));
+}
