@@ -16,3 +16,7 @@ excess. A read token or the expiry makes the answer independent of that clock.
 
 **Cost.** Such a "not found" takes 11 to 12 s, where it took one. Whoever allows less gets `behind`. So `lookup` waits 20 s by default, and the route
 15 s; a `wait_ms` that is given is kept to. The closing look-ups of `independent/` allow 15 s.
+
+**Still open.** `a_paid_fare_is_not_said_to_be_not_found_by_a_slow_clock_and_an_archive_that_lags` shows what remains, and is expected to fail.
+A reader whose clock is a minute behind, at an archive that is as far behind, sees the same rows and the same clock as a right reader did
+a minute before, when "not found" was true. No rule over those can tell them apart.

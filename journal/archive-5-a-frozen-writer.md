@@ -10,3 +10,6 @@ a statement over 20 s old. One `COPY` holds about 4 MiB at most, so that a write
 **Test.** `a_writer_that_vanishes_in_the_middle_of_a_write_does_not_lock_its_standby_out`, in `crates/cli/tests/processes/databases.rs`.
 
 **Cost.** The standby takes over after 20 to 35 s, and needs the same role. The link to the database must carry 4 MiB in 20 s on each connection. A standby may log a lock timeout while the other takes a long checkpoint.
+
+**Still open with SQLite.** Its lock is the operating system's, and nothing but its holder's end takes it away. A standby that wrote anyway
+would corrupt the file once the other went on. `a_writer_that_is_frozen_in_sqlite_does_not_hold_up_its_standby` is expected to fail.

@@ -13,3 +13,7 @@ that may go. A crash in between leaves a gap before a whole batch, which costs n
 `a_low_disk_loses_its_covered_segments_before_the_first_write`, which cuts the power at every step.
 
 **Cost.** After such a crash, one needless warning that the log is damaged.
+
+**Still open, and not tried.** What an archive has signed for is not stored, and a validator writes before it has heard that again. So
+on a quite full disk it cannot start while it waits for an archive, until somebody frees some room.
+`a_restart_releases_what_an_archive_has_signed_for_before_its_first_write` is expected to fail.

@@ -12,3 +12,8 @@ would begin. Such a batch must not pass for a torn one, and the disk may give it
 `node/tests/sockets/disks.rs`.
 
 **Cost.** None.
+
+**Still open.** The first page of the spare segment is such a place, though nothing may have been written there. A batch of one page
+can be the only thing in a segment, and then no other page shows it. So the disk looks the same as one whose last vote is unreadable, and
+the validator must not vote. It could rejoin unasked, but a passing error that three disks share would then stop their shard for good.
+`a_bad_sector_where_the_next_batch_would_begin_…` is expected to fail.

@@ -74,6 +74,7 @@ impl Connection for rusqlite::Connection {
     }
 
     fn begin(&mut self, durability: Durability) -> Result<(), Error> {
+        self.busy_timeout(time_left())?;
         Ok(self.execute_batch(match durability {
             Durability::Lazy => "PRAGMA synchronous = NORMAL; BEGIN IMMEDIATE",
             Durability::Synced => "PRAGMA synchronous = FULL; BEGIN IMMEDIATE",

@@ -236,3 +236,39 @@ fn a_closed_statement_gains_no_line_from_clocks_that_stay_behind() {
     books.catch_up(&world, SHARDS);
     assert_eq!(books.money(payer, FIRST_DAY).unwrap(), closed);
 }
+
+/// Two faults at once: the reader's clock is a minute behind, and the archive 45 s.
+#[test]
+fn a_paid_fare_is_not_said_to_be_not_found_by_a_slow_clock_and_an_archive_that_lags() {
+    let asked_at = ridgeline_archive::calendar::now() - Duration::from_secs(11);
+    let mut world = World::founded_at(asked_at + Duration::from_secs(15));
+    let mut books = Books::in_sqlite(&world);
+    world.deliver();
+    books.catch_up(&world, SHARDS);
+    world.live(Duration::from_secs(30));
+    let payer = world.wallet_in(SHARDS[0]);
+    let paid = world.pay(payer, payer, 5, "");
+
+    let answer = books.archive.transfer(paid.settlement.id, Absence::AsOf(asked_at), &ReadToken::default());
+    fixtures::expected_failure("archive-1", "the answer is Ok(None)", || {
+        assert!(matches!(answer, Err(Error::Behind { .. })), "a paid fare was looked up, and the answer is {answer:?}");
+    });
+}
+
+/// The connection that is held here stands for the process that has frozen.
+#[test]
+fn a_writer_that_is_frozen_in_sqlite_does_not_hold_up_its_standby() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    world.block(SHARDS[0], []);
+    let standby = books.scribe(SHARDS[0]);
+    take(standby, world.run_for(standby, 1).unwrap()).unwrap();
+    let frozen = rusqlite::Connection::open(books.location.to_string()).unwrap();
+    frozen.execute_batch("BEGIN IMMEDIATE").unwrap();
+
+    let written = ridgeline_archive::within(Duration::from_secs(1), || books.scribe(SHARDS[0]).write());
+
+    drop(frozen);
+    books.scribe(SHARDS[0]).write().unwrap();
+    fixtures::expected_failure("archive-5", "database is locked", || written.unwrap());
+}

@@ -1,13 +1,13 @@
 //! R3, N3: what a validator makes of a disk whose old records are harmed, and of the snapshot that it starts from.
 
 use chain::Chain;
-use protocol::wire::Standing;
+use protocol::wire::{Archived, Request, Standing};
 use protocol::{AlreadyChecked, Amount, Genesis, Hash, Height, Moment, Now, Opening, Seat, ShardId, Zip215, fixtures};
 use ridgeline_node::{Error, Recovered, format, recover};
 use std::io;
 use std::sync::Arc;
 use store::{Config, Disk, DiskFile, Log, MemoryDisk, MemoryFile, PAGE_BYTES, Page, SnapshotWriter};
-use validator::{Core, Output, Setup, Validator};
+use validator::{ClientId, Core, Input, Output, Replay, Setup, Validator};
 
 const SHARD: ShardId = ShardId::GOVERNANCE;
 /// Each batch takes a page, so the last is the seventh page of the third segment.
@@ -54,6 +54,12 @@ fn used_disk() -> MemoryDisk {
         log.do_chore().unwrap();
     }
     disk
+}
+
+fn finalize_a_block(chain: &mut Chain) {
+    let block = chain.draft(chain.tip(), genesis().time, Seat::new(0)).finish();
+    let certificate = fixtures::finalize(&chain.insert(block).block().unwrap().header).certificate;
+    chain.finalize(&certificate.verify(chain.committee(), &AlreadyChecked).unwrap());
 }
 
 fn standing(disk: impl Disk) -> Result<Standing, String> {
@@ -110,12 +116,18 @@ fn control_a_bad_sector_in_the_newest_batch_does_not_pass_for_a_torn_write() {
     }
 }
 
+/// Nothing has been written there. But nobody can tell without reading it.
+#[test]
+fn a_bad_sector_where_the_next_batch_would_begin_does_not_keep_a_validator_from_starting() {
+    fixtures::expected_failure("disks-7", "cannot read log-000000000003", || {
+        standing(BadSector { inner: used_disk(), file: SPARE, page: 0 }).unwrap();
+    });
+}
+
 #[test]
 fn the_snapshot_that_a_validator_starts_from_releases_its_log() {
     let mut chain = first_chain();
-    let block = chain.draft(chain.tip(), genesis().time, Seat::new(0)).finish();
-    let certificate = fixtures::finalize(&chain.insert(block).block().unwrap().header).certificate;
-    chain.finalize(&certificate.verify(chain.committee(), &AlreadyChecked).unwrap());
+    finalize_a_block(&mut chain);
     let (disk, snapshot) = (used_disk(), chain.snapshot().unwrap());
     let mut file = SnapshotWriter::begin(&disk, snapshot.height(), snapshot.parts()).unwrap();
     (0..snapshot.parts()).for_each(|index| file.add(&snapshot.part(index).unwrap()).unwrap());
@@ -126,6 +138,69 @@ fn the_snapshot_that_a_validator_starts_from_releases_its_log() {
     assert_eq!(validator.status().final_height, Height(1));
     let outputs = validator.poll(now());
     assert!(outputs.iter().any(|output| matches!(output, Output::Prune(Height(1)))), "nothing is pruned");
+}
+
+/// On a disk that is quite full the first write fails, and ends the process before the archive can speak again.
+#[test]
+fn a_restart_releases_what_an_archive_has_signed_for_before_its_first_write() {
+    let (shard, archive) = (ShardId(0), fixtures::wallet(0));
+    let (opening, summary) = ledger::opening::write(&protocol::Placement::even(1), shard, &[]).unwrap();
+    let genesis = Arc::new(fixtures::genesis(vec![summary]));
+    let start = |log: &[Vec<u8>]| {
+        let mut chain = Chain::from_genesis(genesis.clone(), shard, &opening).unwrap();
+        finalize_a_block(&mut chain);
+        let mut replay = Replay::new(chain);
+        log.iter().for_each(|record| replay.record(record));
+        let config = validator::Config { archives: vec![archive.public()], ..Default::default() };
+        let key = fixtures::validator_key(shard, Seat::new(0));
+        replay.finish(Setup { key, config, verifier: Arc::new(Zip215), entropy: [255; 32] }, now())
+    };
+    let releases = |outputs: &[Output]| outputs.iter().any(|output| matches!(output, Output::Prune(Height(1))));
+    let mut log = vec![validator::first_record().bytes];
+    let (mut validator, word) = (start(&log), Archived::sign(&genesis.scope(shard), Height(1), &archive));
+    validator.handle(Input::Connected(ClientId(1)), now());
+    validator.handle(Input::Request(ClientId(1), Request::Archived { ticket: 1, word }), now());
+    let outputs = validator.poll(now());
+    assert!(releases(&outputs));
+    for output in outputs {
+        if let Output::Write(_, records) = output {
+            log.extend(records.into_iter().map(|record| record.bytes));
+        }
+    }
+
+    let outputs = start(&log).poll(now());
+
+    let writes = outputs.iter().any(|output| matches!(output, Output::Write(..)));
+    fixtures::expected_failure("disks-3", "it writes before it frees", || {
+        assert!(releases(&outputs) || !writes, "it writes before it frees anything");
+    });
+}
+
+/// Every choice of harmed pages among the oldest two and the newest eight, which lie in two segments.
+#[test]
+fn no_harm_that_spares_the_newest_batch_loses_it_and_the_bookmark_exposes_all_other() {
+    let (whole, pages) = (used_disk(), [0, 1, 15, 16, 17, 18, 19, 20, 21, 22]);
+    let open = |disk| recover(disk, config(), &genesis(), Some(SHARD), || Ok(first_chain()), || ()).unwrap();
+    let (mut log, mut voting) = (open(whole.clone()).log, start(whole.copy()).unwrap().0.replica().voting().clone());
+    voting.halt(1);
+    let newest = validator::Stored::Voting(Box::new(voting)).to_record();
+    log.append([(newest.height, &newest.bytes[..])]).unwrap();
+    let mut bookmark = ridgeline_node::Bookmark::default();
+    bookmark.after_sync(open(whole.copy()).end);
+
+    for (choice, harms_the_newest) in (0..1 << pages.len()).flat_map(|choice| [(choice, false), (choice, true)]) {
+        let disk = whole.copy();
+        let chosen = (0..).zip(pages).filter(|(bit, _)| choice >> bit & 1 == 1).map(|(_, page)| page);
+        for page in chosen.chain(harms_the_newest.then_some(BATCHES)) {
+            disk.flip_bit(&format!("log-{:012}", page / 8), page % 8 * 8 * PAGE_BYTES as u64 + 800);
+        }
+        let age = { bookmark }.judge(open(disk.copy()).end);
+        assert_eq!(age, if harms_the_newest { ridgeline_node::Age::Old } else { ridgeline_node::Age::Newest });
+        if !harms_the_newest {
+            let voting = start(disk).unwrap().0.replica().voting().clone();
+            assert_eq!((voting.halted(), voting.is_recovering()), (Some(1), false), "{choice:b}");
+        }
+    }
 }
 
 /// A disk, or one of its files, of which one page cannot be read.
