@@ -14,3 +14,8 @@ for a lost end and for mixed pages. The lab's test of flipped bits pinned the ol
 to old batches, and one after harm to the end.
 
 **Cost.** An early gap no longer happens to expose an end that was lost as well (disks-10).
+
+**An independent review** tried every choice of harm to ten pages, with and without the newest batch (`no_harm_that_spares_the_newest_batch_…`).
+Harm that spares it never lost the voting state, and the bookmark exposed all other. In a private copy of the simulator, older batches rotted at
+every restart. With about three validators in seven harmed so, 500 seeds passed. With all seven, 500 seeds broke no rule of safety, and in 18 a shard
+stayed stopped, as it must if every copy of a block that was voted for is gone.

@@ -11,7 +11,11 @@ from governance. The ledger was right.
 limit and workload is as it was. Marks have tests of their own.
 
 **Shown** by stopping all of a test's processes up to three times, for 2.5 or 4 s, at random moments. Before, the first test failed in one run of
-three and the second in all three. After, they passed 6 of 6 and 20 of 20. By reading, a narrow window is left in the second: just after a
-standstill a shard counts as unheard until its next report, and a move that is planned before that and decided within it is refused.
+three and the second in all three. After, they passed 6 of 6 and 20 of 20.
 
-**Cost.** None.
+**A second cause,** found by an independent review: with such freezes the second test still failed once in eight runs. A validator that went on
+after a standstill reported at once that its shard had stalled. The shard then counted as unheard until the next report, and a move that was
+decided in that moment was refused. Now a validator that has stood still itself waits up to 2 s for a block before it says so
+(`a_validator_that_has_stood_still_…` in `reporter.rs`). On real processes, eight freezes of two shards changed their verdicts 16 times before, and never after.
+
+**Cost.** A true stall is reported up to 2 s later by a validator that was itself held up as it began.
