@@ -28,6 +28,7 @@ mod status;
 mod terminal;
 mod token;
 mod up;
+mod vouch;
 
 use clap::{Parser, Subcommand};
 use std::path::PathBuf;
@@ -93,6 +94,8 @@ enum Command {
     Roll(roll::Args),
     Backup(backup::BackupArgs),
     Restore(backup::RestoreArgs),
+    TrustDisk(vouch::TrustDisk),
+    Muster(vouch::Muster),
     Gateway(gateway::Args),
     Token(token::Args),
     Archive(archive::Args),
@@ -143,6 +146,8 @@ fn main() -> ExitCode {
         Command::Roll(args) => roll::run(args, &terminal),
         Command::Backup(args) => backup::back_up(args, &terminal),
         Command::Restore(args) => backup::restore(args, &terminal),
+        Command::TrustDisk(args) => vouch::trust_disk(args, &terminal),
+        Command::Muster(args) => vouch::muster(args, &terminal),
         Command::Gateway(args) => gateway::run(args, &terminal),
         Command::Token(args) => token::run(args, &terminal),
         Command::Archive(args) => archive::run(args, &terminal),

@@ -15,7 +15,7 @@ mod watchdog;
 pub use peers::Peers;
 pub use ready::{Note, Outgoing, Ready, Reason};
 pub use replica::{Replica, Timing};
-pub use start::choose_start;
+pub use start::{Adoption, Held, choose_adoption, choose_start};
 pub use voting::{Mark, Marks, VotingState};
 
 use protocol::{Block, BlockId, Certificate, Committee, Epoch, Hash, Height, Seat, Time, Verified, Verifier};

@@ -2,6 +2,7 @@
 //!
 //! Every `Vote`, `Open`, `Commit` and `Report` is made here. None may leave before this state is on disk (S7).
 
+use crate::Adoption;
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{
     BlockId, Certificate, Epoch, Hash, Height, Kind, ReportClaim, Statement, Verified, View, ViewProof, WINDOW,
@@ -25,6 +26,18 @@ pub struct VotingState {
     recovering: bool,
     /// G5: the number of the halt since which we sign nothing.
     halted: Option<u64>,
+    doubt: Doubt,
+}
+
+/// R6.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Doubt {
+    /// This state may be an old one, so we sign nothing until a rejoin or a muster.
+    is_open: bool,
+    /// The disk was lost, and an operator has vouched that a muster may clear it all the same.
+    is_admitted: bool,
+    /// A muster has cleared this epoch, but this block may have ended it. Then we may have signed in any later one.
+    end: Option<BlockId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -64,6 +77,7 @@ impl VotingState {
             marks: Marks::default(),
             recovering: false,
             halted: None,
+            doubt: Doubt::default(),
         }
     }
 
@@ -110,6 +124,10 @@ impl VotingState {
         }
         self.lock = Some(Certificate::clone(lock));
         self.entered_by = None;
+        // R6: had that end been final, no later view could have a lock on anything else.
+        if self.doubt.end.take_if(|end| *end != block).is_some() && !self.recovering {
+            self.doubt.is_admitted = false;
+        }
         true
     }
 
@@ -151,13 +169,52 @@ impl VotingState {
     /// S8: the block that ended the last epoch is the lock of view 0, whatever view it was certified in.
     pub fn begin_epoch(&mut self, epoch: Epoch, origin: BlockId) {
         assert!(epoch > self.epoch, "epochs only go forward");
-        *self =
-            Self { marks: self.marks, recovering: self.recovering, halted: self.halted, ..Self::new(epoch, origin) };
+        let Self { marks, mut recovering, halted, mut doubt, .. } = *self;
+        if doubt.end.take().is_some() {
+            (doubt.is_open, recovering) = (true, recovering || doubt.is_admitted);
+        }
+        *self = Self { marks, recovering, halted, doubt, ..Self::new(epoch, origin) };
     }
 
-    /// R3: signs nothing from now until [`Self::rejoined`].
+    /// R3: signs nothing from now until [`Self::rejoined`]. What an operator has said of an earlier loss holds no more.
     pub fn distrust(&mut self) {
-        self.recovering = true;
+        (self.recovering, self.doubt.is_admitted) = (true, false);
+    }
+
+    /// R6: signs nothing from now until [`Self::rejoined`] or [`Self::mustered`].
+    pub fn doubt(&mut self) {
+        self.doubt.is_open = true;
+    }
+
+    /// R6: an operator's word that this state is the newest. It does nothing for one that is recovering.
+    pub fn trust(&mut self) {
+        self.doubt.is_open = false;
+    }
+
+    /// R6: an operator's word that this lost disk may be cleared by a muster.
+    pub fn admit_loss(&mut self) {
+        (self.recovering, self.doubt.is_admitted) = (true, true);
+    }
+
+    /// R6: everyone has left `fence`, the last view in which we can have voted. What we adopt covers all that can ever be
+    /// final up to there, so we report it from now on as if it were our own.
+    pub fn mustered(&mut self, fence: View, Adoption { lock, tail, backed }: Adoption, ends_epoch: bool) {
+        assert!(self.may_muster() && self.view > fence, "a muster clears only later views");
+        (self.lock, self.tail) = (lock, tail);
+        assert!(self.lock_view() <= self.view, "a lock's view is entered first");
+        if self.is_open() {
+            self.entered_by = None;
+        }
+        // As after a rejoin. To report for a view, it is enough that five have suspected the one before.
+        let above = |view| Some(Mark(self.epoch, view, Height(u64::MAX)));
+        let Marks { vote, open, commit, report } = &mut self.marks;
+        for mark in [vote, open, commit] {
+            *mark = (*mark).max(above(fence));
+        }
+        *report = (*report).max(above(fence.next()));
+        let is_admitted = self.doubt.is_admitted && ends_epoch;
+        (self.recovering, self.doubt) =
+            (false, Doubt { is_open: false, is_admitted, end: ends_epoch.then_some(backed) });
     }
 
     /// R3: our own rejoin has ended `epoch`. The marks rise above all that we may have signed and forgotten, or our
@@ -168,7 +225,7 @@ impl VotingState {
         for mark in [vote, open, commit, report] {
             *mark = (*mark).max(Some(Mark(epoch, View(u64::MAX), Height(u64::MAX))));
         }
-        self.recovering = false;
+        (self.recovering, self.doubt) = (false, Doubt::default());
     }
 
     /// G5: signs nothing from now until [`Self::chartered`], in this epoch or any that its own shard may go on to.
@@ -183,6 +240,7 @@ impl VotingState {
 
     fn assert_may_sign(&self) {
         assert!(!self.recovering, "R3: a recovering validator signs nothing");
+        assert!(!self.doubt.is_open, "R6: a validator in doubt signs nothing");
         assert!(self.halted.is_none(), "G5: a halted validator signs nothing");
     }
 
@@ -259,6 +317,19 @@ impl VotingState {
 
     pub fn halted(&self) -> Option<u64> {
         self.halted
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt.is_open
+    }
+
+    pub fn may_muster(&self) -> bool {
+        self.halted.is_none() && if self.recovering { self.doubt.is_admitted } else { self.doubt.is_open }
+    }
+
+    /// R4: whether it covers all that its key may have signed, in this epoch and in any later one.
+    pub fn is_cleared(&self) -> bool {
+        !self.recovering && self.doubt == Doubt::default()
     }
 
     pub fn is_recovering(&self) -> bool {

@@ -2,6 +2,7 @@
 //! machine, and no copy of a folder or of a disk holds it. So within one boot it tells an old disk from the newest.
 
 use crate::Error;
+use consensus::VotingState;
 use protocol::{Domain, Hash, PublicKey, codec};
 use rustix::fs::{Mode, OFlags};
 use std::ffi::OsStr;
@@ -41,7 +42,8 @@ pub struct LogEnd {
 
 impl LogEnd {
     pub fn new(batches: u64, last_record: &[u8]) -> Self {
-        let is_recovering = matches!(codec::decode(last_record), Ok(Stored::Voting(voting)) if voting.is_recovering());
+        let is_silent = |it: &VotingState| it.is_recovering() && !it.may_muster();
+        let is_recovering = matches!(codec::decode(last_record), Ok(Stored::Voting(voting)) if is_silent(&voting));
         Self { batches, state: Hash::of(Domain::Bookkeeping, last_record).0, is_recovering }
     }
 }

@@ -25,6 +25,14 @@ pub enum Error {
     #[error("{} holds a log, which is likely newer than any backup; if it is of no use, move it away first", .0.display())]
     HasData(PathBuf),
     #[error(
+        "this data is known to be lost, damaged or old, so it cannot be trusted; put the newest back, let it rejoin, or see `ridgeline muster --help`"
+    )]
+    KnownLost,
+    #[error("this data is not known to be lost, so it needs no word to muster its peers; start the validator")]
+    NotLost,
+    #[error("{} belongs to another user, and each has its own bookmarks; run this as the validator's user", .0.display())]
+    AnothersBookmark(PathBuf),
+    #[error(
         "the {what} {} has format version {found}, and this build reads version {VERSION}; run the build that wrote it",
         path.display()
     )]

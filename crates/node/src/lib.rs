@@ -26,6 +26,7 @@ mod process;
 mod recovery;
 mod shell;
 mod verifier;
+mod vouching;
 mod watch;
 mod writer;
 
@@ -40,3 +41,4 @@ pub use recovery::{Recovered, format, recover};
 pub use shell::Waker;
 pub use store::Config as StoreConfig;
 pub use validator::Config as ValidatorConfig;
+pub use vouching::{Word, vouch};

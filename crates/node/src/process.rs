@@ -1,6 +1,6 @@
 //! Starting and stopping.
 
-use crate::bookmark::{Age, BookmarkFile};
+use crate::bookmark::{Age, Bookmark, BookmarkFile};
 use crate::breather::Breather;
 use crate::clock::Clock;
 use crate::folder::{OLD_COPY_FILE, RETIRED_FILE, erase_key, lock_data, read_opening, retire};
@@ -74,18 +74,22 @@ pub fn run_with<C: Core>(
     }
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Error::Resources)?;
-    let Recovered { log, mut replay, damage, end } = load(folder, &config, &genesis, &key, &disk, &runtime)?;
+    let mut found = load(folder, &config, &genesis, &key, &disk, &runtime)?;
+    let mut bookmark = BookmarkFile::open(key.public(), folder).inspect_err(|why| tracing::warn!("{why}")).ok();
+    let age = match &mut bookmark {
+        Some(file) => file.change(|it| found.judge(it))?,
+        None => found.judge(&mut Bookmark::default()),
+    };
+    let Recovered { log, mut replay, damage, .. } = found;
     forgo_huge_pages();
     if let Some(damage) = damage {
         tracing::warn!("the log is damaged: {damage}");
     }
-    let mut bookmark = BookmarkFile::open(key.public(), folder).inspect_err(|why| tracing::warn!("{why}")).ok();
-    let age = bookmark.as_mut().map_or(Ok(Age::Unknown), |file| file.change(|it| it.judge(end)))?;
     if age == Age::Old {
         tracing::warn!("this data is older than what this validator has written since the machine started");
     }
     let marked = mark.exists().then(|| disk.clone());
-    if marked.is_some() || age == Age::Old {
+    if marked.is_some() {
         replay.distrust();
     }
 

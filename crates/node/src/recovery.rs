@@ -1,6 +1,6 @@
 //! R2, R3: from a disk to a validator. It has no sockets, threads or clocks, so the simulator starts up the same way.
 
-use crate::{Error, LogEnd};
+use crate::{Age, Bookmark, Error, LogEnd};
 use chain::{Chain, Restore};
 use protocol::{Genesis, Height, ShardId, Zip215};
 use std::sync::Arc;
@@ -14,6 +14,19 @@ pub struct Recovered<D: Disk> {
     pub damage: Option<Damage>,
     /// R5: for the bookmark to judge.
     pub end: LogEnd,
+}
+
+impl<D: Disk> Recovered<D> {
+    /// R5: tells the replay how far its disk can be trusted.
+    pub fn judge(&mut self, bookmark: &mut Bookmark) -> Age {
+        let age = bookmark.judge(self.end);
+        match age {
+            Age::Newest => {}
+            Age::Old => self.replay.distrust(),
+            Age::Unknown => self.replay.doubt(),
+        }
+        age
+    }
 }
 
 /// R3: prepares the empty disk of a key that has never signed anything.

@@ -56,6 +56,7 @@ impl fmt::Display for Event {
                 Standing::Active => "taking part in agreement",
                 Standing::Unseated => "following the shard without a seat",
                 Standing::Standby => "waiting to be given a shard",
+                Standing::InDoubt => "nothing shows that the disk is the newest; signing nothing until a rejoin is final or all six peers have answered",
                 Standing::Halted => "halted for a rescue; signing nothing until its committee is chartered",
             }),
             Self::Agreement(Note::Suspected(of, reason)) => {

@@ -22,6 +22,7 @@ pub enum Rationed {
     Equivocation,
     Heartbeat,
     RollCall,
+    Muster,
     Rejoin,
     /// A forwarded transfer that we hold under another signature.
     Rival,
@@ -42,6 +43,7 @@ impl Rationed {
             Agreement::Equivocation(_) | Agreement::Forgery(_) => Some(Self::Equivocation),
             Agreement::Heartbeat(_) => Some(Self::Heartbeat),
             Agreement::RollCall { .. } | Agreement::RollAnswer(_) => Some(Self::RollCall),
+            Agreement::MusterCall { .. } | Agreement::MusterAnswer(_) => Some(Self::Muster),
             _ => None,
         }
     }

@@ -28,6 +28,8 @@ pub enum Stored {
     Warrant(Box<Warrant>),
     /// N3: final blocks from below the tip, which are kept for the archives and never executed.
     Backfilled(Box<FinalRun>),
+    /// R6: this disk is lost, and an operator has vouched that a muster may clear it. The next voting state says so itself.
+    Admitted,
 }
 
 impl Stored {
@@ -37,7 +39,7 @@ impl Stored {
             Self::Final(certificate) => certificate.block().height,
             Self::Warrant(warrant) => warrant.charter.start.map_or(Height(0), |start| start.height).next(),
             Self::Backfilled(run) => run.certificate.block().height.apart(),
-            Self::Born | Self::Voting(_) => Height(0),
+            Self::Born | Self::Voting(_) | Self::Admitted => Height(0),
         };
         LogRecord { height, bytes: codec::encode(self) }
     }
@@ -62,6 +64,9 @@ pub(crate) struct Found {
     pub voting: Option<VotingState>,
     /// R3.
     pub lost: bool,
+    /// R6.
+    pub admitted: bool,
+    pub doubted: bool,
 }
 
 impl Setup {
@@ -69,6 +74,10 @@ impl Setup {
         let mut voting = found.voting.unwrap_or_else(|| VotingState::new(blocks.committee().epoch, blocks.origin()));
         if found.lost {
             voting.distrust();
+        } else if found.admitted {
+            voting.admit_loss();
+        } else if found.doubted {
+            voting.doubt();
         }
         Replica::new(self.key.clone(), voting, blocks, self.config.timing(), self.verifier.clone(), self.entropy, now)
     }
@@ -86,6 +95,8 @@ pub struct Replay {
     standby: bool,
     born: bool,
     distrusted: bool,
+    admitted: bool,
+    doubted: bool,
     base: Height,
     /// The highest block that the records call final, whether or not they lead to it.
     named_final: Height,
@@ -105,6 +116,8 @@ impl Replay {
             standby: false,
             born: false,
             distrusted: false,
+            admitted: false,
+            doubted: false,
             bytes_since_base: 0,
             holdings: Holdings::default(),
         }
@@ -122,7 +135,8 @@ impl Replay {
             Err(_) => self.distrust(),
             Ok(Stored::Born) => self.born = true,
             Ok(Stored::Backfilled(_)) => {}
-            Ok(Stored::Voting(voting)) => self.voting = Some(*voting),
+            Ok(Stored::Voting(voting)) => (self.voting, self.admitted) = (Some(*voting), false),
+            Ok(Stored::Admitted) => self.admitted = true,
             Ok(Stored::Warrant(warrant)) => {
                 match Committees::new(chain.genesis()).verify_warrant(*warrant, &AlreadyChecked) {
                     Ok(warrant) if self.standby && warrant.charter.start.is_none() => {
@@ -175,9 +189,26 @@ impl Replay {
         self.distrusted = true;
     }
 
+    /// R6: nothing outside this disk shows that it is the newest.
+    pub fn doubt(&mut self) {
+        self.doubted = true;
+    }
+
+    /// R3: whether the validator would start as recovering.
+    pub fn is_lost(&self) -> bool {
+        self.distrusted || self.admitted || self.voting.as_ref().map_or(!self.born, VotingState::is_recovering)
+    }
+
+    /// R6: the record that ends all doubt about a disk that is not lost.
+    pub fn trusted(&self) -> Stored {
+        let Some(mut voting) = self.voting.clone() else { return Stored::Born };
+        voting.trust();
+        Stored::Voting(Box::new(voting))
+    }
+
     pub fn finish(self, setup: Setup, now: Now) -> Validator {
-        let lost = self.distrusted || (self.voting.is_none() && !self.born);
-        let found = Found { voting: self.voting, lost };
+        let lost = self.distrusted || (self.voting.is_none() && !self.born && !self.admitted);
+        let found = Found { voting: self.voting, lost, admitted: self.admitted, doubted: self.doubted };
         let mut blocks = BlockTree::new(self.chain);
         blocks.stranded = self.stranded;
         for block in self.orphans {

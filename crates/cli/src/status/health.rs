@@ -103,6 +103,7 @@ mod tests {
             process: protocol::Process { build: protocol::BuildId::UNKNOWN, id: protocol::ProcessId([1; 8]) },
             key: protocol::PublicKey([1; 32]),
             refuses_transfers: false,
+            waits_for: Vec::new(),
         };
         let mut validators = vec![Some(status); SEATS];
         validators.iter_mut().flatten().take(count).for_each(amend);

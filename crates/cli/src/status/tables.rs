@@ -3,14 +3,31 @@
 use super::health::Health;
 use super::survey::{Named, Shard, Standby, Survey};
 use crate::terminal::grouped;
-use protocol::wire::Status;
-use protocol::{FAULTS, SEATS, Seat};
-use std::collections::BTreeMap;
+use protocol::wire::{Standing, Status};
+use protocol::{BACKING, FAULTS, SEATS, Seat};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Of a list that may be long. `--json` has all.
 const MOST_LINES: usize = 12;
 
 impl Shard {
+    /// R6: by the validators' own word. While five are ready, a rejoin will end the wait.
+    fn muster(&self) -> Option<String> {
+        let awaited: BTreeSet<_> = self.validators.iter().flatten().flat_map(|it| &it.waits_for).collect();
+        let awaited: Vec<_> = awaited.into_iter().map(Seat::to_string).collect();
+        let lost = self.validators.iter().flatten().filter(|it| it.standing == Standing::Recovering).count();
+        match self.health {
+            Health::NoQuorum if !awaited.is_empty() => Some(format!(
+                "a muster waits for seat {}: bring that back, or see `ridgeline trust-disk --help`",
+                awaited.join(", ")
+            )),
+            Health::NoQuorum if lost >= BACKING => {
+                Some(format!("{lost} disks are lost, too many to rejoin: see `ridgeline muster --help`"))
+            }
+            _ => None,
+        }
+    }
+
     fn trouble(&self) -> Option<String> {
         let missing =
             Seat::all().zip(&self.validators).filter(|(_, status)| !status.as_ref().is_some_and(Status::is_ready));
@@ -32,6 +49,7 @@ impl Shard {
         let crowded = sites().find(|site| sites().filter(|other| other == site).count() > FAULTS);
         troubles.extend(crowded.map(|site| format!("it would stop with the site {site}; replace a seat there")));
         troubles.extend((!missing.is_empty()).then(|| format!("not ready: seat {}", missing.join(", "))));
+        troubles.extend(self.muster());
         (!troubles.is_empty()).then(|| format!("shard {}: {}", self.shard, troubles.join("; ")))
     }
 }
@@ -98,6 +116,7 @@ pub fn by_validator(survey: &Survey) -> Vec<String> {
     let mut lines = table(survey);
     lines.push(String::new());
     lines.extend(columns(heading, 1..7, Seat::all().zip(&shard.validators).map(row)));
+    lines.extend(list("Needs attention (see docs/runbooks.md)", Vec::from_iter(shard.muster())));
     lines.extend(footer(survey));
     lines
 }

@@ -5,7 +5,7 @@ use crate::peers::GOSSIP_INTERVAL;
 use crate::restart::RollCall;
 use crate::{Blocks, Note, VotingState};
 use protocol::wire::{Agreement, Heartbeat, RollAnswer, Standing};
-use protocol::{Height, Moment, Rejoin, Seat};
+use protocol::{Height, Moment, PublicKey, Rejoin, Seat};
 use std::time::Duration;
 
 /// A validator that has stopped voting waits this long for the view to change, and then ends the epoch instead.
@@ -14,6 +14,8 @@ const LONGEST_RESEND_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Presence {
     phase: Phase,
+    /// R6: tells this process from all others of its key.
+    pub process: [u8; 16],
     /// R3: never stored.
     rejoin_nonce: [u8; 16],
     stopped_since: Option<Moment>,
@@ -39,6 +41,7 @@ impl Presence {
         let nonces = entropy.as_chunks::<16>().0;
         Self {
             phase: Phase::Asking(RollCall::new(nonces[0], voting.marks())),
+            process: nonces[0],
             rejoin_nonce: nonces[1],
             stopped_since: None,
             noted: None,
@@ -48,6 +51,16 @@ impl Presence {
             gossip_due: now,
             led_at: now,
         }
+    }
+
+    /// R1: whether the roll call has this peer's answer, or is over.
+    pub fn has_heard(&self, peer: &PublicKey) -> bool {
+        !matches!(&self.phase, Phase::Asking(roll_call) if !roll_call.has_answered(peer))
+    }
+
+    /// R6: a muster has told us all that a roll call could.
+    pub fn end_roll_call(&mut self) {
+        self.phase = Phase::Done;
     }
 
     /// L3: a leader that is sending anyway lets its followers time it, a few times a second.
@@ -69,6 +82,7 @@ impl Replica {
             _ if self.seat.is_none() => Standing::Unseated,
             _ if self.voting.is_recovering() => Standing::Recovering,
             _ if self.voting.halted().is_some() => Standing::Halted,
+            _ if self.voting.is_in_doubt() => Standing::InDoubt,
             Phase::Asking(_) => Standing::Asking,
             Phase::Done if self.is_in_step() => Standing::Active,
             Phase::CatchingUp(_) | Phase::Done => Standing::CatchingUp,
@@ -79,6 +93,10 @@ impl Replica {
         match self.standing() {
             Standing::Asking => self.call_roll(now),
             Standing::Recovering => self.look_for_rejoin(blocks),
+            Standing::InDoubt => {
+                self.look_for_rejoin(blocks);
+                self.call_roll(now);
+            }
             _ => {}
         }
         // Those who named the target may have lost it since.
@@ -108,7 +126,7 @@ impl Replica {
     /// R1.
     fn call_roll(&mut self, now: Moment) {
         let Phase::Asking(roll_call) = &self.presence.phase else { return };
-        if let Some(target) = roll_call.catch_up_target(&self.committee) {
+        if let Some(target) = roll_call.catch_up_target(&self.committee).filter(|_| !self.voting.is_in_doubt()) {
             self.presence.phase = Phase::CatchingUp(target.max(self.known_final));
         } else if now >= self.presence.roll_call_due {
             let silent: Vec<_> =
@@ -119,11 +137,11 @@ impl Replica {
     }
 
     /// R1: we answer while still asking ourselves, so that a whole shard can restart; but not from a disk known to be
-    /// lost, which would vouch for anything.
+    /// lost, which would vouch for anything, until an operator has spoken for it (R6).
     pub(super) fn on_roll_call(&mut self, from: Seat, nonce: [u8; 16], blocks: &impl Blocks) {
         self.peers.set_active(from, false);
         self.clocks.tell_again();
-        if self.voting.is_recovering() {
+        if self.voting.is_recovering() && !self.voting.may_muster() {
             return;
         }
         let (ballots, report) = self.witness.seen_of(from);
@@ -135,7 +153,7 @@ impl Replica {
     pub(super) fn on_roll_answer(&mut self, from: Seat, answer: RollAnswer, blocks: &impl Blocks, now: Moment) {
         let Phase::Asking(roll_call) = &mut self.presence.phase else { return };
         let us = (self.committee.scope, self.key.public());
-        if roll_call.hear(self.committee.key(from), &answer, us, &*self.verifier) {
+        if roll_call.hear(self.committee.key(from), &answer, us, &*self.verifier) && !self.voting.is_recovering() {
             self.voting.distrust();
             self.ready.must_sync = true;
         }
@@ -157,10 +175,10 @@ impl Replica {
         }
     }
 
-    /// Whether we need the epoch to end: to recover (R3), or to vote again in a view that will not change (S2).
+    /// Whether we need the epoch to end: to recover (R3, R6), or to vote again in a view that will not change (S2).
     pub fn needs_rejoin(&self, now: Moment) -> bool {
         let stuck = self.presence.stopped_since.is_some_and(|since| now.since(since) > LONGEST_STOP);
-        self.standing() == Standing::Recovering || self.is_active() && stuck
+        matches!(self.standing(), Standing::Recovering | Standing::InDoubt) || self.is_active() && stuck
     }
 
     pub fn rejoin(&self) -> Option<Rejoin> {

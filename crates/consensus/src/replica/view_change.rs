@@ -21,6 +21,8 @@ pub(super) struct ViewChange {
     pub was_deposed: bool,
     suspecting: Option<Reason>,
     suspect_due: Moment,
+    /// R6: a `Suspect` leaves only once this view is on our disk, so that a muster will hear of it.
+    is_on_disk: bool,
     /// When to repeat our report or open, and as leader the new view.
     opening_due: Moment,
     reports: Vec<Verified<Report>>,
@@ -54,6 +56,9 @@ impl Replica {
     }
 
     fn reason_to_suspect(&mut self, now: Moment) -> Option<Reason> {
+        if self.is_mustering() {
+            return self.muster.must_leave(self.voting.view()).then_some(Reason::Mustering);
+        }
         let (leader, leading) = (self.leader(), self.is_leader());
         if self.suspects(now).filter(|&(seat, _)| Some(seat) != self.seat).count() >= BACKING {
             self.change.conviction.get_or_insert(self.change.suspecting.unwrap_or(Reason::Joined));
@@ -86,8 +91,11 @@ impl Replica {
         }
         let suspect = Suspect::sign(&self.committee, self.voting.view(), &self.key);
         let seat = self.seat.expect("only a seated validator is active");
-        self.change.suspects[seat.index()] = Some((suspect.signature, now + self.timeout() * 2));
         self.change.suspect_due = now + self.resend_interval();
+        if !self.change.is_on_disk {
+            return self.send_after_sync([seat], Agreement::Suspect(suspect));
+        }
+        self.change.suspects[seat.index()] = Some((suspect.signature, now + self.timeout() * 2));
         self.send(self.others(), Agreement::Suspect(suspect));
     }
 
@@ -98,6 +106,12 @@ impl Replica {
 
     pub(super) fn on_suspect(&mut self, from: Seat, suspect: Suspect, now: Moment) {
         if !self.is_in_step() || suspect.epoch != self.voting.epoch() || suspect.view > self.voting.view() {
+            return;
+        }
+        if Some(from) == self.seat {
+            if suspect.view == self.voting.view() && !std::mem::replace(&mut self.change.is_on_disk, true) {
+                self.change.suspect_due = now;
+            }
             return;
         }
         if suspect.view < self.voting.view() {
@@ -132,11 +146,12 @@ impl Replica {
         self.evidence.end_turn(last_leader);
         let known_gone = matches!(
             self.change.suspecting,
-            Some(Reason::Unreachable | Reason::SteppedDown | Reason::Lied | Reason::Deposed)
+            Some(Reason::Unreachable | Reason::SteppedDown | Reason::Lied | Reason::Deposed | Reason::Mustering)
         );
         self.watchdog.view_changed(!known_gone, self.change.suspecting == Some(Reason::Slow), now);
         self.announce_final();
         self.begin_view();
+        self.muster.call_soon(now);
         self.show_view(self.others());
         self.ready.notes.push(Note::EnteredView(self.leadership()));
     }

@@ -204,6 +204,7 @@ mod tests {
             pool: 0,
             backlog: 0,
             refuses_transfers: false,
+            waits_for: Vec::new(),
         };
         vec![Some(status); Seat::COUNT]
     }

@@ -4,12 +4,12 @@ use super::counters::{Counters, REASONS};
 use governance::{Governance, Verdict};
 use monitor::Sheet;
 use protocol::wire::{Standing, Status};
-use protocol::{ShardId, Time};
+use protocol::{Seat, ShardId, Time};
 use validator::Validator;
 
-const STANDINGS: [Standing; 7] = {
+const STANDINGS: [Standing; 8] = {
     use Standing::*;
-    [Asking, CatchingUp, Recovering, Active, Unseated, Standby, Halted]
+    [Asking, CatchingUp, Recovering, Active, Unseated, Standby, Halted, InDoubt]
 };
 
 /// Taken on the loop, so it is a plain copy; the monitor's thread makes text of it.
@@ -50,6 +50,8 @@ impl Vitals {
     fn write_agreement(&self, sheet: &mut Sheet) {
         let Status { seat, leadership, final_height, final_time, view_changes, .. } = self.status;
         sheet.gauge("ridgeline_leading", "1 if it leads its shard", f64::from(seat == Some(leadership.leader)));
+        let awaited = Seat::all().map(|seat| (seat, f64::from(self.status.waits_for.contains(&seat))));
+        sheet.gauges("ridgeline_muster_waits_for", "1 for each seat that holds up its muster", "peer", awaited);
         sheet.gauge("ridgeline_epoch", "Its epoch", leadership.epoch.0 as f64);
         sheet.gauge("ridgeline_view", "Its view, within the epoch", leadership.view.0 as f64);
         sheet.gauge("ridgeline_final_height", "Of its newest final block", final_height.0 as f64);

@@ -165,6 +165,8 @@ pub enum Standing {
     Standby,
     /// G5: it has stopped signing, and waits for the rescue's committee.
     Halted,
+    /// R6: its machine has rebooted, so its disk may be old. It waits for its rejoin, or for all six peers.
+    InDoubt,
 }
 
 impl Standing {
@@ -177,6 +179,7 @@ impl Standing {
             Self::Unseated => "unseated",
             Self::Standby => "standby",
             Self::Halted => "halted",
+            Self::InDoubt => "in-doubt",
         }
     }
 }
@@ -201,6 +204,8 @@ pub struct Status {
     pub backlog: u64,
     /// Whether it would turn a fresh transfer away: its disk is low (N3), or such an expiry is closed (M3).
     pub refuses_transfers: bool,
+    /// R6: the seats that hold up its muster, if it is calling one.
+    pub waits_for: Vec<Seat>,
 }
 
 impl Status {

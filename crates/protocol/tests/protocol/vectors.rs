@@ -67,6 +67,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         pool: 14,
         backlog: 15,
         refuses_transfers: false,
+        waits_for: vec![Seat::new(4)],
     };
     let (counts_only, directory) = (Box::new(Reading { account: None, ..reading() }), Box::new(genesis().directory));
     vec![
@@ -104,6 +105,15 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
         final_height: Height(5),
         certificates: vec![lock.clone()],
     };
+    let muster_answer = MusterAnswer {
+        nonce: [0x55; 16],
+        process: [0x66; 16],
+        is_lost: false,
+        epoch: lock.statement.epoch,
+        view: View(3),
+        lock: Some(lock.clone()),
+        tail: report().claim.tail,
+    };
     let (agreement, catch_up, relay) = (PeerMessage::Agreement, PeerMessage::CatchUp, PeerMessage::Relay);
     vec![
         ("proposal", agreement(Agreement::Proposal(Proposal { ballot: ballot(Kind::Propose), block: block() }))),
@@ -118,6 +128,8 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
         ("clock", agreement(Agreement::Clock(Time(9)))),
         ("roll_call", agreement(Agreement::RollCall { nonce: [0x55; 16] })),
         ("roll_answer", agreement(Agreement::RollAnswer(roll_answer))),
+        ("muster_call", agreement(Agreement::MusterCall { nonce: [0x55; 16] })),
+        ("muster_answer", agreement(Agreement::MusterAnswer(muster_answer))),
         ("forward", PeerMessage::Forward(vec![Entry::Slice(Box::new(slice_of(5..5)))])),
         ("want_final", catch_up(CatchUp::WantFinal { from: Height(5) })),
         ("final", catch_up(CatchUp::Final(final_run()))),

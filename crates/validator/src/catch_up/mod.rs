@@ -227,9 +227,9 @@ impl CatchUp {
             self.slowdowns = MOST_SLOWDOWNS.min(self.slowdowns + 1);
         }
         // One peer's word could be a lie that costs us a whole snapshot. But in a stalled shard, fewer than three may
-        // be left who are ahead of us (G5). And nobody marks governance, or any shard while governance is down.
+        // be left who are ahead of us (G5), as in a muster (R6). And nobody marks governance, or any shard while governance is down.
         let is_stranded = self.tip.is_some_and(|(_, since)| now.since(since) > STRANDED_AFTER);
-        let doubted = if peers.1.is_stalled || is_stranded { 0 } else { FAULTS };
+        let doubted = if peers.1.is_stalled || is_stranded || peers.0.is_mustering() { 0 } else { FAULTS };
         let blocks_are_gone = self.gone_until.iter().filter(|&&until| now < until).count() > doubted;
         if !blocks_are_gone && blocks.chain().has_state() {
             if let Some(peer) = self.runs.next_ahead(peers, tip, now) {

@@ -62,7 +62,7 @@ impl Straggling {
         }
         let (was_straggler, lag) = (self.is_straggler, now.time.since(tip.time()));
         self.is_straggler = !self.restraint.is_none() && self.is_long_past(tip.id().height) && lag > TIME_BEHIND;
-        self.is_recovering = replica.voting().is_recovering();
+        self.is_recovering = replica.voting().is_recovering() || replica.is_mustering();
         self.missed_at = (now.moment + TIME_BEHIND).max(replica.deadline().max(now.moment) + OVERSLEPT);
         self.has_jumped &= self.is_long_past(tip.id().height);
         if !self.holds_back(now.moment) {

@@ -358,7 +358,8 @@ impl Validator {
     fn can_afford(&self, rejoin: &Rejoin) -> bool {
         let tip = self.blocks.chain().tip();
         tip.last_rejoin(rejoin.seat).is_none_or(|last| {
-            let is_needed = self.replica.standing() == Standing::Recovering && last.nonce != rejoin.nonce;
+            let is_unsure = matches!(self.replica.standing(), Standing::Recovering | Standing::InDoubt);
+            let is_needed = is_unsure && last.nonce != rejoin.nonce;
             is_needed || last.unforgiven(tip.time()) < MAX_OPTIONAL_REJOINS
         })
     }
@@ -453,6 +454,7 @@ impl Validator {
             view_changes: self.counters.view_changes,
             pool: self.desk.pool.len() as u64,
             backlog: chain.backlog(),
+            waits_for: self.replica.waits_for(),
             refuses_transfers: chain.governance().is_none()
                 && (self.desk.disk_low
                     || chain.closed_expiries().contains(chain.tip().time() + protocol::DEFAULT_LIFETIME)),

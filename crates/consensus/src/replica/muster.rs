@@ -1,0 +1,151 @@
+//! R6: a validator whose disk may be old signs nothing until its rejoin is final (R3). If the shard cannot make that
+//! happen without it, as after a power cut, it musters all six peers instead:
+//!
+//! 1. It learns their views. It cannot have voted above the highest, which is its **fence**.
+//! 2. It suspects every view up to the fence, and waits until all six have left those. Nothing more can become final there.
+//! 3. It takes the highest of the seven locks, and the blocks above it that three list, for its own lock and tail.
+//!
+//! That is safe while liars and old or lost disks are together at most four: one of any five signers then remembers, and
+//! three of any seven voters.
+
+use super::Replica;
+use crate::{Blocks, Held, choose_adoption};
+use protocol::wire::{Agreement, MusterAnswer};
+use protocol::{Moment, QUORUM, SEATS, Seat, View, WINDOW};
+use std::time::Duration;
+
+/// Lets the other answers to a call come in before the next, and keeps a liar from prompting calls without end.
+const SHORTEST_ROUND: Duration = Duration::from_millis(10);
+
+pub(super) struct Muster {
+    /// Drawn by this process, so an answer that repeats it is younger than all that we may have forgotten.
+    nonce: [u8; 16],
+    /// Each was heard before the nonce was first sent. So the six that answer it all ran at that one instant, and it
+    /// is there that the old disks are counted.
+    processes: [Option<[u8; 16]>; SEATS],
+    /// The latest of each peer. Their locks are verified.
+    answers: [Option<MusterAnswer>; SEATS],
+    fence: Option<View>,
+    due: Moment,
+}
+
+impl Muster {
+    pub fn new(nonce: [u8; 16]) -> Self {
+        Self { nonce, processes: Default::default(), answers: Default::default(), fence: None, due: Moment(0) }
+    }
+
+    pub fn begin_again(&mut self) {
+        let nonce = u128::from_le_bytes(self.nonce).wrapping_add(1).to_le_bytes();
+        *self = Self { processes: self.processes, due: self.due, ..Self::new(nonce) };
+    }
+
+    pub fn begin_epoch(&mut self) {
+        self.begin_again();
+        self.processes = Default::default();
+    }
+
+    pub fn call_soon(&mut self, now: Moment) {
+        self.due = self.due.min(now + SHORTEST_ROUND);
+    }
+
+    pub fn must_leave(&self, view: View) -> bool {
+        Some(view) <= self.fence
+    }
+}
+
+impl Replica {
+    pub fn is_mustering(&self) -> bool {
+        self.seat.is_some() && self.voting.may_muster()
+    }
+
+    /// The peers that hold up our muster: they do not answer, or not from the epoch and the view that it needs.
+    pub fn waits_for(&self) -> Vec<Seat> {
+        let suits = |view| self.muster.fence.map_or(view <= self.voting.view(), |fence| view > fence);
+        let is_heard = |seat: Seat| {
+            let answer = self.muster.answers[seat.index()].as_ref();
+            // R1: so a muster clears no disk that the roll call would have exposed.
+            let has_witnessed = self.voting.is_recovering() || self.presence.has_heard(&self.committee.key(seat));
+            answer.is_some_and(|answer| answer.is_lost || suits(answer.view) && has_witnessed)
+        };
+        self.others().filter(|&seat| self.is_mustering() && !is_heard(seat)).collect()
+    }
+
+    pub(super) fn on_muster_call(&mut self, from: Seat, nonce: [u8; 16]) {
+        // G5: a survivor has promised that the old committee will finalize nothing more.
+        if self.voting.halted().is_some() {
+            return;
+        }
+        let (voting, process) = (&self.voting, self.presence.process);
+        let (is_lost, epoch, view) = (voting.is_recovering(), voting.epoch(), voting.view());
+        let (lock, tail) = (voting.lock().cloned(), voting.tail().to_vec());
+        let answer = MusterAnswer { nonce, process, is_lost, epoch, view, lock, tail };
+        self.show_view([from]);
+        self.send_after_sync([from], Agreement::MusterAnswer(answer));
+    }
+
+    pub(super) fn on_muster_answer(&mut self, from: Seat, mut answer: MusterAnswer, now: Moment) {
+        if !self.is_mustering() || !self.is_in_step() {
+            return;
+        }
+        if self.muster.processes[from.index()].replace(answer.process) != Some(answer.process) {
+            self.muster.begin_again();
+            return self.muster.call_soon(now);
+        }
+        if answer.is_lost {
+            (answer.epoch, answer.lock, answer.tail) = (self.voting.epoch(), None, Vec::new());
+        }
+        if answer.nonce != self.muster.nonce || answer.epoch != self.voting.epoch() || answer.tail.len() > WINDOW {
+            return;
+        }
+        let is_known = self.muster.answers.iter().flatten().any(|known| known.lock == answer.lock);
+        if let Some(lock) = answer.lock.clone().filter(|_| !is_known) {
+            let Ok(lock) = lock.verify(&self.committee, &*self.verifier) else { return };
+            self.enter_view(lock.into(), now);
+        }
+        self.muster.answers[from.index()] = Some(answer);
+    }
+
+    pub(super) fn call_muster(&mut self, blocks: &mut impl Blocks, now: Moment) {
+        if !self.is_mustering() {
+            return;
+        }
+        if now >= self.muster.due {
+            self.send(self.others(), Agreement::MusterCall { nonce: self.muster.nonce });
+            self.muster.due = now + self.resend_interval();
+        }
+        // If five own to a lost disk, there may be a final block that nobody remembers.
+        let lost = self.muster.answers.iter().flatten().filter(|answer| answer.is_lost).count();
+        if !self.is_in_step() || lost + usize::from(self.voting.is_recovering()) >= QUORUM {
+            return;
+        }
+        if self.muster.fence.is_none() && self.waits_for().is_empty() {
+            self.muster.fence = Some(self.voting.view());
+        }
+        self.judge_leader(now);
+        if let Some(fence) = self.muster.fence
+            && self.voting.view() > fence
+            && self.waits_for().is_empty()
+        {
+            self.adopt(fence, blocks);
+        }
+    }
+
+    fn adopt(&mut self, fence: View, blocks: &mut impl Blocks) {
+        let answers = self.muster.answers.iter().flatten().map(|it| Held { lock: it.lock.as_ref(), tail: &it.tail });
+        let tip = blocks.tip_certificate().filter(|tip| tip.statement.epoch == self.voting.epoch());
+        let others = Vec::from_iter(answers.chain([Held { lock: tip, tail: &[] }]));
+        let ours = Held { lock: self.voting.lock(), tail: self.voting.tail() };
+        let adoption = choose_adoption(ours, &others, blocks.origin(), fence);
+        let lock = adoption.lock.as_ref().map_or(blocks.origin(), |lock| lock.block());
+        if blocks.obtain(lock) && blocks.obtain_checked(adoption.backed, &*self.verifier) {
+            let ends_epoch = blocks.parent_time(adoption.backed).is_none();
+            self.voting.mustered(fence, adoption, ends_epoch);
+            self.presence.end_roll_call();
+            self.ready.must_sync = true;
+        }
+    }
+
+    pub(super) fn muster_deadline(&self) -> Moment {
+        if self.is_mustering() { self.muster.due } else { Moment::NEVER }
+    }
+}
