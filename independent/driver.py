@@ -196,6 +196,7 @@ class Run:
         network.stop()
         self.record.add("power-cut")
         for process in running:
+            process.lose_memory()
             process.start()
         if not await network.whole():
             return

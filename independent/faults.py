@@ -119,7 +119,10 @@ class Episode:
         await self.kill(self.rng.sample(self.seats, 3), "stall")
 
     async def power_cut(self):
-        await self.kill(self.seats, "stall")
+        with self.killed(self.seats):
+            for victim in self.seats:
+                victim.lose_memory()
+            await self.hold(self.seats, "stall")
 
     async def pause(self, victims):
         for victim in victims:

@@ -1,6 +1,7 @@
 """A real network on one loopback address: validators, gateways and an archive, each a process of its own."""
 
 import asyncio
+import contextlib
 import ctypes
 import json
 import os
@@ -42,6 +43,9 @@ class Process:
             self.record.add("exit", name=self.name, code=self.child.returncode, retired=self.has_retired())
             self.child = None
 
+    def lose_memory(self):
+        pass
+
     def has_retired(self):
         return False
 
@@ -63,6 +67,12 @@ class Validator(Process):
         key_file = json.loads((folder / "validator.key").read_text())
         # The secret is kept as a thief would keep it, to forge with once the shard has retired.
         self.key, self.secret = key_file["public"], nacl.signing.SigningKey(bytes.fromhex(key_file["secret"]))
+
+    def lose_memory(self):
+        """A power cut erases its bookmark (R5)."""
+        memory = os.environ.get("RIDGELINE_BOOKMARKS", "/dev/shm")
+        with contextlib.suppress(FileNotFoundError):
+            os.remove(f"{memory}/ridgeline-{os.geteuid()}/{self.key}")
 
     def has_retired(self):
         return not (self.folder / "validator.key").exists()

@@ -5,7 +5,7 @@
 use crate::dice::Dice;
 use crate::samples::SAMPLES;
 use crate::shard::{GATE, NEIGHBOUR, Remembering, Shard, key, secret};
-use protocol::wire::{Agreement, CatchUp, FinalRun, Heartbeat, PeerMessage, Proposal, RollAnswer};
+use protocol::wire::{Agreement, CatchUp, FinalRun, Heartbeat, MusterAnswer, PeerMessage, Proposal, RollAnswer};
 use protocol::*;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -225,6 +225,24 @@ impl Plot<'_> {
             PeerMessage::Agreement(Agreement::RollCall { nonce }) => Some((Seat::new(*seat), *nonce)),
             _ => None,
         });
+        let muster_call = self.shard.sent.iter().rev().take(20).find_map(|(_, message)| match message {
+            PeerMessage::Agreement(Agreement::MusterCall { nonce }) => Some(*nonce),
+            _ => None,
+        });
+        if let Some(nonce) = muster_call {
+            let (epoch, view) = (status.leadership.epoch, View(self.dice.near(status.leadership.view.0)));
+            let (lock, tail) =
+                (self.certificate(), Vec::from_iter(self.dice.recent(&self.statements).map(|it| it.block.hash)));
+            return Agreement::MusterAnswer(MusterAnswer {
+                nonce,
+                process: [0; 16],
+                is_lost: false,
+                epoch,
+                view,
+                lock,
+                tail,
+            });
+        }
         if let Some((asker, nonce)) = roll_call {
             let signed =
                 |(&statement, signers): (_, &Signers)| Some(Ballot { statement, signature: *signers.get(&asker)? });

@@ -21,6 +21,7 @@ mod monitoring;
 mod old_keys_at_the_gate;
 mod paying_once;
 mod read_tokens;
+mod reboots;
 mod retirements;
 mod rig;
 mod rolling;

@@ -66,6 +66,15 @@ fn a_fare_whose_fast_certificate_only_its_client_saw_is_still_there() {
 
 #[test]
 fn a_rescue_survives_power_cuts_of_everyone_at_every_step() {
+    hit_a_rescue_at_every_step(true);
+}
+
+#[test]
+fn a_rescue_survives_crashes_of_everyone_at_every_step() {
+    hit_a_rescue_at_every_step(false);
+}
+
+fn hit_a_rescue_at_every_step(cuts_power: bool) {
     let mut network = Network::start(Setting::paused(2, 4));
     network.open_gates();
     let survivors = network.committee(A).keys()[4..].to_vec();
@@ -80,7 +89,7 @@ fn a_rescue_survives_power_cuts_of_everyone_at_every_step() {
             _ => network.foremost(A).chain().lineage().latest().epoch == Epoch(2),
         });
         network.wait(millis(5));
-        network.kill(members.clone());
+        network.crash(members.clone(), cuts_power);
         network.boot(members.clone());
     }
     network.see_through(decision);

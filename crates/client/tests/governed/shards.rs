@@ -72,13 +72,22 @@ fn a_shard_does_not_retire_while_a_credit_is_on_its_way_to_it() {
 
 #[test]
 fn a_new_shard_survives_power_cuts_from_its_founding_on_and_takes_newcomers() {
+    hit_a_new_shard_again_and_again(true);
+}
+
+#[test]
+fn a_new_shard_survives_crashes_from_its_founding_on_and_takes_newcomers() {
+    hit_a_new_shard_again_and_again(false);
+}
+
+fn hit_a_new_shard_again_and_again(cuts_power: bool) {
     let mut network = Network::start(Setting::paused(1, 8));
     network.open_gates();
     let decision = network.order(add_shard());
     let founders = network.state().directory().committee(B).unwrap().keys();
     for pause in [0, 300, 600, 900, 1500] {
         network.wait(millis(pause));
-        network.kill(founders);
+        network.crash(founders, cuts_power);
         network.boot(founders);
     }
     network.see_through(decision);

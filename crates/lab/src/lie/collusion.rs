@@ -39,6 +39,7 @@ impl Tactic for Collusion {
                 answer.ballots.retain(|ballot| ballot.statement.kind == Kind::Propose);
                 answer.report = None;
             }
+            Agreement::MusterAnswer(answer) => (answer.lock, answer.tail) = Default::default(),
             _ => {}
         }
         Some(output)

@@ -324,6 +324,7 @@ fn restart(testbed: &Testbed, id: ValidatorId, disk: Disk, seed: u64) -> Result<
     let data = testbed.network().data(id);
     match disk {
         Disk::Intact => {}
+        Disk::Rebooted => std::fs::remove_file(node::bookmark_path(testbed.network().member(id).key))?,
         Disk::Empty => disks::empty(&data)?,
         Disk::Old => disks::bring_back(&data.with_file_name(SAVED_DISK), &data)?,
         Disk::Corrupt => disks::corrupt(&data, &mut Rng::with_seed(seed))?,

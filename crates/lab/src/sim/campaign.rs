@@ -1,5 +1,7 @@
 //! Many seeds, in parallel, and what they came to together.
 
+use super::mix::Mix;
+use super::world::World;
 use super::{Detail, Mark, Run, Violation};
 use clap::ValueEnum;
 use std::cell::RefCell;
@@ -26,6 +28,37 @@ pub struct Options {
     /// Print what happens, one seed after another
     #[arg(long, num_args = 0..=1, default_missing_value = "story")]
     trace: Option<Detail>,
+    /// What becomes of disks and of their bookmarks
+    #[arg(long, default_value = "usual")]
+    disks: Disks,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Disks {
+    /// A power cut erases the bookmark. Liars and harmed disks are at most two a shard
+    Usual,
+    /// Nothing erases a bookmark, and none exposes a disk
+    NoReboots,
+    /// Liars and old disks are up to four a shard, and no roll call exposes a disk
+    ManyOld,
+}
+
+impl Disks {
+    /// A seed's rush harms no disk, so it is played only once.
+    fn run(self, seed: u64, detail: Detail) -> Run {
+        match self {
+            Self::Usual => super::run(seed, detail),
+            _ => World::new(self.vary(Mix::draw(seed)), detail).play(),
+        }
+    }
+
+    pub(super) fn vary(self, mix: Mix) -> Mix {
+        match self {
+            Self::Usual => mix,
+            Self::NoReboots => mix.without_reboots(),
+            Self::ManyOld => mix.with_many_old_disks(),
+        }
+    }
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
@@ -38,12 +71,12 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 /// `ridgeline-lab sim`.
-pub fn command(Options { seeds, threads, trace }: Options) -> ExitCode {
+pub fn command(Options { seeds, threads, trace, disks }: Options) -> ExitCode {
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     let threads = if trace.is_some() { 1 } else { threads.unwrap_or_else(cores) };
     let (began, total) = (Instant::now(), seeds.end - seeds.start);
     let mut told_at = began;
-    let campaign = Campaign::play(seeds, threads, trace.unwrap_or_default(), |campaign, seed| {
+    let campaign = Campaign::play(seeds, disks, threads, trace.unwrap_or_default(), |campaign, seed| {
         if let Some(violation) = campaign.failures.get(&seed) {
             println!("seed {seed} FAILED: {violation}");
         }
@@ -96,7 +129,13 @@ fn catch_panics() {
 
 impl Campaign {
     /// `progress` is called after each seed.
-    pub fn play(seeds: Range<u64>, threads: usize, detail: Detail, mut progress: impl FnMut(&Self, u64)) -> Self {
+    pub fn play(
+        seeds: Range<u64>,
+        disks: Disks,
+        threads: usize,
+        detail: Detail,
+        mut progress: impl FnMut(&Self, u64),
+    ) -> Self {
         catch_panics();
         let (next, (results, received)) = (Arc::new(AtomicU64::new(seeds.start)), channel());
         let spawn = || {
@@ -106,7 +145,7 @@ impl Campaign {
                     next.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |it| (it < end).then(|| it + 1))
                 {
                     PLAYING.set(Some((seed, results.clone())));
-                    results.send((seed, super::run(seed, detail))).ok();
+                    results.send((seed, disks.run(seed, detail))).ok();
                 }
             });
         };

@@ -126,7 +126,9 @@ impl World {
         }
         if let Packet::Peer { mut message, .. } = packet {
             // Or the roll call would expose each twin as an old disk, and they would stop being twins.
-            if let (Role::Twin, PeerMessage::Agreement(Agreement::RollAnswer(answer))) = (role, &mut message) {
+            if let PeerMessage::Agreement(Agreement::RollAnswer(answer)) = &mut message
+                && (role == Role::Twin || self.mix.has_many_old_disks)
+            {
                 (answer.ballots, answer.report) = Default::default();
             }
             self.give(index, Input::Message(key, message));

@@ -11,6 +11,7 @@ use super::storage::Storage;
 use super::world::World;
 use crate::lie::{Liar, Memory};
 use crate::workload::Lie;
+use node::Bookmark;
 use protocol::wire::Standing;
 use protocol::{Genesis, Moment, Now, PublicKey, Seat, SecretKey, ShardId, Time, fixtures};
 use std::time::Duration;
@@ -57,6 +58,8 @@ pub struct Machine {
     /// A liar's, while its process is down.
     memory: Memory,
     pub disk: MemoryDisk,
+    /// R5: while its process is down.
+    pub bookmark: Bookmark,
     /// Whether it has the file of opening balances. Without it, a validator can start only from a snapshot.
     pub has_opening: bool,
     pub backup: Option<MemoryDisk>,
@@ -117,7 +120,7 @@ impl Machine {
     }
 
     fn new(who: Who, key: SecretKey, mix: &Mix) -> Self {
-        let disk = Storage::new_disk(&mix.store);
+        let (disk, bookmark) = Storage::new_disk(&mix.store);
         let (lie, memory, backup, taint, fate, process, alarm) = Default::default();
         Self {
             who,
@@ -125,6 +128,7 @@ impl Machine {
             lie,
             memory,
             disk,
+            bookmark,
             has_opening: true,
             backup,
             taint,
@@ -165,7 +169,7 @@ impl World {
         let setup =
             Setup { key: key.clone(), config: self.mix.validator.clone(), verifier: self.verifier.clone(), entropy };
         let clocks = self.clocks(index, now);
-        let opened = Storage::recover(machine, &self.mix.store, &self.cast, setup, clocks);
+        let opened = Storage::recover(machine, &self.mix, &self.cast, setup, clocks);
         let (validator, storage) = match opened {
             Ok(opened) => opened,
             Err(why) => return self.trace.note(now, Party::Machine(index), format_args!("cannot start: {why}")),
@@ -199,8 +203,10 @@ impl World {
     pub fn stop(&mut self, index: usize, has_power: bool) {
         let machine = &mut self.machines[index];
         machine.has_power &= has_power;
+        let erased = (!has_power && self.mix.has_reboots).then(Bookmark::default);
+        machine.bookmark = erased.unwrap_or(machine.bookmark);
         let Some(mut process) = machine.process.take() else { return };
-        process.storage.interrupt(&machine.disk, &mut self.rng);
+        machine.bookmark = erased.unwrap_or(process.storage.interrupt(&machine.disk, &mut self.rng));
         machine.memory = std::mem::take(process.core.memory());
         if has_power {
             self.close_links(index, process.links);
@@ -295,7 +301,8 @@ impl World {
     fn carry_out(&mut self, index: usize, output: Output) {
         let machine = &mut self.machines[index];
         self.checks.observe(Seen::Output(&machine.who, &output));
-        machine.taint.follow(&output);
+        let is_cleared = machine.validator().is_some_and(|it| it.replica().voting().is_cleared());
+        machine.taint.follow(&output, self.mix.has_reboots, is_cleared);
         match output {
             Output::Send(keys, message) => self.send_to_peers(index, keys, &message),
             Output::Reply(client, reply) => self.send_to_client(index, client, &reply),

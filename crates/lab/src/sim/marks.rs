@@ -26,6 +26,10 @@ pub enum Mark {
     RejoinDuringViewChange,
     /// A recovering validator took part again
     Rejoined,
+    /// A harmed disk that nobody exposed was in doubt, until a muster or a rejoin cleared it
+    OldDiskCleared,
+    /// An operator had to vouch for the disk of a validator in doubt
+    DiskTrusted,
     /// The roll call exposed a disk that looked whole
     OldDiskDetected,
     /// A validator went on from a harmed disk that nobody exposed (R4)
@@ -225,8 +229,9 @@ impl Marks {
                 let watched = self.machines.entry(who.machine).or_default();
                 let was_harmed = *standing == Standing::Active && std::mem::take(&mut watched.is_harmed);
                 match (watched.standing.replace(*standing), standing) {
-                    (Some(Standing::Asking), Standing::Recovering) => Mark::OldDiskDetected,
+                    (Some(Standing::Asking | Standing::InDoubt), Standing::Recovering) => Mark::OldDiskDetected,
                     (Some(Standing::Recovering), Standing::Active) => Mark::Rejoined,
+                    (Some(Standing::InDoubt), _) if was_harmed => Mark::OldDiskCleared,
                     _ if was_harmed => Mark::OldDiskUndetected,
                     _ => return,
                 }

@@ -21,6 +21,11 @@ pub struct Mix {
     pub faults: Vec<&'static Fault>,
     /// Whether one validator of shard 0 is down for most of the storm, and back only for moments.
     pub has_straggler: bool,
+    /// R5: whether a power cut erases the bookmark. If not, it is only a crash that drops what is not synced, and a harmed
+    /// disk comes with a bookmark that vouches for it, as when a machine is put back with its memory.
+    pub has_reboots: bool,
+    /// R4: whether liars and old disks are together up to four a shard, of which no roll call exposes any.
+    pub has_many_old_disks: bool,
     /// Validators often crash just after these.
     pub fatal_milestones: Vec<Milestone>,
     /// At most two a shard.
@@ -76,6 +81,17 @@ impl Mix {
             Some(mut rng) => mix.governed(&mut rng),
             None => mix,
         }
+    }
+
+    pub fn without_reboots(self) -> Self {
+        Self { has_reboots: false, ..self }
+    }
+
+    /// A third of its faults then put disks back.
+    pub fn with_many_old_disks(mut self) -> Self {
+        let roll_back = FAULTS.iter().filter(|fault| fault.name == "roll_back");
+        self.faults.extend(roll_back.cycle().take(self.faults.len() / 2 + 1));
+        Self { has_many_old_disks: true, ..self }
     }
 
     /// Two seeds in five are governed, and get this to draw the rest of their mix from.
@@ -151,6 +167,8 @@ impl Mix {
             faults,
             traitors,
             has_straggler,
+            has_reboots: true,
+            has_many_old_disks: false,
             liars_rush: rng.u8(..4) < if improvises { 3 } else { 1 },
             lies: drawn.into_iter().map(Some).chain(rng.bool().then_some(None)).collect(),
             between_taps: span(rng, ms(25), ms(if has_straggler { 40 } else { 300 })),

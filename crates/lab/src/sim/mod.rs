@@ -29,7 +29,7 @@ mod tests;
 mod trace;
 mod world;
 
-pub use campaign::{Campaign, Options, command};
+pub use campaign::{Campaign, Disks, Options, command};
 pub use checks::Violation;
 pub use marks::Mark;
 pub use trace::Detail;

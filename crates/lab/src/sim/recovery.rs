@@ -48,7 +48,8 @@ impl World {
                 self.start(index);
             }
         }
-        self.begin_phase();
+        // More than two faults promise no progress while anybody lies.
+        if self.mix.has_many_old_disks { self.begin_calm() } else { self.begin_phase() }
     }
 
     fn begin_calm(&mut self) {

@@ -1,19 +1,21 @@
 //! What the node's disk threads do, as events: the real log and snapshot files, on a disk in memory.
 
 use super::cast::Cast;
-use super::faults::Milestone;
-use super::machine::Machine;
-use super::mix::{ms, span};
+use super::faults::{Milestone, Taint};
+use super::machine::{Machine, Role};
+use super::mix::{Mix, ms, span};
 use super::network::Party;
 use super::world::World;
 use chain::{Chain, Snapshot};
 use fastrand::Rng;
+use node::{Bookmark, LogEnd, Recovered};
 use protocol::{Height, Now, ShardId};
 use store::{Chore, ChoreDone, Log, MemoryDisk, SnapshotWriter};
 use validator::{Input, LogRecord, Output, Setup, Validator, WriteId};
 
 pub struct Storage {
     log: Log<MemoryDisk>,
+    bookmark: Bookmark,
     /// The batch that is being written, and the writes that wait for the next.
     writing: Option<Batch>,
     waiting: Option<Batch>,
@@ -31,30 +33,44 @@ type Batch = (WriteId, Vec<LogRecord>);
 
 impl Storage {
     /// R3: a disk that is made together with its key.
-    pub fn new_disk(config: &store::Config) -> MemoryDisk {
-        let disk = MemoryDisk::default();
-        node::format(disk.clone(), config.clone()).expect("a new disk has no faults");
-        disk
+    pub fn new_disk(config: &store::Config) -> (MemoryDisk, Bookmark) {
+        let (disk, mut bookmark) = (MemoryDisk::default(), Bookmark::default());
+        bookmark.after_sync(node::format(disk.clone(), config.clone()).expect("a new disk has no faults"));
+        (disk, bookmark)
     }
 
-    pub fn recover(
+    pub fn read(
         Machine { who, disk, has_opening, .. }: &Machine,
-        config: &store::Config,
+        mix: &Mix,
         cast: &Cast,
-        setup: Setup,
-        now: Now,
-    ) -> Result<(Validator, Self), node::Error> {
+    ) -> Result<Recovered<MemoryDisk>, node::Error> {
         let shard = who.seat.map(|_| who.shard);
         let opening = || match *has_opening || who.shard == ShardId::GOVERNANCE {
             true => Ok(cast.at_genesis(who.shard)),
             false => Ok(Chain::stateless(cast.genesis.clone(), who.shard)),
         };
-        let node::Recovered { log, replay, .. } =
-            node::recover(disk.clone(), config.clone(), &cast.genesis, shard, opening, || ())?;
+        node::recover(disk.clone(), mix.store.clone(), &cast.genesis, shard, opening, || ())
+    }
+
+    pub fn recover(
+        machine: &Machine,
+        mix: &Mix,
+        cast: &Cast,
+        setup: Setup,
+        now: Now,
+    ) -> Result<(Validator, Self), node::Error> {
+        let (mut found, mut bookmark) = (Self::read(machine, mix, cast)?, machine.bookmark);
+        // A traitor that was in doubt would only be silent.
+        if machine.who.role != Role::Honest || !mix.has_reboots && machine.taint != Taint::Clean {
+            bookmark.after_sync(found.end);
+        } else {
+            found.judge(&mut bookmark);
+        }
+        let Recovered { log, replay, .. } = found;
         let (writing, waiting, saving, installed, chore, chore_done) = Default::default();
         Ok((
             replay.finish(setup, now),
-            Self { log, writing, waiting, saving, installed, chore, chore_done, slowness: 1 },
+            Self { log, bookmark, writing, waiting, saving, installed, chore, chore_done, slowness: 1 },
         ))
     }
 
@@ -63,7 +79,7 @@ impl Storage {
     }
 
     /// The process dies some way into whatever it was doing with its disk.
-    pub fn interrupt(mut self, disk: &MemoryDisk, rng: &mut Rng) {
+    pub fn interrupt(mut self, disk: &MemoryDisk, rng: &mut Rng) -> Bookmark {
         disk.fail_after(rng.u64(..3));
         self.append().ok();
         disk.fail_after(rng.u64(..5));
@@ -71,13 +87,18 @@ impl Storage {
         disk.fail_after(rng.u64(..9));
         self.saving.inspect(|snapshot| drop(save(snapshot, disk)));
         disk.revive();
+        self.bookmark
     }
 
     fn append(&mut self) -> Result<Option<WriteId>, store::Error> {
         let Some((id, records)) = self.writing.take() else { return Ok(None) };
         // A failed chore is tried again later.
         self.chore_done.take().map(|done| self.log.finish_chore(done));
-        self.log.append(records.iter().map(|record| (record.height, &record.bytes[..]))).map(|()| Some(id))
+        let end = LogEnd::new(self.log.batches() + 1, &records.last().expect("every write has the voting state").bytes);
+        self.bookmark.before_write(end);
+        self.log.append(records.iter().map(|record| (record.height, &record.bytes[..])))?;
+        self.bookmark.after_sync(end);
+        Ok(Some(id))
     }
 }
 

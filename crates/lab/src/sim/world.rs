@@ -93,6 +93,7 @@ impl World {
         self.begin_storm();
         self.keep_tapping();
         self.keep_commanding();
+        self.keep_vouching(Vec::new());
         self.agenda.after(self.mix.storm, Self::begin_lull);
         let (mut steps, mut fingerprint) = (0, DefaultHasher::new());
         while self.phase != Phase::Over && self.checks.violation.is_none() {

@@ -104,6 +104,8 @@ impl Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Disk {
     Intact,
+    /// Intact, but its machine has lost power, and with that the bookmark (R5).
+    Rebooted,
     Empty,
     /// As it was at the last `save-disk`.
     Old,
@@ -192,10 +194,11 @@ fn parse_action(action: &str, arg: &str) -> Result<Action> {
     Ok(match (action, arg) {
         ("kill", "") => Action::Kill,
         ("restart", "") => Action::Restart(Disk::Intact),
+        ("restart", "reboot") => Action::Restart(Disk::Rebooted),
         ("restart", "empty-disk") => Action::Restart(Disk::Empty),
         ("restart", "old-disk") => Action::Restart(Disk::Old),
         ("restart", "corrupt-disk") => Action::Restart(Disk::Corrupt),
-        ("restart", _) => bail!("arg is `{arg}`: restart takes nothing, empty-disk, old-disk or corrupt-disk"),
+        ("restart", _) => bail!("arg is `{arg}`: restart takes nothing, reboot, empty-disk, old-disk or corrupt-disk"),
         ("save-disk", "") => Action::SaveDisk,
         ("pause", "") => Action::Pause,
         ("resume", "") => Action::Resume,
@@ -279,6 +282,7 @@ impl fmt::Display for Action {
         f.write_str(match self {
             Self::Kill => "kill",
             Self::Restart(Disk::Intact) => "restart",
+            Self::Restart(Disk::Rebooted) => "restart reboot",
             Self::Restart(Disk::Empty) => "restart empty-disk",
             Self::Restart(Disk::Old) => "restart old-disk",
             Self::Restart(Disk::Corrupt) => "restart corrupt-disk",

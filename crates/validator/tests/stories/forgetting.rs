@@ -50,6 +50,16 @@ fn a_validator_that_reboots_on_an_old_disk_learns_so_from_its_peers() {
     assert_eq!(shard.status(3).standing, Standing::Recovering);
 }
 
+#[test]
+fn a_disk_that_its_peers_have_exposed_cannot_be_trusted() {
+    let mut shard = Shard::honest();
+    let old = shard.disk(3);
+    shard.heal();
+    shard.separate();
+    shard.reboot(3, old);
+    assert!(matches!(shard.vouch(3, node::Word::Current), Err(node::Error::KnownLost)));
+}
+
 /// Any one kind of signature may be all that the peers have seen since the backup.
 #[test]
 fn each_kind_of_signature_is_enough_to_expose_an_old_disk() {

@@ -49,6 +49,8 @@ pub struct Whereabouts {
     pub view: View,
     pub final_height: Height,
     pub roll_call: [u8; 16],
+    /// If that was its last question.
+    pub muster_call: Option<[u8; 16]>,
 }
 
 #[derive(Default)]
@@ -74,7 +76,8 @@ impl Memory {
                 Agreement::Heartbeat(it) => {
                     (peer.epoch, peer.view, peer.final_height) = (it.epoch, it.view, it.final_height)
                 }
-                Agreement::RollCall { nonce } => peer.roll_call = *nonce,
+                Agreement::RollCall { nonce } => (peer.roll_call, peer.muster_call) = (*nonce, None),
+                Agreement::MusterCall { nonce } => peer.muster_call = Some(*nonce),
                 Agreement::Suspect(suspect) => self.suspects.push((seat, *suspect)),
                 Agreement::Ballot(ballot) => self.keep_signature(seat, *ballot),
                 Agreement::Proposal(proposal) => self.keep_signature(seat, proposal.ballot),

@@ -6,7 +6,8 @@ use super::mood::{Mood, Topic};
 use crate::lie::Stage;
 use chain::Executed;
 use protocol::wire::{
-    Agreement, CatchUp, FinalRun, Heartbeat, Leadership, PartId, PeerMessage, Proposal, RollAnswer, SnapshotPart,
+    Agreement, CatchUp, FinalRun, Heartbeat, Leadership, MusterAnswer, PartId, PeerMessage, Proposal, RollAnswer,
+    SnapshotPart,
 };
 use protocol::{
     AlreadyChecked, Ballot, Block, BlockId, Certificate, Entry, Equivocation, Height, Kind, PublicKey, QUORUM, Rejoin,
@@ -52,7 +53,10 @@ impl Turn<'_> {
             Topic::Accusation => self.accusation()?,
             Topic::Heartbeat => Agreement::Heartbeat(self.heartbeat()),
             Topic::RollCall => Agreement::RollCall { nonce: self.stage.rng.u128(..).to_le_bytes() },
-            Topic::RollAnswer => Agreement::RollAnswer(self.roll_answer()?),
+            Topic::RollAnswer => match self.peer_stands().muster_call {
+                Some(nonce) => Agreement::MusterAnswer(self.muster_answer(nonce)?),
+                None => Agreement::RollAnswer(self.roll_answer()?),
+            },
             Topic::Forward => return Some(PeerMessage::Forward(self.entries())),
             _ => return self.catch_up(topic).map(PeerMessage::CatchUp),
         };
@@ -275,6 +279,13 @@ impl Turn<'_> {
         let (view, final_height, proposal) = (self.view(), self.height(), self.ballot_of(leader));
         let (active, sent_at) = (!self.stage.one_in(8), self.stage.now.moment);
         Heartbeat { epoch, view, final_height, active, proposal, sent_at, echo: None }
+    }
+
+    fn muster_answer(&mut self, nonce: [u8; 16]) -> Option<MusterAnswer> {
+        let (Report { claim, lock, .. }, is_lost) = (self.report()?, self.stage.one_in(8));
+        let Whereabouts { epoch, view, .. } = self.peer_stands();
+        let view = view.max(claim.view);
+        Some(MusterAnswer { nonce, process: [0; 16], is_lost, epoch, view, lock, tail: claim.tail })
     }
 
     fn roll_answer(&mut self) -> Option<RollAnswer> {

@@ -65,7 +65,7 @@ impl Disk {
             match stored {
                 Stored::Block(block) => drop(self.blocks.insert(block.header.id())),
                 Stored::Voting(voting) => self.marks = voting.marks(),
-                Stored::Born | Stored::Final(_) | Stored::Warrant(_) | Stored::Backfilled(_) => {}
+                Stored::Born | Stored::Final(_) | Stored::Warrant(_) | Stored::Backfilled(_) | Stored::Admitted => {}
             }
         }
     }

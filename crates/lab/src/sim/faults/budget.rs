@@ -1,4 +1,5 @@
-//! R4: in each shard, liars and validators with a lost, old or damaged disk are at most two at any moment.
+//! R4: in each shard, liars and validators with a lost, old or damaged disk are at most two at any moment. With many
+//! old disks they are at most four.
 
 use crate::sim::machine::{Machine, Role, SPARE};
 use crate::sim::world::World;
@@ -25,11 +26,17 @@ impl Taint {
         }
     }
 
-    pub fn follow(&mut self, output: &Output) {
+    /// R6: where there are reboots no harm goes unnoticed, so whoever is cleared and signs again remembers enough.
+    pub fn follow(&mut self, output: &Output, has_reboots: bool, is_cleared: bool) {
         *self = match (*self, output) {
+            (_, Output::Send(_, PeerMessage::Agreement(Agreement::Ballot(_)))) if has_reboots && is_cleared => {
+                Self::Clean
+            }
             (Self::Harmed, Output::Event(Event::Agreement(Note::Standing(Standing::Recovering)))) => Self::Recovering,
             (Self::Recovering, Output::Event(Event::Agreement(Note::Standing(Standing::Active)))) => Self::Rejoined,
-            (Self::Rejoined, Output::Send(_, PeerMessage::Agreement(Agreement::Ballot(_)))) => Self::Clean,
+            (Self::Rejoined, Output::Send(_, PeerMessage::Agreement(Agreement::Ballot(_)))) if !has_reboots => {
+                Self::Clean
+            }
             (unchanged, _) => unchanged,
         };
     }
@@ -39,10 +46,14 @@ impl World {
     /// Whether its shard's budget has room for this machine. Those who have left the shard still count. Nobody knows
     /// yet whose budget a spare standby would use, and operators vouch for the disks in a rescue (G5).
     pub fn may_be_faulty(&self, index: usize) -> bool {
+        self.has_room_for(index, FAULTS)
+    }
+
+    pub fn has_room_for(&self, index: usize, most: usize) -> bool {
         let shard = self.machines[index].who.shard;
         let counts = |it: &&Machine| it.who.shard == shard && (it.who.machine == index || self.is_faulty(it));
         let faulty: BTreeSet<_> = self.machines.iter().filter(counts).map(|machine| machine.who.key).collect();
-        faulty.len() <= FAULTS && shard != SPARE && self.storm.disaster.as_ref().is_none_or(|it| it.shard != shard)
+        faulty.len() <= most && shard != SPARE && self.storm.disaster.as_ref().is_none_or(|it| it.shard != shard)
     }
 
     pub fn is_faulty(&self, Machine { who, taint, .. }: &Machine) -> bool {

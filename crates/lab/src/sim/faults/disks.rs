@@ -3,14 +3,22 @@
 use super::Taint;
 use super::processes::{cut_power, restart_later};
 use crate::sim::checks::Seen;
+use crate::sim::machine::Role;
 use crate::sim::mix::{pick, span};
+use crate::sim::network::{Effect, Obstacle, Parties};
 use crate::sim::world::World;
+use protocol::{FAULTS, QUORUM};
+use std::time::Duration;
 use store::{Disk, DiskFile, MemoryDisk, PAGE_BYTES, Page};
 use validator::Input;
 
 /// Stops the machine, and says whether its disk may be harmed.
 pub fn take_out(world: &mut World, victim: usize, what: &str) -> bool {
-    let may = world.may_be_faulty(victim);
+    take_out_within(world, victim, what, FAULTS)
+}
+
+fn take_out_within(world: &mut World, victim: usize, what: &str, most: usize) -> bool {
+    let may = world.has_room_for(victim, most);
     if may {
         world.tell_of(&[victim], format_args!("{what}"));
         let has_power = world.rng.bool();
@@ -40,7 +48,33 @@ pub fn back_up(world: &mut World, victim: usize) {
 
 /// Nobody tells the validator that its disk is a backup.
 pub fn roll_back(world: &mut World, victim: usize) {
-    if take_out(world, victim, "gets an old disk") {
+    if !world.mix.has_many_old_disks {
+        return roll_back_within(world, victim, FAULTS);
+    }
+    // Two hear nothing for a while. Then some others forget that while, and the rest are cut off in their turn.
+    let mut members = world.with_others(victim, usize::MAX);
+    let unaware = members.split_off(members.len().saturating_sub(2).max(1));
+    let aware = members.split_off(world.rng.usize(1..=members.len().min(QUORUM - 1)));
+    let (first, second) = (world.a_while(), world.a_while() * 3);
+    cut_off(world, unaware, first);
+    members.iter().for_each(|&it| world.machines[it].backup = Some(world.machines[it].disk.copy()));
+    world.later_in_storm(first, move |world| {
+        members.into_iter().for_each(|victim| roll_back_within(world, victim, QUORUM - 1));
+        let honest = aware.into_iter().filter(|&it| world.machines[it].who.role == Role::Honest).collect();
+        cut_off(world, honest, second);
+    });
+}
+
+fn cut_off(world: &mut World, victims: Vec<usize>, length: Duration) {
+    world.tell_of(&victims, format_args!("cut off for {length:?}"));
+    let (now, ours, effect) = (world.now(), Parties::machines(victims), Effect::Lose { percent: 100 });
+    for (from, to) in [(ours, Parties::ALL), (Parties::ALL, ours)] {
+        world.network.obstruct(Obstacle { from, to, class: None, effect, until: now + length }, now);
+    }
+}
+
+fn roll_back_within(world: &mut World, victim: usize, most: usize) {
+    if world.machines[victim].is_in_service() && take_out_within(world, victim, "gets an old disk", most) {
         let machine = &mut world.machines[victim];
         machine.disk = machine.backup.as_ref().expect("backups begin with the storm").copy();
         machine.disk.revive();

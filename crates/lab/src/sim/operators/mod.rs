@@ -2,6 +2,7 @@
 //! sent again until they have an answer. They draft them from the newest state that governance has made final.
 
 mod repairs;
+mod vouching;
 mod wishes;
 
 pub use wishes::{WISHES, Wish};

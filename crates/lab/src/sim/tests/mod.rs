@@ -7,35 +7,86 @@ mod rescues;
 mod rushes;
 mod story;
 
-use super::mix::Mix;
+use super::checks::Seen;
+use super::mix::{Mix, ms};
+use super::network::{Class, Parties};
 use super::world::World;
-use super::{Campaign, Detail, Mark, run};
+use super::{Campaign, Detail, Disks, Mark, run};
 use clap::ValueEnum;
+use protocol::{Action, ShardId, fixtures};
 
 /// The share of the campaign that every `make test` plays.
 const SEEDS: u64 = 1500;
 
-#[test]
-fn the_first_seeds_pass_and_reach_every_mark() {
+fn play_seeds(seeds: u64, disks: Disks) -> Campaign {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let campaign = Campaign::play(0..SEEDS, threads, Detail::Silent, |_, _| ());
+    let campaign = Campaign::play(0..seeds, disks, threads, Detail::Silent, |_, _| ());
     assert!(campaign.failures.is_empty(), "{campaign}");
-    assert_eq!(campaign.marks.len(), Mark::value_variants().len(), "{campaign}");
+    campaign
+}
+
+/// Hardly one seed in a thousand has a standby that never catches up, so chance is not relied on for that.
+#[test]
+fn the_policy_gives_up_a_standby_that_is_sent_no_state() {
+    let mut mix = story::governed(1, 2, ms(8000));
+    mix.government.policy.catch_up_limit_ms = 1000;
+    let arrange = |world: &mut World| {
+        world.checks.observe(Seen::Struck(ShardId(0)));
+        world.cut(Parties::ALL, Parties::machines([14, 15]), Some(Class::CatchUp));
+        world
+            .in_turn(1, |_, _| Action::Replace { validator: fixtures::committee(ShardId(0)).keys()[6], standby: None });
+    };
+    let run = story::play(&mix, 1, arrange).next().unwrap();
+    assert_eq!(run.violation, None);
+    assert!(run.marks.contains(&Mark::StandbyGivenUp));
+}
+
+#[track_caller]
+fn assert_reaches_every_mark_but(campaign: &Campaign, excused: &[Mark]) {
+    let is_reached = |mark| campaign.marks.contains_key(mark) || *mark == Mark::StandbyGivenUp;
+    assert!(Mark::value_variants().iter().all(|mark| is_reached(mark) || excused.contains(mark)), "{campaign}");
 }
 
 #[test]
-fn those_of_the_first_seeds_that_are_governed_pass_ungoverned_too() {
+fn the_first_seeds_pass_and_reach_every_mark() {
+    assert_reaches_every_mark_but(&play_seeds(SEEDS, Disks::Usual), &[]);
+}
+
+#[test]
+fn the_first_seeds_pass_without_reboots_and_reach_every_mark() {
+    assert_reaches_every_mark_but(
+        &play_seeds(SEEDS, Disks::NoReboots),
+        &[Mark::OldDiskCleared, Mark::DiskTrusted, Mark::SliceOverlapped],
+    );
+}
+
+#[test]
+fn liars_and_old_disks_that_are_together_four_fork_no_shard() {
+    assert!(play_seeds(SEEDS / 5, Disks::ManyOld).marks.contains_key(&Mark::OldDiskCleared));
+}
+
+fn pass_ungoverned(disks: Disks) {
     let seeds: Vec<_> = (0..SEEDS).filter(|&seed| Mix::chance_of_government(seed).is_some()).collect();
     std::thread::scope(|scope| {
         for share in seeds.chunks(seeds.len().div_ceil(8)) {
             scope.spawn(move || {
                 for &seed in share {
-                    let run = World::new(Mix::ungoverned(seed), Detail::Silent).play();
+                    let run = World::new(disks.vary(Mix::ungoverned(seed)), Detail::Silent).play();
                     assert_eq!(run.violation, None, "seed {seed}");
                 }
             });
         }
     });
+}
+
+#[test]
+fn those_of_the_first_seeds_that_are_governed_pass_ungoverned_too() {
+    pass_ungoverned(Disks::Usual);
+}
+
+#[test]
+fn those_of_the_first_seeds_that_are_governed_pass_ungoverned_and_without_reboots_too() {
+    pass_ungoverned(Disks::NoReboots);
 }
 
 #[test]

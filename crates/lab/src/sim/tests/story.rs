@@ -22,6 +22,8 @@ pub fn fair_weather(shards: usize, storm: Duration) -> Mix {
         between_faults: storm,
         faults: Vec::new(),
         has_straggler: false,
+        has_reboots: true,
+        has_many_old_disks: false,
         fatal_milestones: Vec::new(),
         traitors: Vec::new(),
         liars_rush: false,

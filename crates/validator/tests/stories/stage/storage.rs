@@ -2,7 +2,7 @@
 
 use super::SHARD;
 use chain::{Chain, Snapshot};
-use node::{Age, Bookmark, LogEnd};
+use node::{Bookmark, LogEnd, Word};
 use protocol::{Genesis, Height};
 use ridgeline_validator::{Input, Output, Replay};
 use std::sync::Arc;
@@ -40,10 +40,14 @@ impl Storage {
     /// Reads the newest snapshot, or else starts from `base`, and replays the log on it.
     pub fn recover(disk: Disk, mut bookmark: Bookmark, genesis: &Arc<Genesis>, base: Chain) -> (Self, Replay) {
         let mut found = node::recover(disk.clone(), config(), genesis, Some(SHARD), || Ok(base), || ()).unwrap();
-        if bookmark.judge(found.end) == Age::Old {
-            found.replay.distrust();
-        }
+        found.judge(&mut bookmark);
         (Self { disk, bookmark, log: found.log, saving: None }, found.replay)
+    }
+
+    /// The process must have stopped, and is started afresh from the disk and the bookmark.
+    pub fn vouch(&mut self, word: Word, genesis: &Arc<Genesis>, base: Chain) -> Result<(), node::Error> {
+        node::recover(self.disk.clone(), config(), genesis, Some(SHARD), || Ok(base), || ())?
+            .vouch(word, &mut self.bookmark)
     }
 
     /// Does what an output asks of the disk, and gives the answer that the node gives at once.

@@ -5,6 +5,7 @@
 
 use crate::sim::checks::Seen;
 use crate::sim::mix::{Mix, ms, pick};
+use crate::sim::storage::Storage;
 use crate::sim::world::World;
 use crate::sim::{Detail, Violation};
 use protocol::Moment;
@@ -228,6 +229,15 @@ impl World {
             }
             let downtime = pick(&mut self.rng, &DOWNTIMES);
             self.agenda.after(downtime, move |world| world.start(victim));
+        }
+        // The bookmark goes back with the disk, unless the power cut has erased it. Reading a disk syncs it, so a copy is read.
+        let machine = &mut self.machines[point.machine];
+        if machine.bookmark != Default::default() {
+            let copy = machine.disk.copy();
+            let disk = std::mem::replace(&mut machine.disk, copy);
+            let found = Storage::read(machine, &self.mix, &self.cast).expect("it is only a crash");
+            machine.bookmark.after_sync(found.end);
+            machine.disk = disk;
         }
     }
 }

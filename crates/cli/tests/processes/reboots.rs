@@ -1,0 +1,127 @@
+//! R5, R6: power cuts, old and empty disks, and the operators' two words.
+
+use crate::books::Books;
+use crate::disks::copy_disk;
+use crate::rig::{DEADLINE, Rig, SHARD, eventually, seat, seats_of};
+use client::Payment;
+use fleet::{Derived, ValidatorId};
+use protocol::wire::Standing;
+use protocol::{Seat, ShardId};
+use std::fs;
+use std::time::Duration;
+
+fn cut_power(rig: &Rig, ids: impl IntoIterator<Item = ValidatorId>) {
+    let ids = Vec::from_iter(ids);
+    rig.kill(ids.iter().copied().filter(|&id| rig.validators.pid(id).is_some()));
+    ids.iter().for_each(|&id| fs::remove_file(node::bookmark_path(rig.network.member(id).key)).unwrap());
+}
+
+fn word(rig: &Rig, word: &str, id: ValidatorId) -> String {
+    format!("{word} {}", rig.network.data(id).parent().unwrap().display())
+}
+
+#[test]
+fn a_shard_resumes_from_a_power_cut_by_itself_with_seven_and_on_its_operators_word_with_six() {
+    let (rig, mut books) = (Rig::start(1), Books::open());
+    books.pay(&rig, &rig.fares(100));
+    cut_power(&rig, seats_of(SHARD));
+    rig.restart(seats_of(SHARD));
+    books.pay_until_all_seven_sign(&rig);
+
+    cut_power(&rig, seats_of(SHARD));
+    rig.restart((0..6).map(seat));
+    eventually("they wait for the seventh", || (0..6).all(|it| rig.status(seat(it)).waits_for == [Seat::new(6)]));
+    rig.shell.says("status", 7, "a muster waits for seat 6");
+    rig.shell.says(&word(&rig, "trust-disk", seat(0)), 1, "stop it first");
+    rig.kill((0..5).map(seat));
+    rig.shell.says(&word(&rig, "muster", seat(0)), 1, "not known to be lost");
+    (0..5).for_each(|it| drop(rig.shell.json(&word(&rig, "trust-disk", seat(it)), 0)));
+    rig.restart((0..5).map(seat));
+    books.pay(&rig, &rig.fares(100));
+
+    // The word has acted once.
+    cut_power(&rig, (0..6).map(seat));
+    rig.restart([seat(0)]);
+    assert_eq!(rig.status(seat(0)).standing, Standing::InDoubt);
+    rig.restart((1..7).map(seat));
+    books.pay_until_all_seven_sign(&rig);
+    books.check(&rig);
+}
+
+#[test]
+fn three_empty_disks_in_a_shard_and_in_governance_come_back_on_their_operators_word() {
+    let (rig, mut books) = (Rig::start(1), Books::open());
+    books.pay(&rig, &rig.fares(100));
+    let lost = Vec::from_iter([SHARD, ShardId::GOVERNANCE].into_iter().flat_map(|shard| seats_of(shard).take(3)));
+    rig.kill(lost.clone());
+    lost.iter().for_each(|&id| fs::remove_dir_all(rig.network.data(id)).unwrap());
+    rig.restart(lost.clone());
+    lost.iter().for_each(|&id| assert_eq!(rig.status(id).standing, Standing::Recovering));
+    rig.shell.says("status", 7, "3 disks are lost");
+
+    rig.kill(lost.clone());
+    for &id in &lost {
+        rig.shell.says(&word(&rig, "trust-disk", id), 1, "known to be lost");
+        rig.shell.json(&word(&rig, "muster", id), 0);
+    }
+    rig.restart(lost);
+    rig.wait_ready();
+    rig.wait_until_all_are_current(ShardId::GOVERNANCE);
+    books.pay_until_all_seven_sign(&rig);
+    books.check(&rig);
+}
+
+/// Nobody lies. Seats 5 and 6 are down while a wallet pays most of what it has. Seats 2, 3 and 4 then come back on copies
+/// from before that, while seats 0 and 1 are paused.
+fn spend_twice(reboots: bool) {
+    let mut rig = Rig::start(1);
+    let (old, copy) = ([2, 3, 4].map(seat), |rig: &Rig, id| rig.network.data(id).with_file_name("copy"));
+    rig.kill((2..7).map(seat));
+    old.iter().for_each(|&id| copy_disk(&rig.network.data(id), &copy(&rig, id)));
+    rig.restart(old);
+    let [first, second] = [6000, 7000].map(|amount| [rig.fare(Derived::Wallet(0), Derived::Merchant(0), amount)]);
+    assert!(matches!(rig.pay(&first)[0], Payment::Paid(_)));
+
+    [0, 1].into_iter().for_each(|it| rig.validators.pause(seat(it)).unwrap());
+    if reboots {
+        cut_power(&rig, (2..7).map(seat))
+    } else {
+        rig.kill(old)
+    }
+    for id in old {
+        fs::remove_dir_all(rig.network.data(id)).unwrap();
+        fs::rename(copy(&rig, id), rig.network.data(id)).unwrap();
+    }
+    rig.replace_client();
+    rig.restart((2..7).map(seat));
+    let early = rig.send(&second, Duration::from_secs(5)).finish();
+    assert!(early[0].receipt().is_none(), "the five that know nothing of the first fare have settled the second");
+
+    [0, 1].into_iter().for_each(|it| rig.validators.resume(seat(it)).unwrap());
+    // A disk that the bookmark or a peer exposes needs the word. One that is only in doubt does not.
+    eventually("all take part", || {
+        for id in old.into_iter().filter(|&id| rig.status(id).standing == Standing::Recovering) {
+            if rig.status(id).waits_for.is_empty() {
+                rig.kill([id]);
+                rig.shell.command(&word(&rig, "muster", id)).output().unwrap();
+                rig.restart([id]);
+            }
+        }
+        seats_of(SHARD).all(|id| rig.status(id).standing == Standing::Active) || {
+            std::thread::sleep(Duration::from_secs(2));
+            false
+        }
+    });
+    let late = rig.send(&second, DEADLINE).finish();
+    assert!(late[0].receipt().is_some() && !matches!(late[0], Payment::Paid(_)), "{late:?}");
+}
+
+#[test]
+fn three_old_folders_do_not_spend_the_same_money_twice() {
+    spend_twice(false);
+}
+
+#[test]
+fn three_old_folders_after_a_reboot_do_not_spend_the_same_money_twice() {
+    spend_twice(true);
+}
