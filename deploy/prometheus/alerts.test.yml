@@ -380,3 +380,18 @@ tests:
             exp_annotations:
               summary: The archive b is behind, and validators keep their logs for it
               runbook: docs/runbooks.md#an-archive-is-behind
+
+  - interval: 1m
+    input_series:
+      - { series: 'ridgeline_standing{standing="active", shard="1", instance="1-0"}', values: 0x60 }
+      - { series: 'ridgeline_muster_waits_for{shard="1", instance="1-0", peer="5"}', values: 0x60 }
+      - { series: 'ridgeline_muster_waits_for{shard="1", instance="1-0", peer="6"}', values: 0x9 1x50 }
+    alert_rule_test:
+      - { alertname: MusterWaits, eval_time: 9m }
+      - alertname: MusterWaits
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: page, shard: "1", peer: "6" }
+            exp_annotations:
+              summary: Shard 1 waits for seat 6, or for an operator's word
+              runbook: docs/runbooks.md#a-shard-waits-after-a-reboot

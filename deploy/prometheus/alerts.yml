@@ -12,6 +12,15 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has fewer than five validators that take part"
           runbook: docs/runbooks.md#a-shard-has-no-quorum
+      - alert: MusterWaits
+        expr: >-
+          max by (shard, peer) (ridgeline_muster_waits_for) == 1
+          and on (shard) sum by (shard) (ridgeline_standing{standing="active"}) < 5
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Shard {{ $labels.shard }} waits for seat {{ $labels.peer }}, or for an operator's word"
+          runbook: docs/runbooks.md#a-shard-waits-after-a-reboot
       # This also tells of a shard whose processes are all gone, or all run and cannot reach each other.
       - alert: ShardStalled
         expr: max by (of) (ridgeline_governance_stalled) == 1
@@ -108,7 +117,7 @@ groups:
           summary: "Shard {{ $labels.shard }} needs two rounds for nearly every block"
           runbook: docs/runbooks.md#a-validator-is-down
       - alert: ValidatorNotBack
-        expr: sum by (instance) (ridgeline_standing{standing=~"asking|catching-up|recovering"}) == 1
+        expr: sum by (instance) (ridgeline_standing{standing=~"asking|catching-up|recovering|in-doubt"}) == 1
         for: 5m
         labels: { severity: ticket }
         annotations:
