@@ -8,8 +8,10 @@ use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
+use store::{FileKind, PAGE_BYTES};
 
 const FLIPS_PER_FILE: usize = 16;
+const NEWEST_BATCHES: u64 = 8;
 const TRIES_PER_FLIP: usize = 256;
 /// Files' times are coarse.
 const TIME_SLACK: Duration = Duration::from_millis(50);
@@ -42,6 +44,7 @@ pub fn empty(data: &Path) -> Result<()> {
 
 /// Flips bits in every file. Log segments are zeroed ahead of use, so only bytes that are not zero count.
 pub fn corrupt(data: &Path, rng: &mut Rng) -> Result<()> {
+    corrupt_the_logs_end(data)?;
     let mut flips = 0;
     for path in files(data)? {
         let file = File::options().read(true).write(true).open(&path)?;
@@ -60,6 +63,25 @@ pub fn corrupt(data: &Path, rng: &mut Rng) -> Result<()> {
         }
     }
     ensure!(flips > 0, "{} holds nothing to corrupt", data.display());
+    Ok(())
+}
+
+/// R3: harm to older batches alone would cost no rejoin. A page has its kind at byte 4, and its batch's number at byte 16.
+fn corrupt_the_logs_end(data: &Path) -> Result<()> {
+    let mut pages = Vec::new();
+    let kind = |path: &PathBuf| FileKind::of(path.file_name()?.to_str()?);
+    for path in files(data)?.into_iter().filter(|path| kind(path) == Some(FileKind::Segment)) {
+        let bytes = fs::read(&path)?;
+        for (at, page) in (0..).step_by(PAGE_BYTES).zip(bytes.chunks_exact(PAGE_BYTES)) {
+            if page[4..6] == *b"RL" {
+                pages.push((u64::from_le_bytes(page[16..24].try_into()?), path.clone(), at, page[0]));
+            }
+        }
+    }
+    let newest = pages.iter().map(|(batch, ..)| *batch).max().unwrap_or(0);
+    for (_, path, at, byte) in pages.into_iter().filter(|(batch, ..)| newest - batch < NEWEST_BATCHES) {
+        File::options().write(true).open(path)?.write_all_at(&[byte ^ 1], at)?;
+    }
     Ok(())
 }
 
