@@ -42,10 +42,11 @@ target/model/installed: model/requirements.txt
 	target/model/bin/pip install --quiet --requirement $<
 	touch $@
 
-# Real processes under faults and load, checked from outside. Other seeds: make independent INDEPENDENT="--seeds 7 8"
+# Real processes under faults and load, checked from outside. Other seeds: make independent INDEPENDENT="--seeds 7 8" STORIES="--seed 7"
 independent: target/independent/installed
 	cargo build --release --locked --package ridgeline-cli --package ridgeline-lab
 	target/independent/bin/python independent/run.py --binaries "$${CARGO_TARGET_DIR:-target}/release" $(INDEPENDENT)
+	python3 independent/stories/play.py $(STORIES)
 
 target/independent/installed: independent/requirements.txt
 	python3 -m venv target/independent

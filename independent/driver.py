@@ -177,14 +177,14 @@ class Run:
 
         await asyncio.gather(*(fetch(url, shard) for url in self.network.urls for shard in ["gov", *range(SHARDS + 1)]))
 
-    async def each(self, items, work):
+    async def each(self, items, work, workers=48):
         items = list(items)
 
         async def worker(client):
             while items:
                 await work(client, items.pop())
 
-        await asyncio.gather(*(worker(self.client()) for _ in range(48)))
+        await asyncio.gather(*(worker(self.client()) for _ in range(workers)))
 
     async def close(self):
         network, traffic = self.network, self.traffic
@@ -227,7 +227,8 @@ class Run:
         await self.each(
             [s for s in traffic.signed if s not in traffic.settled] + traffic.signed[-500:] + sample(), settle
         )
-        await self.each([s for s in traffic.signed if s not in traffic.settled] + sample(), look_up)
+        # "Not found" takes 11 s, so many wait at once.
+        await self.each([s for s in traffic.signed if s not in traffic.settled] + sample(), look_up, 528)
         # Once an audit shows no money in flight, and nothing more is sent, balances are at rest.
         for _ in range(30):
             audit = await network.recorded("audit", "audit", closing=True)
