@@ -10,6 +10,9 @@ that governance proved, and at most one newer copy from a ledger shard. It drops
 A copy cannot keep it from governance. The Rust client tries the copy's committee of governance and the proven one in turns, and lets no committee
 take another shard's links. The SDK takes a copy only if governance's successions bear it out.
 
+An independent review found two copies that still cut the SDK off until a restart: one that retires governance, and one that gives its old
+keys a late epoch. The SDK now judges governance's headers without the copy.
+
 **Tests.** `one_shards_old_keys_do_not_cut_…` and `a_false_directory_does_not_crash_a_client` in `client/tests/governed/old_keys.rs`;
 `sdk/typescript/test/liars.test.ts`.
 

@@ -17,7 +17,20 @@ a recent word of governance. The SDK asks every gateway, and has a checkpoint; b
 governance is down, or while its own clock is over 10 s ahead. While governance is down, the SDK and the gates take no answer for an account that
 has moved since they last heard it, and the Rust client waits 2 s once. The checkpoint has a new format.
 
+**Holes that an independent review found in that fix.** Each has a test that failed, beside those above.
+
+- The Rust client took the payer's bucket from the settlement, which the forger writes. So any shard's old keys still paid any fare. It
+  now goes by what it asked (`nor_do_they_by_giving_the_payer_…`).
+- Once governance had been silent for 2 s, it believed any shard about any account. Now three validators of the account's owner must say
+  that it has left (`nor_do_they_while_governance_is_down`). So while governance is down, an account that has moved since the client last
+  heard it gets no answer if its old owner is down or has retired.
+- With a checkpoint of any age, as in every run of `ridgeline pay`, the thief only had to be quicker than governance. A word that is over
+  two minutes old now makes the Rust client and the SDK wait about 0.3 s for a new one (`…_gives_governance_a_moment…`). While governance is
+  down that costs the Rust client up to 0.4 s once, and the SDK 0.3 s every two minutes.
+- A new Rust gate sent fares before it had heard governance, and so charged riders at a closed barrier (`a_new_gate_charges_nobody_…`).
+
 **What remains.** Take a client whose newest knowledge is committee C. In one world C still sits, five members answer, and governance is down.
 In the other C has left, a thief answers with its keys, and the honest are slow. The client gets the same bytes. Fares must flow in the first, so
-it accepts in the second. That is a client with an old checkpoint, for which
+it accepts in the second. That is a client whose word of governance is not yet
+two minutes old, or that is kept from governance, for which
 `a_client_with_a_stale_checkpoint_…` is an expected failure. If C is governance's own committee, it is a new client too.

@@ -196,6 +196,10 @@ impl Gate {
             }
         }
 
+        // G1: a rider is not charged by a gate that could believe no receipt.
+        if self.directory.is_none() && self.hear_governance(WAIT_MS).inspect_err(|why| eprintln!("{why:#}")).is_err() {
+            return Ok(UNKNOWN);
+        }
         let mut nonce = [0; 16];
         aws_lc_rs::rand::fill(&mut nonce).ok().context("no randomness")?;
         let (reference, expiry) = ("gate-17".parse().map_err(anyhow::Error::msg)?, now() + DEFAULT_LIFETIME);

@@ -18,6 +18,8 @@ import { millisOf } from "./transfer.js";
 
 /** A client that is in use asks governance this often even without news, which a thief would hide. */
 const REFRESH_AFTER_MS = 60_000;
+/** One that has been idle, or starts from a checkpoint, gives governance a moment before it goes by so old a word. */
+const [OLD_AFTER_MS, MOMENT_MS] = [2 * REFRESH_AFTER_MS, 300];
 /** What a false succession or a false copy makes of a true answer. */
 const DOUBTS: Verdict[] = ["UnknownCommittee", "OutsideEpoch", "RetiredKeys"];
 
@@ -37,6 +39,8 @@ export class Trust {
   #heardAt: number | undefined;
   #copy: { directory: Directory; header: Header } | undefined;
   #isInDoubt = false;
+  /** When governance was last given its moment, and the end of that. */
+  #moment = { at: -Infinity, end: Promise.resolve() };
 
   constructor(
     { network, directory }: Genesis,
@@ -96,17 +100,25 @@ export class Trust {
 
   /** An old directory hides a change of keys, and a shard's old keys can sign a header of any date. */
   async hearGovernance(gateway: Gateway): Promise<void> {
-    await this.gateways.askAll(gateway.patience, async (each) => {
-      const { shard, time } = await this.fetchDirectory(each);
-      if (shard !== GOVERNANCE || !this.#isRecent(millisOf(time))) {
-        throw new Unknown("stale", "no recent header of governance shows which keys sit now");
-      }
-    });
+    await this.gateways.askAll(gateway.patience, (each) => this.#hear(each));
+  }
+
+  async #hear(gateway: Gateway): Promise<void> {
+    const { shard, time } = await this.fetchDirectory(gateway);
+    if (shard !== GOVERNANCE || !this.#isRecent(millisOf(time))) {
+      throw new Unknown("stale", "no recent header of governance shows which keys sit now");
+    }
   }
 
   /** Before anything is sent: a rider is not charged by a client that could believe no receipt. */
   async begin(gateway: Gateway): Promise<void> {
-    if (this.#heardAt === undefined) await this.hearGovernance(gateway);
+    if (this.#heardAt === undefined) return this.hearGovernance(gateway);
+    const now = this.clock.now();
+    if (this.#vouched.proof && now - Math.max(this.#heardAt, this.#moment.at) > OLD_AFTER_MS) {
+      const asked = this.gateways.askAll({ patienceMs: MOMENT_MS }, (each) => this.#hear(each)).catch(() => {});
+      this.#moment = { at: now, end: Promise.race([asked, new Promise<void>((end) => setTimeout(end, MOMENT_MS))]) };
+    }
+    await this.#moment.end;
   }
 
   /** `isOld`: only an archive has it. Otherwise its shard can prove it again, under the keys that sit now. */
@@ -327,7 +339,9 @@ export class Trust {
   }
 
   #hasRetiredKeys(header: Header): boolean {
-    return this.#directories().some((directory) => this.#hasLeft(header, directory));
+    // A copy must not cut us off from governance. What a true one says of its keys, its own successions have shown.
+    const directories = header.shard === GOVERNANCE ? [this.#vouched.directory] : this.#directories();
+    return directories.some((directory) => this.#hasLeft(header, directory));
   }
 
   #hasLeft(header: Header, directory: Directory): boolean {

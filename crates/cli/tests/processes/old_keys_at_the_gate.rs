@@ -103,24 +103,38 @@ fn serve(listener: TcpListener, has_governance_heard: bool) {
     }
 }
 
-/// What the gate does at each wallet's tap.
-fn taps<const N: usize>(has_governance_heard: bool, wallets: [u64; N]) -> [String; N] {
+fn start_gate(folder: &Path, url: &str) -> service::Service {
     let program = Path::new(shell::BINARY).with_file_name("examples/gate");
     assert!(program.exists(), "run `cargo test` without --test, so that it builds the examples");
+    std::fs::write(folder.join("genesis.json"), serde_json::to_vec(&genesis()).unwrap()).unwrap();
+    let mut command = Command::new(program);
+    command.args([url, "genesis.json", "gate", &fixtures::address(9).to_string()]);
+    command.current_dir(folder).env_clear().env("RIDGELINE_TOKEN", "any").stdin(Stdio::piped());
+    service::Service::spawn(&mut command)
+}
+
+/// What the gate does at each wallet's tap.
+fn taps<const N: usize>(has_governance_heard: bool, wallets: [u64; N]) -> [String; N] {
     let folder = tempfile::TempDir::new().unwrap();
-    std::fs::write(folder.path().join("genesis.json"), serde_json::to_vec(&genesis()).unwrap()).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || serve(listener, has_governance_heard));
 
-    let mut command = Command::new(program);
-    command.args([&url, "genesis.json", "gate", &fixtures::address(9).to_string()]);
-    command.current_dir(folder.path()).env_clear().env("RIDGELINE_TOKEN", "any").stdin(Stdio::piped());
-    let gate = service::Service::spawn(&mut command);
+    let gate = start_gate(folder.path(), &url);
     wallets.map(|wallet| {
         writeln!(gate.child.stdin.as_ref().unwrap(), "{wallet} 250").unwrap();
         gate.line()
     })
+}
+
+/// It could believe no receipt, so the rider would be charged at a closed barrier.
+#[test]
+fn a_new_gate_charges_nobody_until_it_has_heard_governance() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let gate = start_gate(folder.path(), "http://127.0.0.1:1");
+    writeln!(gate.child.stdin.as_ref().unwrap(), "0 250").unwrap();
+    assert_eq!(gate.line(), "closed: unknown, tap again");
+    assert_eq!(std::fs::read_dir(folder.path().join("gate/unsettled")).unwrap().count(), 0);
 }
 
 /// The first receipt teaches it the present keys.

@@ -19,7 +19,7 @@ pub use checkpoint::Checkpoint;
 
 use crate::{Done, OpId, Operation, Unknown};
 use pay::Fare;
-use protocol::wire::{Reply, Request};
+use protocol::wire::{Refusal, Reply, Request};
 use protocol::{
     Committees, Directory, Genesis, Height, Member, Moment, NetworkId, Now, PublicKey, Reading, Seat, ShardId,
     TransferId, Verifier,
@@ -260,6 +260,9 @@ impl Session {
         }
         let Some(reply) = self.hold_if_committee_unknown(from, reply, now.moment) else { return };
         let Some(reply) = self.hold_for_governance(from, reply, now) else { return };
+        if let Reply::Refused { ticket, why: Refusal::Moved(_) } = reply {
+            self.on_moved(from, ticket, now);
+        }
         match reply {
             Reply::Settled { anchor, settlements } => self.on_settled(from, *anchor, settlements, now.moment),
             Reply::NotTaken { id, why } => self.on_not_taken(from, id, why, now.moment),

@@ -121,6 +121,10 @@ impl Session {
                 _ => self.abandon_query(op, why),
             };
         }
+        if matches!(query.purpose, Purpose::Directory) && query.shard == ShardId::GOVERNANCE {
+            self.ask_next(op, now);
+            return self.release_held_replies(clocks);
+        }
         if let Purpose::Read(_) | Purpose::Govern(_) = query.purpose {
             self.doubt_directory(query.shard, query.started, now);
         }

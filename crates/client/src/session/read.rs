@@ -29,7 +29,7 @@ impl Reader {
         Request::Read { ticket, account: self.account(), floor: self.token.floor(shard) }
     }
 
-    fn account(&self) -> Option<Address> {
+    pub fn account(&self) -> Option<Address> {
         match self.step {
             Subject::Account(account) => Some(account),
             Subject::Counts(_) => None,

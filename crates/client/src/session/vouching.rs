@@ -6,9 +6,12 @@ use super::query::Purpose;
 use super::shard::{Link, Shard};
 use super::trust::DIRECTORY_PATIENCE;
 use super::{Output, Sender, Session};
-use crate::Unknown;
-use protocol::wire::Reply;
-use protocol::{Bucket, Directory, Genesis, Header, Moment, Now, Reading, Seat, ShardId, Time, Verified};
+use crate::{OpId, Unknown};
+use protocol::wire::{Reply, Request};
+use protocol::{
+    Address, BACKING, Bucket, Directory, Floor, Genesis, Header, Moment, Now, Reading, Seat, ShardId, Time, Verified,
+};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +19,17 @@ use std::time::Duration;
 const CONFIRM_AFTER: Duration = Duration::from_secs(1);
 /// A client that is in use asks governance this often even without news, which a thief would hide.
 const REFRESH_AFTER: Duration = Duration::from_secs(60);
+/// One that has been idle, or starts from a checkpoint, gives governance a moment before it goes by a word this old.
+const OLD_AFTER: Duration = Duration::from_secs(120);
+const MOMENT: Duration = Duration::from_millis(300);
+const ASK_OWNER_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+/// Who has said that a bucket has left the shard that governance gave it to.
+struct Departure {
+    bucket: Bucket,
+    witnesses: BTreeSet<Seat>,
+    ask_at: Moment,
+}
 
 /// What governance itself has last proved.
 pub(super) struct Vouched {
@@ -34,6 +48,8 @@ pub(super) struct Vouched {
     is_silent: bool,
     /// Since when the copy's word on who sits in governance is set aside, or has been taken up again.
     doubt: (bool, Moment),
+    /// By the ticket of the question.
+    departures: BTreeMap<u64, Departure>,
 }
 
 impl Vouched {
@@ -48,6 +64,7 @@ impl Vouched {
             is_eager: false,
             is_silent: false,
             doubt: (false, Moment(0)),
+            departures: BTreeMap::new(),
         }
     }
 
@@ -72,7 +89,7 @@ impl Session {
         self.ask_governance(now);
     }
 
-    /// Before an operation. Only a client that has never heard governance waits for the answer.
+    /// Before an operation.
     pub(super) fn consult_governance(&mut self, now: Now) {
         // A header that wrong clocks have dated ahead must not stay recent until then.
         self.vouched.time = self.vouched.time.min(now.time);
@@ -90,21 +107,79 @@ impl Session {
     }
 
     /// Returns the reply unless it has to wait for governance. A shard's old keys must not answer for another shard's
-    /// accounts, so one that claims such an account waits too, unless governance has just been heard, or is silent (G2).
+    /// accounts, so one that claims such an account waits too, unless governance has just been heard. If that is silent,
+    /// the account's owner must say that it has left (G2).
     pub(super) fn hold_for_governance(&mut self, from: Sender, reply: Reply, now: Now) -> Option<Reply> {
-        let is_anothers = |bucket: Bucket| self.vouched.directory.placement.route(bucket).shard != from.shard;
-        let has_moved = match &reply {
-            Reply::Settled { settlements, .. } => settlements.iter().any(|(it, _)| is_anothers(it.bucket)),
-            Reply::Reading { reading, .. } => reading.account.iter().any(|it| is_anothers(it.account.bucket())),
+        // What was asked for, since a forger chooses all that the reply says.
+        let mut accounts: Vec<Address> = match &reply {
+            Reply::Settled { settlements, .. } => {
+                let fares = settlements.iter().flat_map(|(it, _)| self.fares_with(it.id));
+                fares.map(|op| self.fares[&op].signed.transfer.payer).collect()
+            }
+            Reply::Reading { ticket, .. } => match self.queries.get(&OpId(*ticket)).map(|query| &query.purpose) {
+                Some(Purpose::Read(reader)) => reader.account().into_iter().collect(),
+                _ => Vec::new(),
+            },
+            // A false copy could keep governance silent for its moment.
+            Reply::Directory { .. } if from.shard != ShardId::GOVERNANCE && self.vouched.lacking.is_none() => {
+                Vec::new()
+            }
             _ => return Some(reply),
         };
-        let may_know_better = !self.vouched.is_silent && !self.is_recent(self.vouched.time, now);
-        if self.vouched.lacking.is_none() && !(has_moved && may_know_better) {
+        let is_weighty = !accounts.is_empty() || matches!(reply, Reply::Directory { .. });
+        let Vouched { time, is_silent, asked_at, .. } = self.vouched;
+        let is_old = self.vouched.proof.is_some() && now.time.since(time) > OLD_AFTER && is_weighty;
+        let has_its_moment = is_old && !is_silent && asked_at.is_none_or(|at| now.moment.since(at) < MOMENT);
+        let is_known = self.is_recent(time, now) || (is_silent && self.options.trust_genesis);
+        accounts.retain(|account| !is_known && self.vouched.directory.shard_of(account) != from.shard);
+        accounts.retain(|account| !(is_silent && self.has_left_its_owner(*account, now.moment)));
+        if self.vouched.lacking.is_none() && !has_its_moment && accounts.is_empty() {
             return Some(reply);
         }
         self.shards[from.shard.slot()].peer_mut(from.seat).hold(reply);
         self.ask_governance(now.moment);
         None
+    }
+
+    /// Whether three validators of the shard that governance gave it to have said so. If not, it asks them.
+    fn has_left_its_owner(&mut self, account: Address, now: Moment) -> bool {
+        let bucket = account.bucket();
+        // No operation has so high a number.
+        let ticket = u64::MAX - bucket.index() as u64;
+        let unasked = Departure { bucket, witnesses: BTreeSet::new(), ask_at: now };
+        let departure = self.vouched.departures.entry(ticket).or_insert(unasked);
+        if departure.witnesses.len() >= BACKING {
+            return true;
+        }
+        if now >= departure.ask_at {
+            departure.ask_at = now + ASK_OWNER_AGAIN_AFTER;
+            let owner = self.vouched.directory.shard_of(&account);
+            if self.knows(owner) {
+                self.connect(owner);
+            }
+            let state = &self.shards[owner.slot()];
+            for seat in Seat::all().filter(|&seat| state.is_up(seat)) {
+                let request = Request::Read { ticket, account: Some(account), floor: Floor::default() };
+                self.outputs.push(Output::Send(state.committee.key(seat), request));
+            }
+        }
+        false
+    }
+
+    /// A validator has refused a request as `Moved`. A false copy may have named it, and then it does not count.
+    pub(super) fn on_moved(&mut self, from: Sender, ticket: u64, now: Now) {
+        let (Vouched { directory, departures, .. }, state) = (&mut self.vouched, &self.shards[from.shard.slot()]);
+        let key = state.committee.key(from.seat);
+        let sits =
+            directory.committee(from.shard).into_iter().chain(&state.proven).any(|it| it.seat_of(&key).is_some());
+        if let Some(Departure { bucket, witnesses, .. }) = departures.get_mut(&ticket)
+            && sits
+            && directory.placement.route(*bucket).shard == from.shard
+            && witnesses.insert(from.seat)
+            && witnesses.len() == BACKING
+        {
+            self.release_held_replies(now);
+        }
     }
 
     fn is_recent(&self, time: Time, now: Now) -> bool {
@@ -148,6 +223,7 @@ impl Session {
         }
         (known.directory, known.time) = (directory.clone(), proof.at.header.time);
         known.proof = Some(proof.into_inner());
+        known.departures.clear();
         let was_lacking = known.lacking.take().is_some();
 
         self.forget_false_lineages();

@@ -332,6 +332,83 @@ fn one_shards_old_keys_pay_no_fare_of_another_shard() {
     assert_eq!(claim_as_paid(&mut network, &too_much), "declined");
 }
 
+/// The forger chooses all that a settlement says.
+#[test]
+fn nor_do_they_by_giving_the_payer_a_bucket_of_their_own() {
+    let mut network = with_a_stale_checkpoint();
+    let too_much = fare(&network, B, 5_000_000);
+    let bucket = address(account_in(&network, A, RIDERS)).bucket();
+    let settlement = Settlement { bucket, ..paid(&too_much.transfer, Height(1)) };
+    let certified = forge(Header { records: Record::Settlement(settlement).hash(), ..header(&network, Epoch(0)) });
+    network.gate.session.connect(A);
+    assert_eq!(pay_while(&mut network, &too_much, settled(settlement, certified)).word(), "declined");
+}
+
+/// It takes only a thief who can keep the client from governance.
+#[test]
+fn nor_do_they_while_governance_is_down() {
+    let mut network = with_a_stale_checkpoint();
+    network.kill(network.committee(GOV).keys());
+    let now = network.now().moment;
+    network.gate.session.prepare(now);
+    network.drive_gate();
+    network.wait(secs(3));
+    let too_much = fare(&network, B, 5_000_000);
+    assert_eq!(claim_as_paid(&mut network, &too_much), "declined");
+}
+
+fn with_an_old_checkpoint() -> Network {
+    let (checkpoint, mut network) = checkpoint_and_three_replacements();
+    network.wait(secs(125));
+    restart_from(&mut network, checkpoint);
+    network
+}
+
+/// Every run of `ridgeline pay` is such a client. Governance is up, and the thief is only the quicker.
+#[test]
+fn a_client_with_an_old_checkpoint_gives_governance_a_moment_before_it_believes_a_receipt() {
+    let mut network = with_an_old_checkpoint();
+    let too_much = fare(&network, A, 5_000_000);
+    assert_eq!(claim_as_paid(&mut network, &too_much), "declined");
+
+    let mut network = with_an_old_checkpoint();
+    network.kill(network.committee(GOV).keys());
+    let (began, sent) = (network.now().moment, fare(&network, B, 1));
+    assert_eq!(pay(&mut network, sent).word(), "paid");
+    assert!(network.now().moment.since(began) < millis(500));
+}
+
+/// A copy could name impostors for governance, and so keep it silent for that moment.
+#[test]
+fn nor_does_it_take_a_copy_of_the_directory_in_that_moment() {
+    let mut network = with_an_old_checkpoint();
+    show_false_directory(&mut network, |it| it.committees[GOV.slot()].epoch = Epoch(9));
+    assert_ne!(network.gate.session.directory().version, u64::MAX);
+}
+
+/// The client's checkpoint knows nothing of the shard, whose warrant is by keys of governance that have left since.
+#[test]
+fn while_governance_is_down_a_checkpoint_pays_in_a_shard_that_was_added_since() {
+    let mut network = Network::start(Setting::paused(2, 8));
+    network.is_quiet = true;
+    network.perform(Operation::Govern(None));
+    let checkpoint = network.gate.session.checkpoint();
+    network.carry_out(Action::AddShard { standbys: Vec::new() });
+    network.wait_until_settled();
+    network.carry_out(Action::Replace { validator: network.committee(GOV).key(Seat::new(3)), standby: None });
+    network.wait(secs(130));
+    let directory = network.state().directory().clone();
+    let rider = RIDERS.into_iter().find(|&it| directory.shard_of(&address(it)) == ShardId(2)).unwrap();
+    network.kill(network.committee(GOV).keys());
+    restart_from(&mut network, checkpoint);
+    for limit in [secs(4), millis(100)] {
+        let (began, fare) = (network.now().moment, network.sign(rider, MERCHANTS.start));
+        assert_eq!(pay(&mut network, fare).word(), "paid");
+        assert!(network.now().moment.since(began) < limit, "{:?}", network.now().moment.since(began));
+    }
+    assert_eq!(network.balance(rider), 999_998);
+}
+
 #[test]
 fn a_client_with_a_stale_checkpoint_takes_no_receipt_from_keys_that_have_left() {
     let mut network = with_a_stale_checkpoint();
