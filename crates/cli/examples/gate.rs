@@ -105,8 +105,9 @@ fn main() -> Result<()> {
         receipts: Path::new(&state).join("receipts"),
     };
     [&gate.unsettled, &gate.owed, &gate.receipts].into_iter().try_for_each(fs::create_dir_all)?;
-    // Ahead of the first rider. If it fails, the first fare asks again.
-    gate.hear_governance(REFRESH_WAIT_MS).unwrap_or_else(|why| eprintln!("{why:#}"));
+    // Ahead of the first rider. A new gate can charge nobody before that, so it tries harder, and again at each tap.
+    let (tries, wait_ms) = if gate.directory.is_some() { (1, REFRESH_WAIT_MS) } else { (10, WAIT_MS) };
+    let _ = (0..tries).any(|_| gate.hear_governance(wait_ms).inspect_err(|why| eprintln!("{why:#}")).is_ok());
 
     // A restart needs no code of its own: what was in mid-fare is in `unsettled` or in `owed`.
     let (reader, events) = mpsc::sync_channel(0);

@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use fleet::Derived::{Merchant, Wallet};
 use protocol::{Amount, GRACE, Receipt, SignedTransfer, Transfer, codec};
 use std::io::{Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -240,12 +240,20 @@ fn a_lying_gateway_cannot_open_the_barrier() {
     let payment = rig.pay(&[rig.fare(Wallet(0), Merchant(0), 250)]).remove(0);
     let genuine = Receipt::clone(payment.receipt().unwrap());
     let liar = TcpListener::bind("127.0.0.1:0").unwrap();
+    // It has heard governance, so that nothing but the receipts can keep it closed.
+    fs::create_dir_all(rig.shell.path("gate")).unwrap();
+    fs::write(rig.shell.path("gate/directory"), codec::encode(&(now(), rig.network.genesis().directory.clone())))
+        .unwrap();
     let mut gate = Gate::start(&rig, &format!("http://{}", liar.local_addr().unwrap()), "any");
     let file = unsettled(&rig, 0);
 
     thread::spawn(move || {
-        for (turn, stream) in liar.incoming().enumerate() {
-            let (mut stream, mut receipt) = (stream.unwrap(), genuine.clone());
+        let is_fare = |mut stream: &TcpStream| {
+            let mut method = [0; 4];
+            stream.read_exact(&mut method).is_ok() && method == *b"POST"
+        };
+        for (turn, mut stream) in liar.incoming().flatten().filter(|it| is_fare(it)).enumerate() {
+            let mut receipt = genuine.clone();
             // An old receipt, and then that receipt rewritten to be this fare's.
             if turn > 0 {
                 receipt.transfer = codec::decode::<SignedTransfer>(&fs::read(&file).unwrap()).unwrap().transfer;
