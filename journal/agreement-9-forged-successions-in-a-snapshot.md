@@ -17,3 +17,5 @@ left out, since honest validators may lack its succession; its charter fixes it.
 
 **Not covered.** A lineage also keeps the last rejoin before a rescue, and the hash leaves that out. Five keys from before the rescue can
 forge it. That changes no key and no state: at worst, receipts from before the rescue fail to verify by that validator's successions.
+`a_snapshot_is_refused_if_a_rejoin_before_a_rescue_is_forged` is an expected failure. There was no time to try a fix: only a change of keys
+should bound the heights of an epoch, and that changes the verdicts of every verifier.

@@ -33,4 +33,5 @@ has moved since they last heard it, and the Rust client waits 2 s once. The chec
 In the other C has left, a thief answers with its keys, and the honest are slow. The client gets the same bytes. Fares must flow in the first, so
 it accepts in the second. That is a client whose word of governance is not yet
 two minutes old, or that is kept from governance, for which
-`a_client_with_a_stale_checkpoint_…` is an expected failure. If C is governance's own committee, it is a new client too.
+`a_client_with_a_stale_checkpoint_…` is an expected failure. If C is governance's own committee, it is a new client too
+(`a_new_client_takes_no_directory_from_governances_own_old_keys`).

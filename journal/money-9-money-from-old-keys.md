@@ -16,7 +16,7 @@ all that governance had sent by then. The acknowledgement cannot be older than t
 incoming credits wait for one exchange with governance. If governance is down, they wait until it is back, and for good if it is lost.
 Fares flow meanwhile, until the backlog is full (X4).
 
-**What remains.** The first two have expected failures in `standstills.rs`.
+**What remains.** Each has an expected failure in `standstills.rs`.
 
 - *Governance's own old keys.* The shard last knew committee G. In one world G still sits, and answers. In the other it has left, and a
   thief answers with five of its keys while the honest are slow. The shard gets the same bytes, and must go on in the first.

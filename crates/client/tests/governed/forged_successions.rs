@@ -99,3 +99,24 @@ fn a_snapshot_is_refused_if_an_earlier_succession_is_forged_or_left_out() {
         assert!(matches!(begin(forged), Err(BadSnapshot::Mismatch("bookkeeping"))));
     }
 }
+
+/// It says that epoch 0 ended at height 1, so by these successions no later receipt of that epoch verifies.
+#[test]
+fn a_snapshot_is_refused_if_a_rejoin_before_a_rescue_is_forged() {
+    let mut network = Network::start(Setting::paused(2, 4));
+    network.is_quiet = true;
+    network.wait(secs(3));
+    let (first, model) = (network.committee(A), network.foremost(A).chain().final_header().unwrap().clone());
+    network.kill(first.keys()[..4].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(A));
+    network.carry_out(Action::Rescue { shard: A, survivors: first.keys()[4..].to_vec() });
+    network.wait(secs(2));
+
+    let chain = network.foremost(A).chain();
+    let begin = |all| Restore::begin(network.genesis.clone(), A, &head_with(chain, all), &Zip215).map(drop);
+    let [warrant] = chain.lineage().since(Epoch(0)) else { panic!() };
+    begin(vec![warrant.clone()]).unwrap();
+    let rejoin = Succession { end: model, next: Committee { epoch: Epoch(1), ..first } }.into();
+    let verdict = begin(vec![forge(&rejoin, |it| it.end.header.height = Height(1)), warrant.clone()]);
+    fixtures::expected_failure("agreement-9", "it was taken", || assert!(verdict.is_err(), "it was taken"));
+}

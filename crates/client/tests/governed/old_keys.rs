@@ -419,6 +419,36 @@ fn a_client_with_a_stale_checkpoint_takes_no_receipt_from_keys_that_have_left() 
 }
 
 #[test]
+fn a_new_client_takes_no_directory_from_governances_own_old_keys() {
+    let mut network = Network::start(Setting::paused(2, 3));
+    network.is_quiet = true;
+    let first = network.committee(GOV);
+    first.keys()[2..5]
+        .iter()
+        .for_each(|&validator| _ = network.carry_out(Action::Replace { validator, standby: None }));
+    network.replace_session(patient());
+
+    let (directory, zero) = (Directory { version: u64::MAX, ..network.genesis.directory.clone() }, Hash::ZERO);
+    let counts = StreamCounts::hash_table(&[]);
+    let roots = StateRoots { machine: zero, counts, directory: directory.hash(), bookkeeping: zero };
+    let header = Header { shard: GOV, signers: first.signers(), state: roots.hash(), ..header(&network, Epoch(0)) };
+    let reading = Box::new(Reading { at: fixtures::finalize(&header), roots, counts: Vec::new(), account: None });
+    let (now, liar) = (network.now(), first.key(Seat::new(0)));
+    network.gate.session.prepare(now.moment);
+    network.gate.session.handle_link_up(liar, now);
+    network.gate.session.handle_reply(
+        liar,
+        Reply::Directory { ticket: 1, reading, directory: Box::new(directory) },
+        now,
+    );
+    network.drive_gate();
+    network.wait(secs(5));
+    fixtures::expected_failure("clients-17", "a forgery was believed", || {
+        assert_ne!(network.gate.session.directory().version, u64::MAX, "a forgery was believed");
+    });
+}
+
+#[test]
 fn while_governance_is_down_a_checkpoint_pays_and_a_new_client_charges_nobody() {
     let mut network = after_three_replacements();
     network.perform(Operation::Govern(None));

@@ -34,6 +34,7 @@ fn forged_slice(network: &Network, robbed: ShardId, cursor: u64, amount: u64) ->
 enum Meanwhile {
     Runs,
     IsSwitchedOff,
+    IsSwitchedOffBriefly,
     IsCutOff,
 }
 
@@ -46,11 +47,11 @@ fn no_money_is_made_by_old_keys(robbed: ShardId, meanwhile: Meanwhile) {
     let cursor = network.foremost(A).chain().tip().counts(robbed).received;
     match meanwhile {
         Meanwhile::Runs => {}
-        Meanwhile::IsSwitchedOff => network.kill(sleepers),
+        Meanwhile::IsSwitchedOff | Meanwhile::IsSwitchedOffBriefly => network.kill(sleepers),
         Meanwhile::IsCutOff => network.meddle(move |from, to, _| sleepers.contains(&from) == sleepers.contains(&to)),
     }
     first[..3].iter().for_each(|&validator| _ = network.carry_out(Action::Replace { validator, standby: None }));
-    network.wait(secs(60));
+    network.wait(secs(if meanwhile == Meanwhile::IsSwitchedOffBriefly { 1 } else { 60 }));
 
     let slice = forged_slice(&network, robbed, cursor, 1_000_000_000);
     // For half a second, the liar is the only one of another shard whose link to A is up.
@@ -83,6 +84,12 @@ fn control_a_drained_shard_that_kept_running_refuses_those_keys() {
 #[test]
 fn a_shard_that_ran_on_while_it_was_cut_off_takes_no_credit_by_keys_that_have_left() {
     let story = || no_money_is_made_by_old_keys(B, Meanwhile::IsCutOff);
+    fixtures::expected_failure("money-9", "balances, and the supply", story);
+}
+
+#[test]
+fn a_shard_that_was_switched_off_for_a_few_seconds_takes_no_credit_by_keys_that_have_left() {
+    let story = || no_money_is_made_by_old_keys(B, Meanwhile::IsSwitchedOffBriefly);
     fixtures::expected_failure("money-9", "balances, and the supply", story);
 }
 
