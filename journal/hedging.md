@@ -18,8 +18,8 @@ The first row is the present code with its budgets made boundless. These are cou
 latency on a real network.
 
 **What we chose.**
-- A fare is late after the shard's usual wait (mean plus four deviations), kept between 120 and 500 ms. The upper bound
-  stops a slow leader from teaching its clients patience.
+- A fare is late after the shard's usual wait (the mean, plus four deviations or a quarter if that is more), kept between 120 and 500 ms. The upper bound
+  stops a slow leader from teaching its clients patience. A hedged fare's wait counts only if no other fare has had a receipt for a second.
 - Extra copies come from two budgets a shard, oldest fare first. Hedges, to all six followers: 10 a second, plus one for
   every 20 receipts. Resends, to the leader: 100 a second, plus one for every 4 receipts. A shard that answers nothing
   earns nothing. One censored fare is enough to depose a censor, so a small budget does that job.
@@ -35,9 +35,8 @@ shard a resend works only by taking a new fare's place, and that fare is then re
 what was earned at the bucket's size before spending it, which limited a drain to 256 fares a block: of 5,000 lost
 fares, 75 were still waiting after a second.
 
-**What it does not do.** A leader that ignores a large share of the fares sent to it, but includes every one that a
-follower forwards, is not deposed, and its victims get through only as fast as the hedge budget and the followers'
-quotas allow.
+**What it does not do.** The victims of a leader that ignores them get through only as fast as the hedge budget and the followers'
+quotas allow. It is the followers who [depose such a leader](known-1-a-leader-that-serves-only-its-followers.md).
 
 **A leader that takes only what followers forward.** Each fare then needs a hedge, so the budget has to grow with the hedges
 that work.

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 /// A leader that is slow on purpose can teach a client to wait this long, and no longer.
 const LONGEST_USUAL_WAIT: Duration = Duration::from_millis(500);
+/// For this long after the receipt of a fare that was sent once, a hedged fare's wait teaches nothing.
+const PLAIN_WAIT_LASTS: Duration = Duration::from_secs(1);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 
 /// `first`, doubled for each earlier attempt.
@@ -17,18 +19,33 @@ pub(super) fn backoff(first: Duration, attempts: u32) -> Duration {
 pub(super) struct Waits {
     mean: Duration,
     deviation: Duration,
+    plain_until: Moment,
 }
 
 impl Waits {
-    pub fn record(&mut self, wait: Duration) {
+    /// Of a fare that was sent once.
+    pub fn record_plain(&mut self, wait: Duration, now: Moment) {
+        self.plain_until = now + PLAIN_WAIT_LASTS;
+        self.record(wait);
+    }
+
+    /// It may be a censor's work. But if every fare is hedged, the shard may only be far away, and we must learn that:
+    /// followers hold each hedge against their leader (L3).
+    pub fn record_hedged(&mut self, wait: Duration, now: Moment) {
+        if now >= self.plain_until {
+            self.record(wait);
+        }
+    }
+
+    fn record(&mut self, wait: Duration) {
         let wait = wait.min(LONGEST_USUAL_WAIT);
         self.deviation = (self.deviation * 3 + self.mean.abs_diff(wait)) / 4;
         self.mean = (self.mean * 7 + wait) / 8;
     }
 
-    /// A wait beyond this is unusual.
+    /// A wait beyond this is unusual. However even the waits have been, one that is a little longer is not.
     pub fn usual(&self, least: Duration) -> Duration {
-        (self.mean + self.deviation * 4).min(LONGEST_USUAL_WAIT).max(least)
+        (self.mean + (self.deviation * 4).max(self.mean / 4)).min(LONGEST_USUAL_WAIT).max(least)
     }
 }
 
