@@ -20,4 +20,5 @@ it paid 11,000 a second, changed its leader twice, and told the rest `busy`. Its
 10 MB a second at most. A shard whose memory grows by a million honest fares changes its leader once. The new setting `shard_rate` raises
 all three, if every validator of the shard has it; raise their memory with it.
 
-**What remains.** Liars that take turns with their voters get up to 1.9 times the rate. A liar that has money can open accounts with a unit each, and those stay.
+**What remains.** A liar that pads slices instead of making transfers can write as fast as an honest handover does, 10 MB a second, for as long as it leads. That is five times the most that fares write.
+Liars that take turns with their voters get up to 1.9 times the rate. A liar that has money can open accounts with a unit each, and those stay.

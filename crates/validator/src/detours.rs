@@ -13,11 +13,14 @@ const STEP: Duration = Duration::from_millis(100);
 const STEP_LAPSES: Duration = Duration::from_millis(500);
 /// A leader is suspected once it would take this long to forgive it all. That is after 2.5 s of steps that all count.
 const BORNE: Duration = Duration::from_secs(10);
+/// Or this many of the least timeouts that are set, if that is longer. Steps that all count then take three of those.
+const BORNE_TIMEOUTS: u32 = 12;
 const MOST_DOUBLINGS: u32 = 3;
 const DOUBLING_LAPSES: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Detours {
+    least_borne: Duration,
     counted_at: Moment,
     forgiven_at: Moment,
     doublings: u32,
@@ -25,6 +28,11 @@ pub struct Detours {
 }
 
 impl Detours {
+    /// Only the setting counts, and not the timeout that a leader has taught us.
+    pub fn new(leader_timeout: Duration) -> Self {
+        Self { least_borne: BORNE.max(leader_timeout * BORNE_TIMEOUTS), ..Self::default() }
+    }
+
     pub fn count(&mut self, now: Moment) {
         if now.since(self.counted_at) >= STEP {
             // A leader that has been suspected in vain must not be held to it for ever.
@@ -50,6 +58,6 @@ impl Detours {
     }
 
     fn borne(&self, now: Moment) -> Duration {
-        BORNE * (1 << self.doublings(now))
+        self.least_borne * (1 << self.doublings(now))
     }
 }

@@ -188,7 +188,7 @@ impl Validator {
             retention: Retention::default(),
             desk: Desk::new(config.payer_rate),
             proposer: Proposer::new(config),
-            forwarder: Forwarder::new(config.shard_rate),
+            forwarder: Forwarder::new(config),
             relay: Relay::new(millis(config.slice_interval_ms)),
             catch_up: CatchUp::default(),
             backfill: Backfill::default(),

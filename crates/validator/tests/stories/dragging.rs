@@ -168,3 +168,18 @@ fn two_liars_that_teach_nothing_prolong_a_bad_spell_by_less_than_a_minute() {
     let stall = stall_after_a_bad_spell(Duration::from_millis(50));
     assert!(stall < Duration::from_secs(60), "nothing became final for {stall:?} after the network was whole");
 }
+
+/// L3: `leader_timeout_ms` is the least for which a leader may be silent, whether or not fares wait for it.
+#[test]
+fn fares_at_the_followers_do_not_cut_a_long_leader_timeout_short() {
+    let mut shard = Shard::with_liars(&[0, 1], Config { leader_timeout_ms: 10_000, ..Config::default() });
+    shard.set_network(|_, _, _| true);
+    for tick in 0..180 {
+        shard.claim_height(0, Height(0), HONEST);
+        for seat in HONEST {
+            shard.flood(seat, [Input::Request(ClientId(0), Request::Pay(own_transfer(tick)))]);
+        }
+        shard.wait(Duration::from_millis(50));
+    }
+    assert_eq!(suspicions(&shard), 0, "{:?}", shard.notes);
+}
