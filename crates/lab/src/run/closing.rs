@@ -29,6 +29,8 @@ const PAST_GRACE_PATIENCE: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// For each ledger shard.
 const RESENDS_AT_ONCE: usize = 128;
+/// One that is past its grace costs the shard only a refusal, and waits out all of its patience.
+const PAST_GRACE_AT_ONCE: usize = 32 * RESENDS_AT_ONCE;
 
 /// The rows of the pays of which no answer, not even a resend's, told the outcome.
 pub fn unknown_pays<'a>(answers: impl Iterator<Item = &'a Answer> + Clone) -> Vec<u32> {
@@ -54,7 +56,10 @@ pub fn resend(
         return Ok(words);
     }
     let step = Step::counted(&format!("resending {} pays whose outcome is unknown", rows.len()), rows.len() as u64);
-    let window = RESENDS_AT_ONCE * usize::from(workload.population.shards);
+    let window = |row: u32| {
+        let is_past_grace = cards.signed(row).transfer.timing(calendar()) == Timing::PastGrace;
+        usize::from(workload.population.shards) * if is_past_grace { PAST_GRACE_AT_ONCE } else { RESENDS_AT_ONCE }
+    };
     runtime()?.block_on(async {
         let client = access.client(false);
         let (lane, mut results) = client.lane();
@@ -63,7 +68,7 @@ pub fn resend(
         let mut last_progress = Instant::now();
         loop {
             let is_hopeless = last_progress.elapsed() > PATIENCE;
-            while let Some(row) = (under_way.len() < window).then(|| queue.pop_front()).flatten() {
+            while let Some(row) = queue.pop_front_if(|&mut row| under_way.len() < window(row)) {
                 let (signed, now) = (cards.signed(row), calendar());
                 let patience = match signed.transfer.timing(now) {
                     _ if is_hopeless => Duration::ZERO,
