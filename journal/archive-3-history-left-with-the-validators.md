@@ -7,7 +7,8 @@ the validators no longer had the next blocks, and a paid fare was `behind` for g
 
 **The fix** is N3's backfill, in `validator/backfill.rs`. A validator knows which heights its log holds, and fetches those above the
 archives' height that it lacks. It checks each run against its shard's committees, and files it apart in its log, so that reads of newer
-blocks do not meet it. A standby reports that it is backfilling, and governance seats it only afterwards, unless the seat's holder is dead.
+blocks do not meet it. A standby reports that it is backfilling, and governance seats it only afterwards, unless the seat's holder has failed
+([history-x1](history-x1-seats-changed-faster-than-copies-were-made.md) narrows that).
 Each peer gets an equal share of the time, and one honest holder is enough.
 
 Refusing `replace` would have left out the policy's replacements and lost disks. A checkpoint at each change of keys would have helped
@@ -22,4 +23,5 @@ and a standby is dismissed after an hour. A validator with no hole does nothing 
 the log, and a condition in health reports.
 
 **What remains.** Copies can be lost faster than they are made: if every holder's disk is lost before one newcomer has fetched the blocks,
-they are gone. A run is believed on the keys of its own time, as in any replay.
+they are gone ([history-x2](history-x2-the-last-holder-is-down.md)). A run is believed on the keys of its own time
+([history-x3](history-x3-old-keys-plant-a-false-past.md)).

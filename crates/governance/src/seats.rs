@@ -2,6 +2,7 @@
 
 use crate::health::believed;
 use crate::plan::require;
+use crate::policy::{backfill_limit_ms, has_failed};
 use crate::{Act, Governance, Plan, Refused, Role, Warning};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Change, Committee, Condition, FAULTS, Member, Order, PublicKey, SEATS, Seat, ShardId, Time};
@@ -151,10 +152,19 @@ impl Governance {
             let sitting = self.directory.committees[shard.slot()].keys();
             let caught_up = match self.report(&incoming.key).map(|health| &health.condition) {
                 Some(&Condition::Following { caught_up }) => caught_up,
-                // N3: whoever leaves takes a copy of the unarchived blocks along, unless it is gone already.
+                // N3: whoever leaves takes a copy of the unarchived blocks along. One that has failed cannot wait for
+                // that to be made good, but it may only be out of reach. So seats do not go that way faster than copies are made.
                 Some(Condition::Backfilling) => {
                     self.seatings[index].has_backfilled = true;
-                    self.is_dead(shard, &sitting[seat.index()])
+                    // The wait ends well before this standby would be given up.
+                    let is_rested = |at| self.has_passed(backfill_limit_ms(&self.policy) / 2, at);
+                    let hurries = !ordered
+                        && has_failed(self, shard, sitting[seat.index()])
+                        && self.shard(shard).hurried_at.is_none_or(is_rested);
+                    if hurries {
+                        self.shard_mut(shard).hurried_at = Some(self.time);
+                    }
+                    hurries
                 }
                 _ => false,
             };

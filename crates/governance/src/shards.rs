@@ -47,6 +47,8 @@ pub(crate) struct Shard {
     pub stalls: Vec<Time>,
     /// When its committee last changed.
     pub seated_at: Option<Time>,
+    /// N3: when a standby was last told to take a seat before it had backfilled.
+    pub hurried_at: Option<Time>,
     /// Its validators that keep rejoining, each with the count that the shard last gave.
     pub rejoiners: BTreeMap<PublicKey, u32>,
     /// When it last gained or lost a bucket.
@@ -66,6 +68,7 @@ impl Shard {
             verdict_since: time,
             stalls,
             seated_at: None,
+            hurried_at: None,
             rejoiners: BTreeMap::new(),
             moved_at: time,
             archived: Height(0),

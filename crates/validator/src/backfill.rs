@@ -7,7 +7,7 @@ use crate::catch_up::Contacts;
 use crate::outbox::Outbox;
 use crate::server::Holdings;
 use protocol::wire::{CatchUp, FinalRun, MAX_RUN_BLOCKS, MAX_RUN_BYTES, PeerMessage};
-use protocol::{Block, FAULTS, FinalHeader, Height, Lineage, Moment, PublicKey, Verifier, codec};
+use protocol::{Block, FinalHeader, Height, Lineage, Moment, PublicKey, Verifier, codec};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -84,7 +84,8 @@ impl Backfill {
             (self.asked, self.due) = (Some(Question { peer, from, at: now, has_words: false }), now + PATIENCE);
             out.send(peer, PeerMessage::CatchUp(CatchUp::WantPast { from }));
         } else {
-            self.is_in_vain = self.peers.values().filter(|peer| peer.misses >= MOST_MISSES).count() <= FAULTS;
+            // Whoever has not answered may hold the last copy.
+            self.is_in_vain = self.peers.values().all(|peer| peer.misses < MOST_MISSES);
             self.peers.clear();
             self.due = now + BETWEEN_PASSES;
         }

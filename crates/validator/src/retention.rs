@@ -15,6 +15,7 @@ pub struct Retention {
     archives: BTreeMap<PublicKey, Option<Archived>>,
     /// The heights of the last few snapshots, newest first.
     snapshots: [Option<Height>; 4],
+    released: Height,
 }
 
 impl Retention {
@@ -62,17 +63,18 @@ impl Retention {
         self.heights().map(|(_, has)| has).min().unwrap_or(Height(u64::MAX))
     }
 
-    /// The log need not have kept a block up to this height.
-    pub fn released(&self) -> Option<Height> {
-        self.snapshots[0].map(|covered| covered.min(self.archived()))
+    /// The log need not have kept a block up to this height. An archive that is listed later does not bring them back.
+    pub fn released(&self) -> Height {
+        self.released
     }
 
     fn heights(&self) -> impl Iterator<Item = (PublicKey, Height)> {
         self.archives.iter().map(|(&key, word)| (key, word.map_or(Height(0), |word| word.height)))
     }
 
-    fn prune(&self, out: &mut Outbox) {
-        if let Some(released) = self.released() {
+    fn prune(&mut self, out: &mut Outbox) {
+        if let Some(released) = self.snapshots[0].map(|covered| covered.min(self.archived())) {
+            self.released = self.released.max(released);
             out.push(Output::Prune(released));
         }
     }

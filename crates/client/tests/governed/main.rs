@@ -4,6 +4,7 @@ mod checkpoints;
 mod commands;
 mod forged_successions;
 mod gate;
+mod history;
 mod long_life;
 mod moves;
 mod network;

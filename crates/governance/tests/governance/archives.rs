@@ -73,10 +73,15 @@ fn a_retirement_that_was_ordered_earlier_waits_while_its_shard_is_down_with_unar
 
 /// The standby reports that it backfills, and shard A's validators miss `absent`. Says whether a seat change is ordered.
 fn backfill(bench: &mut Bench, seconds: u32, absent: Option<PublicKey>) -> bool {
+    backfill_while(bench, seconds, |seen| seen.absent_ms.extend(absent.map(|key| (key, 60_000))))
+}
+
+fn backfill_while(bench: &mut Bench, seconds: u32, amend: impl Fn(&mut Observations)) -> bool {
     for _ in 0..seconds {
         let time = bench.state.time() + Duration::from_secs(1);
         bench.state.begin_block(time);
-        let seen = Observations { absent_ms: Vec::from_iter(absent.map(|key| (key, 60_000))), ..fixtures::all_well(A) };
+        let mut seen = fixtures::all_well(A);
+        amend(&mut seen);
         let seated = (0..SEATS).map(|seat| (key(A, seat), Condition::Seated(seen.clone())));
         for (validator, condition) in seated.chain([(standby(0, "spare").key, Condition::Backfilling)]) {
             bench.state.hear(&Health { validator, process: fixtures::PROCESS, time, condition, testimony: None });
@@ -114,4 +119,53 @@ fn a_standby_that_backfills_for_ever_does_not_keep_another_seat_from_being_mende
     bench.command(Action::Replace { validator: key(A, 3), standby: None });
     assert!(!backfill(&mut bench, 130, Some(key(A, 5))));
     assert!(bench.state.seatings().is_empty());
+}
+
+#[test]
+fn a_liar_does_not_keep_its_seat_while_its_successor_backfills() {
+    let mut bench = bench();
+    bench.command(Action::Replace { validator: key(A, 3), standby: None });
+    assert!(backfill_while(&mut bench, 1, |seen| seen.forgers = vec![key(A, 3)]));
+}
+
+#[test]
+fn a_standby_that_backfills_for_ever_does_not_shield_a_liar_in_another_seat() {
+    let mut bench = bench();
+    bench.command(Action::Replace { validator: key(A, 3), standby: None });
+    assert!(!backfill_while(&mut bench, 130, |seen| seen.forgers = vec![key(A, 5)]));
+    assert!(bench.state.seatings().is_empty());
+}
+
+#[test]
+fn a_second_dead_seat_waits_for_the_backfill_but_no_longer_than_half_an_hour_and_costs_no_standby() {
+    let mut bench = Bench::new(2, |genesis| {
+        genesis.directory.standbys = vec![standby(0, "spare"), standby(1, "other")];
+        genesis.constitution.policy.paused = true;
+    });
+    let mut committee = bench.state.directory().committee(A).unwrap().clone();
+    let run = |bench: &mut Bench, number, seconds| {
+        for _ in 0..seconds {
+            let time = bench.state.time() + Duration::from_secs(1);
+            bench.state.begin_block(time);
+            let absent_ms = [3, 4, 5].map(|seat| (key(A, seat), 60_000)).into();
+            let seen = Condition::Seated(Observations { absent_ms, ..fixtures::all_well(A) });
+            let seated = [0, 1, 2, 6].map(|seat| (key(A, seat), seen.clone()));
+            let standbys = (0..2)
+                .map(|it| (standby(it, "").key, if it == number { Condition::Backfilling } else { Condition::Spare }));
+            for (validator, condition) in seated.into_iter().chain(standbys) {
+                bench.state.hear(&Health { validator, process: fixtures::PROCESS, time, condition, testimony: None });
+            }
+            bench.state.end_block();
+        }
+        bench.state.seatings()[0].ordered
+    };
+    bench.command(Action::Replace { validator: key(A, 3), standby: Some(standby(0, "").key) });
+    assert!(run(&mut bench, 0, 1));
+    committee.members[3] = standby(0, "spare");
+    committee.epoch = committee.epoch.next();
+    bench.state.confirm(A, &Confirmation::Sits(Box::new(committee)));
+
+    bench.command(Action::Replace { validator: key(A, 4), standby: None });
+    assert!(!run(&mut bench, 1, 1700));
+    assert!(run(&mut bench, 1, 101));
 }

@@ -1,0 +1,163 @@
+//! N3: blocks that no archive has outlast replacements and rescues. G3: a key that has left is erased.
+
+use crate::network::{A, Network, Setting, secs, standby};
+use protocol::wire::{CatchUp, FinalRun, PeerMessage};
+use protocol::{Action, Height, PublicKey, SecretKey, fixtures};
+use std::sync::Arc;
+
+/// Its archive is down throughout. Also returns the height of shard A.
+fn unarchived(setting: Setting) -> (Network, Height) {
+    let mut network = Network::start(setting);
+    network.order(Action::AddArchive { key: SecretKey::derived("archive", 0).public() });
+    network.wait(secs(3));
+    let height = network.foremost(A).status().final_height;
+    (network, height)
+}
+
+/// As if there were so much to fetch that it took minutes.
+fn hold_up_backfills(network: &mut Network) {
+    network.meddle(|_, _, message| !matches!(message, PeerMessage::CatchUp(CatchUp::Past(_))));
+}
+
+#[track_caller]
+fn assert_held_by_all(network: &mut Network, height: Height) {
+    network.meddle(|_, _, _| true);
+    network.wait(secs(25));
+    let holds = |key: &PublicKey| (1..=height.0).all(|it| network.machines[key].disk.holds(Height(it)));
+    assert!(network.committee(A).keys().iter().all(holds), "unarchived blocks are missing");
+}
+
+#[test]
+fn validators_that_are_down_in_turn_are_not_replaced_faster_than_their_blocks_are_copied() {
+    let (mut network, height) = unarchived(Setting::unpaused(1, 7));
+    hold_up_backfills(&mut network);
+    for key in network.committee(A).keys() {
+        network.kill([key]);
+        network.wait(secs(16));
+        network.boot([key]);
+        network.wait(secs(2));
+    }
+    assert_held_by_all(&mut network, height);
+}
+
+#[test]
+fn a_stall_does_not_let_a_standby_take_a_seat_before_it_has_backfilled() {
+    let (mut network, height) = unarchived(Setting::paused(1, 1));
+    hold_up_backfills(&mut network);
+    let keys = network.committee(A).keys();
+    let decision = network.order(Action::Replace { validator: keys[0], standby: None });
+    network.wait(secs(3));
+    network.kill(keys[4..].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(A));
+    network.wait(secs(3));
+    network.boot(keys);
+    network.wait(secs(10));
+    assert_eq!(network.committee(A).keys(), keys);
+
+    network.meddle(|_, _, _| true);
+    network.see_through(decision);
+    assert_held_by_all(&mut network, height);
+}
+
+#[test]
+fn a_rescue_does_not_wait_for_backfills_and_one_honest_survivor_passes_its_blocks_on() {
+    let (mut network, _) = unarchived(Setting::paused(1, 4));
+    hold_up_backfills(&mut network);
+    let keys = network.committee(A).keys();
+    network.order(Action::Replace { validator: keys[0], standby: None });
+    network.wait(secs(3));
+    network.kill(keys[..4].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(A));
+    network.carry_out(Action::Rescue { shard: A, survivors: keys[4..].to_vec() });
+    network.wait(secs(3));
+
+    let height = network.foremost(A).status().final_height;
+    network.meddle(move |from, _, message| {
+        !(keys[5..].contains(&from) && matches!(message, PeerMessage::CatchUp(CatchUp::Past(_))))
+    });
+    network.wait(secs(30));
+    let holds = |key: &PublicKey| (1..=height.0).all(|it| network.machines[key].disk.holds(Height(it)));
+    assert!(network.committee(A).keys().iter().all(holds), "unarchived blocks are missing");
+}
+
+#[test]
+fn a_standby_backfills_for_an_archive_that_was_listed_after_logs_were_pruned() {
+    let mut network = Network::start(Setting::paused(1, 1));
+    network.open_gates();
+    let keys = network.committee(A).keys();
+    // Until the first blocks have left the validators' memory too.
+    network.until("there are many blocks", |network| network.foremost(A).status().final_height > Height(4000));
+    assert!(keys.iter().all(|key| !network.machines[key].disk.holds(Height(100))));
+    network.order(Action::AddArchive { key: SecretKey::derived("archive", 0).public() });
+    network.wait(secs(1));
+    let height = network.foremost(A).status().final_height;
+    network.wait(secs(1));
+    network.carry_out(Action::Replace { validator: keys[0], standby: None });
+    assert!(network.machines[&standby(0).1.key].disk.holds(height), "unarchived blocks are missing");
+}
+
+/// Its successor gets no block from it. The other six are liars, or have lost their disks and not backfilled yet.
+fn replace_the_last_holder(is_down: bool) {
+    let (mut network, _) = unarchived(Setting::paused(1, 1));
+    let holder = network.committee(A).keys()[0];
+    network.meddle(move |from, _, message| {
+        let PeerMessage::CatchUp(message) = message else { return true };
+        let CatchUp::Past(run) = message else { return true };
+        *message = CatchUp::NoPast { from: run.blocks[0].header.height, next: Height(u64::MAX) };
+        from != holder
+    });
+    network.kill(is_down.then_some(holder));
+    network.order(Action::Replace { validator: holder, standby: None });
+    network.wait(secs(30));
+    assert!(network.committee(A).keys().contains(&holder), "the last holder has left");
+}
+
+#[test]
+fn the_last_holder_of_unarchived_blocks_keeps_its_seat_though_its_answers_are_lost() {
+    replace_the_last_holder(false);
+}
+
+#[test]
+fn the_last_holder_of_unarchived_blocks_keeps_its_seat_though_it_is_down() {
+    fixtures::expected_failure("history-x2", "the last holder has left", || replace_the_last_holder(true));
+}
+
+#[test]
+fn three_keys_that_have_left_and_two_liars_cannot_give_a_standby_a_false_past() {
+    let (mut network, _) = unarchived(Setting::paused(1, 4));
+    let keys = network.committee(A).keys();
+    let first = network.machines[&keys[6]].disk.blocks().next().unwrap();
+    keys[..3].iter().for_each(|&validator| _ = network.carry_out(Action::Replace { validator, standby: None }));
+    let newcomer = network.state().spares()[0].key;
+    let mut forged = (*first).clone();
+    forged.header.state.0[0] ^= 1;
+    let run = FinalRun { certificate: fixtures::finalize(&forged.header).certificate, blocks: vec![Arc::new(forged)] };
+    // The liars' answer is the first to arrive.
+    let mut has_lied = false;
+    network.meddle(move |from, _, message| match message {
+        PeerMessage::CatchUp(CatchUp::Past(past)) if !has_lied => {
+            (*past, has_lied) = (run.clone(), keys[3..5].contains(&from));
+            has_lied
+        }
+        _ => true,
+    });
+    network.carry_out(Action::Replace { validator: keys[5], standby: None });
+    fixtures::expected_failure("history-x3", "it lacks the true block", || {
+        assert!(network.machines[&newcomer].disk.blocks().any(|block| block == first), "it lacks the true block");
+    });
+}
+
+#[test]
+fn a_validator_that_is_down_for_over_an_hour_after_its_replacement_erases_its_key() {
+    let mut network = Network::start(Setting::paused(1, 1));
+    let key = network.committee(A).keys()[3];
+    network.kill([key]);
+    network.carry_out(Action::Replace { validator: key, standby: None });
+    network.leap(secs(3700));
+    network.wait(secs(20));
+    network.boot([key]);
+    network.wait(secs(30));
+    fixtures::expected_failure("promises-12", "it has kept its key", || {
+        assert!(network.machines[&key].retired, "it has kept its key");
+    });
+}
