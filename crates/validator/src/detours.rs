@@ -21,7 +21,7 @@ const DOUBLING_LAPSES: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct Detours {
     least_borne: Duration,
-    counted_at: Moment,
+    counted_step: Option<u128>,
     forgiven_at: Moment,
     doublings: u32,
     doubled_at: Moment,
@@ -34,10 +34,12 @@ impl Detours {
     }
 
     pub fn count(&mut self, now: Moment) {
-        if now.since(self.counted_at) >= STEP {
+        // Steps lie on a fixed grid. If each began with a transfer, one every 95 ms would count only every second time.
+        let step = now.since(Moment(0)).as_micros() / STEP.as_micros();
+        if self.counted_step.replace(step) != Some(step) {
             // A leader that has been suspected in vain must not be held to it for ever.
             let most = now + self.borne(now) + BORNE / 4;
-            (self.counted_at, self.forgiven_at) = (now, most.min(self.forgiven_at.max(now) + STEP_LAPSES));
+            self.forgiven_at = most.min(self.forgiven_at.max(now) + STEP_LAPSES);
         }
     }
 
@@ -59,5 +61,34 @@ impl Detours {
 
     fn borne(&self, now: Moment) -> Duration {
         self.least_borne * (1 << self.doublings(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When a leader is suspected, within a minute, if we carry one transfer to it so often, and each for an instant.
+    fn suspected_after(pause: Duration) -> Option<Duration> {
+        let (mut detours, began) = (Detours::new(Duration::ZERO), Moment(1_234_567));
+        let mut spans = (0..).map(|count| pause * count).take_while(|span| span.as_secs() < 60);
+        spans.find(|&span| {
+            detours.count(began + span);
+            detours.are_too_many(began + span)
+        })
+    }
+
+    /// A client's budget lets it go round a leader a little more often than once a step.
+    #[test]
+    fn every_step_with_a_transfer_counts_however_the_transfers_are_spaced() {
+        for pause_ms in 1..=100 {
+            let after = suspected_after(Duration::from_millis(pause_ms));
+            assert!(after.is_some_and(|it| it <= Duration::from_millis(2_600)), "every {pause_ms} ms: {after:?}");
+        }
+    }
+
+    #[test]
+    fn a_fifth_of_the_steps_is_borne() {
+        assert_eq!(suspected_after(STEP_LAPSES), None);
     }
 }
