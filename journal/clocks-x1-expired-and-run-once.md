@@ -12,4 +12,12 @@ Each is offered a fare that expires at 8:31. Every validator sees the same in bo
 and are put right. One block that is dated a year ahead would stop all fares for a year. Operators could go on only with commands that expire in over a year, and so in effect never.
 It was tried in governance. The old command was then refused, and so was a fresh one after ten seconds of clocks that were ahead (`clocks_that_were_ahead_make_no_fresh_command_expire`). So it was undone.
 
+**One machine that stood still.** An independent review had a fare paid 181 s after its expiry with only one wrong clock. A validator's machine is suspended for four minutes, with its
+calendar and its stopwatch, while two liars stall the shard. It wakes cut off from two honest peers. Their last words still seem fresh, and the liars bear them out, so it votes for a block
+of the past, which the next view carries over. Letting words lapse would not help: by its stopwatch they are a second old. It could ask four peers afresh before every vote, at a round trip for each block. That was not tried.
+
+**"Unless it is in a block already."** A block that was made in time may get its certificate, or be carried into a new view, only after a long stall. It may be final already, so it cannot be dropped (S5).
+That is a delay: until then the shard makes no later block final, so nothing can show the fare as unpaid after its grace.
+
 **Tests,** expected to fail, in `chain/tests/chain/clocks.rs`: `a_minute_after_its_expiry_a_transfer_can_never_execute` and `clocks_that_go_back_do_not_revive_a_command_that_expired_in_an_outage`.
+Also `two_liars_and_one_machine_that_stood_still_pay_no_fare_after_its_grace` in `client/tests/misled/carried_blocks.rs`.
