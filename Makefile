@@ -43,7 +43,7 @@ target/model/installed: model/requirements.txt
 	touch $@
 
 # Real processes under faults and load, checked from outside. Other seeds: make independent INDEPENDENT="--seeds 7 8" STORIES="--seed 7"
-independent: target/independent/installed
+independent: target/independent/installed console
 	cargo build --release --locked --package ridgeline-cli --package ridgeline-lab
 	target/independent/bin/python independent/run.py --binaries "$${CARGO_TARGET_DIR:-target}/release" $(INDEPENDENT)
 	python3 independent/stories/play.py $(STORIES)

@@ -127,7 +127,7 @@ class Network:
         self.env = {name: value for name, value in os.environ.items() if not name.startswith("RIDGELINE_")}
         self.memory = self.env["RIDGELINE_BOOKMARKS"] = tempfile.mkdtemp(prefix="stories-", dir="/dev/shm")
         self.host = "127." + ".".join(str(random.SystemRandom().randint(2, 250)) for _ in range(3))
-        self.validators, self.gateways, self.archive, self.clients = {}, [], None, []
+        self.validators, self.gateways, self.archive, self.others = {}, [], None, []
         self.loaded, self.threads, self.sent = False, [], {}
 
     def note(self, what, **fields):
@@ -243,7 +243,7 @@ class Network:
             self.threads.pop().join()
 
     def processes(self):
-        return [*list(self.validators.values()), *self.gateways, *filter(None, [self.archive])]
+        return [*list(self.validators.values()), *self.gateways, *self.others, *filter(None, [self.archive])]
 
     def stop(self):
         self.loaded = False

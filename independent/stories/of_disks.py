@@ -46,7 +46,14 @@ def spend_twice(network, reboot):
     for validator in witnesses:
         validator.start()
     if not again or again["status"] != 200:
-        return True, f"{payer}'s 10,000 units are not spent a second time"
+        for validator in rolled_back * (not reboot):  # known to be old, three wait for their operators (agreement-10)
+            validator.kill()
+            network.must(f"muster {validator.folder}")
+            validator.start()
+        kept = wait_for(lambda: [rider.read(it).get("balance") for it in (payer, second)] == [0, 10_000], 90)
+        if not kept:
+            return False, f"the first fare is not shown within 90 s; the shard is {network.standings('0')}"
+        return True, f"{payer}'s 10,000 units are not spent a second time, and the shard goes on from the first"
     time.sleep(5)
     network.end_load()
     time.sleep(3)

@@ -48,6 +48,10 @@ def new_seats_behind_the_archive(network):
 @expected_failure("promises-8", "before it lost its disk is still")
 def archive_with_empty_disk(network):
     """The archive comes back without its database, after validators have dropped what it had signed for."""
+    return check_history(network, *lose_the_archives_disk(network), "before it lost its disk")
+
+
+def lose_the_archives_disk(network, *options):
     short = {
         "retain_bytes": 100_000,
         "segment_bytes": 65_536,
@@ -67,10 +71,10 @@ def archive_with_empty_disk(network):
     for name in os.listdir(folder := os.path.join(network.folder, "network")):
         if name.startswith("archive.sqlite"):
             os.remove(os.path.join(folder, name))
-    network.archive.start()
+    network.archive.start(*options)
     time.sleep(2)
     network.gateways[0].start()
-    return check_history(network, rider, fare, "before it lost its disk")
+    return rider, fare
 
 
 @story

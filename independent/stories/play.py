@@ -24,6 +24,7 @@ import tempfile
 import time
 
 import of_disks  # noqa: F401
+import of_operating  # noqa: F401
 import of_reads  # noqa: F401
 import of_seats  # noqa: F401
 import storms  # noqa: F401
