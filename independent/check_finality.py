@@ -58,6 +58,7 @@ def summaries(facts):
         if "proof" in row:
             code = {PAID: 0, DECLINED: 3, EXPIRED: 4}[settlement.outcome]
             told, right = row["lines"][0], row["code"] == row["verify_code"] == code
+            right = right and row.get("checkpoint_code", code) in (code, 6)
         else:
             status = {PAID: 200, DECLINED: 402, EXPIRED: 410}[settlement.outcome] if row["kind"] == "pay" else 200
             told = row["answer"]["receipt"]

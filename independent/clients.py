@@ -255,7 +255,7 @@ class Client:
     async def run_command_line(self):
         network, folder = self.traffic.network, self.traffic.network.out / "command-line"
         folder.mkdir()
-        # With a checkpoint, `verify` would exit with 6 whenever a seat changes hands just after the payment.
+        # With a checkpoint, `verify` may exit with 6 if a seat changes hands just after the payment. Both are tried.
         shutil.copy(network.folder / "genesis.json", folder)
         key, saved, receipt = folder / "payer.key", folder / "transfer.json", folder / "receipt.json"
         options = "--state", folder / "state", "--timeout", 3
@@ -283,6 +283,7 @@ class Client:
             if receipt.exists():
                 paid["proof"] = json.loads(receipt.read_text())["proof"]
                 paid["verify_code"] = (await network.command("verify", receipt, "--dir", folder))["code"]
+                paid["checkpoint_code"] = (await network.command("verify", receipt))["code"]
             self.traffic.record.add("command-pay", client=self.name, **paid)
             saved.unlink(missing_ok=True)
             receipt.unlink(missing_ok=True)
