@@ -89,15 +89,14 @@ class Validator(Process):
             self.steer()
         return self
 
-    def steer(self, cut_from=(), isolated=False, clock_ms=0):
+    def steer(self, cut_from=(), isolated=False, clock_ms=0, lie=None, accomplices=()):
         if self.network.steered and self.runs():
             none = {"secs": 0, "nanos": 0}
             cuts = {"isolated": isolated, "cut_from": [other.key for other in cut_from], "gagged": False}
             line = {"impairments": {"one_way": none, "delay": none, **cuts}, "clock_offset_ms": clock_ms}
+            line |= {"lie": lie, "accomplices": [other.key for other in accomplices]}
             with contextlib.suppress(BrokenPipeError):
-                os.write(
-                    self.child.stdin.fileno(), json.dumps({**line, "lie": None, "accomplices": []}).encode() + b"\n"
-                )
+                os.write(self.child.stdin.fileno(), json.dumps(line).encode() + b"\n")
 
     def copy_disk(self):
         """As a snapshot of the volume would: of one instant, and without the mark of `ridgeline backup`."""

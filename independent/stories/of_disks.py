@@ -46,7 +46,8 @@ def spend_twice(network, reboot):
     for validator in witnesses:
         validator.start()
     if not again or again["status"] != 200:
-        for validator in rolled_back * (not reboot):  # known to be old, three wait for their operators (agreement-10)
+        # Three disks that are known to be old wait for their operators' word (agreement-10).
+        for validator in rolled_back * (not wait_for(network.is_whole, 10)):
             validator.kill()
             network.must(f"muster {validator.folder}")
             validator.start()

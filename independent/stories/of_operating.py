@@ -100,8 +100,10 @@ def gap(network):
     """The archive loses its database, and accepts a gap. No fare that was paid may then be "not found"."""
     lose_the_archives_disk(network, "--accept-gaps")
     rider = Client(network, "rider")
-    later = rider.pay("w100", "m0", 6)
-    until("the archive has gone on", lambda: rider.look_up(later["id"])["status"] == 200)
+    until(
+        "the archive has gone on",
+        lambda: rider.look_up(rider.pay("w100", "m0", 6)["id"], wait_ms=2000)["status"] == 200,
+    )
     time.sleep(30)  # so that the first fares' expiries are closed
     final = [*{row["id"]: None for row in network.rows if "settled" in row}]
     answers = collections.defaultdict(collections.Counter)

@@ -14,12 +14,15 @@ from riders import Client
 from telling import Unfit, story, wait_for
 from wire import ACCOUNTS, KEYS, WALLETS
 
+LIES = "equivocate", "withhold", "censor", "bad-state", "forge-credit", "forge-payment", "stale-read", "slander"
+NO_KILL = "pause", "cut-off", "split", "old-archive", "lie", "skew"
+
 
 class Storm:
-    """Faults that overlap, of any process, standbys too. Only lost and old disks are held to two a shard."""
+    """Faults that overlap, of any process, standbys too. Only liars, wrong clocks and lost or old disks are held to two a shard."""
 
-    def __init__(self, network, pace, reboots):
-        self.reboots = reboots
+    def __init__(self, network, pace, reboots, liars):
+        self.reboots, self.liars = reboots, liars
         self.network, self.pace, self.lock, self.busy = network, pace, threading.Lock(), set()
         self.groups, self.spares, self.harmed, self.shard_of = {}, [], {}, {}
         for validator in network.validators.values():
@@ -67,7 +70,7 @@ class Storm:
             + ["kill-seven", "standbys", "standbys", "services"]
         )
         kinds += ["old-archive", "kill-again-and-again", "sigterm"] + ["cut-off", "split"] * 2 * network.steered
-        kinds += ["newcomer"] * round(1 / self.pace)
+        kinds += ["newcomer"] * round(1 / self.pace) + ["lie", "lie", "skew"] * 3 * self.liars
         while network.loaded:
             time.sleep(rng.uniform(0.5, 5) * self.pace)
             kind, shard = rng.choice(kinds), rng.choice(list(self.groups))
@@ -81,12 +84,12 @@ class Storm:
                 "services": ([*network.gateways, network.archive], 2),
                 "old-archive": ([network.archive], 1),
             }.get(kind, (seats, rng.choice((1, 1, 2, 2, 3, 4))))
-            victims = self.claim(candidates, count, rng, harms=kind.endswith("disk"))
+            victims = self.claim(candidates, count, rng, harms=kind.endswith(("disk", "lie", "skew")))
             if not victims:
                 continue
             span = min(span, 4) if len(victims) > 2 and kind != "standbys" else span
             span = 25 if rng.random() < 0.02 * self.pace else span * self.pace
-            reboot = self.reboots and kind not in ("pause", "cut-off", "split", "old-archive") and rng.random() < 0.6
+            reboot = self.reboots and kind not in NO_KILL and rng.random() < 0.6
             names = [victim.name for victim in victims]
             network.note("fault", kind=kind + "+reboot" * reboot, shard=shard, victims=names, span=span)
             self.strike(kind, victims, seats, span, rng, reboot)
@@ -95,6 +98,17 @@ class Storm:
                 self.harmed.update({victim: time.time() for victim in victims if victim in self.harmed})
 
     def strike(self, kind, victims, seats, span, rng, reboot):
+        if kind in ("lie", "skew"):
+            how = (
+                {"lie": rng.choice(LIES)}
+                if kind == "lie"
+                else {"clock_ms": rng.choice((-9000, -1000, 1000, 4000, 9000))}
+            )
+            self.network.note("steered", victims=[victim.name for victim in victims], **how)
+            for victim in victims:
+                victim.steer(accomplices=victims, **how)
+            time.sleep(span)
+            return [victim.steer() for victim in victims]
         if kind in ("cut-off", "split"):
             rest = [it for it in seats if it not in victims]
             for victim in victims:
@@ -166,7 +180,7 @@ class Storm:
             time.sleep(rng.uniform(0.2, 3))
 
 
-def play_storm(network, steered, pace=1, reboots=False):
+def play_storm(network, steered, pace=1, reboots=False, liars=False):
     seed = network.options.seed
     retained = 500_000 if pace == 1 else 50_000_000
     small = {
@@ -176,7 +190,7 @@ def play_storm(network, steered, pace=1, reboots=False):
         "recent_blocks_bytes": 100_000,
     }
     network.start(2, 12, paused=seed % 2 == 1, archive=True, gateways=2, steered=steered, **small)
-    storm = Storm(network, pace, reboots)
+    storm = Storm(network, pace, reboots, liars)
     if pace < 1:
         network.archive.command += ["--checkpoint-every", "20000"]
     network.load(24 if pace == 1 else 12, 0.04)
@@ -220,3 +234,9 @@ def storm_with_reboots(network):
 def hail_with_reboots(network):
     """The same in hail, with links that are cut."""
     return play_storm(network, True, 0.2, reboots=True)
+
+
+@story
+def storm_with_liars(network):
+    """A storm with cuts and reboots, in which validators also lie, or have clocks that are wrong by seconds."""
+    return play_storm(network, True, 0.5, reboots=True, liars=True)
