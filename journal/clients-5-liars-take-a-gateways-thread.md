@@ -8,8 +8,8 @@
 s, its proofs are dropped unchecked. Successions have an account of their own, since an honest validator's may be what its other replies
 need.
 
-**Test.** `noise` in the client's `session` tests: of 10,000 false replies in a second, at most 16 are checked, where all were. They replace
-a test that timed fares on real processes, which passed too.
+**Test.** `noise` in the client's `session` tests: of 10,000 false replies in a second, at most 16 are checked, where all were.
+`floods::noisy_liars` in `crates/cli/tests/security` times fares on real processes.
 
 **Cost.** An honest validator that shows old keys over a hundred times in a burst has some replies dropped, and they are asked for again.
 Decoding is still not metered.

@@ -12,7 +12,7 @@ and in snapshots. A decoder that counts a frame's parts was considered and dropp
 Padding refuses nothing, so they fit by construction.
 
 **Test.** `no_entry_takes_over_ten_times_its_bytes_in_memory` in `protocol`, and `frames` in `crates/cli/tests/security`: the peaks are now
-126 MB and 116 MB. Under six liars who each send 11 MB a second of such frames, 130 of 130 riders were served, where none was. No test
+126 MB and 116 MB. Under six liars who each send 11 MB a second of such frames, 130 of 130 riders were served, where none was (`floods::frames`). No test
 measures the memory of a false state of governance.
 
 **Cost.** A format: those entries, the hashes of streams that hold them, and governance's item in a snapshot. Each grows by at most 127

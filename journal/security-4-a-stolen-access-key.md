@@ -11,7 +11,7 @@ which `admin`, `status`, `roll` and `audit` prefer. The example topology, deploy
 gateway. Under the same attack, 106 of 106 riders are served.
 
 **Test.** `access_keys` in `crates/cli/tests/security`. One test follows the runbook under the thief's flood, and sees the archive take a
-later fare.
+later fare. `floods::access_keys` has the first attacks, which time riders and operators.
 
 **Cost.** One key serves about ten gateways and the archives; with more than 64 connections, honest holders turn each other out. A new file
 in the network's folder. A thief can still crowd out holders of the same key until it is revoked. `deploy` does not refuse a topology with
