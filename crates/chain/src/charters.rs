@@ -44,7 +44,7 @@ impl Chain {
     }
 
     /// Oldest first. There is more than one only if a shard was rescued again before it finalized a block.
-    pub(crate) fn charters_in_force(&self) -> impl Iterator<Item = &Charter> {
+    pub fn charters_in_force(&self) -> impl Iterator<Item = &Charter> {
         let mut reached = self.lineage.latest().epoch;
         self.warrants.iter().map(|warrant| &warrant.charter).take_while(move |charter| {
             let is_held = charter.start.is_some_and(|start| self.get(&start.hash).is_some());

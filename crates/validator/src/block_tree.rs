@@ -171,10 +171,11 @@ impl BlockTree {
         genuine
     }
 
-    /// G5: around a rescue's start, a run may be signed by the committee before it or by the one after.
+    /// G5: around a rescue's start, a run may be signed by the committee before it or by the one after. With several
+    /// rescues in a row, that is any of theirs.
     fn signers(&self, epoch: Epoch) -> &Committee {
-        let awaited = self.chain.awaited_charter().map(|charter| &charter.committee);
-        let mut others = awaited.into_iter().chain([self.chain.lineage().latest()]);
+        let charters = self.chain.charters_in_force().chain(self.chain.awaited_charter());
+        let mut others = charters.map(|charter| &charter.committee).chain([self.chain.lineage().latest()]);
         others.find(|committee| committee.epoch == epoch).unwrap_or(self.committee())
     }
 

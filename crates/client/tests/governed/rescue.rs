@@ -274,3 +274,77 @@ fn the_riders_of_a_shard_without_a_quorum_are_moved_to_another() {
         assert!(held(&network) < before, "two minutes later its buckets are where they were");
     });
 }
+
+/// A survivor's seat went to a standby, and of the survivors only that standby has seen the epoch end. Its word needs a
+/// second, and the others must get the last blocks from one who is in no committee that they know.
+#[test]
+fn survivors_catch_up_from_a_standby_that_alone_has_seen_itself_seated() {
+    let mut network = Network::start(Setting::paused(2, 5));
+    let (first, incoming) = (network.committee(A).keys(), standby(0).1.key);
+    network.order(Action::Replace { validator: first[4], standby: Some(incoming) });
+    network.until("the seating is ordered", |network| network.state().seatings()[0].ordered);
+    let governance = network.committee(crate::network::GOV).keys();
+    network.meddle(move |from, to, message| {
+        let tells_governance = governance.contains(&to) && matches!(message, PeerMessage::Relay(_));
+        governance.contains(&from) || !(first[5..].contains(&to) || tells_governance)
+    });
+    network.until("it is seated", |network| network.validator(incoming).unwrap().chain().committee().epoch == Epoch(1));
+    let end = network.validator(incoming).unwrap().chain().tip().id();
+    network.kill(first[..5].to_vec());
+    network.wait(millis(20));
+    network.meddle(|_, _, _| true);
+
+    let decision = rescue(&mut network, &[first[5], first[6], incoming]);
+    network.see_through(decision);
+    assert_eq!(network.foremost(A).chain().final_hash(end.height), Some(end.hash));
+    network.open_gates();
+    network.audit();
+}
+
+/// The first rescue's committee makes a few blocks final while the second is ordered. The second's newcomers reach its start
+/// before they see any of those certificates, and need them before they sign.
+#[test]
+fn newcomers_take_the_certificates_of_a_rescue_that_a_second_has_overtaken() {
+    let mut network = Network::start(Setting::paused(2, 6));
+    let survivors = network.committee(A).keys()[3..].to_vec();
+    let newcomers = |network: &Network| {
+        let members = network.state().rescues()[0].members.iter().map(|member| member.key);
+        Vec::from_iter(members.filter(|key| !survivors.contains(key)))
+    };
+    rescue(&mut network, &survivors);
+    let early = newcomers(&network);
+    network.kill(early.clone());
+    network.until("the survivors are in the new epoch", |network| {
+        survivors.iter().all(|&key| network.validator(key).unwrap().chain().committee().epoch == Epoch(2))
+    });
+
+    let governance = network.committee(crate::network::GOV).keys();
+    let late = Vec::from_iter(network.state().spares().into_iter().map(|member| member.key));
+    let is_run = |it: &PeerMessage| matches!(it, PeerMessage::CatchUp(CatchUp::Final(_)));
+    let hold_back = |proposals: bool| {
+        let (governance, deaf, behind) = (governance, survivors.clone(), late.clone());
+        move |from, to, message: &mut PeerMessage| {
+            let tells_of_halt = governance.contains(&from) && deaf.contains(&to);
+            let is_proposal =
+                !governance.contains(&from) && matches!(message, PeerMessage::Agreement(Agreement::Proposal(_)));
+            let is_relay = matches!(message, PeerMessage::Relay(_));
+            !(tells_of_halt || is_relay || proposals && is_proposal || behind.contains(&to) && is_run(message))
+        }
+    };
+    network.meddle(hold_back(true));
+    let decision = network.order(Action::Rescue { shard: A, survivors: survivors.clone() });
+    network.boot(early);
+    network.until("they have snapshots", |it| late.iter().all(|&key| it.validator(key).unwrap().chain().has_state()));
+    network.meddle(hold_back(false));
+    network.until("a block is final", |network| network.foremost(A).chain().lineage().latest().epoch == Epoch(2));
+
+    let behind = late.clone();
+    network.meddle(move |_, to, message| !(behind.contains(&to) && is_run(message)));
+    network.until("they hold the start", |network| {
+        late.iter().all(|&key| network.validator(key).unwrap().chain().committee().epoch == Epoch(4))
+    });
+    network.meddle(|_, _, _| true);
+    network.see_through(decision);
+    network.open_gates();
+    network.audit();
+}

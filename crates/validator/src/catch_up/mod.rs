@@ -178,7 +178,9 @@ impl CatchUp {
 
         self.weigh_claims(replica, tip, now);
         // Someone without a seat, or in an epoch that is over, is sent nothing unasked.
-        let is_outsider = replica.seat().is_none() || contacts.committee.epoch > replica.committee().epoch;
+        let is_outsider = replica.seat().is_none()
+            || contacts.committee.epoch > replica.committee().epoch
+            || Seat::all().any(|seat| contacts.is_newcomer(seat, replica));
         let certain = blocks.wanted() != self.wanted || replica.known_final().0 > tip.0 + LONGEST_BRANCH || is_outsider;
         let from = match self.hearsay {
             _ if certain || self.snapshot.is_some() || !blocks.chain().has_state() => now,

@@ -409,7 +409,8 @@ impl Validator {
         let listed = self.bulletins.directory(chain).committee(chain.shard());
         let committee = listed.filter(|listed| listed.epoch > chain.committee().epoch).unwrap_or(chain.committee());
         let is_stalled = self.bulletins.directory(chain).is_stalled(chain.shard());
-        let contacts = Contacts { committee, us: self.key, is_stalled };
+        let with_survivors = rescue::with_survivors(committee, self.bulletins.directory(chain));
+        let contacts = Contacts { committee: with_survivors.as_ref().unwrap_or(committee), us: self.key, is_stalled };
         self.catch_up.advance(replica, &contacts, blocks, now, out);
         self.backfill.advance(&wanted, &self.server.holdings, &contacts, now, out);
         self.server.advance(blocks, now, out);
