@@ -15,7 +15,7 @@ An independent review found five holes in the first draft, and the simulator a s
 |---|---|
 | muster-1: answers of different moments added up to a fork | an answer names its process, and a new one starts the muster again |
 | muster-2: a snapshot from two epochs on ended the doubt | after a hidden end, the doubt holds in any later epoch |
-| muster-3: a stale bookmark condemned the newest disk, or vouched for a folder left behind | only a disk that is behind is lost. A move must delete its bookmark, or the validator counts as a liar |
+| muster-3: a stale bookmark condemned the newest disk, or vouched for a folder left behind | only a disk that is behind is lost. A move must delete its bookmark, or the validator counts as a liar. That half is open, since one host cannot know what a key has signed on another: `a_bookmark_that_a_move_left_behind_…` is an expected failure |
 | muster-4: an upgrade read every log as damaged | the format's version is 2 |
 | muster-5: anybody could plant a link or junk | a private folder, no links, and a checksum |
 | with three disks lost, restarted peers never got four answers to their roll calls | a lost disk that its operator has spoken for answers them |
@@ -24,7 +24,8 @@ A muster adds no fork where there was none: it ends only after the roll call has
 intact disk gives up no vote or lock in it that a final block could need.
 
 **Tests.** The sieges `old_disks` and `musters`; the node's `bookmarks`; the processes `reboots`; and the simulator with
-`--disks many-old`. The siege `adoptions` tries every set of answers for one epoch, two views and five blocks. The solver's
+`--disks many-old`. The siege `adoptions` tries every set of answers for one epoch, two views and five blocks. The simulator checks that
+no `Suspect` or answer leaves before its view is synced. The solver's
 proof does not cover the muster.
 
 **Cost.**

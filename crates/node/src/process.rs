@@ -76,6 +76,10 @@ pub fn run_with<C: Core>(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Error::Resources)?;
     let mut found = load(folder, &config, &genesis, &key, &disk, &runtime)?;
     let mut bookmark = BookmarkFile::open(key.public(), folder).inspect_err(|why| tracing::warn!("{why}")).ok();
+    if bookmark.is_none() {
+        // R5: one that is left standing would later vouch for the folder as it is now.
+        let _ = std::fs::remove_file(crate::bookmark_path(key.public()));
+    }
     let age = match &mut bookmark {
         Some(file) => file.change(|it| found.judge(it))?,
         None => found.judge(&mut Bookmark::default()),

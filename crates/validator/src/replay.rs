@@ -72,7 +72,8 @@ pub(crate) struct Found {
 impl Setup {
     pub(crate) fn replica(&self, blocks: &BlockTree, found: Found, now: Moment) -> Replica {
         let mut voting = found.voting.unwrap_or_else(|| VotingState::new(blocks.committee().epoch, blocks.origin()));
-        if found.lost {
+        // R6: an operator's word holds only beside its bookmark. Otherwise a copy of the disk would repeat it.
+        if found.lost || found.doubted && (found.admitted || voting.is_recovering()) {
             voting.distrust();
         } else if found.admitted {
             voting.admit_loss();

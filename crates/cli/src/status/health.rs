@@ -88,6 +88,11 @@ mod tests {
 
     /// Of a shard that makes blocks, and whose first `count` validators answer as `amend` has it.
     fn judge(verdict: &str, count: usize, amend: impl Fn(&mut Status)) -> (Health, bool) {
+        let shard = shard(verdict, count, amend);
+        (Health::of(&shard), shard.takes_transfers())
+    }
+
+    fn shard(verdict: &str, count: usize, amend: impl Fn(&mut Status)) -> Shard {
         let status = Status {
             shard: ShardId(0),
             seat: None,
@@ -107,7 +112,7 @@ mod tests {
         };
         let mut validators = vec![Some(status); SEATS];
         validators.iter_mut().flatten().take(count).for_each(amend);
-        let shard = Shard {
+        Shard {
             shard: ShardId(0),
             ready: validators.iter().flatten().filter(|it| it.is_ready()).count(),
             health: Health::Well,
@@ -117,8 +122,20 @@ mod tests {
             assessed: Some(Assessed { verdict: verdict.into(), ..Assessed::default() }),
             members: Vec::new(),
             validators,
-        };
-        (Health::of(&shard), shard.takes_transfers())
+        }
+    }
+
+    /// Four cannot leave a view, so they wait for each other. Trusting their disks would not help.
+    #[test]
+    fn three_lost_disks_are_named_although_the_other_four_muster() {
+        let mut shard =
+            Shard { health: Health::NoQuorum, ..shard("stalled", 3, |it| it.standing = Standing::Recovering) };
+        for it in shard.validators.iter_mut().flatten().skip(3) {
+            (it.standing, it.waits_for) = (Standing::InDoubt, vec![Seat::new(6)]);
+        }
+        assert!(shard.muster().unwrap().contains("3 disks are lost"));
+        shard.validators.iter_mut().flatten().for_each(|it| it.waits_for = vec![Seat::new(6)]);
+        assert!(shard.muster().unwrap().contains("waits for seat 6"), "the operators have spoken");
     }
 
     #[test]

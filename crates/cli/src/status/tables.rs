@@ -12,18 +12,20 @@ const MOST_LINES: usize = 12;
 
 impl Shard {
     /// R6: by the validators' own word. While five are ready, a rejoin will end the wait.
-    fn muster(&self) -> Option<String> {
+    pub(super) fn muster(&self) -> Option<String> {
         let awaited: BTreeSet<_> = self.validators.iter().flatten().flat_map(|it| &it.waits_for).collect();
         let awaited: Vec<_> = awaited.into_iter().map(Seat::to_string).collect();
-        let lost = self.validators.iter().flatten().filter(|it| it.standing == Standing::Recovering).count();
+        // One that musters has had its operator's word. While three have not, the others wait for each other in vain.
+        let is_lost = |it: &&Status| it.standing == Standing::Recovering && it.waits_for.is_empty();
+        let lost = self.validators.iter().flatten().filter(is_lost).count();
         match self.health {
+            Health::NoQuorum if lost >= BACKING => {
+                Some(format!("{lost} disks are lost, too many to rejoin: see `ridgeline muster --help`"))
+            }
             Health::NoQuorum if !awaited.is_empty() => Some(format!(
                 "a muster waits for seat {}: bring that back, or see `ridgeline trust-disk --help`",
                 awaited.join(", ")
             )),
-            Health::NoQuorum if lost >= BACKING => {
-                Some(format!("{lost} disks are lost, too many to rejoin: see `ridgeline muster --help`"))
-            }
             _ => None,
         }
     }

@@ -144,15 +144,28 @@ impl Case {
             true => vec![(&any, 2), (&old, faults - 3), (&remembered, 7 - faults)],
             false => vec![(&any, faults + 1), (&remembered, QUORUM - faults)],
         };
+        self.is_covered_after(&groups, &old)
+    }
+
+    /// However many have forgotten: two peers lie, two have any old disk, and two have nothing.
+    fn is_kept_by_an_intact_disk(&self, committee: &Committee) -> bool {
+        let (any, old) = (self.any_answer(), self.old_answers(committee));
+        let remembered = Vec::from_iter(any.iter().copied().filter(|it| self.covers(it)));
+        self.is_covered_after(&[(&any, 2), (if self.is_fast { &old } else { &any }, 2)], &remembered)
+    }
+
+    /// Whether a muster from each of `own` states, with any answers from these groups, covers the final block.
+    fn is_covered_after(&self, groups: &[(&Vec<Answer>, usize)], own: &[Answer]) -> bool {
+        let any = self.any_answer();
         let table = Vec::from_iter(any.iter().map(|&it| (it, certificate(it.0), tail(it))));
         let held = |answer: &Answer| {
             let (_, lock, tail) = table.iter().find(|it| it.0 == *answer).unwrap();
             Held { lock: lock.as_ref(), tail }
         };
         let fence = View(self.locks.last().unwrap().0);
-        all_choices(&groups, &mut Vec::new(), &mut |answers| {
+        all_choices(groups, &mut Vec::new(), &mut |answers| {
             let others = Vec::from_iter(answers.iter().map(held));
-            old.iter().all(|ours| {
+            own.iter().all(|ours| {
                 let adopted = choose_adoption(held(ours), &others, id(0), fence);
                 let lock = adopted.lock.map_or((0, 0), |it| (it.statement.view.0, number(it.block().hash)));
                 let answer = (lock, adopted.tail.last().map_or(lock.1, |&hash| number(hash)));
@@ -216,6 +229,12 @@ fn every_muster_within_the_bounds_keeps_every_final_block_under_four_faults() {
         assert!(case.survives_musters(4, &committee), "a muster loses it: {story}");
         assert!(case.survives_the_next_view(&committee), "the next view loses it: {story}");
     }
+}
+
+#[test]
+fn no_muster_within_the_bounds_makes_an_intact_disk_forget() {
+    let committee = committee();
+    assert!(cases().iter().all(|case| case.is_kept_by_an_intact_disk(&committee)));
 }
 
 #[test]
