@@ -96,8 +96,17 @@ fn a_move_survives_the_death_of_any_of_its_three_leaders_at_each_step() {
 
 #[test]
 fn a_move_survives_a_power_cut_of_any_of_its_three_shards_at_each_step() {
+    restart_every_shard_at_every_step("reboot");
+}
+
+#[test]
+fn a_move_survives_a_crash_of_any_of_its_three_shards_at_each_step() {
+    restart_every_shard_at_every_step("");
+}
+
+fn restart_every_shard_at_every_step(how: &str) {
     hit_every_shard_at_every_step(|victim, frozen| {
-        let mut rows = vec![format!("kill,{victim},{ALL_SEVEN},"), format!("restart,{victim},faulted,reboot")];
+        let mut rows = vec![format!("kill,{victim},{ALL_SEVEN},"), format!("restart,{victim},faulted,{how}")];
         rows.extend((victim != frozen).then(|| format!("resume,{frozen},faulted,")));
         rows.push("await,all,,done".into());
         rows

@@ -4,7 +4,7 @@
 use super::{Checker, Seen, Truth, Verdict, ensure};
 use consensus::{Mark, Marks};
 use protocol::wire::Agreement;
-use protocol::{BlockId, Height, Kind, Statement, codec};
+use protocol::{BlockId, Epoch, Height, Kind, Statement, View, codec};
 use std::collections::{BTreeMap, BTreeSet};
 use validator::{Input, Output, Stored, WriteId};
 
@@ -14,6 +14,8 @@ pub struct Durability(BTreeMap<usize, Disk>);
 #[derive(Default)]
 struct Disk {
     marks: Marks,
+    /// R6: a muster must hear of the view of every `Suspect` that has left.
+    view: (Epoch, View),
     blocks: BTreeSet<BlockId>,
     /// A snapshot or an earlier life stands for the blocks up to here.
     covered: Height,
@@ -48,6 +50,8 @@ impl Checker for Durability {
         let holds = match message {
             Agreement::Ballot(ballot) => disk.bears_out(&ballot.statement),
             Agreement::Report(report) => disk.marks.report >= Some(Mark::of_report(&report.claim)),
+            Agreement::Suspect(suspect) => disk.view >= (suspect.epoch, suspect.view),
+            Agreement::MusterAnswer(answer) => disk.view >= (answer.epoch, answer.view),
             Agreement::Certificate(certificate) if !disk.was_harmed => {
                 let seat = truth.committee(who.shard, certificate.statement.epoch).and_then(|it| it.seat_of(&who.key));
                 let has_signed = certificate.signatures.iter().any(|&(signer, _)| Some(signer) == seat);
@@ -64,7 +68,7 @@ impl Disk {
         for (_, stored) in self.unsynced.extract_if(.., |(id, _)| *id <= until) {
             match stored {
                 Stored::Block(block) => drop(self.blocks.insert(block.header.id())),
-                Stored::Voting(voting) => self.marks = voting.marks(),
+                Stored::Voting(voting) => (self.marks, self.view) = (voting.marks(), (voting.epoch(), voting.view())),
                 Stored::Born | Stored::Final(_) | Stored::Warrant(_) | Stored::Backfilled(_) | Stored::Admitted => {}
             }
         }
@@ -72,7 +76,7 @@ impl Disk {
 
     /// The blocks stay listed, since an old disk has some of them.
     fn harm(&mut self) {
-        (self.marks, self.was_harmed) = (Marks::default(), true);
+        (self.marks, self.view, self.was_harmed) = (Marks::default(), Default::default(), true);
     }
 
     fn bears_out(&self, statement: &Statement) -> bool {

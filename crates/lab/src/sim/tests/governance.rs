@@ -112,6 +112,15 @@ fn one_very_busy_account_does_not_make_buckets_bounce() {
 
 #[test]
 fn a_move_survives_the_death_of_each_leader_and_a_power_cut_of_each_shard_at_each_step() {
+    hit_a_move_at_each_step(governed(2, 0, ms(2500)));
+}
+
+#[test]
+fn a_move_survives_the_death_of_each_leader_and_a_crash_of_each_shard_at_each_step() {
+    hit_a_move_at_each_step(governed(2, 0, ms(2500)).without_reboots());
+}
+
+fn hit_a_move_at_each_step(mix: Mix) {
     let moments = Step::ALL.into_iter().flat_map(|step| [(step, false), (step, true)]);
     for ((step, in_block), part) in moments.flat_map(|moment| Part::ALL.map(|part| (moment, part))) {
         for fault in ["kill", "black_out_shard"].map(Fault::named) {
@@ -119,7 +128,7 @@ fn a_move_survives_the_death_of_each_leader_and_a_power_cut_of_each_shard_at_eac
                 world.storm.order_ambushes.push(OrderAmbush { step, in_block, part, fault });
                 world.in_turn(1, |world, _| world.move_favourite_to(ShardId(1 - world.favourites_owner().0)));
             };
-            for run in play(&governed(2, 0, ms(2500)), 2, arrange) {
+            for run in play(&mix, 2, arrange) {
                 let story = format!("{} at {step:?}, {in_block}, in {part:?}", fault.name);
                 assert_eq!((run.violation, run.faults), (None, 1), "{story}");
             }
@@ -177,13 +186,15 @@ fn all_seven_seats_are_replaced_and_the_old_keys_certify_only_the_past() {
 
 #[test]
 fn fares_flow_while_governance_is_down() {
-    holds(governed(2, 0, ms(15_000)), |world| {
+    let arrange = |world: &mut World| {
         world.agenda.after(ms(1000), |world| {
             let governors: Vec<_> = world.members(GOV).map(|machine| machine.who.machine).collect();
             governors.into_iter().for_each(|machine| world.stop(machine, false));
             world.expect_waits_under(USUAL_WAIT, ms(13_000));
         });
-    });
+    };
+    holds(governed(2, 0, ms(15_000)), arrange);
+    holds(governed(2, 0, ms(15_000)).without_reboots(), arrange);
 }
 
 #[test]

@@ -141,7 +141,10 @@ fn governed_seeds_pass_with_a_disaster_in_their_first_moments() {
     for seed in governed.take(30) {
         let mut mix = Mix::draw(seed);
         mix.government.disaster = Some(ms(seed % 20));
-        assert_eq!(World::new(mix, Detail::Silent).play().violation, None, "seed {seed}");
+        for mix in [mix.clone(), mix.without_reboots()] {
+            let story = format!("seed {seed}, with reboots: {}", mix.has_reboots);
+            assert_eq!(World::new(mix, Detail::Silent).play().violation, None, "{story}");
+        }
     }
 }
 
