@@ -41,6 +41,20 @@ fn the_policy_gives_up_a_standby_that_is_sent_no_state() {
     assert!(run.marks.contains(&Mark::StandbyGivenUp));
 }
 
+/// The same among a seed's own faults and liars, under a policy that has little patience.
+#[test]
+fn governed_seeds_pass_while_the_policy_gives_up_standbys() {
+    let mut given_up = 0;
+    for seed in (0..).filter(|&seed| Mix::chance_of_government(seed).is_some()).take(30) {
+        let mut mix = Mix::draw(seed);
+        mix.government.policy.catch_up_limit_ms = 1000;
+        let run = World::new(mix, Detail::Silent).play();
+        assert_eq!(run.violation, None, "seed {seed}");
+        given_up += usize::from(run.marks.contains(&Mark::StandbyGivenUp));
+    }
+    assert!(given_up > 0);
+}
+
 #[track_caller]
 fn assert_reaches_every_mark_but(campaign: &Campaign, excused: &[Mark]) {
     let is_reached = |mark| campaign.marks.contains_key(mark) || *mark == Mark::StandbyGivenUp;
