@@ -21,9 +21,11 @@ has moved since they last heard it, and the Rust client waits 2 s once. The chec
 
 - The Rust client took the payer's bucket from the settlement, which the forger writes. So any shard's old keys still paid any fare. It
   now goes by what it asked (`nor_do_they_by_giving_the_payer_…`).
-- Once governance had been silent for 2 s, it believed any shard about any account. Now three validators of the account's owner must say
+- Once governance had been silent for 2 s, it believed any shard about any account. Now five validators of the account's owner must say
   that it has left (`nor_do_they_while_governance_is_down`). So while governance is down, an account that has moved since the client last
-  heard it gets no answer if its old owner is down or has retired.
+  heard it gets no answer if its old owner has no quorum or has retired. Three were asked at first. A second review got past that with
+  two liars and an honest validator that had not seen the account arrive (`nor_with_two_liars_of_the_owner_…`). It would now take three
+  such, which all voted on the shard until the account came, and have heard of no final block since.
 - With a checkpoint of any age, as in every run of `ridgeline pay`, the thief only had to be quicker than governance. A word that is over
   two minutes old now makes the Rust client and the SDK wait about 0.3 s for a new one (`…_gives_governance_a_moment…`). While governance is
   down that costs the Rust client up to 0.4 s once, and the SDK 0.3 s every two minutes.

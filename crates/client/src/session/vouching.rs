@@ -9,7 +9,7 @@ use super::{Output, Sender, Session};
 use crate::{OpId, Unknown};
 use protocol::wire::{Reply, Request};
 use protocol::{
-    Address, BACKING, Bucket, Directory, Floor, Genesis, Header, Moment, Now, Reading, Seat, ShardId, Time, Verified,
+    Address, Bucket, Directory, Floor, Genesis, Header, Moment, Now, QUORUM, Reading, Seat, ShardId, Time, Verified,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -141,14 +141,15 @@ impl Session {
         None
     }
 
-    /// Whether three validators of the shard that governance gave it to have said so. If not, it asks them.
+    /// Whether five validators of the shard that governance gave it to have said so. If not, it asks them. Three would
+    /// not do: one that has not seen the account arrive says `Moved` too, beside two liars.
     fn has_left_its_owner(&mut self, account: Address, now: Moment) -> bool {
         let bucket = account.bucket();
         // No operation has so high a number.
         let ticket = u64::MAX - bucket.index() as u64;
         let unasked = Departure { bucket, witnesses: BTreeSet::new(), ask_at: now };
         let departure = self.vouched.departures.entry(ticket).or_insert(unasked);
-        if departure.witnesses.len() >= BACKING {
+        if departure.witnesses.len() >= QUORUM {
             return true;
         }
         if now >= departure.ask_at {
@@ -176,7 +177,7 @@ impl Session {
             && sits
             && directory.placement.route(*bucket).shard == from.shard
             && witnesses.insert(from.seat)
-            && witnesses.len() == BACKING
+            && witnesses.len() == QUORUM
         {
             self.release_held_replies(now);
         }

@@ -357,6 +357,70 @@ fn nor_do_they_while_governance_is_down() {
     assert_eq!(claim_as_paid(&mut network, &too_much), "declined");
 }
 
+/// The rider has moved to B, and the client knows it. One honest validator of B was cut off before that, and still answers clients.
+#[test]
+fn nor_with_two_liars_of_the_owner_and_a_validator_that_has_not_seen_the_account_arrive() {
+    let mut network = Network::start(Setting::paused(2, 3));
+    network.is_quiet = true;
+    network.wait(secs(3));
+    let (rider, owners) = (address(account_in(&network, A, RIDERS)), network.committee(B).keys());
+    let laggard = owners[6];
+    network.meddle(move |from, to, _| from != laggard && to != laggard);
+    network.carry_out(Action::MoveRun { run: Run::of(rider.bucket()), to: B });
+    network.wait_until_settled();
+    network.perform(Operation::Govern(None));
+    let checkpoint = network.gate.session.checkpoint();
+    (2..5).for_each(|seat| _ = network.carry_out(Action::Replace { validator: key_of(seat), standby: None }));
+    network.wait(secs(15));
+    // Either would tell the client of the replacements.
+    network.kill([GOV, A].map(|shard| network.committee(shard).keys()).concat());
+    restart_from(&mut network, checkpoint);
+    let now = network.now().moment;
+    network.gate.session.prepare(now);
+    [A, B].into_iter().for_each(|shard| network.gate.session.connect(shard));
+    network.drive_gate();
+    network.wait(secs(3));
+
+    let unaware = network.validator(laggard).unwrap().chain().read(Some(&rider));
+    assert_eq!(unaware.err(), Some(wire::Refusal::Moved(A)));
+
+    let forgery = |signed: &SignedTransfer, network: &Network| {
+        let settlement = Settlement { generation: Generation(3), ..paid(&signed.transfer, Height(1)) };
+        settled(
+            settlement,
+            forge(Header { records: Record::Settlement(settlement).hash(), ..header(network, Epoch(0)) }),
+        )
+    };
+    // The first forgery makes the client ask the owner.
+    let (first, now) = (fare(&network, A, 4_000_000), network.now());
+    network.gate.session.start(Operation::Pay(first.clone()), secs(10), now);
+    let lie = forgery(&first, &network);
+    say(&mut network, lie);
+    for liar in [owners[1], owners[2]] {
+        let ticket = u64::MAX - rider.bucket().index() as u64;
+        network.gate.session.handle_reply(liar, Reply::Refused { ticket, why: wire::Refusal::Moved(A) }, now);
+    }
+    network.wait(millis(200));
+    let second = fare(&network, A, 5_000_000);
+    let lie = forgery(&second, &network);
+    assert_eq!(pay_while(&mut network, &second, lie).word(), "declined");
+}
+
+#[test]
+fn while_governance_and_two_of_its_old_owner_are_down_an_account_that_has_moved_pays() {
+    let mut network = Network::start(Setting::paused(2, 0));
+    network.is_quiet = true;
+    network.perform(Operation::Govern(None));
+    let (checkpoint, rider) = (network.gate.session.checkpoint(), account_in(&network, A, RIDERS));
+    network.carry_out(Action::MoveRun { run: Run::of(address(rider).bucket()), to: B });
+    network.wait(secs(15));
+    network.kill(network.committee(GOV).keys().into_iter().chain([key_of(5), key_of(6)]));
+    restart_from(&mut network, checkpoint);
+    let (began, fare) = (network.now().moment, fare(&network, A, 1));
+    assert_eq!(pay(&mut network, fare).word(), "paid");
+    assert!(network.now().moment.since(began) < secs(4));
+}
+
 fn with_an_old_checkpoint() -> Network {
     let (checkpoint, mut network) = checkpoint_and_three_replacements();
     network.wait(secs(125));
