@@ -80,7 +80,7 @@ def oldest_listed(account):
 class Verifier:
     def __init__(self, genesis):
         self.network = bytes.fromhex(genesis["network"])
-        self.lineages, self.ended, self.certified = {}, {}, set()
+        self.lineages, self.ended, self.version_before, self.certified = {}, {}, {}, set()
         for listed in genesis["directory"]["committees"]:
             shard = shard_number(listed["scope"]["shard"])
             keys = tuple(bytes.fromhex(member["key"]) for member in listed["members"])
@@ -132,6 +132,7 @@ class Verifier:
         require(end.header.successor == digest(6, new.raw), "WrongSubject")
         self.certified_by(end, latest)
         self.ended[shard, latest.epoch] = end.header.height
+        self.version_before[shard, new.epoch] = end.header.directory_version
         self.lineages[shard].append(new)
 
     def _warrant(self, warrant):
@@ -146,6 +147,8 @@ class Verifier:
         for succession in warrant.successions:
             self._succeed(succession, GOV)
         self.final(warrant.at)
+        later = next((c for c in self.lineages[GOV] if c.epoch > warrant.at.header.epoch), None)
+        require(not later or self.version_before[GOV, later.epoch] >= warrant.charter.number, "RetiredKeys")
         if latest:
             require(new[:2] == latest[:2], "WrongCommittee")
             require(start and latest.epoch + 2 >= new.epoch, "UnknownCommittee")

@@ -11,5 +11,6 @@ the forged warrant would be wrong: it would then seem to be signed by the later 
 
 **Tests.** `old_keys_of_governance_cannot_stop_an_archive_of_an_added_shard` in `crates/archive/tests/archive/hard_cases.rs`, and
 `old_keys_of_governance_that_prove_a_true_charter_anew_do_not_stop_an_archive` in `crates/cli/tests/processes/retirements.rs`.
+The SDK refuses such a warrant too: `a committee of governance that ended before a charter was made…`, in `superseded.test.ts`.
 
 **Cost.** After governance has changed a key, an archive needs one of its validators in order to begin an added shard.

@@ -148,6 +148,9 @@ export class Committees {
     verifyProof(proof, leaf, directory[1]);
     for (const succession of successions) this.#admitSuccession(GOVERNANCE, succession);
     this.verify(at);
+    // A committee that ended before the charter was made cannot have listed it.
+    const ending = this.#lineages.get(GOVERNANCE)?.find((term) => term.committee.epoch > at.header.epoch)?.introduction;
+    ensure(ending?.kind !== "succession" || ending.end.header.directoryVersion >= charter.number, "RetiredKeys");
     if (known !== undefined && this.isSuperseded(at.header, known)) {
       const isListed = known.charters.some((listed) => hashOf("charter", Charter, listed) === leaf);
       ensure(isListed, "RetiredKeys");

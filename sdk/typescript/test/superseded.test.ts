@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Committee, type Header, StateRoots, signersOf, slotOf } from "../src/certificate.js";
-import { Charter } from "../src/committees.js";
+import { Charter, Committees } from "../src/committees.js";
 import { Directory } from "../src/directory.js";
 import { hashOf, node } from "../src/hash.js";
 import { anchoredHeader, encode, GOVERNANCE, headerHash, Introduction, Proof, Reading, Receipt } from "../src/index.js";
@@ -92,6 +92,24 @@ test("old keys of governance rescue a shard only if the directory lists that res
     return (await client.pay(FARE, ONCE)).outcome;
   };
   assert.deepEqual([await outcome([]), await outcome([charter])], ["unknown", "paid"]);
+});
+
+test("a committee of governance that ended before a charter was made cannot warrant it", () => {
+  const charter = { number: 5n, committee: later(0, "bb", 2n), start: { height: 4n, hash: "cc".repeat(32) } };
+  const halves: [string, string] = ["dd".repeat(32), hashOf("charter", Charter, charter)];
+  const old = reading({ shard: GOVERNANCE, height: 6n });
+  const roots = { ...old.roots, directory: node(...halves) };
+  const at = finalize({ ...old.at.header, state: hashOf("state", StateRoots, roots) });
+  const proof = { len: 1n, start: 0n, outside: [] };
+  const admitAfterEndIn = (directoryVersion: bigint) => {
+    const [committees, next] = [new Committees(GENESIS.directory.committees), later(GOVERNANCE, "aa")];
+    const end = finalize({ ...old.at.header, directoryVersion, successor: hashOf("committee", Committee, next) });
+    committees.admit({ kind: "succession", end, next });
+    committees.admit({ kind: "warrant", charter, successions: [], at, roots, directory: halves, proof });
+    return committees.latestEpoch(0);
+  };
+  assert.equal(admitAfterEndIn(5n), 2n);
+  assert.throws(() => admitAfterEndIn(4n), /keys that have been retired/);
 });
 
 test("an old receipt counts if its block is in the history that the present keys sign", async () => {
