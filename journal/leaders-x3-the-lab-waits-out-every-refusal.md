@@ -7,6 +7,6 @@ reached them. Each of those waits half a second for its refusal, and only 256 we
 
 **Fix** (`lab/src/run/closing.rs`). Thirty-two times as many of those may be under way. They cost a shard only a refusal.
 
-**Test.** None in the suites: it takes 90 s for a pay to pass its grace. The same run now passes the checker in about three minutes, on a crowded machine.
+**Test.** `a_quarter_of_a_million_pays_past_their_grace_are_resent_within_a_minute` works the time out from the window. It sends nothing, since a pay takes 90 s to pass its grace. The same run now passes the checker in about three minutes, on a crowded machine.
 
 **Cost.** None.

@@ -42,6 +42,10 @@ pub fn unknown_pays<'a>(answers: impl Iterator<Item = &'a Answer> + Clone) -> Ve
     rows
 }
 
+fn at_once(timing: Timing) -> usize {
+    if timing == Timing::PastGrace { PAST_GRACE_AT_ONCE } else { RESENDS_AT_ONCE }
+}
+
 /// Records one closing attempt for each of `rows`, and returns how many ended in each word. It keeps trying for as
 /// long as some are getting through.
 pub fn resend(
@@ -56,10 +60,8 @@ pub fn resend(
         return Ok(words);
     }
     let step = Step::counted(&format!("resending {} pays whose outcome is unknown", rows.len()), rows.len() as u64);
-    let window = |row: u32| {
-        let is_past_grace = cards.signed(row).transfer.timing(calendar()) == Timing::PastGrace;
-        usize::from(workload.population.shards) * if is_past_grace { PAST_GRACE_AT_ONCE } else { RESENDS_AT_ONCE }
-    };
+    let timing = |row: u32| cards.signed(row).transfer.timing(calendar());
+    let window = |row: u32| usize::from(workload.population.shards) * at_once(timing(row));
     runtime()?.block_on(async {
         let client = access.client(false);
         let (lane, mut results) = client.lane();
@@ -209,4 +211,17 @@ pub fn await_testimony(observer: &Observer, heights: &[(ShardId, Height)]) -> Re
     };
     super::eventually(ASK_PATIENCE, || laggards().is_empty());
     Ok(laggards())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A flood on two shards has left that many. Each waits out its patience, so the time follows from the window.
+    #[test]
+    fn a_quarter_of_a_million_pays_past_their_grace_are_resent_within_a_minute() {
+        let waves = 250_000_usize.div_ceil(2 * at_once(Timing::PastGrace));
+        assert!(PAST_GRACE_PATIENCE * waves as u32 <= Duration::from_secs(60), "{waves} waves");
+        assert_eq!(at_once(Timing::Live), RESENDS_AT_ONCE, "those that a shard must execute do not flood it");
+    }
 }
