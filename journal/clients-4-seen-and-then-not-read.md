@@ -16,3 +16,7 @@ The console's is the last of `web/test/hearsay.test.ts`.
 **Cost.** A column in the archive's table `shards`. A query for each pair of shards in a page. A gateway reads a statement of over 4,096 lines twice, once before its first byte. The commands that ask an
 archive need a folder that they can write to, and `verify` has `--state`. After a page with a credit whose payer's shard is not archived yet, the next page
 is `behind` until it is. A receipt that old keys forged, and offline `verify` accepted, can hold up that client's reads until its token is deleted.
+
+**A second review.** `pay` and `verify` only warned if the token could not be written. Once the fault had passed, a balance could leave their fare out.
+They now say unknown, and `pay` keeps the transfer for `--resend` (`a_fare_is_not_shown_as_final_while_a_fault_keeps_it_out_of_the_token`). So on a full disk
+a paid fare is unknown until there is room. They still warn if the token is damaged or the folder read-only, where `balance` fails until someone steps in.

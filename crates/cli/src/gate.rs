@@ -96,6 +96,16 @@ impl Gate {
         self.remember(&token, &self.genesis().directory)
     }
 
+    /// Q2: whether this failure to write the token may pass, and leave `balance` to go by the old one. Then nothing may be
+    /// shown as final. A damaged token, or a folder that we may not write to, stops `balance` until someone mends it.
+    pub fn may_read_after(&self, failure: &anyhow::Error) -> bool {
+        use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
+        match failure.downcast_ref::<io::Error>() {
+            Some(cause) => !matches!(cause.kind(), PermissionDenied | ReadOnlyFilesystem),
+            None => self.token().is_ok(),
+        }
+    }
+
     /// A token means nothing to another network, so each has its own.
     fn token_file(&self) -> PathBuf {
         self.state.join(format!("{TOKEN_FILE}-{:.8}", self.genesis().network))

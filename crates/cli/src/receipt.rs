@@ -78,16 +78,19 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         ))),
         Err(doubt) => Err(doubt),
     };
-    let (outcome, code, summary, why) = match verdict {
-        Ok(receipt) => {
-            let gate = Gate::of(network, args.state, args.timeout);
-            // Q2. A verifier's folder may be one that nobody can write to.
-            if let Err(why) = gate.remember_receipt(&receipt) {
-                terminal
-                    .warn(format!("{why:#}. A later balance may leave this transfer out: name a folder with --state"));
-            }
-            return Ok(show(&receipt, gate.genesis(), terminal));
+    let gate = Gate::of(network, args.state, args.timeout);
+    let verdict = verdict.and_then(|receipt| {
+        match gate.remember_receipt(&receipt) {
+            Err(why) if gate.may_read_after(&why) => return Err(Doubt::Unknown(format!("{why:#}"))),
+            // A verifier's folder may be one that nobody can write to.
+            Err(why) => terminal
+                .warn(format!("{why:#}. A later balance may leave this transfer out: name a folder with --state")),
+            Ok(()) => {}
         }
+        Ok(receipt)
+    });
+    let (outcome, code, summary, why) = match verdict {
+        Ok(receipt) => return Ok(show(&receipt, gate.genesis(), terminal)),
         Err(Doubt::Invalid(why)) => ("invalid", Code::Invalid, "proves nothing", why),
         Err(Doubt::Unknown(why)) => ("unknown", Code::Unknown, "could not be checked", why),
     };
@@ -115,7 +118,20 @@ fn verify_offline(
         }
         // If it verifies from the genesis, keys that have left forged either it or the checkpoint's successions.
         Err(why) => {
-            return saved.verify(genesis).map(|it| (it, Keys::HaveLeft)).or(Err(Doubt::Invalid(why.to_string())));
+            use Invalid::{OutsideEpoch, RetiredKeys, UnknownCommittee, WrongCommittee};
+            let is_about_keys = matches!(
+                why,
+                BadReceipt::Invalid(UnknownCommittee(..) | WrongCommittee | OutsideEpoch(_) | RetiredKeys(_))
+            );
+            return match saved.verify(genesis) {
+                Ok(receipt) => Ok((receipt, Keys::HaveLeft)),
+                Err(BadReceipt::NeedsCheckpoint(..)) if is_about_keys => Err(Doubt::Unknown(format!(
+                    "it does not follow from the committees in {}, and either may be forged: get a whole receipt with \
+                     `ridgeline lookup --receipt`",
+                    path.display()
+                ))),
+                Err(_) => Err(Doubt::Invalid(why.to_string())),
+            };
         }
     };
     // The directory tells of changes in shards whose successions this client has never fetched.

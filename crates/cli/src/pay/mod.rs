@@ -211,7 +211,14 @@ impl Sending<'_> {
     }
 
     fn settled(&self, receipt: &Verified<Receipt>, saved: Result<SavedReceipt>) -> Code {
-        let kept = self.keep(receipt, saved);
+        let remembered = self.gate.remember_receipt(receipt);
+        if let Err(why) = &remembered
+            && self.gate.may_read_after(why)
+        {
+            return self
+                .unknown(&format!("{why:#}"), "Mend that first, so that a later balance includes the transfer.");
+        }
+        let kept = self.keep(saved).and(remembered);
         let code = receipt::show(receipt, self.gate.genesis(), self.terminal);
         match kept {
             Ok(()) if matches!(receipt.settlement.outcome, Outcome::Paid(_)) => {
@@ -224,12 +231,8 @@ impl Sending<'_> {
         code
     }
 
-    fn keep(&self, receipt: &Verified<Receipt>, saved: Result<SavedReceipt>) -> Result<()> {
-        let remembered = self.gate.remember_receipt(receipt);
-        if let Some(path) = &self.receipt_file {
-            save_new(path, &saved?)?;
-        }
-        remembered
+    fn keep(&self, saved: Result<SavedReceipt>) -> Result<()> {
+        self.receipt_file.as_ref().map_or(Ok(()), |path| save_new(path, &saved?))
     }
 
     fn unknown(&self, why: &str, advice: &str) -> Code {

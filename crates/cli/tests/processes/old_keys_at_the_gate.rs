@@ -147,3 +147,35 @@ fn the_gate_does_not_open_for_keys_that_it_has_seen_leave() {
 fn a_new_gate_does_not_open_for_keys_that_governance_has_seen_leave() {
     assert_eq!(taps(true, [1, 0]), ["closed: unknown, tap again", "closed: declined"]);
 }
+
+/// The receipt leaves out a succession, and the checkpoint has another in its place, which old keys have forged.
+#[test]
+fn a_false_succession_in_the_checkpoint_does_not_make_a_short_receipt_invalid() {
+    let (shell, first) = (shell::Shell::new(), fixtures::committee(SHARD));
+    let [real, forged] = [98, 99].map(|newcomer| {
+        let mut next = Committee { epoch: Epoch(1), ..first.clone() };
+        next.members[6].key = fixtures::wallet(newcomer).public();
+        Succession { end: commit(Header { successor: Some(next.hash()), ..header(&first, 3) }), next }
+    });
+    let mut committees = Committees::new(&genesis());
+    committees.extend(&real, &Zip215).unwrap();
+    let declined = receipt(fixtures::transfer(0, 1, 5, 0).transfer, Outcome::Declined, header(&real.next, 5));
+    let short = client::SavedReceipt::within(0, &declined.verify(&committees, &Zip215).unwrap(), &committees);
+    let short = serde_json::to_string(&short).unwrap();
+    std::fs::create_dir_all(shell.path("network")).unwrap();
+    shell.write("network/genesis.json", &serde_json::to_string(&genesis()).unwrap());
+    shell.write("short.json", &short);
+    shell.write("altered.json", &short.replace("declined", "paid"));
+
+    let path = fleet::Network::open(shell.path("network")).unwrap().checkpoint_file();
+    std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+    let know = |succession: Succession| {
+        let checkpoint = client::Checkpoint { introductions: vec![succession.into()], directory: None, copy: None };
+        std::fs::write(&path, codec::encode(&checkpoint)).unwrap();
+    };
+    know(real);
+    shell.json("verify short.json", 3);
+    shell.json("verify altered.json", 5);
+    know(forged);
+    shell.says("verify short.json", 6, "get a whole receipt");
+}

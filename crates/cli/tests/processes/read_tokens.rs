@@ -82,6 +82,24 @@ fn a_balance_includes_a_fare_that_any_command_or_list_has_shown() {
         .for_each(|(page, _)| assert_eq!(api.having_seen(page).get_patiently(&balance).json["balance"], "10005"));
 }
 
+/// The fault may pass, and the next balance would then go by the old token.
+#[test]
+fn a_fare_is_not_shown_as_final_while_a_fault_keeps_it_out_of_the_token() {
+    let rig = Rig::start(1);
+    let (shell, pay) = (&rig.shell, "pay --from w0 --to m0 --amount 5 --timeout 100");
+    shell.json(&format!("{pay} --receipt fare.json --state elsewhere"), 0);
+    let draft = shell.path(&format!("network/client/read-token-{:.8}.new", rig.network.genesis().network));
+    std::fs::create_dir_all(&draft).unwrap();
+
+    let unknown = shell.json(&format!("{pay} --expires-in 110"), 6);
+    shell.says("verify fare.json", 6, "cannot update the read token");
+
+    std::fs::remove_dir(draft).unwrap();
+    shell.json(&format!("pay --resend {} --timeout 100", unknown["transfer_file"].as_str().unwrap()), 0);
+    shell.json("verify fare.json", 0);
+    assert_eq!(shell.json("balance w0 --timeout 100", 0)["balance"], 9990);
+}
+
 #[test]
 fn a_request_without_a_read_token_is_refused_and_told_what_to_send() {
     let rig = Rig::stopped(1, |_| ());
