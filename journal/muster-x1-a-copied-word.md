@@ -8,6 +8,6 @@ A disk that has the word does not heed the roll call, so not even their peers' p
 
 **Fix.** It holds only while the bookmark matches, as `trust-disk` does. Otherwise the disk is lost again.
 
-**Test.** `copies_that_hold_an_operators_word_do_not_repeat_it`.
+**Tests.** `copies_that_hold_an_operators_word_do_not_repeat_it` and `a_copy_does_not_carry_an_operators_word_into_the_next_epoch`.
 
 **Cost.** After a reboot between the word and the end of the muster, the operator must say it again.

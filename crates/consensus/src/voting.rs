@@ -171,7 +171,9 @@ impl VotingState {
         assert!(epoch > self.epoch, "epochs only go forward");
         let Self { marks, mut recovering, halted, mut doubt, .. } = *self;
         if doubt.end.take().is_some() {
-            (doubt.is_open, recovering) = (true, recovering || doubt.is_admitted);
+            recovering |= doubt.is_admitted;
+            // A doubt that is open already comes from a reboot, which an operator's word does not outlast.
+            (doubt.is_open, doubt.is_admitted) = (true, doubt.is_admitted && !doubt.is_open);
         }
         *self = Self { marks, recovering, halted, doubt, ..Self::new(epoch, origin) };
     }
