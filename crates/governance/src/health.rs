@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// A report that is further than this from the block's time was held back, or comes from a broken clock.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
+/// An idle leader makes a block a second (L1).
+const LONGEST_USUAL_STEP: Duration = Duration::from_millis(1_250);
 /// A liar must not fill governance's log.
 const LEAST_REPORT_INTERVAL_MS: u32 = 100;
 /// A shard is slow only at this many times the usual delay, so that a wide or busy network drains nobody.
@@ -81,6 +83,15 @@ impl Governance {
 
     pub fn hear(&mut self, health: &Health) {
         self.reports.insert(health.validator, Heard { at: self.time, health: Arc::new(health.clone()) });
+    }
+
+    /// L6: up to 10 s of a long step of block time may be a leader's invention. That must not leave us without a standby to seat.
+    pub(crate) fn excuse_spares(&mut self, step: Duration) {
+        let leap = step.saturating_sub(LONGEST_USUAL_STEP).min(CLOCK_TOLERANCE);
+        if !leap.is_zero() {
+            let spares = self.reports.values_mut().filter(|heard| heard.health.condition == protocol::Condition::Spare);
+            spares.for_each(|heard| heard.at += leap);
+        }
     }
 
     /// A validator's latest, if it still counts.

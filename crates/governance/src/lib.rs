@@ -125,6 +125,7 @@ impl Governance {
             // Their dates would hold every newer report back.
             self.reports.clear();
         }
+        self.excuse_spares(time.since(last));
     }
 
     /// Names the block's proposer. A leader that fails or restarts is always replaced, however short the outage, and the

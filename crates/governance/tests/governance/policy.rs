@@ -198,3 +198,17 @@ fn after_a_pause_nobody_is_replaced_on_reports_from_before_the_resume() {
         assert_eq!(bench.state.seatings().is_empty(), has_come_back, "{:?}", bench.causes());
     }
 }
+
+/// L6: a leader can make block time leap by 10 s. It is deposed for that, but standbys report only every 2 s.
+#[test]
+fn a_leap_of_block_time_leaves_the_spare_standbys_spare_and_an_outage_does_not() {
+    for (step_s, spares) in [(5, 2), (11, 2), (16, 0), (3600, 0)] {
+        let mut bench = Bench::new(1, with_standbys);
+        bench.run(2, |_, _, _| {});
+        let leapt = bench.state.time() + Duration::from_secs(step_s);
+        for (second, spares) in [(0, spares), (1, spares), (2, spares), (3, spares), (4, 0)] {
+            bench.state.begin_block(leapt + Duration::from_secs(second));
+            assert_eq!(bench.state.spares().len(), spares, "{second} s after a step of {step_s} s");
+        }
+    }
+}
