@@ -23,5 +23,5 @@ and a standby is dismissed after an hour. A validator with no hole does nothing 
 the log, and a condition in health reports.
 
 **What remains.** Copies can be lost faster than they are made: if every holder's disk is lost before one newcomer has fetched the blocks,
-they are gone ([history-x2](history-x2-the-last-holder-is-down.md)). A run is believed on the keys of its own time
-([history-x3](history-x3-old-keys-plant-a-false-past.md)).
+they are gone ([history-x2](history-x2-the-last-holder-is-down.md)). At first a run was believed on the keys of its own time, which
+[history-x3](history-x3-old-keys-plant-a-false-past.md) mends.

@@ -1,9 +1,22 @@
-# Old keys can give a standby a false past (history-x3)
+# Old keys could give a standby a false past (history-x3)
 
-**Open.** A backfilled run is believed on the certificate of its own epoch. Five keys of that committee can sign another block, and a liar can
-hand it over. The standby then counts that height as held, and asks nobody else. It never executes such a block, so no balance is wrong; but a
-true copy leaves with each replacement.
+**How it showed.** Three keys that had left and two liars signed another block for an old height, and a liar handed it to a standby. The standby
+counted that height as held, and asked nobody else. No balance was wrong, but a true copy left with each replacement.
 
-**The cure** is to check each run against the hash in the block above it, which means fetching from the top down. That was not tried.
+**The cause.** A backfilled run was believed on the certificate of its own epoch.
 
-**Test.** `three_keys_that_have_left_and_two_liars_cannot_give_a_standby_a_false_past`, in `governed/history.rs`, is expected to fail.
+**The fix.** A hole is filled from the top down. A run is kept only if it reaches the hole's top, and ends in a block whose hash the validator has
+from the blocks above, or, if it has no hash there, one that the sitting committee has certified. It remembers the hashes at the upper edge of each hole,
+and finds them again in its log after a restart. Logs are read upwards, so the asker guesses where to begin from the length of the peer's last run. A peer
+that backfilled the block itself passes that run on whole: without that, copies of copies were cut ever finer, and a long past did not arrive in time.
+
+Below a block that every peer says it lacks, no hash leads on. History has a gap there already, and the blocks under it are still copied on their
+certificates, as before. Old keys could falsify those.
+
+**Tests**, in `governed/history.rs`: `three_keys_that_have_left_and_two_liars_cannot_give_a_standby_a_false_past`,
+`old_keys_cannot_change_the_last_block_of_a_run_that_fits_its_hole`, `blocks_below_one_that_is_lost_are_still_copied`, and
+`a_long_past_of_earlier_committees_is_backfilled_across_restarts_and_from_one_who_backfilled_it`.
+
+**What it cost.** `WantPast` names the top of the hole. Wrong guesses are fetched in vain, and runs overlap: for 4,160 blocks, with two restarts, a standby
+fetched 6,128 from one peer and stored 5,149. Each further peer costs a wrong guess or two. The oldest blocks now come last. About a thousand hashes are kept
+in memory for each hole.

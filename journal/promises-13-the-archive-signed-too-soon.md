@@ -22,4 +22,5 @@ signs nothing. It keeps a sleeping thread for each retired shard. A database tha
 **Still open (promises-12).** A validator that stays down for over an hour is not let in to learn that it has retired, and keeps its key:
 `a_validator_that_is_down_for_over_an_hour_after_its_replacement_erases_its_key` in `governed/history.rs` is expected to fail. No fix was tried.
 Listing retired keys for good would grow the directory without bound, and let a stolen one connect for ever. A fix needs a way to
-show the proof of a retirement to a peer that is not let in.
+show the proof of a retirement to a peer that is not let in, so it changes the handshake of links. Merely being turned away must not erase a key,
+since a peer with an old directory turns away good ones too.

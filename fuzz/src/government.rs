@@ -146,6 +146,7 @@ impl Land<'_> {
                         hot: vec![(Bucket::new(1), hot), (Bucket::new(Bucket::COUNT - 1), hot)],
                         silent_ms: Vec::new(),
                         archived: Default::default(),
+                        holds_unarchived: true,
                     })
                 }
                 (None, Some(_)) => Condition::Following { caught_up: true },

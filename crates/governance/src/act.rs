@@ -60,7 +60,7 @@ impl Governance {
             }
             Act::SetSite(key, site) => drop(self.sites.insert(key, site)),
             Act::SetAccessKeys(keys) => self.change(Change::AccessKeys(keys)),
-            Act::SetArchives(keys) => self.change(Change::Archives(keys)),
+            Act::SetArchives(keys) => self.set_archives(keys),
             Act::SetPolicy(policy) => {
                 if self.policy.paused && !policy.paused {
                     self.unpaused_at = self.time;

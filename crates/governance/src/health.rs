@@ -154,6 +154,11 @@ impl Governance {
         heights.get(BACKING - 1).copied().unwrap_or_default()
     }
 
+    /// N3: whether three of the others say that they hold the blocks that the archives lack.
+    pub(crate) fn has_other_holders(&self, shard: ShardId, member: &PublicKey) -> bool {
+        self.observations(shard).filter(|(key, observed)| key != member && observed.holds_unarchived).count() >= BACKING
+    }
+
     pub(crate) fn is_dead(&self, shard: ShardId, member: &PublicKey) -> bool {
         believed(&self.absence(shard, member)) >= self.policy.dead_after_ms.max(1)
     }

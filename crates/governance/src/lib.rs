@@ -56,6 +56,8 @@ pub struct Governance {
     leader_since: Time,
     /// When the operators last ended a pause.
     unpaused_at: Time,
+    /// When they last listed a new archive.
+    archive_added_at: Time,
     next_sequence: u64,
     /// M3: the shard works these out. They are copied here so that a client can see why its command is refused.
     closed_expiries: Vec<(Time, Time)>,
@@ -99,6 +101,7 @@ impl Governance {
             leader: Seat::default(),
             leader_since: genesis.time,
             unpaused_at: Time(0),
+            archive_added_at: Time(0),
             next_sequence: 0,
             closed_expiries: Vec::new(),
             reports: BTreeMap::new(),

@@ -153,13 +153,15 @@ impl Governance {
             let caught_up = match self.report(&incoming.key).map(|health| &health.condition) {
                 Some(&Condition::Following { caught_up }) => caught_up,
                 // N3: whoever leaves takes a copy of the unarchived blocks along. One that has failed cannot wait for
-                // that to be made good, but it may only be out of reach. So seats do not go that way faster than copies are made.
+                // that to be made good, but it may only be out of reach. So seats do not go that way faster than copies are made,
+                // and never with what may be the last.
                 Some(Condition::Backfilling) => {
                     self.seatings[index].has_backfilled = true;
                     // The wait ends well before this standby would be given up.
                     let is_rested = |at| self.has_passed(backfill_limit_ms(&self.policy) / 2, at);
                     let hurries = !ordered
                         && has_failed(self, shard, sitting[seat.index()])
+                        && self.has_other_holders(shard, &sitting[seat.index()])
                         && self.shard(shard).hurried_at.is_none_or(is_rested);
                     if hurries {
                         self.shard_mut(shard).hurried_at = Some(self.time);

@@ -119,6 +119,17 @@ impl Governance {
         self.directory.archives.is_empty() || self.shard(shard).archived >= self.settling.flush(shard).history.height
     }
 
+    /// N3: what validators have said so far is not about a new archive.
+    pub(crate) fn set_archives(&mut self, keys: Vec<PublicKey>) {
+        if keys.iter().any(|key| !self.directory.archives.contains(key)) {
+            self.archive_added_at = self.time;
+            for shard in self.ledger_shards().collect::<Vec<_>>() {
+                self.shard_mut(shard).archived = Height(0);
+            }
+        }
+        self.change(Change::Archives(keys));
+    }
+
     /// N3: validators that run wait for the archives by themselves.
     pub(crate) fn can_retire_safely(&self, shard: ShardId) -> bool {
         self.is_archived(shard) || self.is_beating(shard)
@@ -162,7 +173,10 @@ impl Governance {
     pub(crate) fn advance_shards(&mut self) {
         for shard in self.ledger_shards().collect::<Vec<_>>() {
             let Shard { role, decision, .. } = *self.shard(shard);
-            if role.is_draining() {
+            // Validators need time to hear of a new archive, and their earlier reports to lapse.
+            if role.is_draining()
+                && self.has_passed(self.policy.report_life_ms.saturating_mul(2), self.archive_added_at)
+            {
                 self.shard_mut(shard).archived = self.shard(shard).archived.max(self.believed_archived(shard));
             }
             let acts = match role {

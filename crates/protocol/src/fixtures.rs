@@ -90,6 +90,7 @@ pub fn all_well(shard: ShardId) -> Observations {
         hot: Vec::new(),
         silent_ms: Vec::new(),
         archived: Default::default(),
+        holds_unarchived: true,
     }
 }
 

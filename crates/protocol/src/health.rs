@@ -59,6 +59,8 @@ pub struct Observations {
     pub silent_ms: Vec<(ShardId, u32)>,
     /// N3: up to here, every archive has signed for the shard's blocks.
     pub archived: Height,
+    /// N3: whether it votes, and its log has every final block above that height that is still to be had.
+    pub holds_unarchived: bool,
 }
 
 /// An [`Equivocation`](crate::Equivocation) that names its author by key, so that it outlasts the epoch.

@@ -2,13 +2,17 @@
 //! they outlast the validators who made them, and those validators' disks.
 //!
 //! It goes in passes, one question at a time. A pass ends when no peer has more to give.
+//!
+//! Keys that have left can sign anything. So a hole is filled from the top down, and each run must end in a block whose
+//! hash we have from the blocks above. Only below a block that every peer lacks must a certificate be enough.
 
 use crate::catch_up::Contacts;
 use crate::outbox::Outbox;
 use crate::server::Holdings;
+use chain::Chain;
 use protocol::wire::{CatchUp, FinalRun, MAX_RUN_BLOCKS, MAX_RUN_BYTES, PeerMessage};
 use protocol::{Block, FinalHeader, Height, Lineage, Moment, PublicKey, Verifier, codec};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +22,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const MOST_MISSES: u32 = 3;
 /// ...or has named this many holes of its own.
 const MOST_HOLES: u32 = 32;
+/// So many answers in a row that stop short of a hole's top count as silence.
+const MOST_SHORT: u32 = 32;
 /// About 10 MB a second, which share the votes' syncs.
 const PAUSE_PER_BYTE: Duration = Duration::from_nanos(100);
 const BETWEEN_PASSES: Duration = Duration::from_secs(10);
@@ -30,13 +36,20 @@ pub struct Backfill {
     is_waiting: bool,
     /// A pass has shown that what we still lack is not to be had.
     is_in_vain: bool,
+    /// The tops of the holes that the last such pass left.
+    lost: BTreeSet<Height>,
     /// Whether a run has come since the last write.
     pub must_sync: bool,
 }
 
 #[derive(Default)]
 struct Peer {
-    /// It has nothing for us below this.
+    /// The tops of our holes that it lacks too.
+    lacks: BTreeSet<Height>,
+    /// How many blocks its next run is likely to have.
+    run_length: Option<u64>,
+    short: u32,
+    /// Below a block that all lack, we go from the bottom up. It has nothing for us below this.
     from: Height,
     holes: u32,
     misses: u32,
@@ -44,9 +57,18 @@ struct Peer {
     waited: Duration,
 }
 
+impl Peer {
+    fn fell_short(&mut self, run_length: u64) {
+        (self.run_length, self.short) = (Some(run_length), self.short + 1);
+        self.misses = if self.short < MOST_SHORT { 0 } else { MOST_MISSES };
+    }
+}
+
 struct Question {
     peer: PublicKey,
     from: Height,
+    /// The top of the hole, which the run must reach. None on the way up.
+    top: Option<Height>,
     at: Moment,
     has_words: bool,
 }
@@ -55,6 +77,11 @@ impl Backfill {
     /// Whether it lacks some of those blocks, and may still get them.
     pub fn is_busy(&self, needed: &RangeInclusive<Height>, holdings: &Holdings) -> bool {
         !self.is_in_vain && needed.contains(&holdings.next_missing(*needed.start()))
+    }
+
+    /// Whether it has all of those blocks, but for what every peer has said that it lacks too.
+    pub fn is_complete(&self, needed: &RangeInclusive<Height>, holdings: &Holdings) -> bool {
+        holdings.hole_tops(needed).all(|top| self.lost.contains(&top))
     }
 
     pub fn advance(
@@ -79,13 +106,22 @@ impl Backfill {
         keys.into_iter().filter(|&key| key != contacts.us).for_each(|key| _ = self.peers.entry(key).or_default());
 
         let willing = self.peers.iter().filter(|(_, peer)| peer.misses < MOST_MISSES && peer.holes < MOST_HOLES);
-        let offers = willing.filter_map(|(&key, peer)| Some((peer.waited, key, missing(peer.from)?)));
-        if let Some((_, peer, from)) = offers.min() {
-            (self.asked, self.due) = (Some(Question { peer, from, at: now, has_words: false }), now + PATIENCE);
-            out.send(peer, PeerMessage::CatchUp(CatchUp::WantPast { from }));
+        let downward = willing.clone().filter_map(|(&key, peer)| {
+            let top = holdings.hole_tops(needed).find(|top| !peer.lacks.contains(top))?;
+            let from = top.next().0.saturating_sub(peer.run_length.unwrap_or(MAX_RUN_BLOCKS as u64));
+            Some((peer.waited, key, missing(Height(from))?, Some(top)))
+        });
+        // Whoever has not answered may hold the last copy.
+        let all_answer = self.peers.values().all(|peer| peer.misses < MOST_MISSES);
+        let upward = willing.filter_map(|(&key, peer)| Some((peer.waited, key, missing(peer.from)?, None)));
+        if let Some((_, peer, from, top)) = downward.min().or_else(|| upward.min().filter(|_| all_answer)) {
+            (self.asked, self.due) = (Some(Question { peer, from, top, at: now, has_words: false }), now + PATIENCE);
+            out.send(peer, PeerMessage::CatchUp(CatchUp::WantPast { from, top }));
         } else {
-            // Whoever has not answered may hold the last copy.
-            self.is_in_vain = self.peers.values().all(|peer| peer.misses < MOST_MISSES);
+            self.is_in_vain = all_answer;
+            if all_answer {
+                self.lost = holdings.hole_tops(needed).collect();
+            }
             self.peers.clear();
             self.due = now + BETWEEN_PASSES;
         }
@@ -101,29 +137,53 @@ impl Backfill {
         &mut self,
         from: PublicKey,
         run: &FinalRun,
-        lineage: &Lineage,
+        chain: &Chain,
+        holdings: &Holdings,
         verifier: &dyn Verifier,
         now: Moment,
     ) -> bool {
         let first = run.blocks.first().map(|block| block.header.height);
-        let Some(peer) = first.and_then(|first| self.answered(from, first, now)) else { return false };
-        let is_genuine = is_genuine(run, lineage, verifier);
-        peer.misses = if is_genuine { 0 } else { MOST_MISSES };
+        let fits = |asked: &Question| first.is_some_and(|it| asked.top.map_or(it == asked.from, |top| it <= top));
+        let Some((peer, top)) = self.answered(from, fits, now) else { return false };
+        let (last, length) = (run.certificate.block(), run.blocks.len() as u64);
+        let is_ours = match holdings.hash_at(last.height).or_else(|| chain.final_hash(last.height)) {
+            Some(hash) => hash == last.hash,
+            // The peer may be ahead of us.
+            None => top.is_none() || run.blocks[run.blocks.len() - 1].header.epoch >= chain.committee().epoch,
+        };
+        let (is_genuine, is_short) = (is_genuine(run, chain.lineage(), verifier), Some(last.height) < top);
+        let is_kept = is_genuine && is_ours && !is_short;
+        if is_kept {
+            (peer.run_length, peer.short, peer.misses) = (Some(length), 0, 0);
+        } else if is_genuine && is_short {
+            peer.fell_short((length * 3 / 4).max(1));
+        } else {
+            peer.misses = MOST_MISSES;
+        }
         self.due = now + PAUSE_PER_BYTE * codec::encoded_len(run) as u32;
-        self.must_sync |= is_genuine;
-        is_genuine
+        self.must_sync |= is_kept;
+        is_kept
     }
 
     pub fn on_lacking(&mut self, from: PublicKey, height: Height, next: Height, now: Moment) {
-        if let Some(peer) = self.answered(from, height, now) {
-            (peer.from, peer.holes, peer.misses) = (next.max(height.next()), peer.holes + 1, 0);
-            self.due = now;
+        let Some((peer, top)) = self.answered(from, |asked| asked.from == height, now) else { return };
+        let next = next.max(height.next());
+        match top {
+            Some(top) if next <= top => peer.fell_short(top.next().0 - next.0),
+            Some(top) => (_, peer.short, peer.misses) = (peer.lacks.insert(top), 0, 0),
+            None => (peer.from, peer.holes, peer.misses) = (next, peer.holes + 1, 0),
         }
+        self.due = now;
     }
 
-    fn answered(&mut self, peer: PublicKey, from: Height, now: Moment) -> Option<&mut Peer> {
-        self.asked.as_ref().filter(|asked| (asked.peer, asked.from) == (peer, from))?;
-        self.close(now)
+    fn answered(
+        &mut self,
+        peer: PublicKey,
+        fits: impl Fn(&Question) -> bool,
+        now: Moment,
+    ) -> Option<(&mut Peer, Option<Height>)> {
+        let top = self.asked.as_ref().filter(|asked| asked.peer == peer && fits(asked))?.top;
+        Some((self.close(now)?, top))
     }
 
     fn close(&mut self, now: Moment) -> Option<&mut Peer> {

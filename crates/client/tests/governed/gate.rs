@@ -184,7 +184,7 @@ impl Network {
         self.wait(millis(100));
     }
 
-    fn close_gates(&mut self) {
+    pub fn close_gates(&mut self) {
         self.gate.traffic = None;
         self.until("every fare and read is answered", |network| network.gate.errands.is_empty());
     }

@@ -2,7 +2,10 @@
 
 use crate::network::{A, Network, Setting, secs, standby};
 use protocol::wire::{CatchUp, FinalRun, PeerMessage};
-use protocol::{Action, Height, PublicKey, SecretKey, fixtures};
+use protocol::{Action, Block, Epoch, Height, PublicKey, SecretKey, fixtures};
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
 
 /// Its archive is down throughout. Also returns the height of shard A.
@@ -96,30 +99,140 @@ fn a_standby_backfills_for_an_archive_that_was_listed_after_logs_were_pruned() {
     assert!(network.machines[&standby(0).1.key].disk.holds(height), "unarchived blocks are missing");
 }
 
-/// Its successor gets no block from it. The other six are liars, or have lost their disks and not backfilled yet.
-fn replace_the_last_holder(is_down: bool) {
+#[test]
+fn the_last_holder_of_unarchived_blocks_keeps_its_seat_though_its_answers_are_lost() {
     let (mut network, _) = unarchived(Setting::paused(1, 1));
     let holder = network.committee(A).keys()[0];
+    // The other six are liars, or have lost their disks and not backfilled yet.
     network.meddle(move |from, _, message| {
         let PeerMessage::CatchUp(message) = message else { return true };
         let CatchUp::Past(run) = message else { return true };
         *message = CatchUp::NoPast { from: run.blocks[0].header.height, next: Height(u64::MAX) };
         from != holder
     });
-    network.kill(is_down.then_some(holder));
     network.order(Action::Replace { validator: holder, standby: None });
     network.wait(secs(30));
     assert!(network.committee(A).keys().contains(&holder), "the last holder has left");
 }
 
-#[test]
-fn the_last_holder_of_unarchived_blocks_keeps_its_seat_though_its_answers_are_lost() {
-    replace_the_last_holder(false);
+/// In turn. Each takes a snapshot and votes again, and its backfill is held up.
+fn lose_disks(network: &mut Network, keys: &[PublicKey]) {
+    network.meddle(|_, _, message| {
+        let PeerMessage::CatchUp(message) = message else { return true };
+        if matches!(message, CatchUp::Final(run) if run.blocks[0].header.height == Height(1)) {
+            *message = CatchUp::Gone;
+        }
+        if let CatchUp::Branch(blocks) = message {
+            blocks.retain(|block| block.header.height > Height(1));
+        }
+        !matches!(message, CatchUp::Past(_))
+    });
+    for &key in keys {
+        network.kill([key]);
+        network.machine(key).disk = Default::default();
+        network.boot([key]);
+        network.until("it has rejoined", |network| network.is_active(key));
+        network.wait(secs(1));
+        assert!(!network.machines[&key].disk.holds(Height(1)));
+    }
 }
 
 #[test]
 fn the_last_holder_of_unarchived_blocks_keeps_its_seat_though_it_is_down() {
-    fixtures::expected_failure("history-x2", "the last holder has left", || replace_the_last_holder(true));
+    let (mut network, height) = unarchived(Setting::paused(1, 1));
+    let keys = network.committee(A).keys();
+    lose_disks(&mut network, &keys[1..]);
+    network.kill([keys[0]]);
+    network.meddle(|_, _, _| true);
+    let decision = network.order(Action::Replace { validator: keys[0], standby: None });
+    network.wait(secs(30));
+    assert!(network.committee(A).keys().contains(&keys[0]), "the last holder has left");
+
+    network.boot([keys[0]]);
+    network.see_through(decision);
+    assert_held_by_all(&mut network, height);
+}
+
+#[test]
+fn blocks_that_are_known_to_be_lost_do_not_keep_a_dead_seat_empty() {
+    let (mut network, _) = unarchived(Setting::paused(1, 1));
+    let keys = network.committee(A).keys();
+    lose_disks(&mut network, &keys);
+    network.meddle(|_, _, _| true);
+    network.wait(secs(25));
+    network.kill([keys[0]]);
+    network.carry_out(Action::Replace { validator: keys[0], standby: None });
+}
+
+#[test]
+fn unarchived_blocks_outlast_seven_disks_that_are_lost_before_any_copy_is_made() {
+    let (mut network, height) = unarchived(Setting::paused(1, 0));
+    let keys = network.committee(A).keys();
+    lose_disks(&mut network, &keys);
+    fixtures::expected_failure("history-x2", "unarchived blocks are missing", || {
+        assert_held_by_all(&mut network, height);
+    });
+}
+
+#[test]
+fn blocks_below_one_that_is_lost_are_still_copied() {
+    let (mut network, height) = unarchived(Setting::paused(1, 1));
+    network.wait(secs(3));
+    let lost = height.next();
+    network.meddle(move |_, _, message| {
+        let PeerMessage::CatchUp(message) = message else { return true };
+        let CatchUp::Past(run) = message else { return true };
+        let from = run.blocks[0].header.height;
+        if from < lost {
+            run.blocks.retain(|block| block.header.height < lost);
+            run.certificate = fixtures::finalize(&run.blocks.last().unwrap().header).certificate;
+        } else if from == lost {
+            *message = CatchUp::NoPast { from, next: lost.next() };
+        }
+        true
+    });
+    network.carry_out(Action::Replace { validator: network.committee(A).keys()[0], standby: None });
+    let disk = &network.machines[&standby(0).1.key].disk;
+    assert!((1..height.0 + 3).all(|it| disk.holds(Height(it)) == (it != lost.0)));
+}
+
+#[test]
+fn a_long_past_of_earlier_committees_is_backfilled_across_restarts_and_from_one_who_backfilled_it() {
+    let (mut network, _) = unarchived(Setting::paused(1, 3));
+    network.open_gates();
+    // Until the first blocks have left the validators' memory, and their hashes with them.
+    network.until("there are many blocks", |network| network.foremost(A).status().final_height > Height(4000));
+    network.close_gates();
+    network.wait(secs(150));
+    let keys = network.committee(A).keys();
+    assert_eq!(network.foremost(A).chain().final_hash(Height(4000)), None);
+    network.carry_out(Action::Replace { validator: keys[0], standby: None });
+    let (source, newcomer) = (network.committee(A).keys()[0], network.state().spares()[0].key);
+
+    let (runs, fetched) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
+    let counts = (runs.clone(), fetched.clone());
+    network.meddle(move |from, _, message| {
+        let PeerMessage::CatchUp(message) = message else { return true };
+        let CatchUp::Past(run) = message else { return true };
+        if from == source {
+            counts.0.set(counts.0.get() + 1);
+            counts.1.set(counts.1.get() + run.blocks.len() as u64);
+        } else {
+            *message = CatchUp::NoPast { from: run.blocks[0].header.height, next: Height(u64::MAX) };
+        }
+        true
+    });
+    let decision = network.order(Action::Replace { validator: keys[1], standby: Some(newcomer) });
+    for count in [4, 8] {
+        network.until("it has fetched some", |_| runs.get() >= count);
+        network.kill([newcomer]);
+        network.boot([newcomer]);
+    }
+    network.see_through(decision);
+    let held: Vec<_> = network.machines[&newcomer].disk.blocks().map(|block| block.header.height.0).collect();
+    let (distinct, tip) = (BTreeSet::from_iter(&held), network.foremost(A).status().final_height.0);
+    assert!(fetched.get() < 2 * tip, "it fetched {} blocks for {tip}", fetched.get());
+    assert!((1..tip - 5).all(|height| distinct.contains(&height)), "unarchived blocks are missing");
 }
 
 #[test]
@@ -142,9 +255,37 @@ fn three_keys_that_have_left_and_two_liars_cannot_give_a_standby_a_false_past() 
         _ => true,
     });
     network.carry_out(Action::Replace { validator: keys[5], standby: None });
-    fixtures::expected_failure("history-x3", "it lacks the true block", || {
-        assert!(network.machines[&newcomer].disk.blocks().any(|block| block == first), "it lacks the true block");
+    assert!(network.machines[&newcomer].disk.blocks().any(|block| block == first), "it lacks the true block");
+}
+
+#[test]
+fn old_keys_cannot_change_the_last_block_of_a_run_that_fits_its_hole() {
+    let (mut network, _) = unarchived(Setting::paused(1, 4));
+    let keys = network.committee(A).keys();
+    keys[..3].iter().for_each(|&validator| _ = network.carry_out(Action::Replace { validator, standby: None }));
+    let newcomer = network.state().spares()[0].key;
+    let is_old = |block: &Arc<Block>| block.header.epoch == Epoch(0);
+    let true_blocks: Vec<_> = network.machines[&keys[6]].disk.blocks().filter(is_old).collect();
+    // The first committee's last block is asked of the liars until they have answered.
+    let (has_lied, mut forged) = (Rc::new(Cell::new(0)), (**true_blocks.last().unwrap()).clone());
+    forged.header.state.0[0] ^= 1;
+    let (lies, forged) = (has_lied.clone(), Arc::new(forged));
+    let (certificate, lie) = (fixtures::finalize(&forged.header).certificate, forged.clone());
+    network.meddle(move |from, to, message| match message {
+        PeerMessage::CatchUp(CatchUp::Past(run)) if to == newcomer && is_old(&run.blocks[0]) => {
+            let is_liar = keys[3..5].contains(&from);
+            if is_liar && run.certificate.block().height == lie.header.height {
+                (*run.blocks.last_mut().unwrap(), run.certificate) = (lie.clone(), certificate.clone());
+                lies.set(lies.get() + 1);
+            }
+            is_liar || lies.get() >= 6
+        }
+        _ => true,
     });
+    network.carry_out(Action::Replace { validator: keys[5], standby: None });
+    let held: Vec<_> = network.machines[&newcomer].disk.blocks().collect();
+    assert!(has_lied.get() > 0 && !held.contains(&forged), "it holds a false block");
+    assert!(true_blocks.iter().all(|block| held.contains(block)));
 }
 
 #[test]

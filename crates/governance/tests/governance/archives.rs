@@ -71,6 +71,20 @@ fn a_retirement_that_was_ordered_earlier_waits_while_its_shard_is_down_with_unar
     assert_eq!(bench.state.role(B), Some(Role::Retired));
 }
 
+#[test]
+fn a_drained_shard_is_not_taken_for_archived_by_an_archive_that_is_listed_afterwards() {
+    let mut bench = bench();
+    empty(&mut bench, Action::Drain { shard: B }, |_| ());
+    bench.run(1, |_, _, seen| seen.archived = LAST);
+    bench.command(Action::AddArchive { key: SecretKey::derived("archive", 1).public() });
+    // These have not heard of it yet.
+    bench.run(1, |_, _, seen| seen.archived = LAST);
+    bench.run(12, |_, _, seen| stall_b(seen));
+    assert_eq!(bench.state.plan(&Action::Retire { shard: B }), Err(Refused::Unarchived(B)));
+    bench.run(1, |_, _, seen| seen.archived = LAST);
+    assert!(bench.state.is_archived(B));
+}
+
 /// The standby reports that it backfills, and shard A's validators miss `absent`. Says whether a seat change is ordered.
 fn backfill(bench: &mut Bench, seconds: u32, absent: Option<PublicKey>) -> bool {
     backfill_while(bench, seconds, |seen| seen.absent_ms.extend(absent.map(|key| (key, 60_000))))

@@ -53,6 +53,7 @@ pub fn health() -> SignedHealth {
         hot: vec![(Bucket::new(6), 7)],
         silent_ms: vec![(NEW, 8)],
         archived: Height(9),
+        holds_unarchived: true,
     };
     Health {
         validator: key.public(),

@@ -138,7 +138,7 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
         ("branch", catch_up(CatchUp::Branch(vec![block()]))),
         ("want_part", catch_up(CatchUp::WantPart(PART))),
         ("part", catch_up(CatchUp::Part(snapshot_part()))),
-        ("want_past", catch_up(CatchUp::WantPast { from: Height(5) })),
+        ("want_past", catch_up(CatchUp::WantPast { from: Height(5), top: Some(Height(8)) })),
         ("archived", catch_up(CatchUp::Archived(vec![Archived::sign(&committee(0).scope, Height(5), &key(0))]))),
         ("past", catch_up(CatchUp::Past(final_run()))),
         ("no_past", catch_up(CatchUp::NoPast { from: Height(5), next: Height(9) })),

@@ -2,8 +2,9 @@
 
 use crate::replay::Stored;
 use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
-use protocol::{BlockId, Height};
+use protocol::{BlockId, Hash, Height};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 /// It does not forget what the log drops, which no archive needs.
 #[derive(Default)]
@@ -12,6 +13,8 @@ pub struct Holdings {
     stretches: BTreeMap<Height, Height>,
     /// The last and the first height of each run that was backfilled.
     backfilled: BTreeMap<Height, Height>,
+    /// The hashes of the last block of each hole, and of as many above it as a run can reach.
+    edges: BTreeMap<Height, Hash>,
     /// While the log is replayed: the parents of the blocks that are not final yet.
     parents: BTreeMap<BlockId, BlockId>,
 }
@@ -23,9 +26,7 @@ impl Holdings {
             Stored::Final(certificate) => {
                 let last = certificate.block();
                 let ancestry = std::iter::successors(Some(last), |block| self.parents.get(block).copied());
-                if let Some(below) = ancestry.last().filter(|&below| below != last) {
-                    self.add(below.height.next(), last.height);
-                }
+                self.add(&Vec::from_iter(ancestry));
                 self.parents.retain(|block, _| block.height > last.height);
             }
             Stored::Backfilled(run) => self.add_backfilled(run),
@@ -33,7 +34,10 @@ impl Holdings {
         }
     }
 
-    pub fn add(&mut self, mut first: Height, mut last: Height) {
+    /// Takes consecutive blocks, newest first, and after them the parent of the oldest.
+    pub fn add(&mut self, ancestry: &[BlockId]) {
+        let [newest, .., parent] = ancestry else { return };
+        let (mut first, mut last) = (parent.height.next(), newest.height);
         while let Some((&from, &until)) = self.stretches.range(..=last.next()).next_back()
             && until.next() >= first
         {
@@ -41,12 +45,31 @@ impl Holdings {
             self.stretches.remove(&from);
         }
         self.stretches.insert(first, last);
+        let reach = Height(first.0 + MAX_RUN_BLOCKS as u64);
+        self.edges.extend(ancestry.iter().map(|block| (block.height, block.hash)));
+        if reach <= last {
+            self.edges.extract_if(reach..=last, |_, _| true).for_each(drop);
+        }
+    }
+
+    /// The hash of a final block at the upper edge of a hole.
+    pub fn hash_at(&self, height: Height) -> Option<Hash> {
+        self.edges.get(&height).copied()
+    }
+
+    /// The last height of each hole among these heights, from the top down.
+    pub fn hole_tops(&self, among: &RangeInclusive<Height>) -> impl Iterator<Item = Height> {
+        let (start, end) = (*among.start(), *among.end());
+        let below_stretches = self.stretches.range(..=end).rev().map(|(first, _)| Height(first.0.saturating_sub(1)));
+        let tops = (self.next_missing(end) == end).then_some(end).into_iter().chain(below_stretches);
+        tops.take_while(move |&top| top >= start)
     }
 
     pub fn add_backfilled(&mut self, run: &FinalRun) {
-        let Some(first) = run.blocks.first().map(|block| block.header.height) else { return };
-        let last = run.certificate.block().height;
-        self.add(first, last);
+        let Some(oldest) = run.blocks.first().map(|block| &block.header) else { return };
+        let (first, last) = (oldest.height, run.certificate.block().height);
+        let parents = run.blocks.iter().rev().map(|block| block.header.parent_id());
+        self.add(&Vec::from_iter([run.certificate.block()].into_iter().chain(parents)));
         self.backfilled.entry(last).and_modify(|known| *known = first.min(*known)).or_insert(first);
     }
 
@@ -63,7 +86,12 @@ impl Holdings {
 
     /// Where a read of the log finds the block of this height.
     pub fn filed_under(&self, height: Height) -> Height {
-        let mut near = self.backfilled.range(height..).take(MAX_RUN_BLOCKS);
-        near.find(|&(_, &first)| first <= height).map_or(height, |(last, _)| last.apart())
+        self.backfilled_with(height).map_or(height, |(_, last)| last.apart())
+    }
+
+    /// The first and the last height of a backfilled run that has this block. Runs may overlap, and it is the highest.
+    pub fn backfilled_with(&self, height: Height) -> Option<(Height, Height)> {
+        let near = self.backfilled.range(height..=Height(height.0.saturating_add(MAX_RUN_BLOCKS as u64)));
+        near.map(|(&last, &first)| (first, last)).rfind(|&(first, _)| first <= height)
     }
 }

@@ -98,10 +98,19 @@ impl Server {
     }
 
     /// The log may have dropped the blocks up to `released`.
-    pub fn ask_for_past(&mut self, key: PublicKey, from: Height, released: Height, out: &mut Outbox) {
-        match self.holdings.next_held(from) {
-            next if next > from || from.is_apart() => Asker::Backfiller { key, from, next }.refuse(Refusal::Gone, out),
-            _ => self.ask(Asker::Backfiller { key, from, next: from.max(released).next() }, Want::Final(from), out),
+    pub fn ask_for_past(
+        &mut self,
+        key: PublicKey,
+        from: Height,
+        top: Option<Height>,
+        released: Height,
+        out: &mut Outbox,
+    ) {
+        // A run that we backfilled ourselves is passed on whole, so that copies of copies are cut no finer.
+        let start = top.and_then(|top| self.holdings.backfilled_with(top)).map_or(from, |(first, _)| first);
+        match self.holdings.next_held(start) {
+            next if next > start || from.is_apart() => Asker::Backfiller { key, from, next }.refuse(Refusal::Gone, out),
+            _ => self.ask(Asker::Backfiller { key, from, next: from.max(released).next() }, Want::Final(start), out),
         }
     }
 
@@ -117,8 +126,8 @@ impl Server {
         let tip = certificate.block();
         for executed in &finalized.blocks {
             let block = executed.block().expect("only the base has no block").clone();
+            self.holdings.add(&[executed.id(), block.header.parent_id()]);
             self.recent.push(block, (executed.id() == tip).then(|| certificate.clone()));
-            self.holdings.add(executed.id().height, executed.id().height);
         }
         for Lane { jobs, early, .. } in &mut self.lanes {
             let due = early.extract_if(.., |&mut (_, from)| from <= tip.height);

@@ -113,7 +113,6 @@ fn what_the_archives_have_signed_for_is_not_fetched_though_only_peers_have_heard
     lose_disk(&mut shard, 6, |_, _| true);
 
     assert_eq!(served(&mut shard, 6, signed.next(), tip).len() as u64, tip.0 - signed.0);
-    let asks_for_archived =
-        |message: &PeerMessage| matches!(message, PeerMessage::CatchUp(CatchUp::WantPast { from }) if *from <= signed);
+    let asks_for_archived = |message: &PeerMessage| matches!(message, PeerMessage::CatchUp(CatchUp::WantPast { from, .. }) if *from <= signed);
     assert_eq!(shard.meddling.sent.iter().filter(|(.., message)| asks_for_archived(message)).count(), 1);
 }
