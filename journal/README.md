@@ -71,3 +71,137 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [hostile-input.md](hostile-input.md) | fuzzing, the model of epochs, and sieges |
 | [soak.md](soak.md) | faults on all 343 processes, and a long run under load |
 | [bugs.md](bugs.md) | the bugs found, how, and why earlier tests had missed them |
+
+## Bugs, one page each
+
+How each showed, its cause, its fix, its test and its cost. Those that are open are in the README's [known issues](../README.md#known-issues).
+The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) at rush hour.
+
+- [Old disks spent the same money twice (agreement-1, promises-1, disks-10)](agreement-1-old-disks.md)
+- [A dropped certificate excuses a leader that leaves out every fare (agreement-2)](agreement-2-a-dropped-certificate-excuses-a-censor.md)
+- [Two liars keep the lead by ending epochs (agreement-3)](agreement-3-liars-keep-the-lead-by-ending-epochs.md)
+- [A kill while a fetched snapshot is saved stopped the shard for good (agreement-4)](agreement-4-a-kill-while-a-snapshot-is-saved.md)
+- [A restarted validator waited for a height that nobody had (agreement-5)](agreement-5-a-height-that-nobody-has.md)
+- [Two liars and three slow links change the view for ever (agreement-6)](agreement-6-slow-links-change-the-view-for-ever.md)
+- [A liar fills the cache of fetched blocks (agreement-7)](agreement-7-a-liar-fills-the-fetched-blocks.md)
+- [A true snapshot with forged successions (agreement-9)](agreement-9-forged-successions-in-a-snapshot.md)
+- [Three empty disks stopped a shard, and governance for good (agreement-10, promises-5)](agreement-10-three-empty-disks.md)
+- [One false testimony put a shard beyond every rescue (agreement-11)](agreement-11-a-false-testimony.md)
+- [A leader fills blocks with transfers that cost it nothing (agreement-12, known-8)](agreement-12-a-leader-fills-blocks-with-junk.md)
+- [A paid fare was "not found" (archive-1, clients-18, promises-4)](archive-1-not-found-too-soon.md)
+- [A standby that once fell behind never took over (archive-2)](archive-2-a-standby-that-fell-behind.md)
+- [History left with the validators that were replaced (archive-3, promises-2)](archive-3-history-left-with-the-validators.md)
+- [One liar made the audit call true books unbalanced (archive-4)](archive-4-a-hidden-shard.md)
+- [A writer that froze locked its standby out (archive-5)](archive-5-a-frozen-writer.md)
+- [A silent database hung everything that used it (archive-6, clients-19)](archive-6-every-wait-on-the-database.md)
+- [Two slow validators starved the archive (archive-7)](archive-7-slow-validators.md)
+- [One liar stopped an archive that was behind a rescue (archive-8)](archive-8-a-run-across-epochs.md)
+- [A payer could put a formula in a statement (archive-9, security-8)](archive-9-a-formula-after-a-semicolon.md)
+- [With an empty name, the archive signed for blocks that it kept nowhere (archive-10)](archive-10-an-empty-database-name.md)
+- [A statement closed with lines missing (archive-11)](archive-11-a-statement-that-closed-early.md)
+- [A restart of the database stranded an archive without a key (archive-12)](archive-12-a-restart-of-the-database.md)
+- [The audit called true books unbalanced when clocks differed (archive-13)](archive-13-the-audit-and-wrong-clocks.md)
+- [Old keys of governance could stop an archive of an added shard (archive-x1)](archive-x1-a-true-charter-by-old-keys.md)
+- [One ride was charged twice, or opened by another fare (clients-1, clients-2, clients-8)](clients-1-one-ride-two-charges.md)
+- [A gateway's false 404 made a gate charge again (clients-2)](clients-2-a-false-404.md)
+- [Operators read one command, and signed another (clients-3)](clients-3-text-that-steers-a-terminal.md)
+- [A balance left out a fare that had just been shown as paid (clients-4, promises-3)](clients-4-seen-and-then-not-read.md)
+- [Liars in other shards took a gateway's thread (clients-5)](clients-5-liars-take-a-gateways-thread.md)
+- [A stranger blocked a gateway's reads (clients-6)](clients-6-forsaken-reads.md)
+- [A removed token went on working (clients-7)](clients-7-a-removed-token-kept-working.md)
+- [The console's gate charged twice on one liar's word (clients-8)](clients-8-one-liars-word.md)
+- [`pay --resend` denied a paid transfer (clients-9)](clients-9-resend-denies-a-paid-transfer.md)
+- [A stuck fare bars its card (clients-10)](clients-10-a-barred-card.md)
+- [One long answer blocked the SDK for seconds (clients-11)](clients-11-one-long-answer.md)
+- [Three keys forge a receipt, not five (clients-12)](clients-12-three-keys-forge-a-receipt.md)
+- [A false succession wedged a client for good (clients-13)](clients-13-a-false-succession.md)
+- [Offline `verify` accepted keys that it knew had left (clients-14)](clients-14-offline-verify-and-old-keys.md)
+- [The Rust gate opened for keys that it had seen leave (clients-15)](clients-15-the-gate-and-old-keys.md)
+- [A false directory ended a client, or cut it off for good (clients-16)](clients-16-a-false-directory.md)
+- [A new client believed keys that had left (clients-17)](clients-17-a-new-client-and-old-keys.md)
+- [A silent database hung `pay --resend` and look-ups (clients-19)](clients-19-resend-hung-on-the-database.md)
+- [What expired in an outage can still run, once, if clocks go back (clocks-x1)](clocks-x1-expired-and-run-once.md)
+- [Reports of an outage can be heard later, if governance's clocks go back (clocks-x2)](clocks-x2-old-reports.md)
+- [Wrong clocks put a movement on another open day (clocks-x3)](clocks-x3-movements-on-another-day.md)
+- [A closed day can change if the archive's own clock goes back by days too (clocks-x4)](clocks-x4-the-archives-own-clock.md)
+- ["Never executed" comes late for a fare that expired in an outage (clocks-x5)](clocks-x5-denials-after-an-outage.md)
+- [A leap of block time left governance without a spare standby (clocks-x6)](clocks-x6-a-leap-left-no-spare-standby.md)
+- [Harm to old log records cost a validator its vote (disks-1)](disks-1-damage-under-a-snapshot.md)
+- [Host names that were slow to look up stopped a shard (disks-2)](disks-2-names-that-are-slow.md)
+- [A restart forgot that there is a snapshot (disks-3)](disks-3-a-restart-forgot-its-snapshot.md)
+- [New standbys kept nothing for the archive (disks-4)](disks-4-standbys-ignored-the-archive.md)
+- [Two honest peers were not believed that blocks are gone (disks-5)](disks-5-two-peers-were-not-believed.md)
+- [A backup of nothing was reported as a success (disks-6)](disks-6-a-backup-of-nothing.md)
+- [One unreadable sector kept a validator from starting (disks-7)](disks-7-a-bad-sector.md)
+- [The mark of an old copy stayed, or was forgotten (disks-8)](disks-8-the-mark-of-an-old-copy.md)
+- [A kill while a key was made or erased left a command that failed for ever (disks-9)](disks-9-kills-around-the-key-file.md)
+- [Damage to the end of the log went unnoticed (disks-10)](disks-10-the-end-of-the-log.md)
+- [A damaged file of opening balances kept a validator from starting (disks-x1)](disks-x1-damaged-opening-balances.md)
+- [Seats changed hands faster than copies were made (history-x1, archive-3)](history-x1-seats-changed-faster-than-copies-were-made.md)
+- [The last holder of unarchived blocks was down, and was replaced (history-x2)](history-x2-the-last-holder-is-down.md)
+- [Old keys could give a standby a false past (history-x3)](history-x3-old-keys-plant-a-false-past.md)
+- [A drained shard counted as archived by an archive that was listed later (history-x4)](history-x4-archived-before-the-archive-was-listed.md)
+- [A leader that serves only its followers stops the shard (known-1, known-2, known-3, agreement-8, known-11)](known-1-a-leader-that-serves-only-its-followers.md)
+- [An honest leader that gates could not reach was kept (known-2)](known-2-a-leader-out-of-reach.md)
+- [A leader that served a few of the fares was kept (known-3, agreement-8)](known-3-a-leader-teaches-patience.md)
+- [A rescue waited for ever for a survivor on a lost branch (known-4)](known-4-a-survivor-on-a-lost-branch.md)
+- [Two liars prolong a bad spell by minutes (known-5)](known-5-liars-prolong-a-bad-spell.md)
+- [A leader that held slices back capped a stream (known-6)](known-6-a-capped-stream.md)
+- [Shards were drained for stalls that were long past (known-7)](known-7-drains-for-old-stalls.md)
+- [An idle shard never found a new governance (known-9)](known-9-an-idle-shard.md)
+- [Declined with a top-up's receipt in hand (known-10)](known-10-declined-after-a-top-up.md)
+- [A leader that was 170 ms late was kept (known-11)](known-11-a-slow-leader.md)
+- [Two tests failed if the machine stood still for seconds (known-12)](known-12-two-tests-and-a-standstill.md)
+- [A far shard changes its honest leader for ever (leaders-x1)](leaders-x1-a-far-shard-changes-its-leader-for-ever.md)
+- [Waiting fares cut a long leader's timeout short (leaders-x2)](leaders-x2-a-long-timeout-is-cut-short.md)
+- [The lab waits out every refusal (leaders-x3)](leaders-x3-the-lab-waits-out-every-refusal.md)
+- [A leader that said `busy` was borne for twice as long as promised (leaders-x9)](leaders-x9-steps-that-did-not-count.md)
+- [Governance's leader hid the standbys, and kept its followers busy (money-1, money-5)](money-1-governances-leader-hid-reports.md)
+- [A leader trickles credits, or caps a stream (money-2, known-6)](money-2-a-leader-trickles-credits.md)
+- [Three seconds of skew destroyed every standby (money-3)](money-3-skew-destroyed-standbys.md)
+- [An idle shard held up every "never executed" (money-4)](money-4-an-idle-shard-held-up-denials.md)
+- [Liars of other shards let a leader leave out commands (money-5)](money-5-liars-filled-the-followers-places.md)
+- [Two liars had an honest validator evicted (money-6)](money-6-liars-had-a-validator-evicted.md)
+- [Any validator's key could depose governance's leaders (money-7)](money-7-a-standby-deposed-honest-leaders.md)
+- [Governance's leader stopped the policy's timers (money-8)](money-8-governances-leader-stopped-the-timers.md)
+- [A shard that was switched off made money from old keys (money-9)](money-9-money-from-old-keys.md)
+- [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
+- [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
+- [A copy of a disk repeated its operator's word (muster-x1)](muster-x1-a-copied-word.md)
+- [A bookmark that could not be kept vouched for an old folder (muster-x2)](muster-x2-a-bookmark-that-stood-still.md)
+- [After a power cut that cost three disks, `status` advised the wrong word (muster-x3)](muster-x3-the-wrong-word.md)
+- [Four small things that misled operators (operators-x1)](operators-x1-small-things.md)
+- [A read without a token left out the fare just paid (promises-6)](promises-6-a-read-without-a-token.md)
+- [A validator was lost once the seats had changed (promises-7)](promises-7-lost-after-new-seats.md)
+- [One archive was the only copy of history (promises-8)](promises-8-one-archive-was-the-only-copy.md)
+- [A spare with an empty disk was silent for good (promises-9)](promises-9-a-spare-with-an-empty-disk.md)
+- [`pay`, killed near its end and run again, paid twice (promises-10)](promises-10-a-killed-pay.md)
+- [A shard without a quorum keeps its load (promises-11)](promises-11-a-stalled-shard-keeps-its-load.md)
+- [A validator that missed its shard's retirement kept its key (promises-12)](promises-12-a-missed-retirement.md)
+- [The archive let a retired shard go too soon, and told it too seldom (promises-13, promises-12)](promises-13-the-archive-signed-too-soon.md)
+- [Old credits and old successions fill an honest leader's blocks (proofs-1, proofs-2)](proofs-1-old-news-fills-blocks.md)
+- [A padded page of successions filled an honest leader's block (proofs-2)](proofs-2-a-padded-page.md)
+- [A validator that knows nobody who is left needs contacts (rescue-x1)](rescue-x1-only-strangers-are-left.md)
+- [Snapshots fail after thousands of changes of keys (rescue-x2)](rescue-x2-snapshots-after-many-keys.md)
+- [A voter could hold a run that it cannot serve after a rescue (rescue-x3)](rescue-x3-a-run-after-a-rescue.md)
+- [A rescue that was ordered twice could stand for good (rescue-x4)](rescue-x4-a-rescue-overtaken-by-another.md)
+- [A late host undid the placement (runbooks-1)](runbooks-1-late-hosts.md)
+- [Work that was called off was reported as done (runbooks-2, runbooks-8)](runbooks-2-called-off-is-not-done.md)
+- [A shard was drained and retired before it was archived (runbooks-3, runbooks-7)](runbooks-3-retired-before-it-was-archived.md)
+- [A genesis with a time bomb passed the ceremony (runbooks-4)](runbooks-4-a-genesis-with-a-time-bomb.md)
+- [A mistaken rescue could neither end nor be given again (runbooks-5)](runbooks-5-a-mistaken-rescue.md)
+- [Endpoints that no later command could mend (runbooks-6)](runbooks-6-wrong-endpoints.md)
+- [A drained shard that was switched off stopped the tools (runbooks-7)](runbooks-7-a-drained-shard-that-is-off.md)
+- [`drain`, given again half-way, said that the shard was drained (runbooks-8)](runbooks-8-drained-too-soon.md)
+- [`roll` waited for ever for its restart command (runbooks-9)](runbooks-9-roll-waited-for-ever.md)
+- [`up` did not start a standby that had a deleted one's name (runbooks-10)](runbooks-10-a-standby-with-a-used-name.md)
+- [A false checkpoint made a true receipt invalid (second-x1)](second-x1-a-short-receipt-and-a-false-checkpoint.md)
+- [Small frames were huge in memory (security-1)](security-1-frames-that-swell.md)
+- [A stranger's idle connections shut gates out of a gateway (security-2)](security-2-idle-connections.md)
+- [One stolen gate froze a gateway (security-3)](security-3-one-stolen-gate.md)
+- [A stolen access key stopped a shard, and its own replacement (security-4)](security-4-a-stolen-access-key.md)
+- [A gate's token listed all of its merchant's riders (security-5)](security-5-a-gates-token-lists-riders.md)
+- [Retired keys and other shards' validators read all blocks (security-6)](security-6-outsiders-read-blocks.md)
+- [A card that was built to the SDK signed blindly (security-7)](security-7-a-card-signs-blindly.md)
+- [Every local user could read riders' travel (security-9)](security-9-files-open-to-all.md)
+- [A mistyped address of a database was printed with its password (security-10)](security-10-a-password-in-an-error.md)

@@ -3,7 +3,7 @@
 **How it showed.** Three validators of a shard and three of governance came back with empty disks. All seven of each ran, nobody
 lied, and no fare was paid. The shard's rescue needs governance, and governance has none.
 
-**Cause.** A rejoin needs five that have forgotten nothing (R3).
+**Cause.** A rejoin needs five that have forgotten nothing (R3). Three old disks that are known for old stop a shard in the same way.
 
 **No automatic fix is safe.** Two liars and three validators can finalize a fare that the other two never see. If those three
 then lose their disks, everyone honest sees just the same as above. A shard that goes on by itself in one case spends the money

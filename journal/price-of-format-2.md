@@ -1,0 +1,32 @@
+# What the fixes of format 2 cost at rush hour
+
+`d2e97d9`, from before the fixes, and `489291b`, which has the muster, the exchange of clocks and the new suspicion of leaders. They ran in
+turn, three times each, on one otherwise idle 32-core AMD EPYC **without IFMA**. Such a machine is saturated at rush hour on either
+commit, so these are figures of overload. Some smaller fixes came later, among them [one](leaders-x9-steps-that-did-not-count.md) that deposes leaders sooner.
+
+    benchmarks/rush.py short --seed 51 --rtt-ms 20
+    benchmarks/rush.py double --seed 51
+
+Each cell has the three runs. The checker passed all twelve.
+
+| Rush hour, 20 ms apart | Before | After |
+|---|---|---|
+| Final a second | 57,200; 59,361; 59,203 | 58,214; 59,364; 59,070 |
+| Median wait, ms | 395; 258; 268 | 364; 246; 292 |
+| p99, ms | over 1% unanswered; 1,052; 1,107 | over 1% unanswered; 1,109; 1,387 |
+| Credits' p99, ms | 2,078; 1,940; 1,953 | 2,930; 2,532; 2,743 |
+| Validators' CPU, µs a fare | 450; 433; 437 | 449; 433; 439 |
+| View changes | 1; 1; 1 | 147; 144; 144 |
+
+| Twice rush hour for 15 s | Before | After |
+|---|---|---|
+| Final a second, meanwhile | 64,426; 73,726; 74,106 | 65,752; 68,362; 70,256 |
+| Median wait from 3 to 10 s afterwards, ms | 217; 151; 162 | 292; 218; 190 |
+| Fares without an answer in those 7 s | 1,977; 619; 186 | 5,005; 897; 4 |
+| View changes | 8; 12; 15 | 203; 200; 195 |
+
+Throughput and CPU at rush hour are as they were. Under twice the load the median run finalized 7% fewer fares, which is within the
+spread of the old runs. The clear costs are that an overloaded shard changes its honest leader three or four times
+([known-1](known-1-a-leader-that-serves-only-its-followers.md)), and that the slowest credits take about 0.8 s longer.
+
+Rush hour on a machine with IFMA, where it is no overload, has not been measured again.
