@@ -22,3 +22,6 @@ all three, if every validator of the shard has it; raise their memory with it.
 
 **What remains.** A liar that pads slices instead of making transfers can write as fast as an honest handover does, 10 MB a second, for as long as it leads. That is five times the most that fares write.
 Liars that take turns with their voters get up to 1.9 times the rate. A liar that has money can open accounts with a unit each, and those stay.
+
+The padding is an expected failure, `a_lying_leader_that_fills_blocks_with_old_credits_is_slowed_or_deposed` in `stories/padding.rs`:
+276 credits took 47 MB of a follower's log in 5 s, and the liar still led. There was no time to try a fix.

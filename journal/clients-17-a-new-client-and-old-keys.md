@@ -37,3 +37,7 @@ it accepts in the second. That is a client whose word of governance is not yet
 two minutes old, or that is kept from governance, for which
 `a_client_with_a_stale_checkpoint_…` is an expected failure. If C is governance's own committee, it is a new client too
 (`a_new_client_takes_no_directory_from_governances_own_old_keys`).
+
+The five witnesses can be had too. Three honest validators vote for the block in which the account arrives, and are cut off before they hear that it
+is final. With two liars they say that it is elsewhere, and a client that hears neither governance nor the old owner takes the old owner's past keys' word for `paid`.
+`nor_with_two_liars_of_the_owner_and_three_validators_…` is an expected failure. There was no time to try a fix.

@@ -20,3 +20,7 @@ is `behind` until it is. A receipt that old keys forged, and offline `verify` ac
 **A second review.** `pay` and `verify` only warned if the token could not be written. Once the fault had passed, a balance could leave their fare out.
 They now say unknown, and `pay` keeps the transfer for `--resend` (`a_fare_is_not_shown_as_final_while_a_fault_keeps_it_out_of_the_token`). So on a full disk
 a paid fare is unknown until there is room. They still warn if the token is damaged or the folder read-only, where `balance` fails until someone steps in.
+
+**Still open.** A fare that was shown while the token was damaged is not in the token once that is mended, and the payee's next balance can lack it.
+`a_balance_includes_a_fare_that_was_shown_while_the_token_was_damaged` is an expected failure. A read-only folder takes the same path
+(`may_read_after`) and has no test, because permissions do not bind a test that runs as root. There was no time to try a fix.

@@ -20,3 +20,7 @@ certificates, as before. Old keys could falsify those.
 **What it cost.** `WantPast` names the top of the hole. Wrong guesses are fetched in vain, and runs overlap: for 4,160 blocks, with two restarts, a standby
 fetched 6,128 from one peer and stored 5,149. Each further peer costs a wrong guess or two. The oldest blocks now come last. About a thousand hashes are kept
 in memory for each hole.
+
+**Still open.** `old_keys_cannot_give_a_standby_a_false_past_below_a_block_that_is_lost` is an expected failure: with one block that every peer
+lacks, three keys that have left and two liars make a standby store a false first block. The test first waits until that block's hash has left the
+validators' memory. There was no time to try a fix.

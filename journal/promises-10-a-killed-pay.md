@@ -15,3 +15,7 @@ Files now get there by a rename, and a damaged one stops every new payment from 
 **Tests.** The first two and the last two of `crates/cli/tests/processes/paying_once.rs`.
 
 **Cost.** A small file and two syncs for each paid order with a reference. Whoever uses one reference for many equal payments needs `--allow-duplicate`.
+
+**Still open.** An order without a reference, killed after its last step and run again, is paid twice: 500 is debited for 250.
+`an_order_without_a_reference_whose_answer_is_lost_is_paid_once`, in the same file, is an expected failure. It discards the first run's answer
+instead of killing it, which leaves the same folder. No fix was tried, since the second run looks exactly like a second purchase.

@@ -122,3 +122,16 @@ fn a_transfer_is_copied_only_once_it_is_among_the_unsettled() {
     }
     shell.json(pay, 6);
 }
+
+/// The first run stands for one that is killed after its last step: it leaves the same folder, and nobody sees its answer.
+#[test]
+fn an_order_without_a_reference_whose_answer_is_lost_is_paid_once() {
+    let rig = Rig::start(1);
+    let pay = "pay --from w0 --to m0 --amount 250 --expires-in 110 --timeout 100";
+    assert!(rig.shell.command(pay).stdout(Stdio::null()).status().unwrap().success());
+    rig.shell.command(pay).output().unwrap();
+    let debited = debited(&rig);
+    protocol::fixtures::expected_failure("promises-10", "debited 500", || {
+        assert_eq!(debited, 250, "it is debited {debited}");
+    });
+}

@@ -119,3 +119,29 @@ fn a_request_without_a_read_token_is_refused_and_told_what_to_send() {
     }
     assert_eq!(forgetful.get("/v1/genesis").status, 200);
 }
+
+#[test]
+fn a_balance_includes_a_fare_that_was_shown_while_the_token_was_damaged() {
+    let rig = Rig::start(2);
+    let shell = &rig.shell;
+    let payer = (0..).map(Wallet).find(|&wallet| rig.shard_of(wallet) == SHARD).unwrap();
+    let payee = (0..).map(Wallet).find(|&wallet| rig.shard_of(wallet) != SHARD).unwrap();
+    shell.json(&format!("balance {payer} --timeout 100"), 0);
+    let token = format!("network/client/read-token-{:.8}", rig.network.genesis().network);
+    let whole = shell.read(&token);
+    shell.write(&token, "damaged");
+
+    // The two shards are never up together, so the payee's cannot learn of the credit.
+    rig.kill(seats_of(rig.shard_of(payee)));
+    let pay = format!("pay --from {payer} --to {payee} --amount 5 --expires-in 110 --timeout 100");
+    let is_shown = shell.command(&pay).output().unwrap().status.success();
+    rig.kill(seats_of(SHARD));
+    rig.restart(seats_of(rig.shard_of(payee)));
+    rig.wait_ready();
+
+    shell.write(&token, &whole);
+    let balance = shell.command(&format!("balance {payee} --timeout 100")).output().unwrap();
+    protocol::fixtures::expected_failure("clients-4", "leaves out the fare", || {
+        assert!(!(is_shown && balance.stdout.starts_with(b"10,000")), "the balance leaves out the fare");
+    });
+}

@@ -302,3 +302,48 @@ fn a_validator_that_is_down_for_over_an_hour_after_its_replacement_erases_its_ke
         assert!(network.machines[&key].retired, "it has kept its key");
     });
 }
+
+#[test]
+fn old_keys_cannot_give_a_standby_a_false_past_below_a_block_that_is_lost() {
+    let (mut network, height) = unarchived(Setting::paused(1, 4));
+    network.is_quiet = true;
+    network.wait(secs(3));
+    let (keys, lost) = (network.committee(A).keys(), height.next());
+    let mut forged = (*network.machines[&keys[6]].disk.blocks().next().unwrap()).clone();
+    forged.header.state.0[0] ^= 1;
+    let (certificate, forged) = (fixtures::finalize(&forged.header).certificate, Arc::new(forged));
+    let lie = FinalRun { certificate, blocks: vec![forged.clone()] };
+    network.wait(secs(150));
+    assert_eq!(network.foremost(A).chain().final_hash(Height(1)), None, "no snapshot has its hash any more");
+    keys[..3].iter().for_each(|&validator| _ = network.carry_out(Action::Replace { validator, standby: None }));
+    let newcomer = network.state().spares()[0].key;
+
+    // Every peer lacks that block. On the way up from the first, a liar's answer is the first to arrive.
+    let mut asked = (Height(0), None);
+    network.meddle(move |sender, _, message| {
+        let PeerMessage::CatchUp(message) = message else { return true };
+        if let CatchUp::WantPast { from, top } = message {
+            asked = (*from, *top);
+        }
+        let CatchUp::Past(run) = message else { return true };
+        let from = asked.0;
+        run.blocks.retain(|block| block.header.height >= from);
+        if asked == (Height(1), None) {
+            *run = lie.clone();
+            return keys[3..5].contains(&sender);
+        } else if from == lost {
+            *message = CatchUp::NoPast { from, next: lost.next() };
+        } else if from < lost {
+            run.blocks.retain(|block| block.header.height < lost);
+            run.certificate = fixtures::finalize(&run.blocks.last().unwrap().header).certificate;
+        }
+        true
+    });
+    network.order(Action::Replace { validator: keys[5], standby: None });
+    network.wait(secs(20));
+    let disk = &network.machines[&newcomer].disk;
+    assert!(disk.holds(lost.next()) && !disk.holds(lost));
+    fixtures::expected_failure("history-x3", "it holds a false block", || {
+        assert!(disk.blocks().all(|block| block != forged), "it holds a false block");
+    });
+}

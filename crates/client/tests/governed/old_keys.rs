@@ -368,6 +368,46 @@ fn nor_with_two_liars_of_the_owner_and_a_validator_that_has_not_seen_the_account
     network.meddle(move |from, to, _| from != laggard && to != laggard);
     network.carry_out(Action::MoveRun { run: Run::of(rider.bucket()), to: B });
     network.wait_until_settled();
+    assert_eq!(forge_with_witnesses(network, &[laggard]), "declined");
+}
+
+/// The three vote for the block in which the account arrives, and are cut off before they hear that it is final.
+#[test]
+fn nor_with_two_liars_of_the_owner_and_three_validators_that_have_not_seen_the_account_arrive() {
+    let mut network = Network::start(Setting::paused(2, 3));
+    network.is_quiet = true;
+    network.wait(secs(3));
+    let (rider, owners) = (address(account_in(&network, A, RIDERS)), network.committee(B).keys());
+    let held = Arc::new(Mutex::new(Vec::new()));
+    let hold = held.clone();
+    network.meddle(move |from, to, message| {
+        let is_held = owners[4..].contains(&to);
+        hold.lock().unwrap().extend(is_held.then(|| (to, Input::Message(from, message.clone()))));
+        !is_held
+    });
+    let pass_on_until = |network: &mut Network, is_done: &dyn Fn(&Network) -> bool| {
+        for _ in 0..10_000 {
+            if is_done(network) {
+                return;
+            }
+            held.lock().unwrap().drain(..).for_each(|(to, input)| network.give(to, input, millis(1)));
+            network.wait(millis(1));
+        }
+        panic!("the account has not arrived");
+    };
+    network.order(Action::MoveRun { run: Run::of(rider.bucket()), to: B });
+    pass_on_until(&mut network, &|it| it.foremost(B).chain().read(Some(&rider)).is_ok());
+    network.meddle(move |from, to, _| !owners[4..].contains(&from) && !owners[4..].contains(&to));
+    network.until("governance has it at B", |it| it.state().directory().shard_of(&rider) == B);
+    let word = forge_with_witnesses(network, &owners[4..]);
+    fixtures::expected_failure("clients-17", "it is called paid", || {
+        assert_ne!(word, "paid", "it is called {word}");
+    });
+}
+
+/// What the client says of a fare that the rider cannot afford, once A's old keys have called it paid. Seats 1 and 2 of B lie.
+fn forge_with_witnesses(mut network: Network, laggards: &[PublicKey]) -> &'static str {
+    let (rider, owners) = (address(account_in(&network, A, RIDERS)), network.committee(B).keys());
     network.perform(Operation::Govern(None));
     let checkpoint = network.gate.session.checkpoint();
     (2..5).for_each(|seat| _ = network.carry_out(Action::Replace { validator: key_of(seat), standby: None }));
@@ -381,8 +421,10 @@ fn nor_with_two_liars_of_the_owner_and_a_validator_that_has_not_seen_the_account
     network.drive_gate();
     network.wait(secs(3));
 
-    let unaware = network.validator(laggard).unwrap().chain().read(Some(&rider));
-    assert_eq!(unaware.err(), Some(wire::Refusal::Moved(A)));
+    for &laggard in laggards {
+        let unaware = network.validator(laggard).unwrap().chain().read(Some(&rider));
+        assert_eq!(unaware.err(), Some(wire::Refusal::Moved(A)));
+    }
 
     let forgery = |signed: &SignedTransfer, network: &Network| {
         let settlement = Settlement { generation: Generation(3), ..paid(&signed.transfer, Height(1)) };
@@ -403,7 +445,7 @@ fn nor_with_two_liars_of_the_owner_and_a_validator_that_has_not_seen_the_account
     network.wait(millis(200));
     let second = fare(&network, A, 5_000_000);
     let lie = forgery(&second, &network);
-    assert_eq!(pay_while(&mut network, &second, lie).word(), "declined");
+    pay_while(&mut network, &second, lie).word()
 }
 
 #[test]

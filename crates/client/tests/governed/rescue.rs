@@ -3,9 +3,11 @@
 use crate::gate::{MERCHANTS, RIDERS, address, patient};
 use crate::network::{A, B, Disk, Network, Setting, millis, secs, standby};
 use governance::Refused;
-use protocol::wire::{Agreement, CatchUp, PeerMessage, Standing};
-use protocol::{Action, Epoch, PublicKey, Seat, Strength};
+use protocol::wire::{Agreement, CatchUp, PeerMessage, Proposal, Standing};
+use protocol::{Action, AlreadyChecked, Ballot, Certificate, Entry, Epoch, Kind, PublicKey, Seat, Statement};
+use protocol::{Strength, Transfer, View, codec, fixtures};
 use ridgeline_client::SavedReceipt;
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 fn rider_of_a(network: &Network) -> u64 {
     RIDERS.clone().find(|&rider| network.genesis.directory.shard_of(&address(rider)) == A).unwrap()
@@ -347,4 +349,95 @@ fn newcomers_take_the_certificates_of_a_rescue_that_a_second_has_overtaken() {
     network.see_through(decision);
     network.open_gates();
     network.audit();
+}
+
+/// The leader lies. It shows the final certificates only to three who are destroyed later, and they alone vote for its
+/// last blocks. The next view opens on those, so the survivors are locked that far above their final block.
+fn assert_rescued_from_behind(least_bytes: usize) {
+    let mut network = Network::start(Setting::paused(1, 4));
+    let (keys, secret) = (network.committee(A).keys(), fixtures::validator_key(A, Seat::new(0)));
+    let (doomed, survivors) = (&keys[1..4], &keys[4..]);
+    let head = |network: &Network, key| network.validator(key).unwrap().replica().voting().head();
+    network.until("it is idle", |it| keys.iter().all(|&key| head(it, key) == it.foremost(A).chain().tip().id()));
+    let mut chain = network.validator(keys[0]).unwrap().chain().clone();
+    let scope = chain.committee().scope;
+
+    let ballots = Rc::new(RefCell::new(Vec::<(PublicKey, Ballot)>::new()));
+    let overheard = ballots.clone();
+    network.meddle(move |from, to, message| match message {
+        PeerMessage::Agreement(Agreement::Ballot(ballot)) => {
+            overheard.borrow_mut().push((from, *ballot));
+            !keys.contains(&to)
+        }
+        PeerMessage::Agreement(Agreement::Heartbeat(heartbeat)) if from == keys[0] => {
+            heartbeat.proposal = None;
+            true
+        }
+        _ => !keys.contains(&to),
+    });
+    let say = |network: &mut Network, message: Agreement, to: &[PublicKey]| {
+        let input = || validator::Input::Message(keys[0], PeerMessage::Agreement(message.clone()));
+        to.iter().for_each(|&key| network.give(key, input(), millis(1)));
+        network.wait(millis(10));
+    };
+    let certify = |statement: Statement| {
+        let seat = |key| Seat::new(keys.iter().position(|&it| it == key).unwrap());
+        let mut signed = BTreeMap::from([(Seat::new(0), statement.sign(&scope, &secret).signature)]);
+        let ballots = ballots.borrow();
+        signed.extend(ballots.iter().filter(|it| it.1.statement == statement).map(|it| (seat(it.0), it.1.signature)));
+        Certificate { statement, signatures: signed.into_iter().take(protocol::QUORUM).collect() }
+    };
+
+    let (rider, mut parent, mut bytes) = (rider_of_a(&network), chain.tip().clone(), 0);
+    let (wallet, mut nonce) = (fixtures::wallet(rider), 0_u128);
+    while bytes < least_bytes {
+        let fare = network.sign(rider, MERCHANTS.start).transfer;
+        let mut draft = chain.draft(&parent, network.now().time, Seat::new(0));
+        for _ in 0..protocol::MAX_BLOCK_ENTRIES {
+            nonce += 1;
+            let fare = Transfer { nonce: nonce.to_le_bytes(), ..fare.clone() }.sign(&wallet);
+            draft.add(Entry::Transfer(fare), &AlreadyChecked).unwrap();
+        }
+        let executed = draft.finish();
+        parent = chain.insert(executed);
+        let block = parent.block().unwrap().clone();
+        bytes += codec::encoded_len(&block);
+        let statement = |kind| Statement { kind, epoch: Epoch(0), view: View(0), block: parent.id() };
+        let ballot = statement(Kind::Propose).sign(&scope, &secret);
+        let voters = if bytes < 8 << 20 { &keys[1..] } else { doomed };
+        say(&mut network, Agreement::Proposal(Proposal { ballot, block }), voters);
+        network.wait(millis(750));
+        assert_eq!(head(&network, keys[1]), parent.id(), "at {bytes}");
+        let lock = certify(statement(Kind::Vote));
+        if lock.signatures.len() == protocol::QUORUM {
+            say(&mut network, Agreement::Certificate(lock), voters);
+            say(&mut network, Agreement::Certificate(certify(statement(Kind::Commit))), doomed);
+        }
+    }
+
+    network.kill([keys[0]]);
+    network.meddle(move |from, to, message| match message {
+        PeerMessage::Agreement(Agreement::Certificate(it)) if it.is_final() => !keys[4..].contains(&to),
+        PeerMessage::CatchUp(CatchUp::Branch(_) | CatchUp::WantBranch { .. }) => true,
+        PeerMessage::CatchUp(_) | PeerMessage::Agreement(Agreement::Proposal(_)) => !keys.contains(&from),
+        PeerMessage::Agreement(Agreement::Report(_)) => from != keys[6],
+        _ => true,
+    });
+    let lock = |it: &Network, key| it.validator(key).unwrap().replica().voting().lock().map(Certificate::block);
+    network.until("the view has opened", |it| survivors.iter().all(|&key| lock(it, key) == Some(parent.id())));
+    network.kill(doomed.to_vec());
+    network.meddle(|_, _, _| true);
+    rescue(&mut network, survivors);
+    network.wait(secs(30));
+    assert!(network.foremost(A).status().final_height > parent.id().height, "the rescue has not ended");
+}
+
+#[test]
+fn a_rescue_ends_though_every_survivor_is_12_mib_behind_its_start() {
+    assert_rescued_from_behind(12 << 20);
+}
+
+#[test]
+fn a_rescue_ends_though_every_survivor_is_over_13_mib_behind_its_start() {
+    fixtures::expected_failure("rescue-x3", "the rescue has not ended", || assert_rescued_from_behind(13 << 20));
 }

@@ -2,13 +2,14 @@
 //! that in its block, since every validator then has to fetch it, hash it, sync it and keep it for the archive.
 
 use chain::Chain;
-use protocol::wire::{PeerMessage, Relay};
+use protocol::wire::{Agreement, PeerMessage, Proposal, Relay};
 use protocol::{
-    Address, AlreadyChecked, Amount, Entry, Epoch, Genesis, MAX_BLOCK_BYTES, MAX_SLICE_ENTRIES, Moment, Now, Placement,
-    PublicKey, Rejoin, SEATS, Seat, ShardId, Signature, SignedTransfer, Slice, Transfer, Zip215, codec, fixtures,
+    Address, AlreadyChecked, Amount, Ballot, Certificate, Entry, Epoch, Genesis, Kind, MAX_BLOCK_BYTES,
+    MAX_SLICE_ENTRIES, Moment, Now, Placement, PublicKey, Rejoin, SEATS, Seat, ShardId, Signature, SignedTransfer,
+    Slice, Statement, Transfer, View, Zip215, codec, fixtures,
 };
 use ridgeline_validator::{Config, Core, Input, Output, Setup, Validator};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use store::MemoryDisk;
@@ -31,6 +32,8 @@ struct World {
     elapsed: Duration,
     /// What one follower has written to its log.
     logged_bytes: usize,
+    /// Once the story speaks for the leader: the ballots that it is sent.
+    overheard: Option<Vec<(Seat, Ballot)>>,
 }
 
 impl World {
@@ -53,6 +56,7 @@ impl World {
             },
             elapsed: Duration::ZERO,
             logged_bytes: 0,
+            overheard: None,
         };
         world.validators = (0..SEATS).map(|seat| boot(&genesis, &ours, seat, world.now())).collect();
         world.wait(20);
@@ -69,15 +73,26 @@ impl World {
 
     /// The leader gets these messages, and all that takes no time is done.
     fn step(&mut self, messages: impl IntoIterator<Item = (PublicKey, PeerMessage)>) {
+        self.deliver(messages.into_iter().map(|(from, it)| (LEADER, Input::Message(from, it))).collect());
+    }
+
+    fn leader_says(&mut self, message: Agreement) {
+        let input = || Input::Message(key(VICTIM, LEADER), PeerMessage::Agreement(message.clone()));
+        self.deliver((1..SEATS).map(|seat| (seat, input())).collect());
+    }
+
+    fn deliver(&mut self, mut queue: VecDeque<(usize, Input)>) {
         self.elapsed += STEP;
         let now = self.now();
-        let mut queue: VecDeque<_> =
-            messages.into_iter().map(|(from, it)| (LEADER, Input::Message(from, it))).collect();
         loop {
             queue.drain(..).for_each(|(seat, input)| self.validators[seat].handle(input, now));
             for seat in 0..SEATS {
                 for output in self.validators[seat].poll(now) {
                     match output {
+                        _ if seat == LEADER && self.overheard.is_some() => {}
+                        Output::Send(_, PeerMessage::Agreement(Agreement::Ballot(it))) if self.overheard.is_some() => {
+                            self.overheard.iter_mut().for_each(|ballots| ballots.push((Seat::new(seat), it)));
+                        }
                         Output::Send(recipients, message) => {
                             let seats = (0..SEATS).filter(|&to| recipients.contains(&key(VICTIM, to)));
                             queue.extend(seats.map(|to| (to, Input::Message(key(VICTIM, seat), message.clone()))));
@@ -196,4 +211,48 @@ fn a_page_padded_with_an_old_succession_does_not_fill_a_block() {
     world.wait(20);
 
     assert!(world.logged_bytes < 20_000, "one succession took {} bytes of every log", world.logged_bytes);
+}
+
+/// M8 counts these bytes as it does an honest handover's. Fares write at most 2 MB a second.
+#[test]
+fn a_lying_leader_that_fills_blocks_with_old_credits_is_slowed_or_deposed() {
+    let mut world = World::new();
+    world.sender_pays(FULL_SLICE);
+    world.step([relayed(world.slice_from(0))]);
+    world.wait(20);
+    let (mut chain, secret) =
+        (world.validators[LEADER].chain().clone(), fixtures::validator_key(VICTIM, Seat::new(LEADER)));
+    let (scope, began) = (chain.committee().scope, world.elapsed);
+    world.logged_bytes = 0;
+    while world.elapsed - began < Duration::from_secs(5) {
+        // Each slice brings one new credit.
+        let (mut draft, mut bytes) = (chain.draft(chain.tip(), world.now().time, Seat::new(LEADER)), 0);
+        while bytes < 900_000 {
+            world.sender_pays(1);
+            let slice = Entry::Slice(world.slice_from(world.sent() - FULL_SLICE));
+            bytes += codec::encoded_len(&slice);
+            draft.add(slice, &AlreadyChecked).unwrap();
+        }
+        let executed = draft.finish();
+        let block = chain.insert(executed).block().unwrap().clone();
+        let statement = Statement { kind: Kind::Vote, epoch: Epoch(0), view: View(0), block: block.header.id() };
+        let ballot = Statement { kind: Kind::Propose, ..statement }.sign(&scope, &secret);
+        world.overheard = Some(vec![(Seat::new(LEADER), statement.sign(&scope, &secret))]);
+        world.leader_says(Agreement::Proposal(Proposal { ballot, block }));
+        world.wait(bytes / 100_000 - 1);
+
+        let votes = world.overheard.iter().flatten().filter(|(_, ballot)| ballot.statement == statement);
+        let votes: BTreeMap<_, _> = votes.map(|(seat, ballot)| (*seat, ballot.signature)).collect();
+        let certificate = Certificate { statement, signatures: votes.into_iter().collect() };
+        if !certificate.is_final() {
+            break;
+        }
+        chain.finalize(&certificate.clone().verify(chain.committee(), &Zip215).unwrap());
+        world.leader_says(Agreement::Certificate(certificate));
+    }
+    let (logged, credits) = (world.logged_bytes, world.received() - FULL_SLICE);
+    fixtures::expected_failure("agreement-12", "it still leads", || {
+        let is_deposed = world.validators[2].status().leadership.view > View(0);
+        assert!(is_deposed || logged < 15_000_000, "{credits} credits took {logged} bytes in 5 s, and it still leads");
+    });
 }
