@@ -1,12 +1,13 @@
 //! N3: blocks that no archive has outlast replacements and rescues. G3: a key that has left is erased.
 
-use crate::network::{A, Network, Setting, secs, standby};
-use protocol::wire::{CatchUp, FinalRun, PeerMessage};
+use crate::network::{A, GATE, Network, Setting, secs, standby};
+use protocol::wire::{Archived, CatchUp, FinalRun, PeerMessage, Request};
 use protocol::{Action, Block, Epoch, Height, PublicKey, SecretKey, fixtures};
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
+use validator::Input;
 
 /// Its archive is down throughout. Also returns the height of shard A.
 fn unarchived(setting: Setting) -> (Network, Height) {
@@ -301,6 +302,91 @@ fn a_validator_that_is_down_for_over_an_hour_after_its_replacement_erases_its_ke
     fixtures::expected_failure("promises-12", "it has kept its key", || {
         assert!(network.machines[&key].retired, "it has kept its key");
     });
+}
+
+#[test]
+fn a_dead_seat_is_filled_after_a_restart_of_all_while_the_archive_is_down() {
+    let (mut network, _) = unarchived(Setting::unpaused(1, 1));
+    network.open_gates();
+    network.until("there are many blocks", |network| network.foremost(A).status().final_height > Height(1000));
+    network.close_gates();
+    // The archive is up just long enough to let the logs be pruned.
+    let (committee, signed) = (network.committee(A), network.foremost(A).status().final_height);
+    let (keys, word) = (committee.keys(), Archived::sign(&committee.scope, signed, &SecretKey::derived("archive", 0)));
+    for key in keys {
+        network.give(key, Input::Request(GATE, Request::Archived { ticket: 0, word }), secs(1));
+    }
+    network.wait(secs(3));
+    let disks = keys.map(|key| &network.machines[&key].disk);
+    assert!(disks.iter().all(|disk| !disk.holds(Height(1)) && disk.holds(signed.next())));
+
+    network.kill(keys);
+    network.boot(keys[1..].to_vec());
+    network.wait(secs(60));
+    assert!(network.state().is_beating(A));
+    fixtures::expected_failure("history-x5", "the dead seat is still empty", || {
+        assert!(!network.committee(A).keys().contains(&keys[0]), "the dead seat is still empty");
+    });
+}
+
+#[test]
+fn blocks_below_one_that_is_lost_are_copied_though_one_peer_is_silent() {
+    let (mut network, height) = unarchived(Setting::paused(1, 1));
+    network.wait(secs(3));
+    let (lost, keys) = (height.next(), network.committee(A).keys());
+    network.meddle(move |sender, _, message| {
+        let PeerMessage::CatchUp(message) = message else { return true };
+        let CatchUp::Past(run) = message else { return true };
+        let from = run.blocks[0].header.height;
+        if from < lost {
+            run.blocks.retain(|block| block.header.height < lost);
+            run.certificate = fixtures::finalize(&run.blocks.last().unwrap().header).certificate;
+        } else if from == lost {
+            *message = CatchUp::NoPast { from, next: lost.next() };
+        }
+        sender != keys[6]
+    });
+    network.order(Action::Replace { validator: keys[0], standby: None });
+    network.wait(secs(60));
+    let disk = &network.machines[&standby(0).1.key].disk;
+    assert!(disk.holds(lost.next()));
+    fixtures::expected_failure("history-x6", "the blocks below the gap are not copied", || {
+        assert!(disk.holds(height), "the blocks below the gap are not copied");
+    });
+}
+
+#[test]
+fn old_keys_cannot_plant_a_block_while_its_honest_holders_are_silent() {
+    let (mut network, _) = unarchived(Setting::paused(1, 1));
+    network.open_gates();
+    network.until("there are many blocks", |network| network.foremost(A).status().final_height > Height(4000));
+    network.close_gates();
+    network.wait(secs(150));
+    assert_eq!(network.foremost(A).chain().final_hash(Height(1)), None);
+    let (keys, newcomer) = (network.committee(A).keys(), standby(0).1.key);
+    let first = network.machines[&keys[6]].disk.blocks().next().unwrap();
+    let mut forged = (*first).clone();
+    forged.header.state.0[0] ^= 1;
+    let run = FinalRun { certificate: fixtures::finalize(&forged.header).certificate, blocks: vec![Arc::new(forged)] };
+    // The liars deny having the top of the hole, and offer their own block if they are asked for its bottom.
+    let mut answer = CatchUp::Gone;
+    network.meddle(move |sender, _, message| {
+        let PeerMessage::CatchUp(message) = message else { return true };
+        match *message {
+            CatchUp::WantPast { from: Height(1), top: None } => answer = CatchUp::Past(run.clone()),
+            CatchUp::WantPast { from, .. } => answer = CatchUp::NoPast { from, next: Height(u64::MAX) },
+            CatchUp::Past(_) if keys[3..5].contains(&sender) => *message = answer.clone(),
+            CatchUp::Past(_) => return false,
+            _ => {}
+        }
+        true
+    });
+    let decision = network.order(Action::Replace { validator: keys[5], standby: None });
+    network.wait(secs(60));
+    network.meddle(|_, _, _| true);
+    network.see_through(decision);
+    let mut held = network.machines[&newcomer].disk.blocks().filter(|block| block.header.height == Height(1));
+    assert!(held.next() == Some(first), "it lacks the true block");
 }
 
 #[test]
