@@ -141,6 +141,8 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [The last holder of unarchived blocks was down, and was replaced (history-x2)](history-x2-the-last-holder-is-down.md)
 - [Old keys could give a standby a false past (history-x3)](history-x3-old-keys-plant-a-false-past.md)
 - [A drained shard counted as archived by an archive that was listed later (history-x4)](history-x4-archived-before-the-archive-was-listed.md)
+- [A dead seat stays empty after a restart of all while an archive is down (history-x5)](history-x5-an-empty-seat-after-a-restart-of-all.md)
+- [One silent peer keeps the blocks below a gap from being copied (history-x6)](history-x6-a-silent-peer-above-a-gap.md)
 - [A leader that serves only its followers stops the shard (known-1, known-2, known-3, agreement-8, known-11)](known-1-a-leader-that-serves-only-its-followers.md)
 - [An honest leader that gates could not reach was kept (known-2)](known-2-a-leader-out-of-reach.md)
 - [A leader that served a few of the fares was kept (known-3, agreement-8)](known-3-a-leader-teaches-patience.md)
@@ -170,6 +172,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A copy of a disk repeated its operator's word (muster-x1)](muster-x1-a-copied-word.md)
 - [A bookmark that could not be kept vouched for an old folder (muster-x2)](muster-x2-a-bookmark-that-stood-still.md)
 - [After a power cut that cost three disks, `status` advised the wrong word (muster-x3)](muster-x3-the-wrong-word.md)
+- [A liar can make a muster blame honest seats (muster-x4)](muster-x4-a-liar-gets-honest-seats-blamed.md)
 - [Four small things that misled operators (operators-x1)](operators-x1-small-things.md)
 - [A read without a token left out the fare just paid (promises-6)](promises-6-a-read-without-a-token.md)
 - [A validator was lost once the seats had changed (promises-7)](promises-7-lost-after-new-seats.md)
@@ -183,7 +186,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A padded page of successions filled an honest leader's block (proofs-2)](proofs-2-a-padded-page.md)
 - [A validator that knows nobody who is left needs contacts (rescue-x1)](rescue-x1-only-strangers-are-left.md)
 - [Snapshots fail after thousands of changes of keys (rescue-x2)](rescue-x2-snapshots-after-many-keys.md)
-- [A voter could hold a run that it cannot serve after a rescue (rescue-x3)](rescue-x3-a-run-after-a-rescue.md)
+- [A voter can hold a run that it cannot serve after a rescue (rescue-x3)](rescue-x3-a-run-after-a-rescue.md)
 - [A rescue that was ordered twice could stand for good (rescue-x4)](rescue-x4-a-rescue-overtaken-by-another.md)
 - [A late host undid the placement (runbooks-1)](runbooks-1-late-hosts.md)
 - [Work that was called off was reported as done (runbooks-2, runbooks-8)](runbooks-2-called-off-is-not-done.md)

@@ -439,5 +439,5 @@ fn a_rescue_ends_though_every_survivor_is_12_mib_behind_its_start() {
 
 #[test]
 fn a_rescue_ends_though_every_survivor_is_over_13_mib_behind_its_start() {
-    fixtures::expected_failure("rescue-x3", "the rescue has not ended", || assert_rescued_from_behind(13 << 20));
+    assert_rescued_from_behind(13 << 20);
 }
