@@ -47,7 +47,7 @@ def spend_twice(network, reboot):
         validator.start()
     if not again or again["status"] != 200:
         # Three disks that are known to be old wait for their operators' word (agreement-10).
-        for validator in rolled_back * (not wait_for(network.is_whole, 10)):
+        for validator in rolled_back * (not reboot or not wait_for(network.is_whole, 10)):
             validator.kill()
             network.must(f"muster {validator.folder}")
             validator.start()

@@ -238,6 +238,40 @@ fn an_archive_that_comes_too_late_records_a_gap_only_when_told_to() {
     rig.shell.json(&format!("lookup {} --timeout 100", later["id"].as_str().unwrap()), 0);
 }
 
+/// The archive has lost its database. No archive has signed for the later fare, so the validators keep its block.
+#[test]
+fn a_gap_leaves_out_no_block_that_the_validators_still_keep() {
+    let key = SecretKey::derived("archive", 0);
+    let rig = Rig::tuned(1, |tuning| {
+        short_log(tuning);
+        tuning.validator.archives = vec![key.public()];
+    });
+    eventually("the first block is gone", || {
+        let height = rig.pay(&rig.fares(200))[0].receipt().unwrap().settlement.position.height;
+        let word = Archived::sign(&rig.network.genesis().scope(SHARD), height, &key);
+        seats_of(SHARD).for_each(|id| drop(rig.ask(id, Question::Archived(word))));
+        seats_of(SHARD).all(|id| !has_first_block(&rig, id))
+    });
+    let kept = rig.pay(&rig.fares(1))[0].receipt().unwrap().settlement;
+    // There is one warning for each snapshot that it has saved while the archive was far behind.
+    let warnings = |id| std::fs::read_to_string(rig.network.log(id)).unwrap().matches("far behind or down").count();
+    let before = Vec::from_iter(seats_of(SHARD).map(|id| (id, warnings(id))));
+    eventually("all have a later snapshot", || {
+        drop(rig.pay(&rig.fares(200)));
+        before.iter().all(|&(id, count)| warnings(id) >= count + 2)
+    });
+    eventually("they serve its block", || rig.ask(seat(0), Question::Blocks(kept.position.height)).is_ok());
+
+    let _archive = Service::start(&rig, "archive --accept-gaps");
+    let mut is_found = false;
+    eventually("the archive has an answer", || {
+        let answer = rig.shell.command(&format!("lookup {} --timeout 100 --json", kept.id)).output().unwrap();
+        is_found = answer.status.success();
+        is_found || serde_json::from_slice::<Value>(&answer.stdout).is_ok_and(|it| it["problem"] == "gap")
+    });
+    protocol::fixtures::expected_failure("archive-x2", "in the gap", || assert!(is_found, "the fare is in the gap"));
+}
+
 /// Every twentieth, from the command line: each comes with the committees that it needs, and verifies from the genesis alone.
 fn assert_receipts(rig: &Rig, payments: &[Payment]) {
     std::fs::create_dir_all(rig.shell.path("stranger")).unwrap();

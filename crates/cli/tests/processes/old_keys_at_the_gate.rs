@@ -179,3 +179,33 @@ fn a_false_succession_in_the_checkpoint_does_not_make_a_short_receipt_invalid() 
     know(forged);
     shell.says("verify short.json", 6, "get a whole receipt");
 }
+
+/// The same, where the receipt carries a later succession, which does not follow from the forged one.
+#[test]
+fn nor_one_that_carries_the_succession_after_it() {
+    let (shell, first) = (shell::Shell::new(), fixtures::committee(SHARD));
+    let succeed = |last: &Committee, seat: usize, newcomer, height| {
+        let mut next = Committee { epoch: last.epoch.next(), ..last.clone() };
+        next.members[seat].key = fixtures::wallet(newcomer).public();
+        Succession { end: commit(Header { successor: Some(next.hash()), ..header(last, height) }), next }
+    };
+    let real = succeed(&first, 6, 98, 3);
+    let later = succeed(&real.next, 5, 97, 4);
+    let mut committees = Committees::new(&genesis());
+    [&real, &later].into_iter().for_each(|it| committees.extend(it, &Zip215).unwrap());
+    let declined = receipt(fixtures::transfer(0, 1, 5, 0).transfer, Outcome::Declined, header(&later.next, 5));
+    let room = codec::encoded_len(&Introduction::from(later));
+    let short = client::SavedReceipt::within(room, &declined.verify(&committees, &Zip215).unwrap(), &committees);
+    assert_eq!(short.needs_epoch, Some(Epoch(1)));
+    std::fs::create_dir_all(shell.path("network")).unwrap();
+    shell.write("network/genesis.json", &serde_json::to_string(&genesis()).unwrap());
+    shell.write("short.json", &serde_json::to_string(&short).unwrap());
+
+    let path = fleet::Network::open(shell.path("network")).unwrap().checkpoint_file();
+    std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+    for (succession, code) in [(real, 3), (succeed(&first, 6, 99, 3), 6)] {
+        let checkpoint = client::Checkpoint { introductions: vec![succession.into()], directory: None, copy: None };
+        std::fs::write(&path, codec::encode(&checkpoint)).unwrap();
+        shell.json("verify short.json", code);
+    }
+}
