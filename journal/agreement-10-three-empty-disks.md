@@ -17,3 +17,5 @@ record in the log, and a further loss cancels it. With five lost disks no muster
 `three_empty_disks_in_a_shard_and_in_governance_come_back_on_their_operators_word`, with real processes.
 
 **Cost.** A new command. All seven must run.
+
+Three old disks that the roll call exposes wait for the word too: `three_old_disks_come_back_unaided_after_a_reboot` is an expected failure.
