@@ -59,6 +59,8 @@ checks (S9) in, and none failed. Earlier builds had played some 35,000 more, whi
 1,500, recovery took 1.1 simulated seconds at the median, 5.6 at p99 and 18.7 at most; the limit is 60.
 That was before governance was played. The counts with it are in [docs/simulator.md](../docs/simulator.md#what-has-been-run).
 
+On 2027-01-02, seeds 4000000..4019000 passed on `3e0a855`, with reboots that erase bookmarks, and with rushes.
+
 ## Why it missed two critical bugs
 
 An independent review of `14deb05` forked a shard and halted one, although 40,000 seeds had just passed. Both attacks
