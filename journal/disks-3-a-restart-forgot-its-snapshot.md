@@ -14,6 +14,6 @@ that may go. A crash in between leaves a gap before a whole batch, which costs n
 
 **Cost.** After such a crash, one needless warning that the log is damaged.
 
-**Still open, and not tried.** What an archive has signed for is not stored, and a validator writes before it has heard that again. So
-on a quite full disk it cannot start while it waits for an archive, until somebody frees some room.
-`a_restart_releases_what_an_archive_has_signed_for_before_its_first_write` is expected to fail.
+**With an archive.** What an archive had signed for was not stored, and a validator wrote before it had heard that again. So on a quite
+full disk it could not start. The archives' words are now in the log ([history-x5](history-x5-an-empty-seat-after-a-restart-of-all.md)).
+The test is `a_restart_releases_what_an_archive_has_signed_for_before_its_first_write`.

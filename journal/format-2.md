@@ -13,3 +13,7 @@ error that names both versions, and nothing is changed.
 
 **Cost.** There is no migration. A network of format 1 must stay on its build, or open anew from a file of its balances.
 Its saved receipts need the old build too.
+
+**Later changes, before it shipped.**
+
+- The log has a record of the archives' words (history-x5).

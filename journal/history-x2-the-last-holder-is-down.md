@@ -13,9 +13,7 @@ Blocks that every peer has said that it lacks do not count, so a loss that is kn
 instead of rewriting their answers, and `blocks_that_are_known_to_be_lost_do_not_keep_a_dead_seat_empty`.
 
 **What it cost.** One byte in a health report. If the dead validator never returns and fewer than three others hold the blocks, its seat stays
-empty until the standby has them, or the archive has signed past them or is removed; and a standby is dismissed every hour meanwhile. That can also
-happen with nothing lost: validators forget the archives' words when they restart, so it is enough that all have restarted while an archive is down,
-and one died before the others had asked it ([history-x5](history-x5-an-empty-seat-after-a-restart-of-all.md)).
+empty until the standby has them, or the archive has signed past them or is removed; and a standby is dismissed every hour meanwhile.
 
 **No fix is possible for the rest.** If every holder's disk is lost before a copy is made, the blocks are nowhere, and they cannot be worked out from
 the state. Only making no block final before an archive has it would prevent that, and then no fare could be paid while an archive is down.

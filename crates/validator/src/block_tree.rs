@@ -5,7 +5,7 @@ use crate::intake::Intake;
 use crate::replay::Stored;
 use chain::{Chain, Executed, Finalized};
 use consensus::Blocks;
-use protocol::wire::{FinalRun, MAX_RUN_BLOCKS, MAX_RUN_BYTES};
+use protocol::wire::{Archived, FinalRun, MAX_RUN_BLOCKS, MAX_RUN_BYTES};
 use protocol::{
     AlreadyChecked, Block, BlockId, Certificate, Committee, Epoch, Genesis, Hash, Height, MAX_BLOCK_BYTES, Seat, Time,
     Verified, Verifier, WINDOW, Warrant, codec,
@@ -114,6 +114,11 @@ impl BlockTree {
     /// N3.
     pub fn backfill(&mut self, run: FinalRun) {
         self.unwritten.push(Stored::Backfilled(Box::new(run)));
+    }
+
+    /// N3.
+    pub fn note_archived(&mut self, words: Vec<Archived>) {
+        self.unwritten.push(Stored::Archived(words, self.tip().height));
     }
 
     /// Says whether it is small enough to be a block at all.

@@ -1,12 +1,13 @@
 //! What a validator writes to its log, and how it starts again from that.
 
 use crate::block_tree::BlockTree;
+use crate::retention::Retention;
 use crate::server::Holdings;
 use crate::{Config, Core, Input, LogRecord, Validator};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Chain;
 use consensus::{Blocks, Replica, VotingState};
-use protocol::wire::FinalRun;
+use protocol::wire::{Archived, FinalRun};
 use protocol::{AlreadyChecked, Block, Certificate, Height, Now, SecretKey, Verifier, codec};
 use protocol::{Committees, Genesis, Moment, ShardId, WINDOW, Warrant};
 use std::collections::VecDeque;
@@ -30,6 +31,8 @@ pub enum Stored {
     Backfilled(Box<FinalRun>),
     /// R6: this disk is lost, and an operator has vouched that a muster may clear it. The next voting state says so itself.
     Admitted,
+    /// N3: the latest word of each archive, and the height of the tip at the time.
+    Archived(Vec<Archived>, Height),
 }
 
 impl Stored {
@@ -39,6 +42,7 @@ impl Stored {
             Self::Final(certificate) => certificate.block().height,
             Self::Warrant(warrant) => warrant.charter.start.map_or(Height(0), |start| start.height).next(),
             Self::Backfilled(run) => run.certificate.block().height.apart(),
+            Self::Archived(_, tip) => tip.next(),
             Self::Born | Self::Voting(_) | Self::Admitted => Height(0),
         };
         LogRecord { height, bytes: codec::encode(self) }
@@ -103,6 +107,7 @@ pub struct Replay {
     named_final: Height,
     bytes_since_base: u64,
     holdings: Holdings,
+    archived: Vec<Archived>,
 }
 
 impl Replay {
@@ -121,6 +126,7 @@ impl Replay {
             doubted: false,
             bytes_since_base: 0,
             holdings: Holdings::default(),
+            archived: Vec::new(),
         }
     }
 
@@ -136,6 +142,7 @@ impl Replay {
             Err(_) => self.distrust(),
             Ok(Stored::Born) => self.born = true,
             Ok(Stored::Backfilled(_)) => {}
+            Ok(Stored::Archived(words, _)) => self.archived = words,
             Ok(Stored::Voting(voting)) => (self.voting, self.admitted) = (Some(*voting), false),
             Ok(Stored::Admitted) => self.admitted = true,
             Ok(Stored::Warrant(warrant)) => {
@@ -215,8 +222,9 @@ impl Replay {
         for block in self.orphans {
             blocks.keep_branch(block.header.id(), vec![block]);
         }
-        let mut validator =
-            Validator::new(setup, blocks, found, self.standby, self.bytes_since_base, now).holding(self.holdings);
+        let retention = Retention::new(&self.archived);
+        let mut validator = Validator::new(setup, blocks, found, retention, self.standby, self.bytes_since_base, now)
+            .holding(self.holdings);
         // N3: a base above the genesis is a saved snapshot. A validator that refuses transfers is long in making another.
         if self.base > Height(0) {
             validator.handle(Input::SnapshotSaved(self.base), now);

@@ -1,7 +1,7 @@
 //! N3: how much of the log may go: what a snapshot covers, and every archive has.
 //!
 //! Only the directory and the operator's configuration can hold the log, and only an archive's own signature can release it. What the
-//! archives have said is not stored, so after a restart nothing goes until they say it again.
+//! archives have said is stored by the write that lets blocks go, or after a restart those would pass for a hole.
 
 use crate::outbox::Outbox;
 use crate::{Config, Event, Output};
@@ -16,9 +16,20 @@ pub struct Retention {
     /// The heights of the last few snapshots, newest first.
     snapshots: [Option<Height>; 4],
     released: Height,
+    is_unwritten: bool,
 }
 
 impl Retention {
+    /// With the words from its own log, which it has checked before.
+    pub fn new(words: &[Archived]) -> Self {
+        Self { archives: words.iter().map(|&word| (word.archive, Some(word))).collect(), ..Self::default() }
+    }
+
+    /// All the words, whenever the log may have been pruned. So their last record is never among those that go.
+    pub fn take_unwritten(&mut self) -> Option<Vec<Archived>> {
+        std::mem::take(&mut self.is_unwritten).then(|| self.words()).filter(|words| !words.is_empty())
+    }
+
     /// Governance has no transfers, and so no archive follows it.
     pub fn heed(&mut self, shard: ShardId, directory: &Directory, config: &Config, out: &mut Outbox) {
         let is_awaited = |key: &&PublicKey| shard != ShardId::GOVERNANCE && !config.ignored_archives.contains(key);
@@ -73,6 +84,7 @@ impl Retention {
     }
 
     fn prune(&mut self, out: &mut Outbox) {
+        self.is_unwritten = true;
         if let Some(released) = self.snapshots[0].map(|covered| covered.min(self.archived())) {
             self.released = self.released.max(released);
             out.push(Output::Prune(released));

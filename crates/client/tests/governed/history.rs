@@ -324,9 +324,7 @@ fn a_dead_seat_is_filled_after_a_restart_of_all_while_the_archive_is_down() {
     network.boot(keys[1..].to_vec());
     network.wait(secs(60));
     assert!(network.state().is_beating(A));
-    fixtures::expected_failure("history-x5", "the dead seat is still empty", || {
-        assert!(!network.committee(A).keys().contains(&keys[0]), "the dead seat is still empty");
-    });
+    assert!(!network.committee(A).keys().contains(&keys[0]), "the dead seat is still empty");
 }
 
 #[test]

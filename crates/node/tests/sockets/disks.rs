@@ -171,9 +171,7 @@ fn a_restart_releases_what_an_archive_has_signed_for_before_its_first_write() {
     let outputs = start(&log).poll(now());
 
     let writes = outputs.iter().any(|output| matches!(output, Output::Write(..)));
-    fixtures::expected_failure("disks-3", "it writes before it frees", || {
-        assert!(releases(&outputs) || !writes, "it writes before it frees anything");
-    });
+    assert!(releases(&outputs) || !writes, "it writes before it frees anything");
 }
 
 /// Every choice of harmed pages among the oldest two and the newest eight, which lie in two segments.

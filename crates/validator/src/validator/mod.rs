@@ -165,6 +165,7 @@ impl Validator {
         setup: Setup,
         blocks: BlockTree,
         found: Found,
+        retention: Retention,
         standby: bool,
         logged_bytes: u64,
         now: Now,
@@ -185,7 +186,7 @@ impl Validator {
             bulletins: Bulletins::default(),
             lookout: Lookout::new(now.moment),
             durability: Durability::new(config.snapshot_every_bytes, logged_bytes, entropy[0]),
-            retention: Retention::default(),
+            retention,
             desk: Desk::new(config.payer_rate),
             proposer: Proposer::new(config),
             forwarder: Forwarder::new(config),
@@ -373,6 +374,7 @@ impl Validator {
             self.counters.view_changes += u64::from(matches!(note, Note::EnteredView(_)));
             self.out.event(Event::Agreement(note));
         }
+        self.retention.take_unwritten().into_iter().for_each(|words| self.blocks.note_archived(words));
         self.durability.write(
             &mut self.blocks,
             self.replica.voting(),

@@ -69,7 +69,12 @@ impl Disk {
             match stored {
                 Stored::Block(block) => drop(self.blocks.insert(block.header.id())),
                 Stored::Voting(voting) => (self.marks, self.view) = (voting.marks(), (voting.epoch(), voting.view())),
-                Stored::Born | Stored::Final(_) | Stored::Warrant(_) | Stored::Backfilled(_) | Stored::Admitted => {}
+                Stored::Born
+                | Stored::Final(_)
+                | Stored::Warrant(_)
+                | Stored::Backfilled(_)
+                | Stored::Admitted
+                | Stored::Archived(..) => {}
             }
         }
     }
