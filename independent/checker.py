@@ -153,7 +153,7 @@ def counts(facts):
         "readings before a move settled": sum(len(reading.account.owners) > 1 for _, reading in facts.readings),
         "certificates": len(facts.verifier.certified),
         "view changes": sum(view > 0 for _, view, _ in certificates),
-        "successions": len(facts.verifier.ended),
+        "successions": sum(len(lineage) - 1 for lineage in facts.verifier.lineages.values()),
         "warrants": len(warrants),
         "faults": len(facts.rows["fault"]),
         "holds while catching up": sum(

@@ -124,6 +124,10 @@ class Verifier:
         else:
             self._warrant(introduction)
 
+    def _end(self, shard, height):
+        for committee in self.lineages[shard]:
+            self.ended.setdefault((shard, committee.epoch), height)
+
     def _succeed(self, succession, shard):
         latest, (end, new) = self.lineages[shard][-1], succession
         if new.epoch <= latest.epoch:
@@ -131,7 +135,8 @@ class Verifier:
         require(new[:3] == (latest.network, latest.shard, end.header.epoch + 1), "WrongCommittee")
         require(end.header.successor == digest(6, new.raw), "WrongSubject")
         self.certified_by(end, latest)
-        self.ended[shard, latest.epoch] = end.header.height
+        if new.keys != latest.keys:
+            self._end(shard, end.header.height)
         self.version_before[shard, new.epoch] = end.header.directory_version
         self.lineages[shard].append(new)
 
@@ -152,7 +157,7 @@ class Verifier:
         if latest:
             require(new[:2] == latest[:2], "WrongCommittee")
             require(start and latest.epoch + 2 >= new.epoch, "UnknownCommittee")
-            self.ended[new.shard, latest.epoch] = start[0]
+            self._end(new.shard, start[0])
         else:
             require(start is None, "UnknownCommittee")
         self.lineages.setdefault(new.shard, []).append(new)

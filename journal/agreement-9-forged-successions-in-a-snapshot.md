@@ -15,7 +15,17 @@ left out, since honest validators may lack its succession; its charter fixes it.
 
 **Cost.** Every state root changes. Each block hashes one more committee, about 500 bytes.
 
-**Not covered.** A lineage also keeps the last rejoin before a rescue, and the hash leaves that out. Five keys from before the rescue can
-forge it. That changes no key and no state: at worst, receipts from before the rescue fail to verify by that validator's successions.
-`a_snapshot_is_refused_if_a_rejoin_before_a_rescue_is_forged` is an expected failure. There was no time to try a fix: only a change of keys
-should bound the heights of an epoch, and that changes the verdicts of every verifier.
+## The rejoin before a rescue
+
+**How it showed.** Five keys from before a rescue signed a rejoin which said that their epoch had ended at height 1, and put it into a true
+snapshot. By that validator's successions, true receipts of that epoch did not verify, and the forged block passed for true.
+
+**Cause.** A lineage keeps the last rejoin before a rescue, and the hash leaves it out. It cannot well be covered: if the rescue's start
+is itself a rejoin, honest validators keep different ones. Yet verifiers let it bound the heights of its epoch.
+
+**Fix.** Only a change of keys or a warrant ends anything, in all three verifiers (Rust, TypeScript and `independent/`). That gives a forger
+nothing: keys that still sit after a rejoin can sign in the later epoch anyway. A false rejoin is still taken and passed on, but changes no verdict.
+
+**Tests.** `a_forged_rejoin_before_a_rescue_changes_no_verdict`, and three cases in `verdicts.json`.
+
+**Cost.** One verdict changes: a header of an epoch that a rejoin ended, above that rejoin, was `OutsideEpoch`, and now verifies up to the last block of its keys.

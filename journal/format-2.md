@@ -17,3 +17,4 @@ Its saved receipts need the old build too.
 **Later changes, before it shipped.**
 
 - The log has a record of the archives' words (history-x5).
+- A rejoin no longer bounds the heights of its epoch ([agreement-9](agreement-9-forged-successions-in-a-snapshot.md#the-rejoin-before-a-rescue)). No bytes change.

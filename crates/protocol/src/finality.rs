@@ -165,9 +165,15 @@ impl Lineage {
         !self.is_signed_since(header, self.latest()) && !self.hands_over_at(header.id())
     }
 
-    /// Whether an introduction names this very block as the last before its committee.
+    /// Whether an introduction names this very block as the last of the keys before it.
     pub fn hands_over_at(&self, block: BlockId) -> bool {
-        self.introductions.iter().any(|introduction| introduction.origin() == Some(block))
+        self.handovers_since(Epoch(0)).any(|end| end == block)
+    }
+
+    /// The last block of each set of keys. Rejoins count for nothing here: keys that have left can forge the one that is
+    /// kept before a rescue, and no later root covers it.
+    fn handovers_since(&self, epoch: Epoch) -> impl Iterator<Item = BlockId> {
+        self.since(epoch).iter().filter(|it| it.changes_keys()).filter_map(Introduction::origin)
     }
 
     fn as_of(&self, epoch: Epoch) -> &Committee {
@@ -211,12 +217,11 @@ impl Lineage {
         Ok(())
     }
 
-    /// A superseded committee's headers count only up to its end.
+    /// The headers of superseded keys count only up to their last block.
     pub fn verify(&self, claim: FinalHeader, verifier: &dyn Verifier) -> Result<Verified<FinalHeader>, Invalid> {
         let header = &claim.header;
         let committee = self.signers_of(header).ok_or(Invalid::UnknownCommittee(header.shard, header.epoch))?;
-        let end =
-            self.since(header.epoch).first().and_then(Introduction::origin).map_or(Height(u64::MAX), |end| end.height);
+        let end = self.handovers_since(header.epoch).next().map_or(Height(u64::MAX), |end| end.height);
         require(header.height <= end, Invalid::OutsideEpoch(end))?;
         verifier.require(&claim.checks(committee)?)?;
         Ok(Verified(claim))

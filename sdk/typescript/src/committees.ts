@@ -39,7 +39,7 @@ interface Term {
   committee: Committee;
   /** Absent for a committee of the genesis. */
   introduction?: Introduction;
-  /** Its last block, once that is known. */
+  /** The last block of its keys, once that is known. A rejoin ends nothing. */
   end?: Value<typeof BlockId>;
 }
 
@@ -92,7 +92,7 @@ export class Committees {
     return header.epoch > this.latestEpoch(header.shard) && this.#termOf(header) === undefined;
   }
 
-  /** Throws `Invalid` unless the header is final. A superseded committee's headers count only up to its end. */
+  /** Throws `Invalid` unless the header is final. The headers of superseded keys count only up to their last block. */
   verify(claim: FinalHeader): void {
     const { height } = claim.header;
     const term = this.#termOf(claim.header);
@@ -187,7 +187,10 @@ export class Committees {
   }
 
   #handOver(latest: Term, end: Value<typeof BlockId>, next: Term): void {
-    latest.end = end;
-    this.#lineages.get(next.committee.scope.shard)?.push(next);
+    const terms = this.#lineages.get(next.committee.scope.shard) ?? [];
+    if (next.introduction?.kind === "warrant" || signersOf(next.committee) !== signersOf(latest.committee)) {
+      for (const term of terms.slice(terms.findLastIndex((earlier) => earlier.end !== undefined) + 1)) term.end = end;
+    }
+    terms.push(next);
   }
 }

@@ -100,9 +100,9 @@ fn a_snapshot_is_refused_if_an_earlier_succession_is_forged_or_left_out() {
     }
 }
 
-/// It says that epoch 0 ended at height 1, so by these successions no later receipt of that epoch verifies.
+/// No root covers the last rejoin before a rescue. This one says that epoch 0 ended at height 1, with a block that never was.
 #[test]
-fn a_snapshot_is_refused_if_a_rejoin_before_a_rescue_is_forged() {
+fn a_forged_rejoin_before_a_rescue_changes_no_verdict() {
     let mut network = Network::start(Setting::paused(2, 4));
     network.is_quiet = true;
     network.wait(secs(3));
@@ -113,10 +113,21 @@ fn a_snapshot_is_refused_if_a_rejoin_before_a_rescue_is_forged() {
     network.wait(secs(2));
 
     let chain = network.foremost(A).chain();
-    let begin = |all| Restore::begin(network.genesis.clone(), A, &head_with(chain, all), &Zip215).map(drop);
     let [warrant] = chain.lineage().since(Epoch(0)) else { panic!() };
-    begin(vec![warrant.clone()]).unwrap();
-    let rejoin = Succession { end: model, next: Committee { epoch: Epoch(1), ..first } }.into();
-    let verdict = begin(vec![forge(&rejoin, |it| it.end.header.height = Height(1)), warrant.clone()]);
-    fixtures::expected_failure("agreement-9", "it was taken", || assert!(verdict.is_err(), "it was taken"));
+    let rejoin = Succession { end: model.clone(), next: Committee { epoch: Epoch(1), ..first } }.into();
+    let rejoin = forge(&rejoin, |it| it.end.header.height = Height(1));
+    let head = head_with(chain, vec![rejoin.clone(), warrant.clone()]);
+    let (snapshot, mut restore) =
+        (chain.snapshot().unwrap(), Restore::begin(network.genesis.clone(), A, &head, &Zip215).unwrap());
+    (1..snapshot.parts()).for_each(|index| restore.add(&snapshot.part(index).unwrap()).unwrap());
+    let misled = restore.finish().unwrap();
+
+    let start = warrant.origin().unwrap().height;
+    let above = fixtures::finalize(&Header { height: start.next(), ..model.header.clone() });
+    assert!(model.header.height > Height(1));
+    for lineage in [chain.lineage(), misled.lineage()] {
+        assert_eq!(lineage.verify(model.clone(), &Zip215).map(drop), Ok(()));
+        assert_eq!(lineage.verify(above.clone(), &Zip215).map(drop), Err(Invalid::OutsideEpoch(start)));
+        assert!(lineage.has_superseded(&rejoin.succession().unwrap().end.header), "a false block passes for true");
+    }
 }
