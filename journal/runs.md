@@ -26,7 +26,7 @@ have gaps 256 KB wider than the one that it was copied from.
 
 The room between 8 and 15 MiB is for rescues, whose start becomes final only with its first child. That child is the one
 exception to the rule: it gets a vote however far the start is above the voter's final block, since nothing else could end
-the rescue. A voter that was over 13 MiB behind the start may thus have one run in its log that it cannot serve. An honest leader has at
+the rescue. So it [must be empty](rescue-x3-a-run-after-a-rescue.md), and the last 256 KiB of a run are kept for it. An honest leader has at
 most 4,096 transfers in flight, which is under 1 MB. It tells its followers of finality with every block over 512 KB, so that
 the bound does not slow it.
 

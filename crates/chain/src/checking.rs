@@ -1,6 +1,6 @@
 //! A block as everyone but its leader takes it: whole, and only if executing it gives the header that it claims.
 
-use crate::execution::{Execution, fits};
+use crate::execution::Execution;
 use crate::{BadBlock, Chain, Effect, Executed};
 use protocol::codec::encoded_len;
 use protocol::{Block, Entry, Header, Verifier};
@@ -35,7 +35,7 @@ impl Chain {
         execution.effects = effects;
         agree("parent", claimed.parent, parent.id.hash)?;
         agree("height", claimed.height, execution.height())?;
-        if !fits(body.entries.len(), encoded_len(body)) {
+        if !execution.fits(body.entries.len(), encoded_len(body)) {
             return Err(BadBlock::TooLarge);
         }
         agree("body", claimed.body, body.hash())?;

@@ -18,10 +18,6 @@ use protocol::{
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-pub(crate) fn fits(entries: usize, bytes: usize) -> bool {
-    entries <= MAX_BLOCK_ENTRIES && bytes <= MAX_BLOCK_BYTES
-}
-
 /// An entry whose proofs hold. `T` is as much as is known of it if it is a transfer.
 pub(crate) enum Checked<'e, T> {
     Transfer(TransferId, T),
@@ -114,6 +110,8 @@ pub(crate) struct Execution<'a> {
     pub records: Vec<Record>,
     /// None unless they were asked for.
     pub effects: Option<Vec<Effect>>,
+    /// G5: it is the first block after a rescue's start.
+    follows_start: bool,
     ends_epoch: bool,
     /// G3: the seat that changes hands with this block, which ends the epoch too.
     pub seating: Option<(Seat, Member)>,
@@ -145,6 +143,7 @@ impl<'a> Execution<'a> {
             transfers: BTreeSet::new(),
             records: Vec::new(),
             effects: None,
+            follows_start: charter.is_some(),
             ends_epoch: false,
             seating: None,
             reintroduced: Vec::new(),
@@ -159,6 +158,11 @@ impl<'a> Execution<'a> {
             execution.state.key_changes.push(parent.id);
         }
         Ok(execution)
+    }
+
+    /// L4: a rescue's first block gets votes however much is not final below it. So it is empty, or its run might fit no frame.
+    pub fn fits(&self, entries: usize, bytes: usize) -> bool {
+        entries <= if self.follows_start { 0 } else { MAX_BLOCK_ENTRIES } && bytes <= MAX_BLOCK_BYTES
     }
 
     pub fn height(&self) -> Height {

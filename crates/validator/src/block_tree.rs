@@ -16,8 +16,11 @@ use std::sync::Arc;
 const MOST_PROPOSED: usize = 4 * WINDOW;
 const MOST_FETCHED: usize = 16 * WINDOW;
 /// L1: no block is proposed or voted for on top of this many bytes that are not final. That leaves room below
-/// [`MAX_RUN_BYTES`] for the block itself, and for the first blocks of several rescues in a row (G5).
+/// [`MAX_HELD_BYTES`] for the block itself.
 const MAX_UNFINAL_BYTES: usize = 3 * MAX_BLOCK_BYTES;
+/// L4: the most that is held above the tip without a final certificate. The rest of a run is for the first blocks of
+/// rescues (G5), which are empty, and are held however far their start is.
+const MAX_HELD_BYTES: usize = MAX_RUN_BYTES - (256 << 10);
 
 pub struct BlockTree {
     chain: Chain,
@@ -212,7 +215,9 @@ impl BlockTree {
         // The voter had a final certificate nearer to the block than this. We must get that one first (L4).
         let bytes = base.bytes_since(self.chain.tip()) + missing.iter().map(codec::encoded_len).sum::<usize>();
         let count = block.height.0.saturating_sub(self.tip().height.0);
-        if !missing.is_empty() && (bytes > MAX_RUN_BYTES || count > MAX_RUN_BLOCKS as u64) {
+        let ends_rescue =
+            matches!(&missing[..], [first] if base.id() == self.origin() && first.body.entries.is_empty());
+        if !missing.is_empty() && !ends_rescue && (bytes > MAX_HELD_BYTES || count > MAX_RUN_BLOCKS as u64) {
             return Err(None);
         }
         missing.reverse();
@@ -289,7 +294,7 @@ impl Blocks for BlockTree {
     }
 
     fn has_room_after(&self, parent: BlockId) -> bool {
-        // G5: a rescue's start becomes final only with its first child.
+        // G5: a rescue's start becomes final only with its first child, which is empty.
         let is_small = |parent: &Arc<Executed>| parent.bytes_since(self.chain.tip()) < MAX_UNFINAL_BYTES;
         (self.chain.get(&parent.hash).is_some_and(is_small) || parent == self.origin()) && self.intake.allows_vote()
     }
@@ -323,42 +328,91 @@ impl Blocks for BlockTree {
 mod tests {
     use super::*;
     use protocol::{
-        Amount, Bulletin, Charter, Committees, Entry, MAX_BLOCK_ENTRIES, Placement, ShardId, StateRoots, fixtures,
+        Amount, Body, Bulletin, Charter, Committees, Entry, Header, MAX_BLOCK_ENTRIES, Placement, ShardId, StateRoots,
+        fixtures,
     };
 
-    #[test]
-    fn a_voter_far_behind_a_rescues_start_makes_no_run_that_it_cannot_serve() {
-        let (shard, funds) = (ShardId(0), [(fixtures::address(0), Amount(1))]);
-        let (file, opening) = ledger::opening::write(&Placement::even(1), shard, &funds).unwrap();
-        let genesis = Arc::new(fixtures::genesis(vec![opening]));
-        let mut blocks = BlockTree::new(Chain::from_genesis(genesis.clone(), shard, &file).unwrap());
-        let (mut held, mut fare) = (vec![blocks.chain.tip().id()], fixtures::transfer(0, 0, 1, 0));
-        let head = |blocks: &BlockTree, held: &[BlockId]| blocks.chain.get(&held[held.len() - 1].hash).unwrap().clone();
-        while head(&blocks, &held).bytes_since(blocks.chain.tip()) + MAX_BLOCK_BYTES <= MAX_RUN_BYTES {
-            let parent = head(&blocks, &held);
-            let mut draft = blocks.chain.draft(&parent, genesis.time, Seat::new(0));
-            for _ in 0..MAX_BLOCK_ENTRIES {
-                fare.transfer.nonce = (u128::from_le_bytes(fare.transfer.nonce) + 1).to_le_bytes();
-                draft.add(Entry::Transfer(fare.clone()), &AlreadyChecked).unwrap();
-            }
-            let executed = draft.finish();
-            held.push(blocks.hold(executed).header.id());
-        }
-        let start = held[held.len() - 1];
+    const SHARD: ShardId = ShardId(0);
 
+    /// With as many of these fares as a leader may put in.
+    fn child(chain: &Chain, parent: BlockId, fares: usize) -> Arc<Block> {
+        let mut draft = chain.draft(chain.get(&parent.hash).unwrap(), chain.genesis().time, Seat::new(0));
+        let mut fare = fixtures::transfer(0, 0, 1, 0);
+        for index in 0..fares as u128 {
+            fare.transfer.nonce = (u128::from(parent.height.0) << 64 | index).to_le_bytes();
+            draft.add(Entry::Transfer(fare.clone()), &AlreadyChecked).ok();
+        }
+        draft.finish().block().unwrap().clone()
+    }
+
+    fn warrant(genesis: &Arc<Genesis>, number: u64, start: BlockId) -> Verified<Warrant> {
         let governance = Chain::from_genesis(genesis.clone(), ShardId::GOVERNANCE, &[]).unwrap();
         let first = governance.draft(governance.tip(), genesis.time, Seat::new(0)).finish();
         let (mut directory, zero) = (genesis.directory.clone(), Hash::ZERO);
-        let committee = Committee { epoch: Epoch(2), ..fixtures::committee(shard) };
-        directory.notices.charters.push(Charter { number: 1, committee, start: Some(start) });
+        let committee = Committee { epoch: Epoch(2 * number), ..fixtures::committee(SHARD) };
+        directory.notices.charters.push(Charter { number, committee, start: Some(start) });
         let roots = StateRoots { machine: zero, counts: zero, directory: directory.hash(), bookkeeping: zero };
-        let at = fixtures::finalize(&protocol::Header { state: roots.hash(), ..first.block().unwrap().header.clone() });
+        let at = fixtures::finalize(&Header { state: roots.hash(), ..first.block().unwrap().header.clone() });
         let warrant = Bulletin { introductions: Vec::new(), at, roots, directory }.warrant(|_| true).unwrap();
-        blocks.expect(Committees::new(&genesis).verify_warrant(warrant, &AlreadyChecked).unwrap());
+        Committees::new(genesis).verify_warrant(warrant, &AlreadyChecked).unwrap()
+    }
 
-        assert_eq!(blocks.origin(), start);
-        fixtures::expected_failure("rescue-x3", "a run that it cannot serve", || {
-            assert!(!blocks.has_room_after(start), "a full child would make a run that it cannot serve");
-        });
+    fn fetch(blocks: &mut BlockTree, block: &Arc<Block>) -> bool {
+        blocks.keep_branch(block.header.id(), vec![block.clone()]) && blocks.obtain(block.header.id())
+    }
+
+    fn at_genesis() -> Chain {
+        let funds = [(fixtures::address(0), Amount(1))];
+        let (file, opening) = ledger::opening::write(&Placement::even(1), SHARD, &funds).unwrap();
+        Chain::from_genesis(Arc::new(fixtures::genesis(vec![opening])), SHARD, &file).unwrap()
+    }
+
+    #[test]
+    fn a_voter_far_behind_a_rescues_start_makes_no_run_that_it_cannot_serve() {
+        let chain = at_genesis();
+        let (genesis, mut voter, mut peer) =
+            (chain.genesis().clone(), BlockTree::new(chain.clone()), BlockTree::new(chain));
+        // The start is as far above the voter's tip as it will hold: not even an empty block fits on top.
+        let mut start = voter.tip();
+        for fares in [MAX_BLOCK_ENTRIES, 1024, 128, 16, 0] {
+            while let block = child(&voter.chain, start, fares)
+                && fetch(&mut voter, &block)
+            {
+                start = block.header.id();
+            }
+        }
+        assert!(voter.chain.get(&start.hash).unwrap().bytes_since(voter.chain.tip()) > 14 << 20);
+
+        // Each rescue starts from the first block of the one before, which never became final.
+        for number in 1..=3 {
+            voter.expect(warrant(&genesis, number, start));
+            assert!(voter.origin() == start && voter.has_room_after(start), "the rescue would never end");
+            let first = child(&voter.chain, start, MAX_BLOCK_ENTRIES);
+            assert!(fetch(&mut voter, &first), "it cannot hold the first block of rescue {number}");
+            start = first.header.id();
+            assert!(!voter.has_room_after(start));
+            if number == 1 {
+                let mut blocks: Vec<_> = voter.branch(start).cloned().collect();
+                blocks.reverse();
+                peer.expect(warrant(&genesis, number, first.header.parent_id()));
+                let run = FinalRun { blocks, certificate: fixtures::finalize(&first.header).certificate };
+                assert!(peer.adopt(&run, &AlreadyChecked), "it has a run that it cannot serve");
+            }
+        }
+        assert!(voter.branch(start).map(codec::encoded_len).sum::<usize>() <= MAX_RUN_BYTES);
+    }
+
+    #[test]
+    fn a_lying_leader_gets_no_vote_for_a_first_block_that_is_not_empty() {
+        let mut voter = BlockTree::new(at_genesis());
+        let (genesis, start) = (voter.chain.genesis().clone(), voter.tip());
+        let fares = child(&voter.chain, start, 1).body.entries.clone();
+        voter.expect(warrant(&genesis, 1, start));
+        let honest = child(&voter.chain, start, 0);
+        let body = Body { entries: fares, ..honest.body.clone() };
+        let lie = Arc::new(Block { header: Header { body: body.hash(), ..honest.header.clone() }, body });
+        let verdict = voter.chain.execute(voter.chain.tip(), lie, &AlreadyChecked).err();
+        assert_eq!(verdict, Some(chain::BadBlock::TooLarge));
+        assert!(voter.execute(&honest, &AlreadyChecked));
     }
 }
