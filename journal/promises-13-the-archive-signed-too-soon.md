@@ -19,8 +19,4 @@ It tells only the shard's last committee, so a validator outside that one no lon
 signs nothing. It keeps a sleeping thread for each retired shard. A database that goes back further needs
 [the other archive](promises-8-one-archive-was-the-only-copy.md).
 
-**Still open (promises-12).** A validator that stays down for over an hour is not let in to learn that it has retired, and keeps its key:
-`a_validator_that_is_down_for_over_an_hour_after_its_replacement_erases_its_key` in `governed/history.rs` is expected to fail. No fix was tried.
-Listing retired keys for good would grow the directory without bound, and let a stolen one connect for ever. A fix needs a way to
-show the proof of a retirement to a peer that is not let in, so it changes the handshake of links. Merely being turned away must not erase a key,
-since a peer with an old directory turns away good ones too.
+A validator that stays down for over an hour has [a page of its own](promises-12-a-missed-retirement.md#down-for-over-an-hour).

@@ -189,6 +189,11 @@ impl Governance {
         &self.directory
     }
 
+    /// G3: every key that has left, in order.
+    pub fn retired_keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.retired_keys.keys().copied()
+    }
+
     pub fn operators(&self) -> &Operators {
         &self.operators
     }

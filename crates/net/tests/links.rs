@@ -230,6 +230,29 @@ async fn keys_that_leave_the_roster_lose_their_links() {
 }
 
 #[tokio::test]
+async fn departed_keys_get_a_few_links_for_small_frames_and_are_never_dialled() {
+    let mut host = End::validator(0);
+    let mut guests: Vec<_> = (1..=9).map(End::validator).collect();
+    host.links.set_departed(&Vec::from_iter(guests.iter().map(|guest| guest.member.key)));
+    assert!(!host.links.send(guests[0].remote(), b"to nobody"));
+    for guest in &mut guests {
+        guest.know(&host);
+        guest.links.send(host.remote(), b"have I left?");
+        until([&mut host, guest], |[host, guest]| host.frames.last().is_some_and(|it| it.0 == guest.remote())).await;
+        assert!(host.links.send(guest.remote(), &vec![0; 1 << 20]));
+        until([&mut host, guest], |[_, guest]| guest.frames.len() == 1).await;
+    }
+    assert!(matches!(host.downs[..], [(first, LinkError::Full)] if first == guests[0].remote()));
+    assert!(!host.links.send(guests[0].remote(), b"to nobody"));
+
+    guests[8].links.send(host.remote(), &vec![0; MAX_REQUEST_BYTES + 1]);
+    until([&mut host, &mut guests[8]], |[host, _]| host.downs.len() == 2).await;
+    assert!(matches!(host.downs[1].1, LinkError::FrameTooLarge { .. }));
+    host.links.set_roster([], &[]);
+    until([&mut host], |[host]| host.downs.len() == 9).await;
+}
+
+#[tokio::test]
 async fn a_huge_or_malformed_frame_closes_that_link_alone() {
     let mut validator = End::validator(0);
     let mut bystander = connected_client(&mut validator).await;

@@ -208,7 +208,10 @@ impl<'a, C: Core> Shell<'a, C> {
             Output::SaveSnapshot(snapshot) => self.writer.give(Job::Snapshot(snapshot)),
             Output::Prune(height) => self.writer.give(Job::Prune(height)),
             Output::ReadLog { id, from, max_bytes } => self.writer.give(Job::Read { id, from, max_bytes }),
-            Output::Roster(roster) => self.links.set_roster(&roster.validators, &roster.access_keys),
+            Output::Roster(roster) => {
+                self.links.set_roster(&roster.validators, &roster.access_keys);
+                self.links.set_departed(&roster.departed);
+            }
             Output::Remember(acquaintances) => {
                 if let Err(why) = crate::acquaintances::write(self.folder, &acquaintances) {
                     tracing::warn!("cannot note who the validators are, so the next start may need contacts: {why}");

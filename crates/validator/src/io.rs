@@ -110,5 +110,7 @@ impl Acquaintances {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Roster {
     pub validators: Vec<Member>,
+    /// G3: retired keys, in order. They are never dialled, and may only ask for a bulletin. Only governance lists any.
+    pub departed: Vec<PublicKey>,
     pub access_keys: Vec<PublicKey>,
 }

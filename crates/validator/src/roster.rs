@@ -32,9 +32,11 @@ impl Known {
         // G3: the endpoints in an old directory may have changed since.
         let newer = contacts.iter().filter(|_| directory.version == 0).chain(config.acquaintances.beyond(directory));
         members.extend(newer.map(|member| (member.key, member)));
+        let retired = chain.governance().into_iter().flat_map(|state| state.retired_keys());
+        let departed = retired.filter(|key| !members.contains_key(key)).collect();
         let validators = members.into_values().cloned().collect();
         Self {
-            roster: Roster { validators, access_keys: directory.access_keys.clone() },
+            roster: Roster { validators, departed, access_keys: directory.access_keys.clone() },
             seats,
             directory_version: chain.directory().version,
         }
@@ -50,6 +52,10 @@ impl Known {
                 || block.header.directory_version != self.directory_version
                 || block.body.entries.iter().any(brings_committee)
         })
+    }
+
+    pub fn has_departed(&self, key: &PublicKey) -> bool {
+        self.roster.departed.binary_search(key).is_ok()
     }
 
     pub fn seat_of(&self, key: &PublicKey) -> Option<(ShardId, Seat)> {

@@ -290,21 +290,6 @@ fn old_keys_cannot_change_the_last_block_of_a_run_that_fits_its_hole() {
 }
 
 #[test]
-fn a_validator_that_is_down_for_over_an_hour_after_its_replacement_erases_its_key() {
-    let mut network = Network::start(Setting::paused(1, 1));
-    let key = network.committee(A).keys()[3];
-    network.kill([key]);
-    network.carry_out(Action::Replace { validator: key, standby: None });
-    network.leap(secs(3700));
-    network.wait(secs(20));
-    network.boot([key]);
-    network.wait(secs(30));
-    fixtures::expected_failure("promises-12", "it has kept its key", || {
-        assert!(network.machines[&key].retired, "it has kept its key");
-    });
-}
-
-#[test]
 fn a_dead_seat_is_filled_after_a_restart_of_all_while_the_archive_is_down() {
     let (mut network, _) = unarchived(Setting::unpaused(1, 1));
     network.open_gates();

@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod commands;
+mod departed;
 mod forged_successions;
 mod gate;
 mod history;

@@ -38,7 +38,8 @@ impl World {
             return;
         };
         let key = |machine: usize| self.machines[machine].who.key;
-        links.roster = roster.validators.iter().map(|member| member.key).filter(|&it| it != key(index)).collect();
+        let listed = roster.validators.iter().map(|member| member.key).chain(roster.departed.iter().copied());
+        links.roster = listed.filter(|&it| it != key(index)).collect();
         let peers = links.peers.extract_if(.., |&peer, _| !links.roster.contains(&key(peer))).collect();
         self.machines[index].process.as_mut().expect("it is running").links = links;
         self.close_links(index, Links { peers, ..Links::default() });

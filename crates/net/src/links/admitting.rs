@@ -1,6 +1,6 @@
 //! N1, M7: who gets in. Strangers can hold only a bounded number of sockets, and a bounded share of each turn.
 
-use super::Links;
+use super::{Links, Remote};
 use crate::LinkError;
 use crate::handshake::{Caller, Identity};
 use crate::hello::{self, Role, Word};
@@ -20,6 +20,8 @@ const MAX_HALF_OPEN: usize = 384;
 const MAX_CLIENTS: usize = 8192;
 /// Allowances and turns are by connection, so this bounds what one access key can take. A gateway has up to four.
 const MAX_CLIENTS_OF_A_KEY: usize = 64;
+/// The links of all retired keys together.
+const MAX_DEPARTED: usize = 8;
 const ACCEPTS_PER_TURN: usize = 8;
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
@@ -116,10 +118,22 @@ impl Links {
 
     fn judge(&mut self, key: PublicKey, role: Role) -> Word {
         match role {
-            Role::Validator if self.peers.contains_key(&key) => Word::Welcome,
+            Role::Validator if self.peers.get(&key).is_some_and(|peer| !peer.has_departed) => Word::Welcome,
+            Role::Validator if self.departed.contains(&key) => self.find_room_for_departed(key),
             Role::Client if self.access_keys.contains(&key) => self.find_room_for_client(key),
             _ => Word::NotListed,
         }
+    }
+
+    /// The oldest gives way, so that idle links cannot keep out a validator that has yet to learn that it has left.
+    fn find_room_for_departed(&mut self, key: PublicKey) -> Word {
+        let unlisted = self.open.iter().filter(|(_, open)| !open.is_listed_validator);
+        let links: Vec<_> = unlisted.filter(|(_, open)| matches!(open.remote, Remote::Validator(_))).collect();
+        if links.len() >= MAX_DEPARTED {
+            self.close(*links[0].0, LinkError::Full);
+        }
+        self.peers.entry(key).or_default().has_departed = true;
+        Word::Welcome
     }
 
     /// A key that has too many connections loses its oldest, so that idle or dead ones cannot lock its holders out.

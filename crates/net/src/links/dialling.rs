@@ -18,6 +18,8 @@ const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Peer {
     pub endpoint: String,
+    /// G3: it is not on the roster, and is here only for as long as its link.
+    pub has_departed: bool,
     /// Oldest first.
     pub links: Vec<u64>,
     /// Frames that wait for the dial.

@@ -47,6 +47,8 @@ pub enum Event<'a> {
 pub struct Links {
     identity: Arc<Identity>,
     peers: HashMap<PublicKey, Peer>,
+    /// G3: keys that may dial in as validators, on a client's terms. Each is among `peers` only while it has a link.
+    departed: HashSet<PublicKey>,
     access_keys: HashSet<PublicKey>,
     open: BTreeMap<u64, Open>,
     links_opened: u64,
@@ -69,6 +71,8 @@ struct Open {
     link: Link,
     remote: Remote,
     key: PublicKey,
+    /// Whether it is read as a validator's: first, and in large frames.
+    is_listed_validator: bool,
     waker: Waker,
     /// Whether it is in a queue of readable links.
     in_line: bool,
@@ -99,6 +103,7 @@ impl Links {
         Self {
             identity: Arc::new(identity),
             peers: HashMap::new(),
+            departed: HashSet::new(),
             access_keys: HashSet::new(),
             open: BTreeMap::new(),
             links_opened: 0,
@@ -121,7 +126,7 @@ impl Links {
         self.access_keys = access_keys.iter().copied().collect();
 
         let listed = |open: &Open| match open.remote {
-            Remote::Validator(key) => endpoints.contains_key(&key),
+            Remote::Validator(key) => endpoints.contains_key(&key) && open.is_listed_validator,
             Remote::Client(_) => self.access_keys.contains(&open.key),
         };
         let gone: Vec<_> = self.open.iter().filter(|(_, open)| !listed(open)).map(|(&id, o)| (id, o.key)).collect();
@@ -133,6 +138,12 @@ impl Links {
         for (key, endpoint) in endpoints {
             self.peers.entry(key).or_default().endpoint.clone_from(endpoint);
         }
+    }
+
+    /// G3: retired keys that are not on the roster. They are never dialled, a few at a time may connect, and each
+    /// change of the roster closes their links.
+    pub fn set_departed(&mut self, keys: &[PublicKey]) {
+        self.departed = keys.iter().copied().collect();
     }
 
     pub fn is_up(&self, key: PublicKey) -> bool {
@@ -208,6 +219,7 @@ impl Links {
     fn adopt(&mut self, mut link: Link, key: PublicKey, role: Role) {
         let id = self.links_opened;
         self.links_opened += 1;
+        let is_listed_validator = role == Role::Validator && !self.peers[&key].has_departed;
         let (remote, siblings) = match role {
             Role::Client => (Remote::Client(id), Vec::new()),
             Role::Validator => {
@@ -217,7 +229,7 @@ impl Links {
             }
         };
         let waker = self.wakeups.waker(Source::Link(id));
-        self.open.insert(id, Open { link, remote, key, waker, in_line: false, unflushed: true });
+        self.open.insert(id, Open { link, remote, key, is_listed_validator, waker, in_line: false, unflushed: true });
         self.line_up(id);
         self.unflushed.push(id);
         match siblings.len() {
@@ -233,6 +245,9 @@ impl Links {
             self.peers.get_mut(&key).expect("links lead only to listed keys").lose_link(id);
             if self.is_up(key) {
                 return;
+            }
+            if self.peers[&key].has_departed {
+                self.peers.remove(&key);
             }
         }
         self.notices.push_back(Event::Down(remote, why));

@@ -1,7 +1,7 @@
 //! M7: reading in turns. Validators go first, each link gets a bounded share, and clients have a bounded share between
 //! them. What is not read stays in the kernel, where TCP slows its sender down.
 
-use super::{Event, Links, Open, Remote};
+use super::{Event, Links, Open};
 use crate::LinkError;
 use crate::wakeups::Source;
 use protocol::codec::Malformed;
@@ -70,10 +70,9 @@ impl Links {
         if let Some(open) = self.open.get_mut(&id)
             && !mem::replace(&mut open.in_line, true)
         {
-            match open.remote {
-                Remote::Validator(_) => self.readable_validators.push_back(id),
-                Remote::Client(_) => self.readable_clients.push_back(id),
-            }
+            let line =
+                if open.is_listed_validator { &mut self.readable_validators } else { &mut self.readable_clients };
+            line.push_back(id);
         }
     }
 
@@ -110,11 +109,11 @@ impl Open {
     ) -> Result<Turn, LinkError> {
         let context = &mut Context::from_waker(&self.waker);
         let blocked = self.link.poll_flush(context)?.is_pending();
-        let (share, frame_limit) = match self.remote {
-            Remote::Validator(_) => (VALIDATOR_TURN_BYTES, MAX_FRAME_BYTES),
+        let (share, frame_limit) = match self.is_listed_validator {
+            true => (VALIDATOR_TURN_BYTES, MAX_FRAME_BYTES),
             // A client that does not read its replies gets to ask for no more.
-            Remote::Client(_) if blocked => return Ok(Turn { bytes: 0, more: false }),
-            Remote::Client(_) => (CLIENT_TURN_BYTES, MAX_REQUEST_BYTES),
+            false if blocked => return Ok(Turn { bytes: 0, more: false }),
+            false => (CLIENT_TURN_BYTES, MAX_REQUEST_BYTES),
         };
         let mut bytes = 0;
         loop {

@@ -15,6 +15,8 @@ const ASK_INTERVAL: Duration = Duration::from_millis(500);
 /// The validator that we report to is asked as a rule, since there is a link to it. But it may be keeping quiet.
 const ANOTHER_ONE_IN: u64 = 3;
 const MOST_AWAITED: usize = 4;
+/// A retired key is answered only while fewer than this many others have just been.
+const MOST_WITH_DEPARTED: usize = 4;
 
 #[derive(Default)]
 pub struct Bulletins {
@@ -117,6 +119,10 @@ impl Bulletins {
         }
         self.latest = Some(bulletin);
         true
+    }
+
+    pub fn has_time_to_spare(&self, now: Moment) -> bool {
+        self.answered_at.values().filter(|&&at| now.since(at) < ASK_INTERVAL / 2).count() < MOST_WITH_DEPARTED
     }
 
     pub fn answer(&mut self, to: PublicKey, version: u64, chain: &Chain, now: Moment, out: &mut Outbox) {

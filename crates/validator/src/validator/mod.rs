@@ -321,7 +321,10 @@ impl Validator {
             self.out.push(Output::Roster(known.roster.clone()));
         }
         self.known = known;
-
+        // What is remembered may be our only proof that we were once listed.
+        if self.is_forgotten() {
+            return;
+        }
         let (chain, kept) = (self.blocks.chain(), &mut self.setup.config.acquaintances);
         let directory = self.bulletins.directory(chain);
         if directory.version > kept.directory_version && !directory.validators().eq(&kept.validators) {

@@ -1,0 +1,148 @@
+//! G3: a validator that comes back after the directory has forgotten it erases its key, and learns nothing else.
+
+use crate::network::{A, B, Disk, GOV, Network, Setting, millis, secs, standby};
+use protocol::wire::{CatchUp, Oversight, PartId, PeerMessage};
+use protocol::{Action, Height, PublicKey, ShardId};
+use std::sync::mpsc;
+use validator::Input;
+
+fn start(shards: usize, standbys: u64) -> Network {
+    let mut network = Network::start(Setting::paused(shards, standbys));
+    network.is_quiet = true;
+    network
+}
+
+fn pass_an_hour(network: &mut Network) {
+    network.leap(secs(3700));
+    network.until("they are forgotten", |network| network.state().directory().notices.leaving.is_empty());
+    network.wait(secs(2));
+}
+
+fn assert_erased_on_return(mut network: Network, keys: &[PublicKey]) {
+    pass_an_hour(&mut network);
+    network.boot(keys.to_vec());
+    network.wait(secs(30));
+    for (key, machine) in &network.machines {
+        assert!(machine.retired || !keys.contains(key), "it has kept its key");
+        assert!(!machine.retired || network.state().directory().validators().all(|it| it.key != *key));
+    }
+}
+
+fn replace_while_down(network: &mut Network, shard: ShardId) -> PublicKey {
+    let validator = network.committee(shard).keys()[3];
+    network.kill([validator]);
+    network.carry_out(Action::Replace { validator, standby: None });
+    validator
+}
+
+#[test]
+fn a_validator_that_is_down_for_over_an_hour_after_its_replacement_erases_its_key() {
+    let mut network = start(1, 3);
+    // The second is not in the genesis's committee, and the third is governance's own.
+    let keys = [A, A, GOV].map(|shard| replace_while_down(&mut network, shard));
+    assert_erased_on_return(network, &keys);
+}
+
+#[test]
+fn so_does_one_that_the_genesis_lacks_and_whose_disk_is_empty_or_was_never_used() {
+    let mut network = start(1, 0);
+    let add = |network: &mut Network, number| {
+        let (key, member) = standby(number);
+        network.order(Action::AddStandby { member, site: None });
+        network.install(key.clone(), None);
+        network.until("it is spare", |it| it.state().spares().iter().any(|spare| spare.key == key.public()));
+        key.public()
+    };
+    let seated = add(&mut network, 0);
+    replace_while_down(&mut network, A);
+    add(&mut network, 1);
+    assert_eq!(replace_while_down(&mut network, A), seated);
+    network.machine(seated).disk = Disk::default();
+    let spare = add(&mut network, 2);
+    network.wait(secs(2));
+    network.kill([spare]);
+    network.carry_out(Action::RemoveStandby { key: spare });
+    assert_erased_on_return(network, &[seated, spare]);
+}
+
+#[test]
+fn so_do_those_of_a_shard_that_retired() {
+    let mut network = start(2, 0);
+    let keys = network.committee(B).keys();
+    network.kill(keys[5..].to_vec());
+    network.carry_out(Action::Retire { shard: B });
+    assert_erased_on_return(network, &keys[5..]);
+}
+
+#[test]
+fn so_does_one_that_knows_nobody_in_governance_once_it_has_contacts() {
+    let mut network = start(1, 1);
+    let sleeper = replace_while_down(&mut network, A);
+    for (number, validator) in (1..).zip(network.committee(GOV).keys()) {
+        let (key, member) = standby(number);
+        network.order(Action::AddStandby { member, site: None });
+        network.install(key, None);
+        network.until("it is spare", |network| !network.state().spares().is_empty());
+        network.carry_out(Action::Replace { validator, standby: None });
+    }
+    network.machine(sleeper).contacts = network.committee(GOV).members.to_vec();
+    pass_an_hour(&mut network);
+    network.boot([sleeper]);
+    network.until("it has erased its key", |network| network.machines[&sleeper].retired);
+}
+
+/// A liar shows it a true directory from before it was admitted, which does not list it either.
+#[test]
+fn an_old_directory_erases_no_key() {
+    let mut network = start(1, 1);
+    network.carry_out(Action::GrantAccess { key: standby(9).1.key });
+    let old = network.foremost(GOV).chain().bulletin().unwrap();
+    let (secret, member) = standby(1);
+    network.order(Action::AddStandby { member, site: None });
+    network.install(secret.clone(), None);
+    network.until("it is spare", |network| network.state().spares().len() == 2);
+    network.wait(secs(2));
+
+    let ((told, lies), key) = (mpsc::channel(), secret.public());
+    network.kill([key]);
+    network.meddle(move |_, to, message| {
+        if let (true, PeerMessage::Oversight(Oversight::Bulletin(bulletin))) = (to == key, message) {
+            **bulletin = old.clone();
+            told.send(()).unwrap();
+        }
+        true
+    });
+    network.boot([key]);
+    network.wait(secs(5));
+    assert!(lies.try_iter().count() > 0 && !network.machines[&key].retired);
+}
+
+#[test]
+fn a_departed_key_gets_bulletins_from_governance_and_nothing_else_from_anyone() {
+    let mut network = start(1, 2);
+    let stolen = [A, GOV].map(|shard| replace_while_down(&mut network, shard));
+    pass_an_hour(&mut network);
+    let governance = network.committee(GOV).keys();
+    let hosts = |key| Vec::from_iter(network.machines.iter().filter(|it| it.1.validator.is_some() && it.1.admits(key)));
+    assert!(stolen.into_iter().flat_map(hosts).all(|(key, _)| governance.contains(key)));
+
+    // The thief runs the old validators, and hears what is sent to them.
+    let (overheard, answers) = mpsc::channel();
+    network.meddle(move |from, to, message| {
+        let is_theirs = stolen.contains(&to) && !stolen.contains(&from);
+        is_theirs.then(|| overheard.send(message.clone()).unwrap()).is_none()
+    });
+    network.boot(stolen);
+    let wants = [
+        CatchUp::WantFinal { from: Height(1) },
+        CatchUp::WantPast { from: Height(1), top: None },
+        CatchUp::WantPart(PartId { height: Height(0), index: 0 }),
+    ];
+    for (thief, want) in stolen.into_iter().flat_map(|key| wants.clone().map(|want| (key, want))) {
+        network.give(governance[0], Input::Message(thief, PeerMessage::CatchUp(want)), millis(1));
+    }
+    network.wait(secs(10));
+    let answers: Vec<_> = answers.try_iter().collect();
+    assert!(!answers.is_empty());
+    assert!(answers.iter().all(|it| matches!(it, PeerMessage::Oversight(Oversight::Bulletin(_)))), "{answers:?}");
+}
