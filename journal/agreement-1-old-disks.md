@@ -25,8 +25,8 @@ intact disk gives up no vote or lock in it that a final block could need.
 
 **Tests.** The sieges `old_disks` and `musters`; the node's `bookmarks`; the processes `reboots`; and the simulator with
 `--disks many-old`. The siege `adoptions` tries every set of answers for one epoch, two views and five blocks. The simulator checks that
-no `Suspect` or answer leaves before its view is synced. The solver's
-proof does not cover the muster.
+no `Suspect` or answer leaves before its view is synced. [A solver
+proves](../model/README.md#the-muster) the fence and the adoption within one epoch, without bounds, and fails on each of 16 weakenings. It found no fault in the rule.
 
 **Cost.**
 

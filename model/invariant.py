@@ -16,6 +16,7 @@ e, f = Consts("e f", Epoch)
 v, w, lock_view = Consts("v w u", View)
 a, b, lock, head = Consts("a b l h", Block)
 VARIABLES = [n, e, f, v, w, lock_view, a, b, lock, head]
+FIXED = {"first_epoch", "first_view", "genesis"}
 
 
 def no_fork(s):

@@ -77,7 +77,9 @@ class Refused(Exception):
 
 
 class Run:
-    def __init__(self, protocol):
+    axioms = AXIOMS
+
+    def __init__(self, protocol, **more_meaning):
         self.protocol, self.steps, self.reports = protocol, {}, {}
         self.ends = {}  # The blocks that end an epoch, each with that epoch. Set it before the first step.
         self.meaning = {
@@ -89,8 +91,9 @@ class Run:
             "extends": lambda a, b: a.startswith(b),
             "higher": lambda a, b: len(a) > len(b),
             "ends": lambda block, epoch: self.ends.get(block) == epoch,
+            **more_meaning,
         }
-        assert self.holds(z3.And(AXIOMS)), "the axioms must be true of a real tree of blocks"
+        assert self.holds(z3.And(self.axioms)), "the axioms must be true of a real tree of blocks"
         self.meaning = self.meaning | Step(protocol.initial(), []).changed_tables(self.meaning)
 
     def holds(self, formula, **constants):
