@@ -17,3 +17,12 @@ that may go. A crash in between leaves a gap before a whole batch, which costs n
 **With an archive.** What an archive had signed for was not stored, and a validator wrote before it had heard that again. So on a quite
 full disk it could not start. The archives' words are now in the log ([history-x5](history-x5-an-empty-seat-after-a-restart-of-all.md)).
 The test is `a_restart_releases_what_an_archive_has_signed_for_before_its_first_write`.
+
+**With an archive that had not signed yet.** Stored words do not help if the archive catches up only after the disk is full. The validator died of its
+first write at every start, so it could neither hear the archive nor give it the blocks. Now a start on a low disk first takes the pages of that write, by
+writing zeros. If the disk refuses, all writes wait, as on a disk that hangs, and so no signature leaves (S7). The validator runs on, serves its log, and
+tries again at each release and once a second. A write that fails later still ends the process, and the next start waits.
+
+The tests are `a_start_on_a_full_disk_serves_its_log_and_writes_once_an_archive_has_released_enough` and `a_write_that_waits_is_tried_again_without_a_new_job`,
+in `crates/node/src/writer.rs`. It costs one more sync at a start on a low disk. A validator that waits holds up to about 32 MiB of writes in memory,
+needs that much room to go on, and shows as refusing transfers, not as down.

@@ -30,6 +30,8 @@ pub(crate) struct Writer<D: Disk> {
     log: Log<D>,
     chores: Chores<D>,
     jobs: Vec<Job>,
+    /// N3: the writes since a start on a full disk, and any snapshot after them, until there is room.
+    waiting: Vec<Job>,
     disk_low: bool,
     space_check_due: Instant,
 }
@@ -43,6 +45,7 @@ impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
             log,
             chores,
             jobs: Vec::new(),
+            waiting: Vec::new(),
             disk_low: false,
             space_check_due: Instant::now(),
         }
@@ -53,43 +56,53 @@ impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.jobs.is_empty()
+        self.jobs.is_empty() && (self.waiting.is_empty() || Instant::now() < self.space_check_due)
     }
 
     /// Syncs the writes that were given and passes the rest on. Returns what the validator has to be told.
     pub fn work(&mut self) -> Result<impl Iterator<Item = Input> + use<D>, store::Error> {
         // First, since on a full disk the write needs the room.
+        let has_waited = !self.waiting.is_empty();
+        let mut may_try = !has_waited || Instant::now() >= self.space_check_due;
         for job in &self.jobs {
             if let Job::Prune(height) = *job {
                 self.log.prune(height);
+                may_try = true;
             }
         }
-        let synced = self.write()?;
+        self.jobs.splice(..0, self.waiting.drain(..));
+        let has_room = writes(&self.jobs).next().is_none() || may_try && self.log.find_room(records(&self.jobs))?;
+        match (has_waited, has_room) {
+            (false, false) => tracing::warn!(
+                "the disk is full, so this validator signs nothing until an archive releases some of its log, or you \
+                 make room; do not delete segments"
+            ),
+            (true, true) => tracing::info!("the disk has room again"),
+            _ => {}
+        }
+        let synced = if has_room { self.write()? } else { None };
         for job in self.jobs.drain(..) {
             match job {
+                Job::Write(..) | Job::Snapshot(_) if !has_room => self.waiting.push(job),
                 Job::Write(..) | Job::Prune(_) => {}
                 Job::Snapshot(snapshot) => self.chores.give(Task::Snapshot(snapshot)),
                 Job::Read { id, from, max_bytes } => self.chores.give(Task::Read(id, self.log.read(from, max_bytes))),
             }
         }
-        if let Some(chore) = self.log.next_chore() {
+        if has_room && let Some(chore) = self.log.next_chore() {
             self.chores.give(Task::Segment(chore));
         }
         Ok(synced.map(Input::Synced).into_iter().chain(self.check_space()))
     }
 
     fn write(&mut self) -> Result<Option<WriteId>, store::Error> {
-        let writes = self.jobs.iter().filter_map(|job| match job {
-            Job::Write(id, records) => Some((*id, records)),
-            _ => None,
-        });
-        let Some((last, records)) = writes.clone().next_back() else { return Ok(None) };
+        let Some((last, newest)) = writes(&self.jobs).next_back() else { return Ok(None) };
         if let Some(Err(error)) = self.chores.segment_done().map(|done| self.log.finish_chore(done)) {
             tracing::warn!("the log's next segment is not ready, so writes are slower: {error}");
         }
-        let end = LogEnd::new(self.log.batches() + 1, records.last().map_or(&[], |record| &record.bytes));
+        let end = LogEnd::new(self.log.batches() + 1, newest.last().map_or(&[], |record| &record.bytes));
         self.bookmark.iter_mut().try_for_each(|file| file.change(|it| it.before_write(end)))?;
-        self.log.append(writes.flat_map(|(_, records)| records).map(|record| (record.height, &record.bytes[..])))?;
+        self.log.append(records(&self.jobs))?;
         self.bookmark.iter_mut().try_for_each(|file| file.change(|it| it.after_sync(end)))?;
         if let Some(disk) = self.marked.take() {
             let failed = |cause| store::Error::Io { action: "remove", file: OLD_COPY_FILE.into(), cause };
@@ -113,6 +126,14 @@ impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
     pub fn finish(self) {
         self.chores.finish();
     }
+}
+
+fn writes(jobs: &[Job]) -> impl DoubleEndedIterator<Item = (WriteId, &Vec<LogRecord>)> {
+    jobs.iter().filter_map(|job| if let Job::Write(id, records) = job { Some((*id, records)) } else { None })
+}
+
+fn records(jobs: &[Job]) -> impl Iterator<Item = (Height, &[u8])> {
+    writes(jobs).flat_map(|(_, records)| records).map(|record| (record.height, &record.bytes[..]))
 }
 
 #[cfg(test)]
@@ -200,6 +221,66 @@ mod tests {
             assert!(damage.is_none_or(|it| it.spares_the_newest), "a crash on the way has cost a vote");
         }
         assert_eq!(fewest_files, 2, "only the newest segment and the spare are needed");
+    }
+
+    /// Twenty segments, each with the block of that height. No file has room for a write of [`LARGE`].
+    fn full_disk() -> (MemoryDisk, Writer<MemoryDisk>, Receiver<News>) {
+        let (disk, config) = (MemoryDisk::default(), Config { retain_bytes: 0, segment_bytes: 1, ..Config::default() });
+        let (mut log, _) = Log::open(disk.clone(), config.clone(), |_, _| {}).unwrap();
+        for height in 1..=20 {
+            log.append([(Height(height), &[height as u8][..])]).and_then(|()| log.do_chore()).unwrap();
+        }
+        disk.fill_up();
+        let ((log, _), (waker, news)) = (Log::open(disk.clone(), config, |_, _| {}).unwrap(), news_channel());
+        (disk.clone(), Writer::new(log, disk, waker), news)
+    }
+
+    const LARGE: usize = 3 * store::PAGE_BYTES;
+
+    fn large_write(number: u64) -> Job {
+        Job::Write(WriteId(number), vec![LogRecord { height: Height(20 + number), bytes: vec![7; LARGE] }])
+    }
+
+    fn synced(writer: &mut Writer<MemoryDisk>) -> Option<WriteId> {
+        writer.work().unwrap().find_map(|input| if let Input::Synced(write) = input { Some(write) } else { None })
+    }
+
+    #[test]
+    fn a_start_on_a_full_disk_serves_its_log_and_writes_once_an_archive_has_released_enough() {
+        let (disk, mut writer, mut news) = full_disk();
+        writer.give(Job::Prune(Height(0)));
+        writer.give(large_write(1));
+        assert!(matches!(Vec::from_iter(writer.work().unwrap())[..], [Input::DiskLow(true)]));
+
+        writer.give(Job::Read { id: ReadId(1), from: Height(1), max_bytes: 1000 });
+        writer.give(large_write(2));
+        assert_eq!(synced(&mut writer), None);
+        let Some(News::Input(input)) = news.blocking_recv() else { panic!("the read is not answered") };
+        assert!(matches!(*input, Input::LogRead(_, records) if records.len() == 20), "it has dropped blocks");
+
+        writer.give(Job::Prune(Height(2)));
+        assert_eq!(synced(&mut writer), None);
+        writer.give(Job::Prune(Height(15)));
+        assert_eq!(synced(&mut writer), Some(WriteId(2)));
+
+        disk.lose_power(0);
+        let mut heights = Vec::new();
+        let (_, damage) = Log::open(disk, Config::default(), |height, _| heights.push(height.0)).unwrap();
+        assert!(heights.ends_with(&Vec::from_iter(16..=22)) && damage.is_none(), "{heights:?}");
+    }
+
+    #[test]
+    fn a_write_that_waits_is_tried_again_without_a_new_job() {
+        let (disk, mut writer, _news) = full_disk();
+        writer.give(large_write(1));
+        assert_eq!(synced(&mut writer), None);
+        writer.space_check_due += Duration::from_secs(3600);
+        assert!(writer.is_idle(), "it spins");
+
+        (0..5).for_each(|number| disk.remove(&format!("log-{number:012}")).unwrap());
+        writer.space_check_due = Instant::now();
+        assert!(!writer.is_idle());
+        assert_eq!(synced(&mut writer), Some(WriteId(1)));
     }
 
     #[test]

@@ -22,6 +22,7 @@ struct State {
     changes: u64,
     changes_left: Option<u64>,
     free_bytes: Option<u64>,
+    capacity_pages: Option<usize>,
     /// After how many changes in all it copies itself, and then that copy.
     copy_at: Option<u64>,
     copied: Option<Box<State>>,
@@ -169,6 +170,12 @@ impl MemoryDisk {
         self.state().free_bytes = Some(bytes);
     }
 
+    /// From now on, its files can grow only by as much as is removed.
+    pub fn fill_up(&self) {
+        let mut state = self.state();
+        state.capacity_pages = Some(state.used_pages());
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("an earlier panic has ended the test")
     }
@@ -196,6 +203,14 @@ impl State {
         self.forget_nameless_files();
         self.files.values_mut().for_each(|contents| harm(contents, rng));
         self.changes_left = None;
+    }
+
+    fn used_pages(&self) -> usize {
+        self.names.values().map(|file| self.files[file].pages.len()).sum()
+    }
+
+    fn free_pages(&self) -> Option<usize> {
+        self.capacity_pages.map(|capacity| capacity.saturating_sub(self.used_pages()))
     }
 
     fn find(&self, name: &str) -> io::Result<FileId> {
@@ -256,7 +271,8 @@ impl Disk for MemoryDisk {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        Ok(self.state().free_bytes.unwrap_or(u64::MAX))
+        let state = self.state();
+        Ok(state.free_bytes.or(state.free_pages().map(|pages| (pages * PAGE_BYTES) as u64)).unwrap_or(u64::MAX))
     }
 }
 
@@ -281,7 +297,10 @@ impl DiskFile for MemoryFile {
 
     fn write(&self, at: u64, pages: &[Page]) -> io::Result<()> {
         let mut state = self.disk.change()?;
-        let contents = state.contents(self.id)?;
+        let (free, contents) = (state.free_pages(), state.contents(self.id)?);
+        if free.is_some_and(|free| at as usize + pages.len() > contents.pages.len() + free) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         contents.pages.resize(contents.pages.len().max(at as usize + pages.len()), None);
         for (at, page) in (at as usize..).zip(pages) {
             let new = (page.0 != Page::ZERO.0).then(|| Arc::new(page.0));

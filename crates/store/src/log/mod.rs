@@ -17,12 +17,13 @@ pub(crate) use segment::PREFIX as SEGMENT_PREFIX;
 
 use crate::error::Doing;
 use crate::page::{self, Label};
-use crate::{Disk, DiskFile, Error, PAGE_BYTES};
+use crate::{Disk, DiskFile, Error, PAGE_BYTES, Page};
 use chores::Spare;
 use protocol::Height;
 use segment::Segment;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::io::ErrorKind;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -78,7 +79,7 @@ impl<D: Disk> Log<D> {
         if self.stopped {
             return Err(Error::Stopped);
         }
-        if self.last_batch_pages == 0 && self.disk.free_bytes().is_ok_and(|free| free < self.config.min_free_bytes) {
+        if self.starts_low() {
             self.make_room()?;
         }
         let bytes = segment::join_records(records);
@@ -97,6 +98,27 @@ impl<D: Disk> Log<D> {
         self.next.batch += 1;
         self.released_below = first_kept;
         Ok(())
+    }
+
+    /// N3: whether to append these records now. Only a start on a full disk says no: its first append would fail, and
+    /// end the process before anybody could release a segment. It takes the pages by writing zeros, which may fail
+    /// without leaving anything in doubt.
+    pub fn find_room<'a>(&mut self, records: impl IntoIterator<Item = (Height, &'a [u8])>) -> Result<bool, Error> {
+        if self.stopped || !self.starts_low() {
+            return Ok(true);
+        }
+        self.make_room()?;
+        let pages = page::pages_for(segment::join_records(records).len());
+        self.rotate_for(pages);
+        let &Segment { number, used, .. } = self.current();
+        match self.file.write_synced(used, &vec![Page::ZERO; pages as usize]) {
+            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Ok(false),
+            written => written.map(|()| true).doing("write and sync", &segment::name(number)),
+        }
+    }
+
+    fn starts_low(&self) -> bool {
+        self.last_batch_pages == 0 && self.disk.free_bytes().is_ok_and(|free| free < self.config.min_free_bytes)
     }
 
     /// How many appends there have been since the log was made.
