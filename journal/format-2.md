@@ -17,6 +17,7 @@ Its saved receipts need the old build too.
 **Later changes, before it shipped.**
 
 - The log has a record of the archives' words (history-x5).
+- In the voting state, an operator's word for a lost disk may have lapsed (muster-x5).
 - A rejoin no longer bounds the heights of its epoch ([agreement-9](agreement-9-forged-successions-in-a-snapshot.md#the-rejoin-before-a-rescue)). No bytes change.
 - The first block after a rescue's start must be empty ([rescue-x3](rescue-x3-a-run-after-a-rescue.md)).
 - Governance's validators welcome retired keys, for bulletins alone ([promises-12](promises-12-a-missed-retirement.md#down-for-over-an-hour)). No bytes change.

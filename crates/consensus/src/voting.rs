@@ -34,10 +34,19 @@ pub struct VotingState {
 struct Doubt {
     /// This state may be an old one, so we sign nothing until a rejoin or a muster.
     is_open: bool,
-    /// The disk was lost, and an operator has vouched that a muster may clear it all the same.
-    is_admitted: bool,
+    loss: Loss,
     /// A muster has cleared this epoch, but this block may have ended it. Then we may have signed in any later one.
     end: Option<BlockId>,
+}
+
+/// R6: an operator's word that a muster may clear a lost disk. After such a muster it is kept only beside an `end`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Loss {
+    #[default]
+    Unspoken,
+    Admitted,
+    /// The word has cleared this epoch, and then a reboot has ended it. In any later epoch the disk is lost again.
+    Lapsed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -126,7 +135,7 @@ impl VotingState {
         self.entered_by = None;
         // R6: had that end been final, no later view could have a lock on anything else.
         if self.doubt.end.take_if(|end| *end != block).is_some() && !self.recovering {
-            self.doubt.is_admitted = false;
+            self.doubt.loss = Loss::Unspoken;
         }
         true
     }
@@ -171,21 +180,23 @@ impl VotingState {
         assert!(epoch > self.epoch, "epochs only go forward");
         let Self { marks, mut recovering, halted, mut doubt, .. } = *self;
         if doubt.end.take().is_some() {
-            recovering |= doubt.is_admitted;
-            // A doubt that is open already comes from a reboot, which an operator's word does not outlast.
-            (doubt.is_open, doubt.is_admitted) = (true, doubt.is_admitted && !doubt.is_open);
+            recovering |= doubt.loss != Loss::Unspoken;
+            doubt.is_open = true;
         }
         *self = Self { marks, recovering, halted, doubt, ..Self::new(epoch, origin) };
     }
 
     /// R3: signs nothing from now until [`Self::rejoined`]. What an operator has said of an earlier loss holds no more.
     pub fn distrust(&mut self) {
-        (self.recovering, self.doubt.is_admitted) = (true, false);
+        (self.recovering, self.doubt.loss) = (true, Loss::Unspoken);
     }
 
-    /// R6: signs nothing from now until [`Self::rejoined`] or [`Self::mustered`].
+    /// R6: signs nothing from now until [`Self::rejoined`] or [`Self::mustered`]. No operator's word outlasts this.
     pub fn doubt(&mut self) {
         self.doubt.is_open = true;
+        if self.doubt.loss == Loss::Admitted {
+            self.doubt.loss = Loss::Lapsed;
+        }
     }
 
     /// R6: an operator's word that this state is the newest. It does nothing for one that is recovering.
@@ -195,7 +206,7 @@ impl VotingState {
 
     /// R6: an operator's word that this lost disk may be cleared by a muster.
     pub fn admit_loss(&mut self) {
-        (self.recovering, self.doubt.is_admitted) = (true, true);
+        (self.recovering, self.doubt.loss) = (true, Loss::Admitted);
     }
 
     /// R6: everyone has left `fence`, the last view in which we can have voted. What we adopt covers all that can ever be
@@ -214,9 +225,8 @@ impl VotingState {
             *mark = (*mark).max(above(fence));
         }
         *report = (*report).max(above(fence.next()));
-        let is_admitted = self.doubt.is_admitted && ends_epoch;
-        (self.recovering, self.doubt) =
-            (false, Doubt { is_open: false, is_admitted, end: ends_epoch.then_some(backed) });
+        let loss = if ends_epoch { self.doubt.loss } else { Loss::Unspoken };
+        (self.recovering, self.doubt) = (false, Doubt { is_open: false, loss, end: ends_epoch.then_some(backed) });
     }
 
     /// R3: our own rejoin has ended `epoch`. The marks rise above all that we may have signed and forgotten, or our
@@ -326,7 +336,7 @@ impl VotingState {
     }
 
     pub fn may_muster(&self) -> bool {
-        self.halted.is_none() && if self.recovering { self.doubt.is_admitted } else { self.doubt.is_open }
+        self.halted.is_none() && if self.recovering { self.doubt.loss == Loss::Admitted } else { self.doubt.is_open }
     }
 
     /// R4: whether it covers all that its key may have signed, in this epoch and in any later one.

@@ -210,6 +210,9 @@ impl Replay {
     /// R6: the record that ends all doubt about a disk that is not lost.
     pub fn trusted(&self) -> Stored {
         let Some(mut voting) = self.voting.clone() else { return Stored::Born };
+        if self.doubted {
+            voting.doubt();
+        }
         voting.trust();
         Stored::Voting(Box::new(voting))
     }
