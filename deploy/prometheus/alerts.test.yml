@@ -393,5 +393,5 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, shard: "1", peer: "6" }
             exp_annotations:
-              summary: Shard 1 waits for seat 6, or for an operator's word
+              summary: Shard 1 waits for seat 6, or for an operator's word. 1 of its validators say so, and two may lie
               runbook: docs/runbooks.md#a-shard-waits-after-a-reboot

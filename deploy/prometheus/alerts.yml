@@ -14,12 +14,14 @@ groups:
           runbook: docs/runbooks.md#a-shard-has-no-quorum
       - alert: MusterWaits
         expr: >-
-          max by (shard, peer) (ridgeline_muster_waits_for) == 1
+          count by (shard, peer) (ridgeline_muster_waits_for == 1)
           and on (shard) sum by (shard) (ridgeline_standing{standing="active"}) < 5
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "Shard {{ $labels.shard }} waits for seat {{ $labels.peer }}, or for an operator's word"
+          summary: >-
+            Shard {{ $labels.shard }} waits for seat {{ $labels.peer }}, or for an operator's word.
+            {{ $value }} of its validators say so, and two may lie
           runbook: docs/runbooks.md#a-shard-waits-after-a-reboot
       # This also tells of a shard whose processes are all gone, or all run and cannot reach each other.
       - alert: ShardStalled

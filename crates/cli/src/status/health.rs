@@ -139,6 +139,19 @@ mod tests {
     }
 
     #[test]
+    fn no_seat_is_said_to_be_waited_for_on_the_word_of_two() {
+        let blame = |it: &mut Status| (it.standing, it.waits_for) = (Standing::InDoubt, vec![Seat::new(5); BACKING]);
+        let mut shard = Shard { health: Health::NoQuorum, ..shard("stalled", 2, blame) };
+        let told = shard.muster().unwrap();
+        assert!(told.contains("by the word of seat 0, 1 alone") && !told.contains('5'), "{told}");
+
+        for it in shard.validators.iter_mut().flatten().skip(2).take(BACKING) {
+            (it.standing, it.waits_for) = (Standing::InDoubt, vec![Seat::new(6)]);
+        }
+        assert!(shard.muster().unwrap().contains("a muster waits for seat 6:"));
+    }
+
+    #[test]
     fn a_missing_quorum_is_shown_whatever_governance_last_believed() {
         for verdict in ["well", "slow", "overloaded", "stalled"] {
             assert_eq!(judge(verdict, 3, |it| it.standing = Standing::Recovering), (Health::NoQuorum, false));

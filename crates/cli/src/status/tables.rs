@@ -5,16 +5,19 @@ use super::survey::{Named, Shard, Standby, Survey};
 use crate::terminal::grouped;
 use protocol::wire::{Standing, Status};
 use protocol::{BACKING, FAULTS, SEATS, Seat};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// Of a list that may be long. `--json` has all.
 const MOST_LINES: usize = 12;
 
 impl Shard {
-    /// R6: by the validators' own word. While five are ready, a rejoin will end the wait.
+    /// R6: any two validators may lie, so a seat is named only if three wait for it. While five are ready, a rejoin will
+    /// end the wait.
     pub(super) fn muster(&self) -> Option<String> {
-        let awaited: BTreeSet<_> = self.validators.iter().flatten().flat_map(|it| &it.waits_for).collect();
-        let awaited: Vec<_> = awaited.into_iter().map(Seat::to_string).collect();
+        let waits = || Seat::all().zip(&self.validators).filter_map(|(seat, it)| Some((seat, &it.as_ref()?.waits_for)));
+        let is_awaited = |seat: &Seat| waits().filter(|(_, awaited)| awaited.contains(seat)).count() >= BACKING;
+        let awaited: Vec<_> = Seat::all().filter(is_awaited).map(|seat| seat.to_string()).collect();
+        let waiting: Vec<_> = waits().filter(|(_, it)| !it.is_empty()).map(|(seat, _)| seat.to_string()).collect();
         // One that musters has had its operator's word. While three have not, the others wait for each other in vain.
         let is_lost = |it: &&Status| it.standing == Standing::Recovering && it.waits_for.is_empty();
         let lost = self.validators.iter().flatten().filter(is_lost).count();
@@ -25,6 +28,11 @@ impl Shard {
             Health::NoQuorum if !awaited.is_empty() => Some(format!(
                 "a muster waits for seat {}: bring that back, or see `ridgeline trust-disk --help`",
                 awaited.join(", ")
+            )),
+            Health::NoQuorum if !waiting.is_empty() => Some(format!(
+                "a muster waits, by the word of seat {} alone: bring back the seats that are not ready, or see \
+                 `ridgeline trust-disk --help`",
+                waiting.join(", ")
             )),
             _ => None,
         }

@@ -16,6 +16,8 @@ use std::time::Duration;
 
 /// Lets the other answers to a call come in before the next, and keeps a liar from prompting calls without end.
 const SHORTEST_ROUND: Duration = Duration::from_millis(10);
+/// For so long after a peer has made us begin again, the others are not blamed for the answers that this has voided.
+const GRACE: Duration = Duration::from_secs(2);
 
 pub(super) struct Muster {
     /// Drawn by this process, so an answer that repeats it is younger than all that we may have forgotten.
@@ -27,21 +29,25 @@ pub(super) struct Muster {
     answers: [Option<MusterAnswer>; SEATS],
     fence: Option<View>,
     due: Moment,
+    /// When each peer last answered at all, and when it last named another process than before, if within [`GRACE`].
+    spoke_at: [Option<Moment>; SEATS],
+    restarted_at: [Option<Moment>; SEATS],
 }
 
 impl Muster {
     pub fn new(nonce: [u8; 16]) -> Self {
-        Self { nonce, processes: Default::default(), answers: Default::default(), fence: None, due: Moment(0) }
+        let (processes, answers, spoke_at, restarted_at) = Default::default();
+        Self { nonce, processes, answers, fence: None, due: Moment(0), spoke_at, restarted_at }
     }
 
     pub fn begin_again(&mut self) {
-        let nonce = u128::from_le_bytes(self.nonce).wrapping_add(1).to_le_bytes();
-        *self = Self { processes: self.processes, due: self.due, ..Self::new(nonce) };
+        self.nonce = u128::from_le_bytes(self.nonce).wrapping_add(1).to_le_bytes();
+        (self.answers, self.fence) = Default::default();
     }
 
     pub fn begin_epoch(&mut self) {
         self.begin_again();
-        self.processes = Default::default();
+        (self.processes, self.spoke_at, self.restarted_at) = Default::default();
     }
 
     pub fn call_soon(&mut self, now: Moment) {
@@ -58,8 +64,18 @@ impl Replica {
         self.seat.is_some() && self.voting.may_muster()
     }
 
-    /// The peers that hold up our muster: they do not answer, or not from the epoch and the view that it needs.
+    /// The peers that hold up our muster. While one keeps voiding all answers, that is it, and whoever is silent.
     pub fn waits_for(&self) -> Vec<Seat> {
+        let (Muster { spoke_at, restarted_at, .. }, unheard) = (&self.muster, self.unheard());
+        if !self.is_mustering() || restarted_at.iter().all(Option::is_none) {
+            return unheard;
+        }
+        let is_silent = |seat: &Seat| unheard.contains(seat) && spoke_at[seat.index()].is_none();
+        self.others().filter(|seat| restarted_at[seat.index()].is_some() || is_silent(seat)).collect()
+    }
+
+    /// The peers that have not answered our newest nonce, or not from the epoch and the view that we need.
+    fn unheard(&self) -> Vec<Seat> {
         let suits = |view| self.muster.fence.map_or(view <= self.voting.view(), |fence| view > fence);
         let is_heard = |seat: Seat| {
             let answer = self.muster.answers[seat.index()].as_ref();
@@ -87,7 +103,10 @@ impl Replica {
         if !self.is_mustering() || !self.is_in_step() {
             return;
         }
-        if self.muster.processes[from.index()].replace(answer.process) != Some(answer.process) {
+        self.muster.spoke_at[from.index()] = Some(now);
+        let before = self.muster.processes[from.index()].replace(answer.process);
+        if before != Some(answer.process) {
+            self.muster.restarted_at[from.index()] = before.and(Some(now));
             self.muster.begin_again();
             return self.muster.call_soon(now);
         }
@@ -109,6 +128,9 @@ impl Replica {
         if !self.is_mustering() {
             return;
         }
+        for moment in self.muster.spoke_at.iter_mut().chain(&mut self.muster.restarted_at) {
+            moment.take_if(|then| now.since(*then) > GRACE);
+        }
         if now >= self.muster.due {
             self.send(self.others(), Agreement::MusterCall { nonce: self.muster.nonce });
             self.muster.due = now + self.resend_interval();
@@ -118,13 +140,13 @@ impl Replica {
         if !self.is_in_step() || lost + usize::from(self.voting.is_recovering()) >= QUORUM {
             return;
         }
-        if self.muster.fence.is_none() && self.waits_for().is_empty() {
+        if self.muster.fence.is_none() && self.unheard().is_empty() {
             self.muster.fence = Some(self.voting.view());
         }
         self.judge_leader(now);
         if let Some(fence) = self.muster.fence
             && self.voting.view() > fence
-            && self.waits_for().is_empty()
+            && self.unheard().is_empty()
         {
             self.adopt(fence, blocks);
         }
