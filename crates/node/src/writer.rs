@@ -77,7 +77,7 @@ impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
                 "the disk is full, so this validator signs nothing until an archive releases some of its log, or you \
                  make room; do not delete segments"
             ),
-            (true, true) => tracing::info!("the disk has room again"),
+            (true, true) => tracing::info!("there is room for the writes that waited"),
             _ => {}
         }
         let synced = if has_room { self.write()? } else { None };
