@@ -32,7 +32,7 @@ async def read_without_the_old_owner(traffic, seed):
         for key in accounts:
             await veteran.pay(veteran.sign(rng.choice(wallets), key, 1))
         await veteran.read(accounts[0])
-    command = "move", "--from", old["shard"], "--to", new["shard"], "--percent", 50, "--timeout", 60
+    command = "move", "--from", old["shard"], "--to", new["shard"], "--percent", 50, "--timeout", 150
     await network.recorded("admin", "admin", *command)
     moved = sorted(set(accounts) - set(await scout.wallets_of(old["shard"])))
     unsettled = await until_read(scout, moved, lambda reading: len(reading.account.owners) == 1)
@@ -72,14 +72,14 @@ async def retire_behind_the_archive(traffic, seed):
         return
     shard, client = two_largest(status)[1]["shard"], Client(traffic, None, rng.random())
     for command in "drain", "refill":
-        await network.recorded("admin", "admin", command, shard, "--timeout", 60)
+        await network.recorded("admin", "admin", command, shard, "--timeout", 150)
         if command == "drain":
             await asyncio.sleep(1)  # so that the last that the archive sees of the shard is that it is empty
             network.archive.kill()
     payee = traffic.accounts.merchants[0]
     fares = [client.sign(payer, payee, 1, lasts=2) for payer in await client.wallets_of(shard)]
     statuses = await asyncio.gather(*(client.pay(signed) for signed in fares))
-    retired = await network.recorded("admin", "admin", "retire", shard, "--timeout", 60)
+    retired = await network.recorded("admin", "admin", "retire", shard, "--timeout", 150)
     await asyncio.gather(*(client.look_up(signed, 300, for_good=True) for signed in fares))
     network.archive.start()
     waiting, deadline = (

@@ -95,7 +95,7 @@ class Run:
                 deck = deck or self.rng.sample(kinds, len(kinds))
                 fault = self.rng.choice(kinds) if listed["shard"] == "gov" else deck.pop()
                 work.append(faults.Episode(self.traffic, listed, fault, random.Random(self.rng.random())).play())
-            work.append(self.network.recorded("audit", "audit", "--timeout", 5, closing=False))
+            work.append(self.network.recorded("audit", "audit", "--timeout", 25, closing=False))
             await asyncio.gather(*work)
             await self.fetch_committees(closing=False)
         if not (status := await self.network.whole()):
@@ -121,7 +121,7 @@ class Run:
     async def operate(self, commands):
         await asyncio.sleep(0.3)
         for command in commands:
-            await self.network.recorded("admin", "admin", *command, "--timeout", 60)
+            await self.network.recorded("admin", "admin", *command, "--timeout", 150)
 
     async def disturb_services(self, draw):
         await asyncio.sleep(3 * draw)
@@ -143,7 +143,7 @@ class Run:
                 await network.command(
                     "admin", "sign", draft, "--key", network.folder / f"operators/operator-{operator}.key"
                 )
-            await network.recorded("submit", "admin", "submit", draft, "--timeout", 60, stage=stage)
+            await network.recorded("submit", "admin", "submit", draft, "--timeout", 150, stage=stage)
 
     async def rescue(self, status):
         if status["governance"]["spares"] < 3:
@@ -200,7 +200,7 @@ class Run:
             process.start()
         if not await network.whole():
             return
-        await network.recorded("admin", "admin", "watch", "--timeout", 60)
+        await network.recorded("admin", "admin", "watch", "--timeout", 150)
         self.record.add("closing")
 
         async def settle(client, signed):

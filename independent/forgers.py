@@ -31,7 +31,7 @@ async def evict(traffic, seed, paused):
         forger.steer()
     if paused:
         await network.recorded("admin", "admin", "pause")
-    await network.recorded("admin", "admin", "watch", "--timeout", 60)
+    await network.recorded("admin", "admin", "watch", "--timeout", 150)
 
 
 async def play_round(traffic, seed):

@@ -37,7 +37,7 @@ run init --shards "$shards" --wallets $((shards * 50000)) --merchants 100 --stan
 echo '$ ridgeline up &'
 "$binary" up &
 up=$!
-until "$binary" status --wait 2 --timeout 1 >/dev/null; do kill -0 "$up"; done
+until "$binary" status --wait 2 --timeout 5 >/dev/null; do kill -0 "$up"; done
 run status --wait 60
 
 say "Riders tap. Each receipt is verified by the client, against the genesis alone."

@@ -196,11 +196,11 @@ class Network:
         """Every seat in turn, by command."""
         for seat in range(7):
             named = f" --with {standbys[seat].key}" if standbys else ""
-            line = f"admin replace {shard}/{seat}{named} --timeout 60"
+            line = f"admin replace {shard}/{seat}{named} --timeout 200"
             until(f"`{line}` is done", lambda: self.is_whole() and self.run(line)[0] == 0, 150)
 
     def status(self):
-        return self.run("status --timeout 2")[1]
+        return self.run("status --timeout 10")[1]
 
     def is_whole(self):
         status = self.status()

@@ -85,7 +85,7 @@ def down_while_retiring(network):
     rider, seats = Client(network, "rider"), network.seats("0")
     network.archive.kill()
     fare = rider.pay(network.wallet_in(0), "m0", 5)
-    network.must("admin retire 0 --timeout 60")
+    network.must("admin retire 0 --timeout 200")
     kill_at_once(seats)
     for validator in seats[2:]:
         validator.start()
@@ -181,7 +181,7 @@ def stand_still(network, shards):
 
     if wait_for(lambda: verdict() == "well", 90):
         return True, "governance hears from it again"
-    done = network.run("admin replace 0/0 --timeout 5", 20)[0] == 0
+    done = network.run("admin replace 0/0 --timeout 20", 20)[0] == 0
     return (
         False,
         f"after 90 s shard 0 is {network.standings('0')}, but governance calls it {verdict()}; a seat can be replaced: {done}",

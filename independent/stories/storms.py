@@ -176,7 +176,7 @@ class Storm:
                 with contextlib.suppress(Unfit):
                     network.add_standby(5)
             if rng.random() < 0.3:
-                network.run("audit --timeout 3", 60)
+                network.run("audit --timeout 15", 60)
             time.sleep(rng.uniform(0.2, 3))
 
 

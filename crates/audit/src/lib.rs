@@ -12,10 +12,12 @@
 //! others add up to the supply only if it passed on all that it opened with and all that they sent it.
 
 mod books;
+mod patience;
 mod pull;
 mod source;
 
 pub use books::{Discrepancy, Report, ShardReport};
+pub use patience::Patience;
 pub use pull::{Unavailable, pull};
 pub use source::Source;
 
@@ -29,8 +31,8 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-/// For one shard's snapshot from one validator, and again for matching the streams.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+/// For all of an audit that nobody has given a limit.
+const LIMIT: Duration = Duration::from_secs(600);
 const BETWEEN_READINGS: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +48,7 @@ pub fn run(connector: &Connector, progress: &(dyn Fn(Progress) + Sync)) -> Resul
     let work = || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         runtime.expect("a process can open a few files").block_on(async {
-            audit(&connector.connect(Options::default()), &connector.genesis, PATIENCE, progress).await
+            audit(&connector.connect(Options::default()), &connector.genesis, Patience::in_all(LIMIT), progress).await
         })
     };
     std::thread::scope(|scope| scope.spawn(work).join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
@@ -56,9 +58,10 @@ pub fn run(connector: &Connector, progress: &(dyn Fn(Progress) + Sync)) -> Resul
 pub async fn audit(
     source: &impl Source,
     genesis: &Arc<Genesis>,
-    patience: Duration,
+    patience: impl Into<Patience>,
     progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<Report, Unavailable> {
+    let patience = patience.into();
     let latest = async || Ok(pull(source, genesis, ShardId::GOVERNANCE, patience).await?.directory().clone());
     let mut directory = latest().await?;
     loop {
@@ -83,7 +86,7 @@ async fn audit_shards(
     source: &impl Source,
     genesis: &Arc<Genesis>,
     directory: &mut Arc<Directory>,
-    patience: Duration,
+    patience: Patience,
     progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<Report, Unavailable> {
     let shards: BTreeSet<ShardId> = directory.shards().collect();
@@ -91,7 +94,8 @@ async fn audit_shards(
         directory.notices.retired.iter().map(|it| (it.shard, it.version)).unzip();
     let settled_in = versions.into_iter().max().unwrap_or_default();
     // Links first, so that the requests leave together and the cuts are close in time.
-    for_each(source, genesis, &shards, |source, _, shard| async move { source.seats(shard).await }).join_all().await;
+    let links = for_each(source, genesis, &shards, |source, _, shard| async move { source.seats(shard).await });
+    patience.before_the_end(links.join_all()).await;
 
     let mut cuts = Vec::new();
     let mut pulls = for_each(source, genesis, &shards, |source, genesis, shard| async move {
@@ -113,7 +117,7 @@ async fn audit_shards(
     for round in 1.. {
         let (done, total) = books.streams_compared();
         progress(Progress { step: "matching streams", done, total });
-        if done == total || started.elapsed() > patience {
+        if done == total || started.elapsed() > patience.each || patience.is_over() {
             break;
         }
         sleep(BETWEEN_READINGS).await;

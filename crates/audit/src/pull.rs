@@ -1,7 +1,7 @@
 //! Fetching one shard's snapshot, from whichever of its validators gives one that verifies.
 
-use crate::Source;
 use crate::books::{Cut, Ends};
+use crate::{Patience, Source};
 use chain::{BadSnapshot, Chain, Restore};
 use client::Unknown;
 use protocol::wire::PartId;
@@ -48,14 +48,14 @@ enum Extent {
     Whole(u64),
 }
 
-/// A shard's recent final state, verified from the genesis. Each validator asked has `patience` to give all of it.
+/// A shard's recent final state, verified from the genesis.
 pub async fn pull(
     source: &impl Source,
     genesis: &Arc<Genesis>,
     shard: ShardId,
-    patience: Duration,
+    patience: impl Into<Patience>,
 ) -> Result<Chain, Unavailable> {
-    from_any(source, genesis, shard, 0, Extent::Whole(0), patience, |restore, _| restore.finish()).await
+    from_any(source, genesis, shard, 0, Extent::Whole(0), patience.into(), |restore, _| restore.finish()).await
 }
 
 /// Q3: in a shard that holds the version `settled_in`, all that retired shards sent has landed.
@@ -64,7 +64,7 @@ pub(crate) async fn pull_cut(
     genesis: &Arc<Genesis>,
     shard: ShardId,
     settled_in: u64,
-    patience: Duration,
+    patience: Patience,
 ) -> Result<Cut, Unavailable> {
     let cut = |restore: Restore, seat| Ok(Cut::new(Ends::of(&restore, seat)?, &restore.finish()?));
     from_any(source, genesis, shard, 0, Extent::Whole(settled_in), patience, cut).await
@@ -76,7 +76,7 @@ pub(crate) async fn pull_ends(
     genesis: &Arc<Genesis>,
     shard: ShardId,
     round: usize,
-    patience: Duration,
+    patience: Patience,
 ) -> Result<Ends, Unavailable> {
     let ends = |restore, seat| Ends::of(&restore, seat);
     from_any(source, genesis, shard, round % SEATS, Extent::Streams, patience, ends).await
@@ -88,10 +88,10 @@ async fn from_any<T: Send + 'static>(
     shard: ShardId,
     skip: usize,
     extent: Extent,
-    patience: Duration,
+    patience: Patience,
     digest: fn(Restore, Seat) -> Result<T, BadSnapshot>,
 ) -> Result<T, Unavailable> {
-    let seats = source.seats(shard).await;
+    let seats = patience.before_the_end(source.seats(shard)).await.unwrap_or(std::array::from_fn(Seat::new));
     let (started, mut asked) = (Instant::now(), 0);
     loop {
         let seat = seats[(skip + asked) % SEATS];
@@ -100,15 +100,18 @@ async fn from_any<T: Send + 'static>(
             Ok(compute(move || digest(restore, seat)).await?)
         };
         asked += 1;
-        let pulled = timeout(patience, attempt).await.unwrap_or(Err(Failure::Silent(Unknown::TimedOut)));
+        let pulled = patience.before_the_end(timeout(patience.each, attempt)).await.and_then(Result::ok);
+        let pulled = pulled.unwrap_or(Err(Failure::Silent(Unknown::TimedOut)));
         // One that refuses is there, and may be busy. A new shard may have no final block yet.
         // Governance's news may take seconds to reach a shard, if either changes its leader just then.
         let is_early =
             matches!(pulled, Err(Failure::Silent(Unknown::Refused(_)) | Failure::NoFinalBlock | Failure::Uninformed));
-        let may_pass = is_early && started.elapsed() < patience;
+        let may_pass = is_early && started.elapsed() < patience.each;
         match pulled {
             Ok(pulled) => return Ok(pulled),
-            Err(why) if asked >= LAPS * SEATS && !may_pass => return Err(Unavailable { shard, seat, why }),
+            Err(why) if patience.is_over() || (asked >= LAPS * SEATS && !may_pass) => {
+                return Err(Unavailable { shard, seat, why });
+            }
             Err(_) if asked % SEATS == 0 => sleep(BETWEEN_LAPS).await,
             Err(_) => (),
         }

@@ -5,7 +5,7 @@ use crate::connection::connected;
 use crate::terminal::{Code, Terminal, grouped};
 use crate::{NetworkDir, seconds};
 use anyhow::Result;
-use audit::{Progress, Report};
+use audit::{Patience, Progress, Report};
 use client::Options;
 use fleet::Network;
 use protocol::ShardId;
@@ -23,8 +23,8 @@ use std::time::Duration;
 pub struct Args {
     #[command(flatten)]
     network: NetworkDir,
-    /// How long a validator may take to give its whole state, and how long to go on matching streams
-    #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = seconds)]
+    /// How long the audit may take. One validator has a fifth of that to give its whole state
+    #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = seconds)]
     timeout: Duration,
 }
 
@@ -41,7 +41,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     fleet::allow_all_open_files()?;
     let draw = |Progress { step, done, total }| terminal.progress(step, done as u64, total as u64);
     let (audited, directory) = connected(&network, Options::default(), async |client| {
-        let audited = audit::audit(&client, genesis, args.timeout, &draw).await;
+        let audited = audit::audit(&client, genesis, Patience::in_all(args.timeout), &draw).await;
         if audited.is_err() {
             let _ = client.governance(Duration::from_secs(1)).await;
         }

@@ -16,7 +16,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 pub async fn governance(client: &Client, patience: Duration) -> Result<Governance, Unknown> {
     let (began, began_at) = (Instant::now(), Time::from(SystemTime::now()));
     loop {
-        let state = client.governance(patience).await?.state;
+        let state = client.governance(time_left(began, patience)).await?.state;
         if state.time() >= began_at || began.elapsed() > LONGEST_WAIT {
             return Ok(state);
         }
@@ -26,27 +26,32 @@ pub async fn governance(client: &Client, patience: Duration) -> Result<Governanc
 
 /// Governance's state in a block that is dated after `time`. Unlike [`governance`], it settles for nothing less.
 pub async fn governance_after(time: Time, client: &Client, patience: Duration) -> Result<Governance, Unknown> {
-    let ask = async || Ok(client.governance(patience).await?.state);
+    let ask = async |left| Ok(client.governance(left).await?.state);
     ask_until(ask, |state| state.time() > time, patience).await
 }
 
 /// A shard's final header that is dated after `time`.
 pub async fn header_after(time: Time, client: &Client, shard: ShardId, patience: Duration) -> Result<Header, Unknown> {
-    let ask = async || {
-        let read = client.read(Subject::Counts(shard), &mut ReadToken::default(), patience).await?;
+    let ask = async |left| {
+        let read = client.read(Subject::Counts(shard), &mut ReadToken::default(), left).await?;
         Ok(read.reading.into_inner().at.header)
     };
     ask_until(ask, |header| header.time > time, patience).await
 }
 
+/// A question that is asked at all gets a second, or `patience` if that is less.
+pub fn time_left(began: Instant, patience: Duration) -> Duration {
+    patience.saturating_sub(began.elapsed()).max(patience.min(Duration::from_secs(1)))
+}
+
 async fn ask_until<T>(
-    ask: impl AsyncFn() -> Result<T, Unknown>,
+    ask: impl AsyncFn(Duration) -> Result<T, Unknown>,
     is_fresh: impl Fn(&T) -> bool,
     patience: Duration,
 ) -> Result<T, Unknown> {
     let began = Instant::now();
     while began.elapsed() < patience {
-        let answer = ask().await?;
+        let answer = ask(time_left(began, patience)).await?;
         if is_fresh(&answer) {
             return Ok(answer);
         }
@@ -67,11 +72,13 @@ pub async fn directory_of_the_shards(client: &Client, patience: Duration) -> Res
     };
     let versions = JoinSet::from_iter(client.directory().await?.shards().skip(1).map(version_in)).join_all().await;
     if let Some((version, shard)) = versions.into_iter().flatten().max() {
-        let began = Instant::now();
-        while client.directory().await?.version < version && began.elapsed() < patience {
-            tokio::time::sleep(ASK_AGAIN_AFTER).await;
-            version_in(shard).await;
-        }
+        let fetched = async {
+            while client.directory().await.is_ok_and(|directory| directory.version < version) {
+                tokio::time::sleep(ASK_AGAIN_AFTER).await;
+                version_in(shard).await;
+            }
+        };
+        let _ = tokio::time::timeout(patience, fetched).await;
     }
     client.directory().await
 }

@@ -78,8 +78,7 @@ impl Gate {
         let path = self.token_file();
         let merge = || -> Result<()> {
             fs::create_dir_all(&self.state)?;
-            let folder = File::open(&self.state)?;
-            folder.lock()?;
+            let folder = client::lock_folder(&self.state, self.patience)?;
             let mut token = self.token()?;
             token.merge(seen);
             token.forget_retired(directory);

@@ -44,7 +44,8 @@ impl Reader {
                 _ => return Err(error),
             };
             terminal.warn(&error);
-            let shards = reader.archive.progress().unwrap_or_default().into_iter().filter(|it| !it.retired);
+            let shards = archive::within(Duration::ZERO, || reader.archive.progress()).unwrap_or_default();
+            let shards = shards.into_iter().filter(|it| !it.retired);
             if let Some(slowest) = shards.min_by_key(|it| it.time).filter(|it| problem == "behind" && it.is_empty) {
                 terminal.warn(crate::orders::way_past_empty_shard(slowest.shard));
             }

@@ -11,7 +11,10 @@ use sha2::{Digest, Sha256};
 use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
+use std::time::Duration;
 use std::{fmt, fs, io};
+
+const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -106,8 +109,8 @@ impl Tokens {
     /// Changes the file whole or not at all, and one writer at a time.
     pub fn edit<T>(path: &Path, change: impl FnOnce(&mut Self) -> T) -> Result<T, BadTokens> {
         let failed = |why| BadTokens { path: path.into(), why };
-        let folder = std::path::absolute(path).and_then(|path| fs::File::open(path.with_file_name("")));
-        let folder = folder.and_then(|folder| folder.lock().map(|()| folder)).map_err(failed)?;
+        let folder = std::path::absolute(path).map_err(failed)?.with_file_name("");
+        let folder = client::lock_folder(&folder, LOCK_PATIENCE).map_err(failed)?;
         let mut tokens = Self::load(path)?;
         let changed = change(&mut tokens);
         let (next, text) =

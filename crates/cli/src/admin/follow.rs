@@ -2,6 +2,7 @@
 
 use super::Admin;
 use crate::orders::{self, Order};
+use crate::terminal::Code;
 use governance::{Act, Cause, Decision, Governance};
 use serde_json::json;
 use std::time::{Duration, Instant};
@@ -11,9 +12,24 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Admin<'_> {
-    /// Returns the first state in which nothing of `decision` is left to do, or without one, nothing at all. It outlasts
-    /// governance's being down, as the work does.
-    pub(super) async fn follow(&self, decision: Option<u64>) -> Governance {
+    /// Returns the first state in which nothing of `decision` is left to do, or without one, nothing at all. None if
+    /// --timeout is over first.
+    pub(super) async fn follow(&self, decision: Option<u64>) -> Option<Governance> {
+        match self.timeout {
+            Some(_) => tokio::time::timeout(self.patience(), self.until_done(decision)).await.ok(),
+            None => Some(self.until_done(decision).await),
+        }
+    }
+
+    pub(super) fn leave_unfinished(&self, how_it_stands: &str) -> Code {
+        let why = format!("the work was not seen to end within --timeout: {how_it_stands}");
+        let text = format!("unknown: {why}. The work goes on, and `ridgeline admin watch` follows it.");
+        self.terminal.result(json!({ "event": "unknown", "reason": why }), text);
+        Code::Unknown
+    }
+
+    /// It outlasts governance's being down, as the work does.
+    async fn until_done(&self, decision: Option<u64>) -> Governance {
         let (mut most_left, mut told, mut told_at) = (0, None, Instant::now());
         let mut newest = decision;
         loop {

@@ -19,6 +19,9 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+/// For each of governance's answers, without --timeout.
+const PATIENCE: Duration = Duration::from_secs(15);
+
 const EXAMPLES: &str = "\
 Examples:
   ridgeline admin replace 3/5 --dry-run          what would replacing seat 5 of shard 3 do?
@@ -36,7 +39,7 @@ docs/runbooks.md says what to do about each kind of failure.";
 ///
 /// Every command first shows its plan, which is what governance would do with it now. One that governance would refuse
 /// is not signed or sent, and exits with 8. Otherwise it is signed, sent, and followed until all that it began is done.
-/// Ctrl-C stops the following, not the work.
+/// Ctrl-C and --timeout stop the following, not the work.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -45,9 +48,10 @@ pub struct Args {
     /// The network's folder
     #[arg(short, long, global = true, env = "RIDGELINE_DIR", default_value = "network", display_order = 99)]
     dir: PathBuf,
-    /// How long to wait for each of governance's answers
-    #[arg(long, global = true, value_name = "SECONDS", default_value = "15", value_parser = seconds, display_order = 98)]
-    timeout: Duration,
+    /// How long the command may take, following included [default: 15 s for each of governance's answers, and the work
+    /// is followed until it is done]
+    #[arg(long, global = true, value_name = "SECONDS", value_parser = seconds, display_order = 98)]
+    timeout: Option<Duration>,
 }
 
 #[derive(clap::Subcommand)]
@@ -74,7 +78,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     }
     let network = Network::open_as_operator(&args.dir)?;
     connected(&network, Options::default(), async |client| {
-        let admin = Admin { network: &network, client, patience: args.timeout, terminal };
+        let admin = Admin { network: &network, client, began: Instant::now(), timeout: args.timeout, terminal };
         let state = admin.state().await?;
         match args.verb {
             Verb::Command(wish) => {
@@ -85,7 +89,9 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             Verb::Decisions(args) => Ok(decisions::list(&args, &state, terminal)),
             Verb::Settings => Ok(decisions::settings(&state, terminal)),
             Verb::Watch => {
-                admin.follow(None).await;
+                if admin.follow(None).await.is_none() {
+                    return Ok(admin.leave_unfinished("orders are still pending, or governance does not answer"));
+                }
                 terminal.result(serde_json::json!({ "event": "done" }), "No order is pending.");
                 Ok(Code::Done)
             }
@@ -98,21 +104,27 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 struct Admin<'a> {
     network: &'a Network,
     client: Client,
-    patience: Duration,
+    began: Instant,
+    timeout: Option<Duration>,
     terminal: &'a Terminal,
 }
 
 impl Admin<'_> {
+    /// For the next wait.
+    fn patience(&self) -> Duration {
+        self.timeout.map_or(PATIENCE, |timeout| fresh::time_left(self.began, timeout))
+    }
+
     /// Verified from the genesis, and with all that was decided before now.
     async fn state(&self) -> Result<Governance> {
-        let (began, decided) = (Instant::now(), self.last_decision());
+        let (deadline, decided) = (Instant::now() + self.patience(), self.last_decision());
         loop {
             let state = self.recent_state().await?;
             if state.totals().decisions >= decided {
                 return Ok(state);
             }
             ensure!(
-                began.elapsed() < self.patience,
+                Instant::now() < deadline,
                 "no validator of governance has shown decision {decided}, which {} says was made; see `ridgeline status`",
                 self.decision_note().display()
             );
@@ -137,7 +149,7 @@ impl Admin<'_> {
     }
 
     async fn recent_state(&self) -> Result<Governance> {
-        match fresh::governance(&self.client, self.patience).await {
+        match fresh::governance(&self.client, self.patience()).await {
             Ok(state) => Ok(state),
             Err(Unknown::Stale) => Err(anyhow!(
                 "governance has no recent block: it lacks a quorum, or this machine's clock is ahead. Fares do not need \

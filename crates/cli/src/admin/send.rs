@@ -108,7 +108,7 @@ impl Admin<'_> {
     async fn await_reports(&self, action: &Action, state: &Governance) -> Result<Governance> {
         let lacks_reports = |state: &Governance| state.plan(action).is_err_and(|why| silence(&why, state).is_some());
         let life = Duration::from_millis(state.policy().report_life_ms.into());
-        let (mut state, deadline) = (state.clone(), Instant::now() + life.min(self.patience));
+        let (mut state, deadline) = (state.clone(), Instant::now() + life.min(self.patience()));
         while lacks_reports(&state) && Instant::now() < deadline {
             state = self.state().await?;
         }
@@ -159,7 +159,7 @@ impl Admin<'_> {
                 tokio::time::sleep(REDIAL_INTERVAL).await;
             }
         };
-        let answered = tokio::time::timeout(self.patience.min(LONGEST_START), tries).await;
+        let answered = tokio::time::timeout(self.patience().min(LONGEST_START), tries).await;
         answered
             .map_err(|_| format!("that validator does not answer at {} ({why}). Start it there first", member.endpoint))
     }
@@ -168,7 +168,7 @@ impl Admin<'_> {
         if let Err(why) = self.try_address(&signed.command.action).await {
             return Ok(self.refuse(why));
         }
-        let why = match self.client.command(signed.clone(), self.patience).await {
+        let why = match self.client.command(signed.clone(), self.patience()).await {
             Ok(decision) => return Ok(self.conclude(&decision, no_wait).await),
             Err(CommandError::Bad(why)) => return Ok(self.turn_down(why)),
             Err(CommandError::Unknown(why)) => why,
@@ -196,7 +196,10 @@ impl Admin<'_> {
         self.terminal.result(json, decisions::Entry::of(decision).outline());
         if !no_wait {
             let began = Instant::now();
-            if self.follow(Some(number)).await.is_called_off(number) {
+            let Some(state) = self.follow(Some(number)).await else {
+                return self.leave_unfinished(&format!("decision {number} was made, so do not give it anew"));
+            };
+            if state.is_called_off(number) {
                 let words = format!(
                     "Decision {number} was called off before all of it was done. `ridgeline admin decisions` says why, \
                      and `ridgeline status` how things stand."

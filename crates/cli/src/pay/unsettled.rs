@@ -52,8 +52,7 @@ pub fn record(
     let file = gate.unsettled_file(signed.transfer.id());
     let folder = file.parent().expect("it is in a folder");
     // Held until the file is there, so that of two commands at once the second sees the first.
-    let lock = fs::create_dir_all(folder).and_then(|()| File::open(folder));
-    let lock = lock.and_then(|lock| lock.lock().map(|()| lock));
+    let lock = fs::create_dir_all(folder).and_then(|()| client::lock_folder(folder, gate.patience));
     let _lock = lock.with_context(|| format!("cannot use {}", folder.display()))?;
 
     if !may_duplicate && let Some(earlier) = find_duplicate(folder, &signed.transfer, terminal)? {

@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 use survey::Survey;
 
 const WAIT_INTERVAL: Duration = Duration::from_millis(200);
+/// The waits that may follow each other: for governance, twice for the shards' directory, and twice for the statuses.
+const STEPS: u32 = 5;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -42,8 +44,8 @@ pub struct Args {
     /// First wait up to this long for all validators to be ready, and exit with 7 if they are not
     #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = seconds)]
     wait: Duration,
-    /// How long to wait for a validator's answer
-    #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = seconds)]
+    /// How long it may take, after --wait. A validator has a fifth of that to answer
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
     timeout: Duration,
 }
 
@@ -52,14 +54,14 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let genesis = network.genesis();
     fleet::allow_all_open_files()?;
     let (survey, link_error) = connected(&network, Options::default(), async |client| {
-        let started = Instant::now();
+        let (started, patience) = (Instant::now(), args.timeout / STEPS);
         loop {
-            let mut survey = Survey::take(&client, &network, args.shard, args.timeout).await?;
+            let mut survey = Survey::take(&client, &network, args.shard, patience).await?;
             ensure!(!survey.shards.is_empty(), "no such shard, or it is retired: `ridgeline status` lists the shards");
             if survey.shards.iter().all(|shard| shard.ready == SEATS && shard.takes_transfers())
                 || started.elapsed() >= args.wait
             {
-                survey.count_certificates(&client, args.timeout).await;
+                survey.count_certificates(&client, patience).await;
                 return Ok((survey, client.last_link_error().await));
             }
             tokio::time::sleep(WAIT_INTERVAL).await;

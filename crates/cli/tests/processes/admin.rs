@@ -42,7 +42,7 @@ pub fn admin(rig: &Rig, line: &str) -> Value {
 }
 
 fn status(rig: &Rig) -> Value {
-    rig.shell.json("status --wait 100 --timeout 20", 0)
+    rig.shell.json("status --wait 100 --timeout 100", 0)
 }
 
 fn decisions(rig: &Rig) -> Vec<Value> {
@@ -403,5 +403,5 @@ fn status_names_a_site_with_which_a_shard_would_stop() {
     for index in 0..3 {
         admin(&rig, &format!("set-site 0/{index} north"));
     }
-    rig.shell.says("status --wait 100 --timeout 20", 0, "shard 0: it would stop with the site north");
+    rig.shell.says("status --wait 100 --timeout 100", 0, "shard 0: it would stop with the site north");
 }

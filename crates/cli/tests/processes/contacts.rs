@@ -82,8 +82,8 @@ fn commands_gateways_and_archives_start_from_their_checkpoints_or_from_contacts(
         assert_eq!(shell.json(&balance(100), 0)["balance"], 9750);
     }
     fs::remove_file(shell.path("newcomer/contacts")).unwrap();
-    shell.json("status --dir newcomer --wait 100 --timeout 20", 0);
-    shell.json("audit --dir newcomer --timeout 100", 0);
+    shell.json("status --dir newcomer --wait 100 --timeout 100", 0);
+    shell.json("audit --dir newcomer --timeout 500", 0);
 }
 
 #[test]

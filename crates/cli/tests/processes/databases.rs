@@ -206,7 +206,7 @@ fn an_archive_and_a_gateway_leave_connections_that_have_fallen_silent() {
 }
 
 #[track_caller]
-fn exit_code_within(seconds: u64, what: &str, service: &mut Service) -> Option<i32> {
+pub fn exit_code_within(seconds: u64, what: &str, service: &mut Service) -> Option<i32> {
     let started = Instant::now();
     while service.child.try_wait().unwrap().is_none() {
         assert!(started.elapsed().as_secs() < seconds, "`{what}` has not ended after {seconds} s");

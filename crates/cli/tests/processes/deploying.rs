@@ -83,14 +83,14 @@ fn a_network_made_from_public_keys_alone_pays_and_outlasts_the_loss_of_a_site() 
     desk.says(&pay.replace(&payee, &fleet::Derived::Merchant(3).address().to_string()), 1, "m3 is a demo account");
     let leaders = &plan[7];
     assert_eq!(
-        desk.json("status --shard 0 --wait 100 --timeout 20", 0)["shards"][0]["members"][0]["site"],
+        desk.json("status --shard 0 --wait 100 --timeout 100", 0)["shards"][0]["members"][0]["site"],
         leaders["site"]
     );
 
     running.retain(|(site, _)| *site != leaders["site"]);
     desk.json(&pay, 0);
     assert_eq!(desk.json(&format!("balance {payee} --timeout 100"), 0)["balance"], 500);
-    eventually("the books are audited", || desk.command("audit --timeout 100").output().unwrap().status.success());
+    eventually("the books are audited", || desk.command("audit --timeout 500").output().unwrap().status.success());
 }
 
 #[test]

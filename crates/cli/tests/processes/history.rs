@@ -114,7 +114,7 @@ fn a_shard_that_is_switched_off_retires_only_once_it_is_archived_and_the_command
     let payments = rig.pay(&rig.fares(300));
     admin(&rig, "drain 1 --no-wait");
     eventually("its buckets have settled", || state().is_unneeded(shard));
-    rig.shell.says("status --wait 100 --timeout 20", 0, "waiting for the archives");
+    rig.shell.says("status --wait 100 --timeout 100", 0, "waiting for the archives");
     switch_off();
     rig.shell.says("admin retire 1", 8, "the archives have not signed");
 
@@ -123,7 +123,7 @@ fn a_shard_that_is_switched_off_retires_only_once_it_is_archived_and_the_command
     eventually("the drain is done", || state().role_in_words(shard).unwrap() == "drained");
     switch_off();
     let lookup = format!("lookup {} --timeout 3", "0".repeat(64));
-    for (line, code) in [("audit --timeout 5", 6), ("status", 7), ("roll --dry-run --shard 1 --timeout 3", 1)] {
+    for (line, code) in [("audit --timeout 25", 6), ("status", 7), ("roll --dry-run --shard 1 --timeout 3", 1)] {
         rig.shell.says(line, code, "ridgeline admin retire 1");
     }
     rig.shell.says(&lookup, 6, "ridgeline admin retire 1");

@@ -30,3 +30,4 @@ mod shards;
 mod shell;
 mod up;
 mod versions;
+mod waits;

@@ -97,5 +97,5 @@ fn audit_balances_under_load_and_claims_nothing_without_every_shard() {
         assert_eq!(figure("streams_matched"), 6);
     }
     rig.kill(seats_of(PAYEES));
-    rig.shell.says("audit --timeout 3", 6, "shard 1");
+    rig.shell.says("audit --timeout 15", 6, "shard 1");
 }

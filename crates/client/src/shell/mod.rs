@@ -3,8 +3,10 @@
 mod connector;
 mod contact;
 mod driver;
+mod folders;
 
 pub use connector::Connector;
+pub use folders::lock_folder;
 
 use crate::{
     CommandError, Counters, Done, Governed, Operation, Options, Payment, Question, Read, ReadToken, SavedReceipt,
