@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use fleet::{Network, Supervisor, ValidatorId};
 use serde_json::json;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -57,7 +58,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 
     let started = Instant::now();
     supervisor.start_these(&ids, &terminal.fleet_progress())?;
-    let stopper = stop_on_signal(supervisor.clone())?;
+    let is_stopping = stop_on_signal(supervisor.clone())?;
 
     while let Err(why) = supervisor.wait_ready(REMINDER_INTERVAL, &terminal.fleet_progress()) {
         terminal.warn(format!("{why:#}"));
@@ -67,9 +68,11 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         let text = format!("{ready} validators are ready, after {seconds:.1} s. Ctrl-C stops them.");
         terminal.result(json!({ "event": "ready", "seconds": seconds, "pids": pids(&supervisor) }), text);
     }
-    watch(&supervisor, args.host.as_deref(), ids, terminal);
+    watch(&supervisor, args.host.as_deref(), ids, &is_stopping, terminal);
 
-    ensure!(stopper.try_recv().is_ok(), "every validator has stopped");
+    ensure!(is_stopping.load(SeqCst), "every validator has stopped");
+    // A standby may have been started after the others were stopped.
+    supervisor.stop_all();
     terminal.result(json!({ "event": "stopped" }), "All stopped. `ridgeline up` resumes from the same folders.");
     Ok(Code::Done)
 }
@@ -90,12 +93,18 @@ fn pids(supervisor: &Supervisor) -> serde_json::Map<String, serde_json::Value> {
     supervisor.running().into_iter().map(entry).collect()
 }
 
-/// Reports the validators that die or retire, and starts new standbys, until none is left.
-fn watch(supervisor: &Supervisor, host: Option<&str>, started: Vec<ValidatorId>, terminal: &Terminal) {
+/// Reports the validators that die or retire, and starts new standbys, until none is left or it is told to stop.
+fn watch(
+    supervisor: &Supervisor,
+    host: Option<&str>,
+    started: Vec<ValidatorId>,
+    is_stopping: &AtomicBool,
+    terminal: &Terminal,
+) {
     let mut network = supervisor.network().clone();
     // By key, since the name of a folder that was deleted is used again.
     let mut started: Vec<_> = started.into_iter().map(|id| network.member(id).key).collect();
-    while !supervisor.running().is_empty() {
+    while !supervisor.running().is_empty() && !is_stopping.load(SeqCst) {
         network.refresh();
         for id in network.validators().into_iter().skip(network.size().validators()) {
             if started.contains(&network.member(id).key) || !chosen(&network, host).contains(&id) {
@@ -127,12 +136,13 @@ fn watch(supervisor: &Supervisor, host: Option<&str>, started: Vec<ValidatorId>,
     }
 }
 
-/// The receiver has a message before the validators are stopped.
-fn stop_on_signal(supervisor: Arc<Supervisor>) -> Result<std::sync::mpsc::Receiver<()>> {
-    let (asked, receiver) = std::sync::mpsc::channel();
+/// The flag is set before the validators are stopped.
+fn stop_on_signal(supervisor: Arc<Supervisor>) -> Result<Arc<AtomicBool>> {
+    let is_stopping = Arc::<AtomicBool>::default();
+    let asked = is_stopping.clone();
     fleet::on_stop_signal(move || {
-        let _ = asked.send(());
+        asked.store(true, SeqCst);
         supervisor.stop_all();
     })?;
-    Ok(receiver)
+    Ok(is_stopping)
 }

@@ -4,8 +4,12 @@ use anyhow::{Context, Result, bail, ensure};
 use std::collections::HashMap;
 use std::net::{Ipv6Addr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{fs, io, thread};
 use tokio::net::TcpSocket;
+
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Endpoints are handed out in order: governance's seven seats, then each shard's, then the standbys.
 #[derive(Clone, Debug)]
@@ -83,8 +87,12 @@ fn is_host(host: &str) -> bool {
 }
 
 /// Whether a validator could listen there now. It binds without listening, so it is never in that validator's way.
+/// A name that is slow to look up passes, and is left to the validator.
 pub(crate) fn probe(endpoint: &str) -> io::Result<()> {
-    let address = endpoint.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let (endpoint, (answer, answered)) = (endpoint.to_owned(), mpsc::channel());
+    thread::Builder::new().spawn(move || answer.send(endpoint.to_socket_addrs()))?;
+    let Ok(addresses) = answered.recv_timeout(LOOKUP_PATIENCE) else { return Ok(()) };
+    let address = addresses?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)

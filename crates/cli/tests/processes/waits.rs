@@ -4,13 +4,16 @@ use crate::admin::{self, admin};
 use crate::databases::exit_code_within;
 use crate::rig::{Rig, eventually, seats_of};
 use crate::service::Service;
+use crate::shell::private_host;
 use archive::fixtures::Postgres;
 use fleet::ValidatorId;
 use protocol::ShardId;
+use rustix::process::Signal;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
@@ -33,7 +36,7 @@ fn no_command_outlasts_its_timeout_on_a_frozen_network() {
         &rig,
         &[
             ("audit --timeout 2", 6, 15),
-            ("status --timeout 7", 7, 18),
+            ("status --timeout 4.5", 7, 12),
             ("pay --from w0 --to m0 --amount 1 --timeout 2", 6, 15),
             ("balance m0 --timeout 2", 6, 15),
             ("contacts --timeout 2", 1, 15),
@@ -103,4 +106,26 @@ fn a_database_that_freezes_after_saying_behind_is_not_waited_for() {
     io::copy(&mut reader, &mut io::sink()).unwrap();
     assert!(matches!(lookup.wait().unwrap().code(), Some(1 | 6)));
     assert!(began.elapsed().as_secs() < 15, "it took {:?}", began.elapsed());
+}
+
+const SILENT_NAME_SERVER: &str = r#"
+    #include <fcntl.h>
+    #include <unistd.h>
+    int getaddrinfo() { creat("asked", 0600); for (;;) pause(); }"#;
+
+#[test]
+fn up_ends_on_sigterm_while_it_looks_up_a_new_standbys_name() {
+    let rig = Rig::stopped(1, |_| ());
+    rig.shell.write("silent.c", SILENT_NAME_SERVER);
+    let library = rig.shell.path("silent.so");
+    let made =
+        Command::new("cc").args(["-shared", "-fPIC", "-o"]).arg(&library).arg(rig.shell.path("silent.c")).status();
+    assert!(made.unwrap().success());
+    let mut up = Service::spawn(rig.shell.command("up --ignore-size --json").env("LD_PRELOAD", library));
+    assert_eq!(up.json()["event"], "ready");
+
+    rig.shell.json(&format!("standby {}:7100 --listen ledger.invalid:7100", private_host()), 0);
+    eventually("it asks for the name", || rig.shell.path("asked").exists());
+    up.signal(Signal::TERM);
+    assert_eq!(exit_code_within(40, "up", &mut up), Some(0));
 }
