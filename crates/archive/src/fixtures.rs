@@ -43,6 +43,16 @@ impl Postgres {
         Location::Postgres(self.url())
     }
 
+    pub fn execute(&self, statements: &str) {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime");
+        runtime.block_on(async {
+            let (client, connection) =
+                tokio_postgres::connect(&self.url(), tokio_postgres::NoTls).await.expect("it runs");
+            tokio::spawn(connection);
+            client.batch_execute(statements).await.expect("the statements run");
+        });
+    }
+
     /// As a crash would: what was not synced is lost.
     pub fn crash(&self) {
         let _ = self.program("pg_ctl").args(["stop", "--mode=immediate"]).output();

@@ -64,6 +64,11 @@ pub(crate) trait Connection: Send {
 
     /// In a transaction: makes the tables unless they exist, and returns whether it did.
     fn create(&mut self, schema: &str) -> Result<bool, Error>;
+
+    /// Fails if the database is a copy that is not finished, in which a missing row would pass for "never executed".
+    fn require_whole(&mut self, _schema: &str) -> Result<(), Error> {
+        Ok(())
+    }
 }
 
 /// A few connections, made as they are needed. One that has failed is not used again, so a database that comes back
@@ -105,7 +110,9 @@ impl Database {
             pool.idle.pop()
         };
         let (result, connection) = match idle.map_or_else(|| self.connect(), Ok) {
-            Ok(mut connection) => (work(&mut *connection), Some(connection)),
+            Ok(mut connection) => {
+                (connection.require_whole(SCHEMA).and_then(|()| work(&mut *connection)), Some(connection))
+            }
             Err(error) => (Err(error), None),
         };
         // Closing it also rolls back what it had begun.

@@ -152,6 +152,23 @@ impl Connection for Postgres {
         }
         Ok(is_new)
     }
+
+    /// `pg_restore` makes a table's indexes only once it has filled that table. It may begin while a connection is open.
+    fn require_whole(&mut self, schema: &str) -> Result<(), Error> {
+        let names = indexes(schema).map(|name| format!("to_regclass('{name}')")).collect::<Vec<_>>().join(", ");
+        if self.query(&format!("SELECT 1::bigint WHERE num_nulls({names}) > 0"), &[])?.is_empty() {
+            return Ok(());
+        }
+        Err(Error::Database("it lacks some of its indexes, so a restore is under way or was broken off".into()))
+    }
+}
+
+fn indexes(schema: &str) -> impl Iterator<Item = String> {
+    schema.split("\nCREATE ").filter_map(|statement| match statement.split(' ').take(2).collect::<Vec<_>>()[..] {
+        ["INDEX", name] => Some(name.into()),
+        ["TABLE", name] if statement.contains("PRIMARY KEY") => Some(format!("{name}_pkey")),
+        _ => None,
+    })
 }
 
 fn borrowed(values: &[Value]) -> Vec<&(dyn ToSql + Sync)> {

@@ -185,3 +185,23 @@ fn of_many_rejoins_only_the_latest_succession_is_kept() {
     let kept = books.archive.introductions(SHARDS[0], protocol::Epoch(0)).unwrap();
     assert_eq!(kept.iter().map(|it| it.committee()).collect::<Vec<_>>(), [world.chain(SHARDS[0]).committee()]);
 }
+
+/// `pg_restore` makes the tables, fills them by their names' order, and makes the indexes last.
+#[test]
+fn a_database_whose_restore_has_not_ended_gives_no_answer() {
+    let (server, mut world) = (Postgres::start(), World::new());
+    let (mut books, payer) = (Books::at(server.location(), &world), world.wallet_in(SHARDS[0]));
+    let paid = world.pay(payer, payer, 1, "");
+    world.live(Duration::from_secs(300));
+    books.catch_up(&world, SHARDS);
+    let absence = Absence::Expired(paid.transfer.expiry);
+    let is_found = || books.archive.transfer(paid.settlement.id, absence, &ReadToken::default()).map(|it| it.is_some());
+    assert_eq!(is_found(), Ok(true));
+
+    server.execute("CREATE TABLE dump AS TABLE transfers; DELETE FROM transfers; DROP INDEX transfers_by_id");
+    assert!(matches!(is_found(), Err(Error::Database(why)) if why.contains("restore")), "{:?}", is_found());
+    assert!(Database::for_writing(server.location(), world.genesis.network).is_err());
+
+    server.execute("INSERT INTO transfers TABLE dump; CREATE INDEX transfers_by_id ON transfers (id)");
+    assert_eq!(is_found(), Ok(true));
+}
