@@ -210,3 +210,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A card that was built to the SDK signed blindly (security-7)](security-7-a-card-signs-blindly.md)
 - [Every local user could read riders' travel (security-9)](security-9-files-open-to-all.md)
 - [A mistyped address of a database was printed with its password (security-10)](security-10-a-password-in-an-error.md)
+- [Commands outlasted their `--timeout` (waits-x1)](waits-x1-commands-that-outlasted-their-timeout.md)
+- [`up` ignored SIGTERM while it looked up a name (waits-x2)](waits-x2-up-and-a-silent-name-server.md)
+- [An unfinished restore said "never executed" of a paid fare (waits-x3)](waits-x3-an-unfinished-restore.md)
+- [One alert paged for good after two replacements, and one was missing (waits-x4)](waits-x4-alerts-after-replacements.md)

@@ -68,5 +68,5 @@ each with its own share of reads. The remedy is to revoke the key.
 
 ## Dependencies (`make licences`)
 
-Every licence is permissive. The RustSec advisories have not been checked: their database could not be reached from the
+Every licence is permissive, also since `tokio-postgres` replaced `postgres`. The RustSec advisories have not been checked: their database could not be reached from the
 machine on which this was written.

@@ -6,8 +6,8 @@ ended with three seats in one site, and nothing said so.
 **Cause.** The policy acts as soon as five of governance run, and took any standby, even one that crowds.
 
 **Fix.** A network made by `deploy` begins paused, and the last step of its start is `admin resume`. In a running network, a
-replacement that would add crowding waits 30 times `dead_after_ms`. `status` names a site with three of a shard's seats. There is
-no alert for that yet.
+replacement that would add crowding waits 30 times `dead_after_ms`. `status` names a site with three of a shard's seats, and
+[an alert](waits-x4-alerts-after-replacements.md) its shard.
 
 **Test.** `a_deployed_network_begins_paused_so_that_late_hosts_keep_their_seats`, `a_late_host_keeps_its_seat_for_five_minutes_…`,
 `status_names_a_site_with_which_a_shard_would_stop`.

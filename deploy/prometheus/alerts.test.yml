@@ -194,6 +194,39 @@ tests:
               summary: Shard 1 has only five validators that take part
               runbook: docs/runbooks.md#a-validator-is-down
 
+  # Standbys that nobody scrapes have taken two seats. It pages only once all seven no longer sign.
+  - interval: 5s
+    input_series:
+      - { series: 'ridgeline_standing{standing="active", shard="1", instance="1-0"}', values: 1x200 }
+      - { series: 'ridgeline_standing{standing="active", shard="1", instance="1-1"}', values: 1x200 }
+      - { series: 'ridgeline_standing{standing="active", shard="1", instance="1-2"}', values: 1x200 }
+      - { series: 'ridgeline_standing{standing="active", shard="1", instance="1-3"}', values: 1x200 }
+      - { series: 'ridgeline_standing{standing="active", shard="1", instance="1-4"}', values: 1x200 }
+      - { series: 'ridgeline_certificates_total{shard="1", kind="fast"}', values: 0+5x119 600x80 }
+    alert_rule_test:
+      - { alertname: ShardOneFailureFromStopping, eval_time: 9m }
+      - alertname: ShardOneFailureFromStopping
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: page, shard: "1" }
+            exp_annotations:
+              summary: Shard 1 has only five validators that take part
+              runbook: docs/runbooks.md#a-validator-is-down
+
+  - interval: 1m
+    input_series:
+      - { series: 'ridgeline_governance_seats_in_a_site{shard="gov", of="0"}', values: 2x60 }
+      - { series: 'ridgeline_governance_seats_in_a_site{shard="gov", of="1"}', values: 2x14 3x50 }
+    alert_rule_test:
+      - { alertname: SiteCrowded, eval_time: 14m }
+      - alertname: SiteCrowded
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: { severity: ticket, of: "1" }
+            exp_annotations:
+              summary: Shard 1 would stop with the loss of one site
+              runbook: docs/runbooks.md#a-site-has-three-seats-of-a-shard
+
   - interval: 1m
     input_series:
       - { series: 'ridgeline_certificates_total{shard="1", kind="fast"}', values: 0+50x19 950x60 }

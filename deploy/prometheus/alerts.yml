@@ -102,8 +102,11 @@ groups:
         annotations:
           summary: "The validator {{ $labels.instance }} does not answer"
           runbook: docs/runbooks.md#a-validator-is-down
+      # A fast certificate shows that all seven take part, even if two of them are not scraped.
       - alert: ShardOneFailureFromStopping
-        expr: sum by (shard) (ridgeline_standing{standing="active"}) == 5
+        expr: >-
+          sum by (shard) (ridgeline_standing{standing="active"}) == 5
+          unless quantile by (shard) (0.5, rate(ridgeline_certificates_total{kind="fast"}[30s])) > 0
         for: 1m
         labels: { severity: page }
         annotations:
@@ -186,6 +189,13 @@ groups:
         annotations:
           summary: "An order has been pending for a quarter of an hour"
           runbook: docs/runbooks.md#an-order-is-stuck
+      - alert: SiteCrowded
+        expr: max by (of) (ridgeline_governance_seats_in_a_site) > 2
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Shard {{ $labels.of }} would stop with the loss of one site"
+          runbook: docs/runbooks.md#a-site-has-three-seats-of-a-shard
       - alert: FewStandbys
         expr: max(ridgeline_governance_spare_standbys) < 4
         for: 10m

@@ -115,6 +115,19 @@ fn real_processes_show_what_they_do_under_the_names_that_the_alerts_and_the_manu
     let documented = words(MANUAL).filter(|word| word.starts_with("ridgeline_") || word.starts_with("process_"));
     assert_eq!(BTreeSet::from_iter(named), BTreeSet::from_iter(documented));
 
+    let crowding = r#"ridgeline_governance_seats_in_a_site{of="0",shard="gov"}"#;
+    assert_eq!(governor.figure(crowding), 0.0);
+    for (index, site) in ["north", "south", "north", "north"].iter().enumerate() {
+        crate::admin::admin(&rig, &format!("set-site 0/{index} {site}"));
+    }
+    governor.says("/metrics", 200, &format!("{crowding} 3\n"));
+    // An alert goes by these where the leader is not scraped.
+    for seat in &seats {
+        eventually("it sees fast certificates", || {
+            seat.figure(r#"ridgeline_certificates_total{kind="fast",shard="0"}"#) > 0.0
+        });
+    }
+
     // Without a quorum nobody is ready, and still nobody would be helped by a restart.
     rig.kill([seat(0), seat(1), seat(2)]);
     governor.says("/metrics", 200, "ridgeline_governance_stalled{of=\"0\",shard=\"gov\"} 1\n");

@@ -4,7 +4,7 @@ use super::counters::{Counters, REASONS};
 use governance::{Governance, Verdict};
 use monitor::Sheet;
 use protocol::wire::{Standing, Status};
-use protocol::{Seat, ShardId, Time};
+use protocol::{Committee, Seat, ShardId, Time};
 use validator::Validator;
 
 const STANDINGS: [Standing; 8] = {
@@ -26,6 +26,8 @@ struct Governing {
     decisions: u64,
     oldest_pending_s: f64,
     verdicts: Vec<(ShardId, Verdict)>,
+    /// The most seats that each shard has in one site.
+    seats_in_a_site: Vec<(ShardId, f64)>,
 }
 
 impl Vitals {
@@ -97,7 +99,13 @@ impl Governing {
     fn of(state: &Governance) -> Self {
         let oldest_pending = state.decisions().find(|decision| !state.is_done(decision.number));
         let shards = state.directory().sitting().map(|committee| committee.shard());
+        let seats_in_a_site = |committee: &Committee| {
+            let sites = || committee.members.iter().filter_map(|member| state.site(&member.key));
+            let most = sites().map(|site| sites().filter(|other| *other == site).count()).max();
+            (committee.shard(), most.unwrap_or(0) as f64)
+        };
         Self {
+            seats_in_a_site: state.directory().sitting().map(seats_in_a_site).collect(),
             paused: state.policy().paused,
             spares: state.spares().len(),
             decisions: state.totals().decisions,
@@ -112,6 +120,8 @@ impl Governing {
         sheet.counter("ridgeline_governance_decisions_total", "Since the genesis", self.decisions as f64);
         let help = "The age of the oldest decision that is not carried out yet";
         sheet.gauge("ridgeline_governance_oldest_order_seconds", help, self.oldest_pending_s);
+        let help = "The most seats that each shard has in one site";
+        sheet.gauges("ridgeline_governance_seats_in_a_site", help, "of", self.seats_in_a_site.iter().copied());
         for (name, verdict) in
             [("stalled", Verdict::Stalled), ("slow", Verdict::Slow), ("overloaded", Verdict::Overloaded)]
         {
