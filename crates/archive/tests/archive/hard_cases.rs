@@ -171,6 +171,60 @@ fn one_liar_cannot_stop_an_archive_that_is_behind_a_rescue() {
     }
 }
 
+/// Every history of three steps, with the archive at every height. A liar offers every run of true blocks from there.
+#[test]
+fn no_run_of_true_blocks_stops_an_archive_whatever_rejoins_and_rescues_it_crosses() {
+    let (mut world, shard) = (World::new(), SHARDS[0]);
+    world.block(ShardId::GOVERNANCE, []);
+    let books = Books::in_sqlite(&world);
+    for history in 0..4u32.pow(3) {
+        let mut chain = world.opening(shard);
+        let mut blocks = vec![(chain.committee().clone(), grow(&mut chain, world.time, None))];
+        let mut warrants = Vec::new();
+        for step in 0..3 {
+            let (mut committee, mut entry, seat) = (chain.committee().clone(), None, Seat::new(step.into()));
+            match history >> (2 * step) & 3 {
+                0 => {}
+                1 => entry = Some(Rejoin::sign(&committee, seat, [step; 16], &fixtures::validator_key(shard, seat))),
+                kind => {
+                    // The survivors may not have heard that the last block ended its epoch.
+                    let reported = if kind == 2 { committee.epoch } else { blocks.last().unwrap().1.header.epoch };
+                    committee.epoch = Epoch(reported.0 + 2);
+                    let (number, start) = (1 + u64::from(step), Some(chain.tip().id()));
+                    let charter = Charter { number, committee: committee.clone(), start };
+                    let warrant = warrant(&world, &charter, &fixtures::committee(ShardId::GOVERNANCE), &[]);
+                    warrants.push(Committees::new(&world.genesis).verify_warrant(warrant, &Zip215).unwrap());
+                    chain.expect(warrants.last().unwrap().clone());
+                }
+            }
+            blocks.push((committee, grow(&mut chain, world.time, entry.map(Entry::Rejoin))));
+        }
+
+        // As `Follower::take` does.
+        let offer = |scribe: &mut Scribe, end: usize| {
+            let run: Vec<_> = blocks[scribe.height().0 as usize..=end].iter().map(|it| it.1.clone()).collect();
+            let (signers, known) = (&blocks[end].0, scribe.chain().committee().epoch);
+            if signers.epoch != known {
+                let later = warrants.iter().filter(|it| it.charter.committee.epoch > known);
+                if later.clone().all(|it| it.charter.committee != *signers) {
+                    return Err(Error::Forged(Invalid::WrongCommittee));
+                }
+                later.for_each(|it| scribe.expect(it.clone()));
+            }
+            scribe.take(run_of(&run), signers)
+        };
+        for (first, last) in (0..4).flat_map(|first| (first + 1..4).map(move |last| (first, last))) {
+            let mut scribe = Scribe::new(books.database.clone(), world.opening(shard));
+            (0..first).for_each(|end| offer(&mut scribe, end).unwrap());
+            let lie = offer(&mut scribe, last);
+            assert!(matches!(lie, Ok(()) | Err(Error::Forged(_))), "{history}, {first} to {last}: {lie:?}");
+            for end in scribe.height().0 as usize..4 {
+                assert_eq!(offer(&mut scribe, end), Ok(()), "{history}, after {first} to {last}");
+            }
+        }
+    }
+}
+
 /// The archive's client knows that governance has changed a key. Its directory lists the charter, so `Session::admit`
 /// takes any warrant of it, and `Follower::begin` starts from what `verify_warrant` returns.
 #[test]

@@ -30,6 +30,25 @@ fn a_shard_that_runs_no_transfer_does_not_hold_up_never_executed() {
     a_fare_that_expired_ten_minutes_ago_is_denied(2);
 }
 
+/// More outages than a shard keeps ranges of closed expiries, some of them too close together to get over.
+#[test]
+fn idle_shards_deny_promptly_half_an_hour_after_the_last_of_many_outages() {
+    for seed in 0..3 {
+        let (mut world, mut random) = (World::new(), fastrand::Rng::with_seed(seed));
+        let mut books = Books::in_sqlite(&world);
+        for _ in 0..random.u32(1..40) {
+            world.time += Duration::from_secs(1 << random.u32(4..18));
+            world.live(Duration::from_secs(1 << random.u32(3..12)));
+        }
+        world.live(MINUTE * 30);
+        let expiry = world.time;
+        world.live(MINUTE + Duration::from_secs(15));
+        books.catch_up(&world, SHARDS);
+        let unsent = world.transfer(0, 1, 1, "").transfer.id();
+        assert_eq!(books.archive.transfer(unsent, Absence::Expired(expiry), &ReadToken::default()), Ok(None), "{seed}");
+    }
+}
+
 #[test]
 fn control_never_executed_comes_once_every_shard_has_run_a_transfer() {
     a_fare_that_expired_ten_minutes_ago_is_denied(3);
