@@ -187,7 +187,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [Old credits and old successions fill an honest leader's blocks (proofs-1, proofs-2)](proofs-1-old-news-fills-blocks.md)
 - [A padded page of successions filled an honest leader's block (proofs-2)](proofs-2-a-padded-page.md)
 - [A validator that knows nobody who is left needs contacts (rescue-x1)](rescue-x1-only-strangers-are-left.md)
-- [Snapshots fail after thousands of changes of keys (rescue-x2)](rescue-x2-snapshots-after-many-keys.md)
+- [Snapshots failed after thousands of changes of keys (rescue-x2)](rescue-x2-snapshots-after-many-keys.md)
 - [A voter can hold a run that it cannot serve after a rescue (rescue-x3)](rescue-x3-a-run-after-a-rescue.md)
 - [A rescue that was ordered twice could stand for good (rescue-x4)](rescue-x4-a-rescue-overtaken-by-another.md)
 - [A late host undid the placement (runbooks-1)](runbooks-1-late-hosts.md)

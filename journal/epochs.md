@@ -88,7 +88,7 @@ and every table is by slot.
 
 ## Where it breaks
 
-Snapshots, bulletins and warrants are not paged. To see what breaks first, we planted a snapshot with many successions on six nodes
+Snapshots, bulletins and warrants were not paged at first. [They are now](rescue-x2-snapshots-after-many-keys.md). To see what breaks first, we planted a snapshot with many successions on six nodes
 with real sockets and files, and let a seventh fetch it. This was a test build, on a busy machine.
 
 | Successions | First part | Verifying it | The seventh node | A new client has paged through them |
@@ -99,9 +99,8 @@ with real sockets and files, and let a seventh fetch it. This was a test build, 
 | 4,000, all on half a core | 5.0 MB | 1.2 s | has it after 3.4 s | not tried |
 | 10,000, all on half a core | 12.4 MB | 2.6 s | never: its patience ends first | not tried |
 
-"Never" means not within 40 s. We had expected the frame to be the only limit, but on a slow machine the timers come first. The limit
-for slow links in [governance.md](../docs/governance.md#where-the-growth-ends) is worked out from those timers, and was not measured.
+"Never" means not within 40 s. We had expected the frame to be the only limit, but on a slow machine the timers come first.
 
-We did not add pages. Liars cannot raise the count, and a network that replaces every validator every month needs decades to get
+We did not add pages then. Liars cannot raise the count, and a network that replaces every validator every month needs decades to get
 there. Nor does governance refuse a replacement near the limit: it cannot know a machine's speed, and a refusal would end replacements
 just as the limit does.

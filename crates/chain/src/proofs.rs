@@ -4,10 +4,10 @@ use crate::Chain;
 use crate::memory::Minutes;
 use ledger::Account;
 use protocol::merkle::Proof;
-use protocol::wire::Refusal;
+use protocol::wire::{MAX_RUN_BYTES, Refusal};
 use protocol::{
     Address, Anchor, Bulletin, Epoch, Height, Introduction, MAX_SUCCESSIONS, Reading, Settlement, ShardId, Slice,
-    Succession, SuccessionPage,
+    Succession, SuccessionPage, codec,
 };
 
 impl Chain {
@@ -40,12 +40,30 @@ impl Chain {
 
     /// G1: the directory at the tip. None at the genesis.
     pub fn bulletin(&self) -> Option<Bulletin> {
+        self.bulletin_with(self.lineage.since(Epoch(0)).to_vec())
+    }
+
+    /// The same, for someone who lacks only these.
+    pub fn bulletin_with(&self, introductions: Vec<Introduction>) -> Option<Bulletin> {
         Some(Bulletin {
             at: self.final_header.clone()?,
-            introductions: self.lineage.since(Epoch(0)).to_vec(),
+            introductions,
             roots: self.roots(),
             directory: (**self.directory()).clone(),
         })
+    }
+
+    /// M5: for a client, the next introductions after an epoch. If they would fit no frame, the warrants are bare: a
+    /// client has governance's successions anyway (G1).
+    pub fn introductions(&self, known: Epoch, most: usize) -> Vec<Introduction> {
+        let next = self.lineage.since(known);
+        let next = &next[..next.len().min(most)];
+        let fits = codec::encoded_len(next) <= MAX_RUN_BYTES;
+        let shown = |introduction: &Introduction| match introduction {
+            Introduction::Warrant(warrant) if !fits => Introduction::Warrant(Box::new(warrant.bare())),
+            whole => whole.clone(),
+        };
+        next.iter().map(shown).collect()
     }
 
     /// X2: as much of the stream to a peer as one slice holds, from a position that is clamped to what is kept, with

@@ -73,7 +73,7 @@ impl Warrant {
 /// reaches those whom no stream can: standbys, and the validators of a shard that finalizes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Bulletin {
-    /// All of that shard's.
+    /// All of that shard's. On a link, only the last page of what the asker lacks.
     pub introductions: Vec<Introduction>,
     pub at: FinalHeader,
     pub roots: StateRoots,
@@ -84,7 +84,9 @@ impl Bulletin {
     pub fn verify(self, committees: &mut Committees, verifier: &dyn Verifier) -> Result<Verified<Self>, Invalid> {
         require(self.roots.hash() == self.at.header.state, Invalid::BadProof)?;
         require(self.directory.hash() == self.roots.directory, Invalid::BadProof)?;
-        let is_its_own = |introduction: &Introduction| introduction.committee().shard() == self.at.header.shard;
+        let is_its_own = |introduction: &Introduction| {
+            [self.at.header.shard, ShardId::GOVERNANCE].contains(&introduction.committee().shard())
+        };
         require(self.introductions.iter().all(is_its_own), Invalid::WrongCommittee)?;
         self.introductions.iter().try_for_each(|introduction| committees.admit(introduction, verifier))?;
         let at = committees.verify(self.at, verifier)?.into_inner();

@@ -25,6 +25,7 @@ mod ids;
 mod keys;
 pub mod merkle;
 mod order;
+mod pages;
 mod payees;
 mod placement;
 mod process;
@@ -56,6 +57,7 @@ pub use health::{Caught, Condition, HOT_BUCKETS, Health, Observations, SignedHea
 pub use ids::{Amount, Bucket, Epoch, Generation, Height, NetworkId, Seat, ShardId, View};
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use order::{Confirmation, Order, Parcel};
+pub use pages::{is_full_page, take_page};
 pub use placement::{Placement, Route, Run};
 pub use process::{BuildId, Process, ProcessId};
 pub use reading::{AccountProof, BucketHead, Floor, Owners, PAGE_CAPACITY, Reading, page_hash};

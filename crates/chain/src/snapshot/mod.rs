@@ -1,8 +1,9 @@
 //! R3, N3: the final state as a sequence of parts. The same parts go to disk, to peers and to an audit.
 //!
 //! Part 0 is the [`Head`]: a final header, the committees that lead to it, and the small state. The other parts hold
-//! [`Item`]s: the streams, then the machine, then the memory. Each item is proven by those before it. Only part 0 holds
-//! certificates, so all validators make the same later parts for one height.
+//! [`Item`]s: the streams, then the machine, then the memory. Each item is proven by those before it. If the committees
+//! fill more than a page, the further pages come first, one to a part, and the head counts only once the last is in.
+//! Only those parts hold certificates, so all validators make the same items after them for one height.
 //!
 //! A chain that has no final block yet has a snapshot too, of height 0. It needs no certificate, because the genesis
 //! fixes its roots. The standbys of a rescue start from it when no survivor holds a final certificate (G5).
@@ -24,7 +25,7 @@ use protocol::codec::{VERSION, encode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
 use protocol::{
     Committee, Directory, Epoch, FinalHeader, Header, Height, Introduction, Link, Record, ShardId, StateRoots,
-    StreamEntry,
+    StreamEntry, is_full_page, take_page,
 };
 use std::fmt;
 use std::ops::Range;
@@ -38,6 +39,7 @@ struct Head {
     version: u16,
     /// How many there are, this one included.
     parts: u32,
+    /// The first page.
     introductions: Vec<Introduction>,
     tip: Tip,
     roots: StateRoots,
@@ -97,6 +99,8 @@ enum Item {
     Block(Box<Header>, Vec<Record>),
     /// The blocks before the first that is remembered. The snapshot of height 0 has neither these nor blocks.
     History(Frontier),
+    /// The next page, after one that was full.
+    Introductions(Vec<Introduction>),
 }
 
 /// An item that is yet to be copied out of the state.
@@ -140,12 +144,13 @@ struct Taken {
     state: State,
     roots: StateRoots,
     tip: Tip,
-    introductions: Vec<Introduction>,
+    /// Of the lineage. There is at least one.
+    pages: Vec<Vec<Introduction>>,
     streams: Vec<TakenStream>,
     /// Newest first.
     blocks: Vec<Arc<Minutes>>,
     history: Frontier,
-    /// The parts after the head. Worked out by whoever first asks, so that taking a snapshot need not.
+    /// The parts after the pages. Worked out by whoever first asks, so that taking a snapshot need not.
     plan: OnceLock<Vec<Vec<Source>>>,
 }
 
@@ -171,11 +176,16 @@ impl Chain {
         // A tree of its own, or all later blocks would have to remember the way back to it.
         let machine =
             self.ledger().map_or_else(|| self.tip.state.machine.clone(), |ledger| Machine::Ledger(ledger.into()));
+        let mut rest = self.lineage.unfold(Epoch(0), Epoch(0));
+        let mut pages = vec![take_page(&mut rest)];
+        while is_full_page(&pages[pages.len() - 1]) {
+            pages.push(take_page(&mut rest));
+        }
         Some(Snapshot(Arc::new(Taken {
             state: State { machine, ..self.tip.state.clone() },
             roots: self.roots(),
             tip: self.final_header.clone().map(Box::new).map_or(Tip::Genesis(self.shard()), Tip::Final),
-            introductions: self.lineage.since(Epoch(0)).to_vec(),
+            pages,
             streams: streams.collect(),
             blocks: self.memory.newest_first().cloned().collect(),
             history: self.memory.history().forgotten(),
@@ -190,13 +200,16 @@ impl Snapshot {
     }
 
     pub fn parts(&self) -> u32 {
-        1 + self.plan().len() as u32
+        (self.0.pages.len() + self.plan().len()) as u32
     }
 
     pub fn part(&self, index: u32) -> Option<Vec<u8>> {
-        let Some(after_head) = index.checked_sub(1) else { return Some(encode(&self.head())) };
-        let sources = self.plan().get(after_head as usize)?;
-        Some(encode(&Part { index, items: sources.iter().map(Source::item).collect() }))
+        let items = match (index as usize).checked_sub(self.0.pages.len()) {
+            None if index == 0 => return Some(encode(&self.head())),
+            None => vec![Item::Introductions(self.0.pages[index as usize].clone())],
+            Some(after_pages) => self.plan().get(after_pages)?.iter().map(Source::item).collect(),
+        };
+        Some(encode(&Part { index, items }))
     }
 
     fn head(&self) -> Head {
@@ -205,7 +218,7 @@ impl Snapshot {
         Head {
             version: VERSION,
             parts: self.parts(),
-            introductions: self.0.introductions.clone(),
+            introductions: self.0.pages[0].clone(),
             tip: self.0.tip.clone(),
             roots: roots.clone(),
             directory: state.directory.clone(),

@@ -16,7 +16,7 @@ use protocol::codec::{VERSION, decode};
 use protocol::merkle::{Frontier, Proof};
 use protocol::{
     Committee, Committees, Directory, Epoch, FinalHeader, Genesis, Hash, Header, Height, Introduction, Invalid,
-    Lineage, Link, Record, ShardId, StateRoots, StreamCounts, StreamEntry, Verifier,
+    Lineage, Link, Record, ShardId, StateRoots, StreamCounts, StreamEntry, Verifier, Zip215, is_full_page,
 };
 use std::collections::BTreeMap;
 use std::fmt;
@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 pub struct Restore {
     genesis: Arc<Genesis>,
-    lineage: Lineage,
+    trust: Trust,
     head: Head,
     /// None after a bad part.
     next: Option<u32>,
@@ -34,6 +34,36 @@ pub struct Restore {
     /// Newest first, each with its hash.
     blocks: Vec<(Hash, Minutes)>,
     forgotten: Option<Frontier>,
+}
+
+enum Trust {
+    /// More pages are to come, and nothing vouches for the head yet.
+    Paging(Paging),
+    Vouched(Box<Lineage>),
+}
+
+struct Paging {
+    shard: ShardId,
+    committees: Committees,
+    /// How many introductions have come.
+    count: usize,
+    known: Option<Box<Directory>>,
+}
+
+impl Paging {
+    /// After the last page.
+    fn vouch(&self, head: &Head, genesis: &Arc<Genesis>, verifier: &dyn Verifier) -> Result<Trust, BadSnapshot> {
+        let lineage = self.committees.lineage(self.shard).ok_or(Invalid::UnknownCommittee(self.shard, Epoch(0)))?;
+        match &head.tip {
+            Tip::Genesis(_) => head.verify_at_genesis(genesis, lineage)?,
+            Tip::Final(tip) => head.verify_at(&*lineage.verify(FinalHeader::clone(tip), verifier)?, lineage)?,
+        }
+        certified(lineage.unfold(Epoch(0), Epoch(0)).count() == self.count, "successions")?;
+        if let Some((header, known)) = head.tip.header().zip(self.known.as_ref()) {
+            lineage.require_present_keys(header, known)?;
+        }
+        Ok(Trust::Vouched(Box::new(lineage.clone())))
+    }
 }
 
 enum Arriving {
@@ -54,19 +84,22 @@ impl Restore {
         for introduction in &head.introductions {
             committees.admit(introduction, verifier)?;
         }
-        let lineage = committees.lineage(shard).ok_or(Invalid::UnknownCommittee(shard, Epoch(0)))?.clone();
-        match &head.tip {
-            Tip::Genesis(_) => head.verify_at_genesis(&genesis, &lineage)?,
-            Tip::Final(tip) => head.verify_at(&*lineage.verify(FinalHeader::clone(tip), verifier)?, &lineage)?,
-        }
+        let paging = Paging { shard, committees, count: head.introductions.len(), known: None };
+        let has_more = is_full_page(&head.introductions);
+        let trust = if has_more { Trust::Paging(paging) } else { paging.vouch(&head, &genesis, verifier)? };
         let (streams, blocks) = (Vec::new(), Vec::new());
-        Ok(Self { genesis, lineage, head, next: Some(1), streams, machine: Arriving::Nothing, blocks, forgotten: None })
+        Ok(Self { genesis, trust, head, next: Some(1), streams, machine: Arriving::Nothing, blocks, forgotten: None })
     }
 
     /// M5: old keys verify from the genesis too. So a stranger's snapshot must pass this, with the newest directory that
-    /// is known, before any more of it is fetched.
-    pub fn require_present_keys(&self, known: &Directory) -> Result<(), BadSnapshot> {
-        Ok(self.header().map_or(Ok(()), |header| self.lineage.require_present_keys(header, known))?)
+    /// is known, before any more of it is fetched. If pages are still to come, it is they that must pass.
+    pub fn require_present_keys(&mut self, known: &Directory) -> Result<(), BadSnapshot> {
+        match (&mut self.trust, self.head.tip.header()) {
+            (Trust::Paging(paging), _) => paging.known = Some(Box::new(known.clone())),
+            (Trust::Vouched(lineage), Some(header)) => lineage.require_present_keys(header, known)?,
+            (Trust::Vouched(_), None) => {}
+        }
+        Ok(())
     }
 
     /// The shard that a snapshot claims to be of: a standby's configuration does not say.
@@ -78,7 +111,7 @@ impl Restore {
         self.head.tip.height()
     }
 
-    /// None at height 0.
+    /// None at height 0. While pages are still to come, it is only a claim.
     pub fn header(&self) -> Option<&Header> {
         self.head.tip.header()
     }
@@ -94,7 +127,9 @@ impl Restore {
     }
 
     fn has_streams(&self) -> bool {
-        self.streams.len() == self.head.peers.len() && self.open_link().is_none()
+        matches!(self.trust, Trust::Vouched(_))
+            && self.streams.len() == self.head.peers.len()
+            && self.open_link().is_none()
     }
 
     /// None once all have come, or a bad one has.
@@ -104,12 +139,17 @@ impl Restore {
 
     /// A part that is malformed or out of turn changes nothing. After any other error, begin again.
     pub fn add(&mut self, part: &[u8]) -> Result<(), BadSnapshot> {
+        self.add_with(part, &Zip215)
+    }
+
+    /// The same, with a verifier of the caller's for the pages.
+    pub fn add_with(&mut self, part: &[u8], verifier: &dyn Verifier) -> Result<(), BadSnapshot> {
         let Part { index, items } = decode(part)?;
         if Some(index) != self.next_part() || items.is_empty() {
             return Err(BadSnapshot::OutOfOrder);
         }
         self.next = None;
-        items.into_iter().try_for_each(|item| self.add_item(item))?;
+        items.into_iter().try_for_each(|item| self.add_item(item, verifier))?;
         match (self.is_whole(), index + 1 == self.parts()) {
             (true, false) => return Err(BadSnapshot::OutOfOrder),
             (false, true) => return Err(BadSnapshot::Incomplete),
@@ -118,7 +158,16 @@ impl Restore {
         Ok(())
     }
 
-    fn add_item(&mut self, item: Item) -> Result<(), BadSnapshot> {
+    fn add_item(&mut self, item: Item, verifier: &dyn Verifier) -> Result<(), BadSnapshot> {
+        if let Trust::Paging(paging) = &mut self.trust {
+            let Item::Introductions(page) = item else { return Err(BadSnapshot::OutOfOrder) };
+            paging.committees.admit_page(paging.shard, &page, paging.known.as_deref(), verifier)?;
+            paging.count += page.len();
+            if !is_full_page(&page) {
+                self.trust = paging.vouch(&self.head, &self.genesis, verifier)?;
+            }
+            return Ok(());
+        }
         let root = self.head.roots.machine;
         match (item, &mut self.machine) {
             (Item::Stream(forgotten), _) => self.begin_stream(forgotten)?,
@@ -132,7 +181,9 @@ impl Restore {
                 self.machine = Arriving::Ledger(Import::begin(outline, &root)?)
             }
             (Item::Accounts(piece), Arriving::Ledger(import)) => import.add(&piece)?,
-            (Item::Governance(_) | Item::Outline(_) | Item::Accounts(_), _) => return Err(BadSnapshot::OutOfOrder),
+            (Item::Governance(_) | Item::Outline(_) | Item::Accounts(_) | Item::Introductions(_), _) => {
+                return Err(BadSnapshot::OutOfOrder);
+            }
             (Item::Block(header, records), _) => self.add_block(*header, records)?,
             (Item::History(forgotten), _) => self.add_history(forgotten)?,
         }
@@ -207,7 +258,9 @@ impl Restore {
         if self.next != Some(self.parts()) || !self.is_whole() {
             return Err(BadSnapshot::Incomplete);
         }
-        let Self { genesis, lineage, head, streams, machine, blocks, forgotten, .. } = self;
+        let Self { genesis, trust, head, streams, machine, blocks, forgotten, .. } = self;
+        let Trust::Vouched(lineage) = trust else { return Err(BadSnapshot::Incomplete) };
+        let lineage = *lineage;
         let machine = match machine {
             Arriving::Nothing => None,
             Arriving::Ledger(import) => import.finish().map(|ledger| Machine::Ledger(ledger.into())),
@@ -283,7 +336,7 @@ impl Head {
             [Introduction::Succession(succession)] => succession.end == *tip,
             _ => false,
         };
-        certified(ends_at_tip && lineage.since(Epoch(0)).len() == self.introductions.len(), "successions")?;
+        certified(ends_at_tip, "successions")?;
         certified(self.roots.hash() == header.state, "roots")?;
         certified(self.links().map(Link::hash).collect::<Frontier>().root() == header.links, "links")?;
         self.verify_against_roots((lineage.latest(), KeyChanges::of(lineage, header.id())))
@@ -294,7 +347,7 @@ impl Head {
         let (shard, introductions) = (lineage.latest().shard(), lineage.since(Epoch(0)));
         certified(self.tip.shard() == shard, "shard")?;
         let is_first_committee = introductions.iter().all(|introduction| introduction.origin().is_none());
-        certified(is_first_committee && introductions.len() == self.introductions.len(), "successions")?;
+        certified(is_first_committee, "successions")?;
 
         let machine = match (shard, genesis.openings.get(usize::from(shard.0))) {
             (ShardId::GOVERNANCE, _) => Governance::from_genesis(genesis).root(),

@@ -164,13 +164,15 @@ fn a_snapshot_of_height_0_with_other_balances_than_the_genesis_fixes_is_refused(
     assert!(matches!(restore(B, &parts(&open(A))), Err(BadSnapshot::Mismatch("shard"))));
 }
 
-/// "Where the growth ends" in docs/governance.md. The longest addresses bring it nearer.
+/// With the longest addresses, the successions alone are larger than a frame.
 #[test]
 fn a_snapshot_can_be_sent_after_thousands_of_changes_of_keys() {
     const GOV: ShardId = ShardId::GOVERNANCE;
     /// Commits the entry, and empty blocks until no order to change a seat is open.
     fn commit(chain: &mut Chain, make: impl FnOnce(&Chain, Time) -> Entry) {
-        let time = chain.tip().time() + std::time::Duration::from_secs(1);
+        // Seven founders must report within the life of one report.
+        let step_ms = if chain.committee().epoch < Epoch(6_500) { 1000 } else { 100 };
+        let time = chain.tip().time() + std::time::Duration::from_millis(step_ms);
         let mut entry = Some(make(chain, time));
         while entry.is_some() || chain.governance().unwrap().seatings().iter().any(|seating| seating.ordered) {
             let mut draft = chain.draft(chain.tip(), time, Seat::new(3));
@@ -205,8 +207,52 @@ fn a_snapshot_can_be_sent_after_thousands_of_changes_of_keys() {
         report(&mut chain, key, Condition::Following { caught_up: true });
     }
     assert_eq!(chain.committee().epoch, Epoch(6_500));
-    let bytes = chain.snapshot().unwrap().part(0).unwrap().len();
-    fixtures::expected_failure("rescue-x2", "fits no frame", || {
-        assert!(bytes <= wire::MAX_FRAME_BYTES, "the first part has {bytes} bytes, and fits no frame");
-    });
+    assert!(codec::encoded_len(chain.lineage().since(Epoch(0))) > wire::MAX_FRAME_BYTES);
+
+    // A shard that is added now has all of them in its warrant.
+    for number in 0..SEATS as u64 {
+        let key = SecretKey::derived("founder", number).public();
+        let member = Member { key, endpoint: format!("founder-{number}.invalid:7000") };
+        order(&mut chain, Action::AddStandby { member, site: None });
+        report(&mut chain, key, Condition::Spare);
+    }
+    order(&mut chain, Action::AddShard { standbys: Vec::new() });
+    let (warrant, mut committees) = (chain.bulletin().unwrap().warrant(|_| true).unwrap(), Committees::new(&genesis()));
+    let added = Chain::founded(genesis(), committees.verify_warrant(warrant, &AlreadyChecked).unwrap());
+
+    for chain in [&chain, &added] {
+        let parts = parts(chain);
+        let largest = parts.iter().map(Vec::len).max().unwrap();
+        assert!(largest <= 1 << 20, "a part has {largest} bytes");
+        let mut restore = Restore::begin(genesis(), chain.shard(), &parts[0], &AlreadyChecked).unwrap();
+        parts[1..].iter().for_each(|part| restore.add_with(part, &AlreadyChecked).unwrap());
+        assert!(restore.finish().unwrap().lineage().since(Epoch(0)) == chain.lineage().since(Epoch(0)));
+    }
+    // A client has governance's successions by the time it asks for a warrant.
+    let [for_a_client] = &added.introductions(Epoch(0), 64)[..] else { panic!() };
+    assert!(codec::encoded_len(for_a_client) <= 1 << 20);
+    committees.admit(for_a_client, &AlreadyChecked).unwrap();
+    assert!(committees.lineage(added.shard()).unwrap().since(Epoch(0)) == added.lineage().since(Epoch(0)));
+
+    // Until the last page is in, nothing is believed, and a liar cannot go on for ever.
+    let (parts, known) = (parts(&chain), Directory::clone(chain.directory()));
+    let begin = |known: &Directory| {
+        let mut restore = Restore::begin(genesis(), GOV, &parts[0], &AlreadyChecked).unwrap();
+        assert!(restore.require_present_keys(known).is_ok() && restore.streams().is_none());
+        restore
+    };
+    let as_part = |index: u32, part: &[u8]| [&index.to_le_bytes(), &part[4..]].concat();
+    assert!(matches!(begin(&known).add(&parts[1]), Err(BadSnapshot::NotFinal(Invalid::BadSignature))));
+    assert!(matches!(begin(&known).add(&as_part(1, &parts[parts.len() - 1])), Err(BadSnapshot::OutOfOrder)));
+    let mut repeated = begin(&known);
+    repeated.add_with(&parts[1], &AlreadyChecked).unwrap();
+    assert!(matches!(repeated.add_with(&as_part(2, &parts[1]), &AlreadyChecked), Err(BadSnapshot::NotFinal(_))));
+    // By these directories, it is keys that have left which signed the pages: all but the first few, or only the last.
+    for (epoch, most_taken) in [(100, 0), (6_501, parts.len() - 2)] {
+        let mut other = known.clone();
+        other.committees[GOV.slot()] = Committee { epoch: Epoch(epoch), ..fixtures::committee(GOV) };
+        let mut restore = begin(&other);
+        let verdict = parts[1..=1 + most_taken].iter().try_for_each(|part| restore.add_with(part, &AlreadyChecked));
+        assert!(matches!(verdict, Err(BadSnapshot::NotFinal(Invalid::RetiredKeys(GOV)))), "{verdict:?}");
+    }
 }

@@ -7,6 +7,7 @@ mod forged_successions;
 mod gate;
 mod history;
 mod long_life;
+mod many_keys;
 mod moves;
 mod network;
 mod old_keys;

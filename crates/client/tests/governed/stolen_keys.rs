@@ -60,7 +60,8 @@ fn lie(
     answer: impl Fn(&PeerMessage) -> Option<PeerMessage>,
 ) {
     let ((overheard, questions), listed) = (mpsc::channel(), victims.to_vec());
-    let about_snapshots = answer(&PeerMessage::Oversight(Oversight::WantBulletin { version: 0 })).is_none();
+    let about_snapshots =
+        answer(&PeerMessage::Oversight(Oversight::WantBulletin { version: 0, known: [Epoch(0); 2] })).is_none();
     network.meddle(move |from, to, message| {
         let is_diverted = match message {
             PeerMessage::Oversight(Oversight::WantBulletin { .. }) => !about_snapshots,

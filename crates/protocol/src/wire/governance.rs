@@ -1,7 +1,7 @@
 //! Between governance and single validators, beside the streams.
 
 use super::Leadership;
-use crate::{Bulletin, SignedHealth};
+use crate::{Bulletin, Epoch, Introduction, ShardId, SignedHealth};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,6 +15,10 @@ pub enum Oversight {
     /// To any validator. It is answered only if that one's directory has this version, or a later one.
     WantBulletin {
         version: u64,
+        /// The latest epochs that the asker has verified, of the other's shard and of governance.
+        known: [Epoch; 2],
     },
     Bulletin(Box<Bulletin>),
+    /// In place of a bulletin, for an asker that lacks a full page of that shard's lineage. It then asks again.
+    Page(ShardId, Vec<Introduction>),
 }

@@ -148,7 +148,8 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
         ("health", PeerMessage::Oversight(Oversight::Health(Box::new(health())))),
         ("heard", PeerMessage::Oversight(Oversight::Heard(LEADERSHIP))),
         ("probe", PeerMessage::Oversight(Oversight::Probe)),
-        ("want_bulletin", PeerMessage::Oversight(Oversight::WantBulletin { version: 3 })),
+        ("want_bulletin", PeerMessage::Oversight(Oversight::WantBulletin { version: 3, known: [Epoch(1), Epoch(2)] })),
+        ("page", PeerMessage::Oversight(Oversight::Page(ShardId(1), Vec::new()))),
     ]
 }
 

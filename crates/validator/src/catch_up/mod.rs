@@ -352,14 +352,14 @@ impl CatchUp {
     ) -> Result<Option<Chain>, BadSnapshot> {
         let (restore, asked_until, bytes) = match self.snapshot.take() {
             Some(Fetch::Manifest) if part.id.index == 0 => {
-                let restore = Restore::begin(ours.genesis().clone(), ours.shard(), &part.bytes, verifier)?;
+                let mut restore = Restore::begin(ours.genesis().clone(), ours.shard(), &part.bytes, verifier)?;
                 let is_backed = self.note_offer(from, &restore, directory);
                 restore.require_present_keys(&directory_for_snapshots(ours, directory, is_backed))?;
                 out.event(Event::FetchingSnapshot { from, height: restore.height(), parts: restore.parts() });
                 (Box::new(restore), 1, part.bytes.len())
             }
             Some(Fetch::Parts { mut restore, asked_until, bytes }) if Some(part.id) == next_part(&restore) => {
-                restore.add(&part.bytes)?;
+                restore.add_with(&part.bytes, verifier)?;
                 (restore, asked_until, bytes + part.bytes.len())
             }
             unasked => {

@@ -5,8 +5,8 @@ use crate::outbox::Outbox;
 use chain::Chain;
 use protocol::wire::{Oversight, PeerMessage};
 use protocol::{
-    Bulletin, Charter, Committee, Committees, Directory, Member, Moment, PublicKey, Seat, ShardId, Verified, Verifier,
-    Warrant,
+    BACKING, Bulletin, Charter, Committee, Committees, Directory, Epoch, Introduction, Member, Moment, PublicKey, Seat,
+    ShardId, Verified, Verifier, Warrant, is_full_page, take_page,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,6 +17,18 @@ const ANOTHER_ONE_IN: u64 = 3;
 const MOST_AWAITED: usize = 4;
 /// A retired key is answered only while fewer than this many others have just been.
 const MOST_WITH_DEPARTED: usize = 4;
+/// Pages are taken from so many at once, so that two liars cannot keep an honest sender out.
+const MOST_PAGING: usize = BACKING;
+const PAGE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// What one sender's pages have shown. It counts for nothing until its bulletin comes.
+struct Paging {
+    shard: ShardId,
+    committees: Committees,
+    version: u64,
+    until: Moment,
+    is_awaited: bool,
+}
 
 #[derive(Default)]
 pub struct Bulletins {
@@ -25,7 +37,9 @@ pub struct Bulletins {
     latest: Option<Verified<Bulletin>>,
     due: Moment,
     asked: u64,
-    awaited: VecDeque<PublicKey>,
+    /// Each with the version that it was asked for.
+    awaited: VecDeque<(PublicKey, u64)>,
+    paging: BTreeMap<PublicKey, Paging>,
     answered_at: BTreeMap<PublicKey, Moment>,
 }
 
@@ -90,10 +104,56 @@ impl Bulletins {
         }
     }
 
+    /// Of those who have begun to send pages.
+    pub fn ask_for_pages(&mut self, now: Moment, out: &mut Outbox) {
+        self.paging.retain(|_, paging| now < paging.until);
+        for (&to, Paging { shard, committees, version, is_awaited, .. }) in &mut self.paging {
+            let known = [*shard, ShardId::GOVERNANCE].map(|shard| committees.latest_epoch(shard));
+            out.send(to, PeerMessage::Oversight(Oversight::WantBulletin { version: *version, known }));
+            *is_awaited = true;
+        }
+    }
+
     fn send_question(&mut self, to: PublicKey, version: u64, out: &mut Outbox) {
-        self.awaited.push_front(to);
-        self.awaited.truncate(MOST_AWAITED);
-        out.send(to, PeerMessage::Oversight(Oversight::WantBulletin { version }));
+        if !self.paging.contains_key(&to) {
+            self.awaited.push_front((to, version));
+            self.awaited.truncate(MOST_AWAITED);
+            let governance = self.committees.as_ref().map_or(Epoch(0), |it| it.latest_epoch(ShardId::GOVERNANCE));
+            out.send(to, PeerMessage::Oversight(Oversight::WantBulletin { version, known: [Epoch(0), governance] }));
+        }
+    }
+
+    /// If it owes an answer: the version that it was asked for, and the committees from which the answer goes on. They are
+    /// a copy, so that successions which old keys have forged do not stay behind.
+    fn take_question(&mut self, from: PublicKey, chain: &Chain) -> Option<(u64, Committees)> {
+        if self.paging.get(&from).is_some_and(|paging| paging.is_awaited) {
+            return self.paging.remove(&from).map(|paging| (paging.version, paging.committees));
+        }
+        let at = self.awaited.iter().position(|&(key, _)| key == from && !self.paging.contains_key(&key))?;
+        let (_, version) = self.awaited.remove(at)?;
+        Some((version, self.committees.clone().unwrap_or_else(|| Committees::new(chain.genesis()))))
+    }
+
+    pub fn on_page(
+        &mut self,
+        from: PublicKey,
+        (shard, page): (ShardId, &[Introduction]),
+        chain: &Chain,
+        verifier: &dyn Verifier,
+        now: Moment,
+    ) {
+        // A slow sender answers twice when it is asked twice.
+        if self.paging.get(&from).is_some_and(|paging| page.first().is_some_and(|it| paging.committees.knows(it))) {
+            return;
+        }
+        let Some((version, mut committees)) = self.take_question(from, chain) else { return };
+        if self.paging.len() < MOST_PAGING
+            && is_full_page(page)
+            && committees.admit_page(shard, page, Some(self.directory(chain)), verifier).is_ok()
+        {
+            self.paging
+                .insert(from, Paging { shard, committees, version, until: now + PAGE_PATIENCE, is_awaited: false });
+        }
     }
 
     /// Says whether it was news.
@@ -102,12 +162,10 @@ impl Bulletins {
             let governance = directory.committee(ShardId::GOVERNANCE).map(|committee| committee.epoch);
             (governance, bulletin.is_from_governance(), directory.version)
         };
-        let was_asked = self.awaited.iter().position(|key| *key == from).and_then(|at| self.awaited.remove(at));
-        if was_asked.is_none() || self.latest.as_deref().is_some_and(|latest| rank(latest) >= rank(&bulletin)) {
+        let Some((_, mut committees)) = self.take_question(from, chain) else { return false };
+        if self.latest.as_deref().is_some_and(|latest| rank(latest) >= rank(&bulletin)) {
             return false;
         }
-        // On a copy, so that successions which old keys have forged do not stay behind.
-        let mut committees = self.committees.clone().unwrap_or_else(|| Committees::new(chain.genesis()));
         let Ok(bulletin) = bulletin.verify(&mut committees, verifier) else { return false };
         let header = &bulletin.at.header;
         let lineage = committees.lineage(header.shard).expect("it has just vouched for the header");
@@ -115,7 +173,9 @@ impl Bulletins {
             return false;
         }
         if bulletin.is_from_governance() {
-            self.committees = Some(committees);
+            // Its pages may have told of another shard too, for which it does not vouch.
+            self.committees.insert(Committees::new(chain.genesis())).replace(lineage.clone());
+            self.paging.clear();
         }
         self.latest = Some(bulletin);
         true
@@ -125,17 +185,29 @@ impl Bulletins {
         self.answered_at.values().filter(|&&at| now.since(at) < ASK_INTERVAL / 2).count() < MOST_WITH_DEPARTED
     }
 
-    pub fn answer(&mut self, to: PublicKey, version: u64, chain: &Chain, now: Moment, out: &mut Outbox) {
-        if chain.directory().version < version {
+    pub fn answer(
+        &mut self,
+        to: PublicKey,
+        (version, known): (u64, [Epoch; 2]),
+        chain: &Chain,
+        now: Moment,
+        out: &mut Outbox,
+    ) {
+        if chain.directory().version < version || chain.final_header().is_none() {
             return;
         }
         self.answered_at.retain(|_, &mut at| now.since(at) < ASK_INTERVAL / 2);
-        if !self.answered_at.contains_key(&to)
-            && let Some(bulletin) = chain.bulletin()
-        {
-            self.answered_at.insert(to, now);
-            out.send(to, PeerMessage::Oversight(Oversight::Bulletin(Box::new(bulletin))));
+        if self.answered_at.contains_key(&to) {
+            return;
         }
+        self.answered_at.insert(to, now);
+        let page = take_page(&mut chain.lineage().unfold(known[0], known[1]));
+        let answer = if is_full_page(&page) {
+            Oversight::Page(chain.shard(), page)
+        } else {
+            Oversight::Bulletin(Box::new(chain.bulletin_with(page).expect("it has a final header")))
+        };
+        out.send(to, PeerMessage::Oversight(answer));
     }
 
     pub fn deadline(&self) -> Moment {

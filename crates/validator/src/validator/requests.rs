@@ -30,8 +30,7 @@ impl Validator {
             }
             Request::Successions { ticket, known } => {
                 let listing = |this: &Self| {
-                    let successions =
-                        this.chain().lineage().since(known).iter().take(MOST_SUCCESSIONS).cloned().collect();
+                    let successions = this.chain().introductions(known, MOST_SUCCESSIONS);
                     Ok(Reply::Successions { ticket, successions })
                 };
                 (ticket, self.list(client, listing, now.moment))
