@@ -10,8 +10,9 @@ everybody.
 which `admin`, `status`, `roll` and `audit` prefer. The example topology, deploying.md and the runbook give operators a key that is on no
 gateway. Under the same attack, 106 of 106 riders are served.
 
-**Test.** `access_keys` in `crates/cli/tests/security`. One test follows the runbook under the thief's flood, and sees the archive take a
-later fare. `floods::access_keys` has the first attacks, which time riders and operators.
+**Test.** `access_keys` in `crates/cli/tests/security`. One test follows the runbook under the flood of a thief who keeps dialling,
+with a gateway and a listed archive. A gate's `pay` token then finds fares from before, during and after it in the archive, and lists no riders.
+Dialling again and again broke this fix: see [security-x1](security-x1-ever-new-connections.md). `floods::access_keys` has the first attacks, which time riders and operators.
 
 **Cost.** One key serves about ten gateways and the archives; with more than 64 connections, honest holders turn each other out. A new file
 in the network's folder. A thief can still crowd out holders of the same key until it is revoked. `deploy` does not refuse a topology with

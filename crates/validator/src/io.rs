@@ -26,6 +26,13 @@ pub trait Core {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
+impl ClientId {
+    /// The same for all connections of one access key.
+    pub(crate) fn key(self) -> u64 {
+        self.0 >> protocol::wire::CONNECTION_BITS
+    }
+}
+
 /// Writes are numbered in the order in which they must reach the disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WriteId(pub u64);

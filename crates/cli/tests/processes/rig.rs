@@ -118,6 +118,11 @@ impl Rig {
         Client::new(self.network.genesis(), self.network.access_key().unwrap(), options)
     }
 
+    #[allow(dead_code, reason = "for the tests of `security`")]
+    pub fn operators_client(&self) -> Client {
+        connect(&self.runtime, &Network::open_as_operator(self.network.dir()).unwrap())
+    }
+
     pub fn wait_ready(&self) {
         self.validators.wait_ready(DEADLINE, &|_| ()).unwrap();
     }

@@ -11,7 +11,7 @@ use crate::link::{Link, push_frame};
 use crate::wakeups::{Source, Wakeups};
 use admitting::Door;
 use dialling::Peer;
-use protocol::wire::MAX_FRAME_BYTES;
+use protocol::wire::{CONNECTION_BITS, MAX_FRAME_BYTES};
 use protocol::{Member, NetworkId, PublicKey, SecretKey};
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
@@ -30,7 +30,7 @@ const LINKS_PER_PEER: usize = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Remote {
     Validator(PublicKey),
-    /// One connection from a client. No number is used twice.
+    /// One connection from a client. No number is used twice, and each tells its access key by [`CONNECTION_BITS`].
     Client(u64),
 }
 
@@ -217,7 +217,8 @@ impl Links {
 
     /// Takes over a link whose handshake is done, and whose key is listed for that role.
     fn adopt(&mut self, mut link: Link, key: PublicKey, role: Role) {
-        let id = self.links_opened;
+        let start_of_key = u64::from_le_bytes(*key.0.first_chunk().expect("a key has 32 bytes")) << CONNECTION_BITS;
+        let id = self.links_opened | if role == Role::Client { start_of_key } else { 0 };
         self.links_opened += 1;
         let is_listed_validator = role == Role::Validator && !self.peers[&key].has_departed;
         let (remote, siblings) = match role {

@@ -18,6 +18,8 @@ use std::sync::Arc;
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 /// The largest frame that a validator takes from a client.
 pub const MAX_REQUEST_BYTES: usize = 32 << 10;
+/// M7: in the number of a client's connection, these low bits count connections, and the rest are the start of its access key.
+pub const CONNECTION_BITS: u32 = 40;
 
 /// L4: the most that a [`FinalRun`] holds. No validator holds more than this above its final block, so every log has
 /// final certificates at most this far apart, and can be served in runs that fit a frame.

@@ -1,4 +1,4 @@
-//! M7: the transfers that are not final yet. Admission is fair between connections and between payers, and bounded.
+//! M7: the transfers that are not final yet. Admission is fair between access keys, between connections and between payers, and bounded.
 //!
 //! Signatures are checked only when transfers are taken out, a batch at a time. A follower takes few.
 
@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// Above half of this, only sources with less than their share get in.
 const CAPACITY: usize = 1 << 16;
+/// The last places are kept for access keys that have fewer than this many waiting.
+const KEPT_FOR_OTHER_KEYS: usize = CAPACITY / 8;
 /// L3: how many entries each follower may have with the leader at once.
 pub const FORWARDING_QUOTA: usize = 16;
 /// A leader that has kept a connection's transfers waiting this long is overloaded, and says so.
@@ -122,8 +124,9 @@ impl Pool {
     fn has_room(&self, source: Source, now: Moment) -> bool {
         let (queued, since) = self.ready.backlog(source).unwrap_or((0, now));
         let overloaded = self.leading_since.is_some_and(|leading| now.since(since.max(leading)) > LONGEST_QUEUE);
-        let within_share = self.len() < CAPACITY / 2 || queued * self.ready.sources() < CAPACITY / 2;
-        self.len() < CAPACITY && within_share && !(overloaded && queued > SHORT_QUEUE)
+        let within_share = self.len() < CAPACITY / 2 || queued * self.ready.turns_per_turn_of(source) < CAPACITY / 2;
+        let kept = if self.ready.len_of_key(source) < KEPT_FOR_OTHER_KEYS { 0 } else { KEPT_FOR_OTHER_KEYS };
+        self.len() + kept < CAPACITY && within_share && !(overloaded && queued > SHORT_QUEUE)
     }
 
     fn next_turn(&mut self, client: ClientId, payer: Option<Address>, now: Moment) -> Turn {
@@ -267,5 +270,30 @@ impl Pool {
     /// From when on `take` may give something.
     pub fn ready_at(&self) -> Moment {
         if self.queued() > 0 { Moment(0) } else { self.delayed.first().map_or(Moment::NEVER, |&(turn, _)| turn) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::wire::CONNECTION_BITS;
+    use protocol::{AlreadyChecked, fixtures};
+
+    /// What a connection has sent stays when it closes, so the limit on a key's connections does not bound its queues.
+    #[test]
+    fn ever_new_connections_of_one_key_take_neither_all_places_nor_all_turns() {
+        let (mut pool, mut fare) = (Pool::new(5000), fixtures::transfer(0, 0, 1, 0));
+        let mut offer = |key: u64, connection: u64, number: u64| {
+            fare.transfer.payer.0.0[..8].copy_from_slice(&number.to_le_bytes());
+            let (client, id) = (ClientId(key << CONNECTION_BITS | connection), fare.transfer.id());
+            pool.submit(client, id, fare.clone(), true, Moment(1_000_000)).then_some(id)
+        };
+        let stolen = (0..70_000).filter_map(|number| offer(1, number / 2, number)).count();
+        let honest: BTreeSet<_> = (70_000..70_500).filter_map(|number| offer(2, 35_000, number)).collect();
+        assert!(stolen > CAPACITY / 2);
+        assert_eq!(honest.len(), 500);
+
+        let taken = pool.take(1000, &AlreadyChecked, Moment(1_000_000)).good;
+        assert_eq!(taken.iter().filter(|(id, _)| honest.contains(id)).count(), 500);
     }
 }

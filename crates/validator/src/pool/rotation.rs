@@ -1,4 +1,5 @@
-//! M7: one queue for each source, served in turns, so that a long one delays nobody else.
+//! M7: one queue for each source, served in turns, so that a long one delays nobody else. Access keys take turns first, and
+//! then each key's connections, since whoever has a key can open one connection after another.
 
 use crate::ClientId;
 use protocol::{Moment, Seat, TransferId};
@@ -12,15 +13,79 @@ pub enum Source {
     Returned,
 }
 
+impl Source {
+    /// Those that are no clients share a turn.
+    fn key(self) -> u64 {
+        if let Self::Client(client) = self { client.key() } else { 0 }
+    }
+}
+
 #[derive(Default)]
 pub struct Rotation {
+    keys: BTreeMap<u64, Queues>,
+    turns: VecDeque<u64>,
+}
+
+impl Rotation {
+    pub fn push(&mut self, source: Source, id: TransferId, now: Moment) {
+        let queues = self.keys.entry(source.key()).or_insert_with(|| {
+            self.turns.push_back(source.key());
+            Queues::default()
+        });
+        queues.push(source, id, now);
+    }
+
+    pub fn pop(&mut self) -> Option<TransferId> {
+        let key = self.turns.pop_front()?;
+        let queues = self.keys.get_mut(&key).expect("every turn has its queues");
+        let id = queues.pop();
+        if queues.len == 0 {
+            self.keys.remove(&key);
+        } else {
+            self.turns.push_back(key);
+        }
+        id
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&TransferId) -> bool) {
+        self.keys.retain(|_, queues| {
+            queues.retain(&keep);
+            queues.len > 0
+        });
+        self.turns.retain(|key| self.keys.contains_key(key));
+    }
+
+    pub fn len(&self) -> usize {
+        self.keys.values().map(|queues| queues.len).sum()
+    }
+
+    /// How many transfers of a source's access key wait.
+    pub fn len_of_key(&self, source: Source) -> usize {
+        self.keys.get(&source.key()).map_or(0, |queues| queues.len)
+    }
+
+    /// A source has one of every so many turns.
+    pub fn turns_per_turn_of(&self, source: Source) -> usize {
+        self.turns.len() * self.keys.get(&source.key()).map_or(0, |queues| queues.turns.len())
+    }
+
+    /// How many of a source's transfers wait, and since when the first does.
+    pub fn backlog(&self, source: Source) -> Option<(usize, Moment)> {
+        let queue = self.keys.get(&source.key())?.queues.get(&source)?;
+        Some((queue.len(), queue.front()?.1))
+    }
+}
+
+/// Those of one access key.
+#[derive(Default)]
+struct Queues {
     queues: BTreeMap<Source, VecDeque<(TransferId, Moment)>>,
     turns: VecDeque<Source>,
     len: usize,
 }
 
-impl Rotation {
-    pub fn push(&mut self, source: Source, id: TransferId, now: Moment) {
+impl Queues {
+    fn push(&mut self, source: Source, id: TransferId, now: Moment) {
         let queue = self.queues.entry(source).or_insert_with(|| {
             self.turns.push_back(source);
             VecDeque::new()
@@ -29,7 +94,7 @@ impl Rotation {
         self.len += 1;
     }
 
-    pub fn pop(&mut self) -> Option<TransferId> {
+    fn pop(&mut self) -> Option<TransferId> {
         let source = self.turns.pop_front()?;
         let queue = self.queues.get_mut(&source).expect("every turn has its queue");
         let (id, _) = queue.pop_front().expect("empty queues are removed");
@@ -42,26 +107,12 @@ impl Rotation {
         Some(id)
     }
 
-    pub fn retain(&mut self, keep: impl Fn(&TransferId) -> bool) {
+    fn retain(&mut self, keep: impl Fn(&TransferId) -> bool) {
         self.queues.retain(|_, queue| {
             queue.retain(|(id, _)| keep(id));
             !queue.is_empty()
         });
         self.turns.retain(|source| self.queues.contains_key(source));
         self.len = self.queues.values().map(VecDeque::len).sum();
-    }
-
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
-    pub fn sources(&self) -> usize {
-        self.turns.len()
-    }
-
-    /// How many of a source's transfers wait, and since when the first does.
-    pub fn backlog(&self, source: Source) -> Option<(usize, Moment)> {
-        let queue = self.queues.get(&source)?;
-        Some((queue.len(), queue.front()?.1))
     }
 }
