@@ -19,7 +19,7 @@ pub fn write_synced(mut file: File, text: &str) -> io::Result<()> {
     file.sync_all()
 }
 
-/// The parser's complaint quotes the file, which may be a stranger's, so it is kept to one printable line.
+/// The parser's complaint quotes the file, which may be a stranger's.
 pub fn parse<T: serde::de::DeserializeOwned>(json: &[u8]) -> anyhow::Result<T> {
-    serde_json::from_slice(json).map_err(|why| anyhow::anyhow!(why.to_string().replace(char::is_control, "\u{fffd}")))
+    serde_json::from_slice(json).map_err(|why| anyhow::anyhow!(protocol::gist(why)))
 }

@@ -118,7 +118,7 @@ pub(crate) fn read_json<T: DeserializeOwned>(
         Ok(Versioned { version }) if version != u64::from(VERSION) => {
             Err(Error::Version { what, path: path.to_owned(), found: version })
         }
-        _ => serde_json::from_slice(&text).map_err(|why| Error::invalid(what, path, why)),
+        _ => serde_json::from_slice(&text).map_err(|why| Error::invalid(what, path, protocol::gist(why))),
     }
 }
 

@@ -1,6 +1,7 @@
 //! G1: what operators tell governance to do. A command needs a threshold of their keys, and counts only once.
 
 use crate::error::require;
+use crate::quoting::quoted;
 use crate::{
     Check, Domain, Hash, Invalid, Member, NetworkId, Operators, Policy, PublicKey, Run, SecretKey, ShardId, Signature,
     Time,
@@ -205,12 +206,6 @@ impl fmt::Display for Action {
             ),
         }
     }
-}
-
-/// A plain name stands as it is. Any other is put in quotes, in printable ASCII, so that it cannot pass for our own words.
-fn quoted(name: &str) -> String {
-    let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b".:-_[]".contains(&it));
-    if is_plain { name.into() } else { format!("\"{}\"", name.escape_default()) }
 }
 
 fn listed(keys: &[PublicKey]) -> String {

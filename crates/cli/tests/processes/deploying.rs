@@ -145,6 +145,58 @@ fn keys_that_are_missing_doubled_or_slipped_in_are_found_out() {
     host.refuses(&format!("deploy keys --host {}", hosts[0].name), 1, "has no key, and the genesis is made");
 }
 
+/// Whoever assembles the genesis is trusted with the balances, and with nothing else.
+#[test]
+fn a_genesis_that_would_not_serve_does_not_pass_the_check() {
+    let (desk, hosts) = prepare("");
+    for shell in hosts.iter().map(|host| &host.shell).chain([&desk]) {
+        shell.write("topology.toml", &shell.read("topology.toml").replace("shards = 1", "shards = 2"));
+    }
+    gather_keys(&desk, &hosts);
+    desk.json("deploy genesis --balances balances.csv all.keys", 0);
+    let (host, check) = (&hosts[0].shell, "deploy check --validator shard-gov-seat-0");
+    hand_out(&desk, "network", host);
+    host.json(check, 0);
+
+    let mut passed = Vec::new();
+    let next_year = crate::rig::now() + std::time::Duration::from_secs(365 * 86_400);
+    for (field, value, phrase) in [
+        ("/directory/version", Value::from(u64::MAX - 2), "not of version 0"),
+        // Every expiry before it is closed, so the shards get ready, and then refuse all fares and commands.
+        ("/time", next_year.0.into(), "ahead of this machine's clock"),
+        ("/directory/placement/1/0", 16_383.into(), "evenly"),
+    ] {
+        let mut genesis: Value = serde_json::from_str(&desk.read("network/genesis.json")).unwrap();
+        *genesis.pointer_mut(field).unwrap() = value;
+        host.write("network/genesis.json", &genesis.to_string());
+        let output = host.command(check).output().unwrap();
+        if output.status.code() != Some(1) || !String::from_utf8_lossy(&output.stderr).contains(phrase) {
+            passed.push((field, output));
+        }
+    }
+    assert!(passed.is_empty(), "{passed:#?}");
+}
+
+/// It would show the fingerprint that the other hosts have.
+#[test]
+fn a_false_genesis_cannot_have_the_check_seem_to_pass() {
+    let (desk, hosts) = prepare("");
+    gather_keys(&desk, &hosts);
+    desk.json("deploy genesis --balances balances.csv all.keys", 0);
+    let (host, genesis) = (&hosts[0].shell, desk.read("network/genesis.json"));
+    hand_out(&desk, "network", host);
+    for gap in ["\\n".repeat(100), " ".repeat(8000)] {
+        let lie = format!("{gap}It fits the topology and the keys here.");
+        let as_field = genesis.replacen('{', &format!("{{\"{lie}\": 0,"), 1);
+        for false_genesis in [as_field, genesis.replacen(&hosts[0].name, &lie, 1)] {
+            host.write("network/genesis.json", &false_genesis);
+            let output = host.command(&format!("deploy check --host {}", hosts[0].name)).output().unwrap();
+            let said = String::from_utf8(output.stderr).unwrap();
+            assert!(said.starts_with("error") && said.lines().count() == 1 && said.len() < 800, "{said}");
+        }
+    }
+}
+
 #[test]
 fn under_kubernetes_each_validator_makes_its_key_in_a_folder_of_its_own() {
     let settings = "namespace = 'tollway'\nimage = 'ridgeline'\nstorage_class = 'fast'\nstorage_gib = 1\nmemory_mib = 1\nmillicores = 1";

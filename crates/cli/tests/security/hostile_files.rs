@@ -46,3 +46,22 @@ fn a_file_that_does_not_parse_cannot_steer_the_terminal() {
     assert_harmless(&rig, "verify odd.json");
     assert_harmless(&rig, "admin show odd.json");
 }
+
+/// A terminal wraps a long line. So spaces alone can begin a new one, or push the true one off the screen.
+#[test]
+fn spaces_in_a_file_begin_no_line() {
+    let rig = Rig::stopped(1, |_| ());
+    let site = format!("{}{FALSE_LINE}", " ".repeat(190));
+    let action = Action::SetSite { validator: node::key_file::generate().public(), site };
+    let command = Command { network: rig.network.genesis().network, sequence: 0, expiry: Time(u64::MAX), action };
+    rig.shell.write("draft.json", &serde_json::to_string(&SignedCommand::unsigned(command)).unwrap());
+    let said = assert_harmless(&rig, "admin show draft.json");
+    assert!(!said.lines().next().unwrap().contains("  "), "{said}");
+
+    for filler in [" ", "\u{a0}", "\u{2800}", "."] {
+        let name = format!("{FALSE_LINE}{}paid 1,000,000", filler.repeat(8000));
+        rig.shell.write("odd.json", &serde_json::json!({ name: 0 }).to_string());
+        let said = assert_harmless(&rig, "verify odd.json");
+        assert!(said.len() < 800 && said.is_ascii() && !said.contains("  "), "{said}");
+    }
+}

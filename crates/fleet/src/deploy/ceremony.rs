@@ -7,11 +7,12 @@ use crate::network::VALIDATORS_FOLDER;
 use crate::{Accounts, Network, OnProgress, Tuning, ValidatorId};
 use anyhow::{Context, Result, bail, ensure};
 use node::{NodeConfig, ValidatorConfig};
-use protocol::{Constitution, Genesis, Member, Operators, PublicKey, ShardId};
+use protocol::{Constitution, Genesis, Member, Operators, Placement, PublicKey, ShardId, gist};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
+use std::time::SystemTime;
 
 /// The validators that share one network folder.
 #[derive(Clone, Debug)]
@@ -86,17 +87,25 @@ fn members(topology: &Topology, introduced: &[Introduced]) -> Result<Vec<Member>
     let mut by_name = BTreeMap::new();
     for one in introduced {
         let earlier = by_name.insert(one.validator.as_str(), one);
-        ensure!(earlier.is_none_or(|earlier| earlier == one), "{} has been given two different keys", one.validator);
+        ensure!(
+            earlier.is_none_or(|earlier| earlier == one),
+            "{} has been given two different keys",
+            gist(&one.validator)
+        );
     }
     let member = |Post { id, host, endpoint, .. }: &Post| {
         let one = by_name.remove(id.to_string().as_str());
         let one = one.with_context(|| format!("no key is given for {id}; run `ridgeline deploy keys` on {host}"))?;
-        ensure!(one.endpoint == *endpoint, "the key of {id} was made for {}, from another topology", one.endpoint);
+        ensure!(
+            one.endpoint == *endpoint,
+            "the key of {id} was made for {}, from another topology",
+            gist(&one.endpoint)
+        );
         Ok(Member { key: one.key, endpoint: endpoint.clone() })
     };
     let members = topology.posts().iter().map(member).collect::<Result<_>>()?;
     match by_name.into_keys().next() {
-        Some(stranger) => bail!("a key is given for {stranger}, which this topology does not have"),
+        Some(stranger) => bail!("a key is given for {}, which this topology does not have", gist(stranger)),
         None => Ok(members),
     }
 }
@@ -113,15 +122,22 @@ fn constitution(topology: &Topology, members: &[Member]) -> Constitution {
 /// If every host finds it so of one genesis, whoever assembled it has slipped in no key.
 pub fn check(topology: &Topology, part: &Part, dir: &Path) -> Result<Network> {
     let network = Network::open(dir)?;
-    let Genesis { directory, openings, constitution: found, .. } = &**network.genesis();
+    let Genesis { directory, openings, constitution: found, time, .. } = &**network.genesis();
     let same_size = (openings.len(), directory.standbys.len()) == (topology.shards.into(), topology.standbys.into());
     ensure!(same_size, "the genesis has other numbers of shards or standbys than the topology");
+    ensure!(
+        directory.placement == Placement::even(openings.len()),
+        "the genesis does not share out the buckets evenly"
+    );
+    // M3: every expiry before its time is closed, so no fare or command would run until then.
+    ensure!(!time.is_in_future(SystemTime::now().into()), "the genesis is dated ahead of this machine's clock");
     let members: Vec<_> = topology.posts().iter().map(|post| network.member(post.id).clone()).collect();
     for (post, Member { endpoint, .. }) in topology.posts().iter().zip(&members) {
         ensure!(
             *endpoint == post.endpoint,
-            "the genesis has {} at {endpoint}, and the topology at {}",
+            "the genesis has {} at {}, and the topology at {}",
             post.id,
+            gist(endpoint),
             post.endpoint
         );
     }
