@@ -9,9 +9,10 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use std::{fs, io};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket};
@@ -164,15 +165,17 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, desk: Desk, mut s
 
 /// So that a token can be added or removed without a restart.
 async fn watch_tokens(gateway: Arc<Gateway>) {
-    let mut seen: Option<Option<SystemTime>> = None;
+    // Its time alone will not do: tools that install files may give them all the same.
+    let stamp = |file: fs::Metadata| (file.ino(), file.len(), file.modified().ok(), file.ctime(), file.ctime_nsec());
+    let mut seen = None;
     loop {
         sleep(TOKENS_INTERVAL).await;
         let gateway = gateway.clone();
         let look = move || {
-            let changed = Some(fs::metadata(gateway.access.file()).and_then(|file| file.modified()).ok());
+            let changed = Some(fs::metadata(gateway.access.file()).map(stamp).ok());
             if let Some(Err(error)) = (changed != seen).then(|| gateway.access.reload()) {
                 tracing::warn!("{error}. The earlier tokens still hold");
-                // What mends it, such as another owner or a free descriptor, need not change the file's time.
+                // What mends it, such as a free descriptor, need not change the file.
                 return None;
             }
             changed

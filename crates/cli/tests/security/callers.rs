@@ -143,3 +143,24 @@ fn a_removed_token_stops_working_though_the_first_read_of_the_new_file_failed() 
     put("{}");
     eventually("the token is refused", || status() == 401);
 }
+
+/// Some tools give every file that they install the same time, and some disks keep only whole seconds.
+#[test]
+fn a_removed_token_stops_working_though_the_new_file_has_the_old_time() {
+    let rig = Rig::stopped(1, |_| ());
+    let (_service, gate) = logging_gateway(&rig, 1024);
+    let status = |token: &str| {
+        let request = format!("GET /v1/overview HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n\r\n");
+        answer(&dial(&gate, request.as_bytes())).0
+    };
+    let issue = || {
+        let added = rig.shell.json("token add gate --scope pay --tokens next.json", 0);
+        std::fs::File::open(rig.shell.path("next.json")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        std::fs::rename(rig.shell.path("next.json"), rig.shell.path("network/tokens.json")).unwrap();
+        added["token"].as_str().unwrap().to_owned()
+    };
+    let stolen = issue();
+    eventually("the token is known", || status(&stolen) == 403);
+    issue();
+    eventually("the token is refused", || status(&stolen) == 401);
+}
