@@ -140,10 +140,13 @@ impl Run<'_> {
     ) -> Result<(Clock, usize)> {
         let Self { options, workload, access, recorder, testbed, .. } = *self;
         let Options { verify_each, tick_us, .. } = *options;
-        let threads = options.threads.map_or_else(|| gates::threads_for(workload, rows, verify_each), usize::from);
+        let threads = options.threads.map_or_else(|| gates::threads_for(workload, rows, options), usize::from);
         let hands = gates::deal(workload, rows, cards.book, &access.genesis.directory, threads);
         let (patience, counts) = (options.patience(), Counts::default());
-        let gates = Gates { workload, cards, access, recorder, verify_each, patience, tick_us, counts };
+        let front = testbed.map(|testbed| testbed.start_gateways(options.gateways)).transpose()?.flatten();
+        let front =
+            front.map(|it| (it, (usize::from(options.gateways) * usize::from(options.gates)).div_ceil(threads)));
+        let gates = Gates { workload, cards, access, recorder, front, verify_each, patience, tick_us, counts };
 
         let clock = thread::scope(|scope| {
             let (starter, start) = watch::channel(None);

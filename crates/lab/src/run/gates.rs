@@ -3,10 +3,11 @@
 
 use super::cards::{Book, Cards};
 use super::clock::{Alarm, Clock, calendar};
+use super::gateways::{Connections, Front};
 use super::meter::thread_cpu;
 use super::options::Share;
 use super::precedence::Precedence;
-use super::{Access, runtime};
+use super::{Access, Options, runtime};
 use crate::record::{self, Attempt, Exchange, Recorder, Stamp};
 use crate::report::{Answer, GateFindings, Proven, Word};
 use crate::workload::{Account, Op, Row, Workload};
@@ -16,7 +17,7 @@ use protocol::{Bucket, Directory, Outcome, ShardId};
 use rayon::prelude::*;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use tokio::sync::watch;
 
@@ -26,6 +27,7 @@ const TAPS_PER_TURN: usize = 16_384;
 
 // Rough costs, by which the number of threads is chosen.
 const FARE_US: usize = 25;
+const HTTP_US: usize = 50;
 const CERTIFICATE_US: usize = 180;
 const BLOCKS_PER_S: usize = 50;
 const THREAD_US_PER_S: usize = 400_000;
@@ -46,10 +48,11 @@ pub fn rows_of(workload: &Workload, share: Share) -> Vec<u32> {
 }
 
 /// Enough that each should be idle for more than half of the busiest second.
-pub fn threads_for(workload: &Workload, rows: &[u32], verify_each: bool) -> usize {
+pub fn threads_for(workload: &Workload, rows: &[u32], options: &Options) -> usize {
     let second = |row: &u32| workload.rows[*row as usize].at_us / 1_000_000;
     let peak = rows.chunk_by(|a, b| second(a) == second(b)).map(<[u32]>::len).max().unwrap_or(0);
-    let fare_us = FARE_US + if verify_each { CERTIFICATE_US } else { 0 };
+    let fare_us =
+        FARE_US + CERTIFICATE_US * usize::from(options.verify_each) + HTTP_US * usize::from(options.gateways > 0);
     let work_us = peak * fare_us + usize::from(workload.population.shards) * BLOCKS_PER_S * CERTIFICATE_US;
     work_us.div_ceil(THREAD_US_PER_S).clamp(1, super::cores())
 }
@@ -88,6 +91,8 @@ pub struct Gates<'a> {
     pub cards: &'a Cards<'a>,
     pub access: &'a Access,
     pub recorder: &'a Recorder,
+    /// With how many gates each thread has there.
+    pub front: Option<(Front, usize)>,
     pub verify_each: bool,
     pub patience: Duration,
     pub tick_us: u64,
@@ -106,14 +111,23 @@ impl Gates<'_> {
             let client = self.access.client(self.verify_each);
             let readers = self.readers(taps);
             warm_up(&client, taps.iter().map(|tap| tap.shard).collect()).await?;
+            let (way, mut results) = match &self.front {
+                Some((front, gates)) => {
+                    let opened = Connections::open(front, *gates, &self.access.genesis, self.verify_each).await?;
+                    (Way::Gateways(opened.0), opened.1)
+                }
+                None => {
+                    let (lane, results) = client.lane();
+                    (Way::Direct(lane), results)
+                }
+            };
             drop(warming);
             let clock = (*start.wait_for(Option::is_some).await?).context("the clock is set")?;
 
             let precedence = Precedence::take();
-            let (lane, mut results) = client.lane();
             let (answers, had_precedence) = (Vec::with_capacity(taps.len()), precedence.is_some());
             let findings = GateFindings { answers, had_precedence, ..GateFindings::default() };
-            let mut gate = Gate { gates: self, clock, lane, readers, waiting: HashMap::new(), findings };
+            let mut gate = Gate { gates: self, clock, way, readers, waiting: HashMap::new(), findings };
             let (cpu_before, mut alarm, mut ended) = (thread_cpu(), Alarm::new()?, Vec::new());
             let mut taps = taps;
             alarm.set(clock.instant(0))?;
@@ -144,6 +158,9 @@ impl Gates<'_> {
                 }
             }
             gate.findings.cpu_us = (thread_cpu() - cpu_before).as_micros() as u64;
+            if let Way::Gateways(connections) = &gate.way {
+                connections.verdict()?;
+            }
             Ok(gate.findings)
         })
     }
@@ -184,10 +201,15 @@ struct Waiting {
     late_us: u32,
 }
 
+enum Way {
+    Direct(Lane),
+    Gateways(Arc<Connections>),
+}
+
 struct Gate<'a> {
     gates: &'a Gates<'a>,
     clock: Clock,
-    lane: Lane,
+    way: Way,
     readers: HashMap<Account, Reader>,
     /// By row.
     waiting: HashMap<u32, Waiting>,
@@ -203,7 +225,10 @@ impl Gate<'_> {
             Op::Pay | Op::Resend => Operation::Pay(cards.signed(tap.row)),
             Op::Read => Operation::Read(Subject::Account(cards.book.address(row.to)), self.token_to_read(row.from)),
         };
-        self.lane.start(tap.row.into(), operation, patience);
+        match &self.way {
+            Way::Direct(lane) => lane.start(tap.row.into(), operation, patience),
+            Way::Gateways(connections) => connections.start(tap.row.into(), operation, patience),
+        }
         let late_us = (self.clock.now_us() - row.at_us).try_into().unwrap_or(u32::MAX);
         self.waiting.insert(tap.row, Waiting { asked, shard: tap.shard, bucket: tap.bucket, late_us });
     }

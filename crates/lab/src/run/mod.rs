@@ -10,6 +10,7 @@ mod disks;
 mod drive;
 mod folder;
 mod gates;
+mod gateways;
 mod health;
 mod injector;
 mod merge;
@@ -150,7 +151,7 @@ impl Teardown {
         let mut plan = self.plan();
         if let Some(testbed) = plan.testbed.take() {
             let _step = Step::new("stopping the validators");
-            testbed.supervisor.stop_all();
+            testbed.stop();
         }
         if let Some(Err(error)) = plan.data.take().map(|out| folder::remove_data(&out)) {
             eprintln!("warning: {error:#}");

@@ -48,6 +48,13 @@ pub struct Options {
     /// A thread sends its due taps at most this often. The wait for that counts against the system
     #[arg(long, value_name = "US", default_value_t = 1000, help_heading = "Load")]
     pub tick_us: u64,
+    /// Pay and read over HTTP, through so many gateways. Rush hour has 12
+    #[arg(long, value_name = "N", default_value_t = 0, help_heading = "Load", conflicts_with_all = ["network", "faults"])]
+    pub gateways: u16,
+    /// The connections to each gateway. Rush hour has 50,000 to all of them
+    #[arg(long, value_name = "N", default_value_t = 4167, help_heading = "Load", requires = "gateways")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    pub gates: u16,
 
     /// A faults.csv, in place of the workload's own
     #[arg(long, value_name = "FILE", help_heading = "Validators")]
@@ -134,6 +141,7 @@ impl Options {
         if let Some(path) = &self.faults {
             workload.faults = read_faults(path, population.shards)?;
         }
+        ensure!(self.gateways == 0 || workload.faults.is_empty(), "a run with --gateways can have no faults");
         Ok(workload)
     }
 

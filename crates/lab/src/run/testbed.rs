@@ -1,5 +1,6 @@
 //! The network that a run makes for itself, and the handles by which it breaks it.
 
+use super::gateways::{Front, Gateways};
 use super::meter::Meter;
 use super::progress::following;
 use super::{Options, folder, settings};
@@ -39,6 +40,9 @@ pub struct Testbed {
     pub supervisor: Supervisor,
     reins: Arc<Reins>,
     meter: Mutex<Meter>,
+    /// `ridgeline`.
+    program: PathBuf,
+    gateways: Mutex<Gateways>,
     /// In a run that retires a shard. Its last blocks would go with its validators, unless they wait for an archive.
     pub archive_key: Option<SecretKey>,
     /// For the report.
@@ -84,14 +88,15 @@ impl Testbed {
         let conditions = Conditions { impairments, ..Conditions::default() };
         let reins = wrapped.into_iter().map(|id| (id, Rein { conditions: conditions.clone(), pipe: None }));
         let reins: Arc<Reins> = Arc::new(Mutex::new(reins.collect()));
-        let held = Arc::clone(&reins);
+        let (held, program) = (Arc::clone(&reins), plain.clone());
         let supervisor = Supervisor::new(network, move |id, folder| match lock(&held).get_mut(&id) {
             Some(rein) => steered_command(&own, folder, rein),
             None => fleet::node_command(&plain, folder),
         })?;
         let mut settings = settings::describe(&plan.config);
         settings["policy"] = serde_json::json!(plan.government.policy);
-        Ok(Self { supervisor, reins, meter: Mutex::default(), archive_key, build, settings })
+        let (meter, gateways) = Default::default();
+        Ok(Self { supervisor, reins, meter, program, gateways, archive_key, build, settings })
     }
 
     pub fn start(&self) -> Result<()> {
@@ -99,6 +104,18 @@ impl Testbed {
             self.supervisor.start_all(progress)?;
             self.supervisor.wait_ready(START_PATIENCE, progress)
         })
+    }
+
+    /// None if `count` is 0.
+    pub fn start_gateways(&self, count: u16) -> Result<Option<Front>> {
+        let mut gateways = lock(&self.gateways);
+        *gateways = Gateways::start(&self.program, self.network().dir(), count)?;
+        Ok(gateways.front())
+    }
+
+    pub fn stop(&self) {
+        *lock(&self.gateways) = Gateways::default();
+        self.supervisor.stop_all();
     }
 
     pub fn network(&self) -> &Network {
