@@ -82,6 +82,7 @@ fn live() -> Samples {
         Request::Blocks { ticket, from },
         Request::Hashes { ticket, from },
         Request::Snapshot { ticket, part },
+        Request::SavedSnapshot { ticket, part },
     ]);
     requests.iter().for_each(|request| shard.give(2, Input::Request(GATE, request.clone())));
     shard.wait(Duration::from_millis(100));

@@ -39,6 +39,7 @@ pub enum Question {
     Blocks(Height),
     Hashes(Height),
     Snapshot(PartId),
+    SavedSnapshot(PartId),
     Archived(Archived),
 }
 

@@ -3,6 +3,8 @@
 
 use crate::shell::Waker;
 use chain::Snapshot;
+use protocol::Height;
+use protocol::wire::PartId;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -18,6 +20,8 @@ pub(crate) enum Task<D: Disk> {
     Segment(Chore<D>),
     Read(ReadId, LogRead<D>),
     Snapshot(Snapshot),
+    ReadSnapshot(ReadId, PartId),
+    PruneSnapshots(Height),
 }
 
 pub(crate) struct Chores<D: Disk> {
@@ -83,6 +87,16 @@ impl<D: Disk> Worker<D> {
                 Ok(Task::Read(id, read)) => {
                     let records = read.run().inspect_err(|error| tracing::debug!("{error}"));
                     self.waker.input(Input::LogRead(id, records.unwrap_or_default()));
+                }
+                Ok(Task::ReadSnapshot(id, PartId { height, index })) => {
+                    let part = store::snapshot_part(&self.disk, height, index);
+                    self.waker
+                        .input(Input::SnapshotRead(id, part.inspect_err(|error| tracing::debug!("{error}")).ok()));
+                }
+                Ok(Task::PruneSnapshots(kept)) => {
+                    if let Err(error) = store::prune_snapshots(&self.disk, kept) {
+                        tracing::warn!("an old snapshot stays for now: {error}");
+                    }
                 }
                 Ok(Task::Snapshot(snapshot)) => {
                     assert!(saving.is_none(), "only one snapshot is under way at a time");

@@ -58,6 +58,7 @@ pub fn recover<D: Disk>(
             opened => (Replay::new(opened?), None),
         },
     };
+    replay.snapshots(store::snapshots(&disk)?);
     let mut last_record = Vec::new();
     let (log, damage) = Log::open(disk, config, |_, record| {
         record.clone_into(&mut last_record);

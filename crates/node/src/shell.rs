@@ -208,6 +208,7 @@ impl<'a, C: Core> Shell<'a, C> {
             Output::SaveSnapshot(snapshot) => self.writer.give(Job::Snapshot(snapshot)),
             Output::Prune(height) => self.writer.give(Job::Prune(height)),
             Output::ReadLog { id, from, max_bytes } => self.writer.give(Job::Read { id, from, max_bytes }),
+            Output::ReadSnapshot(id, part) => self.writer.give(Job::ReadSnapshot(id, part)),
             Output::Roster(roster) => {
                 self.links.set_roster(&roster.validators, &roster.access_keys);
                 self.links.set_departed(&roster.departed);

@@ -9,6 +9,7 @@ use crate::folder::OLD_COPY_FILE;
 use crate::shell::Waker;
 use chain::Snapshot;
 use protocol::Height;
+use protocol::wire::PartId;
 use std::time::{Duration, Instant};
 use store::{Disk, Log};
 use validator::{Input, LogRecord, ReadId, WriteId};
@@ -20,6 +21,7 @@ pub(crate) enum Job {
     Snapshot(Snapshot),
     Prune(Height),
     Read { id: ReadId, from: Height, max_bytes: usize },
+    ReadSnapshot(ReadId, PartId),
 }
 
 pub(crate) struct Writer<D: Disk> {
@@ -84,7 +86,9 @@ impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
         for job in self.jobs.drain(..) {
             match job {
                 Job::Write(..) | Job::Snapshot(_) if !has_room => self.waiting.push(job),
-                Job::Write(..) | Job::Prune(_) => {}
+                Job::Write(..) => {}
+                Job::Prune(height) => self.chores.give(Task::PruneSnapshots(height)),
+                Job::ReadSnapshot(id, part) => self.chores.give(Task::ReadSnapshot(id, part)),
                 Job::Snapshot(snapshot) => self.chores.give(Task::Snapshot(snapshot)),
                 Job::Read { id, from, max_bytes } => self.chores.give(Task::Read(id, self.log.read(from, max_bytes))),
             }

@@ -19,4 +19,4 @@ pub use folder::{Folder, FolderFile};
 pub use log::{Chore, ChoreDone, Config, Damage, Log, LogRead};
 #[cfg(feature = "fixtures")]
 pub use memory::{MemoryDisk, MemoryFile};
-pub use snapshot::{SnapshotReader, SnapshotWriter, snapshots};
+pub use snapshot::{SnapshotReader, SnapshotWriter, prune_snapshots, snapshot_part, snapshots};

@@ -20,6 +20,31 @@ pub fn snapshots(disk: &impl Disk) -> Result<Vec<Height>, Error> {
     Ok(numbers(disk, PREFIX)?.into_iter().rev().map(Height).collect())
 }
 
+/// Removes those that are older than the one of this height, which must be durable.
+pub fn prune_snapshots(disk: &impl Disk, kept: Height) -> Result<(), Error> {
+    for older in snapshots(disk)?.into_iter().filter(|&height| height < kept) {
+        let name = numbered(PREFIX, older.0);
+        disk.remove(&name).doing("remove", &name)?;
+    }
+    Ok(())
+}
+
+/// One part, without reading those before it. It is an error if the snapshot has no such part.
+pub fn snapshot_part<D: Disk>(disk: &D, height: Height, index: u32) -> Result<Vec<u8>, Error> {
+    let (name, part) = (numbered(PREFIX, height.0), u64::from(index));
+    let open = || disk.open(&name).doing("open", &name);
+    let damaged = || Error::DamagedSnapshot { file: name.clone(), part };
+    let pages = open()?.pages().doing("read", &name)?;
+    let (mut low, mut high) = (0, pages);
+    while low < high {
+        let middle = low.midpoint(high);
+        let found = Scan::new(open()?, name.clone(), home(height), middle..middle + 1).next()?.ok_or_else(damaged)?;
+        (low, high) = if found.label.batch < part { (middle + 1, high) } else { (low, middle) };
+    }
+    let scan = Scan::new(open()?, name.clone(), home(height), low..pages);
+    SnapshotReader::<D> { scan, name: name.clone(), parts_read: part, parts: None }.next_part()?.ok_or_else(damaged)
+}
+
 /// Writes a part at a time, so that its owner sets the pace. A disk can have one under way. Dropping it unfinished
 /// gives the space back.
 pub struct SnapshotWriter<D: Disk> {
@@ -55,18 +80,13 @@ impl<D: Disk> SnapshotWriter<D> {
         Ok(())
     }
 
-    /// Makes it durable, and only then removes the older ones.
+    /// Makes it durable. The older ones stay until they are [pruned](prune_snapshots).
     pub fn finish(mut self) -> Result<(), Error> {
         assert_eq!(self.next_part(), None, "all parts come before the end");
         self.file.sync().doing("sync", UNFINISHED)?;
         self.disk.rename(UNFINISHED, &numbered(PREFIX, self.height.0)).doing("rename", UNFINISHED)?;
         self.finished = true;
-        sync_names(&self.disk)?;
-        for older in snapshots(&self.disk)?.into_iter().filter(|&height| height < self.height) {
-            let name = numbered(PREFIX, older.0);
-            self.disk.remove(&name).doing("remove", &name)?;
-        }
-        Ok(())
+        sync_names(&self.disk)
     }
 }
 

@@ -1,7 +1,9 @@
 //! A validator's life on disk, cut short at every point.
 
 use protocol::Height;
-use ridgeline_store::{Config, Error, Log, MemoryDisk, PAGE_BYTES, SnapshotReader, SnapshotWriter, snapshots};
+use ridgeline_store::{
+    Config, Error, Log, MemoryDisk, PAGE_BYTES, SnapshotReader, SnapshotWriter, prune_snapshots, snapshots,
+};
 
 const BATCHES_PER_LIFE: u64 = 30;
 const PARTS: u32 = 3;
@@ -74,6 +76,7 @@ fn live(disk: &MemoryDisk, promised: &mut Promised, life: u8, batches: u64) -> R
             let mut writer = SnapshotWriter::begin(disk, Height(height), PARTS)?;
             (0..PARTS).try_for_each(|index| writer.add(&part(height, index)))?;
             writer.finish()?;
+            prune_snapshots(disk, Height(height))?;
             promised.snapshot = Some(height);
             log.prune(Height(height));
         }

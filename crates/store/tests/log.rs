@@ -2,7 +2,8 @@
 
 use protocol::Height;
 use ridgeline_store::{
-    Config, Disk, DiskFile, Error, Folder, Log, MemoryDisk, PAGE_BYTES, Page, SnapshotReader, SnapshotWriter, snapshots,
+    Config, Disk, DiskFile, Error, Folder, Log, MemoryDisk, PAGE_BYTES, Page, SnapshotReader, SnapshotWriter,
+    prune_snapshots, snapshot_part, snapshots,
 };
 use std::ops::Range;
 
@@ -55,11 +56,23 @@ fn save_snapshot(disk: &impl Disk, height: u64, parts: &[&[u8]]) {
     let mut writer = SnapshotWriter::begin(disk, Height(height), parts.len() as u32).unwrap();
     parts.iter().for_each(|part| writer.add(part).unwrap());
     writer.finish().unwrap();
+    prune_snapshots(disk, Height(height)).unwrap();
 }
 
 fn load_snapshot(disk: &impl Disk, height: u64) -> Result<Vec<Vec<u8>>, Error> {
     let mut reader = SnapshotReader::open(disk, Height(height))?;
     std::iter::from_fn(|| reader.next_part().transpose()).collect()
+}
+
+#[test]
+fn each_part_of_a_snapshot_can_be_read_by_itself() {
+    let disk = MemoryDisk::default();
+    let parts = [0, 1, 20_000, PAGE_BYTES, 3, 9_000].map(|length| vec![length as u8; length]);
+    save_snapshot(&disk, 7, &parts.each_ref().map(Vec::as_slice));
+    for (index, part) in (0..).zip(&parts) {
+        assert_eq!(&snapshot_part(&disk, Height(7), index).unwrap(), part);
+    }
+    assert!(snapshot_part(&disk, Height(7), 6).is_err() && snapshot_part(&disk, Height(8), 0).is_err());
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::{Crowding, Event};
 use chain::Snapshot;
-use protocol::wire::{PeerMessage, Reply, Request};
+use protocol::wire::{PartId, PeerMessage, Reply, Request};
 use protocol::{Height, Member, Moment, Now, PublicKey};
 
 /// What a shell drives. It hands over every input that is ready, polls once, carries out the outputs in order, and
@@ -37,7 +37,7 @@ impl ClientId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WriteId(pub u64);
 
-/// Tells reads of the log apart.
+/// Tells reads of the disk apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ReadId(pub u64);
 
@@ -66,6 +66,8 @@ pub enum Input {
     SnapshotFailed(Height),
     /// Empty if those records are gone or cannot be read.
     LogRead(ReadId, Vec<Vec<u8>>),
+    /// None if that part is gone or cannot be read.
+    SnapshotRead(ReadId, Option<Vec<u8>>),
     /// N3: while true, new transfers are refused.
     DiskLow(bool),
     /// A few times a second, if the shell can measure it.
@@ -81,7 +83,8 @@ pub enum Output {
     Write(WriteId, Vec<LogRecord>),
     /// Write it off the voting path. Only one is under way at a time.
     SaveSnapshot(Snapshot),
-    /// A snapshot and the archives cover this height: records up to it may go, as the retention setting allows.
+    /// The archives cover the saved snapshot of this height. Older snapshots go, and records up to it may, as the
+    /// retention setting allows.
     Prune(Height),
     /// Read about `max_bytes` of the records of height `from` and above, in the order in which they were written.
     ReadLog {
@@ -89,6 +92,8 @@ pub enum Output {
         from: Height,
         max_bytes: usize,
     },
+    /// Read a part of a saved snapshot.
+    ReadSnapshot(ReadId, PartId),
     /// Among the first outputs, and again whenever it changes.
     Roster(Roster),
     /// G3: keep this beside the key, in place of the last, and hand it to the next process in its [`Config`](crate::Config).

@@ -10,7 +10,7 @@ use consensus::{Blocks, Replica, VotingState};
 use protocol::wire::{Archived, FinalRun};
 use protocol::{AlreadyChecked, Block, Certificate, Height, Now, SecretKey, Verifier, codec};
 use protocol::{Committees, Genesis, Moment, ShardId, WINDOW, Warrant};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// As many as a validator votes for above its tip, and a window more.
@@ -108,6 +108,7 @@ pub struct Replay {
     bytes_since_base: u64,
     holdings: Holdings,
     archived: Vec<Archived>,
+    older_snapshots: BTreeSet<Height>,
 }
 
 impl Replay {
@@ -127,12 +128,18 @@ impl Replay {
             bytes_since_base: 0,
             holdings: Holdings::default(),
             archived: Vec::new(),
+            older_snapshots: BTreeSet::new(),
         }
     }
 
     /// G3: for a validator without a snapshot whose shard is not in the genesis. Governance will say which it is.
     pub fn standby(genesis: Arc<Genesis>) -> Self {
         Self { standby: true, ..Self::new(Chain::stateless(genesis, ShardId::GOVERNANCE)) }
+    }
+
+    /// N3: the heights of the snapshots on the disk. Any above the base have been found damaged.
+    pub fn snapshots(&mut self, heights: impl IntoIterator<Item = Height>) {
+        self.older_snapshots = heights.into_iter().filter(|&height| height < self.base).collect();
     }
 
     /// Blocks that lack their parent are not executed. Peers have the final ones too.
@@ -225,7 +232,7 @@ impl Replay {
         for block in self.orphans {
             blocks.keep_branch(block.header.id(), vec![block]);
         }
-        let retention = Retention::new(&self.archived);
+        let retention = Retention::new(&self.archived, self.older_snapshots);
         let mut validator = Validator::new(setup, blocks, found, retention, self.standby, self.bytes_since_base, now)
             .holding(self.holdings);
         // N3: a base above the genesis is a saved snapshot. A validator that refuses transfers is long in making another.

@@ -1,5 +1,8 @@
 //! N3: how much of the log may go: what a snapshot covers, and every archive has.
 //!
+//! Blocks are of no use without a state to execute them on, and an archive may lose its own. So the log goes only up to
+//! a snapshot that the archives have passed, and that snapshot and all later ones stay.
+//!
 //! Only the directory and the operator's configuration can hold the log, and only an archive's own signature can release it. What the
 //! archives have said is stored by the write that lets blocks go, or after a restart those would pass for a hole.
 
@@ -7,22 +10,25 @@ use crate::outbox::Outbox;
 use crate::{Config, Event, Output};
 use protocol::wire::{Archived, Refusal};
 use protocol::{Directory, Height, Invalid, PublicKey, Scope, ShardId, Verifier};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// An archive that lags by this many snapshots is warned of.
+const FAR_BEHIND: usize = 4;
 
 #[derive(Default)]
 pub struct Retention {
     /// Each with its latest word.
     archives: BTreeMap<PublicKey, Option<Archived>>,
-    /// The heights of the last few snapshots, newest first.
-    snapshots: [Option<Height>; 4],
+    /// The heights of those on the disk.
+    snapshots: BTreeSet<Height>,
     released: Height,
     is_unwritten: bool,
 }
 
 impl Retention {
     /// With the words from its own log, which it has checked before.
-    pub fn new(words: &[Archived]) -> Self {
-        Self { archives: words.iter().map(|&word| (word.archive, Some(word))).collect(), ..Self::default() }
+    pub fn new(words: &[Archived], snapshots: BTreeSet<Height>) -> Self {
+        Self { archives: words.iter().map(|&word| (word.archive, Some(word))).collect(), snapshots, ..Self::default() }
     }
 
     /// All the words, whenever the log may have been pruned. So their last record is never among those that go.
@@ -41,9 +47,9 @@ impl Retention {
     }
 
     pub fn on_snapshot_saved(&mut self, height: Height, out: &mut Outbox) {
-        self.snapshots.rotate_right(1);
-        self.snapshots[0] = Some(height);
-        for (archive, has) in self.heights().filter(|&(_, has)| Some(has) < self.snapshots[3]) {
+        self.snapshots.insert(height);
+        let far_behind = self.snapshots.iter().copied().nth_back(FAR_BEHIND - 1);
+        for (archive, has) in self.heights().filter(|&(_, has)| Some(has) < far_behind) {
             out.event(Event::ArchiveBehind { archive, has });
         }
         self.prune(out);
@@ -63,6 +69,11 @@ impl Retention {
             self.prune(out);
         }
         Ok(())
+    }
+
+    /// The oldest snapshot on the disk of this height or above.
+    pub fn snapshot_from(&self, height: Height) -> Option<Height> {
+        self.snapshots.range(height..).next().copied()
     }
 
     pub fn words(&self) -> Vec<Archived> {
@@ -85,7 +96,8 @@ impl Retention {
 
     fn prune(&mut self, out: &mut Outbox) {
         self.is_unwritten = true;
-        if let Some(released) = self.snapshots[0].map(|covered| covered.min(self.archived())) {
+        if let Some(&released) = self.snapshots.range(..=self.archived()).next_back() {
+            self.snapshots = self.snapshots.split_off(&released);
             self.released = self.released.max(released);
             out.push(Output::Prune(released));
         }

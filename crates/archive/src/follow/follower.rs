@@ -1,5 +1,6 @@
 //! The thread that keeps one shard written.
 
+use super::salvage::Salvage;
 use super::signing::Signing;
 use super::source::Source;
 use super::{Shared, Stop};
@@ -28,6 +29,7 @@ pub(super) struct Follower<'a> {
     stop: &'a Stop,
     shard: ShardId,
     source: Source,
+    salvage: Salvage,
     checkpoint: Checkpoint,
     signing: Signing,
     is_retired: bool,
@@ -56,6 +58,7 @@ impl<'a> Follower<'a> {
             stop,
             shard,
             source,
+            salvage: Salvage::new(shared.client.clone(), shared.runtime.clone(), shared.genesis.clone(), shard),
             checkpoint: Checkpoint::at(Height(0)),
             signing: Signing::default(),
             is_retired: false,
@@ -111,6 +114,12 @@ impl<'a> Follower<'a> {
         {
             return Err(Error::Rewound(self.shard));
         }
+        if let Some(ours) = scribe
+            && (self.is_retired && !self.has_ended && self.gives_up())
+            && self.salvages(ours)?
+        {
+            return Ok(());
+        }
         if self.has_retired()? {
             // Its validators go when they are told so, and one of them may be down for long.
             self.stop.sleep(RETIRED_PAUSE);
@@ -132,9 +141,9 @@ impl<'a> Follower<'a> {
     /// G2, N3: ends a retired shard once its last blocks are written.
     fn has_retired(&mut self) -> Result<bool, Error> {
         let Some(directory) = self.source.retirement() else { return Ok(false) };
-        self.is_retired = true;
-        let gives_up = self.source.is_exhausted() && self.shared.settings.accept_gaps;
-        let if_missing = if gives_up { IfMissing::RecordGap } else { IfMissing::Wait };
+        // The step that learns of it has not looked for a snapshot.
+        let was_known = std::mem::replace(&mut self.is_retired, true);
+        let if_missing = if was_known && self.gives_up() { IfMissing::RecordGap } else { IfMissing::Wait };
         if !Scribe::retire(&self.shared.database, &directory, self.shard, if_missing)? {
             return if self.has_ended { Err(Error::Rewound(self.shard)) } else { Ok(false) };
         }
@@ -142,6 +151,10 @@ impl<'a> Follower<'a> {
             tracing::info!("shard {} has retired", self.shard);
         }
         Ok(true)
+    }
+
+    fn gives_up(&self) -> bool {
+        self.source.is_exhausted() && self.shared.settings.accept_gaps
     }
 
     /// The shard as it was before its first block. None while a new shard's warrant cannot be had.
@@ -159,6 +172,12 @@ impl<'a> Follower<'a> {
         let open = |file: Vec<u8>| Chain::from_genesis(genesis.clone(), shard, &file).map_err(|why| why.to_string());
         match std::fs::read(&path).map_err(|why| why.to_string()).and_then(open) {
             Ok(chain) => Ok(Some(chain)),
+            // N3: it would sign for blocks that it has left out, and they would go.
+            Err(why) if settings.key.is_some() && self.salvage.is_first_block_kept() => Err(Error::Setup(format!(
+                "cannot use the opening balances in {}: {why}. The validators still keep all their blocks, so copy that \
+                 file from where the network was made, or from one of their machines",
+                path.display()
+            ))),
             Err(_) if settings.accept_gaps => Ok(Some(Chain::stateless(genesis.clone(), shard))),
             Err(why) => Err(Error::Setup(format!(
                 "cannot use the opening balances in {}: {why}. Copy that file from where the network was made, or \
@@ -198,6 +217,7 @@ impl<'a> Follower<'a> {
                 taken.and_then(|()| scribe.write())?;
                 self.checkpoint_if_due(scribe)?;
                 if calendar::now().since(scribe.chain().tip().time()) < CAUGHT_UP_WITHIN {
+                    self.salvage.caught_up();
                     self.stop.sleep(PACE.saturating_sub(asked_at.elapsed()));
                 }
             }
@@ -263,26 +283,47 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
+    /// N3: before it gives blocks up, it goes on from the oldest snapshot that the validators keep. Says whether it did, or
+    /// will try again.
+    fn salvages(&mut self, scribe: &mut Scribe) -> Result<bool, Error> {
+        // G2: a state after the last block in its notice has nothing to be checked against.
+        let end = self.source.retirement().and_then(|it| Some(it.retirement(self.shard)?.history.height));
+        match self.salvage.oldest_state(scribe.height(), || self.source.committees()) {
+            Ok(Some(chain)) if end.is_none_or(|end| chain.tip().id().height < end) => self.skip_to(scribe, chain)?,
+            Ok(_) => return Ok(false),
+            Err(why) => {
+                self.complain(&why);
+                self.stop.sleep(RETRY_PAUSE);
+            }
+        }
+        Ok(true)
+    }
+
     fn skip(&mut self, scribe: &mut Scribe) -> Result<(), Error> {
         match self.source.state(&self.shared.genesis) {
-            Ok(chain) if chain.tip().id().height > scribe.height() => {
-                if !self.outlasts_other_writers(chain.tip().id().height)? {
-                    return Ok(());
-                }
-                *scribe = match Scribe::skip_to(self.shared.database.clone(), chain) {
-                    Err(Error::Behind { .. }) => {
-                        self.miss(&"a validator's state is in the middle of a move");
-                        return Ok(());
-                    }
-                    skipped => skipped?,
-                };
-                self.source.succeeded();
-                self.checkpoint = Checkpoint::at(scribe.height());
-                tracing::warn!("shard {} has a gap: the archive goes on from height {}", self.shard, scribe.height());
-            }
+            // Only now, or an outage of the shard would use up the tries.
+            Ok(_) if self.salvages(scribe)? => {}
+            Ok(chain) if chain.tip().id().height > scribe.height() => self.skip_to(scribe, chain)?,
             Ok(_) => self.miss(&"a validator's state is older than the archive's"),
             Err(why) => self.miss(&why),
         }
+        Ok(())
+    }
+
+    fn skip_to(&mut self, scribe: &mut Scribe, chain: Chain) -> Result<(), Error> {
+        if !self.outlasts_other_writers(chain.tip().id().height)? {
+            return Ok(());
+        }
+        *scribe = match Scribe::skip_to(self.shared.database.clone(), chain) {
+            Err(Error::Behind { .. }) => {
+                self.miss(&"a validator's state is in the middle of a move");
+                return Ok(());
+            }
+            skipped => skipped?,
+        };
+        self.source.succeeded();
+        self.checkpoint = Checkpoint::at(scribe.height());
+        tracing::warn!("shard {} has a gap: the archive goes on from height {}", self.shard, scribe.height());
         Ok(())
     }
 

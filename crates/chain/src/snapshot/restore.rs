@@ -116,6 +116,11 @@ impl Restore {
         self.head.tip.header()
     }
 
+    /// Whether pages are still to come.
+    pub fn is_paging(&self) -> bool {
+        matches!(self.trust, Trust::Paging(_))
+    }
+
     pub fn parts(&self) -> u32 {
         self.head.parts
     }

@@ -9,7 +9,7 @@ use client::{Payment, Question, ReadToken, Unknown};
 use fleet::Derived::{Merchant, Wallet};
 use fleet::Tuning;
 use protocol::wire::{Archived, Refusal};
-use protocol::{Committees, Height, Receipt, SecretKey, Zip215};
+use protocol::{Committees, Height, Receipt, SecretKey, TransferId, Zip215};
 use rustix::process::Signal;
 use serde_json::Value;
 use std::collections::BTreeSet;
@@ -238,21 +238,24 @@ fn an_archive_that_comes_too_late_records_a_gap_only_when_told_to() {
     rig.shell.json(&format!("lookup {} --timeout 100", later["id"].as_str().unwrap()), 0);
 }
 
-/// The archive has lost its database. No archive has signed for the later fare, so the validators keep its block.
-#[test]
-fn a_gap_leaves_out_no_block_that_the_validators_still_keep() {
+/// The archive has signed for some blocks, and lost its database. Returns a later fare, whose block the validators keep.
+fn lose_the_database(shards: usize, standbys: usize) -> (Rig, TransferId) {
     let key = SecretKey::derived("archive", 0);
-    let rig = Rig::tuned(1, |tuning| {
+    let rig = admin::start_tuned(shards, standbys, |tuning| {
         short_log(tuning);
         tuning.validator.archives = vec![key.public()];
     });
+    let pay = |count| {
+        let payments = rig.pay(&rig.fares(count));
+        let mut receipts = payments.iter().filter_map(Payment::receipt);
+        receipts.find(|receipt| receipt.anchor.header().shard == SHARD).unwrap().settlement
+    };
     eventually("the first block is gone", || {
-        let height = rig.pay(&rig.fares(200))[0].receipt().unwrap().settlement.position.height;
-        let word = Archived::sign(&rig.network.genesis().scope(SHARD), height, &key);
+        let word = Archived::sign(&rig.network.genesis().scope(SHARD), pay(200).position.height, &key);
         seats_of(SHARD).for_each(|id| drop(rig.ask(id, Question::Archived(word))));
         seats_of(SHARD).all(|id| !has_first_block(&rig, id))
     });
-    let kept = rig.pay(&rig.fares(1))[0].receipt().unwrap().settlement;
+    let kept = pay(40);
     // There is one warning for each snapshot that it has saved while the archive was far behind.
     let warnings = |id| std::fs::read_to_string(rig.network.log(id)).unwrap().matches("far behind or down").count();
     let before = Vec::from_iter(seats_of(SHARD).map(|id| (id, warnings(id))));
@@ -261,15 +264,48 @@ fn a_gap_leaves_out_no_block_that_the_validators_still_keep() {
         before.iter().all(|&(id, count)| warnings(id) >= count + 2)
     });
     eventually("they serve its block", || rig.ask(seat(0), Question::Blocks(kept.position.height)).is_ok());
+    (rig, kept.id)
+}
 
-    let _archive = Service::start(&rig, "archive --accept-gaps");
+fn is_found_after_a_gap(rig: &Rig, id: TransferId) -> bool {
+    let _archive = Service::start(rig, "archive --accept-gaps");
     let mut is_found = false;
     eventually("the archive has an answer", || {
-        let answer = rig.shell.command(&format!("lookup {} --timeout 100 --json", kept.id)).output().unwrap();
+        let answer = rig.shell.command(&format!("lookup {id} --timeout 100 --json")).output().unwrap();
         is_found = answer.status.success();
         is_found || serde_json::from_slice::<Value>(&answer.stdout).is_ok_and(|it| it["problem"] == "gap")
     });
-    protocol::fixtures::expected_failure("archive-x2", "in the gap", || assert!(is_found, "the fare is in the gap"));
+    is_found
+}
+
+#[test]
+fn a_gap_leaves_out_no_block_that_the_validators_still_keep() {
+    let (rig, kept) = lose_the_database(1, 0);
+    assert!(is_found_after_a_gap(&rig, kept), "the fare is in the gap");
+}
+
+#[test]
+fn a_gap_leaves_out_no_kept_block_after_a_change_of_keys_and_a_restart_of_all() {
+    let (rig, kept) = lose_the_database(1, 1);
+    admin(&rig, "replace 0/3");
+    let others = [0, 1, 2, 4, 5, 6].map(seat);
+    rig.kill(others);
+    rig.restart(others);
+    assert!(is_found_after_a_gap(&rig, kept), "the fare is in the gap");
+}
+
+#[test]
+fn a_gap_leaves_out_no_block_that_a_retired_shard_still_keeps() {
+    let (rig, kept) = lose_the_database(2, 0);
+    admin(&rig, "retire 0");
+    assert!(is_found_after_a_gap(&rig, kept), "the fare is in the gap");
+}
+
+#[test]
+fn an_archive_that_is_waited_for_accepts_no_gap_for_want_of_the_opening_balances() {
+    let rig = start_awaiting_an_archive(0);
+    std::fs::remove_file(rig.network.opening(SHARD)).unwrap();
+    rig.shell.says("archive --accept-gaps", 1, "still keep all their blocks");
 }
 
 /// Every twentieth, from the command line: each comes with the committees that it needs, and verifies from the genesis alone.

@@ -223,6 +223,7 @@ fn request(ticket: u64, question: Question) -> Request {
         Question::Blocks(from) => Request::Blocks { ticket, from },
         Question::Hashes(from) => Request::Hashes { ticket, from },
         Question::Snapshot(part) => Request::Snapshot { ticket, part },
+        Question::SavedSnapshot(part) => Request::SavedSnapshot { ticket, part },
         Question::Archived(word) => Request::Archived { ticket, word },
     }
 }
@@ -233,7 +234,7 @@ fn answers(reply: &Reply, question: Question) -> bool {
         (Question::Status, Reply::Status { .. })
             | (Question::Blocks(_), Reply::Blocks { .. })
             | (Question::Hashes(_), Reply::Hashes { .. })
-            | (Question::Snapshot(_), Reply::Snapshot { .. })
+            | (Question::Snapshot(_) | Question::SavedSnapshot(_), Reply::Snapshot { .. })
             | (Question::Archived(_), Reply::Archived { .. })
     )
 }

@@ -320,7 +320,11 @@ impl World {
             // A simulated validator begins every life with the genesis and its disk alone.
             Output::Remember(_) => {}
             Output::Roster(roster) => self.set_roster(index, &roster),
-            Output::Write(..) | Output::SaveSnapshot(_) | Output::Prune(_) | Output::ReadLog { .. } => {
+            Output::Write(..)
+            | Output::SaveSnapshot(_)
+            | Output::Prune(_)
+            | Output::ReadLog { .. }
+            | Output::ReadSnapshot(..) => {
                 self.use_disk(index, output);
             }
         }

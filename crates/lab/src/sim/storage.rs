@@ -131,7 +131,15 @@ impl World {
                     }
                 });
             }
-            Output::Prune(height) => storage.log.prune(height),
+            Output::Prune(height) => {
+                storage.log.prune(height);
+                // What a failure leaves goes with the next.
+                store::prune_snapshots(&self.machines[index].disk, height).ok();
+            }
+            Output::ReadSnapshot(id, part) => self.after_syncs(index, 4, move |world| {
+                let part = store::snapshot_part(&world.machines[index].disk, part.height, part.index);
+                world.give(index, Input::SnapshotRead(id, part.ok()))
+            }),
             Output::ReadLog { id, from, max_bytes } => {
                 let read = storage.log.read(from, max_bytes);
                 self.after_syncs(index, 4, move |world| {

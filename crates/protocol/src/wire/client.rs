@@ -56,6 +56,12 @@ pub enum Request {
         ticket: u64,
         word: Archived,
     },
+    /// N3: a part of a snapshot on the validator's disk, from which its log goes on. Part 0 is of the oldest of that
+    /// height or above.
+    SavedSnapshot {
+        ticket: u64,
+        part: PartId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -37,7 +37,7 @@ pub struct FinalRun {
 /// Asks for a snapshot one part at a time. Part 0 names the snapshot's height; each later request repeats it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PartId {
-    /// Ignored for part 0, where the server chooses.
+    /// For part 0 the server chooses, and heeds this only for a [saved](Request::SavedSnapshot) snapshot.
     pub height: Height,
     pub index: u32,
 }

@@ -47,6 +47,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
             "archived",
             Request::Archived { ticket: TICKET, word: Archived::sign(&committee(0).scope, Height(5), &key(0)) },
         ),
+        ("saved_snapshot", Request::SavedSnapshot { ticket: TICKET, part: PART }),
     ]
 }
 

@@ -52,8 +52,13 @@ pub enum Asker {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Want {
     Final(Height),
-    Branch { tip: BlockId, above: Height },
+    Branch {
+        tip: BlockId,
+        above: Height,
+    },
     Part(PartId),
+    /// Of a snapshot on the disk.
+    SavedPart(PartId),
 }
 
 #[derive(Default)]
@@ -65,6 +70,7 @@ pub struct Server {
     lanes: [Lane; 3],
     turn: usize,
     reading: BTreeMap<ReadId, Reading>,
+    reading_parts: BTreeMap<ReadId, (Asker, PartId)>,
     reads_issued: u64,
     rested_at: Moment,
 }
@@ -150,6 +156,7 @@ impl Server {
                 Want::Final(from) => self.serve_final(asker, from.max(Height(1)), blocks, out),
                 Want::Branch { tip, above } => self.serve_branch(asker, tip, above, blocks, out),
                 Want::Part(id) => self.serve_part(asker, id, blocks.chain(), now, out),
+                Want::SavedPart(id) => self.read_part(asker, id, out),
             };
             self.rested_at += PAUSE_PER_BYTE * bytes as u32;
         }
@@ -230,14 +237,27 @@ impl Server {
             Some(SnapshotPart { id: PartId { height: snapshot.height(), ..id }, bytes: snapshot.part(id.index)? })
         });
         let bytes = part.as_ref().map_or(0, |part| part.bytes.len()) + if is_new { NEW_SNAPSHOT_BYTES } else { 0 };
-        match (part, asker) {
-            (None, _) => asker.refuse(Refusal::Gone, out),
-            (Some(part), Asker::Peer { key, .. } | Asker::Backfiller { key, .. }) => {
-                out.send(key, PeerMessage::CatchUp(CatchUp::Part(part)))
-            }
-            (Some(part), Asker::Client(client, ticket)) => out.reply(client, Reply::Snapshot { ticket, part }),
-        }
+        asker.give_part(part, out);
         bytes
+    }
+
+    fn read_part(&mut self, asker: Asker, part: PartId, out: &mut Outbox) -> usize {
+        if self.reading_parts.len() >= MOST_LOG_READS || self.reading_parts.values().any(|(other, _)| other.is(asker)) {
+            asker.refuse(Refusal::Busy, out);
+            return 0;
+        }
+        self.reads_issued += 1;
+        let id = ReadId(self.reads_issued);
+        self.reading_parts.insert(id, (asker, part));
+        out.push(Output::ReadSnapshot(id, part));
+        // A part is about as long as a run.
+        RUN_BYTES
+    }
+
+    pub fn on_snapshot_read(&mut self, read: ReadId, bytes: Option<Vec<u8>>, out: &mut Outbox) {
+        if let Some((asker, id)) = self.reading_parts.remove(&read) {
+            asker.give_part(bytes.map(|bytes| SnapshotPart { id, bytes }), out);
+        }
     }
 
     /// It rests for half a burst longer than it must, so that one wake-up serves many small answers.
@@ -272,6 +292,16 @@ impl Asker {
             Self::Client(client, ticket) => out.reply(client, Reply::Blocks { ticket, run }),
         }
         bytes
+    }
+
+    fn give_part(self, part: Option<SnapshotPart>, out: &mut Outbox) {
+        match (part, self) {
+            (None, _) => self.refuse(Refusal::Gone, out),
+            (Some(part), Self::Peer { key, .. } | Self::Backfiller { key, .. }) => {
+                out.send(key, PeerMessage::CatchUp(CatchUp::Part(part)))
+            }
+            (Some(part), Self::Client(client, ticket)) => out.reply(client, Reply::Snapshot { ticket, part }),
+        }
     }
 
     /// A peer that is not answered asks another in time.

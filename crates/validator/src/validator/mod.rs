@@ -101,6 +101,7 @@ impl Core for Validator {
             Input::LogRead(read, records) => {
                 self.server.on_log_read(read, &records, self.blocks.tip_certificate(), &mut self.out)
             }
+            Input::SnapshotRead(read, bytes) => self.server.on_snapshot_read(read, bytes, &mut self.out),
             Input::DiskLow(low) => {
                 if std::mem::replace(&mut self.desk.disk_low, low) != low {
                     self.out.event(Event::DiskLow(low));

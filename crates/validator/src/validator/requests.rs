@@ -4,7 +4,7 @@ use super::Validator;
 use crate::ClientId;
 use crate::desk::{Read, Work, show_state};
 use crate::server::{Asker, Want};
-use protocol::wire::{Archived, Refusal, Reply, Request, Standing};
+use protocol::wire::{Archived, PartId, Refusal, Reply, Request, Standing};
 use protocol::{Entry, Height, Moment, Now, SignedCommand, SignedTransfer, codec};
 
 const MOST_SUCCESSIONS: usize = 64;
@@ -23,6 +23,7 @@ impl Validator {
             Request::Snapshot { ticket, part } => {
                 return self.server.ask(Asker::Client(client, ticket), Want::Part(part), &mut self.out);
             }
+            Request::SavedSnapshot { ticket, part } => (ticket, self.on_saved_snapshot(client, ticket, part)),
             Request::Governance { ticket, command } => (ticket, self.on_governance(client, ticket, command, now)),
             Request::Archived { ticket, word } => (ticket, self.on_archived(client, ticket, &word, now.moment)),
             Request::Status { ticket } => {
@@ -99,6 +100,13 @@ impl Validator {
         self.ready(now)?;
         self.desk.afford(read.client, Work::Read, now)?;
         self.desk.reads.ask(read, self.blocks.chain(), now, &mut self.out);
+        Ok(())
+    }
+
+    fn on_saved_snapshot(&mut self, client: ClientId, ticket: u64, part: PartId) -> Result<(), Refusal> {
+        let height = self.retention.snapshot_from(part.height).filter(|&it| part.index == 0 || it == part.height);
+        let part = PartId { height: height.ok_or(Refusal::Gone)?, ..part };
+        self.server.ask(Asker::Client(client, ticket), Want::SavedPart(part), &mut self.out);
         Ok(())
     }
 

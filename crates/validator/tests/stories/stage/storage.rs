@@ -63,7 +63,10 @@ impl Storage {
                 return Some(Input::LogRead(id, self.log.read(from, max_bytes).run().unwrap()));
             }
             Output::SaveSnapshot(snapshot) => assert!(self.saving.replace(snapshot).is_none()),
-            Output::Prune(height) => self.log.prune(height),
+            Output::Prune(height) => {
+                self.log.prune(height);
+                store::prune_snapshots(&self.disk, height).unwrap();
+            }
             _ => {}
         }
         None

@@ -1,0 +1,130 @@
+//! N3: where an archive goes on that must accept a gap. Validators keep the blocks that it has not signed for, and a
+//! snapshot to execute them on. It takes the oldest snapshot that is on offer, so the gap leaves those blocks out.
+
+use chain::{BadSnapshot, Chain, Restore};
+use client::{Client, Question, Unknown};
+use protocol::wire::{PartId, Refusal, Reply};
+use protocol::{BACKING, BlockId, Committees, Epoch, FinalHeader, Genesis, Hash, Height, SEATS, Seat, ShardId, Zip215};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::runtime::Handle;
+
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Of one seat, until the archive has caught up. A liar may offer any number of snapshots whose blocks nobody has.
+const MOST_TRIES: u32 = 3;
+
+pub(super) struct Salvage {
+    client: Client,
+    runtime: Handle,
+    genesis: Arc<Genesis>,
+    shard: ShardId,
+    tries: [u32; SEATS],
+}
+
+impl Salvage {
+    pub fn new(client: Client, runtime: Handle, genesis: Arc<Genesis>, shard: ShardId) -> Self {
+        Self { client, runtime, genesis, shard, tries: [0; SEATS] }
+    }
+
+    pub fn caught_up(&mut self) {
+        self.tries = [0; SEATS];
+    }
+
+    /// Whether an honest validator still gives the shard's first block.
+    pub fn is_first_block_kept(&self) -> bool {
+        self.ask_all(Question::Blocks(Height(1))).iter().filter(|(_, answer)| answer.is_ok()).count() >= BACKING
+    }
+
+    /// The oldest saved state above this height, or none if no validator has one to give. After an error, call it again.
+    pub fn oldest_state(
+        &mut self,
+        above: Height,
+        committees: impl Fn() -> Result<Committees, Unknown>,
+    ) -> Result<Option<Chain>, String> {
+        let (mut offers, mut failure) = (Vec::new(), None);
+        for (seat, answer) in self.ask_all(Question::SavedSnapshot(PartId { height: above.next(), index: 0 })) {
+            let begun = match answer {
+                Ok(Reply::Snapshot { part, .. }) => {
+                    Restore::begin(self.genesis.clone(), self.shard, &part.bytes, &Zip215).map_err(text)
+                }
+                Ok(_) | Err(Unknown::Refused(Refusal::Gone)) => continue,
+                Err(why) => Err(text(why)),
+            };
+            match begun {
+                Ok(restore) => offers.extend((restore.height() > above).then_some((seat, restore))),
+                // It may be the only one to have an old snapshot.
+                Err(why) => (failure, self.tries[seat.index()]) = (Some(why), self.tries[seat.index()] + 1),
+            }
+        }
+        failure.map_or(Ok(()), Err)?;
+        let Some((seat, mut restore)) = offers.into_iter().min_by_key(|(_, restore)| restore.height()) else {
+            return Ok(None);
+        };
+        let known = self.runtime.block_on(self.client.directory()).map_err(text)?;
+        self.tries[seat.index()] += 1;
+        let (committee, header) = known.committee(self.shard).zip(restore.header()).ok_or("its shard is not listed")?;
+        if header.signers == committee.signers() && !known.is_retired(self.shard) {
+            restore.require_present_keys(&known).map_err(text)?;
+        } else {
+            let committees = committees().map_err(text)?;
+            self.follow_to_keys(seat, header.id(), committee.signers(), &committees)?;
+            // Old keys could go on with pages for ever. A true snapshot has fewer than its shard has committees.
+            let most_pages = committees.lineage(self.shard).map_or(0, |it| it.since(Epoch(0)).len());
+            for _ in 0..most_pages {
+                if restore.is_paging() {
+                    self.fetch_part(seat, &mut restore)?;
+                }
+            }
+            if restore.is_paging() {
+                return Err(text(BadSnapshot::Incomplete));
+            }
+        }
+        while self.fetch_part(seat, &mut restore)? {}
+        restore.finish().map(Some).map_err(text)
+    }
+
+    /// M5: keys that have left can sign any state. So such a snapshot counts only if its block is an ancestor of one that
+    /// the shard's newest keys have signed.
+    fn follow_to_keys(&self, first: Seat, mut at: BlockId, keys: Hash, committees: &Committees) -> Result<(), String> {
+        loop {
+            let mut seats = [first].into_iter().chain(Seat::all());
+            let next = seats.find_map(|seat| {
+                let run =
+                    self.runtime.block_on(self.client.blocks(self.shard, seat, at.height.next(), PATIENCE)).ok()?;
+                let mut headers = run.blocks.iter().map(|block| &block.header);
+                headers.try_fold(at, |parent, header| (header.parent_id() == parent).then(|| header.id()))?;
+                let header = run.blocks.last()?.header.clone();
+                committees.verify(FinalHeader { header, certificate: run.certificate }, &Zip215).ok()
+            });
+            let header = &next.as_ref().ok_or("no blocks lead from a snapshot by old keys to the present ones")?.header;
+            if header.signers == keys {
+                return Ok(());
+            }
+            at = header.id();
+        }
+    }
+
+    /// Says whether there was another.
+    fn fetch_part(&self, seat: Seat, restore: &mut Restore) -> Result<bool, String> {
+        let Some(index) = restore.next_part() else { return Ok(false) };
+        let question = Question::SavedSnapshot(PartId { height: restore.height(), index });
+        match self.runtime.block_on(self.client.ask(self.shard, seat, question, PATIENCE)).map_err(text)? {
+            Reply::Snapshot { part, .. } => restore.add(&part.bytes).map(|()| true).map_err(text),
+            _ => Err(text(BadSnapshot::OutOfOrder)),
+        }
+    }
+
+    /// At once, of the seats that have a try left.
+    fn ask_all(&self, question: Question) -> Vec<(Seat, Result<Reply, Unknown>)> {
+        let ask = |seat| {
+            let (client, shard) = (self.client.clone(), self.shard);
+            self.runtime.spawn(async move { (seat, client.ask(shard, seat, question, PATIENCE).await) })
+        };
+        let asked: Vec<_> = Seat::all().filter(|seat| self.tries[seat.index()] < MOST_TRIES).map(ask).collect();
+        asked.into_iter().filter_map(|answer| self.runtime.block_on(answer).ok()).collect()
+    }
+}
+
+fn text(why: impl ToString) -> String {
+    why.to_string()
+}
