@@ -1,13 +1,21 @@
-# An accepted gap takes in blocks that were not lost (archive-x2)
-
-**Open.** There was no time for a fix, and none was tried.
+# An accepted gap took in blocks that were not lost (archive-x2)
 
 **How it showed.** In an independent review of the first play of the story `gap`. The archive had lost its database, and was started with
 `--accept-gaps`. A fare of height 1494 was paid after that, and the archive went on from 1511. No archive had signed for that fare's block.
 
-**Cause.** An archive executes blocks, so it needs a state to go on from, and it asks a validator for its newest snapshot. The blocks between the last
-one that it had signed for and that snapshot are skipped, although validators keep them. When it next signs, they may drop them.
+**Cause.** An archive executes blocks, so it needs a state to go on from, and it asked a validator for its present one. The blocks between the last
+one that it had signed for and that state were skipped, although validators kept them. When it next signed, they could drop them.
 
-**A fix to try.** Validators keep and serve a snapshot from which their log goes on, and the archive begins at that one.
+**Fix.** A validator prunes its log only up to a saved snapshot that the archives have passed. It keeps that snapshot and all later ones, and serves them
+from its disk. An archive that must accept a gap asks all seven, and goes on from the oldest above its own height, in a retired shard too. If keys that have left
+signed that snapshot, it first follows the blocks from there to one that the newest keys have signed. Each seat has three tries, so a liar's snapshots cannot keep it
+busy for ever. Only then does it take the present state.
 
-**Test.** `a_gap_leaves_out_no_block_that_the_validators_still_keep`, an expected failure. Look-ups say `gap` of such a fare, and not "not found".
+An archive with a key no longer accepts a gap for want of the opening balances while the validators have the first block. It says where to find the file.
+
+**Tests**, in `processes/archives.rs`: `a_gap_leaves_out_no_block_that_the_validators_still_keep`,
+`a_gap_leaves_out_no_kept_block_after_a_change_of_keys_and_a_restart_of_all`, `a_gap_leaves_out_no_block_that_a_retired_shard_still_keeps` and
+`an_archive_that_is_waited_for_accepts_no_gap_for_want_of_the_opening_balances`.
+
+**Cost.** A new request, `SavedSnapshot`. While an archive is behind, a disk holds one more snapshot for every 256 MiB of log, and so fills sooner. The log is released a snapshot
+at a time, so up to 256 MiB more of it stays. Without a listed archive nothing changes. A validator that does not answer delays a gap by about 12 s.
