@@ -4,14 +4,16 @@
 //! It goes in passes, one question at a time. A pass ends when no peer has more to give.
 //!
 //! Keys that have left can sign anything. So a hole is filled from the top down, and each run must end in a block whose
-//! hash we have from the blocks above. Only below a block that every peer lacks must a certificate be enough.
+//! hash we have from the blocks above. Below a block that is lost no hash leads on. There a run by keys that have
+//! left counts once three peers have given its last block, since one of them is honest.
 
 use crate::catch_up::Contacts;
 use crate::outbox::Outbox;
 use crate::server::Holdings;
 use chain::Chain;
 use protocol::wire::{CatchUp, FinalRun, MAX_RUN_BLOCKS, MAX_RUN_BYTES, PeerMessage};
-use protocol::{Block, FinalHeader, Height, Lineage, Moment, PublicKey, Verifier, codec};
+use protocol::{BACKING, Block, BlockId, Epoch, FAULTS, FinalHeader, Height, Introduction, Lineage, Moment, PublicKey};
+use protocol::{Verifier, codec};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -52,12 +54,20 @@ struct Peer {
     /// Below a block that all lack, we go from the bottom up. It has nothing for us below this.
     from: Height,
     holes: u32,
+    /// On the way up: a run by keys that have left, which waits for other peers to bear it out.
+    offer: Option<FinalRun>,
+    /// Where its offers began that too few have borne out.
+    unproven: Vec<Height>,
     misses: u32,
     /// Whoever has kept us waiting the least is asked next, so that a slow liar wastes only its share of the time.
     waited: Duration,
 }
 
 impl Peer {
+    fn offers_from(&self) -> Option<Height> {
+        self.offer.as_ref().map(|run| run.blocks[0].header.height)
+    }
+
     fn fell_short(&mut self, run_length: u64) {
         (self.run_length, self.short) = (Some(run_length), self.short + 1);
         self.misses = if self.short < MOST_SHORT { 0 } else { MOST_MISSES };
@@ -88,6 +98,7 @@ impl Backfill {
         &mut self,
         needed: &RangeInclusive<Height>,
         holdings: &Holdings,
+        lineage: &Lineage,
         contacts: &Contacts,
         now: Moment,
         out: &mut Outbox,
@@ -104,6 +115,9 @@ impl Backfill {
         let keys = contacts.committee.keys();
         self.peers.retain(|key, _| keys.contains(key));
         keys.into_iter().filter(|&key| key != contacts.us).for_each(|key| _ = self.peers.entry(key).or_default());
+        for peer in self.peers.values_mut() {
+            peer.offer.take_if(|run| missing(run.blocks[0].header.height) != Some(run.blocks[0].header.height));
+        }
 
         let willing = self.peers.iter().filter(|(_, peer)| peer.misses < MOST_MISSES && peer.holes < MOST_HOLES);
         let downward = willing.clone().filter_map(|(&key, peer)| {
@@ -111,15 +125,17 @@ impl Backfill {
             let from = top.next().0.saturating_sub(peer.run_length.unwrap_or(MAX_RUN_BLOCKS as u64));
             Some((peer.waited, key, missing(Height(from))?, Some(top)))
         });
-        // Whoever has not answered may hold the last copy.
-        let all_answer = self.peers.values().all(|peer| peer.misses < MOST_MISSES);
-        let upward = willing.filter_map(|(&key, peer)| Some((peer.waited, key, missing(peer.from)?, None)));
-        if let Some((_, peer, from, top)) = downward.min().or_else(|| upward.min().filter(|_| all_answer)) {
+        let silent = self.peers.values().filter(|peer| peer.misses >= MOST_MISSES).count();
+        let upward = willing.filter(|(_, peer)| peer.offer.is_none() && silent <= FAULTS);
+        let upward = upward.filter_map(|(&key, peer)| Some((peer.waited, key, missing(peer.from)?, None)));
+        if let Some((_, peer, from, top)) = downward.min().or_else(|| upward.min()) {
             (self.asked, self.due) = (Some(Question { peer, from, top, at: now, has_words: false }), now + PATIENCE);
             out.send(peer, PeerMessage::CatchUp(CatchUp::WantPast { from, top }));
-        } else {
-            self.is_in_vain = all_answer;
-            if all_answer {
+        } else if !self.pass_over_lowest_offer(lineage) {
+            // Whoever has not answered may hold the last copy, and so may one whom nobody bears out.
+            let mut unproven = self.peers.values().flat_map(|peer| &peer.unproven);
+            self.is_in_vain = silent == 0 && unproven.all(|&height| missing(height) != Some(height));
+            if self.is_in_vain {
                 self.lost = holdings.hole_tops(needed).collect();
             }
             self.peers.clear();
@@ -127,42 +143,71 @@ impl Backfill {
         }
     }
 
+    /// Its peer goes on where others may bear it out, or at a block that a later committee names. Says whether there was one.
+    fn pass_over_lowest_offer(&mut self, lineage: &Lineage) -> bool {
+        let starts = Vec::from_iter(self.peers.values().filter_map(Peer::offers_from));
+        let Some(&lowest) = starts.iter().min() else { return false };
+        let named = lineage.since(Epoch(0)).iter().filter_map(Introduction::origin).map(|block| block.height);
+        let next = named.chain(starts).filter(|&height| height > lowest).min().unwrap_or(Height(u64::MAX));
+        for peer in self.peers.values_mut().filter(|peer| peer.offers_from() == Some(lowest)) {
+            (peer.offer, peer.from, peer.holes) = (None, next, peer.holes + 1);
+            peer.unproven.push(lowest);
+        }
+        true
+    }
+
+    /// The longest offer whose last block is in enough of them.
+    fn take_backed_offer(&mut self) -> Option<FinalRun> {
+        let offers = self.peers.iter().filter_map(|(&key, peer)| Some((key, peer.offer.as_ref()?)));
+        let has = |run: &FinalRun, last: BlockId| {
+            run.blocks.iter().any(|block| block.header.height == last.height && block.header.id() == last)
+        };
+        let ends = offers.clone().map(|(key, run)| (run.certificate.block(), key));
+        let (_, key) =
+            ends.filter(|&(last, _)| offers.clone().filter(|(_, run)| has(run, last)).count() >= BACKING).max()?;
+        self.peers.get_mut(&key)?.offer.take()
+    }
+
     /// Whether to check the archives' words that this peer passes on: once for each question.
     pub fn takes_words(&mut self, from: PublicKey) -> bool {
         self.asked.as_mut().is_some_and(|asked| asked.peer == from && !std::mem::replace(&mut asked.has_words, true))
     }
 
-    /// Says whether to keep it.
+    /// Returns a run to keep: this one, or an earlier one that it bears out.
     pub fn on_run(
         &mut self,
         from: PublicKey,
-        run: &FinalRun,
+        run: FinalRun,
         chain: &Chain,
         holdings: &Holdings,
         verifier: &dyn Verifier,
         now: Moment,
-    ) -> bool {
+    ) -> Option<FinalRun> {
         let first = run.blocks.first().map(|block| block.header.height);
         let fits = |asked: &Question| first.is_some_and(|it| asked.top.map_or(it == asked.from, |top| it <= top));
-        let Some((peer, top)) = self.answered(from, fits, now) else { return false };
+        let (peer, top) = self.answered(from, fits, now)?;
         let (last, length) = (run.certificate.block(), run.blocks.len() as u64);
+        let (header, pause) = (&run.blocks.last()?.header, PAUSE_PER_BYTE * codec::encoded_len(&run) as u32);
         let is_ours = match holdings.hash_at(last.height).or_else(|| chain.final_hash(last.height)) {
-            Some(hash) => hash == last.hash,
+            Some(hash) => Some(hash == last.hash),
             // The peer may be ahead of us.
-            None => top.is_none() || run.blocks[run.blocks.len() - 1].header.epoch >= chain.committee().epoch,
+            None if top.is_some() => Some(header.epoch >= chain.committee().epoch),
+            None => (!chain.lineage().has_superseded(header)).then_some(true),
         };
-        let (is_genuine, is_short) = (is_genuine(run, chain.lineage(), verifier), Some(last.height) < top);
-        let is_kept = is_genuine && is_ours && !is_short;
-        if is_kept {
-            (peer.run_length, peer.short, peer.misses) = (Some(length), 0, 0);
-        } else if is_genuine && is_short {
+        let (is_genuine, is_short) = (is_genuine(&run, chain.lineage(), verifier), Some(last.height) < top);
+        let mut kept = None;
+        if is_genuine && is_short {
             peer.fell_short((length * 3 / 4).max(1));
-        } else {
+        } else if !is_genuine || is_ours == Some(false) {
             peer.misses = MOST_MISSES;
+        } else {
+            (peer.run_length, peer.short, peer.misses) = (Some(length), 0, 0);
+            *(if is_ours.is_some() { &mut kept } else { &mut peer.offer }) = Some(run);
         }
-        self.due = now + PAUSE_PER_BYTE * codec::encoded_len(run) as u32;
-        self.must_sync |= is_kept;
-        is_kept
+        let kept = kept.or_else(|| self.take_backed_offer());
+        self.due = now + pause;
+        self.must_sync |= kept.is_some();
+        kept
     }
 
     pub fn on_lacking(&mut self, from: PublicKey, height: Height, next: Height, now: Moment) {

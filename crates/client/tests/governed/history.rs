@@ -333,9 +333,7 @@ fn blocks_below_one_that_is_lost_are_copied_though_one_peer_is_silent() {
     network.wait(secs(60));
     let disk = &network.machines[&standby(0).1.key].disk;
     assert!(disk.holds(lost.next()));
-    fixtures::expected_failure("history-x6", "the blocks below the gap are not copied", || {
-        assert!(disk.holds(height), "the blocks below the gap are not copied");
-    });
+    assert!(disk.holds(height), "the blocks below the gap are not copied");
 }
 
 #[test]
@@ -412,7 +410,91 @@ fn old_keys_cannot_give_a_standby_a_false_past_below_a_block_that_is_lost() {
     network.wait(secs(20));
     let disk = &network.machines[&newcomer].disk;
     assert!(disk.holds(lost.next()) && !disk.holds(lost));
-    fixtures::expected_failure("history-x3", "it holds a false block", || {
-        assert!(disk.blocks().all(|block| block != forged), "it holds a false block");
+    assert!(disk.blocks().all(|block| block != forged), "it holds a false block");
+}
+
+/// What a peer does when a standby asks for the blocks below one that all have lost.
+#[derive(Clone, Copy, PartialEq)]
+enum Below {
+    Gives,
+    Lacks,
+    IsSilent,
+    /// With the keys of the first committee, of which three have left.
+    Forges,
+}
+
+/// Three seats change hands, so long ago that no validator has a hash from before. Two blocks are lost, either just before
+/// that or just after. Says whether a standby then copies all the blocks below them, and whether it gets its seat.
+fn backfill_below_a_gap(is_lost_before: bool, peers: [Below; 7]) -> (bool, bool) {
+    let (mut network, early) = unarchived(Setting::paused(1, 4));
+    network.is_quiet = true;
+    network.wait(secs(3));
+    let first_keys = network.committee(A).keys();
+    let mut forged = (*network.machines[&first_keys[6]].disk.blocks().next().unwrap()).clone();
+    forged.header.state.0[0] ^= 1;
+    let (certificate, forged) = (fixtures::finalize(&forged.header).certificate, Arc::new(forged));
+    let lie = FinalRun { certificate, blocks: vec![forged.clone()] };
+    first_keys[..3].iter().for_each(|&validator| _ = network.carry_out(Action::Replace { validator, standby: None }));
+    let replaced = network.committee(A).epoch;
+    network.wait(secs(150));
+    assert_eq!(network.foremost(A).chain().final_hash(Height(1)), None);
+    let (keys, newcomer) = (network.committee(A).keys(), network.state().spares()[0].key);
+    let disk = &network.machines[&keys[6]].disk;
+    let late = disk.blocks().find(|block| block.header.epoch == replaced).unwrap().header.height;
+    let lost = if is_lost_before { early.next() } else { late };
+    let above = lost.next().next();
+    assert_eq!(network.foremost(A).chain().final_hash(lost), None);
+
+    let mut asked = Height(0);
+    network.meddle(move |sender, _, message| {
+        let PeerMessage::CatchUp(message) = message else { return true };
+        if let CatchUp::WantPast { from, .. } = message {
+            asked = *from;
+        }
+        let CatchUp::Past(run) = message else { return true };
+        let (from, below) = (asked, peers[keys.iter().position(|&key| key == sender).unwrap()]);
+        run.blocks.retain(|block| block.header.height >= from);
+        if from == Height(1) && below == Below::Forges {
+            *run = lie.clone();
+        } else if from < above && (from >= lost || below != Below::Gives) {
+            *message = CatchUp::NoPast { from, next: above };
+        } else if run.blocks[0].header.height < lost && run.certificate.block().height >= lost {
+            run.blocks.retain(|block| block.header.height < lost);
+            run.certificate = fixtures::finalize(&run.blocks.last().unwrap().header).certificate;
+        }
+        below != Below::IsSilent
     });
+    network.order(Action::Replace { validator: keys[5], standby: None });
+    network.wait(secs(40));
+    let disk = &network.machines[&newcomer].disk;
+    assert!(disk.holds(above) && !disk.holds(lost));
+    assert!(disk.blocks().all(|block| block != forged), "it holds a false block");
+    ((1..lost.0).all(|height| disk.holds(Height(height))), network.committee(A).keys().contains(&newcomer))
+}
+
+#[test]
+fn three_holders_below_a_gap_are_believed_though_two_forge_and_one_is_silent() {
+    use Below::*;
+    assert_eq!(backfill_below_a_gap(true, [Gives, Gives, Gives, Forges, Forges, IsSilent, Lacks]), (true, false));
+}
+
+#[test]
+fn one_holder_below_a_gap_is_enough_for_the_blocks_that_a_later_committee_names() {
+    use Below::*;
+    assert_eq!(backfill_below_a_gap(false, [Lacks, Lacks, Lacks, Forges, Forges, Lacks, Gives]), (true, true));
+}
+
+#[test]
+fn two_liars_with_old_keys_cannot_plant_a_block_that_nobody_else_has() {
+    use Below::*;
+    assert!(!backfill_below_a_gap(true, [Lacks, Lacks, Lacks, Forges, Forges, Lacks, Lacks]).0);
+}
+
+/// The standby sees just what it does in the test above.
+#[test]
+fn two_holders_below_a_gap_keep_their_seats_and_their_blocks_are_copied() {
+    use Below::*;
+    let (is_copied, is_seated) = backfill_below_a_gap(true, [Lacks, Lacks, Lacks, Lacks, Lacks, Gives, Gives]);
+    assert!(is_copied || !is_seated, "one of the last holders has left");
+    fixtures::expected_failure("history-x6", "not copied", || assert!(is_copied, "the blocks are not copied"));
 }

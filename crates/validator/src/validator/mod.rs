@@ -418,7 +418,7 @@ impl Validator {
         let with_survivors = rescue::with_survivors(committee, self.bulletins.directory(chain));
         let contacts = Contacts { committee: with_survivors.as_ref().unwrap_or(committee), us: self.key, is_stalled };
         self.catch_up.advance(replica, &contacts, blocks, now, out);
-        self.backfill.advance(&wanted, &self.server.holdings, &contacts, now, out);
+        self.backfill.advance(&wanted, &self.server.holdings, blocks.chain().lineage(), &contacts, now, out);
         self.server.advance(blocks, now, out);
         self.durability.snapshot_if_due(chain, now, out);
         if now >= self.sweep_due {
