@@ -16,6 +16,10 @@ An archive with a key no longer accepts a gap for want of the opening balances w
 **Tests**, in `processes/archives.rs`: `a_gap_leaves_out_no_block_that_the_validators_still_keep`,
 `a_gap_leaves_out_no_kept_block_after_a_change_of_keys_and_a_restart_of_all`, `a_gap_leaves_out_no_block_that_a_retired_shard_still_keeps` and
 `an_archive_that_is_waited_for_accepts_no_gap_for_want_of_the_opening_balances`.
+`an_archive_skips_to_no_saved_snapshot_by_old_keys_from_which_no_blocks_lead_on` is in `processes/retirements.rs`, and
+`a_snapshot_stays_until_the_archives_have_passed_the_next_and_no_longer` in `stories/backfilling.rs`.
+
+**What is left.** One honest validator must still have such a snapshot ([archive-x9](archive-x9-the-last-snapshot-leaves.md)).
 
 **Cost.** A new request, `SavedSnapshot`. While an archive is behind, a disk holds one more snapshot for every 256 MiB of log, and so fills sooner. The log is released a snapshot
 at a time, so up to 256 MiB more of it stays. Without a listed archive nothing changes. A validator that does not answer delays a gap by about 12 s.

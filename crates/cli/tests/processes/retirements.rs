@@ -1,16 +1,16 @@
 //! What is left of a retired shard: what an archive may say of it, and what its keys can still sign.
 
 use crate::admin::{self, admin};
-use crate::archives::{assert_archived, start_awaiting_an_archive};
+use crate::archives::{assert_archived, short_log, start_awaiting_an_archive};
 use crate::rig::{DEADLINE, Rig, SHARD, eventually, seat, seats_of};
 use crate::service::{Service, decode, gateway};
 use archive::{Absence, Archive, Error, Location};
-use client::{Payment, ReadToken, SavedReceipt};
+use client::{Payment, Question, ReadToken, SavedReceipt, Unknown};
 use fleet::Derived::{Merchant, Wallet};
 use fleet::ValidatorId;
 use net::{Event, Links};
 use protocol::merkle::{Log, Proof};
-use protocol::wire::{PartId, Reply, Request, SnapshotPart};
+use protocol::wire::{PartId, Refusal, Reply, Request, SnapshotPart};
 use protocol::*;
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -170,6 +170,62 @@ fn an_archive_skips_to_no_snapshot_by_keys_that_it_knows_to_have_left() {
     };
     let asked = rig.block_on(async { tokio::time::timeout(DEADLINE, lie).await }).unwrap();
     assert_eq!(asked, [0, 0], "it never asks for the rest");
+}
+
+/// The snapshot is a true one again, and the oldest on offer. But the blocks that would show that are gone.
+#[test]
+fn an_archive_skips_to_no_saved_snapshot_by_old_keys_from_which_no_blocks_lead_on() {
+    let rig = admin::start_tuned(1, 1, short_log);
+    let first = PartId { height: Height(0), index: 0 };
+    rig.pay(&rig.fares(1));
+    let Ok(Reply::Snapshot { part: head, .. }) = rig.ask(seat(1), Question::Snapshot(first)) else { panic!("no head") };
+    admin(&rig, "replace 0/3");
+    eventually("the next block is gone", || {
+        drop(rig.pay(&rig.fares(200)));
+        let ask = |id| rig.ask(id, Question::Blocks(head.id.height.next()));
+        seats_of(SHARD).all(|id| matches!(ask(id), Err(Unknown::Refused(Refusal::Gone))))
+    });
+    rig.block_on(rig.client.governance(DEADLINE)).unwrap();
+    rig.block_on(rig.network.connector().unwrap().save(&rig.client)).unwrap();
+    rig.kill([seat(1)]);
+
+    let key = node::key_file::read(&rig.network.folder(seat(1)).join(node::KEY_FILE)).unwrap();
+    let listener = TcpListener::bind(&rig.network.member(seat(1)).endpoint).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let _archive = Service::start(&rig, "archive --accept-gaps");
+    let lie = async {
+        let mut links = Links::validator(&key, rig.network.genesis().network, listener).unwrap();
+        links.set_roster([], &[rig.network.access_key().unwrap().public()]);
+        let (mut was_followed, mut has_offered) = (false, false);
+        loop {
+            links.ready().await;
+            let mut questions = Vec::new();
+            links.receive(|event| {
+                if let Event::Frame(from, bytes) = event {
+                    questions.push((from, codec::decode(bytes)?));
+                }
+                Ok(())
+            });
+            for (from, request) in questions {
+                let reply = match request {
+                    Request::SavedSnapshot { part, .. } if was_followed || part.index > 0 => return part.index,
+                    Request::SavedSnapshot { ticket, .. } => {
+                        has_offered = true;
+                        Reply::Snapshot { ticket, part: head.clone() }
+                    }
+                    Request::Blocks { ticket, from } => {
+                        was_followed |= has_offered && from == head.id.height.next();
+                        Reply::Refused { ticket, why: Refusal::Gone }
+                    }
+                    Request::Snapshot { ticket, .. } => Reply::Refused { ticket, why: Refusal::Gone },
+                    _ => continue,
+                };
+                links.send(from, &codec::encode(&reply));
+            }
+        }
+    };
+    let asked = rig.block_on(async { tokio::time::timeout(DEADLINE, lie).await }).unwrap();
+    assert_eq!(asked, 0, "it asks for the rest");
 }
 
 /// The four that are left answer with a header that is recent, as a liar would with one from before a change of keys.

@@ -1,7 +1,7 @@
 //! N3: the blocks that an archive lacks outlast every disk that first held them.
 
 use crate::stage::{Disk, SHARD, Shard, own_transfer};
-use protocol::wire::{Archived, CatchUp, PeerMessage, Reply, Request, Standing};
+use protocol::wire::{Archived, CatchUp, PartId, PeerMessage, Reply, Request, Standing};
 use protocol::{Block, Height, SEATS, SecretKey, fixtures};
 use ridgeline_validator::{ClientId, Config, Input};
 use std::sync::Arc;
@@ -115,4 +115,59 @@ fn what_the_archives_have_signed_for_is_not_fetched_though_only_peers_have_heard
     assert_eq!(served(&mut shard, 6, signed.next(), tip).len() as u64, tip.0 - signed.0);
     let asks_for_archived = |message: &PeerMessage| matches!(message, PeerMessage::CatchUp(CatchUp::WantPast { from, .. }) if *from <= signed);
     assert_eq!(shard.meddling.sent.iter().filter(|(.., message)| asks_for_archived(message)).count(), 1);
+}
+
+/// The height of the oldest snapshot that a validator gives an archive which has lost its state.
+fn oldest_saved(shard: &mut Shard, seat: usize) -> Option<Height> {
+    shard.meddling.replies.clear();
+    let part = PartId { height: Height(1), index: 0 };
+    shard.flood(seat, [Input::Request(ClientId(0), Request::SavedSnapshot { ticket: 0, part })]);
+    let is_answer = |(_, reply): &(_, Reply)| matches!(reply, Reply::Snapshot { .. } | Reply::Refused { .. });
+    shard.wait_until("it answers", |shard| shard.meddling.replies.iter().any(is_answer));
+    let Some((_, Reply::Snapshot { part, .. })) = shard.meddling.replies.drain(..).find(is_answer) else { return None };
+    Some(part.id.height)
+}
+
+/// Every validator has saved snapshots before the height that the archive has signed for, which is returned, and after it.
+fn shard_ahead_of_its_archive() -> (Shard, Height) {
+    let config = Config { archives: vec![archive().public()], snapshot_every_bytes: 16 << 10, ..Config::default() };
+    let (mut shard, mut signed) = (Shard::honest_with(config), Height(0));
+    for number in 0..80 {
+        shard.submit(&own_transfer(number), 0..SEATS);
+        shard.wait(Duration::from_millis(100));
+        if number == 40 {
+            signed = shard.status(0).final_height;
+            tell_all(&mut shard, signed);
+        }
+    }
+    (shard, signed)
+}
+
+fn tell_all(shard: &mut Shard, archived: Height) {
+    let word = Archived::sign(&fixtures::committee(SHARD).scope, archived, &archive());
+    for seat in 0..SEATS {
+        shard.flood(seat, [Input::Request(ClientId(0), Request::Archived { ticket: 0, word })]);
+    }
+}
+
+#[test]
+fn a_snapshot_stays_until_the_archives_have_passed_the_next_and_no_longer() {
+    let (mut shard, signed) = shard_ahead_of_its_archive();
+    shard.restart(3, shard.disk(3));
+    let base = oldest_saved(&mut shard, 3).unwrap();
+    let on_disk = store::snapshots(&shard.disk(3)).unwrap();
+    assert!(on_disk.len() > 1 && on_disk.iter().all(|&height| (height <= signed) == (height == base)), "{on_disk:?}");
+    assert!(base <= signed);
+
+    tell_all(&mut shard, on_disk[0]);
+    shard.wait(Duration::from_millis(100));
+    assert_eq!(store::snapshots(&shard.disk(3)).unwrap().last(), on_disk.first());
+}
+
+#[test]
+fn a_snapshot_below_the_unarchived_blocks_outlasts_the_loss_of_all_seven_disks_in_turn() {
+    let (mut shard, signed) = shard_ahead_of_its_archive();
+    (0..SEATS).for_each(|seat| lose_disk(&mut shard, seat, |_, _| true));
+    let oldest = (0..SEATS).filter_map(|seat| oldest_saved(&mut shard, seat)).min().unwrap();
+    fixtures::expected_failure("archive-x9", "no state is left", || assert!(oldest <= signed, "no state is left"));
 }

@@ -62,6 +62,9 @@ impl Storage {
             Output::ReadLog { id, from, max_bytes } => {
                 return Some(Input::LogRead(id, self.log.read(from, max_bytes).run().unwrap()));
             }
+            Output::ReadSnapshot(id, part) => {
+                return Some(Input::SnapshotRead(id, store::snapshot_part(&self.disk, part.height, part.index).ok()));
+            }
             Output::SaveSnapshot(snapshot) => assert!(self.saving.replace(snapshot).is_none()),
             Output::Prune(height) => {
                 self.log.prune(height);
