@@ -4,7 +4,7 @@
 
 **Cause.** Whatever did not begin with `postgres://` or `postgresql://` was a file.
 
-**Fix.** A name with `://`, `=` or `:…@` is PostgreSQL's address, unless it begins with `/` or `.`. One that does not parse is refused without the parser's words, which can quote it.
+**Fix.** A name with `://`, `=` or `@` is PostgreSQL's address, unless it begins with `.` or a single `/` ([security-x5](security-x5-three-small-leaks.md)). One that does not parse is refused without the parser's words, which can quote it.
 
 **Test.** `the_password_in_a_mistyped_address_of_a_database_is_not_shown`, in `crates/cli/tests/processes/databases.rs`.
 

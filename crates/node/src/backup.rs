@@ -14,6 +14,7 @@ use protocol::{Height, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use store::Folder;
@@ -149,7 +150,8 @@ fn names(folder: &Path) -> Result<Vec<String>, Error> {
 
 fn write(mut contents: impl Read, path: &Path) -> Result<u64, Error> {
     let mut write = || {
-        let (mut file, mut length, mut piece) = (File::create(path)?, 0, Vec::new());
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+        let (mut length, mut piece) = (0, Vec::new());
         while contents.by_ref().take(SYNC_EVERY_BYTES).read_to_end(&mut piece)? > 0 {
             file.write_all(&piece).and_then(|()| file.sync_data())?;
             length += piece.len() as u64;

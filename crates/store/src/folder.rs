@@ -3,7 +3,7 @@
 use crate::error::Doing;
 use crate::{Disk, DiskFile, Error, PAGE_BYTES, Page};
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -73,7 +73,8 @@ impl Disk for Folder {
     }
 
     fn create(&self, name: &str) -> io::Result<FolderFile> {
-        self.open_with(name, File::options().create(true).truncate(true))
+        // The folder may be one that somebody else made, and that is open to all.
+        self.open_with(name, File::options().create(true).truncate(true).mode(0o600))
     }
 
     fn open(&self, name: &str) -> io::Result<FolderFile> {

@@ -151,7 +151,7 @@ impl Statement {
 /// The payer chooses the reference, and must not get to choose a formula in the payee's spreadsheet. In many countries
 /// that begins a new cell at each semicolon, whatever quotes stand around it.
 fn cell(text: &str) -> String {
-    let is_risky = text.trim_start().starts_with(['=', '+', '-', '@', '\'']);
+    let is_risky = text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠', '\'']);
     let printable = text.replace(char::is_control, "\u{fffd}").replace('"', "\"\"").replace(';', ";'");
     format!("\"{}{printable}\"", if is_risky { "'" } else { "" })
 }

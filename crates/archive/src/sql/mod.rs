@@ -30,8 +30,8 @@ impl std::str::FromStr for Location {
 
     /// A mistyped address may hold a password too, so it must not pass for a file's name, which is shown.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let has_login = text.split_once(':').is_some_and(|(_, rest)| rest.contains('@'));
-        let is_address = !text.starts_with(['/', '.']) && (text.contains("://") || text.contains('=') || has_login);
+        let is_path = text.starts_with(['/', '.']) && !text.starts_with("//");
+        let is_address = !is_path && (text.contains("://") || text.contains(['=', '@']));
         Ok(if is_address { Self::Postgres(text.into()) } else { Self::Sqlite(text.into()) })
     }
 }

@@ -66,6 +66,28 @@ fn a_reference_puts_no_formula_in_a_spreadsheet_that_splits_at_semicolons() {
     assert_eq!(formula, None);
 }
 
+/// Every reference of up to three of these, wherever a reader may begin a cell. East Asian spreadsheets take the wide signs too.
+#[test]
+fn no_short_reference_begins_a_cell_with_a_formulas_sign() {
+    const SIGNS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let [payer, shop, _] = SHARDS.map(|shard| world.wallet_in(shard));
+    let leads = ["", ";", "\"", "'", " ", "\u{a0}", "\u{3000}"];
+    let leads = leads.iter().flat_map(|first| leads.map(|second| format!("{first}{second}")));
+    let references = Vec::from_iter(leads.flat_map(|lead| SIGNS.map(|sign| format!("{lead}{sign}1"))));
+    let fares = references.iter().map(|reference| Entry::Transfer(world.transfer(payer, shop, 1, reference)));
+    let fares = Vec::from_iter(fares);
+    world.block(SHARDS[0], fares);
+    world.deliver();
+    world.pass(DAY);
+    books.catch_up(&world, SHARDS);
+    let lines = books.statement(shop, FIRST_DAY).unwrap();
+    assert!(lines.len() > references.len());
+    let cells = lines.iter().flat_map(|line| line.split([',', ';'])).map(|cell| cell.strip_prefix('"').unwrap_or(cell));
+    assert_eq!(Vec::from_iter(cells.filter(|cell| cell.trim_start().starts_with(SIGNS))), [""; 0]);
+}
+
 /// A download takes its pieces one by one. Between two of them, the database fails over to a replica that lags.
 #[test]
 fn a_statement_does_not_close_early_when_its_database_goes_back_between_two_pieces() {

@@ -111,6 +111,8 @@ fn the_password_in_a_mistyped_address_of_a_database_is_not_shown() {
         "postgresql+psycopg://reader:hunter2@db/tollway?sslmode=disable",
         "postgres:/reader:hunter2@db/tollway",
         "reader:hunter2@db/tollway",
+        "//reader:hunter2@db/tollway",
+        "reader/hunter2@db/tollway",
         "host=/nowhere user=reader password = hunter2",
         "host=/nowhere password=my hunter2=yes",
     ] {
