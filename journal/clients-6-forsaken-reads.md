@@ -12,3 +12,6 @@ succeed, and the long ones take 87 MB.
 **Test.** `reads_whose_callers_have_gone_do_not_fill_the_session` in the client's `shell` tests.
 
 **Cost.** About four more look-ups for each operation.
+
+An independent review held 8,000 reads open, each with a false token of 7 KB. True reads and fares were still served, the first after 2.3 s. The
+gateway then had 563 MB, and used 0.7 of a core.

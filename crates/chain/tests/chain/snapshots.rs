@@ -256,3 +256,34 @@ fn a_snapshot_can_be_sent_after_thousands_of_changes_of_keys() {
         assert!(matches!(verdict, Err(BadSnapshot::NotFinal(Invalid::RetiredKeys(GOV)))), "{verdict:?}");
     }
 }
+
+/// M7. A shard has not listened while governance made more small changes than a slice holds, each padded to 128 bytes.
+#[test]
+fn a_backlog_of_padded_entries_is_cut_into_parts_and_slices_that_fit() {
+    let (mut governance, mut a) = (open(ShardId::GOVERNANCE), open(A));
+    let [lasting, key] = [100, 101].map(|number| SecretKey::derived("access", number).public());
+    let grant = governance.governance().unwrap().draft(Action::GrantAccess { key: lasting }, START);
+    governance.commit([Entry::Command(Box::new(fixtures::endorse(grant)))]);
+    for _ in 0..25 {
+        let first = governance.governance().unwrap().draft(Action::Pause, START);
+        let mut draft = governance.draft(governance.tip(), START, Seat::new(3));
+        for step in 0..200 {
+            let action = if step % 2 == 0 { Action::GrantAccess { key } } else { Action::RevokeAccess { key } };
+            let command = Command { sequence: first.sequence + step, action, ..first.clone() };
+            draft.add(Entry::Command(Box::new(fixtures::endorse(command))), &AlreadyChecked).unwrap();
+        }
+        let executed = draft.finish();
+        governance.adopt(executed);
+    }
+    assert!(governance.tip().counts(A).sent > MAX_SLICE_ENTRIES as u64);
+
+    let parts = parts(&governance);
+    let longest = parts.iter().map(Vec::len).max().unwrap();
+    assert!((MAX_SLICE_BYTES..MAX_SLICE_BYTES + 4096).contains(&longest), "{longest} bytes");
+    let copy = restore(ShardId::GOVERNANCE, &parts).unwrap();
+    while a.directory() != governance.directory() {
+        let slice = copy.slice_for(&a);
+        assert!(codec::encoded_len(&slice) < MAX_SLICE_BYTES + 4096);
+        a.commit([entry(&slice)]);
+    }
+}

@@ -38,3 +38,20 @@ fn false_receipts_are_checked_a_few_times_a_second_and_others_are_still_heard() 
     stage.reply(A, 0, block.fast());
     assert!(matches!(stage.payment(op), Payment::Paid(_)));
 }
+
+#[test]
+fn a_liar_does_not_shed_its_debt_by_closing_its_link() {
+    let (mut stage, fare) = (Stage::new(), fare(0));
+    stage.pay(&fare);
+    let mut forged = Settled::paying(std::slice::from_ref(&fare)).fast();
+    let Reply::Settled { anchor, .. } = &mut forged else { unreachable!() };
+    anchor.certified.certificate.signatures[0].1 = fare.signature;
+    for _ in 0..100 {
+        stage.link_down(A, 6);
+        stage.link_up(A, 6);
+        (0..20).for_each(|_| stage.reply(A, 6, forged.clone()));
+        stage.wait_ms(10);
+    }
+    let checks = stage.session.counters().bad_replies;
+    assert!((10..=16).contains(&checks), "{checks} checks");
+}

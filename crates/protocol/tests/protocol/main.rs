@@ -6,6 +6,7 @@ mod decoding;
 mod expected_failures;
 mod genesis;
 mod governance;
+mod largest;
 mod merkle;
 mod proofs;
 mod samples;

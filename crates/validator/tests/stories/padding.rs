@@ -213,6 +213,37 @@ fn a_page_padded_with_an_old_succession_does_not_fill_a_block() {
     assert!(world.logged_bytes < 20_000, "one succession took {} bytes of every log", world.logged_bytes);
 }
 
+#[test]
+fn nor_does_padding_behind_the_news_or_in_a_proof() {
+    let pads: [fn(&mut Slice); 3] = [
+        |slice| {
+            let mut junk = slice.successions[0].clone();
+            junk.next.epoch = Epoch(0);
+            junk.next.members[0].endpoint = "x".repeat(500_000);
+            slice.successions.push(junk);
+        },
+        |slice| slice.successions = vec![slice.successions[0].clone(); protocol::MAX_SUCCESSIONS],
+        |slice| slice.entries_proof.outside.resize(15_000, protocol::Hash::ZERO),
+    ];
+    for pad in pads {
+        let mut world = World::new();
+        world.sender_pays(1);
+        let liar = fixtures::validator_key(SENDER, Seat::new(6));
+        world.sender_commits([Entry::Rejoin(Rejoin::sign(world.sender.committee(), Seat::new(6), [0; 16], &liar))]);
+        let mut slice = world.slice_from(0);
+        pad(&mut slice);
+
+        world.logged_bytes = 0;
+        world.step([relayed(slice)]);
+        world.wait(20);
+        world.step([(key(SENDER, 1), relayed(world.slice_from(0)).1)]);
+        world.wait(20);
+
+        assert_eq!(world.received(), 1);
+        assert!(world.logged_bytes < 20_000, "one credit took {} bytes of every log", world.logged_bytes);
+    }
+}
+
 /// M8 counts these bytes as it does an honest handover's. Fares write at most 2 MB a second.
 #[test]
 fn a_lying_leader_that_fills_blocks_with_old_credits_is_slowed_or_deposed() {
