@@ -24,8 +24,14 @@ has moved since they last heard it, and the Rust client waits 2 s once. The chec
 - Once governance had been silent for 2 s, it believed any shard about any account. Now five validators of the account's owner must say
   that it has left (`nor_do_they_while_governance_is_down`). So while governance is down, an account that has moved since the client last
   heard it gets no answer if its old owner has no quorum or has retired. Three were asked at first. A second review got past that with
-  two liars and an honest validator that had not seen the account arrive (`nor_with_two_liars_of_the_owner_…`). It would now take three
-  such, which all voted on the shard until the account came, and have heard of no final block since.
+  two liars and an honest validator that had not seen the account arrive (`nor_with_two_liars_of_the_owner_…`).
+- Five were had too. Three honest validators voted for the block in which the account arrived, and were cut off before they heard that it was
+  final. With two liars they said that it was elsewhere (`nor_with_two_liars_of_the_owner_and_three_validators_…`). The client now asks with a floor (Q2):
+  the witness must have sent governance all that governance had received from its shard when it named the owner. The shard's word of the arrival is
+  among that, so no honest validator that has missed the arrival answers.
+- Once an account had truly left, *any* shard was believed about it (`nor_do_they_pay_for_an_account_that_has_moved_to_a_third_shard`). The five must
+  now point to the shard that answers. So while governance is down, an account that has moved on from where its old owner points gets no answer.
+  The SDK has neither hole: it takes no witnesses, and waits for governance ("one shard's old keys answer for no account of another shard").
 - With a checkpoint of any age, as in every run of `ridgeline pay`, the thief only had to be quicker than governance. A word that is over
   two minutes old now makes the Rust client and the SDK wait about 0.3 s for a new one (`…_gives_governance_a_moment…`). While governance is
   down that costs the Rust client up to 0.4 s once, and the SDK 0.3 s every two minutes.
@@ -37,7 +43,3 @@ it accepts in the second. That is a client whose word of governance is not yet
 two minutes old, or that is kept from governance, for which
 `a_client_with_a_stale_checkpoint_…` is an expected failure. If C is governance's own committee, it is a new client too
 (`a_new_client_takes_no_directory_from_governances_own_old_keys`).
-
-The five witnesses can be had too. Three honest validators vote for the block in which the account arrives, and are cut off before they hear that it
-is final. With two liars they say that it is elsewhere, and a client that hears neither governance nor the old owner takes the old owner's past keys' word for `paid`.
-`nor_with_two_liars_of_the_owner_and_three_validators_…` is an expected failure. There was no time to try a fix.

@@ -260,8 +260,8 @@ impl Session {
         }
         let Some(reply) = self.hold_if_committee_unknown(from, reply, now.moment) else { return };
         let Some(reply) = self.hold_for_governance(from, reply, now) else { return };
-        if let Reply::Refused { ticket, why: Refusal::Moved(_) } = reply {
-            self.on_moved(from, ticket, now);
+        if let Reply::Refused { ticket, why: Refusal::Moved(to) } = reply {
+            self.on_moved(from, ticket, to, now);
         }
         match reply {
             Reply::Settled { anchor, settlements } => self.on_settled(from, *anchor, settlements, now.moment),

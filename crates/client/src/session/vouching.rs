@@ -9,9 +9,10 @@ use super::{Output, Sender, Session};
 use crate::{OpId, Unknown};
 use protocol::wire::{Reply, Request};
 use protocol::{
-    Address, Bucket, Directory, Floor, Genesis, Header, Moment, Now, QUORUM, Reading, Seat, ShardId, Time, Verified,
+    Address, Bucket, Directory, Floor, Genesis, Header, Moment, Now, QUORUM, Reading, Seat, ShardId, StreamCounts,
+    Time, Verified,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,11 +25,17 @@ const OLD_AFTER: Duration = Duration::from_secs(120);
 const MOMENT: Duration = Duration::from_millis(300);
 const ASK_OWNER_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
-/// Who has said that a bucket has left the shard that governance gave it to.
+/// Who has said that a bucket has left the shard that governance gave it to, and for where.
 struct Departure {
     bucket: Bucket,
-    witnesses: BTreeSet<Seat>,
+    witnesses: BTreeMap<Seat, ShardId>,
     ask_at: Moment,
+}
+
+impl Departure {
+    fn witnesses_for(&self, shard: ShardId) -> usize {
+        self.witnesses.values().filter(|&&to| to == shard).count()
+    }
 }
 
 /// What governance itself has last proved.
@@ -76,6 +83,14 @@ impl Vouched {
         self.confirm_by(now + CONFIRM_AFTER);
     }
 
+    /// A validator that has not seen a bucket arrive says `Moved` too, and points to where it was. Its shard tells
+    /// governance of an arrival in the same block, so one that has sent all that governance had received has seen it.
+    fn floor_of(&self, owner: ShardId) -> Floor {
+        let heard = self.proof.as_ref().and_then(|proof| proof.counts.get(owner.slot()));
+        let counts = heard.map(|it| (ShardId::GOVERNANCE, StreamCounts { sent: it.received, received: 0 }));
+        Floor { counts: counts.into_iter().collect(), ..Floor::default() }
+    }
+
     /// Why an operation that has met with this silence has no answer.
     pub fn explain(&self, silence: Unknown) -> Unknown {
         self.lacking.filter(|_| silence == Unknown::TimedOut).unwrap_or(silence)
@@ -108,7 +123,7 @@ impl Session {
 
     /// Returns the reply unless it has to wait for governance. A shard's old keys must not answer for another shard's
     /// accounts, so one that claims such an account waits too, unless governance has just been heard. If that is silent,
-    /// the account's owner must say that it has left (G2).
+    /// the account's owner must say that it has gone there (G2).
     pub(super) fn hold_for_governance(&mut self, from: Sender, reply: Reply, now: Now) -> Option<Reply> {
         // What was asked for, since a forger chooses all that the reply says.
         let mut accounts: Vec<Address> = match &reply {
@@ -132,7 +147,7 @@ impl Session {
         let has_its_moment = is_old && !is_silent && asked_at.is_none_or(|at| now.moment.since(at) < MOMENT);
         let is_known = self.is_recent(time, now) || (is_silent && self.options.trust_genesis);
         accounts.retain(|account| !is_known && self.vouched.directory.shard_of(account) != from.shard);
-        accounts.retain(|account| !(is_silent && self.has_left_its_owner(*account, now.moment)));
+        accounts.retain(|account| !(is_silent && self.has_moved_to(from.shard, *account, now.moment)));
         if self.vouched.lacking.is_none() && !has_its_moment && accounts.is_empty() {
             return Some(reply);
         }
@@ -141,15 +156,14 @@ impl Session {
         None
     }
 
-    /// Whether five validators of the shard that governance gave it to have said so. If not, it asks them. Three would
-    /// not do: one that has not seen the account arrive says `Moved` too, beside two liars.
-    fn has_left_its_owner(&mut self, account: Address, now: Moment) -> bool {
+    /// Whether five validators of the shard that governance gave it to have said so. If not, it asks them.
+    fn has_moved_to(&mut self, shard: ShardId, account: Address, now: Moment) -> bool {
         let bucket = account.bucket();
         // No operation has so high a number.
         let ticket = u64::MAX - bucket.index() as u64;
-        let unasked = Departure { bucket, witnesses: BTreeSet::new(), ask_at: now };
+        let unasked = Departure { bucket, witnesses: BTreeMap::new(), ask_at: now };
         let departure = self.vouched.departures.entry(ticket).or_insert(unasked);
-        if departure.witnesses.len() >= QUORUM {
+        if departure.witnesses_for(shard) >= QUORUM {
             return true;
         }
         if now >= departure.ask_at {
@@ -160,7 +174,7 @@ impl Session {
             }
             let state = &self.shards[owner.slot()];
             for seat in Seat::all().filter(|&seat| state.is_up(seat)) {
-                let request = Request::Read { ticket, account: Some(account), floor: Floor::default() };
+                let request = Request::Read { ticket, account: Some(account), floor: self.vouched.floor_of(owner) };
                 self.outputs.push(Output::Send(state.committee.key(seat), request));
             }
         }
@@ -168,16 +182,16 @@ impl Session {
     }
 
     /// A validator has refused a request as `Moved`. A false copy may have named it, and then it does not count.
-    pub(super) fn on_moved(&mut self, from: Sender, ticket: u64, now: Now) {
+    pub(super) fn on_moved(&mut self, from: Sender, ticket: u64, to: ShardId, now: Now) {
         let (Vouched { directory, departures, .. }, state) = (&mut self.vouched, &self.shards[from.shard.slot()]);
         let key = state.committee.key(from.seat);
         let sits =
             directory.committee(from.shard).into_iter().chain(&state.proven).any(|it| it.seat_of(&key).is_some());
-        if let Some(Departure { bucket, witnesses, .. }) = departures.get_mut(&ticket)
+        if let Some(departure) = departures.get_mut(&ticket)
             && sits
-            && directory.placement.route(*bucket).shard == from.shard
-            && witnesses.insert(from.seat)
-            && witnesses.len() == QUORUM
+            && directory.placement.route(departure.bucket).shard == from.shard
+            && departure.witnesses.insert(from.seat, to) != Some(to)
+            && departure.witnesses_for(to) == QUORUM
         {
             self.release_held_replies(now);
         }

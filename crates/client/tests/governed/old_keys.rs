@@ -2,7 +2,7 @@
 //! more than two of a committee's seven faulty: when a liar has been replaced, another validator turns.
 
 use crate::gate::{MERCHANTS, RIDERS, address, patient};
-use crate::network::{A, B, GATE, GOV, Network, Setting, millis, secs, standby};
+use crate::network::{A, B, C, GATE, GOV, Network, Setting, millis, secs, standby};
 use protocol::merkle::Proof;
 use protocol::wire::{Agreement, Leadership, PeerMessage, Reply, Request};
 use protocol::*;
@@ -399,10 +399,41 @@ fn nor_with_two_liars_of_the_owner_and_three_validators_that_have_not_seen_the_a
     pass_on_until(&mut network, &|it| it.foremost(B).chain().read(Some(&rider)).is_ok());
     network.meddle(move |from, to, _| !owners[4..].contains(&from) && !owners[4..].contains(&to));
     network.until("governance has it at B", |it| it.state().directory().shard_of(&rider) == B);
-    let word = forge_with_witnesses(network, &owners[4..]);
-    fixtures::expected_failure("clients-17", "it is called paid", || {
-        assert_ne!(word, "paid", "it is called {word}");
-    });
+    assert_ne!(forge_with_witnesses(network, &owners[4..]), "paid");
+}
+
+/// The rider has truly left B, and all of B says so. But it has gone to C, and A has never had it.
+#[test]
+fn nor_do_they_pay_for_an_account_that_has_moved_to_a_third_shard() {
+    let mut network = Network::start(Setting::paused(3, 3));
+    network.is_quiet = true;
+    network.perform(Operation::Govern(None));
+    let (checkpoint, rider) = (network.gate.session.checkpoint(), address(account_in(&network, B, RIDERS)));
+    network.carry_out(Action::MoveRun { run: Run::of(rider.bucket()), to: C });
+    (2..5).for_each(|seat| _ = network.carry_out(Action::Replace { validator: key_of(seat), standby: None }));
+    network.wait(secs(15));
+    network.kill([GOV, A, C].map(|shard| network.committee(shard).keys()).concat());
+    restart_from(&mut network, checkpoint);
+    let now = network.now().moment;
+    network.gate.session.prepare(now);
+    [A, B].into_iter().for_each(|shard| network.gate.session.connect(shard));
+    network.drive_gate();
+    network.wait(secs(3));
+
+    // The forgery makes the client ask B. B's copy of the directory would tell it of the replacements, so that is late.
+    let (too_much, now) = (fare(&network, B, 5_000_000), network.now());
+    let op = network.gate.session.start(Operation::Pay(too_much.clone()), secs(10), now);
+    let settlement = paid(&too_much.transfer, Height(1));
+    let certified = forge(Header { records: Record::Settlement(settlement).hash(), ..header(&network, Epoch(0)) });
+    say(&mut network, settled(settlement, certified));
+    for witness in network.committee(B).keys() {
+        let why = network.validator(witness).unwrap().chain().read(Some(&rider)).unwrap_err();
+        assert_eq!(why, wire::Refusal::Moved(C));
+        let ticket = u64::MAX - rider.bucket().index() as u64;
+        network.gate.session.handle_reply(witness, Reply::Refused { ticket, why }, now);
+    }
+    let is_paid = |output: &Output| matches!(output, Output::Done(it, Done::Pay(Payment::Paid(_))) if *it == op);
+    assert!(!network.gate.session.poll(now).iter().any(is_paid), "it is called paid");
 }
 
 /// What the client says of a fare that the rider cannot afford, once A's old keys have called it paid. Seats 1 and 2 of B lie.
