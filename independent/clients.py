@@ -271,6 +271,7 @@ class Client:
                 address(payee),
                 "--amount",
                 amount,
+                "--allow-duplicate",  # each is a new purchase, even if chance repeats an order
                 "--save-transfer",
                 saved,
                 "--receipt",

@@ -19,8 +19,12 @@ is `behind` until it is. A receipt that old keys forged, and offline `verify` ac
 
 **A second review.** `pay` and `verify` only warned if the token could not be written. Once the fault had passed, a balance could leave their fare out.
 They now say unknown, and `pay` keeps the transfer for `--resend` (`a_fare_is_not_shown_as_final_while_a_fault_keeps_it_out_of_the_token`). So on a full disk
-a paid fare is unknown until there is room. They still warn if the token is damaged or the folder read-only, where `balance` fails until someone steps in.
+a paid fare is unknown until there is room.
 
-**Still open.** A fare that was shown while the token was damaged is not in the token once that is mended, and the payee's next balance can lack it.
-`a_balance_includes_a_fare_that_was_shown_while_the_token_was_damaged` is an expected failure. A read-only folder takes the same path
-(`may_read_after`) and has no test, because permissions do not bind a test that runs as root. There was no time to try a fix.
+**A damaged token, or a read-only folder,** still only made them warn, and the fare was not in the token once that was mended. There is now no exception:
+nothing is shown as final until it is in the token. `pay` finds either fault before it sends a new transfer, and exits with 1. A transfer that
+may have been sent is unknown, never failed, and is kept for `--resend`. The token's file has a checksum too, since a changed letter could leave a token
+that parses and asks for less.
+
+Three tests in `read_tokens.rs` failed before, and pass: `a_balance_includes_a_fare_that_was_shown_while_the_token_was_damaged`, `with_a_damaged_token_…` and
+`from_a_read_only_folder_…`. It costs `verify` a folder that it can write to: in one that it cannot, it exits with 6 and asks for `--state`.

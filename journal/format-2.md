@@ -23,3 +23,4 @@ Its saved receipts need the old build too.
 - Governance's validators welcome retired keys, for bulletins alone ([promises-12](promises-12-a-missed-retirement.md#down-for-over-an-hour)). No bytes change.
 - Snapshots and bulletins carry successions in pages, with bare warrants. `WantBulletin` names the epochs that are known, and `Page` is new ([rescue-x2](rescue-x2-snapshots-after-many-keys.md)).
 - A client can ask for a snapshot on a validator's disk, which may hold several (archive-x2).
+- A command's read token file has a checksum on a second line (clients-4).

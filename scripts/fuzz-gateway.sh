@@ -43,7 +43,7 @@ print(json.dumps({
         "shard": ["0", "1", "gov"],
         "day": [datetime.datetime.now(datetime.timezone.utc).date().isoformat()],
     },
-    "token": open(glob.glob("network/client/read-token-*")[0]).read().strip(),
+    "token": open(glob.glob("network/client/read-token-*")[0]).readline().strip(),
     "transfers": [read(name)["signed"] for name in ["paid.json", "declined.json"]],
 }))
 PYTHON

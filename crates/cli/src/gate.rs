@@ -1,16 +1,17 @@
 //! What the commands that act as a gate or a wallet keep between runs.
 //!
 //! ```text
-//! read-token-NETWORK   Q2: all that this client has seen final
+//! read-token-NETWORK   Q2: all that this client has seen final, and on a second line its checksum
 //! checkpoint-NETWORK   the committees and the directory that it has verified
 //! unsettled/ID.json    M2: signed transfers whose outcome it has not learnt
-//! paid/ORDER.json      the transfer that paid each order with a reference
+//! paid/ORDER.json      the transfer that paid each order
 //! ```
 
 use crate::connection::connected_by;
 use crate::saving::write_synced;
 use crate::{NetworkDir, seconds};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use aws_lc_rs::digest::{SHA256, digest};
 use client::{Client, Connector, Options, ReadToken};
 use fleet::Network;
 use protocol::{Directory, Genesis, Receipt, Time, Transfer, TransferId, Verified};
@@ -67,9 +68,14 @@ impl Gate {
         let path = self.token_file();
         let token = match fs::read_to_string(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(ReadToken::default()),
-            text => text.map_err(anyhow::Error::from).and_then(|text| Ok(text.trim().parse()?)),
+            text => text.map_err(anyhow::Error::from).and_then(|text| {
+                let token = text.lines().next().unwrap_or_default();
+                ensure!(text.trim() == with_checksum(token), "it is damaged");
+                Ok(token.parse()?)
+            }),
         };
-        token.with_context(|| format!("cannot use the read token in {}; delete it to start afresh", path.display()))
+        let advice = "if you delete it, a balance may leave out what was shown before";
+        token.with_context(|| format!("cannot use the read token in {} ({advice})", path.display()))
     }
 
     /// Merges under a lock, so that commands that run at once lose nothing of each other's. The file forgets the shards that
@@ -83,26 +89,17 @@ impl Gate {
             token.merge(seen);
             token.forget_retired(directory);
             let next = path.with_extension("new");
-            write_synced(File::create(&next)?, &token.to_string())?;
+            write_synced(File::create(&next)?, &with_checksum(&token.to_string()))?;
             Ok(fs::rename(next, &path).and_then(|()| folder.sync_all())?)
         };
         merge().with_context(|| format!("cannot update the read token in {}", path.display()))
     }
 
+    /// Q2: nothing may be shown as final if this fails. Once the fault is mended, `balance` would go by the old token.
     pub fn remember_receipt(&self, receipt: &Verified<Receipt>) -> Result<()> {
         let mut token = ReadToken::default();
         token.observe_receipt(receipt);
         self.remember(&token, &self.genesis().directory)
-    }
-
-    /// Q2: whether this failure to write the token may pass, and leave `balance` to go by the old one. Then nothing may be
-    /// shown as final. A damaged token, or a folder that we may not write to, stops `balance` until someone mends it.
-    pub fn may_read_after(&self, failure: &anyhow::Error) -> bool {
-        use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
-        match failure.downcast_ref::<io::Error>() {
-            Some(cause) => !matches!(cause.kind(), PermissionDenied | ReadOnlyFilesystem),
-            None => self.token().is_ok(),
-        }
     }
 
     /// A token means nothing to another network, so each has its own.
@@ -129,4 +126,9 @@ impl Gate {
             format!("--dir {} --state {}", dir.display(), self.state.display())
         }
     }
+}
+
+/// One changed letter could leave a token that parses, and asks for less.
+fn with_checksum(token: &str) -> String {
+    format!("{token}\n{}", hex::encode(&digest(&SHA256, token.as_bytes()).as_ref()[..8]))
 }

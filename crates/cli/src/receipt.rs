@@ -80,14 +80,8 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     };
     let gate = Gate::of(network, args.state, args.timeout);
     let verdict = verdict.and_then(|receipt| {
-        match gate.remember_receipt(&receipt) {
-            Err(why) if gate.may_read_after(&why) => return Err(Doubt::Unknown(format!("{why:#}"))),
-            // A verifier's folder may be one that nobody can write to.
-            Err(why) => terminal
-                .warn(format!("{why:#}. A later balance may leave this transfer out: name a folder with --state")),
-            Ok(()) => {}
-        }
-        Ok(receipt)
+        let doubt = |why| Doubt::Unknown(format!("{why:#}. Mend that, or name another folder with --state"));
+        gate.remember_receipt(&receipt).map(|()| receipt).map_err(doubt)
     });
     let (outcome, code, summary, why) = match verdict {
         Ok(receipt) => return Ok(show(&receipt, gate.genesis(), terminal)),

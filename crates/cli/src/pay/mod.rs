@@ -35,9 +35,11 @@ Exit codes: 0 paid, 3 declined, 4 expired, 5 invalid, 6 unknown, 9 never execute
 /// Pay, and wait for a receipt that is verified here
 ///
 /// The signed transfer is saved before it is sent. If the outcome is unknown, it may yet be paid: send the same
-/// transfer again with --resend, which can never pay twice. Until then, a new payment with the same payer, payee,
-/// amount and reference is refused. An order with a --reference is paid once, however often it is run. A shard forgets a transfer a minute after its expiry, so --resend also asks the
-/// archive, if there is one.
+/// transfer again with --resend, which can never pay twice. A shard forgets a transfer a minute after its expiry, so
+/// --resend also asks the archive, if there is one.
+///
+/// An order is its payer, payee, amount and reference, and is paid once, however often it is run. To pay the same
+/// again, give it a --reference of its own.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -66,7 +68,7 @@ struct Order {
     /// Whole minor units
     #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
     amount: Amount,
-    /// A note of up to 32 bytes for the payee's books. It names the order, which is then paid only once
+    /// A note of up to 32 bytes for the payee's books. It tells this order from others of the same amount
     #[arg(long, value_name = "TEXT")]
     reference: Option<Reference>,
     /// How long the transfer may wait to be executed [default: 30]
@@ -75,7 +77,7 @@ struct Order {
     /// Save the signed transfer to this new file, and keep it whatever the outcome
     #[arg(long, value_name = "FILE")]
     save_transfer: Option<PathBuf>,
-    /// Pay even though the same order is unsettled, or has a reference and was paid
+    /// Pay even though the same order is unsettled, or was paid. Every run is then another payment
     #[arg(long)]
     allow_duplicate: bool,
 }
@@ -211,14 +213,11 @@ impl Sending<'_> {
     }
 
     fn settled(&self, receipt: &Verified<Receipt>, saved: Result<SavedReceipt>) -> Code {
-        let remembered = self.gate.remember_receipt(receipt);
-        if let Err(why) = &remembered
-            && self.gate.may_read_after(why)
-        {
+        if let Err(why) = self.gate.remember_receipt(receipt) {
             return self
                 .unknown(&format!("{why:#}"), "Mend that first, so that a later balance includes the transfer.");
         }
-        let kept = self.keep(saved).and(remembered);
+        let kept = self.keep(saved);
         let code = receipt::show(receipt, self.gate.genesis(), self.terminal);
         match kept {
             Ok(()) if matches!(receipt.settlement.outcome, Outcome::Paid(_)) => {

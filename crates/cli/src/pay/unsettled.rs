@@ -1,5 +1,5 @@
-//! M2: the signed transfers whose outcome this client has not learnt, each in a file of its own; and the paid orders
-//! that have a reference, which are kept for good.
+//! M2: the signed transfers whose outcome this client has not learnt, each in a file of its own; and the paid orders,
+//! which are kept for good.
 
 use crate::gate::Gate;
 use crate::saving::save_new;
@@ -41,7 +41,7 @@ impl SavedTransfer {
 
 /// Saves a new transfer before it is sent, and in `copy` too. Unless `may_duplicate`, it refuses one that repeats a
 /// payment whose outcome is unknown: whoever runs a failed command again means to pay once. Returns the transfer to
-/// send, and its file. For an order that has just been paid, that is the earlier transfer.
+/// send, and its file. For an order with a reference that has just been paid, that is the earlier transfer.
 pub fn record(
     gate: &Gate,
     signed: SignedTransfer,
@@ -69,10 +69,11 @@ pub fn record(
     if !may_duplicate && paid.try_exists()? {
         let earlier = SavedTransfer::load(&paid).context("this order was paid before, so nothing was sent")?;
         let said = format!("this order was paid before, by the transfer {}", earlier.transfer.id());
-        let advice = "To make a second payment, give it another --reference, or add --allow-duplicate";
-        // So long after, it may as well be meant as a new payment, and exit code 0 would say that one was made.
+        let advice = "To make a second payment, give it a --reference of its own, or add --allow-duplicate";
+        // Without a reference, or so long after, it may be meant as a new payment. Exit code 0 would say that one was made.
+        let is_named = !earlier.transfer.reference.as_str().is_empty();
         ensure!(
-            earlier.transfer.timing(calendar::now()) != Timing::PastGrace,
+            is_named && earlier.transfer.timing(calendar::now()) != Timing::PastGrace,
             "{said}, so nothing was sent.\nTo get its receipt:\n  ridgeline pay {} --resend {}\n{advice}",
             gate.as_options(),
             paid.display()
@@ -81,6 +82,8 @@ pub fn record(
         copy.into_iter().try_for_each(|path| save_new(path, &SavedTransfer::of(&earlier)))?;
         return Ok((earlier, paid));
     }
+    // Q2: it could not be shown as paid.
+    gate.token().context("nothing was sent")?;
     // Whole or not at all, so that a damaged file is never taken for one that was cut short and not sent.
     let (saved, draft) = (SavedTransfer::of(&signed), folder.with_extension("new"));
     drop(fs::remove_file(&draft));
@@ -93,13 +96,10 @@ pub fn record(
     Ok((signed, copy.map_or(file, Path::to_owned)))
 }
 
-/// A command may be killed after its last step, so whoever runs it again cannot be told from one who pays anew, except
-/// by the reference. A transfer that has one is therefore never forgotten, and moves to its order's file in one step.
+/// A command may be killed after its last step, so the folder cannot tell whoever runs it again from one who pays anew.
+/// A paid transfer is therefore never forgotten, and moves to its order's file in one step.
 pub fn note_paid(gate: &Gate, transfer: &Transfer) -> std::io::Result<()> {
     let (file, paid) = (gate.unsettled_file(transfer.id()), gate.paid_file(transfer));
-    if transfer.reference.as_str().is_empty() {
-        return fs::remove_file(file);
-    }
     let sync = |folder: &Path| File::open(folder)?.sync_all();
     let folder = paid.parent().expect("it is in a folder");
     fs::create_dir_all(folder).and_then(|()| sync(&folder.join("..")))?;

@@ -37,7 +37,8 @@ fn a_new_account_is_paid_pays_and_is_declined() {
     assert_eq!(balance(&rig, &alice), 700);
 
     shell.says("pay --from alice.key --to m0 --amount 450 --timeout 100", 0, "balance after: 250");
-    shell.says("pay --from alice.key --to m0 --amount 450 --receipt declined.json --timeout 100", 3, "declined");
+    let second = "pay --from alice.key --to m0 --amount 450 --reference second --receipt declined.json --timeout 100";
+    shell.says(second, 3, "declined");
     shell.says(&format!("pay --from alice.key --to m0 --amount {} --timeout 100", u64::MAX), 3, "declined");
     assert_eq!((balance(&rig, &alice), balance(&rig, "m0")), (250.into(), 100_000_450.into()));
     assert_eq!(unsettled(&rig), 0);
@@ -111,7 +112,7 @@ fn running_a_payment_again_while_its_outcome_is_unknown_signs_no_twin() {
     shell.json(&format!("{pay} --timeout 100 --allow-duplicate"), 0);
     shell.json("pay --resend first.json --timeout 100", 0);
     assert_eq!(balance(&rig, "w0"), 10_000 - 3 * 250);
-    shell.json(&format!("{pay} --timeout 100"), 0);
+    shell.says(&format!("{pay} --timeout 100"), 1, "paid before");
 }
 
 #[test]

@@ -129,9 +129,17 @@ fn an_order_without_a_reference_whose_answer_is_lost_is_paid_once() {
     let rig = Rig::start(1);
     let pay = "pay --from w0 --to m0 --amount 250 --expires-in 110 --timeout 100";
     assert!(rig.shell.command(pay).stdout(Stdio::null()).status().unwrap().success());
-    rig.shell.command(pay).output().unwrap();
-    let debited = debited(&rig);
-    protocol::fixtures::expected_failure("promises-10", "debited 500", || {
-        assert_eq!(debited, 250, "it is debited {debited}");
-    });
+    let again = rig.shell.command(pay).output().unwrap();
+    assert_eq!(debited(&rig), 250);
+
+    // It may as well be a second purchase, so it is not passed off as paid. Either can follow its advice.
+    let said = String::from_utf8(again.stderr).unwrap();
+    assert!(again.status.code() == Some(1) && said.contains("paid before"), "{said}");
+    let advice = said.lines().find_map(|line| line.strip_prefix("  ridgeline ")).expect(&said);
+    rig.shell.json(&format!("{advice} --timeout 100"), 0);
+    rig.shell.says(pay, 1, "paid before");
+    assert_eq!(debited(&rig), 250);
+    rig.shell.json(&format!("{pay} --allow-duplicate"), 0);
+    rig.shell.json(&format!("{pay} --reference second"), 0);
+    assert_eq!(debited(&rig), 750);
 }

@@ -2,8 +2,11 @@
 
 use crate::rig::{Rig, SHARD, eventually, seats_of};
 use crate::service::{Service, gateway};
+use crate::shell::BINARY;
 use fleet::Derived::{Merchant, Wallet};
 use protocol::Time;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::{fs, process::Command};
 
 #[test]
 fn a_balance_includes_a_fare_that_any_command_or_list_has_shown() {
@@ -89,12 +92,12 @@ fn a_fare_is_not_shown_as_final_while_a_fault_keeps_it_out_of_the_token() {
     let (shell, pay) = (&rig.shell, "pay --from w0 --to m0 --amount 5 --timeout 100");
     shell.json(&format!("{pay} --receipt fare.json --state elsewhere"), 0);
     let draft = shell.path(&format!("network/client/read-token-{:.8}.new", rig.network.genesis().network));
-    std::fs::create_dir_all(&draft).unwrap();
+    fs::create_dir_all(&draft).unwrap();
 
     let unknown = shell.json(&format!("{pay} --expires-in 110"), 6);
     shell.says("verify fare.json", 6, "cannot update the read token");
 
-    std::fs::remove_dir(draft).unwrap();
+    fs::remove_dir(draft).unwrap();
     shell.json(&format!("pay --resend {} --timeout 100", unknown["transfer_file"].as_str().unwrap()), 0);
     shell.json("verify fare.json", 0);
     assert_eq!(shell.json("balance w0 --timeout 100", 0)["balance"], 9990);
@@ -141,7 +144,49 @@ fn a_balance_includes_a_fare_that_was_shown_while_the_token_was_damaged() {
 
     shell.write(&token, &whole);
     let balance = shell.command(&format!("balance {payee} --timeout 100")).output().unwrap();
-    protocol::fixtures::expected_failure("clients-4", "leaves out the fare", || {
-        assert!(!(is_shown && balance.stdout.starts_with(b"10,000")), "the balance leaves out the fare");
+    assert!(!(is_shown && balance.stdout.starts_with(b"10,000")), "the balance leaves out the fare");
+}
+
+/// One changed letter may leave a token that parses, and asks for less.
+#[test]
+fn with_a_damaged_token_no_new_fare_is_sent_and_a_paid_one_is_unknown() {
+    let rig = Rig::start(1);
+    let (shell, pay) = (&rig.shell, "pay --from w0 --to m0 --amount 5 --expires-in 110 --timeout 100 --reference");
+    shell.json(&format!("{pay} first --receipt fare.json --save-transfer sent.json"), 0);
+    let token = format!("network/client/read-token-{:.8}", rig.network.genesis().network);
+    let whole = shell.read(&token);
+    let lesser = whole.replace(whole.lines().next().unwrap(), &client::ReadToken::default().to_string());
+    for damaged in ["damaged", "", &lesser] {
+        shell.write(&token, damaged);
+        shell.says(&format!("{pay} second"), 1, "nothing was sent");
+        shell.says("balance w0 --timeout 100", 1, "cannot use the read token");
+        for line in [&format!("{pay} first"), "pay --resend sent.json --timeout 100", "verify fare.json"] {
+            shell.says(line, 6, "cannot use the read token");
+        }
+    }
+    shell.write(&token, &whole);
+    shell.json("verify fare.json", 0);
+    assert_eq!(shell.json("balance w0 --timeout 100", 0)["balance"], 9995);
+}
+
+#[test]
+fn from_a_read_only_folder_no_new_fare_is_sent_and_a_paid_one_is_unknown() {
+    let rig = Rig::start(1);
+    let (shell, pay) = (&rig.shell, "pay --from w0 --to m0 --amount 5 --expires-in 110 --timeout 100");
+    shell.json(&format!("{pay} --receipt fare.json --save-transfer sent.json"), 0);
+    let folder = shell.path("locked");
+    fs::DirBuilder::new().mode(0o555).create(&folder).unwrap();
+    // Permissions bind root only once it has given up this capability.
+    let is_root = fs::metadata(&folder).unwrap().uid() == 0;
+    let codes = [pay, "pay --resend sent.json --timeout 100", "verify fare.json"].map(|line| {
+        let mut command = Command::new(if is_root { "setpriv" } else { "env" });
+        command.args(["--bounding-set=-dac_override", "--inh-caps=-dac_override"].iter().filter(|_| is_root));
+        command.arg(BINARY).args(line.split(' ')).args(["--dir", "network", "--state", "locked"]);
+        let output = command.current_dir(shell.path("")).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(said.contains("Permission denied"), "{said}");
+        output.status.code().unwrap()
     });
+    assert_eq!(codes, [1, 6, 6]);
+    assert_eq!(shell.json("balance w0 --timeout 100", 0)["balance"], 9995);
 }
