@@ -261,6 +261,9 @@ impl<'a> Execution<'a> {
                     self.note_received(slice.sender(), position, entry);
                 }
                 self.resume_after(slice);
+                if let Machine::Governance(governance) = &mut self.state.machine {
+                    Arc::make_mut(governance).note_version(slice.sender(), source.directory_version);
+                }
             }
             Checked::Rejoin(rejoin) => {
                 self.state.rejoins.record(rejoin, self.time);

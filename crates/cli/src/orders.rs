@@ -40,7 +40,8 @@ pub fn pending(state: &Governance) -> Vec<Order> {
             }
             _ => "the standby to catch up",
         };
-        order(Some(it.decision), vec![it.shard], what, waits_for.into())
+        let unaware = state.seating_awaits(it).map(|shard| format!("shard {shard} to hear of the last replacements"));
+        order(Some(it.decision), vec![it.shard], what, unaware.unwrap_or(waits_for.into()))
     });
     let rescues = state.rescues().iter().map(|it| Order {
         waits_for: rescue_waits_for(it, directory),

@@ -41,6 +41,7 @@ pub enum Act {
         start: BlockId,
     },
     SetArchives(Vec<PublicKey>),
+    GoOnWithout(ShardId),
 }
 
 impl Governance {
@@ -61,6 +62,7 @@ impl Governance {
             Act::SetSite(key, site) => drop(self.sites.insert(key, site)),
             Act::SetAccessKeys(keys) => self.change(Change::AccessKeys(keys)),
             Act::SetArchives(keys) => self.set_archives(keys),
+            Act::GoOnWithout(shard) => self.shard_mut(shard).excused_in = Some(self.directory.version),
             Act::SetPolicy(policy) => {
                 if self.policy.paused && !policy.paused {
                     self.unpaused_at = self.time;
@@ -95,6 +97,9 @@ impl fmt::Display for Act {
             Self::SetSite(key, site) => write!(f, "put {key:?} in site {site}"),
             Self::SetAccessKeys(keys) => write!(f, "let clients connect with the access keys {keys:?}, and no others"),
             Self::SetArchives(keys) => write!(f, "keep every block for the archives {keys:?}, and no others"),
+            Self::GoOnWithout(shard) => {
+                write!(f, "replace validators without waiting for {shard:?}, which may then believe their old keys")
+            }
             Self::SetPolicy(policy) => write!(f, "set the policy to {policy}"),
             Self::SetOperators(Operators { keys, threshold }) => write!(f, "obey any {threshold} of {keys:?}"),
             Self::Halt { shard, survivors, members } => {

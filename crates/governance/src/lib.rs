@@ -32,8 +32,8 @@ pub use shards::Role;
 use borsh::{BorshDeserialize, BorshSerialize};
 use health::Heard;
 use protocol::{
-    Change, Confirmation, Directory, Domain, Genesis, Hash, Operators, Order, Policy, PublicKey, Seat, ShardId,
-    StreamEntry, Time,
+    Change, Charter, Confirmation, Directory, Domain, Genesis, Hash, Operators, Order, Policy, PublicKey, Seat,
+    ShardId, StreamEntry, Time,
 };
 use settling::{Flush, Settling};
 use shards::Shard;
@@ -226,6 +226,9 @@ impl Governance {
 
     /// G1: changes the original, and every shard's copy after it.
     fn change(&mut self, change: Change) {
+        if let Change::Committee(next) | Change::Charter(Charter { committee: next, .. }) = &change {
+            self.note_keys_that_leave(next);
+        }
         let informed: Vec<_> = self.ledger_shards().collect();
         Arc::make_mut(&mut self.directory).apply(&change);
         for shard in informed.into_iter().filter(|&shard| !self.directory.is_retired(shard)) {

@@ -46,6 +46,7 @@ impl Governance {
                 require(role.is_draining() && self.is_unneeded(shard), Refused::StillNeeded(shard))?;
                 Plan::of([Act::Retire(shard)])
             }
+            Action::GoOnWithout { shard } => self.ledger_role(shard).map(|_| Plan::of([Act::GoOnWithout(shard)]))?,
             Action::AddArchive { key } => {
                 let archives = &self.directory.archives;
                 require(key.is_usable() && !archives.contains(&key), Refused::KeyTaken(key))?;

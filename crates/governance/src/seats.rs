@@ -3,6 +3,7 @@
 use crate::health::believed;
 use crate::plan::require;
 use crate::policy::{backfill_limit_ms, has_failed};
+use crate::shards::Shard;
 use crate::{Act, Governance, Plan, Refused, Role, Warning};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Change, Committee, Condition, FAULTS, Member, Order, PublicKey, SEATS, Seat, ShardId, Time};
@@ -150,6 +151,11 @@ impl Governance {
         for index in 0..self.seatings.len() {
             let Seating { shard, seat, incoming, ordered, .. } = self.seatings[index].clone();
             let sitting = self.directory.committees[shard.slot()].keys();
+            if self.seating_awaits(&self.seatings[index]).is_some() {
+                // That is not the standby's fault, so its time to catch up does not run.
+                self.seatings[index].since = self.time;
+                continue;
+            }
             let caught_up = match self.report(&incoming.key).map(|health| &health.condition) {
                 Some(&Condition::Following { caught_up }) => caught_up,
                 // N3: whoever leaves takes a copy of the unarchived blocks along. One that has failed cannot wait for
@@ -174,6 +180,36 @@ impl Governance {
                 self.order(shard, Order::Seat { sitting: Box::new(sitting), seat, member: incoming });
                 self.seatings[index].ordered = true;
             }
+        }
+    }
+
+    /// X5: the shard for which a seating waits, if any. A shard believes the committee that it last heard of. Three keys
+    /// that have left it, and two liars, could sign anything for it. So no shard may fall three keys behind.
+    pub fn seating_awaits(&self, seating: &Seating) -> Option<ShardId> {
+        let changes_key = self.directory.committees[seating.shard.slot()].key(seating.seat) != seating.incoming.key;
+        self.two_keys_behind(seating.shard).filter(|_| changes_key && !seating.ordered)
+    }
+
+    fn two_keys_behind(&self, of: ShardId) -> Option<ShardId> {
+        let [earlier, _] = self.shard(of).keys_left_in;
+        let is_behind = |other: &Shard| other.holds_version < earlier && other.excused_in.is_none();
+        self.ledger_shards().find(|&other| other != of && is_behind(self.shard(other)))
+    }
+
+    /// A final header of that shard has this version of the directory.
+    pub fn note_version(&mut self, shard: ShardId, version: u64) {
+        let shard = self.shard_mut(shard);
+        shard.holds_version = shard.holds_version.max(version);
+        shard.excused_in.take_if(|excused_in| *excused_in < version);
+    }
+
+    /// Just before the directory lists `next`.
+    pub(crate) fn note_keys_that_leave(&mut self, next: &Committee) {
+        let (listed, version) =
+            (self.directory.committee(next.shard()).map(Committee::keys), self.directory.version + 1);
+        let left_in = &mut self.shard_mut(next.shard()).keys_left_in;
+        for _ in listed.iter().flatten().filter(|key| next.seat_of(key).is_none()) {
+            *left_in = [left_in[1], version];
         }
     }
 

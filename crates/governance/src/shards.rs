@@ -55,6 +55,12 @@ pub(crate) struct Shard {
     pub moved_at: Time,
     /// N3: three of its validators have said that the archives have its blocks up to here. Kept up only while it drains.
     pub archived: Height,
+    /// X5: the newest directory that its headers have shown.
+    pub holds_version: u64,
+    /// X5: no seating waits for it until it shows a later directory than this, by the operators' word.
+    pub excused_in: Option<u64>,
+    /// X5: the directories that listed the last two keys to leave its committee, the earlier first.
+    pub keys_left_in: [u64; 2],
 }
 
 impl Shard {
@@ -72,6 +78,9 @@ impl Shard {
             rejoiners: BTreeMap::new(),
             moved_at: time,
             archived: Height(0),
+            holds_version: 0,
+            excused_in: None,
+            keys_left_in: [0; 2],
         }
     }
 }
@@ -155,7 +164,9 @@ impl Governance {
     pub(crate) fn found(&mut self, shard: ShardId, members: [Member; SEATS], decision: u64) {
         let scope = Scope { network: self.network(), shard };
         let committee = Committee { scope, epoch: Charter::FOUNDING_EPOCH, members, first_leader: Seat::default() };
-        self.shards.push(Shard { decision, ..Shard::new(Role::Founding, self.time) });
+        // The first that it will hold.
+        let holds_version = self.directory.version + 1;
+        self.shards.push(Shard { decision, holds_version, ..Shard::new(Role::Founding, self.time) });
         self.settling.add_shard(shard);
         self.change(Change::Charter(Charter { number: self.directory.version + 1, committee, start: None }));
         self.outbox.push((shard, StreamEntry::Change(Box::new(Change::Whole((*self.directory).clone())))));

@@ -198,6 +198,9 @@ fn a_snapshot_can_be_sent_after_thousands_of_changes_of_keys() {
     };
 
     let mut chain = open(GOV);
+    for shard in genesis().directory.shards().filter(|&shard| shard != GOV) {
+        order(&mut chain, Action::GoOnWithout { shard });
+    }
     for change in 0..6_500 {
         let (key, endpoint) = (SecretKey::derived("standby", change).public(), format!("{change:0>250}:7000"));
         order(&mut chain, Action::AddStandby { member: Member { key, endpoint }, site: None });

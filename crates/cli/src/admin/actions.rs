@@ -61,6 +61,16 @@ pub enum Wish {
         #[command(flatten)]
         how: How,
     },
+    /// Replace validators without waiting for a shard that is out of touch, until it is back
+    ///
+    /// No third seat of a committee changes while a shard has not heard of the last two, since the keys that have left
+    /// could then make money through that shard. This takes that risk. Destroy those keys before the shard comes back.
+    GoOnWithout {
+        /// Its number
+        shard: ShardId,
+        #[command(flatten)]
+        how: How,
+    },
     /// Give a drained or retiring shard its share of the buckets again
     Refill {
         /// Its number
@@ -224,6 +234,7 @@ impl Wish {
                 (Action::AddShard { standbys }, how)
             }
             Self::Drain { shard, how } => (Action::Drain { shard }, how),
+            Self::GoOnWithout { shard, how } => (Action::GoOnWithout { shard }, how),
             Self::Refill { shard, how } => (Action::Refill { shard }, how),
             Self::Retire { shard, lose_history: false, how } => (Action::Retire { shard }, how),
             Self::Retire { shard, lose_history: true, how } => (Action::Abandon { shard }, how),

@@ -78,7 +78,7 @@ fn a_network_made_from_public_keys_alone_pays_and_outlasts_the_loss_of_a_site() 
 
     fs::copy(desk.path("access.key"), desk.path("network/access.key")).unwrap();
     let payee = desk.json("keygen payee.key", 0)["address"].as_str().unwrap().to_owned();
-    let pay = format!("pay --from rider.key --to {payee} --amount 250 --timeout 100");
+    let pay = format!("pay --from rider.key --to {payee} --amount 250 --allow-duplicate --timeout 100");
     desk.json(&pay, 0);
     desk.says(&pay.replace(&payee, &fleet::Derived::Merchant(3).address().to_string()), 1, "m3 is a demo account");
     let leaders = &plan[7];

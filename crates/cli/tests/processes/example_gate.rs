@@ -75,7 +75,7 @@ fn leave(rig: &Rig, wallet: u64, fare: &SignedTransfer) {
 
 /// After another payment in the one shard, so that it includes all that is final by now.
 fn debited(rig: &Rig, wallet: u64) -> u64 {
-    rig.shell.json("pay --from w99 --to m1 --amount 1 --timeout 100", 0);
+    rig.shell.json("pay --from w99 --to m1 --amount 1 --allow-duplicate --timeout 100", 0);
     10_000 - rig.shell.json(&format!("balance w{wallet} --timeout 100"), 0)["balance"].as_u64().unwrap()
 }
 

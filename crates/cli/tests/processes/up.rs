@@ -63,7 +63,7 @@ fn up_outlasts_a_killed_validator_stops_on_ctrl_c_and_resumes() {
     shell.write("balances.csv", &format!("address,balance\n{alice},1000\n"));
     let made = shell.json(&format!("init --balances balances.csv --host {} --ignore-size", private_host()), 0);
     assert_eq!((&made["supply"], &made["derived_keys"]), (&1000.into(), &false.into()));
-    let pay = format!("pay --from alice.key --to {bob} --amount 100 --timeout 100");
+    let pay = format!("pay --from alice.key --to {bob} --amount 100 --allow-duplicate --timeout 100");
 
     let mut up = Up::start(&shell);
     shell.json(&pay, 0);

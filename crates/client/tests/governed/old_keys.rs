@@ -399,6 +399,7 @@ fn nor_with_two_liars_of_the_owner_and_three_validators_that_have_not_seen_the_a
     pass_on_until(&mut network, &|it| it.foremost(B).chain().read(Some(&rider)).is_ok());
     network.meddle(move |from, to, _| !owners[4..].contains(&from) && !owners[4..].contains(&to));
     network.until("governance has it at B", |it| it.state().directory().shard_of(&rider) == B);
+    network.order(Action::GoOnWithout { shard: B });
     assert_ne!(forge_with_witnesses(network, &owners[4..]), "paid");
 }
 

@@ -134,6 +134,7 @@ fn a_shard_that_missed_a_whole_new_governance_finds_it_though_one_of_the_old_sti
     let mut network = Network::start(Setting::paused(2, 7));
     let (sleepers, old) = (network.committee(A).keys(), network.committee(GOV).keys());
     network.kill(sleepers);
+    network.order(Action::GoOnWithout { shard: A });
     network.meddle(move |from, to, _| {
         ![(from, to), (to, from)].iter().any(|(one, other)| *one == old[6] && !sleepers.contains(other))
     });
@@ -157,6 +158,7 @@ fn shards_catch_up_page_by_page_with_more_changes_of_keys_than_a_slice_holds() {
     let known_to_a = |network: &Network| network.foremost(A).chain().tip().peer_committee(GOV).unwrap().epoch;
     let deaf = network.committee(A).keys();
     network.meddle(move |_, to, message| !(deaf.contains(&to) && matches!(message, PeerMessage::Relay(_))));
+    network.order(Action::GoOnWithout { shard: A });
     for seat in (0..CHANGES).map(|change| Seat::new(change % SEATS)) {
         network.carry_out(replace(network.committee(GOV).key(seat)));
     }
@@ -221,6 +223,7 @@ fn sleep_through_a_new_governance(knows_the_standbys: bool) -> Network {
     network.is_quiet = true;
     let (sleepers, old) = (network.committee(A).keys(), network.committee(GOV).keys());
     network.kill(sleepers);
+    network.order(Action::GoOnWithout { shard: A });
     for (key, member) in (0..7).map(standby).filter(|_| !knows_the_standbys) {
         network.order(Action::AddStandby { member, site: None });
         network.install(key, None);

@@ -1,15 +1,20 @@
-//! X5, M5: keys that have left must prove nothing to a shard that was switched off meanwhile.
+//! X5, M5: keys that have left must prove nothing to a shard that was out of touch meanwhile.
 
 use crate::gate::{MERCHANTS, RIDERS, address};
-use crate::network::{A, B, C, GOV, Network, Setting, millis, secs};
+use crate::network::{A, B, C, GATE, GOV, Network, Setting, millis, secs};
 use protocol::merkle::Log;
-use protocol::wire::{PeerMessage, Relay};
+use protocol::wire::{Agreement, PeerMessage, Relay, Request};
 use protocol::*;
 use ridgeline_client::{Done, Operation};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
 use validator::Input;
 
-/// A credit that `robbed` never sent, for an account of C. Three keys that have left sign it, and two liars.
+/// A credit that `robbed` never sent, for an account of C. The keys that have left sign it, and two liars.
 fn forged_slice(network: &Network, robbed: ShardId, cursor: u64, amount: u64) -> Slice {
+    let (first, present) = (fixtures::committee(robbed).keys(), network.committee(robbed).keys());
+    let stolen = (0..SEATS).filter(|&seat| seat >= 5 || !present.contains(&first[seat]));
     let model = network.foremost(robbed).chain().slice(A, 0, Epoch(0)).unwrap();
     let payee = (0..).map(address).find(|thief| network.state().directory().shard_of(thief) == C).unwrap();
     let entry = StreamEntry::Credit(Credit { payee, amount: Amount(amount) });
@@ -22,7 +27,7 @@ fn forged_slice(network: &Network, robbed: ShardId, cursor: u64, amount: u64) ->
     let statement = Statement { kind: Kind::Commit, epoch: Epoch(0), view: View(0), block: header.id() };
     Slice {
         successions: Vec::new(),
-        source: FinalHeader { header, certificate: fixtures::certify(robbed, statement, [0, 1, 2, 5, 6]) },
+        source: FinalHeader { header, certificate: fixtures::certify(robbed, statement, stolen) },
         link,
         link_proof: links.prove(0..1, 1),
         entries: vec![entry],
@@ -38,8 +43,14 @@ enum Meanwhile {
     IsCutOff,
 }
 
+/// How three keys of one committee are to leave.
+enum By {
+    Replacements,
+    Rescue,
+}
+
 /// G2: "A drain is done, and the shard may be switched off, once those buckets have settled."
-fn no_money_is_made_by_old_keys(robbed: ShardId, meanwhile: Meanwhile) {
+fn no_money_is_made_by_old_keys(robbed: ShardId, meanwhile: Meanwhile, by: By) {
     let mut network = Network::start(Setting::paused(3, 3));
     network.is_quiet = true;
     network.carry_out(Action::Drain { shard: A });
@@ -50,53 +61,181 @@ fn no_money_is_made_by_old_keys(robbed: ShardId, meanwhile: Meanwhile) {
         Meanwhile::IsSwitchedOff | Meanwhile::IsSwitchedOffBriefly => network.kill(sleepers),
         Meanwhile::IsCutOff => network.meddle(move |from, to, _| sleepers.contains(&from) == sleepers.contains(&to)),
     }
-    first[..3].iter().for_each(|&validator| _ = network.carry_out(Action::Replace { validator, standby: None }));
+    let last = match by {
+        By::Replacements => {
+            let replace = |seat: usize| Action::Replace { validator: first[seat], standby: None };
+            (0..2).for_each(|seat| _ = network.carry_out(replace(seat)));
+            network.order(replace(2))
+        }
+        By::Rescue => {
+            network.kill(first[..3].to_vec());
+            network.until("it is marked", |network| network.state().directory().is_stalled(robbed));
+            network.order(Action::Rescue { shard: robbed, survivors: first[3..].to_vec() })
+        }
+    };
+    if matches!(by, By::Rescue) {
+        network.see_through(last);
+    }
+    // The third replacement takes less than this, unless it waits.
+    network.wait(secs(3));
     network.wait(secs(if meanwhile == Meanwhile::IsSwitchedOffBriefly { 1 } else { 60 }));
 
     let slice = forged_slice(&network, robbed, cursor, 1_000_000_000);
-    // For half a second, the liar is the only one of another shard whose link to A is up.
+    show_to_a(&mut network, slice, first[6]);
+    // A shard that has taken a false entry of governance would stop at the true ones.
+    network.meddle(move |_, to, _| robbed != GOV || !sleepers.contains(&to));
+    network.wait(secs(20));
+    assert_no_money_is_made(&network);
+
+    network.meddle(|_, _, _| true);
+    network.see_through(last);
+    assert!(first[..3].iter().all(|key| !network.committee(robbed).keys().contains(key)));
+}
+
+/// For half a second, the liar is the only one of another shard whose link to A is up.
+fn show_to_a(network: &mut Network, slice: Slice, liar: PublicKey) {
+    let sleepers = fixtures::committee(A).keys();
     network.meddle(move |from, to, _| !sleepers.contains(&to) || sleepers.contains(&from));
     network.boot(sleepers);
     for _ in 0..50 {
         for to in sleepers {
             let message = PeerMessage::Relay(Relay::Slice(Box::new(slice.clone())));
-            network.give(to, Input::Message(first[6], message), millis(1));
+            network.give(to, Input::Message(liar, message), millis(1));
         }
         network.wait(millis(10));
     }
-    // A shard that has taken a false entry of governance would stop at the true ones.
-    network.meddle(move |_, to, _| robbed != GOV || !sleepers.contains(&to));
-    network.wait(secs(20));
+}
+
+fn assert_no_money_is_made(network: &Network) {
     let held = [A, B, C].map(|shard| network.foremost(shard).chain().ledger().unwrap().total());
     assert_eq!(held.iter().sum::<u128>(), u128::from(network.genesis.supply().0), "balances, and the supply");
 }
 
 #[test]
 fn a_drained_shard_that_is_switched_on_again_passes_on_no_credit_by_keys_that_have_left() {
-    no_money_is_made_by_old_keys(B, Meanwhile::IsSwitchedOff);
+    no_money_is_made_by_old_keys(B, Meanwhile::IsSwitchedOff, By::Replacements);
+}
+
+/// A rescue waits for no other shard, so only the rule on standstills is in the thief's way.
+#[test]
+fn nor_by_keys_that_have_left_in_a_rescue() {
+    no_money_is_made_by_old_keys(B, Meanwhile::IsSwitchedOff, By::Rescue);
 }
 
 #[test]
 fn control_a_drained_shard_that_kept_running_refuses_those_keys() {
-    no_money_is_made_by_old_keys(B, Meanwhile::Runs);
+    no_money_is_made_by_old_keys(B, Meanwhile::Runs, By::Replacements);
 }
 
 #[test]
 fn a_shard_that_ran_on_while_it_was_cut_off_takes_no_credit_by_keys_that_have_left() {
-    let story = || no_money_is_made_by_old_keys(B, Meanwhile::IsCutOff);
-    fixtures::expected_failure("money-9", "balances, and the supply", story);
+    no_money_is_made_by_old_keys(B, Meanwhile::IsCutOff, By::Replacements);
 }
 
 #[test]
 fn a_shard_that_was_switched_off_for_a_few_seconds_takes_no_credit_by_keys_that_have_left() {
-    let story = || no_money_is_made_by_old_keys(B, Meanwhile::IsSwitchedOffBriefly);
-    fixtures::expected_failure("money-9", "balances, and the supply", story);
+    no_money_is_made_by_old_keys(B, Meanwhile::IsSwitchedOffBriefly, By::Replacements);
 }
 
 #[test]
 fn a_shard_that_was_switched_off_takes_no_credit_by_old_keys_of_governance() {
-    let story = || no_money_is_made_by_old_keys(GOV, Meanwhile::IsSwitchedOff);
+    no_money_is_made_by_old_keys(GOV, Meanwhile::IsSwitchedOff, By::Replacements);
+}
+
+/// The wait outlasts the standby's time to catch up. The operators' word lasts only until the shard is heard again.
+#[test]
+fn a_third_seat_waits_for_a_shard_that_is_down_until_the_operators_go_on_without_it() {
+    let mut network = Network::start(Setting::paused(2, 6));
+    network.is_quiet = true;
+    let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
+    let mut replacements = first.into_iter().map(|validator| Action::Replace { validator, standby: None });
+    let limit = millis(network.state().policy().catch_up_limit_ms.into());
+    for wait in [limit + secs(5), secs(5)] {
+        network.kill(sleepers);
+        replacements.by_ref().take(2).for_each(|it| _ = network.carry_out(it));
+        let third = network.order(replacements.next().unwrap());
+        network.wait(wait);
+        let state = network.state();
+        assert_eq!(state.seating_awaits(&state.seatings()[0]), Some(A));
+        network.order(Action::GoOnWithout { shard: A });
+        network.see_through(third);
+        network.boot(sleepers);
+        network.wait(secs(15));
+    }
+    assert_eq!(network.state().totals().seats_replaced, 6);
+}
+
+#[test]
+fn a_shard_that_was_cut_off_during_anothers_rescue_takes_no_credit_by_the_lost_keys() {
+    let story = || no_money_is_made_by_old_keys(B, Meanwhile::IsCutOff, By::Rescue);
     fixtures::expected_failure("money-9", "balances, and the supply", story);
+}
+
+/// B's leader shows a block to four honest validators, keeps their votes, and has it dropped. It is replaced, and the
+/// validator that never saw the block turns. With their accomplice they make up the seven votes.
+#[test]
+fn a_shard_that_was_cut_off_during_one_replacement_takes_no_credit_from_a_block_that_was_dropped() {
+    let mut network = Network::start(Setting::paused(3, 1));
+    network.is_quiet = true;
+    network.wait(secs(3));
+    let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
+    let is_linked = move |from, to| sleepers.contains(&from) == sleepers.contains(&to);
+    let (leader, accomplice, unaware) = (0, 1, 6);
+    assert_eq!(network.leader(B), first[leader]);
+    let directory = network.genesis.directory.clone();
+    let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
+    let transfer = network.sign(of(B, RIDERS), of(A, MERCHANTS)).transfer;
+    let signed =
+        Transfer { expiry: network.now().time + millis(100), ..transfer }.sign(&fixtures::wallet(of(B, RIDERS)));
+
+    let kept = Arc::new(Mutex::new((None::<Header>, BTreeMap::new())));
+    let (keep, entry) = (kept.clone(), Entry::Transfer(signed.clone()));
+    network.meddle(move |from, to, message| {
+        let (header, votes) = &mut *keep.lock().unwrap();
+        let Some(seat) = first.iter().position(|&key| key == from) else { return is_linked(from, to) };
+        let is_shown = ![first[accomplice], first[unaware]].contains(&to);
+        match message {
+            PeerMessage::Agreement(Agreement::Proposal(it)) if header.is_none() => {
+                *header = it.block.body.entries.contains(&entry).then(|| it.block.header.clone());
+                header.is_none() || is_shown
+            }
+            _ if header.is_none() => is_linked(from, to),
+            PeerMessage::Agreement(Agreement::Proposal(it)) if seat == leader => {
+                Some(&it.block.header) == header.as_ref() && is_shown
+            }
+            PeerMessage::Agreement(Agreement::Ballot(it)) if to == first[leader] => {
+                if it.statement.kind == Kind::Vote && Some(it.statement.block) == header.as_ref().map(Header::id) {
+                    votes.insert(seat, *it);
+                }
+                false
+            }
+            PeerMessage::Agreement(Agreement::Report(report)) if seat == leader => {
+                report.claim.tail.clear();
+                let digest = report.claim.digest(&fixtures::committee(B).scope);
+                report.signature = fixtures::validator_key(B, Seat::new(leader)).sign(&digest);
+                true
+            }
+            PeerMessage::Agreement(Agreement::Report(_)) => !matches!(seat, 2 | 3),
+            PeerMessage::Agreement(Agreement::Suspect(_)) => true,
+            _ => seat != leader && is_linked(from, to),
+        }
+    });
+    network.give(first[leader], Input::Connected(GATE), millis(1));
+    network.give(first[leader], Input::Request(GATE, Request::Pay(signed)), millis(2));
+    network.wait(millis(50));
+    let (header, votes) = kept.lock().unwrap().clone();
+    let (header, mut branch) = (header.unwrap(), network.validator(first[leader]).unwrap().chain().clone());
+    network.until("another block is final in its place", |it| it.foremost(B).status().final_height >= header.height);
+    assert_ne!(network.foremost(B).chain().final_hash(header.height), Some(header.hash()));
+    network.meddle(move |from, to, _| is_linked(from, to));
+    network.carry_out(Action::Replace { validator: first[leader], standby: None });
+
+    let mut certificate = fixtures::certify(B, votes[&2].statement, [leader, accomplice, unaware]);
+    certificate.signatures.extend(votes.iter().map(|(&seat, vote)| (Seat::new(seat), vote.signature)));
+    certificate.signatures.sort_by_key(|&(seat, _)| seat);
+    branch.finalize(&certificate.verify(&fixtures::committee(B), &Zip215).unwrap());
+    show_to_a(&mut network, branch.slice(A, 0, Epoch(0)).unwrap(), first[accomplice]);
+    fixtures::expected_failure("money-9", "balances, and the supply", || assert_no_money_is_made(&network));
 }
 
 #[test]
@@ -104,7 +243,7 @@ fn after_a_standstill_credits_wait_for_governance_and_fares_do_not() {
     let mut network = Network::start(Setting::paused(2, 0));
     network.is_quiet = true;
     let directory = network.genesis.directory.clone();
-    let of = |shard, mut all: std::ops::Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
+    let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
     let pay = |network: &mut Network, from, to| {
         let fare = network.sign(of(from, RIDERS), of(to, MERCHANTS));
         assert!(matches!(network.perform(Operation::Pay(fare)), Done::Pay(payment) if payment.word() == "paid"));

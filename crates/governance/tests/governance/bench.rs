@@ -48,6 +48,7 @@ impl Bench {
                 hear(committee.key(seat), Condition::Seated(observed));
             }
             directory.standbys.iter().for_each(|standby| hear(standby.key, Condition::Spare));
+            directory.shards().for_each(|shard| self.state.note_version(shard, directory.version));
             while self.end_block() {}
         }
     }
