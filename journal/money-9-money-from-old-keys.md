@@ -16,11 +16,37 @@ all that governance had sent by then. The acknowledgement cannot be older than t
 incoming credits wait for one exchange with governance. If governance is down, they wait until it is back, and for good if it is lost.
 Fares flow meanwhile, until the backlog is full (X4).
 
-**What remains.** Each has an expected failure in `standstills.rs`.
+## A shard that is cut off, or stands still briefly
 
-- *Governance's own old keys.* The shard last knew committee G. In one world G still sits, and answers. In the other it has left, and a
-  thief answers with five of its keys while the honest are slow. The shard gets the same bytes, and must go on in the first.
-- *A shard that ran on while it was cut off.* It hears only B's old keys. That is also all that it hears when B is honest and governance
-  and the other shards are down. To refuse in the one case is to stop credits whenever governance is down, and then fares too (X4).
-- *A standstill of under 20 s* in which three seats of one committee change. A lying leader can fake a step of 10 s and its own pause
-  (L6), so a lower limit would let it hold credits back whenever governance is down. To the shard this is the case above.
+Three cases were left, and were said to have no fix: a shard that ran on while it was cut off, a standstill of under 20 s, and governance's own old keys.
+The argument was that such a shard gets the same bytes as when governance is merely down. That is true, and shows only that the *shard* cannot help it.
+Governance can, by not letting the keys leave.
+
+**Fix** (X5, `governance/seats.rs`). Governance notes the version of the directory in each shard's slices. It orders no seat to change hands while another
+ledger shard has not heard of the last two keys that left that committee. So no shard is ever more than two keys behind, and those with two liars
+are four. It trusts no clock, and neither credits nor fares wait.
+
+**Tests.** The three expected failures in `standstills.rs` are plain tests now, and fail without the rule. They order the third replacement
+without awaiting it, forge with every key that has left and two more, and see the replacement end once the shard is back. `nor_by_keys_that_have_left_in_a_rescue`
+now shows the need for the rule on standstills. `a_third_seat_waits_for_a_shard_that_is_down_…` is about the wait.
+
+**Cost.** While one shard is stalled, cut off or switched off, every other committee can replace only two validators. The third waits, and `status` says for whom.
+Its standby is not dismissed meanwhile, even if it dies. A shard that is lost for good would stop all healing, so the operators can say `admin go-on-without`,
+which lasts until that shard is heard again, and takes the old risk. The tests in which a shard misses a whole new governance now give that command.
+Governance's state has three more fields for each shard.
+
+## What remains, and why
+
+A rescue (G5) changes three or four keys at once, and waits for no other shard. `a_shard_that_was_cut_off_during_anothers_rescue_…` is an expected failure.
+No rule gives all three of these:
+
+1. A takes no credit that the lost keys of B and two liars have signed.
+2. B's riders can pay A's accounts for however long governance and the other shards are down.
+3. B can be rescued while A is out of touch.
+
+Let A run, and hear only five keys of the committee of B that it knows. In one world they are B, and all else is down. Memory is finite, so by 2 A must
+take their credits in the end (X4). In the other, A is cut off, B has been rescued by 3, and they are the thief's. A gets the same bytes, and takes the credits, against 1.
+To give up 2 stops fares in an outage of governance. To give up 3 stops B's fares until A is back, and for good if A needs a rescue too. Either stops fares.
+The same goes for a shard that the operators go on without. One that has stood still for over 20 s is still safe in both cases, unless the keys are governance's.
+
+Fewer than five keys cannot invent a block, but three can certify one that was dropped: [money-x9](money-x9-three-keys-and-a-dropped-block.md).

@@ -235,7 +235,7 @@ fn a_shard_that_was_cut_off_during_one_replacement_takes_no_credit_from_a_block_
     certificate.signatures.sort_by_key(|&(seat, _)| seat);
     branch.finalize(&certificate.verify(&fixtures::committee(B), &Zip215).unwrap());
     show_to_a(&mut network, branch.slice(A, 0, Epoch(0)).unwrap(), first[accomplice]);
-    fixtures::expected_failure("money-9", "balances, and the supply", || assert_no_money_is_made(&network));
+    fixtures::expected_failure("money-x9", "balances, and the supply", || assert_no_money_is_made(&network));
 }
 
 #[test]
