@@ -250,7 +250,10 @@ fn a_shard_that_stood_still_while_all_of_governance_was_replaced_finds_it_again(
     holds(mix, |world| {
         world.checks.observe(Seen::Struck(ShardId(0)));
         world.agenda.after(ms(500), |world| (0..7).for_each(|seat| world.stop(world.seat(seat), true)));
-        world.in_turn(7, move |_, turn| Action::Replace { validator: first[turn], standby: None });
+        world.in_turn(8, move |_, turn| match turn {
+            2 => Action::GoOnWithout { shard: ShardId(0) },
+            _ => Action::Replace { validator: first[turn - usize::from(turn > 2)], standby: None },
+        });
         world.agenda.after(ms(13_900), |world| {
             assert_eq!(world.checks.truth.governance.totals().seats_replaced, 7);
             (0..7).for_each(|machine| world.stop(machine, true));
