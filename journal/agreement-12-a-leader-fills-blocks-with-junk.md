@@ -20,8 +20,28 @@ it paid 11,000 a second, changed its leader twice, and told the rest `busy`. Its
 10 MB a second at most. A shard whose memory grows by a million honest fares changes its leader once. The new setting `shard_rate` raises
 all three, if every validator of the shard has it; raise their memory with it.
 
-**What remains.** A liar that pads slices instead of making transfers can write as fast as an honest handover does, 10 MB a second, for as long as it leads. That is five times the most that fares write.
-Liars that take turns with their voters get up to 1.9 times the rate. A liar that has money can open accounts with a unit each, and those stay.
+## Old news
 
-The padding is an expected failure, `a_lying_leader_that_fills_blocks_with_old_credits_is_slowed_or_deposed` in `stories/padding.rs`:
-276 credits took 47 MB of a follower's log in 5 s, and the liar still led. There was no time to try a fix.
+**How it showed.** A leader brought each new credit in a slice with 4,095 old ones. 276 credits took 47 MB of a follower's log in 5 s, and
+the liar still led. A made-up succession of a committee that the shard knows already did the same, with 46 MB.
+
+**Cause.** The rate counted those bytes as it does a handover's, a KiB as one entry. Fares have five entries to the KiB.
+
+**Fix** (`old_bytes` in `validator/src/intake.rs`). A follower counts the entries of a stream and the successions that the shard has already
+as one more entry for each 256 bytes. So they fill a log no faster than fares, about 2 MB a second. A leader that writes them faster gets no votes,
+and is deposed for that. An honest leader cuts all old news off against the very block that it is making (X2), so the rule never costs it anything,
+whatever view change, rescue or handover came before. No block's validity changes.
+
+**Tests.** `a_lying_leader_that_fills_blocks_with_old_credits_is_slowed_or_deposed`, `…_with_old_successions_…` and
+`control_a_leader_may_write_new_entries_faster_than_fares`, in `stories/padding.rs`.
+
+**Cost.** A follower looks once at each entry of a slice. Nothing else.
+
+## What remains
+
+New credits are written as fast as before, up to 10 MB a second. Each slice has over 1 KB of proofs, so a leader with money in another shard can come
+near that rate with some thousands of true payments a second, each in a slice of its own. An honest leader writes the same if it is brought those slices.
+An honest shard that is paid all of twice rush hour writes about 8 MB a second, in 120,000 credits and 2,350 slices. Those figures are worked out,
+and were not measured. A higher charge for each slice would hold that shard back, and so was not made.
+
+Liars that take turns with their voters get up to 1.9 times the rate. A liar that has money can open accounts with a unit each, and those stay.

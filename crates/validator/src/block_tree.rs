@@ -308,7 +308,7 @@ impl Blocks for BlockTree {
     }
 
     fn execute(&mut self, block: &Arc<Block>, verifier: &dyn Verifier) -> bool {
-        self.intake.checked(block);
+        self.intake.checked(block, self.chain.get(&block.header.parent).expect("the parent was obtained"));
         self.check(block, verifier)
     }
 

@@ -3,11 +3,15 @@
 //! Each validator keeps its own account, by its stopwatch. It only ever delays a vote or a proposal, so no block's
 //! validity depends on it.
 
-use protocol::{Block, Moment, codec};
+use chain::Executed;
+use protocol::{Block, Entry, Moment, codec};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A block counts as one entry for each of these bytes, if it has fewer entries than that.
 const BYTES_PER_ENTRY: usize = 1024;
+/// Old news counts as one more for each of these, so that it fills a log no faster than fares of about 200 bytes do.
+const OLD_BYTES_PER_ENTRY: usize = 256;
 /// Its header is written and remembered too.
 pub const ENTRIES_PER_HEADER: usize = 4;
 /// How far ahead of the rate a leader may be, and a follower that is to vote. The difference allows for delays.
@@ -35,17 +39,17 @@ impl Intake {
     }
 
     pub fn proposed(&mut self, block: &Block) {
-        self.paid_at = self.paid_at.max(self.now) + self.cost(block);
+        self.paid_at = self.paid_at.max(self.now) + self.cost(block, 0);
     }
 
     /// A follower allows an eighth more, or one that had fallen behind a leader at the full rate would never catch up.
-    pub fn checked(&mut self, block: &Block) {
-        self.paid_at = self.paid_at.max(self.now) + self.cost(block) * 8 / 9;
+    pub fn checked(&mut self, block: &Block, parent: &Executed) {
+        self.paid_at = self.paid_at.max(self.now) + self.cost(block, old_bytes(block, parent)) * 8 / 9;
     }
 
-    fn cost(&self, block: &Block) -> Duration {
+    fn cost(&self, block: &Block, old_bytes: usize) -> Duration {
         let entries = block.body.entries.len().max(codec::encoded_len(block) / BYTES_PER_ENTRY);
-        self.per_entry * (entries + ENTRIES_PER_HEADER) as u32
+        self.per_entry * (entries + old_bytes / OLD_BYTES_PER_ENTRY + ENTRIES_PER_HEADER) as u32
     }
 
     pub fn allows_vote(&self) -> bool {
@@ -61,4 +65,25 @@ impl Intake {
     pub fn room(&self) -> usize {
         (self.now + LEADERS_BURST + THROTTLED_INTERVAL).since(self.paid_at).div_duration_f64(self.per_entry) as usize
     }
+}
+
+/// X2: the bytes of a block that repeat entries of a stream, or successions, which the shard has already. An honest
+/// leader cuts all those off.
+fn old_bytes(block: &Block, parent: &Executed) -> usize {
+    let (mut reached, mut bytes) = (BTreeMap::new(), 0);
+    for entry in &block.body.entries {
+        let (sender, successions, span, entries) = match entry {
+            Entry::Slice(slice) => (slice.sender(), &slice.successions, slice.span(), &slice.entries[..]),
+            Entry::Successions(page) => (page.sender, &page.successions, 0..0, &[][..]),
+            _ => continue,
+        };
+        let at_parent = || (parent.counts(sender).received, parent.peer_committee(sender).map(|it| it.epoch));
+        let (cursor, epoch) = reached.entry(sender).or_insert_with(at_parent);
+        bytes +=
+            span.clone().zip(entries).filter(|(at, _)| at < cursor).map(|it| codec::encoded_len(it.1)).sum::<usize>();
+        bytes += successions.iter().filter(|it| Some(it.next.epoch) <= *epoch).map(codec::encoded_len).sum::<usize>();
+        *cursor = span.end.max(*cursor);
+        *epoch = successions.iter().map(|it| it.next.epoch).max().max(*epoch);
+    }
+    bytes
 }

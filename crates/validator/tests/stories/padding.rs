@@ -2,11 +2,11 @@
 //! that in its block, since every validator then has to fetch it, hash it, sync it and keep it for the archive.
 
 use chain::Chain;
-use protocol::wire::{Agreement, PeerMessage, Proposal, Relay};
+use protocol::wire::{Agreement, Heartbeat, PeerMessage, Proposal, Relay};
 use protocol::{
-    Address, AlreadyChecked, Amount, Ballot, Certificate, Entry, Epoch, Genesis, Kind, MAX_BLOCK_BYTES,
+    Address, AlreadyChecked, Amount, Ballot, Certificate, Entry, Epoch, Genesis, Height, Kind, MAX_BLOCK_BYTES,
     MAX_SLICE_ENTRIES, Moment, Now, Placement, PublicKey, Rejoin, SEATS, Seat, ShardId, Signature, SignedTransfer,
-    Slice, Statement, Transfer, View, Zip215, codec, fixtures,
+    Slice, Statement, Succession, Transfer, View, Zip215, codec, fixtures,
 };
 use ridgeline_validator::{Config, Core, Input, Output, Setup, Validator};
 use std::collections::{BTreeMap, VecDeque};
@@ -244,9 +244,9 @@ fn nor_does_padding_behind_the_news_or_in_a_proof() {
     }
 }
 
-/// M8 counts these bytes as it does an honest handover's. Fares write at most 2 MB a second.
-#[test]
-fn a_lying_leader_that_fills_blocks_with_old_credits_is_slowed_or_deposed() {
+/// M8: for five seconds the leader offers blocks of 900 KB, made of such slices, at this many bytes a second.
+/// Returns what a follower has logged, and whether the leader still leads.
+fn lead_with(bytes_per_second: usize, slice: fn(&mut World) -> Box<Slice>) -> (usize, bool) {
     let mut world = World::new();
     world.sender_pays(FULL_SLICE);
     world.step([relayed(world.slice_from(0))]);
@@ -256,11 +256,9 @@ fn a_lying_leader_that_fills_blocks_with_old_credits_is_slowed_or_deposed() {
     let (scope, began) = (chain.committee().scope, world.elapsed);
     world.logged_bytes = 0;
     while world.elapsed - began < Duration::from_secs(5) {
-        // Each slice brings one new credit.
         let (mut draft, mut bytes) = (chain.draft(chain.tip(), world.now().time, Seat::new(LEADER)), 0);
         while bytes < 900_000 {
-            world.sender_pays(1);
-            let slice = Entry::Slice(world.slice_from(world.sent() - FULL_SLICE));
+            let slice = Entry::Slice(slice(&mut world));
             bytes += codec::encoded_len(&slice);
             draft.add(slice, &AlreadyChecked).unwrap();
         }
@@ -270,7 +268,9 @@ fn a_lying_leader_that_fills_blocks_with_old_credits_is_slowed_or_deposed() {
         let ballot = Statement { kind: Kind::Propose, ..statement }.sign(&scope, &secret);
         world.overheard = Some(vec![(Seat::new(LEADER), statement.sign(&scope, &secret))]);
         world.leader_says(Agreement::Proposal(Proposal { ballot, block }));
-        world.wait(bytes / 100_000 - 1);
+        let (epoch, view, final_height, sent_at) = (Epoch(0), View(0), Height(0), Moment(0));
+        let beat = Heartbeat { epoch, view, final_height, active: true, proposal: None, sent_at, echo: None };
+        (1..bytes * 100 / bytes_per_second).for_each(|_| world.leader_says(Agreement::Heartbeat(beat.clone())));
 
         let votes = world.overheard.iter().flatten().filter(|(_, ballot)| ballot.statement == statement);
         let votes: BTreeMap<_, _> = votes.map(|(seat, ballot)| (*seat, ballot.signature)).collect();
@@ -281,9 +281,48 @@ fn a_lying_leader_that_fills_blocks_with_old_credits_is_slowed_or_deposed() {
         chain.finalize(&certificate.clone().verify(chain.committee(), &Zip215).unwrap());
         world.leader_says(Agreement::Certificate(certificate));
     }
-    let (logged, credits) = (world.logged_bytes, world.received() - FULL_SLICE);
-    fixtures::expected_failure("agreement-12", "it still leads", || {
-        let is_deposed = world.validators[2].status().leadership.view > View(0);
-        assert!(is_deposed || logged < 15_000_000, "{credits} credits took {logged} bytes in 5 s, and it still leads");
+    (world.logged_bytes, world.validators[2].status().leadership.view == View(0))
+}
+
+fn one_credit_after_old_ones(world: &mut World) -> Box<Slice> {
+    world.sender_pays(1);
+    world.slice_from(world.sent() - FULL_SLICE)
+}
+
+/// Nobody checks a succession whose committee is known, so it may hold anything.
+fn one_credit_after_a_made_up_succession(world: &mut World) -> Box<Slice> {
+    world.sender_pays(1);
+    let mut slice = world.slice_from(world.sent() - 1);
+    let mut next = world.sender.committee().clone();
+    next.members[0].endpoint = "x".repeat(180_000);
+    slice.successions.push(Succession { end: slice.source.clone(), next });
+    slice
+}
+
+/// Fares write 2 MB a second at most, and a follower allows an eighth more and a burst.
+fn assert_padding_writes_no_more_than_fares(slice: fn(&mut World) -> Box<Slice>) {
+    for bytes_per_second in [10_000_000, 4_000_000] {
+        let (logged, leads) = lead_with(bytes_per_second, slice);
+        assert!(logged < 15_000_000, "it logged {logged} bytes in 5 s; the liar still leads: {leads}");
+    }
+}
+
+#[test]
+fn a_lying_leader_that_fills_blocks_with_old_credits_is_slowed_or_deposed() {
+    assert_padding_writes_no_more_than_fares(one_credit_after_old_ones);
+}
+
+#[test]
+fn a_lying_leader_that_fills_blocks_with_old_successions_is_slowed_or_deposed() {
+    assert_padding_writes_no_more_than_fares(one_credit_after_a_made_up_succession);
+}
+
+/// As after a stall, or in a handover.
+#[test]
+fn control_a_leader_may_write_new_entries_faster_than_fares() {
+    let (logged, leads) = lead_with(4_000_000, |world| {
+        world.sender_pays(FULL_SLICE);
+        world.slice_from(world.sent() - FULL_SLICE)
     });
+    assert!(leads && logged > 17_000_000, "it logged {logged} bytes in 5 s; it still leads: {leads}");
 }
