@@ -18,6 +18,8 @@ const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 const LONGEST_USUAL_STEP: Duration = Duration::from_millis(1_250);
 /// A liar must not fill governance's log.
 const LEAST_REPORT_INTERVAL_MS: u32 = 100;
+/// L3, L6: a leader that is not deposed can hold a report back, and make block time gain, by less than this in all.
+const LONGEST_FORCED_LAPSE_MS: u32 = 10_000;
 /// A shard is slow only at this many times the usual delay, so that a wide or busy network drains nobody.
 const SLOW_FACTOR: u32 = 3;
 
@@ -96,8 +98,12 @@ impl Governance {
 
     /// A validator's latest, if it still counts.
     pub fn report(&self, validator: &PublicKey) -> Option<&Health> {
+        self.report_within(self.policy.report_life_ms, validator)
+    }
+
+    fn report_within(&self, life_ms: u32, validator: &PublicKey) -> Option<&Health> {
         let heard = self.reports.get(validator)?;
-        (!self.has_passed(self.policy.report_life_ms, heard.at)).then_some(&*heard.health)
+        (!self.has_passed(life_ms, heard.at)).then_some(&*heard.health)
     }
 
     pub(crate) fn last_heard(&self, validator: &PublicKey) -> Time {
@@ -105,8 +111,13 @@ impl Governance {
     }
 
     fn observations(&self, shard: ShardId) -> impl Iterator<Item = (PublicKey, &Observations)> {
+        self.observations_within(self.policy.report_life_ms, shard)
+    }
+
+    fn observations_within(&self, life_ms: u32, shard: ShardId) -> impl Iterator<Item = (PublicKey, &Observations)> {
         let members = self.directory.committee(shard).into_iter().flat_map(|committee| &committee.members);
-        let reported = members.filter_map(|member| Some((member.key, self.report(&member.key)?.observations()?)));
+        let reported =
+            members.filter_map(move |it| Some((it.key, self.report_within(life_ms, &it.key)?.observations()?)));
         reported.filter(move |(_, observations)| observations.shard == shard)
     }
 
@@ -197,26 +208,44 @@ impl Governance {
     }
 
     pub(crate) fn pass_verdicts(&mut self) {
-        let shards: Vec<_> = self.directory.shards().collect();
-        let beating: Vec<_> =
-            shards.iter().map(|&it| self.is_beating(it).then(|| believed(&self.delays(it)))).collect();
-        let mut delays: Vec<_> = beating.iter().copied().flatten().collect();
+        let (time, life_ms) = (self.time, self.policy.report_life_ms);
+        let [present, lasting] = [life_ms, life_ms.saturating_add(LONGEST_FORCED_LAPSE_MS)].map(|it| self.verdicts(it));
+        for ((shard, verdict), (_, lasting)) in present.into_iter().zip(lasting) {
+            let state = self.shard_mut(shard);
+            if std::mem::replace(&mut state.verdict, verdict) != verdict {
+                state.verdict_since = time;
+            }
+            if state.lasting_verdict.0 != lasting {
+                state.lasting_verdict = (lasting, time);
+            }
+        }
+    }
+
+    /// By the reports that are younger than `life_ms`.
+    fn verdicts(&self, life_ms: u32) -> Vec<(ShardId, Verdict)> {
+        let delay_and_load = |shard| {
+            let observed: Vec<_> = self.observations_within(life_ms, shard).collect();
+            let believe = |figure: fn(&Observations) -> u32| {
+                let mut witnesses: Witnesses = observed.iter().map(|&(key, it)| (key, figure(it))).collect();
+                witnesses.sort_by_key(|&(_, figure)| Reverse(figure));
+                believed(&witnesses)
+            };
+            let is_beating = observed.iter().filter(|(_, it)| it.stalled_ms.is_none()).count() >= BACKING;
+            is_beating.then(|| (believe(|it| it.delay_ms), believe(|it| it.transfers_per_s)))
+        };
+        let figures: Vec<_> = self.directory.shards().map(|shard| (shard, delay_and_load(shard))).collect();
+        let mut delays: Vec<_> = figures.iter().filter_map(|&(_, figures)| Some(figures?.0)).collect();
         delays.sort_unstable();
         let usual = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         let slow = self.policy.slow_ms.max(usual.saturating_mul(SLOW_FACTOR));
 
-        for (shard, delay) in shards.into_iter().zip(beating) {
-            let verdict = match delay {
-                _ if self.directory.is_stalled(shard) => Verdict::Stalled,
-                None => Verdict::Unheard,
-                Some(delay) if delay > slow => Verdict::Slow,
-                Some(_) if believed(&self.loads(shard)) > self.policy.capacity_per_s => Verdict::Overloaded,
-                Some(_) => Verdict::Well,
-            };
-            let (time, state) = (self.time, self.shard_mut(shard));
-            if std::mem::replace(&mut state.verdict, verdict) != verdict {
-                state.verdict_since = time;
-            }
-        }
+        let verdict = |shard, figures| match figures {
+            _ if self.directory.is_stalled(shard) => Verdict::Stalled,
+            None => Verdict::Unheard,
+            Some((delay, _)) if delay > slow => Verdict::Slow,
+            Some((_, load)) if load > self.policy.capacity_per_s => Verdict::Overloaded,
+            Some(_) => Verdict::Well,
+        };
+        figures.into_iter().map(|(shard, figures)| (shard, verdict(shard, figures))).collect()
     }
 }

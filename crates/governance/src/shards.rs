@@ -43,6 +43,8 @@ pub(crate) struct Shard {
     pub decision: u64,
     pub verdict: Verdict,
     pub verdict_since: Time,
+    /// The verdict if reports that have only just lapsed count too, and since when that has held.
+    pub lasting_verdict: (Verdict, Time),
     /// When it was marked stalled, of late.
     pub stalls: Vec<Time>,
     /// When its committee last changed.
@@ -64,6 +66,13 @@ pub(crate) struct Shard {
 }
 
 impl Shard {
+    /// G4: since when the policy takes the present verdict to have held. A lying leader can make any report lapse for a
+    /// moment, so that alone does not start the count afresh.
+    pub fn held_since(&self) -> Time {
+        let (lasting, since) = self.lasting_verdict;
+        if lasting == self.verdict { since } else { self.verdict_since }
+    }
+
     pub fn new(role: Role, time: Time) -> Self {
         let (verdict, stalls) = (Verdict::Unheard, Vec::new());
         Self {
@@ -72,6 +81,7 @@ impl Shard {
             decision: 0,
             verdict,
             verdict_since: time,
+            lasting_verdict: (verdict, time),
             stalls,
             seated_at: None,
             hurried_at: None,

@@ -2,7 +2,7 @@
 
 use crate::bench::*;
 use protocol::*;
-use ridgeline_governance::{Cause, Role};
+use ridgeline_governance::{Cause, Role, Verdict};
 use std::time::Duration;
 
 fn with_standbys(genesis: &mut Genesis) {
@@ -99,6 +99,49 @@ fn a_short_spell_of_slowness_moves_nothing() {
     for _ in 0..10 {
         bench.run(3, |_, _, observed| observed.delay_ms = if observed.shard == A { 400 } else { 1 });
         bench.run(1, |_, _, _| ());
+    }
+    assert_eq!(bench.causes(), []);
+}
+
+/// A lying leader can make all reports lapse every few seconds, for the span of one block.
+fn lapse_all_reports(bench: &mut Bench) {
+    let time = bench.state.time() + Duration::from_secs(5);
+    bench.state.begin_block(time);
+    bench.state.end_block();
+    assert_eq!(bench.state.verdict(A).unwrap().0, Verdict::Unheard);
+}
+
+#[test]
+fn reports_that_keep_lapsing_do_not_keep_a_shard_from_being_drained_or_refilled() {
+    let mut bench = Bench::new(4, |_| ());
+    for _ in 0..2 {
+        bench.run(2, |_, _, observed| observed.delay_ms = if observed.shard == A { 400 } else { 1 });
+        lapse_all_reports(&mut bench);
+    }
+    assert_eq!(bench.state.role(A), Some(Role::Resting));
+    for _ in 0..8 {
+        bench.run(5, |_, _, _| ());
+        lapse_all_reports(&mut bench);
+    }
+    assert_eq!(bench.share(A), 4096);
+}
+
+#[test]
+fn reports_that_keep_lapsing_do_not_keep_an_overload_from_being_relieved() {
+    let mut bench = Bench::new(4, |_| ());
+    for _ in 0..2 {
+        bench.run(8, |_, _, observed| observed.transfers_per_s = if observed.shard == A { 20_000 } else { 0 });
+        lapse_all_reports(&mut bench);
+    }
+    assert!(bench.share(A) < 4096);
+}
+
+#[test]
+fn slowness_is_timed_afresh_after_a_long_outage_of_governance() {
+    let mut bench = Bench::new(4, |_| ());
+    for _ in 0..3 {
+        bench.run(3, |_, _, observed| observed.delay_ms = if observed.shard == A { 400 } else { 1 });
+        (0..3).for_each(|_| lapse_all_reports(&mut bench));
     }
     assert_eq!(bench.causes(), []);
 }
