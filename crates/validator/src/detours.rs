@@ -7,7 +7,7 @@
 use protocol::Moment;
 use std::time::Duration;
 
-/// Time is counted in these steps. One in which we carry a client's transfer to the leader counts against it.
+/// Time is counted in these steps. One in which we do the leader's work for it counts against it.
 const STEP: Duration = Duration::from_millis(100);
 /// It takes this long to forgive one step.
 const STEP_LAPSES: Duration = Duration::from_millis(500);

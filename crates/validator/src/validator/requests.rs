@@ -64,6 +64,8 @@ impl Validator {
             .and_then(|()| self.desk.pay(client, id, signed, self.blocks.chain(), &*self.verifier, now));
         if let Err(why) = taken {
             self.out.reply(client, Reply::NotTaken { id, why });
+        } else if !self.replica.is_leader() && self.blocks.chain().recall(&id).is_some() {
+            self.forwarder.answered_for_leader(id, now.moment);
         }
     }
 
