@@ -6,6 +6,7 @@
 
 **Fix.** Clients show such fares to the followers, who then depose the leader (L3). The same run now left 9 fares unknown, with two view changes.
 
-**Test.** It has none of its own yet. The rule's test is `a_leader_that_says_busy_to_every_client_cannot_starve_the_shard`.
+**Test.** `a_leader_that_is_170_ms_late_is_succeeded`, in `client/tests/unnoticed.rs`. Without the followers' rule that leader is kept to the end.
+In simulated time it refuses no fare for good, so the unknown fares have been seen only on real processes.
 
 **Cost.** See [the page of the rule that it shares](known-1-a-leader-that-serves-only-its-followers.md).

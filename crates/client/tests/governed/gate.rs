@@ -77,6 +77,12 @@ impl Gate {
         }
     }
 
+    /// Whether a payment that was started on the session itself has ended with a receipt.
+    #[allow(dead_code)]
+    pub fn has_receipt(&self, op: OpId) -> bool {
+        matches!(self.done.get(&op), Some(Done::Pay(payment)) if payment.receipt().is_some())
+    }
+
     pub fn take_exchanged(&mut self) -> (usize, usize) {
         std::mem::take(&mut self.exchanged)
     }
