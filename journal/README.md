@@ -65,6 +65,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | Testing | |
 |---|---|
 | [simulator.md](simulator.md) | how we know that the simulator can see a fault; why it missed two critical bugs, and what finds them now |
+| [two-liars.md](two-liars.md) | an independent attempt to stop a shard or governance with two liars: what was run, and what broke |
 | [crash-points.md](crash-points.md) | a crash at every durable write, and the planted faults that it catches |
 | [checker.md](checker.md) | a checker that shares nothing with the ledger |
 | [load.md](load.md) | offering 60,000 fares a second from the machine that serves them |
@@ -160,6 +161,9 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [Waiting fares cut a long leader's timeout short (leaders-x2)](leaders-x2-a-long-timeout-is-cut-short.md)
 - [The lab waits out every refusal (leaders-x3)](leaders-x3-the-lab-waits-out-every-refusal.md)
 - [A leader that said `busy` was borne for twice as long as promised (leaders-x9)](leaders-x9-steps-that-did-not-count.md)
+- [A leader charged every fare, and told the gates `busy` (leaders-x10)](leaders-x10-charged-and-told-busy.md)
+- [A leader that took each slice just in time capped a stream (leaders-x11)](leaders-x11-slices-just-in-time.md)
+- [Governance's leader still kept a slow shard from being drained (leaders-x12)](leaders-x12-reports-just-in-time.md)
 - [Governance's leader hid the standbys, and kept its followers busy (money-1, money-5)](money-1-governances-leader-hid-reports.md)
 - [A leader trickles credits, or caps a stream (money-2, known-6)](money-2-a-leader-trickles-credits.md)
 - [Three seconds of skew destroyed every standby (money-3)](money-3-skew-destroyed-standbys.md)

@@ -61,6 +61,28 @@ That was before governance was played. The counts with it are in [docs/simulator
 
 On 2027-01-02, seeds 4000000..4019000 passed on `3e0a855`, with reboots that erase bookmarks, and with rushes.
 
+## Why it missed leaders that serve badly
+
+One lying leader could stop every fare (known-1, agreement-2) or hold credits back for ever (money-2), and a million seeds had passed. There were three reasons.
+
+| It lacked | It now has |
+|---|---|
+| load: a seed offered about 40 fares a second, which the followers' quota could carry | [rushes](../docs/simulator.md#rushes), in one seed of 64, with up to 1,250 fares a second |
+| a measure: one fare in 60 s counted as service | the invariant `share`: 95% of fares have a receipt within a second, and every credit lands within 25 s |
+| liars that sign nothing wrong | leaders that serve only followers, trickle, bury followers in certificates, end epochs, skew dates and hide reports |
+
+An independent review took each fix out again, and played the rushes of seeds 0..1024:
+
+| Without the fix of | First failing seed | Rushes that failed, of 16 |
+|---|---|---|
+| known-1 | 63 | 4 |
+| money-2 | 319 | 7 |
+| agreement-2 | 575 | 1 |
+
+`model/rediscover.py` repeats that. The tricks were written with those bugs in view, so this shows only that they cannot come back unseen.
+The same review [broke three fixes](two-liars.md) with tricks that the simulator lacked. It has since been taught the first of them, and to mix its tricks.
+The other two need timing that is exact to tens of milliseconds, and are kept as stories.
+
 ## Why it missed two critical bugs
 
 An independent review of `14deb05` forked a shard and halted one, although 40,000 seeds had just passed. Both attacks

@@ -31,6 +31,9 @@ BUGS["the highest final certificate is dropped"] = [
 BUGS["a leader may trickle credits"] = [
     ("crates/validator/src/relay/mod.rs", "is_overdue || outflow.lags(peer, chain, backlog_patience, now)", "is_overdue"),
 ]
+BUGS["a leader that keeps the receipts is kept"] = [
+    ("crates/validator/src/forwarder.rs", "self.last_answered.replace(id) != Some(id)", "self.last_answered.replace(id) != Some(id) && false"),
+]
 SEEDS_AT_A_TIME = 1000
 
 

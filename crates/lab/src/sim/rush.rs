@@ -12,11 +12,13 @@ use crate::lie::Trick;
 use client::Done;
 use fastrand::Rng;
 use protocol::{Action, Amount, DEFAULT_LIFETIME, Moment, Policy, Reference, Seat, ShardId, Transfer};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// One seed in so many has a rush.
 const ONE_IN: u64 = 64;
+/// And one in so many of the rest has a rush of mixed tricks.
+const MIXED_ONE_IN: u64 = 512;
 /// A shard's share of rush hour.
 const FULL_RATE: u32 = 1250;
 const PAYERS: ShardId = ShardId(0);
@@ -32,7 +34,7 @@ const LONGEST_CREDIT: Duration = ms(25_000);
 pub struct Plan {
     pub fares_per_second: u32,
     pub length: Duration,
-    /// The first so many leaders of a shard, and what they do.
+    /// The first so many leaders of a shard, and what they do. A later item overrides an earlier one.
     pub liars: Vec<(ShardId, usize, Vec<Trick>)>,
     /// Whether the liars' dates leap to and fro, within what voters allow (L6).
     pub skews_dates: bool,
@@ -50,7 +52,7 @@ impl Plan {
     pub fn of_seed(seed: u64) -> Option<Self> {
         let rng = &mut Rng::with_seed(seed.rotate_left(32)).fork();
         if seed % ONE_IN != ONE_IN - 1 {
-            return None;
+            return (seed % MIXED_ONE_IN == 1).then(|| Self::mixed(rng));
         }
         let mut tricks = vec![match rng.u8(..3) {
             0 => Trick::ServeOnlyFollowers { says_busy: rng.bool() },
@@ -73,21 +75,43 @@ impl Plan {
         })
     }
 
+    /// The first two leaders of every shard lie, governance's too, and each draws several tricks of its own.
+    pub fn mixed(rng: &mut Rng) -> Self {
+        let mut liars = Vec::new();
+        for shard in [PAYERS, PAYEES, ShardId::GOVERNANCE] {
+            for count in [2, 1] {
+                let starves = match rng.u8(..4) {
+                    _ if shard == ShardId::GOVERNANCE => Trick::HideReports,
+                    0 => Trick::ServeOnlyFollowers { says_busy: rng.bool() },
+                    1 => Trick::Bury { blocks_a_turn: rng.usize(9..=12) },
+                    _ => Trick::KeepReceipts,
+                };
+                let others =
+                    [Trick::Trickle, Trick::EndEpochs, Trick::HandOver].into_iter().filter(|_| rng.u8(..3) > 0);
+                liars.push((shard, count, [starves].into_iter().chain(others).collect()));
+            }
+        }
+        Self {
+            fares_per_second: pick(rng, &[100, FULL_RATE]),
+            length: GRACE + ms(3000),
+            liars,
+            skews_dates: rng.bool(),
+        }
+    }
+
     pub fn world(self, seed: u64, detail: Detail) -> World {
         let rng = &mut Rng::with_seed(seed).fork();
         let seats = |&(shard, count, _): &(_, usize, _)| (0..count).map(move |seat| (shard, Seat::new(seat)));
+        let mut traitors: Vec<_> = self.liars.iter().flat_map(seats).collect();
+        let mut seen = BTreeSet::new();
+        traitors.retain(|&it| seen.insert(it));
         let mix = Mix {
             shards: 2,
             storm: self.length + ms(1000),
             faults: Vec::new(),
             has_straggler: false,
             fatal_milestones: Vec::new(),
-            traitors: self
-                .liars
-                .iter()
-                .flat_map(seats)
-                .map(|(shard, seat)| Traitor { shard, seat, twins: false })
-                .collect(),
+            traitors: traitors.into_iter().map(|(shard, seat)| Traitor { shard, seat, twins: false }).collect(),
             lies: vec![None],
             between_taps: ms(3_600_000),
             largest_burst: 1,

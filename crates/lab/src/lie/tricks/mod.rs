@@ -5,15 +5,19 @@ mod bury;
 mod trickle;
 
 use super::{Stage, Tactic, forgery};
-use protocol::wire::{Oversight, PeerMessage, Refusal, Reply, Request};
-use protocol::{Condition, Moment};
+use protocol::wire::{Agreement, Oversight, PeerMessage, Refusal, Reply, Request};
+use protocol::{BlockId, Committee, Condition, Moment, PublicKey, Statement, Suspect};
 use std::time::Duration;
-use validator::Input;
+use validator::{Input, Output};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trick {
     /// Takes fares from its followers alone. Clients are told `Busy`, or nothing.
     ServeOnlyFollowers { says_busy: bool },
+    /// Executes every fare, and answers `Busy` in place of its receipt.
+    KeepReceipts,
+    /// Whenever it proposes an epoch's end, it shows the certificates to some only, and makes way for its accomplice.
+    HandOver,
     /// Lets one slice through now and then, both ways.
     Trickle,
     /// Makes only empty blocks, and buries its followers in their certificates by turns.
@@ -30,6 +34,8 @@ impl Trick {
     pub(super) fn tactic(self) -> Box<dyn Tactic> {
         match self {
             Self::ServeOnlyFollowers { says_busy } => Box::new(ServeOnlyFollowers { says_busy }),
+            Self::KeepReceipts => Box::new(KeepReceipts),
+            Self::HandOver => Box::<HandOver>::default(),
             Self::Trickle => Box::<trickle::Trickle>::default(),
             Self::Bury { blocks_a_turn } => Box::new(bury::Bury::new(blocks_a_turn)),
             Self::RepeatCredits => Box::new(bury::Bury::repeating_credits()),
@@ -50,6 +56,49 @@ impl Tactic for ServeOnlyFollowers {
             stage.reply(*client, Reply::NotTaken { id: signed.transfer.id(), why: Refusal::Busy });
         }
         None
+    }
+}
+
+struct KeepReceipts;
+
+impl Tactic for KeepReceipts {
+    fn say(&mut self, output: Output, stage: &mut Stage) -> Option<Output> {
+        let Output::Reply(client, Reply::Settled { settlements, .. }) = &output else { return Some(output) };
+        settlements.iter().for_each(|(it, _)| stage.reply(*client, Reply::NotTaken { id: it.id, why: Refusal::Busy }));
+        None
+    }
+}
+
+/// L1: whoever made an epoch's last block leads on, and a new view gives its leader a clean slate. It tries for both.
+#[derive(Default)]
+struct HandOver {
+    /// The last end that it has proposed, and who is not shown its certificates.
+    ending: Option<(BlockId, Vec<PublicKey>)>,
+}
+
+impl Tactic for HandOver {
+    fn say(&mut self, mut output: Output, stage: &mut Stage) -> Option<Output> {
+        match (&mut output, &self.ending) {
+            (Output::Send(_, PeerMessage::Agreement(Agreement::Proposal(it))), _)
+                if it.block.header.successor.is_some() =>
+            {
+                let count = stage.rng.usize(..=5);
+                self.ending = Some((it.block.header.id(), stage.some_honest(count)));
+            }
+            (Output::Send(to, PeerMessage::Agreement(Agreement::Certificate(it))), Some((end, kept_from)))
+                if it.block() == *end =>
+            {
+                to.retain(|key| !kept_from.contains(key));
+                let Statement { epoch, view, .. } = it.statement;
+                let committee = Committee { epoch, ..stage.committee().clone() };
+                if stage.is_ours(&committee.key(stage.leadership().leader.after(1))) {
+                    let suspect = Suspect::sign(&committee, view, &stage.key);
+                    stage.tell(kept_from.clone(), Agreement::Suspect(suspect));
+                }
+            }
+            _ => {}
+        }
+        Some(output)
     }
 }
 

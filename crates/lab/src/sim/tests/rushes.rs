@@ -43,9 +43,16 @@ fn the_first_seeds_have_rushes_with_every_trick() {
     let played: Vec<_> = plans.iter().flat_map(|plan| &plan.liars).flat_map(|it| &it.2).map(discriminant).collect();
     let serves_only_followers = Trick::ServeOnlyFollowers { says_busy: true };
     let buries = Trick::Bury { blocks_a_turn: 0 };
-    for trick in
-        [serves_only_followers, buries, Trick::Trickle, Trick::RepeatCredits, Trick::EndEpochs, Trick::HideReports]
-    {
+    for trick in [
+        serves_only_followers,
+        buries,
+        Trick::Trickle,
+        Trick::RepeatCredits,
+        Trick::EndEpochs,
+        Trick::HideReports,
+        Trick::KeepReceipts,
+        Trick::HandOver,
+    ] {
         assert!(played.contains(&discriminant(&trick)), "{trick:?}");
     }
     assert!(plans.iter().any(|plan| plan.skews_dates) && plans.iter().any(|plan| plan.fares_per_second == 1250));
