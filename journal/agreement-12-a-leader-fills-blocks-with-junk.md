@@ -35,6 +35,8 @@ whatever view change, rescue or handover came before. No block's validity change
 **Tests.** `a_lying_leader_that_fills_blocks_with_old_credits_is_slowed_or_deposed`, `…_with_old_successions_…` and
 `control_a_leader_may_write_new_entries_faster_than_fares`, in `stories/padding.rs`.
 
+With a throwaway assertion that no honest leader proposes any old news, seeds 0..1500 and the governed stories passed.
+
 **Cost.** A follower looks once at each entry of a slice. Nothing else.
 
 ## What remains
