@@ -19,7 +19,7 @@ An archive with a key no longer accepts a gap for want of the opening balances w
 `an_archive_skips_to_no_saved_snapshot_by_old_keys_from_which_no_blocks_lead_on` is in `processes/retirements.rs`, and
 `a_snapshot_stays_until_the_archives_have_passed_the_next_and_no_longer` in `stories/backfilling.rs`.
 
-**What is left.** One honest validator must still have such a snapshot ([archive-x9](archive-x9-the-last-snapshot-leaves.md)).
+Newcomers fetch such a snapshot too ([archive-x9](archive-x9-the-last-snapshot-leaves.md)).
 
 **Cost.** A new request, `SavedSnapshot`. While an archive is behind, a disk holds one more snapshot for every 256 MiB of log, and so fills sooner. The log is released a snapshot
 at a time, so up to 256 MiB more of it stays. Without a listed archive nothing changes. A validator that does not answer delays a gap by about 12 s.

@@ -1,13 +1,21 @@
-# The last state from which unarchived blocks go on leaves with its disks (archive-x9)
+# The last state from which unarchived blocks go on left with its disks (archive-x9)
 
-**Open.** It was found while [archive-x2](archive-x2-a-gap-that-is-too-wide.md) was mended, and is what is left of that.
+**How it showed.** In a test of the fix for [archive-x2](archive-x2-a-gap-that-is-too-wide.md). An archive was behind, and every validator of a shard was replaced or lost its disk
+meanwhile. They still had the blocks that it had not signed for, but no state to execute them on. Had the archive then lost its database, those blocks would have gone into the gap.
 
-**How it shows.** An archive is behind, and every honest validator of a shard is replaced or loses its disk meanwhile. Then the archive loses its database, and there is neither a backup
-nor another archive. The validators still have the blocks that it had not signed for. But those up to their oldest snapshot go into the gap, since there is no state to execute them on.
-An archive that keeps its database loses nothing.
+**The cause.** A newcomer backfilled the blocks above the archives' height, and not the snapshot below them.
 
-**The cause.** A newcomer backfills the blocks above the archives' height, and not the snapshot below them.
+**The fix.** A validator keeps a **base**: a snapshot that the archives have passed, or the shard's opening, with every block after it. One that has none asks its peers in turn for their oldest
+snapshot. It backfills down to that height, checks the snapshot's block against the hash in the next, and only then fetches and saves the rest. If no peer has one, it backfills from the first
+block. A standby reports that it is backfilling until it has a base, or has asked every peer once. After that it tries again every minute.
 
-**A fix to try.** It fetches a peer's oldest snapshot too, and the blocks from there, checks the one against the other's hashes, and saves it. A seat waits for that as for a backfill.
+**Tests.** `a_snapshot_below_the_unarchived_blocks_outlasts_the_loss_of_all_seven_disks_in_turn` and
+`a_shard_that_has_no_snapshot_yet_keeps_its_first_blocks_through_the_loss_of_all_seven_disks_in_turn`, in `stories/backfilling.rs`, and
+`a_base_outlasts_seven_replacements_though_two_liars_offer_a_false_one_or_none`, in `governed/history.rs`.
 
-**Test.** `a_snapshot_below_the_unarchived_blocks_outlasts_the_loss_of_all_seven_disks_in_turn`, in `stories/backfilling.rs`, is expected to fail.
+**What it cost.** Two messages between peers, `WantBase` and `Base`. Where an archive is listed, a newcomer fetches a second snapshot and up to 256 MiB more of blocks, at about 10 MB a second, and a
+planned replacement waits for that. It holds that second state in memory until it is saved. If no peer has a base, or a liar offers a very old one, it fetches all that its peers retain. None of this was
+measured at rush hour.
+
+**Its limit.** A base goes with the last disk that holds it, as blocks do ([history-x2](history-x2-the-last-holder-is-down.md)). Unlike them, it keeps no seat for a holder that is down. It is needed only if
+every archive has lost its database too (promises-8).

@@ -26,3 +26,4 @@ Its saved receipts need the old build too.
 - A client can ask for a snapshot on a validator's disk, which may hold several (archive-x2).
 - A command's read token file has a checksum on a second line (clients-4).
 - Governance's state notes which directory each shard holds and when its keys left, and there is a command `GoOnWithout` ([money-9](money-9-money-from-old-keys.md)).
+- Validators ask each other for those snapshots too (archive-x9).

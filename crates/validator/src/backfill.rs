@@ -40,6 +40,8 @@ pub struct Backfill {
     is_in_vain: bool,
     /// The tops of the holes that the last such pass left.
     lost: BTreeSet<Height>,
+    /// How many have ended.
+    pub passes: u64,
     /// Whether a run has come since the last write.
     pub must_sync: bool,
 }
@@ -139,6 +141,7 @@ impl Backfill {
                 self.lost = holdings.hole_tops(needed).collect();
             }
             self.peers.clear();
+            self.passes += 1;
             self.due = now + BETWEEN_PASSES;
         }
     }

@@ -4,7 +4,7 @@ use crate::block_tree::BlockTree;
 use crate::outbox::Outbox;
 use crate::replay::Stored;
 use crate::{LogRecord, Output, WriteId};
-use chain::Chain;
+use chain::{Chain, Snapshot};
 use consensus::{Outgoing, VotingState};
 use protocol::{Height, Moment};
 use std::collections::VecDeque;
@@ -160,6 +160,14 @@ impl Durability {
             && let Some(snapshot) = chain.snapshot()
         {
             (snapshots.under_way, snapshots.bytes_left) = (true, snapshots.every_bytes.max(1));
+            out.push(Output::SaveSnapshot(snapshot));
+        }
+    }
+
+    /// For one that is older than the tip.
+    pub fn save_if_idle(&mut self, snapshot: impl FnOnce() -> Option<Snapshot>, out: &mut Outbox) {
+        if let Some(snapshot) = (!self.snapshots.under_way).then(snapshot).flatten() {
+            self.snapshots.under_way = true;
             out.push(Output::SaveSnapshot(snapshot));
         }
     }

@@ -6,6 +6,7 @@
 //! receipt. Its credit goes on by the `relay`.
 
 mod backfill;
+mod base;
 mod block_tree;
 mod catch_up;
 mod config;

@@ -7,8 +7,9 @@
 //! archives have said is stored by the write that lets blocks go, or after a restart those would pass for a hole.
 
 use crate::outbox::Outbox;
+use crate::server::Holdings;
 use crate::{Config, Event, Output};
-use protocol::wire::{Archived, Refusal};
+use protocol::wire::{Archived, PartId, Refusal};
 use protocol::{Directory, Height, Invalid, PublicKey, Scope, ShardId, Verifier};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -71,9 +72,17 @@ impl Retention {
         Ok(())
     }
 
-    /// The oldest snapshot on the disk of this height or above.
-    pub fn snapshot_from(&self, height: Height) -> Option<Height> {
-        self.snapshots.range(height..).next().copied()
+    /// For part 0, that of the oldest snapshot on the disk of this height or above.
+    pub fn saved_part(&self, part: PartId) -> Option<PartId> {
+        let &height = self.snapshots.range(part.height..).next()?;
+        (part.index == 0 || height == part.height).then_some(PartId { height, ..part })
+    }
+
+    /// The archives' height, unless the log leads there from a snapshot or from the shard's opening.
+    pub fn lacks_base_below(&self, tip: Height, holdings: &Holdings) -> Option<Height> {
+        let archived = self.archived();
+        let base = self.snapshots.range(..=archived).next_back().map_or(Height(0), |&height| height);
+        (archived < tip && holdings.next_missing(base.next()) <= archived).then_some(archived)
     }
 
     pub fn words(&self) -> Vec<Archived> {

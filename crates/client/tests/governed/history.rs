@@ -498,3 +498,36 @@ fn two_holders_below_a_gap_keep_their_seats_and_their_blocks_are_copied() {
     assert!(is_copied || !is_seated, "one of the last holders has left");
     fixtures::expected_failure("history-x6", "not copied", || assert!(is_copied, "the blocks are not copied"));
 }
+
+#[test]
+fn a_base_outlasts_seven_replacements_though_two_liars_offer_a_false_one_or_none() {
+    let (mut network, _) = unarchived(Setting::paused(1, 7));
+    network.is_quiet = true;
+    network.open_gates();
+    network.until("there are many blocks", |network| network.foremost(A).status().final_height > Height(1000));
+    let (committee, signed) = (network.committee(A), network.foremost(A).status().final_height);
+    let (keys, word) = (committee.keys(), Archived::sign(&committee.scope, signed, &SecretKey::derived("archive", 0)));
+    for key in keys {
+        network.give(key, Input::Request(GATE, Request::Archived { ticket: 0, word }), secs(1));
+    }
+    network.wait(secs(3));
+    network.close_gates();
+    // They are asked first, and are replaced last.
+    network.meddle(move |from, _, message| match message {
+        PeerMessage::CatchUp(CatchUp::Base(Some(part))) if from == keys[0] && part.id.index > 0 => {
+            part.bytes.iter_mut().skip(100).take(64).for_each(|byte| *byte ^= 1);
+            true
+        }
+        PeerMessage::CatchUp(CatchUp::Base(_)) => from != keys[1],
+        _ => true,
+    });
+    for validator in keys.into_iter().rev() {
+        network.carry_out(Action::Replace { validator, standby: None });
+    }
+    for key in network.committee(A).keys() {
+        let disk = &network.machines[&key].disk;
+        let base = disk.oldest_snapshot().filter(|&base| base <= signed).expect("no state is left");
+        let held = BTreeSet::from_iter(disk.blocks().map(|block| block.header.height.0));
+        assert!((base.0 + 1..=signed.0 + 1).all(|height| held.contains(&height)), "the log does not go on from it");
+    }
+}

@@ -143,6 +143,8 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
         ("archived", catch_up(CatchUp::Archived(vec![Archived::sign(&committee(0).scope, Height(5), &key(0))]))),
         ("past", catch_up(CatchUp::Past(final_run()))),
         ("no_past", catch_up(CatchUp::NoPast { from: Height(5), next: Height(9) })),
+        ("want_base", catch_up(CatchUp::WantBase(PART))),
+        ("base", catch_up(CatchUp::Base(Some(snapshot_part())))),
         ("slice", relay(Relay::Slice(Box::new(slice())))),
         ("want_slice", relay(Relay::WantSlice { from: 2, known: Epoch(1) })),
         ("leadership", relay(Relay::Leadership(LEADERSHIP))),

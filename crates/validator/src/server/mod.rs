@@ -47,6 +47,8 @@ pub enum Asker {
         from: Height,
         next: Height,
     },
+    /// N3: a validator that lacks a base.
+    Baseless(PublicKey),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -242,7 +244,8 @@ impl Server {
     }
 
     fn read_part(&mut self, asker: Asker, part: PartId, out: &mut Outbox) -> usize {
-        if self.reading_parts.len() >= MOST_LOG_READS || self.reading_parts.values().any(|(other, _)| other.is(asker)) {
+        let mut readers = self.reading_parts.values().map(|&(other, _)| other).filter(|it| it.lane() == asker.lane());
+        if readers.clone().count() >= MOST_LOG_READS || readers.any(|other| other.is(asker)) {
             asker.refuse(Refusal::Busy, out);
             return 0;
         }
@@ -270,7 +273,7 @@ impl Asker {
     fn lane(self) -> usize {
         match self {
             Self::Peer { is_member: true, .. } => 0,
-            Self::Peer { is_member: false, .. } | Self::Backfiller { .. } => 1,
+            Self::Peer { is_member: false, .. } | Self::Backfiller { .. } | Self::Baseless(_) => 1,
             Self::Client(..) => 2,
         }
     }
@@ -289,6 +292,7 @@ impl Asker {
         match self {
             Self::Peer { key, .. } => out.send(key, PeerMessage::CatchUp(CatchUp::Final(run))),
             Self::Backfiller { key, .. } => out.send(key, PeerMessage::CatchUp(CatchUp::Past(run))),
+            Self::Baseless(_) => {}
             Self::Client(client, ticket) => out.reply(client, Reply::Blocks { ticket, run }),
         }
         bytes
@@ -296,6 +300,7 @@ impl Asker {
 
     fn give_part(self, part: Option<SnapshotPart>, out: &mut Outbox) {
         match (part, self) {
+            (part, Self::Baseless(key)) => out.send(key, PeerMessage::CatchUp(CatchUp::Base(part))),
             (None, _) => self.refuse(Refusal::Gone, out),
             (Some(part), Self::Peer { key, .. } | Self::Backfiller { key, .. }) => {
                 out.send(key, PeerMessage::CatchUp(CatchUp::Part(part)))
@@ -311,7 +316,7 @@ impl Asker {
             Self::Backfiller { key, from, next } if why == Refusal::Gone => {
                 out.send(key, PeerMessage::CatchUp(CatchUp::NoPast { from, next }));
             }
-            Self::Peer { .. } | Self::Backfiller { .. } => {}
+            Self::Peer { .. } | Self::Backfiller { .. } | Self::Baseless(_) => {}
             Self::Client(client, ticket) => out.reply(client, Reply::Refused { ticket, why }),
         }
     }

@@ -7,6 +7,7 @@ mod rescue;
 mod standby;
 
 use crate::backfill::Backfill;
+use crate::base::{self, Base};
 use crate::block_tree::BlockTree;
 use crate::catch_up::{CatchUp, Contacts};
 use crate::config::millis;
@@ -52,6 +53,7 @@ pub struct Validator {
     relay: Relay,
     catch_up: CatchUp,
     backfill: Backfill,
+    base: Base,
     server: Server,
     known: Known,
     rations: Rations,
@@ -147,6 +149,7 @@ impl Core for Validator {
             desk.reads.deadline(),
             self.catch_up.deadline(),
             self.backfill.deadline(),
+            self.base.deadline(),
             self.server.deadline(),
             self.durability.deadline(),
             self.rejoin_due,
@@ -194,6 +197,7 @@ impl Validator {
             relay: Relay::new(millis(config.slice_interval_ms)),
             catch_up: CatchUp::default(),
             backfill: Backfill::default(),
+            base: Base::default(),
             server: Server::new(config.recent_blocks_bytes),
             rations: Rations::default(),
             leadership: None,
@@ -220,6 +224,11 @@ impl Validator {
     fn unarchived(&self) -> RangeInclusive<Height> {
         let tip = self.blocks.tip().height;
         self.retention.archived().min(tip).next()..=tip
+    }
+
+    /// N3: the archives' height, if it has no base for them.
+    fn lacks_base_below(&self) -> Option<Height> {
+        self.retention.lacks_base_below(self.blocks.tip().height, &self.server.holdings)
     }
 
     /// Lets agreement move, and tells the other parts what came of it.
@@ -406,7 +415,8 @@ impl Validator {
     /// All that no fare waits for.
     fn do_chores(&mut self, now: Moment) {
         let has_room = !self.desk.disk_low && !self.blocks.is_paused();
-        let wanted = if has_room { self.unarchived() } else { Height(1)..=Height(0) };
+        let unarchived = self.unarchived();
+        let lacks_below = self.lacks_base_below().filter(|_| has_room && self.durability.leads_to_tip());
         let Self { replica, blocks, desk, relay, out, .. } = self;
         let chain = blocks.chain();
         relay.advance(replica, chain, now, out);
@@ -418,8 +428,13 @@ impl Validator {
         let with_survivors = rescue::with_survivors(committee, self.bulletins.directory(chain));
         let contacts = Contacts { committee: with_survivors.as_ref().unwrap_or(committee), us: self.key, is_stalled };
         self.catch_up.advance(replica, &contacts, blocks, now, out);
+        let (holdings, passes) = (&self.server.holdings, self.backfill.passes);
+        self.base.advance(base::Known { chain: blocks.chain(), holdings, lacks_below, passes }, &contacts, now, out);
+        let first = self.base.floor().map_or(*unarchived.start(), Height::next);
+        let wanted = if has_room { first..=*unarchived.end() } else { Height(1)..=Height(0) };
         self.backfill.advance(&wanted, &self.server.holdings, blocks.chain().lineage(), &contacts, now, out);
         self.server.advance(blocks, now, out);
+        self.durability.save_if_idle(|| self.base.take_fetched(now), out);
         self.durability.snapshot_if_due(chain, now, out);
         if now >= self.sweep_due {
             self.sweep_due = now + SWEEP_INTERVAL;

@@ -106,8 +106,7 @@ impl Validator {
     }
 
     fn on_saved_snapshot(&mut self, client: ClientId, ticket: u64, part: PartId) -> Result<(), Refusal> {
-        let height = self.retention.snapshot_from(part.height).filter(|&it| part.index == 0 || it == part.height);
-        let part = PartId { height: height.ok_or(Refusal::Gone)?, ..part };
+        let part = self.retention.saved_part(part).ok_or(Refusal::Gone)?;
         self.server.ask(Asker::Client(client, ticket), Want::SavedPart(part), &mut self.out);
         Ok(())
     }

@@ -167,7 +167,27 @@ fn a_snapshot_stays_until_the_archives_have_passed_the_next_and_no_longer() {
 #[test]
 fn a_snapshot_below_the_unarchived_blocks_outlasts_the_loss_of_all_seven_disks_in_turn() {
     let (mut shard, signed) = shard_ahead_of_its_archive();
-    (0..SEATS).for_each(|seat| lose_disk(&mut shard, seat, |_, _| true));
-    let oldest = (0..SEATS).filter_map(|seat| oldest_saved(&mut shard, seat)).min().unwrap();
-    fixtures::expected_failure("archive-x9", "no state is left", || assert!(oldest <= signed, "no state is left"));
+    lose_all_disks_in_turn(&mut shard);
+    for seat in 0..SEATS {
+        let base = oldest_saved(&mut shard, seat).filter(|&base| base <= signed).expect("no state is left");
+        assert_eq!(served(&mut shard, seat, base.next(), signed).len() as u64, signed.0 - base.0);
+    }
+}
+
+#[test]
+fn a_shard_that_has_no_snapshot_yet_keeps_its_first_blocks_through_the_loss_of_all_seven_disks_in_turn() {
+    let mut shard = busy_shard();
+    let signed = shard.status(0).final_height;
+    tell_all(&mut shard, signed);
+    shard.wait(Duration::from_secs(3));
+    lose_all_disks_in_turn(&mut shard);
+    assert!((0..SEATS).all(|seat| served(&mut shard, seat, Height(1), signed).len() as u64 == signed.0));
+}
+
+/// Each asks for the past once before it has heard the archive. That answer is lost, or it would bring so short a past whole.
+fn lose_all_disks_in_turn(shard: &mut Shard) {
+    for seat in 0..SEATS {
+        let mut is_first = true;
+        lose_disk(shard, seat, move |_, it| !(matches!(it, CatchUp::Past(_)) && std::mem::take(&mut is_first)));
+    }
 }
