@@ -43,6 +43,8 @@ pub trait Blocks {
     /// The hash at `height` on the way to a block that is held.
     fn ancestor(&self, of: BlockId, height: Height) -> Option<Hash>;
 
+    fn tip_time(&self) -> Time;
+
     /// The time of a held block that may have children in this epoch.
     fn parent_time(&self, block: BlockId) -> Option<Time>;
 

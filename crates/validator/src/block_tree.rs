@@ -288,6 +288,10 @@ impl Blocks for BlockTree {
         self.branch(of).find(|block| block.header.height == height).map(|block| block.header.hash())
     }
 
+    fn tip_time(&self) -> Time {
+        self.chain.tip().time()
+    }
+
     fn parent_time(&self, block: BlockId) -> Option<Time> {
         let parent = self.chain.get(&block.hash).filter(|_| self.chain.has_state() && !self.paused)?;
         (!parent.ends_epoch() || block == self.origin()).then(|| parent.time())

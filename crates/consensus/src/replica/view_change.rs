@@ -151,6 +151,7 @@ impl Replica {
         self.watchdog.view_changed(!known_gone, self.change.suspecting == Some(Reason::Slow), now);
         self.announce_final();
         self.begin_view();
+        self.clocks.doubt(now);
         self.muster.call_soon(now);
         self.show_view(self.others());
         self.ready.notes.push(Note::EnteredView(self.leadership()));

@@ -127,6 +127,8 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
         ("equivocation", agreement(Agreement::Equivocation(equivocation()))),
         ("heartbeat", agreement(Agreement::Heartbeat(heartbeat))),
         ("clock", agreement(Agreement::Clock(Time(9)))),
+        ("clock_call", agreement(Agreement::ClockCall { asked: Moment(7) })),
+        ("clock_answer", agreement(Agreement::ClockAnswer { asked: Moment(7), time: Time(9) })),
         ("roll_call", agreement(Agreement::RollCall { nonce: [0x55; 16] })),
         ("roll_answer", agreement(Agreement::RollAnswer(roll_answer))),
         ("muster_call", agreement(Agreement::MusterCall { nonce: [0x55; 16] })),
