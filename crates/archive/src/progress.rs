@@ -5,9 +5,13 @@ use crate::{Error, calendar};
 use client::ReadToken;
 use protocol::{CLOCK_TOLERANCE, ClosedExpiries, Epoch, GRACE, Genesis, Height, ShardId, StreamCounts, Time, codec};
 use std::ops::Range;
+use std::time::Duration;
 
 pub(crate) const COLUMNS: &str = "shard, height, time, steady_time, passed, epoch, directory_version, counts, flushed, dependencies, \
      closed, is_empty, retired";
+
+/// If our own clock goes back by no more than this, we go on, and date all movements after the days that are closed.
+const LONGEST_SETBACK: Duration = Duration::from_secs(86_400);
 
 /// The last block of a shard that is written. All before it are written too, or are in a recorded gap.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,13 +60,22 @@ impl Progress {
 
     pub(crate) fn from_row(mut row: Row) -> Result<Self, Error> {
         let (shard, height) = (row.shard()?, Height(row.number()?));
-        let (time, steady_time) = (Time(row.number()?), Time(row.number()?));
+        let (time, steady_time, passed) = (Time(row.number()?), Time(row.number()?), Time(row.number()?));
+        // Going on would either open closed days again, or put all movements on a day that is far off.
+        if passed.since(calendar::now()) > LONGEST_SETBACK {
+            return Err(Error::Unfit(format!(
+                "it has closed the days of shard {shard} up to {}, and this machine's clock shows {}. If the clock is \
+                 wrong now, put it right. If the archive's was ahead then, run `ridgeline archive --reopen-days`",
+                calendar::show(passed),
+                calendar::show(calendar::now())
+            )));
+        }
         Ok(Self {
             shard,
             height,
             time: if time.distance(calendar::now()) <= 2 * CLOCK_TOLERANCE { time } else { steady_time },
             steady_time,
-            passed: Time(row.number()?),
+            passed,
             epoch: Epoch(row.number()?),
             directory_version: row.number()?,
             counts: codec::decode(&row.bytes()?)?,

@@ -4,7 +4,7 @@ use crate::NetworkDir;
 use crate::service::{MonitorArg, serve};
 use crate::terminal::{Code, Terminal};
 use anyhow::Result;
-use archive::{Location, Settings, Share, Watch};
+use archive::{Database, Location, Scribe, Settings, Share, Watch};
 use fleet::Network;
 use serde_json::json;
 use std::path::PathBuf;
@@ -42,6 +42,9 @@ pub struct Args {
     /// If the validators no longer have the next blocks, record a gap and go on from the present
     #[arg(long)]
     accept_gaps: bool,
+    /// Only open the days again that were closed while this machine's clock was ahead, and end. Their statements will change
+    #[arg(long)]
+    reopen_days: bool,
     /// Of one shard's blocks. After a crash, at most this much is fetched again
     #[arg(long, value_name = "BYTES", default_value_t = 64 << 20)]
     checkpoint_every: u64,
@@ -71,6 +74,13 @@ impl DatabaseArg {
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open(&args.network.dir)?;
+    if args.reopen_days {
+        let database = Database::for_writing(args.database.location(&network), network.genesis().network)?;
+        let shards = Scribe::reopen_days(&database)?;
+        let text = format!("Days that have not come yet were closed in {shards} shards. None is now.");
+        terminal.result(json!({ "event": "reopened", "shards": shards }), text);
+        return Ok(Code::Done);
+    }
     let (genesis, connector) = (network.genesis().clone(), network.connector()?);
     let key = args.key.or(Some(network.dir().join(KEY_FILE)).filter(|path| path.exists()));
     if key.is_none() {

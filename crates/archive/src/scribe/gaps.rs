@@ -95,7 +95,7 @@ fn record_gap(
 ) -> Result<(), Error> {
     let (closed_before, used_after) = (codec::encode(&from.closed), codec::encode(used));
     // No movement in the gap is dated before this, however far behind the clocks were.
-    let passed = passed_after(from.passed, Time(0));
+    let passed = from.passed;
     let (since, until) = (from.steady_time.max(passed), until.max(passed));
     sql.insert("gaps", &[&values![from.shard, since, until, closed_before, used_after]])?;
     for (bucket, route) in Bucket::all().map(|bucket| (bucket, route(bucket))) {

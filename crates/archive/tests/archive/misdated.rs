@@ -2,9 +2,9 @@
 
 use crate::world::*;
 use client::ReadToken;
-use protocol::Transfer;
 use protocol::fixtures::expected_failure;
-use ridgeline_archive::{Absence, Error};
+use protocol::{Time, Transfer};
+use ridgeline_archive::{Absence, Error, Scribe, calendar};
 use std::time::Duration;
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -137,6 +137,53 @@ fn a_gap_under_clocks_that_stay_behind_lies_after_the_closed_day() {
     books.catch_up(&world, SHARDS);
     assert!(matches!(books.money(rider, SECOND_DAY), Err(Error::Gap { .. })));
     assert_eq!(books.money(rider, FIRST_DAY).unwrap(), ["opening,,,1000", "debit,1,,999", "closing,1,0,999"]);
+}
+
+/// Days were closed while all clocks, the archive's too, showed a time that now lies so far ahead. Then the shard's stay
+/// at the present until the steady clock has followed, and a rider pays. The archive has yet to write that.
+fn after_a_common_setback_of(setback: Duration) -> (World, Books, u64) {
+    let mut world = World::founded_at(calendar::now() - MINUTE * 60);
+    let mut books = Books::in_sqlite(&world);
+    let (rider, present) = (world.wallet_in(SHARDS[0]), world.time);
+    world.pay(rider, WALLETS, 1, "");
+    world.pass(MINUTE * 60 + setback);
+    books.catch_up(&world, SHARDS);
+    // A test cannot set the machine's clock. This is what the archive writes when that bears the blocks out.
+    let database = rusqlite::Connection::open(books.location.to_string()).unwrap();
+    database.execute("UPDATE shards SET passed = steady_time", []).unwrap();
+
+    world.time = present + MINUTE * 30;
+    world.live(MINUTE * 20);
+    world.pay(rider, WALLETS, 500, "");
+    let scribe = books.scribe(SHARDS[0]);
+    while let Some(run) = world.run_for(scribe, 100) {
+        take(scribe, run).unwrap();
+    }
+    (world, books, rider)
+}
+
+fn date_of_the_last_fare(books: &Books, rider: u64) -> Time {
+    let fare = books.history(rider, &ReadToken::default()).unwrap().into_iter().rfind(|it| it.amount.0 == 500);
+    fare.unwrap().time()
+}
+
+#[test]
+fn closed_days_stay_closed_though_the_archives_clock_goes_back_by_hours_too() {
+    let (world, mut books, rider) = after_a_common_setback_of(MINUTE * 60 * 23);
+    books.catch_up(&world, SHARDS);
+    assert!(date_of_the_last_fare(&books, rider) >= world.time + MINUTE * 60 * 23, "closed days are open again");
+}
+
+#[test]
+fn closed_days_stay_closed_though_the_archives_clock_goes_back_by_days_too() {
+    let (world, mut books, rider) = after_a_common_setback_of(2 * DAY);
+    let is_refusal = |error| matches!(error, Some(Error::Unfit(why)) if why.contains("--reopen-days"));
+    assert!(is_refusal(books.scribe(SHARDS[0]).write().err()), "closed days are open again");
+    assert!(is_refusal(books.statement(rider, FIRST_DAY).err()));
+
+    assert_eq!(Scribe::reopen_days(&books.database), Ok(3));
+    books.catch_up(&world, SHARDS);
+    assert_eq!(date_of_the_last_fare(&books, rider), world.time);
 }
 
 /// The network starts late, and has run for five minutes when its clocks go back by two days.
