@@ -1,33 +1,30 @@
 //! The arithmetic of an audit. It is given verified figures, and must survive any that a broken shard could certify.
 
 use chain::{BadSnapshot, Chain, Restore};
-use protocol::{Amount, Directory, Genesis, Height, Link, QUORUM, Seat, ShardId, Time};
+use protocol::{Amount, Directory, Genesis, Height, Link, ShardId, Time};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
-
-/// More than the clocks of a shard that can be read are ahead of ours. A block that is dated this long after the first
-/// cuts were in hand was made after them, so it holds the debit of every credit in them. Clocks that are further ahead
-/// make an old block seem so late, but then only a liar's snapshots pass for recent. So it takes those of five seats.
-const CLOCK_MARGIN: Duration = Duration::from_secs(30);
 
 /// A shard's ends of all its streams, at one height.
 pub(crate) struct Ends {
     shard: ShardId,
-    served_by: Seat,
     height: Height,
     time: Time,
     /// By peer, with the values of the last entries sent.
     links: BTreeMap<ShardId, (Link, Vec<Amount>)>,
+    /// By peer: a height of the peer's by which it had sent all that is received here.
+    sent_by: BTreeMap<ShardId, Height>,
 }
 
 impl Ends {
-    pub fn of(restore: &Restore, served_by: Seat) -> Result<Self, BadSnapshot> {
+    pub fn of(restore: &Restore) -> Result<Self, BadSnapshot> {
         let streams = restore.streams().ok_or(BadSnapshot::Incomplete)?;
         let links = streams.map(|(link, kept)| (link.peer, (link.clone(), kept.map(|entry| entry.value()).collect())));
         let header = restore.header().ok_or(BadSnapshot::Incomplete)?;
-        Ok(Self { shard: header.shard, served_by, height: header.height, time: header.time, links: links.collect() })
+        let links: BTreeMap<_, _> = links.collect();
+        let sent_by = links.keys().map(|&peer| (peer, restore.sent_by(peer))).collect();
+        Ok(Self { shard: header.shard, height: header.height, time: header.time, links, sent_by })
     }
 
     fn total(&self, value: fn(&Link) -> u128) -> u128 {
@@ -114,7 +111,9 @@ pub enum Discrepancy {
     Shard { shard: ShardId, balances: u128, opening: Amount, received: u128, sent: u128 },
     #[error("for {entries} entries of one stream, shard {from} debited {debited} and shard {to} credited {credited}")]
     Stream { from: ShardId, to: ShardId, entries: u64, debited: u128, credited: u128 },
-    #[error("shard {to} has credited {received} entries from shard {from}, which long afterwards has sent only {sent}")]
+    #[error(
+        "shard {to} has credited {received} entries from shard {from}, which by the block that they came from had sent only {sent}"
+    )]
     CreditWithoutDebit { from: ShardId, to: ShardId, sent: u64, received: u64 },
     #[error("the balances and the money in flight come to {found}, and the supply is {supply}")]
     Supply { supply: Amount, found: u128 },
@@ -123,15 +122,13 @@ pub enum Discrepancy {
 pub(crate) struct Books {
     report: Report,
     /// The streams yet to be compared, by sender and receiver: the receiver's cursor at its first cut, and the sender's
-    /// seats that have shown a late block which falls short of it.
-    open: BTreeMap<(ShardId, ShardId), (u64, BTreeSet<Seat>)>,
-    /// By our own clock, when all the first cuts were in hand.
-    cut_at: Time,
+    /// height by which that much was sent.
+    open: BTreeMap<(ShardId, ShardId), (u64, Height)>,
     streams: usize,
 }
 
 impl Books {
-    pub fn new(genesis: &Genesis, mut cuts: Vec<Cut>, cut_at: Time) -> Self {
+    pub fn new(genesis: &Genesis, mut cuts: Vec<Cut>) -> Self {
         cuts.sort_by_key(|cut| cut.ends.shard);
         let shards: Vec<_> = cuts.iter().map(|cut| ShardReport::of(cut, genesis)).collect();
         let mut report = Report {
@@ -155,7 +152,7 @@ impl Books {
             report.counted_twice = report.counted_twice.saturating_add(credited.saturating_sub(debited));
             let carries_fares = from != to && from != ShardId::GOVERNANCE && to != ShardId::GOVERNANCE;
             if carries_fares || (sent, debited, received, credited) != (0, 0, 0, 0) {
-                open.insert((from, to), (received, BTreeSet::new()));
+                open.insert((from, to), (received, receiver.sent_by.get(&from).copied().unwrap_or_default()));
             }
         }
         let found = report.balances.saturating_add(report.in_flight).saturating_sub(report.counted_twice);
@@ -163,7 +160,7 @@ impl Books {
             report.discrepancies.push(Discrepancy::Supply { supply: report.supply, found });
         }
 
-        let mut books = Self { report, streams: open.len(), open, cut_at };
+        let mut books = Self { report, streams: open.len(), open };
         books.compare(ends);
         books
     }
@@ -172,13 +169,11 @@ impl Books {
     pub fn compare(&mut self, readings: Vec<Ends>) {
         let readings: BTreeMap<_, _> = readings.iter().map(|ends| (ends.shard, ends)).collect();
         let report = &mut self.report;
-        self.open.retain(|&(from, to), &mut (first_cursor, ref mut deniers)| {
+        self.open.retain(|&(from, to), &mut (first_cursor, sent_by)| {
             let (sender, receiver) = (readings[&from], readings[&to]);
             let ((sent, _), (entries, credited)) = (sender.sent(to), receiver.received(from));
-            if sent < first_cursor && sender.time > self.cut_at + CLOCK_MARGIN {
-                deniers.insert(sender.served_by);
-            }
-            if deniers.len() >= QUORUM {
+            // An earlier block shows nothing, however late it is dated and whoever serves it.
+            if sent < first_cursor && sender.height >= sent_by {
                 report.discrepancies.push(Discrepancy::CreditWithoutDebit { from, to, sent, received: first_cursor });
                 return false;
             }

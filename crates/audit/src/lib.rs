@@ -112,7 +112,7 @@ async fn audit_shards(
         *directory = cut.directory.clone();
         return Box::pin(audit_shards(source, genesis, directory, patience, progress)).await;
     }
-    let mut books = Books::new(genesis, cuts, source.now());
+    let mut books = Books::new(genesis, cuts);
     let started = Instant::now();
     for round in 1.. {
         let (done, total) = books.streams_compared();

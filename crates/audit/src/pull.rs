@@ -55,7 +55,7 @@ pub async fn pull(
     shard: ShardId,
     patience: impl Into<Patience>,
 ) -> Result<Chain, Unavailable> {
-    from_any(source, genesis, shard, 0, Extent::Whole(0), patience.into(), |restore, _| restore.finish()).await
+    from_any(source, genesis, shard, 0, Extent::Whole(0), patience.into(), Restore::finish).await
 }
 
 /// Q3: in a shard that holds the version `settled_in`, all that retired shards sent has landed.
@@ -66,7 +66,7 @@ pub(crate) async fn pull_cut(
     settled_in: u64,
     patience: Patience,
 ) -> Result<Cut, Unavailable> {
-    let cut = |restore: Restore, seat| Ok(Cut::new(Ends::of(&restore, seat)?, &restore.finish()?));
+    let cut = |restore: Restore| Ok(Cut::new(Ends::of(&restore)?, &restore.finish()?));
     from_any(source, genesis, shard, 0, Extent::Whole(settled_in), patience, cut).await
 }
 
@@ -78,7 +78,7 @@ pub(crate) async fn pull_ends(
     round: usize,
     patience: Patience,
 ) -> Result<Ends, Unavailable> {
-    let ends = |restore, seat| Ends::of(&restore, seat);
+    let ends = |restore| Ends::of(&restore);
     from_any(source, genesis, shard, round % SEATS, Extent::Streams, patience, ends).await
 }
 
@@ -89,7 +89,7 @@ async fn from_any<T: Send + 'static>(
     skip: usize,
     extent: Extent,
     patience: Patience,
-    digest: fn(Restore, Seat) -> Result<T, BadSnapshot>,
+    digest: fn(Restore) -> Result<T, BadSnapshot>,
 ) -> Result<T, Unavailable> {
     let seats = patience.before_the_end(source.seats(shard)).await.unwrap_or(std::array::from_fn(Seat::new));
     let (started, mut asked) = (Instant::now(), 0);
@@ -97,7 +97,7 @@ async fn from_any<T: Send + 'static>(
         let seat = seats[(skip + asked) % SEATS];
         let attempt = async {
             let restore = from_one(source, genesis, shard, seat, extent).await?;
-            Ok(compute(move || digest(restore, seat)).await?)
+            Ok(compute(move || digest(restore)).await?)
         };
         asked += 1;
         let pulled = patience.before_the_end(timeout(patience.each, attempt)).await.and_then(Result::ok);

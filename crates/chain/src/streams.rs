@@ -5,7 +5,8 @@ use crate::Rejected;
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::merkle::{Frontier, Log, Proof};
 use protocol::{
-    Committee, Directory, Epoch, Hash, Invalid, Link, Retirement, ShardId, Slice, StreamCounts, StreamEntry, Succession,
+    Committee, Directory, Epoch, Hash, Height, Invalid, Link, Retirement, ShardId, Slice, StreamCounts, StreamEntry,
+    Succession,
 };
 use std::sync::Arc;
 
@@ -16,13 +17,15 @@ pub const MAX_TOTAL_BACKLOG: u64 = 1 << 20;
 /// A shorter backlog is never refused, so that stalled shards cannot stop payments to healthy ones.
 pub const LONG_BACKLOG: u64 = 1 << 12;
 
-/// The most that a peer's slices have shown it to have of ours.
+/// The most that a peer's slices have shown it to have of ours, and where its last entries came from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Acknowledged {
     /// Its cursor in our stream.
     pub entries: u64,
     /// The latest of our epochs that it knows.
     pub epoch: Epoch,
+    /// X6: its height in the slice that last moved our cursor. By then it had sent all that we have received.
+    pub sent_by: Height,
 }
 
 #[derive(Clone)]
@@ -66,9 +69,11 @@ impl Peer {
 
     /// A slice may be from an older header than the last one, so what it shows only ever raises what is known.
     fn acknowledged_after(&self, slice: &Slice) -> Acknowledged {
+        let moves_cursor = slice.span().end > self.link.counts.received;
         Acknowledged {
             entries: self.acknowledged.entries.max(slice.link.counts.received),
             epoch: self.acknowledged.epoch.max(slice.link.peer_epoch),
+            sent_by: if moves_cursor { slice.source.header.height } else { self.acknowledged.sent_by },
         }
     }
 }
@@ -186,9 +191,9 @@ impl Streams {
         let peer = self.peer_mut(slice.sender());
         let seen = peer.link.counts.received - slice.span().start;
         let fresh = slice.entries.get(seen as usize..).unwrap_or_default();
+        peer.acknowledged = peer.acknowledged_after(slice);
         peer.link.counts.received += fresh.len() as u64;
         peer.link.received_value += fresh.iter().map(|entry| u128::from(entry.value().0)).sum::<u128>();
-        peer.acknowledged = peer.acknowledged_after(slice);
         if let Some(committee) = introduced(&slice.successions, &peer.committee) {
             peer.introduce(committee);
         }

@@ -240,5 +240,5 @@ async fn nor_if_that_shard_stalls_in_the_moment_of_a_fare() {
     let (genesis, mut served) = FarAhead::new();
     served.honest = vec![served.old[1].clone()];
     let report = audit(&served, &genesis, Duration::from_secs(18), &|_| ()).await.unwrap();
-    fixtures::expected_failure("archive-13", "CreditWithoutDebit", || assert_eq!(report.discrepancies, []));
+    assert_eq!((report.discrepancies, report.streams_unmatched), (vec![], vec![(A, B)]));
 }

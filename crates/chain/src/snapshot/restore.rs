@@ -131,6 +131,11 @@ impl Restore {
         (self.next.is_some() && self.has_streams()).then(|| self.head.links().zip(kept))
     }
 
+    /// X6: a height of `peer` by which it had sent all that this shard has received from it.
+    pub fn sent_by(&self, peer: ShardId) -> Height {
+        self.head.peers.get(peer.slot()).map_or(Height(0), |(_, _, acknowledged)| acknowledged.sent_by)
+    }
+
     fn has_streams(&self) -> bool {
         matches!(self.trust, Trust::Vouched(_))
             && self.streams.len() == self.head.peers.len()

@@ -37,7 +37,7 @@ fn entries_are_kept_until_they_are_acknowledged() {
     let acknowledgement = b.slice_for(&a);
     assert!(acknowledgement.entries.is_empty());
     a.commit([entry(&acknowledgement)]);
-    assert_eq!(a.acknowledged(B), Acknowledged { entries: 1, epoch: Epoch(0) });
+    assert_eq!(a.acknowledged(B), Acknowledged { entries: 1, epoch: Epoch(0), sent_by: Height(0) });
     assert_eq!([0, 1, 2, 3].map(|from| a.stream_value(B, from)), [None, Some(10), Some(0), None]);
     assert_eq!((a.backlog(), a.slice(B, 0, Epoch(0)).unwrap().span()), (1, 1..2));
     assert_eq!(a.slice(B, u64::MAX, Epoch(0)).unwrap().span(), 2..2);
@@ -134,7 +134,7 @@ fn committees_travel_with_slices_and_are_never_taken_back() {
     b.commit([entry(&a.slice(B, 0, Epoch(0)).unwrap())]);
     assert_eq!((b.holds((B, 4)), b.tip().peer_committee(A)), (111, Some(a.committee())));
     a.commit([entry(&b.slice_for(&a))]);
-    assert_eq!(a.acknowledged(B), Acknowledged { entries: 3, epoch: Epoch(2) });
+    assert_eq!(a.acknowledged(B), Acknowledged { entries: 3, epoch: Epoch(2), sent_by: Height(0) });
 }
 
 #[test]
