@@ -152,8 +152,14 @@ impl Land<'_> {
                 (None, Some(_)) => Condition::Following { caught_up: true },
                 (None, None) => Condition::Spare,
             };
-            let health =
-                Health { validator: *key, process: fixtures::PROCESS, time: self.time, condition, testimony: None };
+            let health = Health {
+                validator: *key,
+                process: fixtures::PROCESS,
+                time: self.time,
+                directory_version: fixtures::LATEST_VERSION,
+                condition,
+                testimony: None,
+            };
             Some(Entry::Health(Box::new(SignedHealth { health, signature: UNSIGNED })))
         };
         directory.validators().filter_map(report).collect()

@@ -4,7 +4,7 @@
 use crate::{Governance, Witnesses};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{
-    BACKING, Bucket, Caught, ClosedExpiries, Health, Height, Observations, PublicKey, SEATS, ShardId, Time,
+    BACKING, Bucket, Caught, ClosedExpiries, Health, Height, MIN_SETBACK, Observations, PublicKey, SEATS, ShardId, Time,
 };
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -16,6 +16,8 @@ use std::time::Duration;
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 /// An idle leader makes a block a second (L1).
 const LONGEST_USUAL_STEP: Duration = Duration::from_millis(1_250);
+/// A longer step of block time is an outage, or a jump of the clocks.
+const LONGEST_STEP: Duration = Duration::from_secs(20);
 /// A liar must not fill governance's log.
 const LEAST_REPORT_INTERVAL_MS: u32 = 100;
 /// L3, L6: a leader that is not deposed can hold a report back, and make block time gain, by less than this in all.
@@ -70,10 +72,13 @@ impl Governance {
     /// Whether a block of that time may hold the report, if it is signed.
     ///
     /// A report expires as a command does (M3). Otherwise liars could send old ones again when block time goes back.
+    /// Those of an outage have not expired yet, so after a jump a report must also show that it was made since.
     pub fn would_hear(&self, health: &Health, time: Time, closed: &ClosedExpiries) -> bool {
         let key = &health.validator;
         let timely = time.distance(health.time) <= CLOCK_TOLERANCE && !closed.contains(health.time + CLOCK_TOLERANCE);
         timely
+            && health.directory_version >= self.jump_version
+            && !self.would_jump_to(time)
             && match self.reports.get(key) {
                 Some(last) => {
                     let pause = Duration::from_millis(LEAST_REPORT_INTERVAL_MS.into());
@@ -81,6 +86,10 @@ impl Governance {
                 }
                 None => self.directory.validators().any(|member| member.key == *key),
             }
+    }
+
+    pub(crate) fn would_jump_to(&self, time: Time) -> bool {
+        self.time.since(time) > MIN_SETBACK || time.since(self.time) > LONGEST_STEP
     }
 
     pub fn hear(&mut self, health: &Health) {

@@ -61,6 +61,8 @@ pub struct Governance {
     next_sequence: u64,
     /// M3: the shard works these out. They are copied here so that a client can see why its command is refused.
     closed_expiries: Vec<(Time, Time)>,
+    /// The directory's version just after governance's time last jumped. A report that names an older one may be of any age.
+    jump_version: u64,
     /// Each validator's latest.
     reports: BTreeMap<PublicKey, Heard>,
     /// By slot.
@@ -104,6 +106,7 @@ impl Governance {
             archive_added_at: Time(0),
             next_sequence: 0,
             closed_expiries: Vec::new(),
+            jump_version: 0,
             reports: BTreeMap::new(),
             shards: vec![Shard::new(Role::Serving, genesis.time); genesis.directory.committees.len()],
             moves: Vec::new(),
@@ -120,7 +123,12 @@ impl Governance {
 
     /// The block's entries come between this and [`Self::end_block`].
     pub fn begin_block(&mut self, time: Time) {
+        let is_jump = self.would_jump_to(time);
         let last = std::mem::replace(&mut self.time, time);
+        if is_jump {
+            self.change(Change::TimeJumped);
+            self.jump_version = self.directory.version;
+        }
         if time < last || self.has_passed(self.policy.report_life_ms, last) {
             self.resumed_at = time;
         }

@@ -82,6 +82,8 @@ pub enum Change {
         settled: Vec<Run>,
     },
     Archives(Vec<PublicKey>),
+    /// G4: governance's time has jumped. Only the version changes, so that new reports can be told from old ones.
+    TimeJumped,
 }
 
 impl Directory {
@@ -185,6 +187,7 @@ impl Directory {
             Change::Forget(key) => notices.leaving.retain(|member| member.key != *key),
             Change::AccessKeys(keys) => self.access_keys.clone_from(keys),
             Change::Archives(keys) => self.archives.clone_from(keys),
+            Change::TimeJumped => {}
             Change::Stalled(shard, stalled) => {
                 notices.stalled.retain(|other| other != shard);
                 notices.stalled.extend(stalled.then_some(*shard));

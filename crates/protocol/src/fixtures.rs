@@ -8,6 +8,8 @@ pub const NETWORK: NetworkId = NetworkId(*b"a fixture's net.");
 /// The first of January 2027.
 pub const START: Time = Time(1_798_761_600_000_000);
 
+/// Of the directory, for a health report that is made just now.
+pub const LATEST_VERSION: u64 = u64::MAX;
 pub const PROCESS: Process = Process { build: BuildId([0xb1; 8]), id: ProcessId([0x1d; 8]) };
 
 pub fn validator_key(shard: ShardId, seat: Seat) -> SecretKey {

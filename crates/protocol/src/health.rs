@@ -17,6 +17,8 @@ pub struct Health {
     pub process: Process,
     /// By its own clock. Only a later report replaces an earlier one.
     pub time: Time,
+    /// Of the newest directory that it has verified. Unlike its time, that shows what the report was made after.
+    pub directory_version: u64,
     pub condition: Condition,
     /// G5: once it has halted for a rescue.
     pub testimony: Option<Testimony>,

@@ -116,6 +116,7 @@ impl World {
                 validator,
                 process: fixtures::PROCESS,
                 time: self.time,
+                directory_version: fixtures::LATEST_VERSION,
                 condition: Condition::Seated(seen),
                 testimony: None,
             };

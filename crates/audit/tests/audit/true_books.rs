@@ -52,7 +52,14 @@ fn slice(from: &Chain, to: &Chain) -> Option<Entry> {
 
 fn report(shard: ShardId, seat: Seat, time: Time, condition: Condition) -> Entry {
     let key = fixtures::validator_key(shard, seat);
-    let health = Health { validator: key.public(), process: fixtures::PROCESS, time, condition, testimony: None };
+    let health = Health {
+        validator: key.public(),
+        process: fixtures::PROCESS,
+        time,
+        directory_version: fixtures::LATEST_VERSION,
+        condition,
+        testimony: None,
+    };
     Entry::Health(Box::new(health.sign(fixtures::NETWORK, &key)))
 }
 

@@ -298,17 +298,42 @@ fn clocks_that_go_back_do_not_revive_a_command_that_expired_in_an_outage() {
     });
 }
 
+/// It misses a validator, and names the directory that its author had then.
+fn complaint(time: Time, directory_version: u64) -> Entry {
+    let (key, missed) = (fixtures::validator_key(A, Seat::new(0)), fixtures::validator_key(A, Seat::new(6)));
+    let seen = Observations { absent_ms: vec![(missed.public(), u32::MAX)], ..fixtures::all_well(A) };
+    let (validator, condition) = (key.public(), Condition::Seated(seen));
+    let health = Health { validator, process: fixtures::PROCESS, time, directory_version, condition, testimony: None };
+    Entry::Health(Box::new(health.sign(fixtures::NETWORK, &key)))
+}
+
 #[test]
 fn clocks_that_go_back_do_not_revive_the_reports_of_an_outage() {
-    let report = |_: &Chain, time| {
-        let (key, missed) = (fixtures::validator_key(A, Seat::new(0)), fixtures::validator_key(A, Seat::new(6)));
-        let seen = Observations { absent_ms: vec![(missed.public(), u32::MAX)], ..fixtures::all_well(A) };
-        let (validator, condition) = (key.public(), Condition::Seated(seen));
-        let health = Health { validator, process: fixtures::PROCESS, time, condition, testimony: None };
-        Entry::Health(Box::new(health.sign(fixtures::NETWORK, &key)))
-    };
+    let report = |chain: &Chain, time| complaint(time, chain.directory().version);
+    assert!(!is_taken_after_an_outage_and_a_setback(ShardId::GOVERNANCE, report), "an old report is heard");
+}
+
+/// Governance is down for an hour, and then its clocks show `first_s` after its last block. A liar has kept a report of
+/// two seconds later. Returns whether that is heard, and whether one that names the present directory is.
+fn hears_when_back_with_clocks_that_show(first_s: u64) -> [bool; 2] {
+    let mut governance = open(ShardId::GOVERNANCE);
+    governance.run_until(seconds(120));
+    let (old, then) = (governance.directory().version, seconds(120 + first_s + 2));
+    governance.commit_at(seconds(120 + first_s), []);
+    [old, governance.directory().version].map(|version| {
+        governance.draft(governance.tip(), then, Seat::new(0)).add(complaint(then, version), &Zip215).is_ok()
+    })
+}
+
+#[test]
+fn clocks_that_are_behind_when_an_outage_ends_do_not_revive_its_reports() {
+    assert_eq!(hears_when_back_with_clocks_that_show(1800), [false, true]);
+}
+
+#[test]
+fn clocks_that_stood_still_through_an_outage_do_not_revive_its_reports() {
     fixtures::expected_failure("clocks-x2", "an old report is heard", || {
-        assert!(!is_taken_after_an_outage_and_a_setback(ShardId::GOVERNANCE, report), "an old report is heard");
+        assert!(!hears_when_back_with_clocks_that_show(1)[0], "an old report is heard");
     });
 }
 
@@ -341,7 +366,14 @@ fn clocks_that_go_back_do_not_revive_an_expired_command() {
 fn clocks_that_go_back_do_not_revive_the_reports_that_once_missed_a_validator() {
     let (mut governance, spare) = (open(ShardId::GOVERNANCE), fixtures::validator_key(ShardId(9), Seat::new(0)));
     let report = |key: &SecretKey, time, condition| {
-        let health = Health { validator: key.public(), process: fixtures::PROCESS, time, condition, testimony: None };
+        let health = Health {
+            validator: key.public(),
+            process: fixtures::PROCESS,
+            time,
+            directory_version: fixtures::LATEST_VERSION,
+            condition,
+            testimony: None,
+        };
         Entry::Health(Box::new(health.sign(fixtures::NETWORK, key)))
     };
     let (missed, then) = (fixtures::validator_key(A, Seat::new(6)).public(), seconds(100));
@@ -433,7 +465,14 @@ proptest! {
 fn hears(governance: &Chain, date: Time, block: Time) -> bool {
     let key = fixtures::validator_key(A, Seat::new(0));
     let condition = Condition::Seated(fixtures::all_well(A));
-    let health = Health { validator: key.public(), process: fixtures::PROCESS, time: date, condition, testimony: None };
+    let health = Health {
+        validator: key.public(),
+        process: fixtures::PROCESS,
+        time: date,
+        directory_version: fixtures::LATEST_VERSION,
+        condition,
+        testimony: None,
+    };
     let report = Entry::Health(Box::new(health.sign(fixtures::NETWORK, &key)));
     governance.draft(governance.tip(), block, Seat::new(0)).add(report, &Zip215).is_ok()
 }

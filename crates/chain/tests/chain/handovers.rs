@@ -22,6 +22,7 @@ fn good_news(time: Time) -> impl Iterator<Item = Entry> {
             validator: key.public(),
             process: fixtures::PROCESS,
             time,
+            directory_version: fixtures::LATEST_VERSION,
             condition: Condition::Seated(observed),
             testimony: None,
         };

@@ -192,7 +192,14 @@ fn a_snapshot_can_be_sent_after_thousands_of_changes_of_keys() {
     };
     let report = |chain: &mut Chain, validator, condition| {
         commit(chain, |_, time| {
-            let health = Health { validator, process: fixtures::PROCESS, time, condition, testimony: None };
+            let health = Health {
+                validator,
+                process: fixtures::PROCESS,
+                time,
+                directory_version: fixtures::LATEST_VERSION,
+                condition,
+                testimony: None,
+            };
             Entry::Health(Box::new(SignedHealth { health, signature: *BLANK }))
         });
     };

@@ -98,7 +98,14 @@ fn backfill_while(bench: &mut Bench, seconds: u32, amend: impl Fn(&mut Observati
         amend(&mut seen);
         let seated = (0..SEATS).map(|seat| (key(A, seat), Condition::Seated(seen.clone())));
         for (validator, condition) in seated.chain([(standby(0, "spare").key, Condition::Backfilling)]) {
-            bench.state.hear(&Health { validator, process: fixtures::PROCESS, time, condition, testimony: None });
+            bench.state.hear(&Health {
+                validator,
+                process: fixtures::PROCESS,
+                time,
+                directory_version: fixtures::LATEST_VERSION,
+                condition,
+                testimony: None,
+            });
         }
         bench.state.end_block();
     }
@@ -122,7 +129,14 @@ fn a_standby_that_has_backfilled_for_long_is_seated_when_it_is_through() {
     let (validator, time) = (standby(0, "spare").key, bench.state.time() + Duration::from_secs(1));
     let condition = Condition::Following { caught_up: true };
     bench.state.begin_block(time);
-    bench.state.hear(&Health { validator, process: fixtures::PROCESS, time, condition, testimony: None });
+    bench.state.hear(&Health {
+        validator,
+        process: fixtures::PROCESS,
+        time,
+        directory_version: fixtures::LATEST_VERSION,
+        condition,
+        testimony: None,
+    });
     bench.state.end_block();
     assert!(bench.state.seatings().iter().any(|seating| seating.ordered));
 }
@@ -167,7 +181,14 @@ fn a_second_dead_seat_waits_for_the_backfill_but_no_longer_than_half_an_hour_and
             let standbys = (0..2)
                 .map(|it| (standby(it, "").key, if it == number { Condition::Backfilling } else { Condition::Spare }));
             for (validator, condition) in seated.into_iter().chain(standbys) {
-                bench.state.hear(&Health { validator, process: fixtures::PROCESS, time, condition, testimony: None });
+                bench.state.hear(&Health {
+                    validator,
+                    process: fixtures::PROCESS,
+                    time,
+                    directory_version: fixtures::LATEST_VERSION,
+                    condition,
+                    testimony: None,
+                });
             }
             bench.state.end_block();
         }

@@ -40,7 +40,14 @@ impl Bench {
             let (time, directory) = (self.state.time() + Duration::from_secs(1), self.state.directory().clone());
             self.state.begin_block(time);
             let mut hear = |validator, condition| {
-                self.state.hear(&Health { validator, process: fixtures::PROCESS, time, condition, testimony: None })
+                self.state.hear(&Health {
+                    validator,
+                    process: fixtures::PROCESS,
+                    time,
+                    directory_version: fixtures::LATEST_VERSION,
+                    condition,
+                    testimony: None,
+                })
             };
             for (committee, seat) in directory.sitting().flat_map(|it| Seat::all().map(move |seat| (it, seat))) {
                 let mut observed = fixtures::all_well(committee.shard());

@@ -135,7 +135,14 @@ fn no_entry_takes_over_ten_times_its_bytes_in_memory() {
 
     let command = Command { network: fixtures::NETWORK, sequence: 0, expiry: Time(0), action: Action::Pause };
     let (validator, process) = (samples::key(0).public(), codec::decode(&vec![0; size_of::<Process>()]).unwrap());
-    let health = Health { validator, process, time: Time(0), condition: Condition::Spare, testimony: None };
+    let health = Health {
+        validator,
+        process,
+        time: Time(0),
+        directory_version: fixtures::LATEST_VERSION,
+        condition: Condition::Spare,
+        testimony: None,
+    };
     let signature = samples::transfer().signature;
     check(Entry::Transfer(samples::transfer()), 0);
     check(Entry::Rejoin(samples::rejoin()), 0);

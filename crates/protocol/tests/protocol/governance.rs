@@ -59,6 +59,7 @@ pub fn health() -> SignedHealth {
         validator: key.public(),
         process: fixtures::PROCESS,
         time: START,
+        directory_version: 10,
         condition: Condition::Seated(observed),
         testimony: None,
     }

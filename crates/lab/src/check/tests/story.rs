@@ -192,6 +192,7 @@ impl Story {
                 validator: key.public(),
                 process: fixtures::PROCESS,
                 time,
+                directory_version: fixtures::LATEST_VERSION,
                 condition: Condition::Seated(observed),
                 testimony: None,
             };
