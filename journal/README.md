@@ -124,9 +124,9 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A new client believed keys that had left (clients-17)](clients-17-a-new-client-and-old-keys.md)
 - [A silent database hung `pay --resend` and look-ups (clients-19)](clients-19-resend-hung-on-the-database.md)
 - [What expired in an outage can still run, once, if clocks go back (clocks-x1)](clocks-x1-expired-and-run-once.md)
-- [Reports of an outage can be heard later, if governance's clocks go back (clocks-x2)](clocks-x2-old-reports.md)
+- [Reports of an outage can be heard later, if governance's clocks are behind (clocks-x2)](clocks-x2-old-reports.md)
 - [Wrong clocks put a movement on another open day (clocks-x3)](clocks-x3-movements-on-another-day.md)
-- [A closed day can change if the archive's own clock goes back by days too (clocks-x4)](clocks-x4-the-archives-own-clock.md)
+- [A closed day could change if the archive's own clock went back by days too (clocks-x4)](clocks-x4-the-archives-own-clock.md)
 - ["Never executed" comes late for a fare that expired in an outage (clocks-x5)](clocks-x5-denials-after-an-outage.md)
 - [A leap of block time left governance without a spare standby (clocks-x6)](clocks-x6-a-leap-left-no-spare-standby.md)
 - [Harm to old log records cost a validator its vote (disks-1)](disks-1-damage-under-a-snapshot.md)

@@ -1,10 +1,13 @@
-# A closed day can change if the archive's own clock goes back by days too (clocks-x4)
+# A closed day could change if the archive's own clock went back by days too (clocks-x4)
 
-Open. The archive [never dates a movement before the time that a shard has passed](money-11-a-closed-statement-changed.md). It gives that time up if it lies over a day ahead of its own clock.
-So if its clock and a shard's all go back by more than a day, and stay there until the steady clock has followed, a closed day can gain movements.
+**How it showed.** The archive's clock and a shard's all went back by more than a day, and stayed there until the steady clock had followed. A statement that had said `closing` could then gain lines.
 
-**Why no rule that goes on answering removes it.** The archive sees the same when all those clocks were ahead and are put right. It has then closed days that have not happened yet. If it kept them closed, every
-movement would be on the wrong day until the true time got there, for a year if they were a year ahead. One of the two answers must be wrong. A day is the choice: it covers a clock that is set to local time.
-The archive could instead refuse statements until an operator says which case it is. That would give no wrong answer, and was not tried.
+**Cause.** The archive [never dates a movement before the time that a shard has passed](money-11-a-closed-statement-changed.md). But it gave that time up if it lay over a day ahead of its own clock.
+It sees the same when all those clocks were ahead and are put right. If it kept those days closed, every movement would be on the wrong day until the true time got there.
 
-**Test,** expected to fail: `closed_days_stay_closed_though_the_archives_clock_goes_back_by_days_too` in `archive/src/scribe/rows.rs`. It tests the rule alone, since the archive reads the machine's clock.
+**Fix** (`archive/src/progress.rs`). It does not guess. While a shard has passed a time that is over a day ahead of the machine's clock, nothing is written and no question is answered. The error names both times.
+Either the clock is put right, or an operator says that it had been ahead, with `ridgeline archive --reopen-days`. That command ends at once, so it cannot stay in a service's options by mistake.
+
+**Tests.** The two `closed_days_stay_closed_though_the_archives_clock_goes_back_…` in `archive/tests/archive/misdated.rs`. They cannot set the machine's clock, so they write the one column that it would have changed.
+
+**Cost.** Such an archive is down until somebody acts, and validators keep blocks for it meanwhile. A gateway or command whose own clock is over a day behind gets no answer from the archive either.

@@ -5,6 +5,7 @@ Fares that expire after the outage are [denied promptly again](money-4-an-idle-s
 
 **Why no rule removes it.** "Never executed" is true only if the shard refuses that expiry for ever. A shard that is back after four days writes the same log as one whose clocks have jumped
 four days ahead. If it closed those days after some shorter while, clocks that were ahead for that while would make it refuse every fare for the rest of the four days, or of a year. So it closes them no faster than time passes.
+Any faster rule breaks what [guarantees.md](../docs/guarantees.md#wrong-clocks) says of clocks that were ahead: they stop fares for no longer than they were wrong. The delay gives no wrong answer.
 
 The archive once denied such fares by the clock, which could be false. When that was mended, a test's days were made hours (`d9aff14`). Its strict form is back.
 

@@ -14,4 +14,4 @@ are within 10 s of its own. It asks for four who agree, and not for three who di
 its start. A leader whose clock is wrong proposes nothing, and is deposed for that. When all clocks jump, voting rests until they have told each other.
 
 **What it does not cover.** A peer's last word does not lapse, so that a follower which hears only its leader can still vote. A machine whose
-calendar and stopwatch both stood still therefore trusts its clock until it hears three honest peers again. That is open, as part of [clocks-x1](clocks-x1-expired-and-run-once.md).
+calendar and stopwatch both stood still therefore trusted its clock until it heard three honest peers again. [clocks-x1](clocks-x1-expired-and-run-once.md#fixed-one-machine-that-stood-still) mended that.

@@ -11,4 +11,4 @@ later movement, handover or gap is dated before it. It is raised block by block,
 
 **Cost.** A new column, so the archive's format is 2. No day closes while a shard's steady clock is in the archive's future. An archive that lags by
 more than a shard's clocks were ahead cannot see that they were, and dates that shard's movements at the time that they showed until the true time gets there.
-What remains is [clocks-x3](clocks-x3-movements-on-another-day.md) and [clocks-x4](clocks-x4-the-archives-own-clock.md).
+What remains is [clocks-x3](clocks-x3-movements-on-another-day.md). [clocks-x4](clocks-x4-the-archives-own-clock.md) has the case in which the archive's own clock goes back too.
