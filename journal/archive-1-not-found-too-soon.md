@@ -20,3 +20,7 @@ excess. A read token or the expiry makes the answer independent of that clock.
 **Still open.** `a_paid_fare_is_not_said_to_be_not_found_by_a_slow_clock_and_an_archive_that_lags` shows what remains, and is expected to fail.
 A reader whose clock is a minute behind, at an archive that is as far behind, sees the same rows and the same clock as a right reader did
 a minute before, when "not found" was true. No rule over those can tell them apart.
+
+That is no proof that it cannot be fixed, since the reader could ask more than the database. It could ask five validators of every shard how far they have voted. One of them is honest and has
+voted for any block that was final before the question, so an archive that has passed those heights lacks none, whatever the clocks show. That has not been tried. It needs a new request, and the commands, which
+now read only the database, would have to reach the validators. Or the archive could never say "not found" without the expiry, which would leave a merchant who has only an id with no answer.
