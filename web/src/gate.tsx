@@ -2,7 +2,7 @@
 // of "One ride, one charge" in docs/gateway.md, and trusts no gateway to say that a fare was never executed.
 
 import { Client, isPastGrace, type Payment, Wallet } from "@ridgeline/sdk";
-import { useEffect, useLayoutEffect, useMemo, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import { call, GATEWAY } from "./api.js";
 import { Keeper, type Kept } from "./kept.js";
 import { Proof } from "./proof.js";
@@ -24,13 +24,22 @@ const HEADLINES: Record<Payment["outcome"] | "barred", [headline: string, meanin
   unknown: ["Closed: unknown", "It may yet be paid. The next tap sends the same bytes, so it cannot be paid twice."],
 };
 
+interface Start {
+  client: Client;
+  keeper: Keeper;
+  /** What an earlier visit has left. */
+  left: Kept | null;
+}
+
 export function GatePage(access: Access) {
   const linked = new URLSearchParams(location.search).get("genesis");
-  const [state, setState] = useState<{ client: Client; pinned: string } | Error>();
+  const [state, setState] = useState<(Start & { pinned: string }) | Error>();
   useEffect(() => {
     const connect = async () => {
       const pinned = linked ?? (await call<{ hash: string }>("GET", "v1/genesis", "")).hash;
-      return { pinned, client: await Client.connect(pinned, { gateways: GATEWAY, bearer: access.bearer }, PATIENCE) };
+      const client = await Client.connect(pinned, { gateways: GATEWAY, bearer: access.bearer }, PATIENCE);
+      const keeper = await Keeper.open(client);
+      return { pinned, client, keeper, left: await keeper.get() };
     };
     connect().then(setState, setState);
   }, [linked, access.bearer]);
@@ -43,7 +52,7 @@ export function GatePage(access: Access) {
   const source = linked
     ? "pinned by the link that you opened"
     : "taken on the gateway's word, since your link pins none";
-  return <Gate {...access} client={state.client} genesis={`${shortened(state.pinned)}, ${source}`} />;
+  return <Gate {...access} {...state} genesis={`${shortened(state.pinned)}, ${source}`} />;
 }
 
 function useDemoAccounts({ genesis }: Client) {
@@ -54,32 +63,33 @@ function useDemoAccounts({ genesis }: Client) {
   return useMemo(derive, [genesis]);
 }
 
-function Gate({ client, genesis, ...access }: Access & { client: Client; genesis: string }) {
-  const keeper = useMemo(() => new Keeper(client), [client]);
+function Gate({ client, keeper, left, genesis, ...access }: Access & Start & { genesis: string }) {
   const { card, merchant } = useDemoAccounts(client);
-  const [kept, setKept] = useState(() => keeper.get());
+  const [kept, setKept] = useState(left);
   const [amount, setAmount] = useState(kept?.fare.transfer.amount ?? FARES.Metro);
   const [isBusy, setBusy] = useState(false);
   const [last, setLast] = useState<{ fare: Kept["fare"]; payment: Payment; ms: number; bearer: string }>();
+  const forgetting = useRef(Promise.resolve());
 
   const tap = async () => {
-    const earlier = keeper.get();
-    setKept(earlier);
-    // Another tab has left it. It stands only for a ride at its own price.
-    if (earlier && earlier.fare.transfer.amount !== amount) return setAmount(earlier.fare.transfer.amount);
     setBusy(true);
+    await forgetting.current;
     const began = performance.now();
-    const fare = earlier?.fare ?? (await client.sign(card, { to: merchant, amount, reference: "console" }));
-    if (!earlier) keeper.keep(fare);
-    const payment = earlier?.settled ?? (await keeper.pay(fare, PATIENCE));
-    setLast({ fare, payment, ms: performance.now() - began, bearer: access.bearer });
+    const sign = () => client.sign(card, { to: merchant, amount, reference: "console" });
+    const held = (await keeper.get()) ?? (await keeper.keep(await sign()));
+    // Another tab may have left it. It stands only for a ride at its own price.
+    const payment = held.fare.transfer.amount === amount ? await keeper.pay(held, PATIENCE) : undefined;
+    setAmount(held.fare.transfer.amount);
+    setKept(payment && "receipt" in payment ? null : held);
+    setLast(payment && { fare: held.fare, payment, ms: performance.now() - began, bearer: access.bearer });
     setBusy(false);
   };
 
   // Rule 2: a settled fare is forgotten only once its outcome is on the screen.
   useLayoutEffect(() => {
-    if (last && "receipt" in last.payment) keeper.forget(last.fare);
-    setKept(keeper.get());
+    if (!(last && "receipt" in last.payment)) return;
+    const drawn = new Promise((done) => requestAnimationFrame(() => requestAnimationFrame(done)));
+    forgetting.current = drawn.then(() => keeper.forget(last.fare)).then(setKept);
   }, [keeper, last]);
 
   // Rule 5. What it learns is kept for the next tap.
@@ -87,8 +97,8 @@ function Gate({ client, genesis, ...access }: Access & { client: Client; genesis
     if (!kept || isBusy) return;
     const stop = new AbortController();
     const ask = async () => {
-      const { fare, settled } = keeper.get() ?? {};
-      if (fare && !settled) await keeper.pay(fare, { ...PATIENCE, signal: stop.signal });
+      const held = await keeper.get();
+      if (held) await keeper.pay(held, { ...PATIENCE, signal: stop.signal });
       if (!stop.signal.aborted) timer = setTimeout(ask, PAUSE_MS);
     };
     let timer = setTimeout(ask, PAUSE_MS);
@@ -99,8 +109,7 @@ function Gate({ client, genesis, ...access }: Access & { client: Client; genesis
   }, [keeper, kept, isBusy]);
 
   const settleAsOperator = () => {
-    // Rule 2: its receipt may have come since the card was barred.
-    if (last && !keeper.get()?.settled) keeper.forget(last.fare);
+    if (last) keeper.writeOff(last.fare).then(setKept);
     setLast(undefined);
   };
 
@@ -188,10 +197,11 @@ function Balance({ name, account, client, keeper, after }: Reader & { name: stri
   useEffect(() => {
     const stop = new AbortController();
     show((shown) => ({ ...shown, amount: "…" }));
-    keeper.shareToken();
-    client
-      .balance(account, { signal: stop.signal })
-      .finally(() => keeper.shareToken())
+    // Q2: the read starts from the kept token, and is in it before it is shown.
+    keeper
+      .get()
+      .then(() => client.balance(account, { signal: stop.signal }))
+      .finally(() => keeper.get())
       .then(({ balance, reading }) => ({
         where: `proven by shard ${reading.at.header.shard}`,
         amount: grouped(balance),
