@@ -122,6 +122,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [The Rust gate opened for keys that it had seen leave (clients-15)](clients-15-the-gate-and-old-keys.md)
 - [A false directory ended a client, or cut it off for good (clients-16)](clients-16-a-false-directory.md)
 - [A new client believed keys that had left (clients-17)](clients-17-a-new-client-and-old-keys.md)
+- [The console's gate charged twice if its browser was killed (clients-x1)](clients-x1-a-killed-browser.md)
 - [A silent database hung `pay --resend` and look-ups (clients-19)](clients-19-resend-hung-on-the-database.md)
 - [What expired in an outage can still run, once, if clocks go back (clocks-x1)](clocks-x1-expired-and-run-once.md)
 - [Reports of an outage can be heard later, if governance's clocks are behind (clocks-x2)](clocks-x2-old-reports.md)
@@ -174,6 +175,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [Governance's leader stopped the policy's timers (money-8)](money-8-governances-leader-stopped-the-timers.md)
 - [A shard that was switched off made money from old keys (money-9)](money-9-money-from-old-keys.md)
 - [Three keys certify a dropped block to another shard (money-x9)](money-x9-three-keys-and-a-dropped-block.md)
+- [A retired shard's keys make money through a shard that has not heard (money-x10)](money-x10-a-retired-shards-keys.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
 - [A copy of a disk repeated its operator's word (muster-x1)](muster-x1-a-copied-word.md)

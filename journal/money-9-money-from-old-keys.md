@@ -23,7 +23,7 @@ The argument was that such a shard gets the same bytes as when governance is mer
 Governance can, by not letting the keys leave.
 
 **Fix** (X5, `governance/seats.rs`). Governance notes the version of the directory in each shard's slices. It orders no seat to change hands while another
-ledger shard has not heard of the last two keys that left that committee. So no shard is ever more than two keys behind, and those with two liars
+ledger shard has not heard of the last two keys that left that committee. So replacements leave no shard more than two keys behind, and those with two liars
 are four. It trusts no clock, and neither credits nor fares wait.
 
 **Tests.** The three expected failures in `standstills.rs` are plain tests now, and fail without the rule. They order the third replacement
@@ -31,7 +31,7 @@ without awaiting it, forge with every key that has left and two more, and see th
 now shows the need for the rule on standstills. `a_third_seat_waits_for_a_shard_that_is_down_…` is about the wait.
 
 **Cost.** While one shard is stalled, cut off or switched off, every other committee can replace only two validators. The third waits, and `status` says for whom.
-Its standby is not dismissed meanwhile, even if it dies. A shard that is lost for good would stop all healing, so the operators can say `admin go-on-without`,
+A drained shard that is switched off counts too, so retire it. The standby is not dismissed meanwhile, even if it dies, but is once the wait ends. A shard that is lost for good would stop all healing, so the operators can say `admin go-on-without`,
 which lasts until that shard is heard again, and takes the old risk. The tests in which a shard misses a whole new governance now give that command.
 Governance's state has three more fields for each shard.
 
@@ -48,5 +48,10 @@ Let A run, and hear only five keys of the committee of B that it knows. In one w
 take their credits in the end (X4). In the other, A is cut off, B has been rescued by 3, and they are the thief's. A gets the same bytes, and takes the credits, against 1.
 To give up 2 stops fares in an outage of governance. To give up 3 stops B's fares until A is back, and for good if A needs a rescue too. Either stops fares.
 The same goes for a shard that the operators go on without. One that has stood still for over 20 s is still safe in both cases, unless the keys are governance's.
+
+This shows that safety would cost availability, and no more. A rescue that waited until every other shard had heard of the halt, unless the operators went on without it,
+would give up 3. That was not tried. It would not help against a thief who has the keys as soon as their machines are lost.
+
+A retirement lets all seven keys leave, and waits for nobody either: [money-x10](money-x10-a-retired-shards-keys.md).
 
 Fewer than five keys cannot invent a block, but three can certify one that was dropped: [money-x9](money-x9-three-keys-and-a-dropped-block.md).

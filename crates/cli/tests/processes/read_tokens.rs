@@ -5,7 +5,7 @@ use crate::service::{Service, gateway};
 use crate::shell::BINARY;
 use fleet::Derived::{Merchant, Wallet};
 use protocol::Time;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::{fs, process::Command};
 
 #[test]
@@ -176,8 +176,8 @@ fn from_a_read_only_folder_no_new_fare_is_sent_and_a_paid_one_is_unknown() {
     shell.json(&format!("{pay} --receipt fare.json --save-transfer sent.json"), 0);
     let folder = shell.path("locked");
     fs::DirBuilder::new().mode(0o555).create(&folder).unwrap();
-    // Permissions bind root only once it has given up this capability.
-    let is_root = fs::metadata(&folder).unwrap().uid() == 0;
+    // Permissions bind root only once it has given up this capability, which a container may have done for it.
+    let is_root = fs::write(folder.join("probe"), "").is_ok();
     let codes = [pay, "pay --resend sent.json --timeout 100", "verify fare.json"].map(|line| {
         let mut command = Command::new(if is_root { "setpriv" } else { "env" });
         command.args(["--bounding-set=-dac_override", "--inh-caps=-dac_override"].iter().filter(|_| is_root));

@@ -171,6 +171,73 @@ fn a_shard_that_was_cut_off_during_anothers_rescue_takes_no_credit_by_the_lost_k
     fixtures::expected_failure("money-9", "balances, and the supply", story);
 }
 
+/// All seven keys of a shard leave when it retires, and that waits for no other shard.
+#[test]
+fn a_shard_that_was_cut_off_during_anothers_retirement_takes_no_credit_by_its_keys() {
+    let mut network = Network::start(Setting::paused(3, 0));
+    network.is_quiet = true;
+    network.carry_out(Action::Drain { shard: B });
+    network.wait(secs(3));
+    let cursor = network.foremost(A).chain().tip().counts(B).received;
+    let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
+    let mut slice = forged_slice(&network, B, cursor, 1_000_000_000);
+    slice.source.certificate = fixtures::certify(B, slice.source.certificate.statement, 0..5);
+    network.meddle(move |from, to, _| sleepers.contains(&from) == sleepers.contains(&to));
+    network.carry_out(Action::Retire { shard: B });
+    network.wait(secs(60));
+    assert!(network.state().directory().is_retired(B));
+
+    show_to_a(&mut network, slice, first[6]);
+    network.meddle(|_, _, _| true);
+    network.wait(secs(20));
+    let held = [A, C].map(|shard| network.foremost(shard).chain().ledger().unwrap().total());
+    fixtures::expected_failure("money-x10", "balances, and the supply", || {
+        assert_eq!(held.iter().sum::<u128>(), u128::from(network.genesis.supply().0), "balances, and the supply");
+    });
+}
+
+/// Two validators of the drained shard and of the added one, the leader among them, relay nothing.
+#[test]
+fn no_seat_waits_for_a_shard_that_is_idle_drained_added_or_retired_or_for_its_liars() {
+    let mut network = Network::start(Setting::paused(3, 13));
+    network.is_quiet = true;
+    network.carry_out(Action::AddShard { standbys: Vec::new() });
+    network.carry_out(Action::Drain { shard: A });
+    network.carry_out(Action::Retire { shard: C });
+    let pair = |shard| {
+        let leader = network.leader(shard);
+        [leader, network.committee(shard).keys().into_iter().find(|&key| key != leader).unwrap()]
+    };
+    let liars = [pair(A), pair(ShardId(3))].concat();
+    network.meddle(move |from, to, it| {
+        !(matches!(it, PeerMessage::Relay(_)) && (liars.contains(&from) || liars.contains(&to)))
+    });
+    for shard in [B, GOV] {
+        for validator in network.committee(shard).keys().into_iter().take(3) {
+            network.carry_out(Action::Replace { validator, standby: None });
+        }
+    }
+    assert_eq!(network.state().totals().seats_replaced, 6);
+}
+
+#[test]
+fn a_standby_that_dies_while_its_seat_waits_is_dismissed_once_the_wait_ends() {
+    let mut network = Network::start(Setting::paused(2, 4));
+    network.is_quiet = true;
+    let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
+    let replace = |seat: usize| Action::Replace { validator: first[seat], standby: None };
+    network.kill(sleepers);
+    (0..2).for_each(|seat| _ = network.carry_out(replace(seat)));
+    network.order(replace(2));
+    network.wait(secs(3));
+    network.kill([network.state().seatings()[0].incoming.key]);
+    network.wait(secs(20));
+    network.boot(sleepers);
+    network.until("it is dismissed", |network| network.state().seatings().is_empty());
+    assert_eq!(network.state().totals().seats_replaced, 2);
+    network.carry_out(replace(2));
+}
+
 /// B's leader shows a block to four honest validators, keeps their votes, and has it dropped. It is replaced, and the
 /// validator that never saw the block turns. With their accomplice they make up the seven votes.
 #[test]
