@@ -15,5 +15,5 @@ attack, 98 of 98 riders were served.
 timed attack needs six busy threads, and is not kept. The runbook's test now has a thief who dials again.
 
 **Cost.** One more look-up for each transfer in the pool. One key alone fills at most seven eighths of it. While a shard is full, keys get equal
-shares of it, however many gateways each has. One pair of keys in 16 million begins alike, and shares a turn. While a thief keeps the pool from
-emptying, busy payers and those who cannot pay still wait behind him (only read).
+shares of it, however many gateways each has. One pair of keys in 16 million begins alike, and shares a turn. Busy payers
+were left out at first ([security-x6](security-x6-busy-payers-behind-a-thief.md)).

@@ -9,7 +9,7 @@ pub use rotation::Source;
 use crate::ClientId;
 use protocol::{Address, Moment, SEATS, Seat, SignedTransfer, TransferId, Verifier};
 use rotation::Rotation;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 /// Above half of this, only sources with less than their share get in.
@@ -21,11 +21,13 @@ pub const FORWARDING_QUOTA: usize = 16;
 /// A leader that has kept a connection's transfers waiting this long is overloaded, and says so.
 const LONGEST_QUEUE: Duration = Duration::from_millis(250);
 const SHORT_QUEUE: usize = 256;
-/// A payer that comes again within this time is a busy one, and goes after the riders.
+/// A payer that comes again within this time is a busy one, and goes after the riders of its access key.
 const RIDERS_GAP: Duration = Duration::from_millis(10);
 /// A busy payer may run this far ahead of its rate at once; its further transfers wait, but no longer than the second.
 const PAYER_BURST: Duration = Duration::from_millis(20);
 const LONGEST_PAYER_DELAY: Duration = Duration::from_secs(2);
+/// For an access key with fewer than this many of them waiting, the limits on busy payers' transfers are twice as high.
+const FEW_DELAYED: usize = 1024;
 /// On a congested shard, a busy payer's rate falls to this fraction of the setting at the least.
 const MOST_THROTTLED: u32 = 8;
 /// All the payers of a connection who cannot pay share this fraction of one payer's rate.
@@ -40,8 +42,8 @@ pub struct Pool {
     pending: HashMap<TransferId, Pending>,
     forwarded: Rotation,
     ready: Rotation,
-    /// Transfers of busy payers, by when their turn comes.
-    delayed: BTreeSet<(Moment, TransferId)>,
+    /// Transfers of busy payers: for each access key that has any, by when their turn comes.
+    delayed: BTreeMap<u64, BTreeSet<(Moment, TransferId, ClientId)>>,
     /// When each payer's allowance is used up to. It is kept per connection, as the payer is not verified yet.
     allowances: HashMap<(ClientId, Option<Address>), Moment>,
     payer_spacing: Duration,
@@ -83,7 +85,7 @@ impl Pool {
             pending: HashMap::new(),
             forwarded: Rotation::default(),
             ready: Rotation::default(),
-            delayed: BTreeSet::new(),
+            delayed: BTreeMap::new(),
             allowances: HashMap::new(),
             payer_spacing,
             least_payer_spacing: payer_spacing,
@@ -108,7 +110,7 @@ impl Pool {
             }
             match self.next_turn(client, funded.then_some(transfer.transfer.payer), now) {
                 Turn::Rider => self.ready.push(source, id, now),
-                Turn::At(turn) => drop(self.delayed.insert((turn, id))),
+                Turn::At(turn) => drop(self.delayed.entry(client.key()).or_default().insert((turn, id, client))),
                 Turn::TooFar => return false,
             }
         }
@@ -133,8 +135,10 @@ impl Pool {
         let spacing = if payer.is_some() { self.payer_spacing } else { self.payer_spacing * UNFUNDED_SHARE };
         let used_until = self.allowances.entry((client, payer)).or_default();
         let (is_rider, turn) = (*used_until + RIDERS_GAP <= now, now.max(*used_until - PAYER_BURST));
-        let longest = if self.delayed.len() < CAPACITY / 4 { LONGEST_PAYER_DELAY } else { Duration::ZERO };
-        if turn.since(now) > longest || !is_rider && self.delayed.len() >= CAPACITY / 3 {
+        let has_few = self.delayed.get(&client.key()).is_none_or(|own| own.len() < FEW_DELAYED);
+        let crowd = self.delayed.values().map(BTreeSet::len).sum::<usize>() / if has_few { 2 } else { 1 };
+        let longest = if crowd < CAPACITY / 4 { LONGEST_PAYER_DELAY } else { Duration::ZERO };
+        if turn.since(now) > longest || !is_rider && crowd >= CAPACITY / 3 {
             return Turn::TooFar;
         }
         *used_until = now.max(*used_until) + spacing;
@@ -206,7 +210,7 @@ impl Pool {
     pub fn take(&mut self, most: usize, verifier: &dyn Verifier, now: Moment) -> Taken {
         let (mut ids, mut unverified, mut checks) = (Vec::new(), Vec::new(), Vec::new());
         while ids.len() < most
-            && let Some(id) = self.forwarded.pop().or_else(|| self.ready.pop()).or_else(|| self.pop_delayed(now))
+            && let Some(id) = self.forwarded.pop().or_else(|| self.pop_in_turn(now))
         {
             let Some(pending) = self.pending.get_mut(&id).filter(|pending| !pending.taken) else { continue };
             pending.taken = true;
@@ -226,9 +230,19 @@ impl Pool {
         Taken { good, forged }
     }
 
-    fn pop_delayed(&mut self, now: Moment) -> Option<TransferId> {
-        self.delayed.first().filter(|&&(turn, _)| turn <= now)?;
-        self.delayed.pop_first().map(|(_, id)| id)
+    /// An access key that has no rider waiting gives its turn to a busy payer.
+    fn pop_in_turn(&mut self, now: Moment) -> Option<TransferId> {
+        self.delayed.retain(|_, delayed| {
+            if let Some(&(turn, id, client)) = delayed.first()
+                && turn <= now
+                && self.ready.len_of_key(Source::Client(client)) == 0
+            {
+                delayed.pop_first();
+                self.ready.push(Source::Client(client), id, now);
+            }
+            !delayed.is_empty()
+        });
+        self.ready.pop()
     }
 
     pub fn remove(&mut self, id: &TransferId) -> Option<Pending> {
@@ -248,7 +262,10 @@ impl Pool {
         let waits = |id: &TransferId| self.pending.get(id).is_some_and(|pending| !pending.taken);
         self.ready.retain(waits);
         self.forwarded.retain(waits);
-        self.delayed.retain(|(_, id)| waits(id));
+        self.delayed.retain(|_, delayed| {
+            delayed.retain(|(_, id, _)| waits(id));
+            !delayed.is_empty()
+        });
         self.pending.shrink_to(1024.max(2 * self.pending.len()));
         self.allowances.shrink_to(4096.max(2 * self.allowances.len()));
         dropped
@@ -269,7 +286,8 @@ impl Pool {
 
     /// From when on `take` may give something.
     pub fn ready_at(&self) -> Moment {
-        if self.queued() > 0 { Moment(0) } else { self.delayed.first().map_or(Moment::NEVER, |&(turn, _)| turn) }
+        let turns = self.delayed.values().filter_map(BTreeSet::first).map(|&(turn, ..)| turn);
+        if self.queued() > 0 { Moment(0) } else { turns.min().unwrap_or(Moment::NEVER) }
     }
 }
 
@@ -295,5 +313,51 @@ mod tests {
 
         let taken = pool.take(1000, &AlreadyChecked, Moment(1_000_000)).good;
         assert_eq!(taken.iter().filter(|(id, _)| honest.contains(id)).count(), 500);
+    }
+
+    /// Offers fares of one connection, each under an id of its own, and returns those that got in.
+    fn offer(pool: &mut Pool, key: u64, connection: u64, payers: impl Iterator<Item = u64>, funded: bool) -> Ids {
+        let (client, mut fare) = (ClientId(key << CONNECTION_BITS | connection), fixtures::transfer(0, 0, 1, 0));
+        let offer = |payer: u64| {
+            fare.transfer.payer.0.0[..8].copy_from_slice(&payer.to_le_bytes());
+            fare.transfer.amount = protocol::Amount(pool.len() as u64 + 1);
+            let id = fare.transfer.id();
+            pool.submit(client, id, fare.clone(), funded, Moment(1_000_000)).then_some(id)
+        };
+        payers.filter_map(offer).collect()
+    }
+
+    type Ids = BTreeSet<TransferId>;
+
+    fn taken_of(ids: &Ids, pool: &mut Pool, most: usize) -> usize {
+        pool.take(most, &AlreadyChecked, Moment(3_000_000)).good.iter().filter(|(id, _)| ids.contains(id)).count()
+    }
+
+    #[test]
+    fn busy_payers_and_those_who_cannot_pay_wait_for_no_riders_of_another_key() {
+        for funded in [true, false] {
+            let mut pool = Pool::new(5000);
+            offer(&mut pool, 1, 0, 1..5000, true);
+            let honest = offer(&mut pool, 2, 1, std::iter::repeat_n(0, 100), funded);
+            assert_eq!(taken_of(&honest, &mut pool, 200), 100);
+        }
+    }
+
+    #[test]
+    fn the_busy_payers_of_one_key_take_neither_all_places_nor_all_turns_of_anothers() {
+        let mut pool = Pool::new(5000);
+        let stolen = offer(&mut pool, 1, 0, (0..30_000).map(|number| 1 + number / 50), true);
+        assert!(stolen.len() > CAPACITY / 3);
+        let honest = offer(&mut pool, 2, 1, std::iter::repeat_n(0, 500), true);
+        assert_eq!(honest.len(), 500);
+        assert_eq!(taken_of(&honest, &mut pool, 1000), 500);
+    }
+
+    #[test]
+    fn a_busy_payer_goes_after_the_riders_of_its_own_key() {
+        let mut pool = Pool::new(5000);
+        let busy = offer(&mut pool, 1, 0, std::iter::repeat_n(0, 100), true);
+        offer(&mut pool, 1, 1, 1..=100, true);
+        assert_eq!(taken_of(&busy, &mut pool, 101), 1);
     }
 }
