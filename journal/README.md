@@ -222,8 +222,10 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [`up` ignored SIGTERM while it looked up a name (waits-x2)](waits-x2-up-and-a-silent-name-server.md)
 - [An unfinished restore said "never executed" of a paid fare (waits-x3)](waits-x3-an-unfinished-restore.md)
 - [One alert paged for good after two replacements, and one was missing (waits-x4)](waits-x4-alerts-after-replacements.md)
+- [A restore that lost one table said "never executed" of a paid fare (waits-x5)](waits-x5-a-table-that-was-not-restored.md)
 - [A stolen access key stopped a shard by dialling again and again (security-x1)](security-x1-ever-new-connections.md)
 - [A stranger's file could still begin a line of its own (security-x2)](security-x2-blanks-that-wrap.md)
 - [`deploy check` passed a genesis that was dated ahead, or lopsided (security-x3)](security-x3-a-genesis-from-the-future.md)
 - [A removed token went on working if the new file had the old time (security-x4)](security-x4-tokens-with-the-old-time.md)
 - [Three small fixes had gaps (security-x5)](security-x5-three-small-leaks.md)
+- [A stolen access key shut out the busy payers of other keys (security-x6)](security-x6-busy-payers-behind-a-thief.md)

@@ -17,6 +17,7 @@ Its saved receipts need the old build too.
 **Later changes, before it shipped.**
 
 - Governance's state holds a lasting verdict for each shard ([leaders-x12](leaders-x12-reports-just-in-time.md)), so its state roots change.
+- The archive's table `archive` has a column `filled` ([waits-x5](waits-x5-a-table-that-was-not-restored.md)).
 - The log has a record of the archives' words (history-x5).
 - In the voting state, an operator's word for a lost disk may have lapsed (muster-x5).
 - A rejoin no longer bounds the heights of its epoch ([agreement-9](agreement-9-forged-successions-in-a-snapshot.md#the-rejoin-before-a-rescue)). No bytes change.

@@ -66,8 +66,12 @@ pub(crate) trait Connection: Send {
     fn create(&mut self, schema: &str) -> Result<bool, Error>;
 
     /// Fails if the database is a copy that is not finished, in which a missing row would pass for "never executed".
-    fn require_whole(&mut self, _schema: &str) -> Result<(), Error> {
+    fn require_whole(&mut self) -> Result<(), Error> {
         Ok(())
+    }
+
+    fn commit(&mut self) -> Result<(), Error> {
+        self.query("COMMIT", &[]).map(drop)
     }
 }
 
@@ -110,9 +114,7 @@ impl Database {
             pool.idle.pop()
         };
         let (result, connection) = match idle.map_or_else(|| self.connect(), Ok) {
-            Ok(mut connection) => {
-                (connection.require_whole(SCHEMA).and_then(|()| work(&mut *connection)), Some(connection))
-            }
+            Ok(mut connection) => (connection.require_whole().and_then(|()| work(&mut *connection)), Some(connection)),
             Err(error) => (Err(error), None),
         };
         // Closing it also rolls back what it had begun.
@@ -136,7 +138,7 @@ impl Database {
         self.with(|sql| {
             sql.begin(durability)?;
             let result = work(sql)?;
-            sql.query("COMMIT", &[]).map(|_| result)
+            sql.commit().map(|()| result)
         })
     }
 
@@ -148,7 +150,7 @@ impl Database {
         if self.writes {
             sql.begin(Durability::Synced)?;
             if sql.create(SCHEMA)? {
-                sql.insert("archive", &[&values![FORMAT, self.network.0]])?;
+                sql.insert("archive", &[&values![FORMAT, self.network.0, 0u64]])?;
             }
             sql.query("COMMIT", &[])?;
         }

@@ -1,10 +1,11 @@
 use super::deadline::time_left;
-use super::{Connection, Durability, Row, Value};
+use super::{Connection, Durability, Row, SCHEMA, Value};
 use crate::Error;
 use futures_util::TryStreamExt;
 use std::collections::HashMap;
 use std::error::Error as _;
 use std::pin::pin;
+use std::sync::LazyLock;
 use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
@@ -153,14 +154,44 @@ impl Connection for Postgres {
         Ok(is_new)
     }
 
-    /// `pg_restore` makes a table's indexes only once it has filled that table. It may begin while a connection is open.
-    fn require_whole(&mut self, schema: &str) -> Result<(), Error> {
-        let names = indexes(schema).map(|name| format!("to_regclass('{name}')")).collect::<Vec<_>>().join(", ");
-        if self.query(&format!("SELECT 1::bigint WHERE num_nulls({names}) > 0"), &[])?.is_empty() {
+    /// A restore may begin while a connection is open, so this is asked before each use.
+    fn require_whole(&mut self) -> Result<(), Error> {
+        if !self.query(&IS_WHOLE, &[])?.is_empty() {
             return Ok(());
         }
-        Err(Error::Database("it lacks some of its indexes, so a restore is under way or was broken off".into()))
+        Err(Error::Database("it lacks an index or a table's rows, so a restore is under way or has failed".into()))
     }
+
+    /// The row of `archive` is locked only by a transaction that is the first to fill a table.
+    fn commit(&mut self) -> Result<(), Error> {
+        self.query(&NOTE_FILLED, &[])?;
+        self.query("COMMIT", &[]).map(drop)
+    }
+}
+
+/// Gives a row if so. `pg_restore` makes a table's indexes only once it has tried to fill that table, and it fills a table
+/// wholly or not at all. No table that has had rows is ever left empty. A restore over old tables doubles the row of `archive`.
+static IS_WHOLE: LazyLock<String> = LazyLock::new(|| {
+    let indexes = indexes(SCHEMA).map(|name| format!("to_regclass('{name}')")).collect::<Vec<_>>().join(", ");
+    format!(
+        "SELECT filled FROM archive
+         WHERE (SELECT count(*) FROM archive) = 1 AND filled & (~({})) = 0 AND num_nulls({indexes}) = 0",
+        tables_with_rows()
+    )
+});
+
+static NOTE_FILLED: LazyLock<String> = LazyLock::new(|| {
+    let now = tables_with_rows();
+    format!(
+        "UPDATE archive SET filled = filled | tables FROM (SELECT {now} AS tables) now WHERE tables & (~filled) <> 0"
+    )
+});
+
+/// An expression for what `archive.filled` should be.
+fn tables_with_rows() -> String {
+    let tables = SCHEMA.split("\nCREATE TABLE ").skip(1).filter_map(|statement| statement.split(' ').next());
+    let bits = tables.enumerate().map(|(bit, table)| format!("(EXISTS (TABLE {table})::int << {bit})"));
+    bits.collect::<Vec<_>>().join(" | ")
 }
 
 fn indexes(schema: &str) -> impl Iterator<Item = String> {

@@ -3,7 +3,8 @@
 
 CREATE TABLE archive (
     format BIGINT NOT NULL,
-    network BYTEA NOT NULL
+    network BYTEA NOT NULL,
+    filled BIGINT NOT NULL          -- in PostgreSQL: a bit for each table that has rows, in this file's order
 );
 
 -- How far each shard is written. It changes in the same transaction as the rows that it accounts for.

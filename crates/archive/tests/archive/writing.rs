@@ -205,3 +205,31 @@ fn a_database_whose_restore_has_not_ended_gives_no_answer() {
     server.execute("INSERT INTO transfers TABLE dump; CREATE INDEX transfers_by_id ON transfers (id)");
     assert_eq!(is_found(), Ok(true));
 }
+
+/// Without `--single-transaction`, `pg_restore` goes on after a table has failed. That table stays empty, and gets its indexes.
+#[test]
+fn a_database_of_which_one_table_was_not_restored_gives_no_answer() {
+    let (server, mut world) = (Postgres::start(), World::new());
+    let (mut books, payer) = (Books::at(server.location(), &world), world.wallet_in(SHARDS[0]));
+    let paid = world.pay(payer, world.wallet_in(SHARDS[1]), 1, "");
+    world.live(Duration::from_secs(300));
+    books.catch_up(&world, SHARDS);
+    let absence = Absence::Expired(paid.transfer.expiry);
+    let is_found = || books.archive.transfer(paid.settlement.id, absence, &ReadToken::default()).map(|it| it.is_some());
+
+    for table in ["transfers", "blocks", "movements", "streams", "subtrees", "shards", "archive"] {
+        assert_eq!(is_found(), Ok(true));
+        server.execute(&format!("CREATE TABLE dump AS TABLE {table}; DELETE FROM {table}"));
+        assert!(
+            matches!(is_found(), Err(Error::Database(why)) if why.contains("restore")),
+            "{table}: {:?}",
+            is_found()
+        );
+        assert!(Database::for_writing(server.location(), world.genesis.network).is_err(), "{table}");
+        server.execute(&format!("INSERT INTO {table} TABLE dump; DROP TABLE dump"));
+    }
+
+    // A restore over the tables of another database adds to those that have no key.
+    server.execute("INSERT INTO archive TABLE archive");
+    assert!(matches!(is_found(), Err(Error::Database(why)) if why.contains("restore")), "{:?}", is_found());
+}
