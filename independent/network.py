@@ -16,6 +16,8 @@ from formats import address
 from record import now
 
 SHARDS, STANDBYS, GATEWAYS = 3, 18, 3
+# Governance must have answered an `admin` command by then. Only the work that follows may take the rest of its --timeout.
+ANSWER_S = 60
 LIBC = ctypes.CDLL(None)
 PR_SET_PDEATHSIG = 1
 
@@ -123,13 +125,21 @@ class Network:
             stderr=subprocess.PIPE,
             preexec_fn=die_with_parent,
         )
-        reading = asyncio.ensure_future(child.communicate())
+        out = bytearray()
+
+        async def read():
+            while chunk := await child.stdout.read(1 << 16):
+                out.extend(chunk)
+
+        reading = asyncio.gather(read(), child.stderr.read(), child.wait())
         try:
-            await asyncio.wait([reading], timeout=limit)
+            await asyncio.wait([reading], timeout=min(limit, ANSWER_S))
+            if arguments[0] != "admin" or re.search(rb'"event": ?"(decided|progress)"', out):
+                await asyncio.wait([reading], timeout=max(0, limit - ANSWER_S))
         finally:
             if (code := child.returncode) is None:
                 child.kill()
-        out, errors = await reading
+        _, errors, _ = await reading
         lines = [json.loads(line) for line in out.splitlines() if line.startswith(b"{")]
         return {"arguments": arguments, "asked": asked, "code": code, "lines": lines, "errors": errors.decode()}
 

@@ -15,6 +15,7 @@ or trickling; the name server hung; PostgreSQL was frozen, silent, trickling or 
 A `--timeout` that is given to `admin` ends the following too, with exit code 6. A lock is waited for only so long, and so is the advice.
 
 **Tests.** In `crates/cli/tests/processes/waits.rs`. Older tests and checks that gave `audit` or `status` a `--timeout` now give five times as much, which is the same for each validator.
+In `independent/`, `admin` is given the time after which it was killed anyway, and is now killed if governance has not answered it in the 60 s that it had for that.
 
 **Cost.** A script that gives `admin` a `--timeout` must allow for the work. An audit that needs over ten minutes needs a larger `--timeout`, and cannot be run by a gateway.
 `roll` and `feed` still count each step, and `admin` without `--timeout` still follows until it is done: their work has no length that could be known beforehand.

@@ -19,6 +19,7 @@ from riders import BASE_PORT, Client
 from telling import Unfit, until
 from wire import MERCHANTS, WALLETS
 
+ANSWER_S = 60
 RELEASE = os.path.abspath(os.path.join(os.environ.get("CARGO_TARGET_DIR", "target"), "release"))
 RIDGELINE, LAB = os.path.join(RELEASE, "ridgeline"), os.path.join(RELEASE, "ridgeline-lab")
 
@@ -120,6 +121,16 @@ class Validator(Process):
         os.rename(self.data + ".old", self.data)
 
 
+def output_of(child, limit, is_admin):
+    """Governance must answer `admin` within ANSWER_S. Only the work that follows may take the rest of its --timeout."""
+    try:
+        return child.communicate(timeout=min(limit, ANSWER_S))[0]
+    except subprocess.TimeoutExpired as late:
+        if limit <= ANSWER_S or (is_admin and not re.search(rb'"event": ?"(decided|progress)"', late.output or b"")):
+            raise
+    return child.communicate(timeout=limit - ANSWER_S)[0]
+
+
 class Network:
     def __init__(self, folder, options):
         self.folder, self.options, self.rows = folder, options, []
@@ -135,13 +146,15 @@ class Network:
     def run(self, line, limit=200, code=None):
         """A command's exit code, and the last object that it printed."""
         asked = time.time()
-        try:
-            done = subprocess.run(
-                [RIDGELINE, *line.split(), "--json"], cwd=self.folder, env=self.env, capture_output=True, timeout=limit
-            )
-            got, lines = done.returncode, [json.loads(it) for it in done.stdout.splitlines() if it.startswith(b"{")]
-        except subprocess.TimeoutExpired:
-            got, lines = None, []
+        command, pipe = [RIDGELINE, *line.split(), "--json"], subprocess.PIPE
+        with subprocess.Popen(command, cwd=self.folder, env=self.env, stdout=pipe, stderr=pipe) as child:
+            try:
+                out = output_of(child, limit, line.startswith("admin"))
+                got, lines = child.returncode, [json.loads(it) for it in out.splitlines() if it.startswith(b"{")]
+            except subprocess.TimeoutExpired:
+                got, lines = None, []
+            finally:
+                child.kill()
         answer = lines[-1] if lines else {}
         if not line.startswith("status"):
             self.note("command", asked=asked, line=line, code=got, answer=answer)
