@@ -7,7 +7,7 @@
 **Fix.** `gateway/src/places.rs`. A connection counts for its token, or for the strangers. Nobody is turned out while there is room; then
 strangers go first, and after them the token that has the most. Connections with large buffers have 1,024 places under the same rule. The
 gateway keeps some of its open files back. A fixed cap for each token was dropped, since it would turn out honest gates that share one. Now
-5 of 5 gates are served, and the peak is about 300 MB.
+5 of 5 gates are served, and the peak is about 300 MB. Strangers' reads that wait took it to 563 MB, so its manifest requests 768Mi.
 
 **Test.** `a_strangers_idle_connections_keep_no_gate_out` and `few_unfinished_long_requests_are_kept` in `crates/cli/tests/security`. That
 honest gates stay: `thousands_of_gates_that_connect_at_once_under_one_token_are_all_served` there, and the tests in `places.rs`, with

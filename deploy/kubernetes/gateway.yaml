@@ -80,8 +80,9 @@ spec:
           ports:
             - { name: https, containerPort: 8443 }
             - { name: monitor, containerPort: 8444 }
+          # Strangers who hold reads open on all the connections that they may have take it to about 600 MB.
           resources:
-            requests: { cpu: "1", memory: 256Mi }
+            requests: { cpu: "1", memory: 768Mi }
           # So that no new connection is still being sent its way when it stops.
           lifecycle:
             preStop: { exec: { command: [sleep, "5"] } }
