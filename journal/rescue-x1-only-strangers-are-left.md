@@ -1,6 +1,6 @@
 # A validator that knows nobody who is left needs contacts (rescue-x1)
 
-**Open: no fix is possible while only listed keys may connect (N1).**
+**Open. A fix is possible, and was not tried.** It would have to relax the rule that only listed keys may connect (N1).
 
 **How it shows.** A validator is down while every validator and standby that it knows is replaced. It has nobody to ask. Governance knows
 its address and dials it, and is turned away. The file `contacts` gets it out, and a test shows that.

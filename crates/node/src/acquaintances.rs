@@ -1,4 +1,5 @@
 //! G3: whom a validator asks for the directory when those whom its disk names are gone. None of them is trusted.
+//! The file also shows a validator that it was once listed.
 
 use protocol::Member;
 use std::fs::{self, File};

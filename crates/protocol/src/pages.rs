@@ -56,6 +56,12 @@ impl Committees {
         self.lineage(shard).map_or(Epoch(0), |lineage| lineage.latest().epoch)
     }
 
+    /// No true snapshot of that shard needs more pages after its first. They hold governance's successions too.
+    pub fn most_pages(&self, shard: ShardId) -> usize {
+        let count = |shard| self.lineage(shard).map_or(0, |lineage| lineage.since(Epoch(0)).len());
+        count(shard) + count(ShardId::GOVERNANCE)
+    }
+
     /// Whether admitting it would change nothing.
     pub fn knows(&self, introduction: &Introduction) -> bool {
         introduction.committee().epoch <= self.latest_epoch(introduction.committee().shard())

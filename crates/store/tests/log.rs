@@ -64,6 +64,19 @@ fn load_snapshot(disk: &impl Disk, height: u64) -> Result<Vec<Vec<u8>>, Error> {
     std::iter::from_fn(|| reader.next_part().transpose()).collect()
 }
 
+/// A warrant is written whole, and grows with governance's changes of keys.
+#[test]
+fn a_record_that_is_larger_than_a_frame_comes_back() {
+    let (disk, large) = (MemoryDisk::default(), vec![7; protocol::wire::MAX_FRAME_BYTES + 1]);
+    let mut log = open(&disk).0;
+    log.append([(Height(1), &large[..])]).unwrap();
+    append(&mut log, [2]);
+    drop(log);
+    let mut records = Vec::new();
+    let (_, damage) = Log::open(disk, config(), |_, bytes| records.push(bytes.to_vec())).unwrap();
+    assert!(damage.is_none() && records == [large, record(2)]);
+}
+
 #[test]
 fn each_part_of_a_snapshot_can_be_read_by_itself() {
     let disk = MemoryDisk::default();

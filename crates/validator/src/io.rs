@@ -104,9 +104,11 @@ pub enum Output {
     Event(Event),
 }
 
-/// G3: the validators of the newest directory that this one has known. They are only asked, and never trusted.
+/// G3: the validators of the newest directory that this one has known. They are only asked, and never trusted. But if
+/// this one is among them, a newer directory that lacks it proves that it has left.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Acquaintances {
+    pub network: Option<protocol::NetworkId>,
     pub directory_version: u64,
     pub validators: Vec<Member>,
 }

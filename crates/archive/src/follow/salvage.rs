@@ -4,7 +4,7 @@
 use chain::{BadSnapshot, Chain, Restore};
 use client::{Client, Question, Unknown};
 use protocol::wire::{PartId, Refusal, Reply};
-use protocol::{BACKING, BlockId, Committees, Epoch, FinalHeader, Genesis, Hash, Height, SEATS, Seat, ShardId, Zip215};
+use protocol::{BACKING, BlockId, Committees, FinalHeader, Genesis, Hash, Height, SEATS, Seat, ShardId, Zip215};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
@@ -68,9 +68,8 @@ impl Salvage {
         } else {
             let committees = committees().map_err(text)?;
             self.follow_to_keys(seat, header.id(), committee.signers(), &committees)?;
-            // Old keys could go on with pages for ever. A true snapshot has fewer than its shard has committees.
-            let most_pages = committees.lineage(self.shard).map_or(0, |it| it.since(Epoch(0)).len());
-            for _ in 0..most_pages {
+            // Old keys could go on with pages for ever.
+            for _ in 0..committees.most_pages(self.shard) {
                 if restore.is_paging() {
                     self.fetch_part(seat, &mut restore)?;
                 }

@@ -244,6 +244,12 @@ fn a_snapshot_can_be_sent_after_thousands_of_changes_of_keys() {
     committees.admit(for_a_client, &AlreadyChecked).unwrap();
     assert!(committees.lineage(added.shard()).unwrap().since(Epoch(0)) == added.lineage().since(Epoch(0)));
 
+    // An archive takes only so many pages of a snapshot by old keys. This shard has one committee, and many pages.
+    let mut pages = parts(&added).into_iter();
+    let mut restore = Restore::begin(genesis(), added.shard(), &pages.next().unwrap(), &AlreadyChecked).unwrap();
+    pages.take(committees.most_pages(added.shard())).for_each(|part| restore.add_with(&part, &AlreadyChecked).unwrap());
+    assert!(!restore.is_paging(), "a true snapshot has more pages than an archive takes");
+
     // Until the last page is in, nothing is believed, and a liar cannot go on for ever.
     let (parts, known) = (parts(&chain), Directory::clone(chain.directory()));
     let begin = |known: &Directory| {

@@ -1,10 +1,10 @@
 //! G3: a validator that comes back after the directory has forgotten it erases its key, and learns nothing else.
 
-use crate::network::{A, B, Disk, GOV, Network, Setting, millis, secs, standby};
-use protocol::wire::{CatchUp, Oversight, PartId, PeerMessage};
-use protocol::{Action, Height, PublicKey, ShardId};
+use crate::network::{A, B, Disk, GATE, GOV, Network, Setting, millis, secs, standby};
+use protocol::wire::{Archived, CatchUp, Oversight, PartId, PeerMessage, Request};
+use protocol::{Action, Epoch, Height, NetworkId, PublicKey, SecretKey, ShardId, fixtures};
 use std::sync::mpsc;
-use validator::Input;
+use validator::{Acquaintances, Input};
 
 fn start(shards: usize, standbys: u64) -> Network {
     let mut network = Network::start(Setting::paused(shards, standbys));
@@ -115,6 +115,75 @@ fn an_old_directory_erases_no_key() {
     network.boot([key]);
     network.wait(secs(5));
     assert!(lies.try_iter().count() > 0 && !network.machines[&key].retired);
+}
+
+/// Its folder was first used in another network, which listed it in an earlier version than this one does.
+#[test]
+fn the_acquaintances_of_another_network_erase_no_key() {
+    let mut network = start(1, 1);
+    (8..10).for_each(|number| _ = network.carry_out(Action::GrantAccess { key: standby(number).1.key }));
+    let old = network.foremost(GOV).chain().bulletin().unwrap();
+    let (secret, member) = standby(1);
+    let (key, (told, lies)) = (secret.public(), mpsc::channel());
+    network.order(Action::AddStandby { member: member.clone(), site: None });
+    network.install(secret, None);
+    network.kill([key]);
+    network.machine(key).acquaintances =
+        Acquaintances { network: Some(NetworkId([9; 16])), directory_version: 1, validators: vec![member] };
+    network.meddle(move |_, to, message| {
+        if let (true, PeerMessage::Oversight(Oversight::Bulletin(bulletin))) = (to == key, message) {
+            **bulletin = old.clone();
+            told.send(()).unwrap();
+        }
+        true
+    });
+    network.boot([key]);
+    network.wait(secs(5));
+    assert!(lies.try_iter().count() > 0);
+    assert!(!network.machines[&key].retired, "it has erased a key that is listed");
+}
+
+/// N3: nobody else has the shard's last blocks.
+#[test]
+fn the_forgotten_validators_of_a_retired_shard_keep_their_keys_until_the_archive_has_its_blocks() {
+    let mut network = start(2, 0);
+    let (archive, keys) = (SecretKey::derived("archive", 0), network.committee(B).keys());
+    network.order(Action::AddArchive { key: archive.public() });
+    network.wait(secs(3));
+    network.kill(keys[5..].to_vec());
+    network.carry_out(Action::Retire { shard: B });
+    network.kill(keys[..3].to_vec());
+    pass_an_hour(&mut network);
+    network.boot(keys);
+    network.wait(secs(30));
+    assert_eq!(keys.map(|key| network.machines[&key].retired), [false; 7]);
+
+    let height = network.state().directory().retirement(B).unwrap().history.height;
+    let word = Archived::sign(&network.committee(B).scope, height, &archive);
+    for key in keys {
+        network.give(key, Input::Connected(GATE), millis(1));
+        network.give(key, Input::Request(GATE, Request::Archived { ticket: 0, word }), secs(1));
+    }
+    network.until("all have erased their keys", |network| keys.iter().all(|key| network.machines[key].retired));
+}
+
+#[test]
+fn a_thief_with_four_retired_keys_does_not_keep_a_fifth_from_being_erased() {
+    let mut network = start(1, 5);
+    let [sleeper, stolen @ ..] = [A; 5].map(|shard| replace_while_down(&mut network, shard));
+    pass_an_hour(&mut network);
+    let want = PeerMessage::Oversight(Oversight::WantBulletin { version: 0, known: [Epoch(0); 2] });
+    let governance = network.committee(GOV).keys();
+    for step in 0..10_000 {
+        for (to, thief) in governance.into_iter().flat_map(|to| stolen.map(|thief| (to, thief))) {
+            network.give(to, Input::Message(thief, want.clone()), millis(1));
+        }
+        network.wait(millis(1));
+        network.boot((step == 100).then_some(sleeper));
+    }
+    let is_erased = network.machines[&sleeper].retired;
+    network.until("the thief has stopped, and the key is erased", |network| network.machines[&sleeper].retired);
+    fixtures::expected_failure("rescue-x6", "it has kept its key", || assert!(is_erased, "it has kept its key"));
 }
 
 #[test]

@@ -166,7 +166,7 @@ impl Core for Validator {
 
 impl Validator {
     pub(crate) fn new(
-        setup: Setup,
+        mut setup: Setup,
         blocks: BlockTree,
         found: Found,
         retention: Retention,
@@ -174,8 +174,13 @@ impl Validator {
         logged_bytes: u64,
         now: Now,
     ) -> Self {
-        let Setup { key, config, verifier, entropy } = &setup;
         let chain = blocks.chain();
+        // G3: another network's versions say nothing of this one's.
+        let network = Some(chain.genesis().network);
+        if setup.config.acquaintances.network != network {
+            setup.config.acquaintances = crate::Acquaintances { network, ..Default::default() };
+        }
+        let Setup { key, config, verifier, entropy } = &setup;
         let known = Known::at_tip(chain, chain.directory(), config);
         let decision = chain.governance().map_or(0, |state| state.totals().decisions);
         let mut out = Outbox::default();
