@@ -12,7 +12,7 @@ use crate::streams::{Peer, Streams};
 use crate::{BadSnapshot, Chain, Executed};
 use governance::Governance;
 use ledger::{Import, Version};
-use protocol::codec::{VERSION, decode};
+use protocol::codec::{VERSION, decode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
 use protocol::{
     Committee, Committees, Directory, Epoch, FinalHeader, Genesis, Hash, Header, Height, Introduction, Invalid,
@@ -21,6 +21,9 @@ use protocol::{
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+
+/// A true one has a few KB, if it is bare. But no root covers the rejoin before a rescue, so old keys could pad that.
+const MAX_INTRODUCTION_BYTES: usize = 64 << 10;
 
 pub struct Restore {
     genesis: Arc<Genesis>,
@@ -59,6 +62,8 @@ impl Paging {
             Tip::Final(tip) => head.verify_at(&*lineage.verify(FinalHeader::clone(tip), verifier)?, lineage)?,
         }
         certified(lineage.unfold(Epoch(0), Epoch(0)).count() == self.count, "successions")?;
+        let is_small = |introduction| encoded_len(&introduction) <= MAX_INTRODUCTION_BYTES;
+        certified(lineage.unfold(Epoch(0), Epoch(0)).all(is_small), "successions")?;
         if let Some((header, known)) = head.tip.header().zip(self.known.as_ref()) {
             lineage.require_present_keys(header, known)?;
         }

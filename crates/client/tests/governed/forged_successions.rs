@@ -100,9 +100,8 @@ fn a_snapshot_is_refused_if_an_earlier_succession_is_forged_or_left_out() {
     }
 }
 
-/// No root covers the last rejoin before a rescue. This one says that epoch 0 ended at height 1, with a block that never was.
-#[test]
-fn a_forged_rejoin_before_a_rescue_changes_no_verdict() {
+/// Also returns a final header and the committee from before it.
+fn after_a_rescue() -> (Network, FinalHeader, Committee) {
     let mut network = Network::start(Setting::paused(2, 4));
     network.is_quiet = true;
     network.wait(secs(3));
@@ -111,7 +110,29 @@ fn a_forged_rejoin_before_a_rescue_changes_no_verdict() {
     network.until("it is marked", |network| network.state().directory().is_stalled(A));
     network.carry_out(Action::Rescue { shard: A, survivors: first.keys()[4..].to_vec() });
     network.wait(secs(2));
+    (network, model, first)
+}
 
+/// Whoever kept it would pass it on in every bulletin, in a page that nobody takes.
+#[test]
+fn a_snapshot_is_refused_if_a_forged_rejoin_is_padded() {
+    let (network, model, first) = after_a_rescue();
+    let chain = network.foremost(A).chain();
+    let rejoin = Succession { end: model, next: Committee { epoch: Epoch(1), ..first } }.into();
+    let rejoin = forge(&rejoin, |it| it.next.members[0].endpoint = "x".repeat(1 << 20));
+    // It fills the first page, so the warrant has the next part to itself, and all other parts come one later.
+    let (snapshot, mut head) = (chain.snapshot().unwrap(), head_with(chain, vec![rejoin]));
+    head[2..6].copy_from_slice(&(snapshot.parts() + 1).to_le_bytes());
+    const PAGE: u8 = 7;
+    let page = codec::encode(&(1u32, vec![(PAGE, chain.lineage().since(Epoch(0)))]));
+    let verdict = Restore::begin(network.genesis.clone(), A, &head, &Zip215).and_then(|mut it| it.add(&page));
+    assert!(matches!(verdict, Err(BadSnapshot::Mismatch("successions"))), "{verdict:?}");
+}
+
+/// No root covers the last rejoin before a rescue. This one says that epoch 0 ended at height 1, with a block that never was.
+#[test]
+fn a_forged_rejoin_before_a_rescue_changes_no_verdict() {
+    let (network, model, first) = after_a_rescue();
     let chain = network.foremost(A).chain();
     let [warrant] = chain.lineage().since(Epoch(0)) else { panic!() };
     let rejoin = Succession { end: model.clone(), next: Committee { epoch: Epoch(1), ..first } }.into();
