@@ -25,7 +25,7 @@ tries again at each release and once a second. A write that fails later still en
 
 The tests are `a_start_on_a_full_disk_serves_its_log_and_writes_once_an_archive_has_released_enough` and `a_write_that_waits_is_tried_again_without_a_new_job`,
 in `crates/node/src/writer.rs`. It costs one more sync at a start on a low disk. A validator that waits holds up to about 32 MiB of writes in memory,
-needs that much room to go on, and shows as refusing transfers, not as down.
+needs that much room to go on, and shows as catching up and refusing transfers ([disks-x9](disks-x9-blocks-in-memory-counted-as-held.md)).
 
 It was also tried once by hand, with seven processes on seven file systems that had no byte left. Six waited, gave a new archive all 200 fares, and
 paid again unaided. The seventh had room for its first writes, and ended at a later one.

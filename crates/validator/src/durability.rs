@@ -138,6 +138,11 @@ impl Durability {
         self.snapshots.jumped_to.is_none()
     }
 
+    /// N3: false for as long as a start on a full disk waits for room. All that it has fetched is then in memory only.
+    pub fn has_synced(&self) -> bool {
+        self.synced > WriteId(0)
+    }
+
     /// The last one written, if it is on disk.
     pub fn synced_voting(&self) -> Option<&VotingState> {
         self.written.as_ref().filter(|_| self.synced >= self.issued && self.leads_to_tip())

@@ -1,8 +1,8 @@
 //! N3: blocks that no archive has outlast replacements and rescues. G3: a key that has left is erased.
 
 use crate::network::{A, GATE, Network, Setting, secs, standby};
-use protocol::wire::{Archived, CatchUp, FinalRun, PeerMessage, Request};
-use protocol::{Action, Block, Epoch, Height, PublicKey, SecretKey, fixtures};
+use protocol::wire::{Archived, CatchUp, FinalRun, Oversight, PeerMessage, Request};
+use protocol::{Action, Block, Condition, Epoch, Height, PublicKey, SecretKey, fixtures};
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -287,6 +287,52 @@ fn old_keys_cannot_change_the_last_block_of_a_run_that_fits_its_hole() {
     let held: Vec<_> = network.machines[&newcomer].disk.blocks().collect();
     assert!(has_lied.get() > 0 && !held.contains(&forged), "it holds a false block");
     assert!(true_blocks.iter().all(|block| held.contains(block)));
+}
+
+fn start_on_a_full_disk(network: &mut Network, key: PublicKey) {
+    network.kill([key]);
+    network.machine(key).is_full = true;
+    network.boot([key]);
+    network.give(key, Input::DiskLow(true), secs(0));
+}
+
+/// It would take the place of one who has the blocks, with nothing but a copy in memory.
+#[test]
+fn a_standby_whose_disk_is_full_gets_no_seat() {
+    let (mut network, _) = unarchived(Setting::paused(1, 1));
+    let (keys, newcomer) = (network.committee(A).keys(), standby(0).1.key);
+    // It saves its state, and stops before governance has heard of that.
+    network.meddle(move |from, _, message| {
+        let PeerMessage::Oversight(Oversight::Health(report)) = message else { return true };
+        from != newcomer || report.health.condition != Condition::Following { caught_up: true }
+    });
+    let decision = network.order(Action::Replace { validator: keys[3], standby: None });
+    network.until("it has backfilled", |network| network.machines[&newcomer].disk.holds(Height(1)));
+    start_on_a_full_disk(&mut network, newcomer);
+    network.meddle(|_, _, _| true);
+    network.wait(secs(10));
+    assert_eq!(network.committee(A).keys(), keys);
+
+    network.kill([newcomer]);
+    network.machine(newcomer).is_full = false;
+    network.boot([newcomer]);
+    network.see_through(decision);
+    assert_eq!(network.committee(A).keys()[3], newcomer);
+}
+
+#[test]
+fn blocks_that_wait_for_room_on_a_full_disk_do_not_count_as_held() {
+    let (mut network, height) = unarchived(Setting::paused(1, 0));
+    let key = network.committee(A).keys()[6];
+    network.kill([key]);
+    network.wait(secs(5));
+    start_on_a_full_disk(&mut network, key);
+    network.wait(secs(8));
+    let missed = Height(height.0 + 3);
+    assert!(network.validator(key).unwrap().status().final_height > missed);
+    assert!(!network.machines[&key].disk.holds(missed));
+    assert!(!network.state().report(&key).unwrap().observations().unwrap().holds_unarchived);
+    assert!(!network.is_active(key), "it signs nothing, and counts towards the quorum in `status`");
 }
 
 #[test]

@@ -470,7 +470,9 @@ impl Validator {
             seat: self.replica.seat(),
             standing: match self.replica.standing() {
                 _ if self.is_standby() => Standing::Standby,
-                Standing::Active if self.catch_up.straggling.is_straggler() => Standing::CatchingUp,
+                Standing::Active if self.catch_up.straggling.is_straggler() || !self.durability.has_synced() => {
+                    Standing::CatchingUp
+                }
                 standing => standing,
             },
             leadership: self.replica.leadership(),
