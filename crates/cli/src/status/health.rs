@@ -145,6 +145,9 @@ mod tests {
         let told = shard.muster().unwrap();
         assert!(told.contains("by the word of seat 0, 1 alone") && !told.contains('5'), "{told}");
 
+        blame(shard.validators[5].as_mut().unwrap());
+        assert!(shard.muster().unwrap().contains("alone"), "one that names itself is no third witness");
+
         for it in shard.validators.iter_mut().flatten().skip(2).take(BACKING) {
             (it.standing, it.waits_for) = (Standing::InDoubt, vec![Seat::new(6)]);
         }

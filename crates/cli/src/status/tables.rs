@@ -11,14 +11,14 @@ use std::collections::BTreeMap;
 const MOST_LINES: usize = 12;
 
 impl Shard {
-    /// R6: any two validators may lie, so a seat is named only if three wait for it. While five are ready, a rejoin will
+    /// R6: any two validators may lie, so a seat is named only if three others wait for it. While five are ready, a rejoin will
     /// end the wait.
     pub(super) fn muster(&self) -> Option<String> {
         let waits = || Seat::all().zip(&self.validators).filter_map(|(seat, it)| Some((seat, &it.as_ref()?.waits_for)));
-        let is_awaited = |seat: &Seat| waits().filter(|(_, awaited)| awaited.contains(seat)).count() >= BACKING;
+        let is_awaited = |seat: &Seat| waits().filter(|(by, it)| by != seat && it.contains(seat)).count() >= BACKING;
         let awaited: Vec<_> = Seat::all().filter(is_awaited).map(|seat| seat.to_string()).collect();
         let waiting: Vec<_> = waits().filter(|(_, it)| !it.is_empty()).map(|(seat, _)| seat.to_string()).collect();
-        // One that musters has had its operator's word. While three have not, the others wait for each other in vain.
+        // One that musters has had its operator's word. While three have not, the others cannot leave their view.
         let is_lost = |it: &&Status| it.standing == Standing::Recovering && it.waits_for.is_empty();
         let lost = self.validators.iter().flatten().filter(is_lost).count();
         match self.health {

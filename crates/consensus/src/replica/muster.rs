@@ -64,14 +64,17 @@ impl Replica {
         self.seat.is_some() && self.voting.may_muster()
     }
 
-    /// The peers that hold up our muster. While one keeps voiding all answers, that is it, and whoever is silent.
+    /// The seats that hold up our muster. While a peer keeps voiding all answers, that is it, and whoever is silent. While
+    /// too few suspect our fence, it is our own seat and whoever is silent: honest peers cannot leave that view either.
     pub fn waits_for(&self) -> Vec<Seat> {
         let (Muster { spoke_at, restarted_at, .. }, unheard) = (&self.muster, self.unheard());
-        if !self.is_mustering() || restarted_at.iter().all(Option::is_none) {
+        let is_at_fence = self.muster.must_leave(self.voting.view());
+        if !self.is_mustering() || !is_at_fence && restarted_at.iter().all(Option::is_none) {
             return unheard;
         }
         let is_silent = |seat: &Seat| unheard.contains(seat) && spoke_at[seat.index()].is_none();
-        self.others().filter(|seat| restarted_at[seat.index()].is_some() || is_silent(seat)).collect()
+        let is_stuck = |seat: &Seat| is_at_fence && Some(*seat) == self.seat;
+        Seat::all().filter(|seat| restarted_at[seat.index()].is_some() || is_silent(seat) || is_stuck(seat)).collect()
     }
 
     /// The peers that have not answered our newest nonce, or not from the epoch and the view that we need.

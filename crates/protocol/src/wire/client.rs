@@ -210,7 +210,7 @@ pub struct Status {
     pub backlog: u64,
     /// Whether it would turn a fresh transfer away: its disk is low (N3), or such an expiry is closed (M3).
     pub refuses_transfers: bool,
-    /// R6: the seats that hold up its muster, if it is calling one.
+    /// R6: the seats that hold up its muster, if it is calling one. Its own means that too few will leave its view.
     pub waits_for: Vec<Seat>,
 }
 
