@@ -11,6 +11,7 @@ was lost and that it had the word, so a reboot could not simply clear it.
 In a later epoch such a disk is lost, and waits for a rejoin or a new word.
 
 **Tests.** `a_second_muster_does_not_carry_an_operators_word_past_a_reboot` and `nor_does_the_other_word`, in the sieges `musters`.
+`nor_does_the_other_word_before_the_first_start` has `trust-disk` notice the reboot.
 `control_an_operators_word_outlasts_a_kill` shows that a kill costs no word.
 
 **Cost.** One more value of a byte in the voting state.
