@@ -1,7 +1,7 @@
 //! N3: blocks that no archive has outlast replacements and rescues. G3: a key that has left is erased.
 
 use crate::network::{A, GATE, Network, Setting, secs, standby};
-use protocol::wire::{Archived, CatchUp, FinalRun, Oversight, PeerMessage, Request};
+use protocol::wire::{Agreement, Archived, CatchUp, FinalRun, Oversight, PeerMessage, Request};
 use protocol::{Action, Block, Condition, Epoch, Height, PublicKey, SecretKey, fixtures};
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -326,6 +326,11 @@ fn blocks_that_wait_for_room_on_a_full_disk_do_not_count_as_held() {
     let key = network.committee(A).keys()[6];
     network.kill([key]);
     network.wait(secs(5));
+    network.meddle(move |from, _, message| {
+        let is_signed = matches!(message, PeerMessage::Agreement(Agreement::Ballot(_) | Agreement::Report(_)));
+        assert!(from != key || !is_signed, "S7: a signature has left that is not on disk");
+        true
+    });
     start_on_a_full_disk(&mut network, key);
     network.wait(secs(8));
     let missed = Height(height.0 + 3);
