@@ -21,6 +21,9 @@ later header's root of history needs the hashes of the lost blocks, of which onl
 Ridgeline stores none. The newcomer does not count those blocks as lost either, so their holders keep their seats, and the archive can still read from them. They go only with the
 last disk that holds them ([history-x2](history-x2-the-last-holder-is-down.md)).
 
+That shows that no rule can copy all such blocks and store no false one. It does not show that none of them can be proved. If just one block is lost, its hash is known, and the next
+header's root of history would vouch for a peer who has the hashes of all earlier blocks. Ridgeline does not use that.
+
 `two_liars_with_old_keys_cannot_plant_a_block_that_nobody_else_has` plays the second case. `two_holders_below_a_gap_keep_their_seats_and_their_blocks_are_copied` plays
 the first, and is expected to fail at the copying.
 

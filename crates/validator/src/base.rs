@@ -1,6 +1,6 @@
 //! N3: blocks are of no use to an archive without a state to execute them on, and it may lose its own. So a validator
 //! also keeps a **base**: a snapshot that the archives have passed, with every block after it. One that lacks a base
-//! asks its peers for theirs in turn.
+//! asks all its peers for theirs, and tries the newest first, since a liar may have kept the shard's whole past.
 //!
 //! The blocks are [backfilled](crate::backfill) first, and their hashes vouch for the snapshot, whatever keys signed it.
 
@@ -18,13 +18,15 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const PAUSE_PER_BYTE: Duration = Duration::from_nanos(100);
 /// A peer that sends under 100 KB a second is given up.
 const LONGEST_PER_BYTE: Duration = Duration::from_micros(10);
+/// An honest base is a snapshot or so below the archives' height, and those blocks take under a minute.
+const LONGEST_LINKING: Duration = Duration::from_secs(180);
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Base {
     stage: Stage,
-    /// In this round.
-    tried: BTreeSet<PublicKey>,
+    /// Those of this round that have not been tried.
+    offers: Vec<Offer>,
     due: Moment,
     has_tried_all: bool,
 }
@@ -34,7 +36,9 @@ enum Stage {
     #[default]
     Unneeded,
     Resting,
-    Asking(PublicKey),
+    /// Those who have not answered.
+    Asking(BTreeSet<PublicKey>),
+    Choosing,
     /// Until the backfill has the blocks after the offer, or has ended this pass. With no offer, they are all the blocks:
     /// a young shard's base is its opening.
     Linking(Option<Offer>, u64),
@@ -56,6 +60,8 @@ pub struct Known<'a> {
     pub lacks_below: Option<Height>,
     /// How many passes the backfill has ended.
     pub passes: u64,
+    /// Whether the backfill is in its first pass for the blocks above the archives' height. Those come first.
+    pub is_early: bool,
 }
 
 impl Base {
@@ -71,7 +77,7 @@ impl Base {
     }
 
     pub fn advance(&mut self, known: Known, contacts: &Contacts, now: Moment, out: &mut Outbox) {
-        let Known { chain, holdings, lacks_below, passes } = known;
+        let Known { chain, holdings, lacks_below, passes, is_early } = known;
         let Some(archived) = lacks_below else { return *self = Self::default() };
         let is_linked = self.floor().is_some_and(|floor| holdings.next_missing(floor.next()) > archived);
         let is_ours = |offer: &Offer| {
@@ -83,22 +89,34 @@ impl Base {
             Stage::Linking(Some(offer), _) if is_linked && is_ours(&offer) => {
                 self.ask_for_part(offer, now + PATIENCE, now, out)
             }
+            Stage::Linking(..) if !is_linked && now >= self.due => self.rest(now),
             stage @ Stage::Linking(_, pass) if !is_linked && passes <= pass => stage,
             Stage::Linking(None, _) => self.rest(now),
-            Stage::Linking(..) | Stage::Unneeded => self.ask_next(contacts, passes, now, out),
+            Stage::Linking(..) | Stage::Choosing => self.try_newest(archived, passes, now),
+            Stage::Unneeded if is_early => Stage::Unneeded,
+            Stage::Unneeded => self.ask_all(contacts, now, out),
             stage @ Stage::Fetched(_) => stage,
             stage if now < self.due => stage,
+            Stage::Resting => self.ask_all(contacts, now, out),
             Stage::Fetching(offer, limit, false) => self.ask_for_part(offer, limit, now, out),
-            Stage::Resting | Stage::Asking(_) | Stage::Fetching(..) => self.ask_next(contacts, passes, now, out),
+            Stage::Asking(_) | Stage::Fetching(..) => self.try_newest(archived, passes, now),
         };
     }
 
-    fn ask_next(&mut self, contacts: &Contacts, passes: u64, now: Moment, out: &mut Outbox) -> Stage {
-        let mut peers = contacts.committee.keys().into_iter().filter(|&key| key != contacts.us);
-        let Some(peer) = peers.find(|&key| self.tried.insert(key)) else { return Stage::Linking(None, passes) };
-        out.send(peer, PeerMessage::CatchUp(CatchUp::WantBase(PartId { height: Height(1), index: 0 })));
-        self.due = now + PATIENCE;
-        Stage::Asking(peer)
+    fn ask_all(&mut self, contacts: &Contacts, now: Moment, out: &mut Outbox) -> Stage {
+        let peers = BTreeSet::from_iter(contacts.committee.keys().into_iter().filter(|&key| key != contacts.us));
+        for &peer in &peers {
+            out.send(peer, PeerMessage::CatchUp(CatchUp::WantBase(PartId { height: Height(1), index: 0 })));
+        }
+        (self.offers, self.due) = (Vec::new(), now + PATIENCE);
+        Stage::Asking(peers)
+    }
+
+    fn try_newest(&mut self, archived: Height, passes: u64, now: Moment) -> Stage {
+        self.offers.retain(|offer| offer.restore.height() <= archived);
+        self.offers.sort_by_key(|offer| offer.restore.height());
+        self.due = now + LONGEST_LINKING;
+        Stage::Linking(self.offers.pop(), passes)
     }
 
     fn ask_for_part(&mut self, offer: Offer, limit: Moment, now: Moment, out: &mut Outbox) -> Stage {
@@ -109,7 +127,7 @@ impl Base {
     }
 
     fn rest(&mut self, now: Moment) -> Stage {
-        (self.tried, self.due, self.has_tried_all) = (BTreeSet::new(), now + BETWEEN_ROUNDS, true);
+        (self.offers, self.due, self.has_tried_all) = (Vec::new(), now + BETWEEN_ROUNDS, true);
         Stage::Resting
     }
 
@@ -117,16 +135,18 @@ impl Base {
         &mut self,
         from: PublicKey,
         part: Option<SnapshotPart>,
-        known: Known,
+        chain: &Chain,
         verifier: &dyn Verifier,
         now: Moment,
     ) {
-        let Known { chain, lacks_below, passes, .. } = known;
         let next = match std::mem::take(&mut self.stage) {
-            Stage::Asking(peer) if peer == from => part
-                .and_then(|it| Restore::begin(chain.genesis().clone(), chain.shard(), &it.bytes, verifier).ok())
-                .filter(|restore| Some(restore.height()) <= lacks_below)
-                .map(|restore| Stage::Linking(Some(Offer { peer, restore: Box::new(restore) }), passes)),
+            Stage::Asking(mut peers) if peers.contains(&from) => {
+                let begin =
+                    |it: SnapshotPart| Restore::begin(chain.genesis().clone(), chain.shard(), &it.bytes, verifier).ok();
+                self.offers.extend(part.and_then(begin).map(|it| Offer { peer: from, restore: Box::new(it) }));
+                peers.remove(&from);
+                (!peers.is_empty()).then_some(Stage::Asking(peers))
+            }
             Stage::Fetching(mut offer, limit, true) if offer.peer == from => part.and_then(|part| {
                 let (index, bytes) = (offer.restore.next_part()?, part.bytes.len() as u32);
                 offer.restore.add_with(&part.bytes, verifier).ok()?;
@@ -140,13 +160,10 @@ impl Base {
             }),
             unasked => Some(unasked),
         };
-        self.stage = next.unwrap_or_else(|| {
-            self.due = now;
-            Stage::Resting
-        });
+        self.stage = next.unwrap_or(Stage::Choosing);
     }
 
-    /// If it is not saved in time, the next peer is asked.
+    /// If it is not saved in time, another round begins.
     pub fn take_fetched(&mut self, now: Moment) -> Option<Snapshot> {
         let Stage::Fetched(snapshot) = &self.stage else { return None };
         let snapshot = snapshot.clone();
@@ -156,8 +173,8 @@ impl Base {
 
     pub fn deadline(&self) -> Moment {
         match self.stage {
-            Stage::Resting | Stage::Asking(_) | Stage::Fetching(..) => self.due,
-            Stage::Unneeded | Stage::Linking(..) | Stage::Fetched(_) => Moment::NEVER,
+            Stage::Resting | Stage::Asking(_) | Stage::Linking(..) | Stage::Fetching(..) => self.due,
+            Stage::Unneeded | Stage::Choosing | Stage::Fetched(_) => Moment::NEVER,
         }
     }
 }

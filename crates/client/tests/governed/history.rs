@@ -1,6 +1,6 @@
 //! N3: blocks that no archive has outlast replacements and rescues. G3: a key that has left is erased.
 
-use crate::network::{A, GATE, Network, Setting, secs, standby};
+use crate::network::{A, GATE, Network, Setting, millis, secs, standby};
 use protocol::wire::{Agreement, Archived, CatchUp, FinalRun, Oversight, PeerMessage, Request};
 use protocol::{Action, Block, Condition, Epoch, Height, PublicKey, SecretKey, fixtures};
 use std::cell::Cell;
@@ -581,4 +581,59 @@ fn a_base_outlasts_seven_replacements_though_two_liars_offer_a_false_one_or_none
         let held = BTreeSet::from_iter(disk.blocks().map(|block| block.header.height.0));
         assert!((base.0 + 1..=signed.0 + 1).all(|height| held.contains(&height)), "the log does not go on from it");
     }
+}
+
+/// The archive has signed once, and is down. The first seat has pruned nothing, and gives its true old blocks one at a time,
+/// each just in time. Orders another seat replaced, and returns the height up to which all others have pruned.
+fn replace_beside_a_hoarder(are_other_bases_lost: bool) -> (Network, Height) {
+    let (mut network, _) = unarchived(Setting::paused(1, 1));
+    network.is_quiet = true;
+    network.open_gates();
+    network.until("there are many blocks", |network| network.foremost(A).status().final_height > Height(1500));
+    network.close_gates();
+    let (committee, signed) = (network.committee(A), network.foremost(A).status().final_height);
+    let (keys, word) = (committee.keys(), Archived::sign(&committee.scope, signed, &SecretKey::derived("archive", 0)));
+    for &key in &keys[1..] {
+        network.give(key, Input::Request(GATE, Request::Archived { ticket: 0, word }), secs(1));
+    }
+    // Until the pruned blocks have left the validators' memory too.
+    network.wait(secs(3));
+    network.kill(keys[1..].to_vec());
+    network.boot(keys);
+    let pruned = keys[1..].iter().filter_map(|key| network.machines[key].disk.oldest_snapshot()).min().unwrap();
+    assert!(network.machines[&keys[0]].disk.oldest_snapshot().unwrap().0 + 500 < pruned.0);
+
+    network.machine(keys[0]).delay = millis(1500);
+    network.meddle(move |from, to, message| {
+        let PeerMessage::CatchUp(message) = message else { return true };
+        match message {
+            CatchUp::WantPast { from, top: Some(top) } if to == keys[0] => *from = *top,
+            CatchUp::Past(run) if from == keys[0] => {
+                run.blocks.truncate(1);
+                run.certificate = fixtures::finalize(&run.blocks[0].header).certificate;
+            }
+            CatchUp::Base(part) if from != keys[0] && are_other_bases_lost => *part = None,
+            _ => {}
+        }
+        true
+    });
+    network.order(Action::Replace { validator: keys[6], standby: None });
+    (network, pruned)
+}
+
+#[test]
+fn a_liar_with_a_very_old_base_neither_delays_a_replacement_nor_fills_the_newcomers_disk() {
+    let ((mut network, pruned), newcomer) = (replace_beside_a_hoarder(false), standby(0).1.key);
+    network.wait(secs(30));
+    assert!(network.committee(A).keys().contains(&newcomer), "the replacement still waits");
+    let disk = &network.machines[&newcomer].disk;
+    assert!(disk.oldest_snapshot().is_some_and(|base| base >= pruned && base <= Height(1502)), "it has no honest base");
+    assert!(!disk.holds(pruned));
+}
+
+#[test]
+fn a_replacement_does_not_wait_long_for_a_base_that_only_a_slow_liar_has() {
+    let (mut network, _) = replace_beside_a_hoarder(true);
+    network.wait(secs(200));
+    assert!(network.committee(A).keys().contains(&standby(0).1.key), "the replacement still waits");
 }

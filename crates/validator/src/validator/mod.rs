@@ -434,7 +434,9 @@ impl Validator {
         let contacts = Contacts { committee: with_survivors.as_ref().unwrap_or(committee), us: self.key, is_stalled };
         self.catch_up.advance(replica, &contacts, blocks, now, out);
         let (holdings, passes) = (&self.server.holdings, self.backfill.passes);
-        self.base.advance(base::Known { chain: blocks.chain(), holdings, lacks_below, passes }, &contacts, now, out);
+        let is_early = passes == 0 && self.backfill.is_busy(&unarchived, holdings);
+        let known = base::Known { chain: blocks.chain(), holdings, lacks_below, passes, is_early };
+        self.base.advance(known, &contacts, now, out);
         let first = self.base.floor().map_or(*unarchived.start(), Height::next);
         let wanted = if has_room { first..=*unarchived.end() } else { Height(1)..=Height(0) };
         self.backfill.advance(&wanted, &self.server.holdings, blocks.chain().lineage(), &contacts, now, out);
