@@ -9,7 +9,7 @@ use crate::outbox::Outbox;
 use crate::server::Holdings;
 use chain::{Chain, Restore, Snapshot};
 use protocol::wire::{CatchUp, PartId, PeerMessage, SnapshotPart};
-use protocol::{Epoch, Height, Moment, PublicKey, Verifier};
+use protocol::{Height, Moment, PublicKey, Verifier};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -148,13 +148,12 @@ impl Base {
                 (!peers.is_empty()).then_some(Stage::Asking(peers))
             }
             Stage::Fetching(mut offer, limit, true) if offer.peer == from => part.and_then(|part| {
-                let (index, bytes) = (offer.restore.next_part()?, part.bytes.len() as u32);
+                let bytes = part.bytes.len() as u32;
                 offer.restore.add_with(&part.bytes, verifier).ok()?;
                 self.due = now + PAUSE_PER_BYTE * bytes;
                 match offer.restore.next_part() {
                     None => offer.restore.finish().ok()?.snapshot().map(Stage::Fetched),
-                    // Old keys could go on with pages for ever.
-                    _ if offer.restore.is_paging() && index as usize > chain.lineage().since(Epoch(0)).len() => None,
+                    _ if offer.restore.has_outgrown(chain.lineage()) => None,
                     _ => Some(Stage::Fetching(offer, limit + LONGEST_PER_BYTE * bytes, false)),
                 }
             }),

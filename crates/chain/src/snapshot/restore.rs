@@ -126,6 +126,11 @@ impl Restore {
         matches!(self.trust, Trust::Paging(_))
     }
 
+    /// Old keys could go on with pages for ever. A true snapshot's hold no more than its shard's present lineage.
+    pub fn has_outgrown(&self, present: &Lineage) -> bool {
+        matches!(&self.trust, Trust::Paging(paging) if paging.count > present.unfold(Epoch(0), Epoch(0)).count())
+    }
+
     pub fn parts(&self) -> u32 {
         self.head.parts
     }

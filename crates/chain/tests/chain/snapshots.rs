@@ -235,7 +235,11 @@ fn a_snapshot_can_be_sent_after_thousands_of_changes_of_keys() {
         let largest = parts.iter().map(Vec::len).max().unwrap();
         assert!(largest <= 1 << 20, "a part has {largest} bytes");
         let mut restore = Restore::begin(genesis(), chain.shard(), &parts[0], &AlreadyChecked).unwrap();
-        parts[1..].iter().for_each(|part| restore.add_with(part, &AlreadyChecked).unwrap());
+        assert!(restore.has_outgrown(open(A).lineage()));
+        for part in &parts[1..] {
+            assert!(!restore.has_outgrown(chain.lineage()), "a true snapshot is given up for its pages");
+            restore.add_with(part, &AlreadyChecked).unwrap();
+        }
         assert!(restore.finish().unwrap().lineage().since(Epoch(0)) == chain.lineage().since(Epoch(0)));
     }
     // A client has governance's successions by the time it asks for a warrant.
