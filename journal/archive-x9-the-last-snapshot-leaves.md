@@ -14,8 +14,8 @@ block. A standby reports that it is backfilling until it has a base, or has trie
 `a_base_outlasts_seven_replacements_though_two_liars_offer_a_false_one_or_none`, in `governed/history.rs`.
 
 **What it cost.** Two messages between peers, `WantBase` and `Base`. Where an archive is listed, a newcomer fetches a second snapshot and up to 256 MiB more of blocks, at about 10 MB a second, and a
-planned replacement waits for that. It holds that second state in memory until it is saved. If no honest peer has a base, it fetches all that its peers retain ([archive-x10](archive-x10-a-liars-very-old-base.md)). None of this was
-measured at rush hour.
+planned replacement waits for that. It holds that second state in memory until it is saved. If no honest peer has a base, it fetches all that its peers retain ([archive-x10](archive-x10-a-liars-very-old-base.md)).
+The state is restored on the voting thread, a part at a time. With 625,000 accounts, on a busy machine, the slowest of 161 parts took 14 ms, and the last step 30 ms. The rest was not measured at rush hour.
 
 **Its limit.** A base goes with the last disk that holds it, as blocks do ([history-x2](history-x2-the-last-holder-is-down.md)). Unlike them, it keeps no seat for a holder that is down, and `backup` copies only the newest snapshot. It is needed only if
 every archive has lost its database too (promises-8).
