@@ -14,6 +14,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 const PATIENCE: Duration = Duration::from_secs(2);
+/// After a restart, the first question goes out before any link is up.
+const MOST_ASKED: u32 = 3;
 /// About 10 MB a second, as for a backfill.
 const PAUSE_PER_BYTE: Duration = Duration::from_nanos(100);
 /// A peer that sends under 100 KB a second is given up.
@@ -36,8 +38,8 @@ enum Stage {
     #[default]
     Unneeded,
     Resting,
-    /// Those who have not answered.
-    Asking(BTreeSet<PublicKey>),
+    /// Those who have not answered, and how often they have been asked.
+    Asking(BTreeSet<PublicKey>, u32),
     Choosing,
     /// Until the backfill has the blocks after the offer, or has ended this pass. With no offer, they are all the blocks:
     /// a young shard's base is its opening.
@@ -99,17 +101,22 @@ impl Base {
             stage if now < self.due => stage,
             Stage::Resting => self.ask_all(contacts, now, out),
             Stage::Fetching(offer, limit, false) => self.ask_for_part(offer, limit, now, out),
-            Stage::Asking(_) | Stage::Fetching(..) => self.try_newest(archived, passes, now),
+            Stage::Asking(peers, asked) if asked < MOST_ASKED => self.ask(peers, asked, now, out),
+            Stage::Asking(..) | Stage::Fetching(..) => self.try_newest(archived, passes, now),
         };
     }
 
     fn ask_all(&mut self, contacts: &Contacts, now: Moment, out: &mut Outbox) -> Stage {
-        let peers = BTreeSet::from_iter(contacts.committee.keys().into_iter().filter(|&key| key != contacts.us));
+        self.offers.clear();
+        self.ask(contacts.committee.keys().into_iter().filter(|&key| key != contacts.us).collect(), 0, now, out)
+    }
+
+    fn ask(&mut self, peers: BTreeSet<PublicKey>, asked: u32, now: Moment, out: &mut Outbox) -> Stage {
         for &peer in &peers {
             out.send(peer, PeerMessage::CatchUp(CatchUp::WantBase(PartId { height: Height(1), index: 0 })));
         }
-        (self.offers, self.due) = (Vec::new(), now + PATIENCE);
-        Stage::Asking(peers)
+        self.due = now + PATIENCE;
+        Stage::Asking(peers, asked + 1)
     }
 
     fn try_newest(&mut self, archived: Height, passes: u64, now: Moment) -> Stage {
@@ -140,12 +147,12 @@ impl Base {
         now: Moment,
     ) {
         let next = match std::mem::take(&mut self.stage) {
-            Stage::Asking(mut peers) if peers.contains(&from) => {
+            Stage::Asking(mut peers, asked) if peers.contains(&from) => {
                 let begin =
                     |it: SnapshotPart| Restore::begin(chain.genesis().clone(), chain.shard(), &it.bytes, verifier).ok();
                 self.offers.extend(part.and_then(begin).map(|it| Offer { peer: from, restore: Box::new(it) }));
                 peers.remove(&from);
-                (!peers.is_empty()).then_some(Stage::Asking(peers))
+                (!peers.is_empty()).then_some(Stage::Asking(peers, asked))
             }
             Stage::Fetching(mut offer, limit, true) if offer.peer == from => part.and_then(|part| {
                 let bytes = part.bytes.len() as u32;
@@ -172,7 +179,7 @@ impl Base {
 
     pub fn deadline(&self) -> Moment {
         match self.stage {
-            Stage::Resting | Stage::Asking(_) | Stage::Linking(..) | Stage::Fetching(..) => self.due,
+            Stage::Resting | Stage::Asking(..) | Stage::Linking(..) | Stage::Fetching(..) => self.due,
             Stage::Unneeded | Stage::Choosing | Stage::Fetched(_) => Moment::NEVER,
         }
     }

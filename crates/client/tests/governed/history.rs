@@ -637,3 +637,43 @@ fn a_replacement_does_not_wait_long_for_a_base_that_only_a_slow_liar_has() {
     network.wait(secs(200));
     assert!(network.committee(A).keys().contains(&standby(0).1.key), "the replacement still waits");
 }
+
+/// In every other round, the whole shard is killed with it.
+#[test]
+fn a_standby_that_is_killed_while_it_fetches_its_base_has_one_when_it_takes_its_seat() {
+    let (mut network, _) = unarchived(Setting::paused(1, 7));
+    network.is_quiet = true;
+    network.open_gates();
+    network.until("there are many blocks", |network| network.foremost(A).status().final_height > Height(1000));
+    let (committee, signed) = (network.committee(A), network.foremost(A).status().final_height);
+    let word = Archived::sign(&committee.scope, signed, &SecretKey::derived("archive", 0));
+    for key in committee.keys() {
+        network.give(key, Input::Request(GATE, Request::Archived { ticket: 0, word }), secs(1));
+    }
+    network.wait(secs(3));
+    network.close_gates();
+    // It is killed so many milliseconds after that part was sent.
+    let moments = [(0, 0), (0, 5), (1, 0), (1, 1), (1, 3), (1, 20), (1, 60)];
+    for (round, (index, delay)) in moments.into_iter().enumerate() {
+        let is_sent = Rc::new(Cell::new(false));
+        let seen = is_sent.clone();
+        network.meddle(move |_, _, message| {
+            let is_it = matches!(message, PeerMessage::CatchUp(CatchUp::Base(Some(part))) if part.id.index == index);
+            seen.set(seen.get() || is_it);
+            true
+        });
+        let (keys, newcomer) = (network.committee(A).keys(), network.state().spares()[0].key);
+        let decision = network.order(Action::Replace { validator: keys[round], standby: Some(newcomer) });
+        network.until("the part is sent", |_| is_sent.get());
+        network.wait(millis(delay));
+        let killed = Vec::from_iter(keys.into_iter().filter(|_| round % 2 == 0).chain([newcomer]));
+        network.kill(killed.clone());
+        network.boot(killed);
+        network.see_through(decision);
+        let disk = &network.machines[&newcomer].disk;
+        let base = disk.oldest_snapshot().filter(|&base| base <= signed);
+        let base = base.unwrap_or_else(|| panic!("it has no base in round {round}"));
+        let held = BTreeSet::from_iter(disk.blocks().map(|block| block.header.height.0));
+        assert!((base.0 + 1..=signed.0 + 1).all(|height| held.contains(&height)), "the log does not go on from it");
+    }
+}
