@@ -227,7 +227,7 @@ class Run:
         await self.each(
             [s for s in traffic.signed if s not in traffic.settled] + traffic.signed[-500:] + sample(), settle
         )
-        # "Not found" takes 11 s, so many wait at once.
+        # "Not found" takes seconds, so many wait at once.
         await self.each([s for s in traffic.signed if s not in traffic.settled] + sample(), look_up, 528)
         # Once an audit shows no money in flight, and nothing more is sent, balances are at rest.
         for _ in range(30):

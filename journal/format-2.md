@@ -32,3 +32,4 @@ Its saved receipts need the old build too.
 - A health report names a directory's version, governance's state holds one, and there is a `Change::TimeJumped` ([clocks-x2](clocks-x2-old-reports.md)).
 - A shard's state holds, for each peer, the height that its last entries came from ([archive-13](archive-13-the-audit-and-wrong-clocks.md)).
 - `acquaintances.json` names its network ([rescue-x5](rescue-x5-acquaintances-of-another-network.md)).
+- A validator's status has a `signed_height` ([archive-1](archive-1-not-found-too-soon.md)).

@@ -12,6 +12,12 @@ pub enum Error {
          start, that takes longer by as much time as the shard missed. Ask again later"
     )]
     StillOpen(ShardId),
+    /// Without their word, the archive cannot know whether it is behind.
+    #[error(
+        "the archive does not have this transfer, but may be behind: fewer than five validators of shard {0}, as it knows \
+         them, have said how far they are. Ask again shortly, or give the transfer's expiry"
+    )]
+    Unheard(ShardId),
     /// The answer may be in blocks that the archive will never have.
     #[error("the archive cannot tell: it lacks shard {shard} from {} to {}", show(*from), show(*until))]
     Gap { shard: ShardId, from: Time, until: Time },
@@ -41,7 +47,7 @@ pub enum Error {
 impl Error {
     /// Whether the same question may get an answer later.
     pub fn is_too_soon(&self) -> bool {
-        matches!(self, Self::Behind { .. } | Self::StillOpen(_))
+        matches!(self, Self::Behind { .. } | Self::StillOpen(_) | Self::Unheard(_))
     }
 }
 

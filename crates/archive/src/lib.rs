@@ -9,6 +9,7 @@ mod error;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
 mod follow;
+mod inquiry;
 mod progress;
 mod query;
 mod scribe;
@@ -18,10 +19,9 @@ mod watch;
 
 pub use error::Error;
 pub use follow::{Settings, Share, follow};
+pub use inquiry::{Inquiry, Witnesses};
 pub use progress::Progress;
-pub use query::{
-    ABSENCE_MARGIN, Absence, Archive, ArchivedTransfer, Cursor, Direction, Freshness, Movement, Origin, Page, Statement,
-};
+pub use query::{Absence, Archive, ArchivedTransfer, Cursor, Direction, Freshness, Movement, Origin, Page, Statement};
 pub use scribe::{IfMissing, Scribe};
 pub use sql::{Database, LEAST_PATIENCE, Location, within};
 pub use watch::Watch;

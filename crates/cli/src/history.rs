@@ -6,7 +6,10 @@ use crate::gate::{Gate, GateArgs};
 use crate::saving::save_new;
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Context, Result};
-use archive::{Absence, Archive, ArchivedTransfer, Cursor, Direction, Error, Freshness, Movement, Page, calendar};
+use archive::{
+    Absence, Archive, ArchivedTransfer, Cursor, Direction, Error, Freshness, Inquiry, Movement, Page, Witnesses,
+    calendar,
+};
 use client::{ReadToken, SavedReceipt};
 use protocol::{Reference, Time, TransferId};
 use serde_json::{Value, json};
@@ -14,6 +17,7 @@ use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
+use tokio::task::spawn_blocking;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const OWN_FOLDER: &str = "name a folder for this client's own files with --state";
@@ -120,10 +124,9 @@ pub fn history(args: HistoryArgs, terminal: &Terminal) -> Result<Code> {
 /// Find a transfer of any age in the archive, and verify its receipt
 ///
 /// It exits as `pay` would have; with 9 if there is no such transfer; and with 6 if the archive cannot tell. Without
-/// --expiry, it takes over 10 s to be sure that there is none.
+/// --expiry, it must reach the validators to be sure that there is none.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  ridgeline lookup 3f1c…9a --receipt fare.json")]
-#[command(mut_arg("timeout", |timeout| timeout.default_value("20")))]
 pub struct LookupArgs {
     /// The transfer's id
     id: TransferId,
@@ -140,9 +143,28 @@ pub struct LookupArgs {
 pub fn lookup(args: LookupArgs, terminal: &Terminal) -> Result<Code> {
     Reader::run(args.reader, terminal, |reader| {
         let (Reader { archive, gate }, token) = (reader, reader.gate.token()?);
-        let absence = args.expiry.map_or(Absence::AsOf(calendar::now()), Absence::Expired);
-        let find = || archive.transfer(args.id, absence, &token)?.map(|it| archive.receipt(&it)).transpose();
-        let Some((receipt, committees)) = reader.patiently(find)? else {
+        let (archive, id, started) = (archive.clone(), args.id, Instant::now());
+        let find = move |absence: Absence, timeout| {
+            patiently(timeout, || {
+                archive.transfer(id, absence.clone(), &token)?.map(|it| archive.receipt(&it)).transpose()
+            })
+        };
+        let found = match args.expiry {
+            Some(expiry) => find(Absence::Expired(expiry), gate.patience),
+            None => {
+                let left = || gate.patience.saturating_sub(started.elapsed());
+                let asking = async |client| {
+                    let (find, absence, left) = (find.clone(), Absence::AsOf(Witnesses::new(client).inquire()), left());
+                    spawn_blocking(move || find(absence, left)).await.expect("a look-up does not panic")
+                };
+                // What the archive has can be found without an access key.
+                gate.connected(asking).unwrap_or_else(|why| {
+                    let found = find(Absence::AsOf(Inquiry::default()), left());
+                    found.inspect_err(|_| terminal.warn(format!("cannot ask the validators: {why:#}")))
+                })
+            }
+        };
+        let Some((receipt, committees)) = found? else {
             terminal.result(json!({ "found": false }), format!("not found: no shard has executed {}", args.id));
             return Ok(Code::NotFound);
         };

@@ -319,6 +319,13 @@ impl VotingState {
         self.marks
     }
 
+    /// No block that our ballots can have made final is higher. A mark may be lower than one of an earlier view, but not
+    /// than a block that was final there (S5). The head stands for earlier epochs, and for what a muster has adopted.
+    pub fn signed_height(&self) -> Height {
+        let marks = [self.marks.vote, self.marks.open, self.marks.commit].into_iter().flatten();
+        marks.filter(|mark| mark.0 == self.epoch).map(|mark| mark.2).fold(self.head().height, Height::max)
+    }
+
     pub fn has_stopped(&self) -> bool {
         self.stopped
     }

@@ -83,12 +83,6 @@ pub(crate) struct Wait {
     wait_ms: Option<u32>,
 }
 
-impl Wait {
-    pub fn is_given(&self) -> bool {
-        self.wait_ms.is_some()
-    }
-}
-
 /// What [`Wait`] says.
 pub(crate) struct Patience(pub Duration);
 

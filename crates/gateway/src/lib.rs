@@ -21,7 +21,7 @@ pub use pages::{BadPages, Pages};
 pub use routes::openapi;
 pub use server::{BadTls, Listener, Tls};
 
-use archive::Archive;
+use archive::{Archive, Witnesses};
 use client::{Client, Connector, Options};
 use protocol::{Genesis, Hash, ShardId, codec};
 use sha2::{Digest, Sha256};
@@ -41,6 +41,7 @@ pub struct Gateway {
     payer: Client,
     reader: Client,
     archive: Option<Archive>,
+    witnesses: Witnesses,
     counters: Arc<watch::Counters>,
     survey: Survey,
     audits: Audits,
@@ -64,8 +65,8 @@ impl Gateway {
         let (signatures, counters, pages) = (Signatures::start(), Arc::<watch::Counters>::default(), Pages::default());
         let survey = Survey::new(connector.clone(), counters.latest_waits.clone());
         let (genesis, audits) = (connector.genesis.clone(), Audits::new(connector));
-        let fares = Arc::default();
-        Self { genesis, access, signatures, fares, payer, reader, archive, counters, survey, audits, pages }
+        let (fares, witnesses) = (Arc::default(), Witnesses::new(reader.clone()));
+        Self { genesis, access, signatures, fares, payer, reader, archive, witnesses, counters, survey, audits, pages }
     }
 
     pub fn with_pages(self, pages: Pages) -> Self {

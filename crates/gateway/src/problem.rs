@@ -148,7 +148,9 @@ impl From<Unknown> for Problem {
 impl From<archive::Error> for Problem {
     fn from(error: archive::Error) -> Self {
         match error {
-            archive::Error::Behind { .. } | archive::Error::StillOpen(_) => Self::new(Kind::Behind, error),
+            archive::Error::Behind { .. } | archive::Error::StillOpen(_) | archive::Error::Unheard(_) => {
+                Self::new(Kind::Behind, error)
+            }
             archive::Error::Gap { .. } => Self::new(Kind::Gap, error),
             _ => {
                 // It may name paths and hosts, which are the operator's business.

@@ -10,7 +10,7 @@ mod transfers;
 pub use account::{Direction, Movement, Origin};
 pub use cursor::Cursor;
 pub use statement::Statement;
-pub use transfers::{ABSENCE_MARGIN, Absence, ArchivedTransfer};
+pub use transfers::{Absence, ArchivedTransfer};
 
 use crate::progress::Coverage;
 use crate::sql::{Connection, values};

@@ -1,19 +1,14 @@
 //! Transfers by id and by reference, whatever their outcome, and their receipts.
 
 use super::{Archive, Cursor, Freshness, Page};
-use crate::sql::{Row, values};
-use crate::{Error, calendar};
+use crate::sql::{Connection, Row, values};
+use crate::{Error, Inquiry, Progress};
 use client::ReadToken;
 use protocol::merkle::Log;
 use protocol::{
-    Address, Amount, CLOCK_TOLERANCE, Committees, Hash, NetworkId, Position, Receipt, Record, Reference, Settlement,
-    Time, Transfer, TransferId, Verified, Zip215, codec,
+    Address, Amount, Committees, Hash, Introduction, NetworkId, Position, QUORUM, Receipt, Record, Reference,
+    Settlement, Time, Transfer, TransferId, Verified, Zip215, codec,
 };
-use std::time::Duration;
-
-/// L6: a leader may date a block ahead of its validators' clocks, and those may be as far ahead of the reader's. So only a
-/// block that is dated this long after a question is sure to have been made after it.
-pub const ABSENCE_MARGIN: Duration = CLOCK_TOLERANCE.saturating_mul(2);
 
 /// Of `transfers t`.
 pub(super) const COLUMNS: &str = "t.time, t.payer, t.payee, t.amount, t.reference, t.nonce, t.settlement";
@@ -27,10 +22,10 @@ pub struct ArchivedTransfer {
 }
 
 /// What it must mean if a transfer is not found.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone)]
 pub enum Absence {
-    /// It was not final at this moment of the reader's clock. That is known only [`ABSENCE_MARGIN`] later.
-    AsOf(Time),
+    /// It was not final when this inquiry began.
+    AsOf(Inquiry),
     /// M3: no block has, and none will, given that this is its expiry.
     Expired(Time),
 }
@@ -58,18 +53,36 @@ impl Archive {
             if let Some(mut row) = sql.query(&query, &values![id.0])?.pop() {
                 return ArchivedTransfer::from_row(&mut row, self.genesis.network).map(Some);
             }
+            if let Absence::AsOf(inquiry) = &absence {
+                inquiry.pursue();
+            }
             coverage.require_transfers(token)?;
             match absence {
-                Absence::AsOf(time) => {
-                    // A date that is further ahead than the margin shows a wrong clock, and nothing else.
-                    let (after, latest) = (time + ABSENCE_MARGIN, calendar::now() + ABSENCE_MARGIN);
-                    coverage.shards.iter().try_for_each(|it| it.require(after < it.time && it.time <= latest))?;
-                    coverage.require_whole(Time(0)..Time(after.0.saturating_add(1)), |_| true)?;
+                Absence::AsOf(inquiry) => {
+                    let mut running = coverage.shards.iter().filter(|it| !it.retired);
+                    running.try_for_each(|it| self.require_later(sql, it, &inquiry))?;
+                    coverage.require_whole(Time(0)..Time(u64::MAX), |_| true)?;
                 }
                 Absence::Expired(expiry) => coverage.require_closed(expiry)?,
             }
             Ok(None)
         })
+    }
+
+    /// Five of those who sign the shard's next block had not signed as high as its last written one, when they were asked.
+    fn require_later(&self, sql: &mut dyn Connection, written: &Progress, inquiry: &Inquiry) -> Result<(), Error> {
+        let Progress { shard, epoch, height, .. } = *written;
+        let query = "SELECT introduction FROM committees WHERE shard = $1 AND epoch <= $2 ORDER BY epoch DESC LIMIT 1";
+        let keys = match sql.query(query, &values![shard, epoch.0])?.pop() {
+            Some(mut row) => Some(codec::decode::<Introduction>(&row.bytes()?)?.committee().keys()),
+            None => self.genesis.directory.committee(shard).map(|committee| committee.keys()),
+        };
+        let Some(keys) = keys.filter(|_| height.0 > 0) else { return written.require(false) };
+        let signed = inquiry.heights(shard, &keys);
+        if signed.len() < QUORUM {
+            return Err(Error::Unheard(shard));
+        }
+        written.require(signed.iter().filter(|&&signed| signed < height).count() >= QUORUM)
     }
 
     /// The transfers to `payee` that bear a reference, newest first. An empty reference finds none.

@@ -60,7 +60,7 @@ fn blocks_from_clocks_that_were_ahead_neither_end_a_day_nor_show_that_a_transfer
     world.at(world.time + YEAR, World::deliver);
     books.catch_up(&world, SHARDS);
 
-    for absence in [Absence::Expired(late.transfer.expiry), Absence::AsOf(world.time + DAY)] {
+    for absence in [Absence::Expired(late.transfer.expiry), Absence::AsOf(world.inquire())] {
         assert!(matches!(look(&books, absence), Err(Error::Behind { .. })));
     }
     assert!(matches!(books.statement(payer, FIRST_DAY), Err(Error::Behind { .. })));

@@ -5,7 +5,7 @@ use chain::Chain;
 use client::ReadToken;
 use protocol::wire::FinalRun;
 use protocol::*;
-use ridgeline_archive::{Absence, Error, Scribe};
+use ridgeline_archive::{Absence, Error, Inquiry, Scribe};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,31 +23,68 @@ fn a_paid_fare_is_not_said_to_be_not_found_when_its_leader_dates_blocks_ahead() 
 
     // A second later, by the true time, the merchant asks. The archive has not fetched the fare's block yet.
     world.time += Duration::from_secs(1);
-    let asked_at = world.time;
+    let asked = world.inquire();
     SHARDS[1..].iter().for_each(|&shard| world.block(shard, []));
     books.catch_up(&world, [SHARDS[1], SHARDS[2]]);
-    let answer = books.archive.transfer(paid.settlement.id, Absence::AsOf(asked_at), &ReadToken::default());
+    let answer = books.archive.transfer(paid.settlement.id, Absence::AsOf(asked), &ReadToken::default());
     assert!(matches!(answer, Err(Error::Behind { .. })), "a paid fare was looked up, and the answer is {answer:?}");
 }
 
-/// The archive has the shards up to `written` s from now by the reader's clock, and the question was put `asked` s ago.
-fn absence(written: i64, asked: u64) -> Result<bool, Error> {
+/// The archive has the shards up to `written` s from now by the reader's clock. Then a question is put.
+fn absence(written: i64, goes_on: bool) -> Result<bool, Error> {
     let now = ridgeline_archive::calendar::now();
     let mut world = World::founded_at(Time(now.0.saturating_add_signed(written * 1_000_000)));
     let mut books = Books::in_sqlite(&world);
     world.deliver();
+    let absence = Absence::AsOf(world.inquire());
+    if goes_on {
+        SHARDS.into_iter().for_each(|shard| world.block(shard, []));
+    }
     books.catch_up(&world, SHARDS);
-    let absence = Absence::AsOf(now - Duration::from_secs(asked));
     books.archive.transfer(TransferId([1; 32]), absence, &ReadToken::default()).map(|found| found.is_none())
 }
 
 #[test]
 fn nothing_is_not_found_by_blocks_that_only_seem_later_than_the_question() {
-    // A leader that is 5 s ahead, and a reader that is 4 s behind. Then a reader that is ten minutes behind.
-    for written in [9, 600] {
-        assert!(matches!(absence(written, 0), Err(Error::Behind { .. })), "with blocks dated {written} s ahead");
+    // Among them a leader that is 5 s ahead with a reader that is 4 s behind, and a reader that is ten minutes behind.
+    for written in [-600, 0, 9, 600] {
+        assert!(matches!(absence(written, false), Err(Error::Behind { .. })), "with blocks dated {written} s ahead");
+        assert_eq!(absence(written, true), Ok(true), "with blocks dated {written} s ahead");
     }
-    assert_eq!(absence(0, 11), Ok(true));
+}
+
+#[test]
+fn two_liars_neither_deny_a_fare_nor_hold_up_a_denial() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    world.deliver();
+    SHARDS.into_iter().for_each(|shard| world.block(shard, []));
+    books.catch_up(&world, SHARDS);
+    let payer = world.wallet_in(SHARDS[0]);
+    let Settlement { id, position: Position { height, .. }, .. } = world.pay(payer, payer, 5, "").settlement;
+    let keys = world.chain(SHARDS[0]).committee().keys();
+    let hearing = |signed: &[u64]| {
+        let inquiry = Inquiry::default();
+        for shard in [SHARDS[1], SHARDS[2]] {
+            // The keys of other shards do not speak for this one.
+            for key in world.chain(shard).committee().keys() {
+                [shard, SHARDS[0]].into_iter().for_each(|shard| inquiry.hear(shard, key, Height(0)));
+            }
+        }
+        keys.iter().zip(signed).for_each(|(&key, &signed)| inquiry.hear(SHARDS[0], key, Height(signed)));
+        Absence::AsOf(inquiry)
+    };
+    // The liars, and two honest validators that the fare went without.
+    let (four, all) = (hearing(&[0; 4]), hearing(&[0, 0, 0, 0, height.0, height.0, height.0]));
+    let (silent, boasting) = (hearing(&[height.0; 5]), hearing(&[&[u64::MAX; 2][..], &[height.0; 5]].concat()));
+    assert_eq!(books.archive.transfer(id, four, &ReadToken::default()), Err(Error::Unheard(SHARDS[0])));
+    assert!(matches!(books.archive.transfer(id, all, &ReadToken::default()), Err(Error::Behind { .. })));
+
+    world.block(SHARDS[0], []);
+    books.catch_up(&world, SHARDS);
+    for absence in [silent, boasting] {
+        assert_eq!(books.archive.transfer(TransferId([1; 32]), absence, &ReadToken::default()), Ok(None));
+    }
 }
 
 /// Where the decimal mark is a comma, spreadsheets split a CSV file at semicolons. A quote then protects nothing, since
@@ -325,10 +362,8 @@ fn a_paid_fare_is_not_said_to_be_not_found_by_a_slow_clock_and_an_archive_that_l
     let payer = world.wallet_in(SHARDS[0]);
     let paid = world.pay(payer, payer, 5, "");
 
-    let answer = books.archive.transfer(paid.settlement.id, Absence::AsOf(asked_at), &ReadToken::default());
-    fixtures::expected_failure("archive-1", "the answer is Ok(None)", || {
-        assert!(matches!(answer, Err(Error::Behind { .. })), "a paid fare was looked up, and the answer is {answer:?}");
-    });
+    let answer = books.archive.transfer(paid.settlement.id, Absence::AsOf(world.inquire()), &ReadToken::default());
+    assert!(matches!(answer, Err(Error::Behind { .. })), "a paid fare was looked up, and the answer is {answer:?}");
 }
 
 /// The connection that is held here stands for the process that has frozen.

@@ -4,7 +4,7 @@
 use crate::world::*;
 use client::ReadToken;
 use fastrand::Rng;
-use protocol::{Amount, Entry, Generation, Outcome, Receipt, ShardId, Time, TransferId, Verified, fixtures};
+use protocol::{Amount, Entry, Generation, Outcome, Receipt, ShardId, TransferId, Verified, fixtures};
 use ridgeline_archive::fixtures::Postgres;
 use ridgeline_archive::{Absence, Cursor, Direction, Error, Movement};
 use std::time::Duration;
@@ -76,7 +76,7 @@ impl Story {
     fn ask_about_a_receipt(&mut self) {
         let Some(receipt) = self.random.choice(self.receipts.iter().rev().take(60)) else { return };
         let (token, id) = (token_of(receipt), receipt.settlement.id);
-        match self.books.archive.transfer(id, Absence::AsOf(Time(0)), &token) {
+        match self.books.archive.transfer(id, Absence::AsOf(Default::default()), &token) {
             Err(Error::Behind { .. }) => {}
             found => assert_eq!(found.unwrap().unwrap().settlement, receipt.settlement),
         }
@@ -106,7 +106,7 @@ impl Story {
             let found = self
                 .books
                 .archive
-                .transfer(receipt.settlement.id, Absence::AsOf(Time(0)), &token_of(receipt))
+                .transfer(receipt.settlement.id, Absence::AsOf(Default::default()), &token_of(receipt))
                 .unwrap()
                 .unwrap();
             let (again, _) = self.books.archive.receipt(&found).unwrap();

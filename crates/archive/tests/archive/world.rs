@@ -4,7 +4,7 @@ use chain::Chain;
 use client::ReadToken;
 use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
 use protocol::*;
-use ridgeline_archive::{Archive, Cursor, Database, Error, Location, Movement, Scribe, calendar};
+use ridgeline_archive::{Archive, Cursor, Database, Error, Inquiry, Location, Movement, Scribe, calendar};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,6 +59,19 @@ impl World {
 
     pub fn chain(&self, shard: ShardId) -> &Chain {
         &self.chains[shard.slot()]
+    }
+
+    /// A question is put now, and every validator says how far it is.
+    pub fn inquire(&self) -> Inquiry {
+        let inquiry = Inquiry::default();
+        for chain in SHARDS.map(|shard| self.chain(shard)) {
+            chain
+                .committee()
+                .keys()
+                .into_iter()
+                .for_each(|key| inquiry.hear(chain.shard(), key, chain.tip().id().height));
+        }
+        inquiry
     }
 
     pub fn holder(&self, wallet: u64) -> Option<ShardId> {

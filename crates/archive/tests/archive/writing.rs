@@ -3,7 +3,7 @@
 use crate::world::*;
 use client::ReadToken;
 use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
-use protocol::{Amount, Entry, Invalid, Kind, NetworkId, Signature, Statement, Time, fixtures};
+use protocol::{Amount, Entry, Invalid, Kind, NetworkId, Signature, Statement, fixtures};
 use ridgeline_archive::fixtures::Postgres;
 use ridgeline_archive::{Absence, Database, Error, Location, Scribe};
 use std::sync::Arc;
@@ -99,8 +99,11 @@ fn a_run_longer_than_a_shards_memory_still_gives_receipts() {
     assert!(world.receipt(first.settlement.position.shard, &first.transfer).is_none());
 
     books.catch_up(&world, SHARDS);
-    let found =
-        books.archive.transfer(first.settlement.id, Absence::AsOf(Time(0)), &token_of(&first)).unwrap().unwrap();
+    let found = books
+        .archive
+        .transfer(first.settlement.id, Absence::AsOf(Default::default()), &token_of(&first))
+        .unwrap()
+        .unwrap();
     let (receipt, _) = books.archive.receipt(&found).unwrap();
     assert!(receipt.settlement == first.settlement && receipt.anchor.ancestor.is_some());
 }
@@ -195,7 +198,8 @@ fn a_database_whose_restore_has_not_ended_gives_no_answer() {
     world.live(Duration::from_secs(300));
     books.catch_up(&world, SHARDS);
     let absence = Absence::Expired(paid.transfer.expiry);
-    let is_found = || books.archive.transfer(paid.settlement.id, absence, &ReadToken::default()).map(|it| it.is_some());
+    let is_found =
+        || books.archive.transfer(paid.settlement.id, absence.clone(), &ReadToken::default()).map(|it| it.is_some());
     assert_eq!(is_found(), Ok(true));
 
     server.execute("CREATE TABLE dump AS TABLE transfers; DELETE FROM transfers; DROP INDEX transfers_by_id");
@@ -215,7 +219,8 @@ fn a_database_of_which_one_table_was_not_restored_gives_no_answer() {
     world.live(Duration::from_secs(300));
     books.catch_up(&world, SHARDS);
     let absence = Absence::Expired(paid.transfer.expiry);
-    let is_found = || books.archive.transfer(paid.settlement.id, absence, &ReadToken::default()).map(|it| it.is_some());
+    let is_found =
+        || books.archive.transfer(paid.settlement.id, absence.clone(), &ReadToken::default()).map(|it| it.is_some());
 
     for table in ["transfers", "blocks", "movements", "streams", "subtrees", "shards", "archive"] {
         assert_eq!(is_found(), Ok(true));

@@ -197,7 +197,7 @@ impl Sending<'_> {
     /// M3: fails unless the archive has the transfer, or has every block that could have executed it.
     fn ask_archive(&self, archive: &Archive, patience: Duration) -> Result<Code> {
         let (id, absence, token) = (self.transfer.id(), Absence::Expired(self.transfer.expiry), self.gate.token()?);
-        let find = || archive.transfer(id, absence, &token)?.map(|it| archive.receipt(&it)).transpose();
+        let find = || archive.transfer(id, absence.clone(), &token)?.map(|it| archive.receipt(&it)).transpose();
         if let Some((receipt, committees)) = patiently(patience, find)? {
             return Ok(self.settled(&receipt, Ok(SavedReceipt::whole(&receipt, &committees))));
         }

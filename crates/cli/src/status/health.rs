@@ -107,6 +107,7 @@ mod tests {
             backlog: 0,
             process: protocol::Process { build: protocol::BuildId::UNKNOWN, id: protocol::ProcessId([1; 8]) },
             key: protocol::PublicKey([1; 32]),
+            signed_height: Default::default(),
             refuses_transfers: false,
             waits_for: Vec::new(),
         };

@@ -4,7 +4,7 @@ use crate::admin::{self, admin};
 use crate::archives::{assert_archived, short_log, start_awaiting_an_archive};
 use crate::rig::{DEADLINE, Rig, SHARD, eventually, seat, seats_of};
 use crate::service::{Service, decode, gateway};
-use archive::{Absence, Archive, Error, Location};
+use archive::{Absence, Archive, Error, Location, Witnesses};
 use client::{Payment, Question, ReadToken, SavedReceipt, Unknown};
 use fleet::Derived::{Merchant, Wallet};
 use fleet::ValidatorId;
@@ -63,8 +63,9 @@ fn an_archive_that_nobody_waits_for_is_complete_after_a_retirement_under_load_or
     });
 
     let location = Location::Sqlite(rig.shell.path("network/archive.sqlite"));
-    let (archive, now) = (Archive::new(location, rig.network.genesis().clone()), crate::rig::now());
-    let look_up = |id| archive.transfer(id, Absence::AsOf(now), &ReadToken::default());
+    let archive = Archive::new(location, rig.network.genesis().clone());
+    let inquiry = rig.block_on(async { Witnesses::new(rig.client.clone()).inquire() });
+    let look_up = |id| archive.transfer(id, Absence::AsOf(inquiry.clone()), &ReadToken::default());
     let nothing = TransferId([0; 32]);
     eventually("the archive can answer", || matches!(look_up(nothing), Ok(_) | Err(Error::Gap { .. })));
     for receipt in payments.iter().filter_map(Payment::receipt) {

@@ -7,7 +7,7 @@ use crate::{OpId, Unknown};
 use protocol::wire::{Reply, Request};
 use protocol::{
     AlreadyChecked, Anchor, Committees, Directory, Epoch, FinalHeader, Header, Introduction, Invalid, Lineage, Moment,
-    Now, Reading, Seat, ShardId, Verified, Verifier,
+    Now, PublicKey, Reading, Seat, ShardId, Verified, Verifier,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -276,6 +276,11 @@ impl Session {
         }
         self.end_query(op);
         Ok(())
+    }
+
+    /// The key that a question to that seat goes to.
+    pub fn key_asked(&self, shard: ShardId, seat: Seat) -> Option<PublicKey> {
+        Some(self.shards.get(shard.slot())?.committee.key(seat))
     }
 
     /// A shard that the genesis lacks begins in epoch 1, so asking for what follows 0 fetches its charter.

@@ -17,8 +17,8 @@ use futures_util::future::join_all;
 use governance::Decision;
 use protocol::wire::{FinalRun, PartId, Reply, Status};
 use protocol::{
-    Address, Committees, Directory, Epoch, Genesis, Height, Introduction, Lineage, Receipt, Seat, SecretKey, ShardId,
-    SignedCommand, SignedTransfer, Verified, Zip215,
+    Address, Committees, Directory, Epoch, Genesis, Height, Introduction, Lineage, PublicKey, Receipt, Seat, SecretKey,
+    ShardId, SignedCommand, SignedTransfer, Verified, Zip215,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -208,6 +208,11 @@ impl Client {
 
     pub async fn directory(&self) -> Result<Arc<Directory>, Unknown> {
         self.visit(|driver| driver.session.directory().clone()).await
+    }
+
+    /// The key that a question to that seat goes to.
+    pub async fn key_asked(&self, shard: ShardId, seat: Seat) -> Option<PublicKey> {
+        self.visit(move |driver| driver.session.key_asked(shard, seat)).await.ok()?
     }
 
     /// Its best guess.

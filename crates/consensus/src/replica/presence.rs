@@ -89,6 +89,10 @@ impl Replica {
         }
     }
 
+    pub fn signed_height(&self) -> Height {
+        self.voting.signed_height()
+    }
+
     pub(super) fn update_standing(&mut self, blocks: &impl Blocks, now: Moment) {
         match self.standing() {
             Standing::Asking => self.call_roll(now),

@@ -6,7 +6,7 @@ use crate::access::{Caller, Scope};
 use crate::extract::{Body, Path, Patience, Query, Seen, SeenHeader, Wait};
 use crate::json::{Bytes, Outcome, Settled, TransferId};
 use crate::problem::{Kind, Problem};
-use archive::{ABSENCE_MARGIN, Absence, calendar};
+use archive::{Absence, calendar};
 use axum::Json;
 use axum::extract::State;
 use client::{Payment, Unknown};
@@ -93,8 +93,8 @@ pub struct Hints {
 ///
 /// It succeeds whatever the outcome was. `not-found` is the archive's word, which no proof backs; it is never said of a
 /// transfer that the read token has seen, nor before the archive has every shard up to the time of the request.
-/// Without `expiry`, it takes over ten seconds to be sure of that. So `wait_ms` is then 15,000 by default, and with much
-/// less, a transfer that is not there is `behind`.
+/// Without `expiry`, the gateway asks the validators to be sure of that, which takes a second or two. With a shorter
+/// `wait_ms`, a transfer that is not there is `behind`.
 /// Scope: `pay`, or the `history` of its payer or its payee.
 #[utoipa::path(get, path = "/v1/transfers/{id}", tag = "archive", security(("token" = [])),
     params(("id" = TransferId, Path), Hints, Wait, SeenHeader),
@@ -107,7 +107,7 @@ pub async fn look_up(
     State(gateway): State<Arc<Gateway>>,
     caller: Caller,
     Path(TransferId(id)): Path<TransferId>,
-    (Query(hints), Query(wait)): (Query<Hints>, Query<Wait>),
+    Query(hints): Query<Hints>,
     Patience(patience): Patience,
     Seen(token): Seen,
 ) -> Result<Json<Settled>, Problem> {
@@ -119,10 +119,10 @@ pub async fn look_up(
     }
     let expiry = hints.expiry.as_deref().map(calendar::parse).transpose();
     let expiry = expiry.map_err(|why| Problem::malformed("expiry", why))?;
-    let (absence, seen) = (expiry.map_or(Absence::AsOf(calendar::now()), Absence::Expired), token.clone());
-    let patience = if expiry.is_some() || wait.is_given() { patience } else { patience + ABSENCE_MARGIN };
+    let absence = expiry.map_or_else(|| Absence::AsOf(gateway.witnesses.inquire()), Absence::Expired);
+    let seen = token.clone();
     let found = ask_archive(&gateway, patience, move |archive| {
-        archive.transfer(id, absence, &seen)?.map(|archived| archive.receipt(&archived)).transpose()
+        archive.transfer(id, absence.clone(), &seen)?.map(|archived| archive.receipt(&archived)).transpose()
     });
     let (receipt, _) =
         found.await?.ok_or_else(|| Problem::new(Kind::NotFound, format!("no shard has executed {id}")))?;

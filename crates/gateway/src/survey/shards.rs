@@ -203,6 +203,7 @@ mod tests {
             view_changes: 0,
             pool: 0,
             backlog: 0,
+            signed_height: Default::default(),
             refuses_transfers: false,
             waits_for: Vec::new(),
         };

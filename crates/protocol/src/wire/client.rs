@@ -201,6 +201,8 @@ pub struct Status {
     pub leadership: Leadership,
     pub final_height: Height,
     pub final_time: Time,
+    /// No block that it has helped to make final is higher, whether or not it knows yet that the block is final.
+    pub signed_height: Height,
     pub fast_certificates: u64,
     pub commit_certificates: u64,
     pub view_changes: u64,

@@ -62,6 +62,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         leadership: LEADERSHIP,
         final_height: Height(5),
         final_time: fixtures::START,
+        signed_height: Height(7),
         fast_certificates: 11,
         commit_certificates: 12,
         view_changes: 13,

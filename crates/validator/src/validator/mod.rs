@@ -480,6 +480,7 @@ impl Validator {
             leadership: self.replica.leadership(),
             final_height: chain.tip().id().height,
             final_time: chain.tip().time(),
+            signed_height: self.replica.signed_height().max(chain.tip().id().height),
             fast_certificates: self.counters.fast_certificates,
             commit_certificates: self.counters.commit_certificates,
             view_changes: self.counters.view_changes,

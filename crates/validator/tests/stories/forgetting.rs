@@ -127,3 +127,15 @@ fn after_a_rejoin_the_same_disk_is_trusted_again() {
 
     assert_eq!((shard.status(3).standing, shard.status(3).leadership.epoch), (Standing::Active, epoch));
 }
+
+/// The liars can show a receipt that no honest validator has heard of. The archive's "not found" goes by this height.
+#[test]
+fn a_status_counts_a_vote_for_a_block_that_only_the_leader_may_know_to_be_final() {
+    let mut shard = Shard::with_two_liars();
+    let block = shard.propose(0, &shard.origin(), [fare(1, 5)], HONEST);
+    assert_eq!(shard.signers(Vote, 0, &block), HONEST);
+    for seat in HONEST {
+        let status = shard.status(seat);
+        assert_eq!((status.final_height.0, status.signed_height.0), (0, 1));
+    }
+}

@@ -1,0 +1,144 @@
+//! How a reader learns, with no clock, that the archive has all that was final when a question was put.
+//!
+//! It asks the validators how high they have signed. A final block has five signers, so any five of that committee include an
+//! honest one of them. If five have said since the question that they had signed nothing as high as the archive's last
+//! block, then no block that the archive lacks was final by then. Two liars can neither make that wrong nor prevent it.
+
+use client::{Client, ReadToken, Subject};
+use protocol::wire::Standing;
+use protocol::{Height, PublicKey, Seat, ShardId};
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
+
+/// However many questions wait, each validator is asked no more often than this.
+const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_secs(5);
+
+type Witness = (ShardId, PublicKey);
+
+/// The validators of all ledger shards. They are asked only while an [`Inquiry`] waits, in rounds that all inquiries share.
+#[derive(Clone)]
+pub struct Witnesses {
+    client: Client,
+    runtime: Handle,
+    rounds: Arc<Mutex<Rounds>>,
+}
+
+#[derive(Default)]
+struct Rounds {
+    begun: u64,
+    last_began: Option<Instant>,
+    /// Each one's answer in the latest round that it has answered.
+    answers: HashMap<Witness, (u64, Height)>,
+}
+
+impl Rounds {
+    fn begin_if_due(&mut self, now: Instant) -> Option<u64> {
+        self.last_began.is_none_or(|at| now >= at + ROUND_INTERVAL).then(|| {
+            (self.begun, self.last_began) = (self.begun + 1, Some(now));
+            self.begun
+        })
+    }
+
+    fn note(&mut self, round: u64, witness: Witness, height: Height) {
+        let kept = self.answers.entry(witness).or_default();
+        *kept = (round, height).max(*kept);
+    }
+
+    fn answers_after(&self, round: u64) -> impl Iterator<Item = (Witness, Height)> {
+        self.answers.iter().filter(move |(_, answer)| answer.0 > round).map(|(&witness, answer)| (witness, answer.1))
+    }
+}
+
+impl Witnesses {
+    /// Must be called within a tokio runtime.
+    pub fn new(client: Client) -> Self {
+        Self { client, runtime: Handle::current(), rounds: Arc::default() }
+    }
+
+    /// For a question that is put now. Only rounds that begin later count for it.
+    pub fn inquire(&self) -> Inquiry {
+        Inquiry { source: Some((self.clone(), lock(&self.rounds).begun)), heard: Arc::default() }
+    }
+
+    async fn ask_all(self, round: u64) {
+        let Ok(directory) = self.client.directory().await else { return };
+        let shards = Vec::from_iter(directory.shards());
+        for &shard in shards.iter().filter(|&&shard| shard != ShardId::GOVERNANCE) {
+            Seat::all().for_each(|seat| drop(self.runtime.spawn(self.clone().ask(round, shard, seat))));
+        }
+        // Any shard's header tells the client of new shards, and of seats that have changed hands.
+        let subject = Subject::Counts(shards[round as usize % shards.len()]);
+        let _ = self.client.read(subject, &mut ReadToken::default(), PATIENCE).await;
+    }
+
+    async fn ask(self, round: u64, shard: ShardId, seat: Seat) -> Option<()> {
+        let key = self.client.key_asked(shard, seat).await?;
+        let status = self.client.status(shard, seat, PATIENCE).await.ok()?;
+        // R1 to R6: in any other standing, it may have signed more than it knows.
+        let remembers = matches!(status.standing, Standing::Active | Standing::CatchingUp) && status.shard == shard;
+        let is_its_word = self.client.key_asked(shard, seat).await? == key;
+        (remembers && is_its_word).then(|| lock(&self.rounds).note(round, (shard, key), status.signed_height))
+    }
+}
+
+/// What validators have said since one question was put. The default asks nobody, so it can find, but never deny.
+#[derive(Clone, Default)]
+pub struct Inquiry {
+    /// With the last round that began before the question.
+    source: Option<(Witnesses, u64)>,
+    heard: Arc<Mutex<HashMap<Witness, Height>>>,
+}
+
+impl Inquiry {
+    /// That validator has said, since the question, that it has signed no higher block. Its lowest word is kept, so an
+    /// archive that lags has a fixed height to reach.
+    pub fn hear(&self, shard: ShardId, key: PublicKey, signed: Height) {
+        lock(&self.heard).entry((shard, key)).and_modify(|kept| *kept = signed.min(*kept)).or_insert(signed);
+    }
+
+    /// Takes in the answers so far, and has the validators asked again. It waits for nothing.
+    pub(crate) fn pursue(&self) {
+        let Some((witnesses, before)) = &self.source else { return };
+        let mut rounds = lock(&witnesses.rounds);
+        rounds.answers_after(*before).for_each(|((shard, key), signed)| self.hear(shard, key, signed));
+        if let Some(round) = rounds.begin_if_due(Instant::now()) {
+            witnesses.runtime.spawn(witnesses.clone().ask_all(round));
+        }
+    }
+
+    pub(crate) fn heights(&self, shard: ShardId, keys: &[PublicKey]) -> Vec<Height> {
+        let heard = lock(&self.heard);
+        keys.iter().filter_map(|&key| heard.get(&(shard, key)).copied()).collect()
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics under this lock")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::fixtures;
+
+    #[test]
+    fn a_flood_of_questions_begins_two_rounds_a_second() {
+        let (mut rounds, start) = (Rounds::default(), Instant::now());
+        let begun = (0..3_000).filter_map(|ms| rounds.begin_if_due(start + Duration::from_millis(ms)));
+        assert_eq!(begun.count(), 6);
+    }
+
+    #[test]
+    fn a_late_answer_to_a_round_from_before_the_question_counts_for_nothing() {
+        let witness = (ShardId(0), fixtures::validator_key(ShardId(0), Seat::new(0)).public());
+        let mut rounds = Rounds::default();
+        rounds.note(1, witness, Height(5));
+        assert_eq!(rounds.answers_after(1).count(), 0);
+        rounds.note(2, witness, Height(9));
+        rounds.note(1, witness, Height(5));
+        assert_eq!(Vec::from_iter(rounds.answers_after(1)), [(witness, Height(9))]);
+    }
+}
