@@ -167,7 +167,8 @@ impl Governance {
         self.change(Change::Stalled(shard, stalled));
         let recent =
             self.shard(shard).stalls.iter().copied().filter(|&at| !self.has_passed(self.policy.refill_after_ms, at));
-        self.shard_mut(shard).stalls = recent.chain(stalled.then_some(self.time)).take(STALLS_TOO_MANY).collect();
+        let mut stalls: Vec<_> = recent.chain(stalled.then_some(self.time)).collect();
+        self.shard_mut(shard).stalls = stalls.split_off(stalls.len().saturating_sub(STALLS_TOO_MANY));
         self.pass_verdicts();
     }
 

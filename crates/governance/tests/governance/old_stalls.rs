@@ -36,3 +36,18 @@ fn twelve_bad_seconds_everywhere_do_not_keep_draining_shards_for_minutes() {
     bench.run(600, |_, _, _| ());
     assert_eq!(drains(&bench), in_the_first_minute, "shards drained in all, and in the first minute");
 }
+
+/// The first two are over a minute old when the policy is resumed, and the last three are not.
+#[test]
+fn a_shard_is_drained_for_its_last_three_stalls_though_earlier_ones_have_lapsed() {
+    let mut bench = Bench::new(4, |_| ());
+    bench.command(Action::Pause);
+    for _ in 0..5 {
+        bench.run(2, |_, _, observed| observed.stalled_ms = (observed.shard == A).then_some(5_000));
+        bench.run(12, |_, _, _| ());
+    }
+    bench.run(8, |_, _, _| ());
+    bench.command(Action::Resume);
+    bench.run(1, |_, _, _| ());
+    assert_eq!(drains(&bench), 1);
+}
