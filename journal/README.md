@@ -89,6 +89,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [Three empty disks stopped a shard, and governance for good (agreement-10, promises-5)](agreement-10-three-empty-disks.md)
 - [One false testimony put a shard beyond every rescue (agreement-11)](agreement-11-a-false-testimony.md)
 - [A leader fills blocks with transfers that cost it nothing (agreement-12, known-8)](agreement-12-a-leader-fills-blocks-with-junk.md)
+- [A leader fills disks with a slice for each credit (agreement-x1)](agreement-x1-a-slice-for-each-credit.md)
 - [A paid fare was "not found" (archive-1, clients-18, promises-4)](archive-1-not-found-too-soon.md)
 - [A standby that once fell behind never took over (archive-2)](archive-2-a-standby-that-fell-behind.md)
 - [History left with the validators that were replaced (archive-3, promises-2)](archive-3-history-left-with-the-validators.md)
@@ -156,6 +157,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [Two liars prolong a bad spell by minutes (known-5)](known-5-liars-prolong-a-bad-spell.md)
 - [A leader that held slices back capped a stream (known-6)](known-6-a-capped-stream.md)
 - [Shards were drained for stalls that were long past (known-7)](known-7-drains-for-old-stalls.md)
+- [A shard's newest stalls were forgotten (money-x11)](money-x11-the-newest-stalls-were-forgotten.md)
 - [An idle shard never found a new governance (known-9)](known-9-an-idle-shard.md)
 - [Declined with a top-up's receipt in hand (known-10)](known-10-declined-after-a-top-up.md)
 - [A leader that was 170 ms late was kept (known-11)](known-11-a-slow-leader.md)
@@ -167,6 +169,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A leader charged every fare, and told the gates `busy` (leaders-x10)](leaders-x10-charged-and-told-busy.md)
 - [A leader that took each slice just in time capped a stream (leaders-x11)](leaders-x11-slices-just-in-time.md)
 - [Governance's leader still kept a slow shard from being drained (leaders-x12)](leaders-x12-reports-just-in-time.md)
+- [Governance's leader let a shard's reports expire in its followers' queues (leaders-x13)](leaders-x13-reports-expire-in-the-queue.md)
 - [Governance's leader hid the standbys, and kept its followers busy (money-1, money-5)](money-1-governances-leader-hid-reports.md)
 - [A leader trickles credits, or caps a stream (money-2, known-6)](money-2-a-leader-trickles-credits.md)
 - [Three seconds of skew destroyed every standby (money-3)](money-3-skew-destroyed-standbys.md)

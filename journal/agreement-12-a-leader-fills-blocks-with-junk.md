@@ -41,9 +41,6 @@ With a throwaway assertion that no honest leader proposes any old news, seeds 0.
 
 ## What remains
 
-New credits are written as fast as before, up to 10 MB a second. Each slice has over 1 KB of proofs, so a leader with money in another shard can come
-near that rate with some thousands of true payments a second, each in a slice of its own. An honest leader writes the same if it is brought those slices.
-An honest shard that is paid all of twice rush hour writes about 8 MB a second, in 120,000 credits and 2,350 slices. Those figures are worked out,
-and were not measured. A higher charge for each slice would hold that shard back, and so was not made.
+A leader that gives each new credit a slice of its own still writes faster than an honest peak: see [agreement-x1](agreement-x1-a-slice-for-each-credit.md).
 
 Liars that take turns with their voters get up to 1.9 times the rate. A liar that has money can open accounts with a unit each, and those stay.

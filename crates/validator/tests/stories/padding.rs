@@ -2,11 +2,12 @@
 //! that in its block, since every validator then has to fetch it, hash it, sync it and keep it for the archive.
 
 use chain::Chain;
+use protocol::merkle::Log;
 use protocol::wire::{Agreement, Heartbeat, PeerMessage, Proposal, Relay};
 use protocol::{
     Address, AlreadyChecked, Amount, Ballot, Certificate, Entry, Epoch, Genesis, Height, Kind, MAX_BLOCK_BYTES,
     MAX_SLICE_ENTRIES, Moment, Now, Placement, PublicKey, Rejoin, SEATS, Seat, ShardId, Signature, SignedTransfer,
-    Slice, Statement, Succession, Transfer, View, Zip215, codec, fixtures,
+    Slice, Statement, Succession, Transfer, Verifier, View, Zip215, codec, fixtures,
 };
 use ridgeline_validator::{Config, Core, Input, Output, Setup, Validator};
 use std::collections::{BTreeMap, VecDeque};
@@ -38,6 +39,10 @@ struct World {
 
 impl World {
     fn new() -> Self {
+        Self::checking_with(Arc::new(Zip215))
+    }
+
+    fn checking_with(verifier: Arc<dyn Verifier>) -> Self {
         let placement = Placement::even(2);
         let held_by = |shard| {
             let is_held = |address: &Address| placement.route(address.bucket()).shard == shard;
@@ -58,7 +63,7 @@ impl World {
             logged_bytes: 0,
             overheard: None,
         };
-        world.validators = (0..SEATS).map(|seat| boot(&genesis, &ours, seat, world.now())).collect();
+        world.validators = (0..SEATS).map(|seat| boot(&genesis, &ours, seat, verifier.clone(), world.now())).collect();
         world.wait(20);
         world
     }
@@ -162,12 +167,12 @@ impl World {
     }
 }
 
-fn boot(genesis: &Arc<Genesis>, opening: &[u8], seat: usize, now: Now) -> Validator {
+fn boot(genesis: &Arc<Genesis>, opening: &[u8], seat: usize, verifier: Arc<dyn Verifier>, now: Now) -> Validator {
     let (disk, base) = (MemoryDisk::default(), Chain::from_genesis(genesis.clone(), VICTIM, opening).unwrap());
     node::format(disk.clone(), store::Config::default()).unwrap();
     let found = node::recover(disk, store::Config::default(), genesis, Some(VICTIM), || Ok(base), || ()).unwrap();
     let key = fixtures::validator_key(VICTIM, Seat::new(seat));
-    let setup = Setup { key, config: Config::default(), verifier: Arc::new(Zip215), entropy: [seat as u8; 32] };
+    let setup = Setup { key, config: Config::default(), verifier, entropy: [seat as u8; 32] };
     found.replay.finish(setup, now)
 }
 
@@ -246,8 +251,11 @@ fn nor_does_padding_behind_the_news_or_in_a_proof() {
 
 /// M8: for five seconds the leader offers blocks of 900 KB, made of such slices, at this many bytes a second.
 /// Returns what a follower has logged, and whether the leader still leads.
-fn lead_with(bytes_per_second: usize, slice: fn(&mut World) -> Box<Slice>) -> (usize, bool) {
-    let mut world = World::new();
+fn lead_with(
+    mut world: World,
+    bytes_per_second: usize,
+    mut slice: impl FnMut(&mut World) -> Box<Slice>,
+) -> (usize, bool) {
     world.sender_pays(FULL_SLICE);
     world.step([relayed(world.slice_from(0))]);
     world.wait(20);
@@ -302,7 +310,7 @@ fn one_credit_after_a_made_up_succession(world: &mut World) -> Box<Slice> {
 /// Fares write 2 MB a second at most, and a follower allows an eighth more and a burst.
 fn assert_padding_writes_no_more_than_fares(slice: fn(&mut World) -> Box<Slice>) {
     for bytes_per_second in [10_000_000, 4_000_000] {
-        let (logged, leads) = lead_with(bytes_per_second, slice);
+        let (logged, leads) = lead_with(World::new(), bytes_per_second, slice);
         assert!(logged < 15_000_000, "it logged {logged} bytes in 5 s; the liar still leads: {leads}");
     }
 }
@@ -320,9 +328,33 @@ fn a_lying_leader_that_fills_blocks_with_old_successions_is_slowed_or_deposed() 
 /// As after a stall, or in a handover.
 #[test]
 fn control_a_leader_may_write_new_entries_faster_than_fares() {
-    let (logged, leads) = lead_with(4_000_000, |world| {
+    let (logged, leads) = lead_with(World::new(), 4_000_000, |world| {
         world.sender_pays(FULL_SLICE);
         world.slice_from(world.sent() - FULL_SLICE)
     });
     assert!(leads && logged > 17_000_000, "it logged {logged} bytes in 5 s; it still leads: {leads}");
+}
+
+/// Each new credit comes in a slice of its own, with over 1 KB of proofs. A shard that is paid all of twice rush hour
+/// writes under 8 MB a second. The bound is five seconds of that, and one more for a burst.
+#[test]
+fn a_lying_leader_that_gives_each_credit_a_slice_of_its_own_writes_no_more_than_an_honest_peak() {
+    let (mut hashes, mut position) = (Log::default(), FULL_SLICE);
+    // All signatures are true, and there are too many to check here.
+    let (logged, leads) = lead_with(World::checking_with(Arc::new(AlreadyChecked)), 12_000_000, |world| {
+        if position == world.sent() {
+            world.sender_pays(64);
+            while hashes.kept().end < world.sent() {
+                world.slice_from(hashes.kept().end).entries.iter().for_each(|entry| hashes.push(entry.hash()));
+            }
+        }
+        let mut slice = world.slice_from(position);
+        slice.entries.truncate(1);
+        slice.entries_proof = hashes.prove(position..position + 1, world.sent());
+        position += 1;
+        slice
+    });
+    fixtures::expected_failure("agreement-x1", "the liar still leads: true", || {
+        assert!(logged < 48_000_000, "it logged {logged} bytes in 5 s; the liar still leads: {leads}");
+    });
 }
