@@ -321,9 +321,11 @@ impl VotingState {
 
     /// No block that our ballots can have made final is higher. A mark may be lower than one of an earlier view, but not
     /// than a block that was final there (S5). The head stands for earlier epochs, and for what a muster has adopted.
+    /// The marks that a muster has raised name no block, and one of them may stay for the rest of the epoch.
     pub fn signed_height(&self) -> Height {
         let marks = [self.marks.vote, self.marks.open, self.marks.commit].into_iter().flatten();
-        marks.filter(|mark| mark.0 == self.epoch).map(|mark| mark.2).fold(self.head().height, Height::max)
+        let heights = marks.filter(|mark| mark.0 == self.epoch).map(|mark| mark.2);
+        heights.filter(|&height| height != Height(u64::MAX)).fold(self.head().height, Height::max)
     }
 
     pub fn has_stopped(&self) -> bool {
