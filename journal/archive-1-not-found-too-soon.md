@@ -23,7 +23,8 @@ would it do for the archive's writer to ask, and to note that in the database: a
 
 **Tests.** In `crates/archive/tests/archive/hard_cases.rs`: `a_paid_fare_is_not_said_to_be_not_found_by_a_slow_clock_and_an_archive_that_lags`, which was the expected failure;
 `a_paid_fare_is_not_said_to_be_not_found_when_its_leader_dates_blocks_ahead`; `nothing_is_not_found_by_blocks_that_only_seem_later_than_the_question`; and
-`two_liars_neither_deny_a_fare_nor_hold_up_a_denial`. Also `a_status_counts_a_vote_for_a_block_that_only_the_leader_may_know_to_be_final`, and two tests of the rounds in `inquiry.rs`.
+`two_liars_neither_deny_a_fare_nor_hold_up_a_denial`. Also `a_status_counts_a_vote_for_a_block_that_only_the_leader_may_know_to_be_final`, and the tests in `inquiry.rs`: of the rounds, of each standing, and of a seat that changes hands during a question.
+An independent review found [archive-x12](archive-x12-a-signed-height-after-a-muster.md).
 By hand, with real processes: the archive was paused, a fare was paid, and `lookup` ran under a clock that was 16 s behind. It exited with 9 before this fix, and with 6 after it.
 
 **Cost.** A status is 8 bytes longer. To say "not found" without the expiry, `lookup` needs the access key, and must reach five validators of every shard, as must a gateway.

@@ -122,7 +122,14 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use protocol::fixtures;
+    use net::{Event, Links};
+    use protocol::wire::{Leadership, Reply, Request, Status};
+    use protocol::*;
+    use std::net::TcpListener;
+
+    const SHARD: ShardId = ShardId(0);
+    const SEAT: Seat = Seat::new(0);
+    const LEADERSHIP: Leadership = Leadership { epoch: Epoch(1), view: View(0), leader: SEAT };
 
     #[test]
     fn a_flood_of_questions_begins_two_rounds_a_second() {
@@ -140,5 +147,117 @@ mod tests {
         rounds.note(2, witness, Height(9));
         rounds.note(1, witness, Height(5));
         assert_eq!(Vec::from_iter(rounds.answers_after(1)), [(witness, Height(9))]);
+    }
+
+    /// A validator that is played by hand.
+    fn play(key: SecretKey, mut answer: impl FnMut(Request) -> Option<Reply> + Send + 'static) -> Member {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let member = Member { key: key.public(), endpoint: listener.local_addr().unwrap().to_string() };
+        let mut links = Links::validator(&key, fixtures::NETWORK, listener).unwrap();
+        links.set_roster([], &[fixtures::access_key().public()]);
+        tokio::spawn(async move {
+            loop {
+                links.ready().await;
+                let mut replies = Vec::new();
+                links.receive(|event| {
+                    if let Event::Frame(from, bytes) = event {
+                        replies.extend(answer(codec::decode(bytes)?).map(|reply| (from, reply)));
+                    }
+                    Ok(())
+                });
+                replies.into_iter().for_each(|(to, reply)| _ = links.send(to, &codec::encode(&reply)));
+            }
+        });
+        member
+    }
+
+    /// It names the key that the genesis has in that seat, whoever says it.
+    fn status(request: Request, shard: ShardId, standing: Standing) -> Option<Reply> {
+        let Request::Status { ticket } = request else { return None };
+        let status = Status {
+            key: fixtures::validator_key(SHARD, SEAT).public(),
+            process: fixtures::PROCESS,
+            shard,
+            seat: Some(SEAT),
+            standing,
+            leadership: LEADERSHIP,
+            final_height: Height(5),
+            final_time: fixtures::START,
+            signed_height: Height(7),
+            fast_certificates: 0,
+            commit_certificates: 0,
+            view_changes: 0,
+            pool: 0,
+            backlog: 0,
+            refuses_transfers: false,
+            waits_for: Vec::new(),
+        };
+        Some(Reply::Status { ticket, status })
+    }
+
+    /// Nobody listens in the other seats.
+    fn committee_with(member: Member) -> Committee {
+        let mut committee = fixtures::committee(SHARD);
+        committee.members.iter_mut().for_each(|member| member.endpoint = "127.0.0.1:1".into());
+        committee.members[SEAT.index()] = member;
+        committee
+    }
+
+    fn witnesses(member: Member) -> Witnesses {
+        let mut genesis = fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }]);
+        genesis.directory.committees[SHARD.slot()] = committee_with(member);
+        let options = client::Options { trust_genesis: true, ..Default::default() };
+        Witnesses::new(Client::new(&genesis, fixtures::access_key(), options))
+    }
+
+    /// All that is noted once the seat has been asked.
+    async fn ask(witnesses: &Witnesses) -> Vec<(PublicKey, Height)> {
+        witnesses.clone().ask(1, SHARD, SEAT).await;
+        lock(&witnesses.rounds).answers_after(0).map(|((_, key), signed)| (key, signed)).collect()
+    }
+
+    #[tokio::test]
+    async fn only_a_validator_that_remembers_its_votes_in_that_shard_is_heard() {
+        use Standing::*;
+        let unfit = [Asking, Recovering, InDoubt, Halted, Unseated, Standby].map(|standing| (SHARD, standing, false));
+        let others = [(ShardId(1), Active, false), (SHARD, Active, true), (SHARD, CatchingUp, true)];
+        for (shard, standing, is_heard) in unfit.into_iter().chain(others) {
+            let member = play(fixtures::validator_key(SHARD, SEAT), move |request| status(request, shard, standing));
+            let word = Vec::from_iter(is_heard.then_some((member.key, Height(7))));
+            assert_eq!(ask(&witnesses(member)).await, word, "{standing:?} in shard {shard}");
+        }
+    }
+
+    /// The client puts a question anew to whoever takes the seat. An archive that lags still goes by the old key.
+    #[tokio::test]
+    async fn a_newcomers_answer_is_not_the_word_of_the_key_that_was_asked() {
+        let newcomer = play(SecretKey::derived("newcomer", 0), |request| status(request, SHARD, Standing::Active));
+        let next = Committee { epoch: Epoch(1), ..committee_with(newcomer.clone()) };
+        let end = Header {
+            shard: SHARD,
+            epoch: Epoch(0),
+            signers: fixtures::committee(SHARD).signers(),
+            height: Height(1),
+            parent: Hash::ZERO,
+            time: fixtures::START,
+            body: Hash::ZERO,
+            records: Hash::ZERO,
+            state: Hash::ZERO,
+            links: Hash::ZERO,
+            history: Hash::ZERO,
+            directory_version: 0,
+            dependencies: Vec::new(),
+            successor: Some(next.hash()),
+        };
+        let successions = vec![Introduction::from(Succession { end: fixtures::finalize(&end), next })];
+        let witnesses = witnesses(play(fixtures::validator_key(SHARD, SEAT), move |request| match request {
+            Request::Successions { ticket, .. } => {
+                Some(Reply::Successions { ticket, successions: successions.clone() })
+            }
+            _ => Some(Reply::Leadership(LEADERSHIP)),
+        }));
+        assert_eq!(ask(&witnesses).await, []);
+        assert_eq!(ask(&witnesses).await, [(newcomer.key, Height(7))]);
     }
 }
