@@ -289,6 +289,10 @@ impl<'a> Follower<'a> {
         // G2: a state after the last block in its notice has nothing to be checked against.
         let end = self.source.retirement().and_then(|it| Some(it.retirement(self.shard)?.history.height));
         match self.salvage.oldest_state(scribe.height(), || self.source.committees()) {
+            Ok(Some(chain)) if Scribe::is_mid_move(&chain) => {
+                let (height, later) = (chain.tip().id().height, self.pass_move(chain)?);
+                self.salvage.pass_over(height, later);
+            }
             Ok(Some(chain)) if end.is_none_or(|end| chain.tip().id().height < end) => self.skip_to(scribe, chain)?,
             Ok(_) => return Ok(false),
             Err(why) => {
@@ -297,6 +301,24 @@ impl<'a> Follower<'a> {
             }
         }
         Ok(true)
+    }
+
+    /// No gap can end in the middle of a move, and a saved snapshot is the same at every try. So this executes the blocks
+    /// after such a one, and writes none, until the move is over or no seat gives the next.
+    fn pass_move(&mut self, mut chain: Chain) -> Result<Option<Chain>, Error> {
+        let mut misses = 0;
+        while Scribe::is_mid_move(&chain) && misses < 3 * SEATS && !self.stop.is_asked() {
+            let mut ahead = Scribe::new(self.shared.database.clone(), chain.clone());
+            match self.source.blocks(ahead.height().next()).map(|run| self.take(&mut ahead, run)) {
+                Ok(Ok(())) => (chain, misses) = (ahead.chain().clone(), 0),
+                Err(_) | Ok(Err(Error::Forged(_))) => {
+                    self.source.failed();
+                    misses += 1;
+                }
+                Ok(Err(error)) => return Err(error),
+            }
+        }
+        Ok((!Scribe::is_mid_move(&chain)).then_some(chain))
     }
 
     fn skip(&mut self, scribe: &mut Scribe) -> Result<(), Error> {

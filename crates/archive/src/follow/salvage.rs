@@ -19,15 +19,25 @@ pub(super) struct Salvage {
     genesis: Arc<Genesis>,
     shard: ShardId,
     tries: [u32; SEATS],
+    /// Of the last snapshot at which no gap could end. Seats are asked for their next.
+    passed_over: Height,
+    /// The oldest state at which one can, of those that the blocks after such snapshots have led to.
+    reached: Option<Chain>,
 }
 
 impl Salvage {
     pub fn new(client: Client, runtime: Handle, genesis: Arc<Genesis>, shard: ShardId) -> Self {
-        Self { client, runtime, genesis, shard, tries: [0; SEATS] }
+        Self { client, runtime, genesis, shard, tries: [0; SEATS], passed_over: Height(0), reached: None }
     }
 
     pub fn caught_up(&mut self) {
-        self.tries = [0; SEATS];
+        (self.tries, self.passed_over, self.reached) = ([0; SEATS], Height(0), None);
+    }
+
+    /// No gap can end at the snapshot of this height. A later state stands in for it, as one more offer.
+    pub fn pass_over(&mut self, height: Height, later: Option<Chain>) {
+        self.passed_over = height;
+        self.reached = self.reached.take().into_iter().chain(later).min_by_key(height_of);
     }
 
     /// Whether an honest validator still gives the shard's first block.
@@ -41,6 +51,8 @@ impl Salvage {
         above: Height,
         committees: impl Fn() -> Result<Committees, Unknown>,
     ) -> Result<Option<Chain>, String> {
+        self.reached.take_if(|reached| height_of(reached) <= above);
+        let above = above.max(self.passed_over);
         let (mut offers, mut failure) = (Vec::new(), None);
         for (seat, answer) in self.ask_all(Question::SavedSnapshot(PartId { height: above.next(), index: 0 })) {
             let begun = match answer {
@@ -57,8 +69,10 @@ impl Salvage {
             }
         }
         failure.map_or(Ok(()), Err)?;
+        offers.retain(|(_, restore)| self.reached.as_ref().is_none_or(|it| restore.height() < height_of(it)));
         let Some((seat, mut restore)) = offers.into_iter().min_by_key(|(_, restore)| restore.height()) else {
-            return Ok(None);
+            self.passed_over = Height(0);
+            return Ok(self.reached.take());
         };
         let known = self.runtime.block_on(self.client.directory()).map_err(text)?;
         self.tries[seat.index()] += 1;
@@ -122,6 +136,10 @@ impl Salvage {
         let asked: Vec<_> = Seat::all().filter(|seat| self.tries[seat.index()] < MOST_TRIES).map(ask).collect();
         asked.into_iter().filter_map(|answer| self.runtime.block_on(answer).ok()).collect()
     }
+}
+
+fn height_of(chain: &Chain) -> Height {
+    chain.tip().id().height
 }
 
 fn text(why: impl ToString) -> String {

@@ -19,15 +19,11 @@ pub enum IfMissing {
 impl Scribe {
     /// Goes on from a verified later state, and records that the blocks up to it are lost.
     ///
-    /// It fails as behind if the shard holds a bucket whose last owner its directory does not name yet. Readers could
-    /// not follow that bucket across the gap, and a state from a moment later will do. So it does if the state is
-    /// dated in the future, or the gap would last until then.
+    /// It fails as behind if the state is in the middle of a move, and one from a moment later will do. So it does if
+    /// the state is dated in the future, or the gap would last until then.
     pub fn skip_to(database: Arc<Database>, chain: Chain) -> Result<Self, Error> {
-        let (shard, time, ledger) = (chain.shard(), date_of(chain.tip()), chain.ledger());
-        let held = |bucket| ledger.as_ref()?.generation(bucket);
-        if time.is_in_future(calendar::now())
-            || Bucket::all().any(|bucket| held(bucket) > Some(chain.route(bucket).generation.next()))
-        {
+        let (shard, time) = (chain.shard(), date_of(chain.tip()));
+        if time.is_in_future(calendar::now()) || Self::is_mid_move(&chain) {
             return Err(Error::Behind { shard, time });
         }
         let (parts, used) = (checkpoint_rows(&chain), chain.used_expiries());
@@ -41,6 +37,14 @@ impl Scribe {
             replace_checkpoint(sql, &chain, &parts)
         })?;
         Ok(Self::new(database, chain))
+    }
+
+    /// Whether the shard holds a bucket whose last owner its directory does not name yet. Readers could not follow that
+    /// bucket across a gap that ended here.
+    pub(crate) fn is_mid_move(chain: &Chain) -> bool {
+        let ledger = chain.ledger();
+        let held = |bucket| ledger.as_ref()?.generation(bucket);
+        Bucket::all().any(|bucket| held(bucket) > Some(chain.route(bucket).generation.next()))
     }
 
     /// G2: records that a shard has no more blocks to give, and says whether it did.

@@ -8,5 +8,6 @@ mod hard_cases;
 mod misdated;
 mod model;
 mod retirements;
+mod salvage;
 mod world;
 mod writing;

@@ -38,6 +38,10 @@ impl World {
     }
 
     pub fn founded_at(time: Time) -> Self {
+        Self::founded(|genesis| genesis.time = time)
+    }
+
+    pub fn founded(amend: impl FnOnce(&mut Genesis)) -> Self {
         let placement = Placement::even(SHARDS.len());
         let open = |shard| {
             let held = (0..WALLETS).map(fixtures::address).filter(|it| placement.route(it.bucket()).shard == shard);
@@ -45,7 +49,9 @@ impl World {
         };
         let (mut openings, summaries): (Vec<_>, _) = SHARDS.map(open).into_iter().unzip();
         openings.insert(0, Vec::new());
-        let mut genesis = Genesis { time, ..fixtures::genesis(summaries) };
+        let mut genesis = fixtures::genesis(summaries);
+        amend(&mut genesis);
+        let time = genesis.time;
         genesis.constitution.policy.paused = true;
         let mut world =
             Self { genesis: Arc::new(genesis), openings, chains: vec![], logs: vec![vec![]; 4], time, nonce: 0 };
@@ -227,7 +233,11 @@ impl World {
 
     /// At most `most` of the blocks that the scribe lacks, as a validator would send them.
     pub fn run_for(&self, scribe: &Scribe, most: usize) -> Option<FinalRun> {
-        let later = &self.logs[scribe.chain().shard().slot()][scribe.height().0 as usize..];
+        self.run_after(scribe.chain().shard(), scribe.height(), most)
+    }
+
+    pub fn run_after(&self, shard: ShardId, height: Height, most: usize) -> Option<FinalRun> {
+        let later = &self.logs[shard.slot()][height.0 as usize..];
         let epoch = later.first()?.header.epoch;
         let blocks: Vec<_> = later.iter().take(most).take_while(|block| block.header.epoch == epoch).cloned().collect();
         Some(FinalRun { certificate: fixtures::finalize(&blocks.last()?.header).certificate, blocks })

@@ -1,0 +1,127 @@
+//! N3: a whole archive that must accept a gap, against validators that only answer its questions.
+
+use crate::world::*;
+use chain::Snapshot;
+use client::Connector;
+use net::{Event, Links};
+use protocol::wire::{MAX_RUN_BLOCKS, PartId, Refusal, Reply, Request, SnapshotPart};
+use protocol::{Height, SEATS, Seat, ShardId, codec, fixtures};
+use ridgeline_archive::{Absence, Error, Progress, Settings};
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
+
+const A: ShardId = SHARDS[0];
+
+/// It keeps these snapshots, and the blocks after the first. The last is its present state.
+async fn serve(world: &World, saved: &[Snapshot], seat: Seat, listener: TcpListener) {
+    listener.set_nonblocking(true).unwrap();
+    let mut links = Links::validator(&fixtures::validator_key(A, seat), world.genesis.network, listener).unwrap();
+    links.set_roster([], &[fixtures::access_key().public()]);
+    let part_of = |snapshot: Option<&Snapshot>, ticket, index| {
+        let (id, bytes) = (PartId { height: snapshot?.height(), index }, snapshot?.part(index)?);
+        Some(Reply::Snapshot { ticket, part: SnapshotPart { id, bytes } })
+    };
+    loop {
+        links.ready().await;
+        let mut questions = Vec::new();
+        links.receive(|event| {
+            if let Event::Frame(from, bytes) = event {
+                questions.push((from, codec::decode(bytes)?));
+            }
+            Ok(())
+        });
+        for (asker, request) in questions {
+            let reply = match request {
+                Request::Snapshot { ticket, part } => part_of(saved.last(), ticket, part.index),
+                Request::SavedSnapshot { ticket, part } => {
+                    part_of(saved.iter().find(|it| it.height() >= part.height), ticket, part.index)
+                }
+                Request::Blocks { ticket, from } if from > saved[0].height() => {
+                    world.run_after(A, Height(from.0 - 1), MAX_RUN_BLOCKS).map(|run| Reply::Blocks { ticket, run })
+                }
+                Request::Blocks { ticket, .. } => Some(Reply::Refused { ticket, why: Refusal::Gone }),
+                _ => None,
+            };
+            if let Some(reply) = reply {
+                links.send(asker, &codec::encode(&reply));
+            }
+        }
+    }
+}
+
+/// All seven have the same base, as they may once they have fetched it from each other.
+#[tokio::test]
+async fn a_base_from_the_middle_of_a_move_does_not_put_the_later_blocks_in_the_gap() {
+    assert_later_fare_is_found(SEATS, MAX_RUN_BLOCKS).await;
+}
+
+/// The first run of blocks after the liar's base goes past the others' base, and past the fare.
+#[tokio::test]
+async fn a_liars_base_from_the_middle_of_a_move_does_not_widen_the_gap() {
+    assert_later_fare_is_found(1, 0).await;
+}
+
+/// So many seats have a base from the middle of a move, and the rest one from just after. The fare is so many blocks later.
+async fn assert_later_fare_is_found(mid_move: usize, blocks_between: usize) {
+    let listeners = Vec::from_iter(Seat::all().map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
+    let mut world = World::founded(|genesis| {
+        genesis.time = day(FIRST_DAY).start;
+        for committee in &mut genesis.directory.committees {
+            let is_up = committee.shard() == A;
+            for (member, listener) in committee.members.iter_mut().zip(&listeners) {
+                let port = if is_up { listener.local_addr().unwrap().port() } else { 1 };
+                member.endpoint = format!("127.0.0.1:{port}");
+            }
+        }
+    });
+    let rider = world.wallet_in(A);
+    let route = |directory: &protocol::Directory| directory.placement.route(fixtures::address(rider).bucket());
+    world.deliver();
+    assert!(world.order_move(rider, SHARDS[1]));
+    world.deliver();
+    let deaf_to_governance = |from, to| (from, to) != (ShardId::GOVERNANCE, A);
+    world.deliver_until(deaf_to_governance, |directory| route(directory).shard == SHARDS[1]);
+    assert!(world.order_move(rider, A));
+    world.deliver_until(deaf_to_governance, |directory| route(directory).shard == A);
+    let mut books = Books::in_sqlite(&world);
+    assert!(matches!(books.skip(&world, A), Err(Error::Behind { .. })), "no gap can end at the base");
+    let base = world.chain(A).snapshot().unwrap();
+
+    world.deliver();
+    let after_the_move = world.chain(A).snapshot().unwrap();
+    (0..blocks_between).for_each(|_| world.block(A, []));
+    let paid = world.pay(rider, WALLETS, 7, "");
+    world.deliver();
+    books.catch_up(&world, [SHARDS[1], SHARDS[2]]);
+    let present = world.chain(A).snapshot().unwrap();
+    let saved = [base, after_the_move].map(|base| [base, present.clone()]);
+
+    let (genesis, access_key) = (world.genesis.clone(), fixtures::access_key());
+    let connector = Connector { genesis, access_key, checkpoint_file: None, contacts: Vec::new() };
+    let settings = Settings {
+        database: books.location.clone(),
+        share: "1/3".parse().unwrap(),
+        key: None,
+        sign_after: Duration::ZERO,
+        // With no opening balances it asks for a snapshot at once.
+        opening: Box::new(|_| Default::default()),
+        checkpoint_every_bytes: u64::MAX,
+        accept_gaps: true,
+    };
+    let is_at_tip = |it: &Progress| (it.shard, it.height) == (A, present.height());
+    let has_caught_up = async {
+        let began = Instant::now();
+        while !books.archive.progress().unwrap().iter().any(is_at_tip) && began.elapsed() < Duration::from_secs(180) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let saved_by = |seat: Seat| &saved[usize::from(seat.index() >= mid_move)];
+    let validators = Seat::all().zip(listeners).map(|(seat, listener)| serve(&world, saved_by(seat), seat, listener));
+    tokio::select! {
+        _ = futures_util::future::join_all(validators) => unreachable!("they serve for ever"),
+        ended = ridgeline_archive::follow(connector, settings, has_caught_up) => ended.unwrap(),
+    }
+    assert!(books.archive.progress().unwrap().iter().any(is_at_tip), "the archive does not go on");
+    let answer = books.archive.transfer(paid.settlement.id, Absence::AsOf(world.inquire()), &token_of(&paid));
+    assert!(matches!(answer, Ok(Some(_))), "the fare is not found: {answer:?}");
+}
