@@ -19,3 +19,6 @@ The state is restored on the voting thread, a part at a time. With 625,000 accou
 
 **Its limit.** A base goes with the last disk that holds it, as blocks do ([history-x2](history-x2-the-last-holder-is-down.md)). Unlike them, it keeps no seat for a holder that is down, and `backup` copies only the newest snapshot. It is needed only if
 every archive has lost its database too (promises-8).
+
+A validator that is restored from a backup fetches a base from its peers, as a newcomer does (`a_base_outlasts_seven_backups_that_are_put_back_in_turn`). A kill between saving a snapshot and pruning only leaves an
+older one on the disk until the next pruning (`a_kill_between_saving_a_snapshot_and_pruning_loses_no_base_and_keeps_no_old_one_for_good`).

@@ -677,3 +677,120 @@ fn a_standby_that_is_killed_while_it_fetches_its_base_has_one_when_it_takes_its_
         assert!((base.0 + 1..=signed.0 + 1).all(|height| held.contains(&height)), "the log does not go on from it");
     }
 }
+
+/// The archive has signed up to the height that is returned, and is down. The fares go on.
+fn ahead_of_its_archive() -> (Network, Height) {
+    let (mut network, _) = unarchived(Setting::paused(1, 1));
+    network.is_quiet = true;
+    network.open_gates();
+    network.until("there are many blocks", |network| network.foremost(A).status().final_height > Height(1000));
+    let (committee, signed) = (network.committee(A), network.foremost(A).status().final_height);
+    let word = Archived::sign(&committee.scope, signed, &SecretKey::derived("archive", 0));
+    for key in committee.keys() {
+        network.give(key, Input::Request(GATE, Request::Archived { ticket: 0, word }), secs(1));
+    }
+    network.wait(secs(3));
+    (network, signed)
+}
+
+#[track_caller]
+fn assert_has_base(network: &Network, key: PublicKey, signed: Height) {
+    let disk = &network.machines[&key].disk;
+    let base = disk.oldest_snapshot().filter(|&base| base <= signed).expect("it has no base");
+    let held = BTreeSet::from_iter(disk.blocks().map(|block| block.header.height.0));
+    assert!((base.0 + 1..=signed.0 + 1).all(|height| held.contains(&height)), "the log does not go on from it");
+}
+
+/// Each answers just in time, and keeps the last part back.
+#[test]
+fn two_slow_liars_with_the_newest_bases_delay_a_replacement_by_seconds_and_it_has_a_base() {
+    let (mut network, signed) = ahead_of_its_archive();
+    network.close_gates();
+    let (mut keys, newcomer) = (network.committee(A).keys(), standby(0).1.key);
+    keys.sort_by_key(|key| network.machines[key].disk.oldest_snapshot());
+    let liars = [keys[5], keys[6]];
+    let last_parts = liars.map(|key| network.machines[&key].disk.oldest_snapshot_parts() - 1);
+    liars.into_iter().for_each(|key| network.machine(key).delay = millis(900));
+    let kept_back = Rc::new(Cell::new(0));
+    let count = kept_back.clone();
+    network.meddle(move |from, _, message| {
+        let PeerMessage::CatchUp(CatchUp::Base(Some(part))) = message else { return true };
+        let is_last = liars.into_iter().zip(last_parts).any(|it| it == (from, part.id.index));
+        count.set(count.get() + u32::from(is_last));
+        !is_last
+    });
+    network.order(Action::Replace { validator: keys[0], standby: None });
+    let took = network.until("it sits", |network| network.committee(A).keys().contains(&newcomer));
+    assert_eq!(kept_back.get(), 2, "each liar is followed to its last part, once");
+    assert!(took < secs(30), "it took {took:?}");
+    assert_has_base(&network, newcomer, signed);
+}
+
+/// An honest base is about one snapshot below the archives' height. This liar is quick, and its base is many below.
+#[test]
+fn a_liar_who_alone_has_a_base_cannot_put_the_whole_past_on_a_newcomers_disk() {
+    let ((mut network, _), newcomer) = (replace_beside_a_hoarder(true), standby(0).1.key);
+    let liar = network.committee(A).keys()[0];
+    network.machine(liar).delay = millis(0);
+    network.meddle(move |from, _, message| {
+        if let PeerMessage::CatchUp(CatchUp::Base(part)) = message {
+            part.take_if(|_| from != liar);
+        }
+        true
+    });
+    network.until("it sits", |network| network.committee(A).keys().contains(&newcomer));
+    let oldest = network.machines[&liar].disk.oldest_snapshot().unwrap();
+    fixtures::expected_failure("archive-x21", "it has fetched the liar's whole past", || {
+        assert!(!network.machines[&newcomer].disk.holds(oldest.next()), "it has fetched the liar's whole past");
+    });
+}
+
+/// A backup has only the newest snapshot. Each is also killed when it has saved its base, and has not heard so.
+#[test]
+fn a_base_outlasts_seven_backups_that_are_put_back_in_turn() {
+    let (mut network, signed) = ahead_of_its_archive();
+    let keys = network.committee(A).keys();
+    network.until("all have a later snapshot", |network| {
+        keys.iter().all(|key| network.machines[key].disk.newest_snapshot() > Some(signed))
+    });
+    network.close_gates();
+    for key in keys {
+        let backup = network.machines[&key].disk.backup();
+        assert!(backup.oldest_snapshot() > Some(signed));
+        network.kill([key]);
+        network.machine(key).disk = backup;
+        network.boot([key]);
+        network.until("it saves a base", |network| network.machines[&key].disk.oldest_snapshot() <= Some(signed));
+        network.kill([key]);
+        network.boot([key]);
+        network.wait(secs(10));
+        assert_has_base(&network, key, signed);
+    }
+}
+
+#[test]
+fn a_kill_between_saving_a_snapshot_and_pruning_loses_no_base_and_keeps_no_old_one_for_good() {
+    let (mut network, signed) = ahead_of_its_archive();
+    let committee = network.committee(A);
+    let key = committee.keys().into_iter().find(|&key| key != network.leader(A)).unwrap();
+    let kill_when_saved = |network: &mut Network| {
+        let before = network.machines[&key].disk.newest_snapshot();
+        network.until("it saves one", |network| network.machines[&key].disk.newest_snapshot() > before);
+        network.kill([key]);
+        network.machines[&key].disk.newest_snapshot()
+    };
+    kill_when_saved(&mut network);
+    network.boot([key]);
+    network.wait(millis(100));
+    assert_has_base(&network, key, signed);
+
+    // Now the archive is ahead of it, so the next snapshot lets all older ones go.
+    let word = Archived::sign(&committee.scope, Height(1_000_000), &SecretKey::derived("archive", 0));
+    network.give(key, Input::Request(GATE, Request::Archived { ticket: 0, word }), millis(1));
+    network.wait(millis(100));
+    let saved = kill_when_saved(&mut network);
+    assert!(network.machines[&key].disk.oldest_snapshot() < saved, "the kill came too late");
+    network.boot([key]);
+    network.until("the older one goes", |network| network.machines[&key].disk.oldest_snapshot() >= saved);
+    network.until("it votes again", |network| network.is_active(key));
+}
