@@ -126,6 +126,48 @@ def gap(network):
 
 
 @story
+def narrow_gap(network):
+    """The same loss. The archive had not signed for its last 15 s, so the gap may take in no fare from then on."""
+    rider, first = lose_the_archives_disk(network, "--accept-gaps")
+    lost = next(row["at"] for row in network.rows if row["what"] == "archive-lost")
+    time.sleep(20)
+    last = rider.pay("w100", "m0", 6)
+    network.end_load()
+    if not wait_for(lambda: rider.look_up(last["id"])["status"] == 200, 90):
+        return False, "the archive does not go on"
+    if rider.look_up(first["id"])["status"] == 200:
+        raise Unfit("there is no gap")
+    paid = {row["id"] for row in network.rows if row.get("settled", [None])[0] == "paid"}
+    kept = [row for row in network.rows if row["what"] == "signed" and row["at"] > lost - 15 and row["id"] in paid]
+    if not (before := sum(row["at"] < lost for row in kept)):
+        raise Unfit("no fare was paid just before the loss")
+    answers = collections.Counter(rider.look_up(row["id"], wait_ms=0)["status"] for row in kept)
+    return set(answers) == {200}, f"{before} fares of those 15 s and {len(kept) - before} later give {dict(answers)}"
+
+
+@story
+def third_seat(network):
+    """A shard is down. A third seat of another must wait for it, until the operators go on without it."""
+    network.start(2, 4, archive=True)
+    network.load()
+    down, old = network.seats("1"), network.seats("0")
+    kill_at_once(down)
+    network.note("fault", kind="kill", victims=[victim.name for victim in down])
+    for seat in 0, 1:
+        until("a seat is replaced", lambda: network.run(f"admin replace 0/{seat} --timeout 200")[0] == 0, 150)
+    code = network.run("admin replace 0/2 --timeout 20")[0]
+    broken = {"P4 a third seat changes unheard": [code] * (code == 0 or network.seats("0")[2] is not old[2])}
+    if code not in (0, 6):
+        raise Unfit(f"the third replacement exits with {code}")
+    until("governance goes on without it", lambda: network.run("admin go-on-without 1")[0] == 0)
+    broken["P48 the order does not go on"] = [2] * (not wait_for(lambda: network.seats("0")[2] is not old[2], 90))
+    for validator in down:
+        validator.start()
+    time.sleep(5)
+    return judge(network, broken, f"the third replacement exits with {code} before the operators' word")
+
+
+@story
 def shared_archive(network):
     """Two archives share the shards, and a third stands by for all. They are killed in turn, while accounts move."""
     network.start(2, archive=True)

@@ -3,7 +3,9 @@
 import json
 import os
 import random
+import re
 import shutil
+import signal
 import subprocess
 import time
 
@@ -111,6 +113,62 @@ def killed_pay(network):
         f"killed and run again, {twice[1]} of {killed[1]} orders were paid twice when the moment was random, and "
         f"{twice[0]} of {killed[0]} when it was just after the saved transfer was removed"
     )
+
+
+@story
+def killed_plain_pay(network):
+    """The same for orders without a reference, while validators are killed too. Each is paid exactly once."""
+    network.start(1)
+    network.load()
+    rng, seats, killed, wrong = random.Random(network.options.seed), network.seats("0"), 0, []
+    pay, unsettled = "pay --from w100 --to w101 --amount", os.path.join(network.folder, "network/client/unsettled")
+    began = time.time()
+    network.must(f"{pay} 1")
+    usual, due = time.time() - began, 10_001
+    for amount in range(2, 92):
+        line, victims = f"{pay} {amount}", rng.sample(seats, 3) if amount % 15 == 0 else []
+        child = subprocess.Popen(
+            [RIDGELINE, *line.split()], cwd=network.folder, env=network.env, stdout=subprocess.DEVNULL
+        )
+        if amount % 2:
+            time.sleep(rng.uniform(0, usual))
+        for is_there in (True, False) * (amount % 2 == 0):  # just as the saved transfer leaves that folder
+            while child.poll() is None and bool(os.listdir(unsettled)) != is_there:
+                pass
+        child.kill()
+        killed += child.wait() != 0
+        kill_at_once(victims)
+        for victim in victims:
+            victim.start()
+        code, answer = network.run(line)
+        if code != 0 and (printed := re.search(r"--resend ([\w./-]+)", json.dumps(answer))):
+            code = network.run(f"pay --resend {printed[1]} --timeout 30")[0]
+        again = network.run(line)[0]
+        before, due = due, network.must("balance w101")["balance"]
+        if (code, again, due - before) != (0, 1, amount):
+            wrong.append({"amount": amount, "exits": [code, again], "paid": due - before})
+    network.must(f"{pay} 1 --allow-duplicate")
+    wrong += ["--allow-duplicate pays nothing"] * (network.must("balance w101")["balance"] != due + 1)
+    if not killed:
+        raise Unfit("every `pay` had ended before it was killed")
+    return not wrong, f"of 90 orders {killed} were killed, and all run twice more; not paid once: {wrong[:5] or 'none'}"
+
+
+@story
+def frozen_commands(network):
+    """Every validator and the archive are paused. A command may outlast its --timeout by 4 s, and gets 2 s to start."""
+    network.start(2, archive=True)
+    network.load()
+    for process in (frozen := [*network.validators.values(), network.archive]):
+        process.signal(signal.SIGSTOP)
+    lines = "status", "audit", "admin pause", "admin watch", "balance w100", "pay --from w100 --to w101 --amount 1"
+    ends = {}
+    for line in (*lines, f"lookup {'0' * 64}"):
+        began = time.time()
+        ends[line[:12]] = network.run(f"{line} --timeout 3", 30)[0], round(time.time() - began, 1)
+    for process in frozen:
+        process.signal(signal.SIGCONT)
+    return all(code not in (0, 9, None) and took <= 9 for code, took in ends.values()), f"exits and seconds: {ends}"
 
 
 @story

@@ -68,6 +68,7 @@ def lose_the_archives_disk(network, *options):
     network.archive.start()
     time.sleep(12 + 30)  # it signs for what it has held for 30 s
     kill_at_once([network.archive, *network.gateways])
+    network.note("archive-lost")
     for name in os.listdir(folder := os.path.join(network.folder, "network")):
         if name.startswith("archive.sqlite"):
             os.remove(os.path.join(folder, name))
