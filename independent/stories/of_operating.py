@@ -58,7 +58,7 @@ def flood(network):
     while time.time() < ends:
         answers.append(rider.send(rider.sign(f"w{100 + len(answers) % 20}", "m0", 1), 5000))
         time.sleep(0.05)
-    poured = sum(fare["payer"] == "m5" for fare in network.sent.values())
+    poured = sum(fare["payer"] == "m5" for fare in list(network.sent.values()))
     if poured < 5 * 50 * 20:
         raise Unfit(f"the flood was of only {poured} transfers")
     unserved = [row for row in answers if row["status"] != 200]
