@@ -25,3 +25,4 @@ Test: `nor_if_that_shard_stalls_in_the_moment_of_a_fare`.
 
 **Its cost.** Eight bytes for each peer in a shard's state, so state roots and snapshots change. A true credit without a debit is reported as soon as the sender has reached that height. Whoever forges a slice can give it a height
 that is far off. The audit then says `unknown` of that stream, until the sender has sent as many entries and their sums are compared.
+Test: `a_credit_without_a_debit_never_passes_as_balanced_whatever_height_it_claims`.

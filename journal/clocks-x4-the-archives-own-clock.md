@@ -9,5 +9,6 @@ It sees the same when all those clocks were ahead and are put right. If it kept 
 Either the clock is put right, or an operator says that it had been ahead, with `ridgeline archive --reopen-days`. That command ends at once, so it cannot stay in a service's options by mistake.
 
 **Tests.** The two `closed_days_stay_closed_though_the_archives_clock_goes_back_…` in `archive/tests/archive/misdated.rs`. They cannot set the machine's clock, so they write the one column that it would have changed.
+The one of days runs on SQLite and on PostgreSQL. `blocks_that_are_days_ahead_of_the_archives_clock_do_not_stop_it` shows that no block's time alone can stop an archive.
 
 **Cost.** Such an archive is down until somebody acts, and validators keep blocks for it meanwhile. A gateway or command whose own clock is over a day behind gets no answer from the archive either.

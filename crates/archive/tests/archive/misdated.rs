@@ -4,6 +4,7 @@ use crate::world::*;
 use client::ReadToken;
 use protocol::fixtures::expected_failure;
 use protocol::{Time, Transfer};
+use ridgeline_archive::fixtures::Postgres;
 use ridgeline_archive::{Absence, Error, Scribe, calendar};
 use std::time::Duration;
 
@@ -141,16 +142,19 @@ fn a_gap_under_clocks_that_stay_behind_lies_after_the_closed_day() {
 
 /// Days were closed while all clocks, the archive's too, showed a time that now lies so far ahead. Then the shard's stay
 /// at the present until the steady clock has followed, and a rider pays. The archive has yet to write that.
-fn after_a_common_setback_of(setback: Duration) -> (World, Books, u64) {
+fn after_a_common_setback_of(setback: Duration, server: Option<&Postgres>) -> (World, Books, u64) {
     let mut world = World::founded_at(calendar::now() - MINUTE * 60);
-    let mut books = Books::in_sqlite(&world);
+    let mut books = server.map_or_else(|| Books::in_sqlite(&world), |server| Books::at(server.location(), &world));
     let (rider, present) = (world.wallet_in(SHARDS[0]), world.time);
     world.pay(rider, WALLETS, 1, "");
     world.pass(MINUTE * 60 + setback);
     books.catch_up(&world, SHARDS);
     // A test cannot set the machine's clock. This is what the archive writes when that bears the blocks out.
-    let database = rusqlite::Connection::open(books.location.to_string()).unwrap();
-    database.execute("UPDATE shards SET passed = steady_time", []).unwrap();
+    let update = "UPDATE shards SET passed = steady_time";
+    match server {
+        Some(server) => server.execute(update),
+        None => rusqlite::Connection::open(books.location.to_string()).unwrap().execute_batch(update).unwrap(),
+    }
 
     world.time = present + MINUTE * 30;
     world.live(MINUTE * 20);
@@ -169,14 +173,19 @@ fn date_of_the_last_fare(books: &Books, rider: u64) -> Time {
 
 #[test]
 fn closed_days_stay_closed_though_the_archives_clock_goes_back_by_hours_too() {
-    let (world, mut books, rider) = after_a_common_setback_of(MINUTE * 60 * 23);
+    let (world, mut books, rider) = after_a_common_setback_of(MINUTE * 60 * 23, None);
     books.catch_up(&world, SHARDS);
     assert!(date_of_the_last_fare(&books, rider) >= world.time + MINUTE * 60 * 23, "closed days are open again");
 }
 
 #[test]
 fn closed_days_stay_closed_though_the_archives_clock_goes_back_by_days_too() {
-    let (world, mut books, rider) = after_a_common_setback_of(2 * DAY);
+    days_are_opened_only_on_an_operators_word(None);
+    days_are_opened_only_on_an_operators_word(Some(&Postgres::start()));
+}
+
+fn days_are_opened_only_on_an_operators_word(server: Option<&Postgres>) {
+    let (world, mut books, rider) = after_a_common_setback_of(2 * DAY, server);
     let is_refusal = |error| matches!(error, Some(Error::Unfit(why)) if why.contains("--reopen-days"));
     assert!(is_refusal(books.scribe(SHARDS[0]).write().err()), "closed days are open again");
     assert!(is_refusal(books.statement(rider, FIRST_DAY).err()));
@@ -184,6 +193,20 @@ fn closed_days_stay_closed_though_the_archives_clock_goes_back_by_days_too() {
     assert_eq!(Scribe::reopen_days(&books.database), Ok(3));
     books.catch_up(&world, SHARDS);
     assert_eq!(date_of_the_last_fare(&books, rider), world.time);
+}
+
+/// Or else wrong clocks in one shard could stop the archive.
+#[test]
+fn blocks_that_are_days_ahead_of_the_archives_clock_do_not_stop_it() {
+    let mut world = World::founded_at(calendar::now() - MINUTE * 60);
+    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(SHARDS[0]));
+    world.pass(2 * DAY);
+    for _ in 0..2 {
+        world.live(MINUTE * 20);
+        world.pay(rider, WALLETS, 1, "");
+        books.catch_up(&world, SHARDS);
+    }
+    assert_eq!(Scribe::reopen_days(&books.database), Ok(0));
 }
 
 /// The network starts late, and has run for five minutes when its clocks go back by two days.

@@ -185,6 +185,24 @@ async fn a_credit_without_a_debit_is_caught() {
     assert_eq!(report.discrepancies, [Discrepancy::CreditWithoutDebit { from: A, to: B, sent: 0, received: 1 }]);
 }
 
+/// The forgers give their slice a height that the sender has not reached. A sender that only lags looks the same.
+#[tokio::test(start_paused = true)]
+async fn a_credit_without_a_debit_never_passes_as_balanced_whatever_height_it_claims() {
+    let world = World::new();
+    let (mut a, mut fork, mut b) = (world.shard(A), world.shard(A), world.shard(B));
+    (0..20).for_each(|_| grow(&mut fork, 0, None));
+    pay(&mut fork, 70);
+    deliver(&fork, &mut b);
+
+    let report = world.audit(world.network(&[cut(&a)], &[cut(&b)])).await.unwrap();
+    assert!(!report.is_balanced());
+    assert_eq!((report.streams_unmatched, report.discrepancies), (vec![(A, B)], vec![]));
+
+    pay(&mut a, 5);
+    let report = world.audit(world.network(&[cut(&a)], &[cut(&b)])).await.unwrap();
+    assert_eq!(report.discrepancies, [Discrepancy::Stream { from: A, to: B, entries: 1, debited: 5, credited: 70 }]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_shard_that_holds_more_than_it_was_given_is_caught() {
     let mut world = World::new();
