@@ -38,5 +38,6 @@ What is left to it are the votes that it could have given had it been suspended 
 `a_machine_that_stood_still_…` and `in_a_new_view_a_validator_votes_only_once_four_peers_have_answered_it`. The simulator has no such fault: its paused machines keep time.
 
 **Cost.** Two messages, `ClockCall` and `ClockAnswer`, which a shard that runs steadily does not send. A view change needs their round trip, beside that of the reports, and a setback needs one more.
+Over equal links, in simulated time, a dead leader was replaced just as fast with the rule as without it.
 After a view change or a stall, a validator votes only once four peers have answered it. So with two validators down, one broken link among the other five now stops the shard
 from its next view change until the link is mended. Before, that took a restart.

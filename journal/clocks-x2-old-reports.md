@@ -13,7 +13,7 @@ are put right, and the validator is dead now.
 **Fix** (G4, `governance/src/health.rs`). A report names the version of the newest directory that its author has verified. At a setback, or a step of over 20 s, governance makes a new version,
 `Change::TimeJumped`, and from then on hears no report that names an older one. No honest validator can name that version before its block is final, whatever the clocks show.
 
-**Tests.** `seven_clocks_that_go_back_evict_nobody_by_old_reports` in `client/tests/misled/carried_blocks.rs`. In `chain/tests/chain/clocks.rs`,
+**Tests.** The two `…_evict_nobody_by_old_reports` in `client/tests/misled/carried_blocks.rs`. In `chain/tests/chain/clocks.rs`,
 `clocks_that_go_back_do_not_revive_the_reports_of_an_outage` and `clocks_that_are_behind_when_an_outage_ends_do_not_revive_its_reports`.
 
 **Cost.** Eight bytes in each report, and in governance's state. After such a jump, and so after every outage of over 20 s, governance hears a validator only once the new directory has reached it, by its shard's

@@ -144,11 +144,19 @@ impl Replica {
             return;
         }
         self.evidence.end_turn(last_leader);
-        let known_gone = matches!(
+        // A longer timeout would not have saved the leader from any of these.
+        let is_evident = matches!(
             self.change.suspecting,
-            Some(Reason::Unreachable | Reason::SteppedDown | Reason::Lied | Reason::Deposed | Reason::Mustering)
+            Some(
+                Reason::Unreachable
+                    | Reason::SteppedDown
+                    | Reason::Lied
+                    | Reason::Deposed
+                    | Reason::Mustering
+                    | Reason::Leaps
+            )
         );
-        self.watchdog.view_changed(!known_gone, self.change.suspecting == Some(Reason::Slow), now);
+        self.watchdog.view_changed(!is_evident, self.change.suspecting == Some(Reason::Slow), now);
         self.announce_final();
         self.begin_view();
         self.clocks.doubt(now);
