@@ -33,3 +33,4 @@ Its saved receipts need the old build too.
 - A shard's state holds, for each peer, the height that its last entries came from ([archive-13](archive-13-the-audit-and-wrong-clocks.md)).
 - `acquaintances.json` names its network ([rescue-x5](rescue-x5-acquaintances-of-another-network.md)).
 - A validator's status has a `signed_height` ([archive-1](archive-1-not-found-too-soon.md)).
+- There is a `Change::Close`, and the states of governance and of each shard note which shards are closed ([money-x10](money-x10-a-retired-shards-keys.md)).

@@ -52,6 +52,6 @@ The same goes for a shard that the operators go on without. One that has stood s
 This shows that safety would cost availability, and no more. A rescue that waited until every other shard had heard of the halt, unless the operators went on without it,
 would give up 3. That was not tried. It would not help against a thief who has the keys as soon as their machines are lost.
 
-A retirement lets all seven keys leave, and waits for nobody either: [money-x10](money-x10-a-retired-shards-keys.md).
+A retirement let all seven keys leave, and waited for nobody either. It waits now: [money-x10](money-x10-a-retired-shards-keys.md).
 
 Fewer than five keys cannot invent a block, but three can certify one that was dropped: [money-x9](money-x9-three-keys-and-a-dropped-block.md).

@@ -3,7 +3,7 @@
 use crate::standstill::Resuming;
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Bucket, Directory, Height, HistoryRoot, Route, ShardId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Duties {
@@ -21,6 +21,8 @@ pub(crate) struct Duties {
     pub passed_on_until: HistoryRoot,
     /// X5: the shard has stood still, and waits for governance to say who sits now.
     pub resuming: Option<Resuming>,
+    /// X5: the shards that are about to retire. Nothing more is taken from them.
+    pub closed: BTreeSet<ShardId>,
 }
 
 impl Duties {

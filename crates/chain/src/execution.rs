@@ -49,6 +49,7 @@ pub(crate) struct Signatures<'e> {
 impl<'e> Signatures<'e> {
     /// `state` is the one before the first of the entries.
     pub fn vet(&mut self, entry: &'e Entry, state: &State) -> Result<Vetted<'e>, Rejected> {
+        let is_closed = |shard| state.duties.closed.contains(&shard) || state.directory.is_retired(shard);
         match entry {
             Entry::Transfer(signed) => {
                 let check = signed.check();
@@ -58,7 +59,7 @@ impl<'e> Signatures<'e> {
             Entry::Slice(slice) => {
                 let (sender, epoch) = (slice.sender(), slice.source.header.epoch);
                 let known = self.latest_committee(sender, state).ok_or(Invalid::UnknownCommittee(sender, epoch))?;
-                if epoch < known.epoch || state.directory.is_retired(sender) {
+                if epoch < known.epoch || is_closed(sender) {
                     return Err(Rejected::Stale);
                 }
                 self.checks.extend(slice.checks(state.committee.shard(), known)?.0);
@@ -80,7 +81,7 @@ impl<'e> Signatures<'e> {
             }
             Entry::Successions(page) => {
                 let known = self.latest_committee(page.sender, state).ok_or(Invalid::WrongSubject)?;
-                let next = introduced(&page.successions, known).filter(|_| !state.directory.is_retired(page.sender));
+                let next = introduced(&page.successions, known).filter(|_| !is_closed(page.sender));
                 let next = next.ok_or(Rejected::Stale)?;
                 self.checks.extend(page.checks(state.committee.shard(), known)?);
                 self.introduced.push(next);

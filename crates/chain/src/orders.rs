@@ -86,6 +86,8 @@ impl Execution<'_> {
             // Only now may a new shard be given buckets: the directory of the genesis would misroute its credits.
             Change::Whole(_) => self.confirm_committee(),
             Change::Flushed { settled, .. } => self.settle(settled),
+            Change::Close(shard) => _ = Arc::make_mut(&mut self.state.duties).closed.insert(*shard),
+            Change::Retire(shard, _) => _ = Arc::make_mut(&mut self.state.duties).closed.remove(shard),
             _ => {}
         }
     }

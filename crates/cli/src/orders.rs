@@ -50,6 +50,13 @@ pub fn pending(state: &Governance) -> Vec<Order> {
     let roles = directory.shards().filter_map(|shard| {
         let is_moving = state.moves().iter().any(|it| it.from == shard);
         let is_empty = directory.placement.count_of(shard) == 0;
+        if let Some(other) = state.retirement_awaits(shard) {
+            let waits_for = format!("shard {other} to hear that it must take nothing more from shard {shard}");
+            return Some(Order {
+                waits_for,
+                ..order(None, vec![shard], format!("retire shard {shard}"), String::new())
+            });
+        }
         let (verb, waits_for) = match state.role(shard)? {
             Role::Founding => ("found", "its first blocks".into()),
             Role::Filling => ("fill", "it to report that it is well".into()),

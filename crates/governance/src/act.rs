@@ -42,6 +42,8 @@ pub enum Act {
     },
     SetArchives(Vec<PublicKey>),
     GoOnWithout(ShardId),
+    /// Closes a shard that nothing needs. It then retires without waiting for the archives.
+    GiveUp(ShardId),
 }
 
 impl Governance {
@@ -52,6 +54,7 @@ impl Governance {
             Act::SetRole(shard, role) => self.set_role(shard, role, decision),
             Act::Found(shard, members) => self.found(shard, *members, decision),
             Act::Retire(shard) => self.retire(shard),
+            Act::GiveUp(shard) => self.give_up(shard, decision),
             Act::MarkStalled(shard, stalled) => self.mark_stalled(shard, stalled),
             Act::Seat { shard, seat, incoming } => self.begin_seating(shard, seat, incoming, decision),
             Act::ListStandby(member) => self.change(Change::Standby(member)),
@@ -87,6 +90,7 @@ impl fmt::Display for Act {
             Self::SetRole(shard, role) => write!(f, "mark {shard:?} as {role}"),
             Self::Found(shard, members) => write!(f, "found {shard:?} with {}", listed(&**members)),
             Self::Retire(shard) => write!(f, "retire {shard:?} and its validators' keys"),
+            Self::GiveUp(shard) => write!(f, "retire {shard:?} and its validators' keys, whatever the archives lack"),
             Self::MarkStalled(shard, true) => write!(f, "mark {shard:?} as stalled"),
             Self::MarkStalled(shard, false) => write!(f, "mark {shard:?} as no longer stalled"),
             Self::Seat { shard, seat, incoming } => {
@@ -98,7 +102,7 @@ impl fmt::Display for Act {
             Self::SetAccessKeys(keys) => write!(f, "let clients connect with the access keys {keys:?}, and no others"),
             Self::SetArchives(keys) => write!(f, "keep every block for the archives {keys:?}, and no others"),
             Self::GoOnWithout(shard) => {
-                write!(f, "replace validators without waiting for {shard:?}, which may then believe their old keys")
+                write!(f, "let keys leave without waiting for {shard:?}, which may then go on believing them")
             }
             Self::SetPolicy(policy) => write!(f, "set the policy to {policy}"),
             Self::SetOperators(Operators { keys, threshold }) => write!(f, "obey any {threshold} of {keys:?}"),

@@ -39,12 +39,12 @@ impl Governance {
             Action::CancelMoves => self.plan_cancellation(),
             Action::AddShard { standbys } => self.plan_founding(&standbys)?,
             Action::Drain { shard } => self.plan_drain(shard, Role::Drained)?,
-            Action::Retire { shard } if self.ledger_role(shard)? == Role::Founding => Plan::of([Act::Retire(shard)]),
+            Action::Retire { shard } if self.ledger_role(shard)? == Role::Founding => Plan::of([Act::GiveUp(shard)]),
             Action::Retire { shard } => self.plan_retirement(shard)?,
             Action::Abandon { shard } => {
                 let role = self.ledger_role(shard)?;
                 require(role.is_draining() && self.is_unneeded(shard), Refused::StillNeeded(shard))?;
-                Plan::of([Act::Retire(shard)])
+                Plan::of([Act::GiveUp(shard)])
             }
             Action::GoOnWithout { shard } => self.ledger_role(shard).map(|_| Plan::of([Act::GoOnWithout(shard)]))?,
             Action::AddArchive { key } => {
@@ -60,6 +60,7 @@ impl Governance {
             Action::Refill { shard } => {
                 let role = self.ledger_role(shard)?;
                 require(role.is_draining(), Refused::WrongRole(shard, role))?;
+                require(!self.is_closed(shard), Refused::Closed(shard))?;
                 Plan::of([Act::SetRole(shard, Role::Filling)])
             }
             Action::AddStandby { member, site } => self.plan_standby(member, site)?,
@@ -149,6 +150,7 @@ impl Governance {
 
     pub(crate) fn plan_drain(&self, shard: ShardId, role: Role) -> Result<Plan, Refused> {
         let present = self.ledger_role(shard)?;
+        require(!self.is_closed(shard), Refused::Closed(shard))?;
         require(role != Role::Drained || !self.is_being_drained(shard), Refused::StillDraining(shard))?;
         require(present != role && present != Role::Founding, Refused::WrongRole(shard, present))?;
         let (mut after, set_role) = (self.clone(), Act::SetRole(shard, role));

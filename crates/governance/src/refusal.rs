@@ -59,6 +59,8 @@ pub enum Refused {
     StillNeeded(ShardId),
     #[error("shard {0} is still being drained; `ridgeline admin watch` follows that")]
     StillDraining(ShardId),
+    #[error("shard {0} is closed, so its retirement cannot be called off; `ridgeline status` says what that waits for")]
+    Closed(ShardId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -3,7 +3,6 @@
 use crate::health::believed;
 use crate::plan::require;
 use crate::policy::{backfill_limit_ms, has_failed};
-use crate::shards::Shard;
 use crate::{Act, Governance, Plan, Refused, Role, Warning};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Change, Committee, Condition, FAULTS, Member, Order, PublicKey, SEATS, Seat, ShardId, Time};
@@ -192,8 +191,7 @@ impl Governance {
 
     fn two_keys_behind(&self, of: ShardId) -> Option<ShardId> {
         let [earlier, _] = self.shard(of).keys_left_in;
-        let is_behind = |other: &Shard| other.holds_version < earlier && other.excused_in.is_none();
-        self.ledger_shards().find(|&other| other != of && is_behind(self.shard(other)))
+        self.ledger_shards().find(|&other| other != of && self.shard(other).is_awaited_for(earlier))
     }
 
     /// A final header of that shard has this version of the directory.

@@ -59,13 +59,22 @@ pub(crate) struct Shard {
     pub archived: Height,
     /// X5: the newest directory that its headers have shown.
     pub holds_version: u64,
-    /// X5: no seating waits for it until it shows a later directory than this, by the operators' word.
+    /// X5: no seating or retirement waits for it until it shows a later directory than this, by the operators' word.
     pub excused_in: Option<u64>,
     /// X5: the directories that listed the last two keys to leave its committee, the earlier first.
     pub keys_left_in: [u64; 2],
+    /// X5: the directory that last told the others to take nothing more from it.
+    pub closed_in: Option<u64>,
+    /// N3: it retires whatever the archives lack.
+    pub is_given_up: bool,
 }
 
 impl Shard {
+    /// X5: whether keys must stay until it has shown that it holds this directory.
+    pub fn is_awaited_for(&self, version: u64) -> bool {
+        self.holds_version < version && self.excused_in.is_none()
+    }
+
     /// G4: since when the policy takes the present verdict to have held. A lying leader can make any report lapse for a
     /// moment, so that alone does not start the count afresh.
     pub fn held_since(&self) -> Time {
@@ -91,6 +100,8 @@ impl Shard {
             holds_version: 0,
             excused_in: None,
             keys_left_in: [0; 2],
+            closed_in: None,
+            is_given_up: false,
         }
     }
 }
@@ -151,7 +162,7 @@ impl Governance {
 
     /// N3: validators that run wait for the archives by themselves.
     pub(crate) fn can_retire_safely(&self, shard: ShardId) -> bool {
-        self.is_archived(shard) || self.is_beating(shard)
+        self.is_archived(shard) || self.is_beating(shard) || self.shard(shard).is_given_up
     }
 
     pub(crate) fn set_role(&mut self, shard: ShardId, role: Role, decision: u64) {
@@ -181,12 +192,37 @@ impl Governance {
         self.settling.add_shard(shard);
         self.change(Change::Charter(Charter { number: self.directory.version + 1, committee, start: None }));
         self.outbox.push((shard, StreamEntry::Change(Box::new(Change::Whole((*self.directory).clone())))));
+        // The directory does not list the closed shards.
+        let closed: Vec<_> = self.ledger_shards().filter(|&other| self.is_closed(other)).collect();
+        closed.into_iter().for_each(|other| self.close(other));
+    }
+
+    /// X5: the first step of a retirement, which cannot be called off. Its keys stay until the others have heard of it.
+    fn close(&mut self, shard: ShardId) {
+        self.change(Change::Close(shard));
+        self.shard_mut(shard).closed_in = Some(self.directory.version);
+    }
+
+    pub(crate) fn is_closed(&self, shard: ShardId) -> bool {
+        self.shard(shard).closed_in.is_some()
+    }
+
+    /// X5: the shard for which the retirement of a closed one waits, if any. It waits for no other closed shard, through
+    /// which false credits can get no further, provided that the rest have heard of that closing too.
+    pub fn retirement_awaits(&self, shard: ShardId) -> Option<ShardId> {
+        self.shard(shard).closed_in?;
+        let latest = self.ledger_shards().filter_map(|it| self.shard(it).closed_in).max()?;
+        self.ledger_shards().find(|&other| !self.is_closed(other) && self.shard(other).is_awaited_for(latest))
+    }
+
+    pub(crate) fn give_up(&mut self, shard: ShardId, decision: u64) {
+        self.set_role(shard, Role::Retiring, decision);
+        self.shard_mut(shard).is_given_up = true;
+        self.close(shard);
     }
 
     pub(crate) fn retire(&mut self, shard: ShardId) {
         self.call_off_seatings_and_rescue(shard);
-        let Shard { role, decision, .. } = *self.shard(shard);
-        self.call_off((role == Role::Founding).then_some(decision));
         self.dismiss_followers(shard, &[]);
         self.shard_mut(shard).role = Role::Retired;
         self.change(Change::Retire(shard, self.settling.flush(shard).history));
@@ -236,6 +272,12 @@ impl Governance {
             self.shard(shard).role == Role::Retiring && self.is_unneeded(shard) && self.can_retire_safely(shard)
         };
         let due: Vec<_> = self.ledger_shards().filter(is_due).collect();
-        due.into_iter().for_each(|shard| self.decide(Cause::Settled { shard }, Ok(vec![Act::Retire(shard)])));
+        for shard in due {
+            if !self.is_closed(shard) {
+                self.close(shard);
+            } else if self.retirement_awaits(shard).is_none() {
+                self.decide(Cause::Settled { shard }, Ok(vec![Act::Retire(shard)]));
+            }
+        }
     }
 }

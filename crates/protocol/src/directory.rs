@@ -84,6 +84,8 @@ pub enum Change {
     Archives(Vec<PublicKey>),
     /// G4: governance's time has jumped. Only the version changes, so that new reports can be told from old ones.
     TimeJumped,
+    /// X5: the shard is about to retire, and no ledger shard takes anything more from it. Here only the version changes.
+    Close(ShardId),
 }
 
 impl Directory {
@@ -187,7 +189,7 @@ impl Directory {
             Change::Forget(key) => notices.leaving.retain(|member| member.key != *key),
             Change::AccessKeys(keys) => self.access_keys.clone_from(keys),
             Change::Archives(keys) => self.archives.clone_from(keys),
-            Change::TimeJumped => {}
+            Change::TimeJumped | Change::Close(_) => {}
             Change::Stalled(shard, stalled) => {
                 notices.stalled.retain(|other| other != shard);
                 notices.stalled.extend(stalled.then_some(*shard));

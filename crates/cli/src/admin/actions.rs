@@ -61,10 +61,11 @@ pub enum Wish {
         #[command(flatten)]
         how: How,
     },
-    /// Replace validators without waiting for a shard that is out of touch, until it is back
+    /// Replace validators and retire shards without waiting for a shard that is out of touch, until it is back
     ///
-    /// No third seat of a committee changes while a shard has not heard of the last two, since the keys that have left
-    /// could then make money through that shard. This takes that risk. Destroy those keys before the shard comes back.
+    /// No third seat of a committee changes while a shard has not heard of the last two, and no shard retires while another
+    /// has not heard that it is closed, since the keys that have left could then make money through that shard. This
+    /// takes that risk. Destroy those keys before the shard comes back.
     GoOnWithout {
         /// Its number
         shard: ShardId,
@@ -80,8 +81,8 @@ pub enum Wish {
     },
     /// Drain a shard, wait for every credit that was routed to it, and retire it for good
     ///
-    /// It waits until the moves out of it have settled. Its validators erase their keys and stop once the archives have
-    /// its last blocks.
+    /// It waits until the moves out of it have settled, and then until every other shard has heard that it is closed. Its
+    /// validators erase their keys and stop once the archives have its last blocks.
     Retire {
         /// Its number
         shard: ShardId,

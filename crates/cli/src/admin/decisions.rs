@@ -87,9 +87,11 @@ fn evidence(cause: &Cause) -> Value {
 fn concerns(decision: &Decision, wanted: ShardId) -> bool {
     decision.outcome.iter().flatten().any(|act| match *act {
         Act::Move { from, to, .. } => from == wanted || to == wanted,
-        Act::SetRole(shard, _) | Act::Found(shard, _) | Act::Retire(shard) | Act::MarkStalled(shard, _) => {
-            shard == wanted
-        }
+        Act::SetRole(shard, _)
+        | Act::Found(shard, _)
+        | Act::Retire(shard)
+        | Act::GiveUp(shard)
+        | Act::MarkStalled(shard, _) => shard == wanted,
         Act::Seat { shard, .. } | Act::Halt { shard, .. } | Act::Charter { shard, .. } => shard == wanted,
         _ => false,
     })

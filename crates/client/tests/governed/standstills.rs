@@ -171,32 +171,88 @@ fn a_shard_that_was_cut_off_during_anothers_rescue_takes_no_credit_by_the_lost_k
     fixtures::expected_failure("money-9", "balances, and the supply", story);
 }
 
-/// All seven keys of a shard leave when it retires, and that waits for no other shard.
+/// A is cut off before the retirement is ordered, or once it has heard that B is closed. Five of B's keys are stolen if
+/// they have left.
 #[test]
 fn a_shard_that_was_cut_off_during_anothers_retirement_takes_no_credit_by_its_keys() {
-    let mut network = Network::start(Setting::paused(3, 0));
-    network.is_quiet = true;
-    network.carry_out(Action::Drain { shard: B });
-    network.wait(secs(3));
-    let cursor = network.foremost(A).chain().tip().counts(B).received;
-    let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
-    let mut slice = forged_slice(&network, B, cursor, 1_000_000_000);
-    slice.source.certificate = fixtures::certify(B, slice.source.certificate.statement, 0..5);
-    network.meddle(move |from, to, _| sleepers.contains(&from) == sleepers.contains(&to));
-    network.carry_out(Action::Retire { shard: B });
-    network.wait(secs(60));
-    assert!(network.state().directory().is_retired(B));
-
-    show_to_a(&mut network, slice, first[6]);
-    network.meddle(|_, _, _| true);
-    network.wait(secs(20));
-    let held = [A, C].map(|shard| network.foremost(shard).chain().ledger().unwrap().total());
-    fixtures::expected_failure("money-x10", "balances, and the supply", || {
+    for has_heard in [false, true] {
+        let mut network = Network::start(Setting::paused(3, 0));
+        network.is_quiet = true;
+        network.carry_out(Action::Drain { shard: B });
+        network.wait(secs(3));
+        let cursor = network.foremost(A).chain().tip().counts(B).received;
+        let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
+        let mut slice = forged_slice(&network, B, cursor, 1_000_000_000);
+        slice.source.certificate = fixtures::certify(B, slice.source.certificate.statement, 0..5);
+        network.meddle(move |from, to, message| {
+            let is_notice =
+                |it: &StreamEntry| matches!(it, StreamEntry::Change(it) if matches!(**it, Change::Retire(..)));
+            match message {
+                _ if sleepers.contains(&from) == sleepers.contains(&to) => true,
+                PeerMessage::Relay(Relay::Slice(slice)) => has_heard && !slice.entries.iter().any(is_notice),
+                _ => has_heard,
+            }
+        });
+        let retirement = network.order(Action::Retire { shard: B });
+        network.wait(secs(60));
+        assert!(!network.foremost(A).chain().directory().is_retired(B));
+        let has_left = network.state().directory().is_retired(B);
+        if has_left {
+            show_to_a(&mut network, slice, first[6]);
+        }
+        network.meddle(|_, _, _| true);
+        network.wait(secs(20));
+        let held = [A, C].map(|shard| network.foremost(shard).chain().ledger().unwrap().total());
         assert_eq!(held.iter().sum::<u128>(), u128::from(network.genesis.supply().0), "balances, and the supply");
-    });
+        assert_eq!(has_left, has_heard);
+        network.see_through(retirement);
+        network.until("the keys are erased", |network| first.iter().all(|key| network.machines[key].retired));
+    }
 }
 
-/// Two validators of the drained shard and of the added one, the leader among them, relay nothing.
+#[test]
+fn a_retirement_waits_for_a_shard_that_is_down_until_that_retires_too_or_the_operators_go_on_without_it() {
+    for way_out in [Action::Retire { shard: A }, Action::Abandon { shard: A }, Action::GoOnWithout { shard: A }] {
+        let mut network = Network::start(Setting::paused(3, 0));
+        network.is_quiet = true;
+        [A, B].into_iter().for_each(|shard| _ = network.carry_out(Action::Drain { shard }));
+        network.kill([A, B].map(|shard| network.committee(shard).keys()).concat());
+        let retirement = network.order(Action::Retire { shard: B });
+        network.wait(secs(10));
+        let state = network.state();
+        assert_eq!((state.retirement_awaits(B), state.is_done(retirement)), (Some(A), false));
+        for action in [Action::Refill { shard: B }, Action::Drain { shard: B }] {
+            assert_eq!(state.plan(&action), Err(governance::Refused::Closed(B)));
+        }
+        network.carry_out(way_out);
+        network.see_through(retirement);
+        assert!(network.state().directory().is_retired(B));
+    }
+}
+
+/// The directory that a new shard starts from does not list the closed shards.
+#[test]
+fn a_shard_that_is_added_while_a_retirement_waits_is_awaited_too() {
+    let mut network = Network::start(Setting::paused(3, 7));
+    network.is_quiet = true;
+    [A, B].into_iter().for_each(|shard| _ = network.carry_out(Action::Drain { shard }));
+    network.kill(network.committee(A).keys());
+    let retirement = network.order(Action::Retire { shard: B });
+    network.wait(secs(3));
+    let (added, keys) = (ShardId(3), Vec::from_iter(network.state().spares().iter().map(|it| it.key)));
+    network.meddle(move |_, to, it| !(keys.contains(&to) && matches!(it, PeerMessage::Relay(_))));
+    network.order(Action::AddShard { standbys: Vec::new() });
+    network.order(Action::GoOnWithout { shard: A });
+    network.wait(secs(10));
+    assert_eq!(
+        (network.state().role(B), network.state().retirement_awaits(B)),
+        (Some(governance::Role::Retiring), Some(added))
+    );
+    network.meddle(|_, _, _| true);
+    network.see_through(retirement);
+}
+
+/// Two validators of the drained shard and of the added one, the leader among them, relay nothing. No retirement waits for them either.
 #[test]
 fn no_seat_waits_for_a_shard_that_is_idle_drained_added_or_retired_or_for_its_liars() {
     let mut network = Network::start(Setting::paused(3, 13));
@@ -218,6 +274,7 @@ fn no_seat_waits_for_a_shard_that_is_idle_drained_added_or_retired_or_for_its_li
         }
     }
     assert_eq!(network.state().totals().seats_replaced, 6);
+    network.carry_out(Action::Retire { shard: B });
 }
 
 #[test]

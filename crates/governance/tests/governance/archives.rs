@@ -6,6 +6,8 @@ use ridgeline_governance::{Refused, Role};
 use std::time::Duration;
 
 const LAST: Height = Height(70);
+/// X5: one block closes the shard, and by the next the others have heard.
+const TO_RETIRE: u32 = 2;
 
 fn bench() -> Bench {
     Bench::new(2, |genesis| {
@@ -46,7 +48,7 @@ fn a_drain_is_done_only_once_three_say_that_the_archives_have_the_last_blocks() 
     assert!(bench.state.is_done(1));
     bench.run(9, |_, _, seen| stall_b(seen));
     bench.command(Action::Retire { shard: B });
-    bench.run(1, |_, _, seen| stall_b(seen));
+    bench.run(TO_RETIRE, |_, _, seen| stall_b(seen));
     assert_eq!(bench.state.role(B), Some(Role::Retired));
 }
 
@@ -58,6 +60,7 @@ fn a_shard_that_is_down_with_unarchived_blocks_retires_only_if_those_are_given_u
     bench.run(9, |_, _, seen| stall_b(seen));
     assert_eq!(bench.state.plan(&Action::Retire { shard: B }), Err(Refused::Unarchived(B)));
     bench.command(Action::Abandon { shard: B });
+    bench.run(1, |_, _, seen| stall_b(seen));
     assert_eq!(bench.state.role(B), Some(Role::Retired));
 }
 
@@ -65,6 +68,19 @@ fn a_shard_that_is_down_with_unarchived_blocks_retires_only_if_those_are_given_u
 fn a_retirement_that_was_ordered_earlier_waits_while_its_shard_is_down_with_unarchived_blocks() {
     let mut bench = bench();
     empty(&mut bench, Action::Retire { shard: B }, stall_b);
+    bench.run(9, |_, _, seen| stall_b(seen));
+    assert_eq!(bench.state.role(B), Some(Role::Retiring));
+    bench.run(TO_RETIRE, |_, _, _| ());
+    assert_eq!(bench.state.role(B), Some(Role::Retired));
+}
+
+#[test]
+fn so_does_one_whose_shard_goes_down_once_it_is_closed() {
+    let mut bench = bench();
+    empty(&mut bench, Action::Drain { shard: B }, |_| ());
+    bench.command(Action::Retire { shard: B });
+    bench.run(1, |_, _, _| ());
+    assert_eq!(bench.state.plan(&Action::Refill { shard: B }), Err(Refused::Closed(B)));
     bench.run(9, |_, _, seen| stall_b(seen));
     assert_eq!(bench.state.role(B), Some(Role::Retiring));
     bench.run(1, |_, _, _| ());

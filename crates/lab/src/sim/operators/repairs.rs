@@ -44,7 +44,8 @@ impl World {
         }
         // As `ridgeline status` tells them to.
         let newcomer = rescue.and_then(|rescue| rescue.newcomer(state.directory()));
-        if (!is_under_way || newcomer.is_some()) && self.operators.awaited.is_none() {
+        let is_about_to_retire = state.retirement_awaits(shard).is_some();
+        if (!is_under_way || newcomer.is_some()) && !is_about_to_retire && self.operators.awaited.is_none() {
             // A standby that was destroyed while its last report still counted may have been chartered.
             let action = match lost.len() {
                 ..=FAULTS => Action::Replace { validator: lost[0], standby: None },
