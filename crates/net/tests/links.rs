@@ -252,6 +252,32 @@ async fn departed_keys_get_a_few_links_for_small_frames_and_are_never_dialled() 
     until([&mut host], |[host]| host.downs.len() == 9).await;
 }
 
+/// A departed validator connects, and then a thief connects sixteen times, with so many keys in turn.
+async fn keeps_its_link_beside_a_thief(stolen_keys: usize) -> bool {
+    let mut host = End::validator(0);
+    let numbers = [1].into_iter().chain((2..).take(stolen_keys).cycle().take(16));
+    let mut guests: Vec<_> = numbers.map(End::validator).collect();
+    host.links.set_departed(&Vec::from_iter(guests.iter().map(|guest| guest.member.key)));
+    for (earlier, guest) in guests.iter_mut().enumerate() {
+        guest.know(&host);
+        guest.links.send(host.remote(), b"have I left?");
+        until([&mut host, guest], |[host, _]| host.frames.len() > earlier).await;
+    }
+    host.links.send(guests[0].remote(), b"you have")
+}
+
+#[tokio::test]
+async fn a_thief_with_seven_departed_keys_cannot_close_the_link_of_another() {
+    assert!(keeps_its_link_beside_a_thief(4).await);
+    assert!(keeps_its_link_beside_a_thief(7).await);
+}
+
+#[tokio::test]
+async fn nor_can_one_with_eight() {
+    let is_kept = keeps_its_link_beside_a_thief(8).await;
+    protocol::fixtures::expected_failure("rescue-x6", "its link is closed", || assert!(is_kept, "its link is closed"));
+}
+
 #[tokio::test]
 async fn a_huge_or_malformed_frame_closes_that_link_alone() {
     let mut validator = End::validator(0);

@@ -2,7 +2,7 @@
 
 use crate::network::{A, B, Disk, GATE, GOV, Network, Setting, millis, secs, standby};
 use protocol::wire::{Archived, CatchUp, Oversight, PartId, PeerMessage, Request};
-use protocol::{Action, Epoch, Height, NetworkId, PublicKey, SecretKey, ShardId, fixtures};
+use protocol::{Action, Epoch, Height, NetworkId, PublicKey, SecretKey, ShardId};
 use std::sync::mpsc;
 use validator::{Acquaintances, Input};
 
@@ -181,9 +181,7 @@ fn a_thief_with_four_retired_keys_does_not_keep_a_fifth_from_being_erased() {
         network.wait(millis(1));
         network.boot((step == 100).then_some(sleeper));
     }
-    let is_erased = network.machines[&sleeper].retired;
-    network.until("the thief has stopped, and the key is erased", |network| network.machines[&sleeper].retired);
-    fixtures::expected_failure("rescue-x6", "it has kept its key", || assert!(is_erased, "it has kept its key"));
+    assert!(network.machines[&sleeper].retired, "it has kept its key");
 }
 
 #[test]

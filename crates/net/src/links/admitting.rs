@@ -126,11 +126,14 @@ impl Links {
     }
 
     /// The oldest gives way, so that idle links cannot keep out a validator that has yet to learn that it has left.
+    /// But a key that would have two links gives one up first, so that it cannot close another's by connecting again.
     fn find_room_for_departed(&mut self, key: PublicKey) -> Word {
         let unlisted = self.open.iter().filter(|(_, open)| !open.is_listed_validator);
         let links: Vec<_> = unlisted.filter(|(_, open)| matches!(open.remote, Remote::Validator(_))).collect();
         if links.len() >= MAX_DEPARTED {
-            self.close(*links[0].0, LinkError::Full);
+            let is_spare = |of: PublicKey| of == key || self.peers[&of].links.len() > 1;
+            let (&id, _) = *links.iter().find(|(_, open)| is_spare(open.key)).unwrap_or(&links[0]);
+            self.close(id, LinkError::Full);
         }
         self.peers.entry(key).or_default().has_departed = true;
         Word::Welcome

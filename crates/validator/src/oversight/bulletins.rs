@@ -41,6 +41,8 @@ pub struct Bulletins {
     awaited: VecDeque<(PublicKey, u64)>,
     paging: BTreeMap<PublicKey, Paging>,
     answered_at: BTreeMap<PublicKey, Moment>,
+    /// The retired keys that wait for an answer, each once, with what it last asked.
+    line: VecDeque<(PublicKey, (u64, [Epoch; 2]))>,
 }
 
 impl Bulletins {
@@ -181,7 +183,27 @@ impl Bulletins {
         true
     }
 
-    pub fn has_time_to_spare(&self, now: Moment) -> bool {
+    /// Retired keys are answered in turn, so one gains nothing by asking more often. The line moves when any of them asks.
+    pub fn answer_in_turn(
+        &mut self,
+        to: PublicKey,
+        asked: (u64, [Epoch; 2]),
+        chain: &Chain,
+        now: Moment,
+        out: &mut Outbox,
+    ) {
+        match self.line.iter_mut().find(|(key, _)| *key == to) {
+            Some(place) => place.1 = asked,
+            None => self.line.push_back((to, asked)),
+        }
+        while self.has_time_to_spare(now)
+            && let Some((to, asked)) = self.line.pop_front()
+        {
+            self.answer(to, asked, chain, now, out);
+        }
+    }
+
+    fn has_time_to_spare(&self, now: Moment) -> bool {
         self.answered_at.values().filter(|&&at| now.since(at) < ASK_INTERVAL / 2).count() < MOST_WITH_DEPARTED
     }
 
