@@ -69,6 +69,7 @@ function Gate({ client, keeper, left, genesis, ...access }: Access & Start & { g
   const [amount, setAmount] = useState(kept?.fare.transfer.amount ?? FARES.Metro);
   const [isBusy, setBusy] = useState(false);
   const [last, setLast] = useState<{ fare: Kept["fare"]; payment: Payment; ms: number; bearer: string }>();
+  const [lastDrawn, setLastDrawn] = useState<typeof last>();
   const forgetting = useRef(Promise.resolve());
 
   const tap = async () => {
@@ -85,12 +86,14 @@ function Gate({ client, keeper, left, genesis, ...access }: Access & Start & { g
     setBusy(false);
   };
 
-  // Rule 2: a settled fare is forgotten only once its outcome is on the screen.
+  // Rule 2: a settled fare is forgotten only once its outcome is on the screen. Until then no tap may replace that.
   useLayoutEffect(() => {
     if (!(last && "receipt" in last.payment)) return;
     const drawn = new Promise((done) => requestAnimationFrame(() => requestAnimationFrame(done)));
     forgetting.current = drawn.then(() => keeper.forget(last.fare)).then(setKept);
+    drawn.then(() => setLastDrawn(last));
   }, [keeper, last]);
+  const isUndrawn = !!last && "receipt" in last.payment && last !== lastDrawn;
 
   // Rule 5. What it learns is kept for the next tap.
   useEffect(() => {
@@ -131,7 +134,7 @@ function Gate({ client, keeper, left, genesis, ...access }: Access & Start & { g
             </label>
           ))}
         </fieldset>
-        <button type="button" class="reader" disabled={isBusy} onClick={tap}>
+        <button type="button" class="reader" disabled={isBusy || isUndrawn} onClick={tap}>
           {waiting && !isBarred ? "Tap again" : "Tap"}
         </button>
         <Outcome outcome={outcome} idle={isBusy ? "Waiting for a receipt…" : "Ready"} />

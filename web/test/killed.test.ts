@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { ReadToken } from "@ridgeline/sdk";
 import { chromium, type Page } from "playwright-core";
 import { DEADLINE_MS, eventually, Network } from "../../sdk/typescript/test/processes.js";
-import { CONSOLE, NEEDS_CHROMIUM } from "./browser.js";
+import { CONSOLE, NEEDS_CHROMIUM, Window } from "./browser.js";
 
 const tap = (page: Page) => page.getByRole("button", { name: /^Tap/ }).click();
 const ride = (page: Page) =>
@@ -63,4 +63,23 @@ test("a browser that is killed in mid-fare charges once, and keeps its token", N
   await network.run("pay --from w99 --to m1 --amount 1 --timeout 100");
   const { balance } = await network.run<{ balance: number }>("balance w0 --timeout 100");
   assert.deepEqual({ debited: 10_000 - balance, hasToken }, { debited: 250, hasToken: true });
+});
+
+test("a tap does not wipe out an outcome that has not been drawn", NEEDS_CHROMIUM, async (context) => {
+  const network = new Network();
+  let close = async () => {};
+  context.after(() => close().finally(() => network.close()));
+  await network.init("--shards 1");
+  await network.up();
+  const { url, genesis } = await network.gateway("--anonymous pay,balance:all,operate --console", CONSOLE);
+  const browser = await Window.open();
+  close = () => browser.close();
+  const { page } = browser;
+  await page.addInitScript("window.requestAnimationFrame = () => 0");
+  await page.goto(`${url}/?genesis=${genesis}#gate`);
+  await ride(page);
+  // The click is handled, and the page rendered, before the next call.
+  await page.evaluate("document.querySelector('button.reader').click()");
+  await page.evaluate("new Promise((done) => setTimeout(done))");
+  assert.match(await page.getByRole("status").innerText(), /^Open/);
 });
