@@ -111,6 +111,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [After a muster, a validator's word never counted towards "not found" (archive-x12)](archive-x12-a-signed-height-after-a-muster.md)
 - [A base from the middle of a move put kept blocks in the gap (archive-x20)](archive-x20-a-base-from-the-middle-of-a-move.md)
 - [A liar who alone has a base can fill a validator's disk (archive-x21)](archive-x21-a-liar-who-alone-has-a-base.md)
+- [A passing failure put kept blocks in the gap (archive-x22)](archive-x22-a-passing-failure-widens-a-gap.md)
 - [One ride was charged twice, or opened by another fare (clients-1, clients-2, clients-8)](clients-1-one-ride-two-charges.md)
 - [A gateway's false 404 made a gate charge again (clients-2)](clients-2-a-false-404.md)
 - [Operators read one command, and signed another (clients-3)](clients-3-text-that-steers-a-terminal.md)

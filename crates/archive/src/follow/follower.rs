@@ -6,11 +6,13 @@ use super::source::Source;
 use super::{Shared, Stop};
 use crate::{Error, IfMissing, Scribe, calendar};
 use chain::Chain;
-use protocol::wire::{Archived, FinalRun};
+use client::Unknown;
+use protocol::wire::{Archived, FinalRun, Refusal};
 use protocol::{
-    Charter, Committee, Committees, Epoch, Height, Introduction, Invalid, SEATS, ShardId, Verified, Warrant, Zip215,
-    codec,
+    BACKING, Charter, Committee, Committees, Epoch, Height, Introduction, Invalid, SEATS, ShardId, Verified, Warrant,
+    Zip215, codec,
 };
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
@@ -289,10 +291,8 @@ impl<'a> Follower<'a> {
         // G2: a state after the last block in its notice has nothing to be checked against.
         let end = self.source.retirement().and_then(|it| Some(it.retirement(self.shard)?.history.height));
         match self.salvage.oldest_state(scribe.height(), || self.source.committees()) {
-            Ok(Some(chain)) if Scribe::is_mid_move(&chain) => {
-                let (height, later) = (chain.tip().id().height, self.pass_move(chain)?);
-                self.salvage.pass_over(height, later);
-            }
+            Ok(Some(chain)) if Scribe::is_in_future(&chain, calendar::now()) => self.wait_or_pass(chain)?,
+            Ok(Some(chain)) if Scribe::is_mid_move(&chain) => self.pass(chain, Scribe::is_mid_move)?,
             Ok(Some(chain)) if end.is_none_or(|end| chain.tip().id().height < end) => self.skip_to(scribe, chain)?,
             Ok(_) => return Ok(false),
             Err(why) => {
@@ -303,22 +303,47 @@ impl<'a> Follower<'a> {
         Ok(true)
     }
 
-    /// No gap can end in the middle of a move, and a saved snapshot is the same at every try. So this executes the blocks
-    /// after such a one, and writes none, until the move is over or no seat gives the next.
-    fn pass_move(&mut self, mut chain: Chain) -> Result<Option<Chain>, Error> {
-        let mut misses = 0;
-        while Scribe::is_mid_move(&chain) && misses < 3 * SEATS && !self.stop.is_asked() {
+    /// This state is dated in the future. The wrong clock may be ours, unless a later state shows that the shard's went back.
+    fn wait_or_pass(&mut self, chain: Chain) -> Result<(), Error> {
+        let (present, now) = (self.source.state(&self.shared.genesis), calendar::now());
+        let is_in_future = |state: &Chain| Scribe::is_in_future(state, now);
+        let is_later = |state: &Chain| state.tip().id().height > chain.tip().id().height;
+        if is_in_future(&chain) && present.is_ok_and(|present| is_later(&present) && !is_in_future(&present)) {
+            return self.pass(chain, is_in_future);
+        }
+        self.salvage.keep(chain);
+        self.complain(&"the snapshot to go on from is dated in the future. Check this machine's clock");
+        self.source.failed();
+        self.stop.sleep(RETRY_PAUSE);
+        Ok(())
+    }
+
+    /// No gap can end at this state, and a saved snapshot is the same at every try. So this executes the blocks after it,
+    /// and writes none, until one can or no seat gives the next.
+    fn pass(&mut self, mut chain: Chain, is_unfit: impl Fn(&Chain) -> bool) -> Result<(), Error> {
+        let (height, mut misses, mut said_gone) = (chain.tip().id().height, 0, BTreeSet::new());
+        while is_unfit(&chain) && misses < 3 * SEATS && !self.stop.is_asked() {
             let mut ahead = Scribe::new(self.shared.database.clone(), chain.clone());
             match self.source.blocks(ahead.height().next()).map(|run| self.take(&mut ahead, run)) {
-                Ok(Ok(())) => (chain, misses) = (ahead.chain().clone(), 0),
-                Err(_) | Ok(Err(Error::Forged(_))) => {
+                Ok(Ok(())) => (chain, misses, said_gone) = (ahead.chain().clone(), 0, BTreeSet::new()),
+                missed @ (Err(_) | Ok(Err(Error::Forged(_)))) => {
+                    if matches!(missed, Err(Unknown::Refused(Refusal::Gone))) {
+                        said_gone.insert(self.source.seat());
+                    }
                     self.source.failed();
                     misses += 1;
                 }
                 Ok(Err(error)) => return Err(error),
             }
         }
-        Ok((!Scribe::is_mid_move(&chain)).then_some(chain))
+        // Unless an honest validator says that the blocks are gone, they may be given later.
+        let is_lost = is_unfit(&chain) && (said_gone.len() >= BACKING || self.is_retired);
+        if is_unfit(&chain) {
+            self.complain(&"no validator gives the blocks after the snapshot to go on from");
+            self.stop.sleep(RETRY_PAUSE);
+        }
+        self.salvage.pass_over(height, (!is_lost).then_some(chain));
+        Ok(())
     }
 
     fn skip(&mut self, scribe: &mut Scribe) -> Result<(), Error> {

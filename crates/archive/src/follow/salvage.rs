@@ -4,7 +4,9 @@
 use chain::{BadSnapshot, Chain, Restore};
 use client::{Client, Question, Unknown};
 use protocol::wire::{PartId, Refusal, Reply};
-use protocol::{BACKING, BlockId, Committees, FinalHeader, Genesis, Hash, Height, SEATS, Seat, ShardId, Zip215};
+use protocol::{
+    BACKING, BlockId, Committees, FAULTS, FinalHeader, Genesis, Hash, Height, SEATS, Seat, ShardId, Zip215,
+};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
@@ -21,7 +23,7 @@ pub(super) struct Salvage {
     tries: [u32; SEATS],
     /// Of the last snapshot at which no gap could end. Seats are asked for their next.
     passed_over: Height,
-    /// The oldest state at which one can, of those that the blocks after such snapshots have led to.
+    /// The oldest state that the blocks after such snapshots have led to, or that waits for our clock.
     reached: Option<Chain>,
 }
 
@@ -37,7 +39,12 @@ impl Salvage {
     /// No gap can end at the snapshot of this height. A later state stands in for it, as one more offer.
     pub fn pass_over(&mut self, height: Height, later: Option<Chain>) {
         self.passed_over = height;
-        self.reached = self.reached.take().into_iter().chain(later).min_by_key(height_of);
+        later.into_iter().for_each(|state| self.keep(state));
+    }
+
+    /// This state is offered again, and costs no seat a try.
+    pub fn keep(&mut self, state: Chain) {
+        self.reached = self.reached.take().into_iter().chain([state]).min_by_key(height_of);
     }
 
     /// Whether an honest validator still gives the shard's first block.
@@ -54,7 +61,14 @@ impl Salvage {
         self.reached.take_if(|reached| height_of(reached) <= above);
         let above = above.max(self.passed_over);
         let (mut offers, mut failure) = (Vec::new(), None);
-        for (seat, answer) in self.ask_all(Question::SavedSnapshot(PartId { height: above.next(), index: 0 })) {
+        let known = self.runtime.block_on(self.client.directory()).map_err(text)?;
+        let answers = self.ask_all(Question::SavedSnapshot(PartId { height: above.next(), index: 0 }));
+        // So many are not all liars, and will be back. But a retired shard's validators may have gone for good.
+        let failed = answers.iter().filter(|(_, it)| !matches!(it, Ok(_) | Err(Unknown::Refused(Refusal::Gone))));
+        if failed.count() > FAULTS && !known.is_retired(self.shard) {
+            return Err("too few of its validators say which snapshots they keep".into());
+        }
+        for (seat, answer) in answers {
             let begun = match answer {
                 Ok(Reply::Snapshot { part, .. }) => {
                     Restore::begin(self.genesis.clone(), self.shard, &part.bytes, &Zip215).map_err(text)
@@ -74,7 +88,6 @@ impl Salvage {
             self.passed_over = Height(0);
             return Ok(self.reached.take());
         };
-        let known = self.runtime.block_on(self.client.directory()).map_err(text)?;
         self.tries[seat.index()] += 1;
         let (committee, header) = known.committee(self.shard).zip(restore.header()).ok_or("its shard is not listed")?;
         if header.signers == committee.signers() && !known.is_retired(self.shard) {

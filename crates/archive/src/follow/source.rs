@@ -92,6 +92,11 @@ impl Source {
         self.runtime.block_on(self.client.directory()).ok().filter(|directory| directory.is_retired(self.shard))
     }
 
+    /// The one that was asked last.
+    pub fn seat(&self) -> Seat {
+        self.turns.seat
+    }
+
     pub fn succeeded(&mut self) {
         (self.failed_at[self.turns.seat.index()], self.failures, self.said_gone) = (None, 0, [false; SEATS]);
     }

@@ -23,7 +23,7 @@ impl Scribe {
     /// the state is dated in the future, or the gap would last until then.
     pub fn skip_to(database: Arc<Database>, chain: Chain) -> Result<Self, Error> {
         let (shard, time) = (chain.shard(), date_of(chain.tip()));
-        if time.is_in_future(calendar::now()) || Self::is_mid_move(&chain) {
+        if Self::is_in_future(&chain, calendar::now()) || Self::is_mid_move(&chain) {
             return Err(Error::Behind { shard, time });
         }
         let (parts, used) = (checkpoint_rows(&chain), chain.used_expiries());
@@ -37,6 +37,10 @@ impl Scribe {
             replace_checkpoint(sql, &chain, &parts)
         })?;
         Ok(Self::new(database, chain))
+    }
+
+    pub(crate) fn is_in_future(chain: &Chain, clock: Time) -> bool {
+        date_of(chain.tip()).is_in_future(clock)
     }
 
     /// Whether the shard holds a bucket whose last owner its directory does not name yet. Readers could not follow that

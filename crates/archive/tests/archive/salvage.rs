@@ -5,15 +5,16 @@ use chain::Snapshot;
 use client::Connector;
 use net::{Event, Links};
 use protocol::wire::{MAX_RUN_BLOCKS, PartId, Refusal, Reply, Request, SnapshotPart};
-use protocol::{Height, SEATS, Seat, ShardId, codec, fixtures};
-use ridgeline_archive::{Absence, Error, Progress, Settings};
+use protocol::{Height, Receipt, SEATS, Seat, ShardId, Time, Verified, codec, fixtures};
+use ridgeline_archive::{Absence, Error, Progress, Settings, calendar};
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 const A: ShardId = SHARDS[0];
 
-/// It keeps these snapshots, and the blocks after the first. The last is its present state.
-async fn serve(world: &World, saved: &[Snapshot], seat: Seat, listener: TcpListener) {
+/// It keeps these snapshots, and the blocks after the first. The last is its present state. It refuses the first
+/// `busy_for` requests for a saved one, and as many for blocks.
+async fn serve(world: &World, saved: &[Snapshot], busy_for: usize, seat: Seat, listener: TcpListener) {
     listener.set_nonblocking(true).unwrap();
     let mut links = Links::validator(&fixtures::validator_key(A, seat), world.genesis.network, listener).unwrap();
     links.set_roster([], &[fixtures::access_key().public()]);
@@ -21,6 +22,7 @@ async fn serve(world: &World, saved: &[Snapshot], seat: Seat, listener: TcpListe
         let (id, bytes) = (PartId { height: snapshot?.height(), index }, snapshot?.part(index)?);
         Some(Reply::Snapshot { ticket, part: SnapshotPart { id, bytes } })
     };
+    let [mut saved_refusals, mut block_refusals] = [busy_for; 2];
     loop {
         links.ready().await;
         let mut questions = Vec::new();
@@ -33,6 +35,14 @@ async fn serve(world: &World, saved: &[Snapshot], seat: Seat, listener: TcpListe
         for (asker, request) in questions {
             let reply = match request {
                 Request::Snapshot { ticket, part } => part_of(saved.last(), ticket, part.index),
+                Request::SavedSnapshot { ticket, .. } if saved_refusals > 0 => {
+                    saved_refusals -= 1;
+                    Some(Reply::Refused { ticket, why: Refusal::Busy })
+                }
+                Request::Blocks { ticket, .. } if block_refusals > 0 => {
+                    block_refusals -= 1;
+                    Some(Reply::Refused { ticket, why: Refusal::Busy })
+                }
                 Request::SavedSnapshot { ticket, part } => {
                     part_of(saved.iter().find(|it| it.height() >= part.height), ticket, part.index)
                 }
@@ -52,28 +62,23 @@ async fn serve(world: &World, saved: &[Snapshot], seat: Seat, listener: TcpListe
 /// All seven have the same base, as they may once they have fetched it from each other.
 #[tokio::test]
 async fn a_base_from_the_middle_of_a_move_does_not_put_the_later_blocks_in_the_gap() {
-    assert_later_fare_is_found(SEATS, MAX_RUN_BLOCKS).await;
+    assert_later_fare_is_found(SEATS, MAX_RUN_BLOCKS, 0).await;
+}
+
+#[tokio::test]
+async fn validators_that_are_busy_while_a_move_is_passed_do_not_widen_the_gap() {
+    assert_later_fare_is_found(SEATS, MAX_RUN_BLOCKS, 4).await;
 }
 
 /// The first run of blocks after the liar's base goes past the others' base, and past the fare.
 #[tokio::test]
 async fn a_liars_base_from_the_middle_of_a_move_does_not_widen_the_gap() {
-    assert_later_fare_is_found(1, 0).await;
+    assert_later_fare_is_found(1, 0, 0).await;
 }
 
 /// So many seats have a base from the middle of a move, and the rest one from just after. The fare is so many blocks later.
-async fn assert_later_fare_is_found(mid_move: usize, blocks_between: usize) {
-    let listeners = Vec::from_iter(Seat::all().map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
-    let mut world = World::founded(|genesis| {
-        genesis.time = day(FIRST_DAY).start;
-        for committee in &mut genesis.directory.committees {
-            let is_up = committee.shard() == A;
-            for (member, listener) in committee.members.iter_mut().zip(&listeners) {
-                let port = if is_up { listener.local_addr().unwrap().port() } else { 1 };
-                member.endpoint = format!("127.0.0.1:{port}");
-            }
-        }
-    });
+async fn assert_later_fare_is_found(mid_move: usize, blocks_between: usize, busy_for: usize) {
+    let (mut world, listeners) = found(day(FIRST_DAY).start);
     let rider = world.wallet_in(A);
     let route = |directory: &protocol::Directory| directory.placement.route(fixtures::address(rider).bucket());
     world.deliver();
@@ -95,7 +100,80 @@ async fn assert_later_fare_is_found(mid_move: usize, blocks_between: usize) {
     books.catch_up(&world, [SHARDS[1], SHARDS[2]]);
     let present = world.chain(A).snapshot().unwrap();
     let saved = [base, after_the_move].map(|base| [base, present.clone()]);
+    let saved_by = |seat: Seat| &saved[usize::from(seat.index() >= mid_move)][..];
+    assert_found(&world, listeners, &books, saved_by, busy_for, &paid).await;
+}
 
+#[tokio::test]
+async fn validators_that_are_all_busy_for_a_while_do_not_widen_the_gap() {
+    let (mut world, listeners) = found(day(FIRST_DAY).start);
+    world.deliver();
+    let base = world.chain(A).snapshot().unwrap();
+    let (books, paid, present) = pay(&mut world);
+    let saved = [base, present];
+    assert_found(&world, listeners, &books, |_| &saved, 3, &paid).await;
+}
+
+/// The archive's clock is too far behind for 20 s, which is longer than three tries take. One seat has the base.
+#[tokio::test]
+async fn an_archive_whose_clock_is_behind_for_a_while_does_not_widen_the_gap() {
+    let now = calendar::now();
+    let first_too_late = (0..).map(|s| now + Duration::from_secs(s)).find(|time| time.is_in_future(now)).unwrap();
+    let (mut world, listeners) = found(first_too_late + Duration::from_secs(19));
+    world.deliver();
+    let base = world.chain(A).snapshot().unwrap();
+    let (books, paid, present) = pay(&mut world);
+    let saved = [base, present];
+    assert_found(&world, listeners, &books, |seat| &saved[seat.index().min(1)..], 0, &paid).await;
+}
+
+/// The archive's clock is right, so it must not wait for the base's date.
+#[tokio::test]
+async fn a_base_from_clocks_that_were_ahead_does_not_put_the_later_blocks_in_the_gap() {
+    let (mut world, listeners) = found(day(FIRST_DAY).start);
+    world.deliver();
+    world.at(calendar::now() + 365 * DAY, |world| world.block(A, []));
+    let base = world.chain(A).snapshot().unwrap();
+    (0..MAX_RUN_BLOCKS).for_each(|_| world.block(A, []));
+    let (books, paid, present) = pay(&mut world);
+    let saved = [base, present];
+    assert_found(&world, listeners, &books, |_| &saved, 0, &paid).await;
+}
+
+/// Only the validators of the first shard can be reached.
+fn found(time: Time) -> (World, Vec<TcpListener>) {
+    let listeners = Vec::from_iter(Seat::all().map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
+    let world = World::founded(|genesis| {
+        genesis.time = time;
+        for committee in &mut genesis.directory.committees {
+            let is_up = committee.shard() == A;
+            for (member, listener) in committee.members.iter_mut().zip(&listeners) {
+                let port = if is_up { listener.local_addr().unwrap().port() } else { 1 };
+                member.endpoint = format!("127.0.0.1:{port}");
+            }
+        }
+    });
+    (world, listeners)
+}
+
+/// Returns an archive of the other shards, the fare and the state after it.
+fn pay(world: &mut World) -> (Books, Verified<Receipt>, Snapshot) {
+    let rider = world.wallet_in(A);
+    let paid = world.pay(rider, rider, 7, "");
+    world.deliver();
+    let mut books = Books::in_sqlite(world);
+    books.catch_up(world, [SHARDS[1], SHARDS[2]]);
+    (books, paid, world.chain(A).snapshot().unwrap())
+}
+
+async fn assert_found<'a>(
+    world: &World,
+    listeners: Vec<TcpListener>,
+    books: &Books,
+    saved_by: impl Fn(Seat) -> &'a [Snapshot],
+    busy_for: usize,
+    paid: &Verified<Receipt>,
+) {
     let (genesis, access_key) = (world.genesis.clone(), fixtures::access_key());
     let connector = Connector { genesis, access_key, checkpoint_file: None, contacts: Vec::new() };
     let settings = Settings {
@@ -108,20 +186,20 @@ async fn assert_later_fare_is_found(mid_move: usize, blocks_between: usize) {
         checkpoint_every_bytes: u64::MAX,
         accept_gaps: true,
     };
-    let is_at_tip = |it: &Progress| (it.shard, it.height) == (A, present.height());
+    let is_at_tip = |it: &Progress| (it.shard, it.height) == (A, world.chain(A).tip().id().height);
     let has_caught_up = async {
         let began = Instant::now();
         while !books.archive.progress().unwrap().iter().any(is_at_tip) && began.elapsed() < Duration::from_secs(180) {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
-    let saved_by = |seat: Seat| &saved[usize::from(seat.index() >= mid_move)];
-    let validators = Seat::all().zip(listeners).map(|(seat, listener)| serve(&world, saved_by(seat), seat, listener));
+    let validators =
+        Seat::all().zip(listeners).map(|(seat, listener)| serve(world, saved_by(seat), busy_for, seat, listener));
     tokio::select! {
         _ = futures_util::future::join_all(validators) => unreachable!("they serve for ever"),
         ended = ridgeline_archive::follow(connector, settings, has_caught_up) => ended.unwrap(),
     }
     assert!(books.archive.progress().unwrap().iter().any(is_at_tip), "the archive does not go on");
-    let answer = books.archive.transfer(paid.settlement.id, Absence::AsOf(world.inquire()), &token_of(&paid));
+    let answer = books.archive.transfer(paid.settlement.id, Absence::AsOf(world.inquire()), &token_of(paid));
     assert!(matches!(answer, Ok(Some(_))), "the fare is not found: {answer:?}");
 }
