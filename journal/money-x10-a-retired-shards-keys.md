@@ -10,7 +10,7 @@ leave in one step, and waited for no other shard.
 slices or pages from there. The notice goes out, and the keys leave, only once every other shard's slices show that version of the directory. `status` says
 which is awaited, and `admin go-on-without` ends the wait, at the old risk. The same goes for `--lose-history`, and for a shard that is still being founded.
 
-- A closed shard is not awaited, so two that are switched off can both retire. It may still believe the other's keys, but can pass nothing on: each retirement
+- A closed shard is not awaited if it retires in the same block ([money-x14](money-x14-a-closed-shard-took-false-orders.md)), so two that are switched off can both retire. It may still believe the other's keys, but can pass nothing on: each retirement
   waits until the rest have heard of *every* closing.
 - That is why a closing cannot be called off.
 - The directory does not list closed shards, so no client's format changes. They are announced again when a shard is added.

@@ -207,12 +207,15 @@ impl Governance {
         self.shard(shard).closed_in.is_some()
     }
 
-    /// X5: the shard for which the retirement of a closed one waits, if any. It waits for no other closed shard, through
-    /// which false credits can get no further, provided that the rest have heard of that closing too.
+    /// X5: the shard for which the retirement of a closed one waits, if any. It waits for no shard that retires in
+    /// the same block, provided that the rest have heard of that closing too. One that stays for the archives' sake is
+    /// awaited: false orders could give its seats away, and governance still believes it.
     pub fn retirement_awaits(&self, shard: ShardId) -> Option<ShardId> {
         self.shard(shard).closed_in?;
         let latest = self.ledger_shards().filter_map(|it| self.shard(it).closed_in).max()?;
-        self.ledger_shards().find(|&other| !self.is_closed(other) && self.shard(other).is_awaited_for(latest))
+        let may_outlast =
+            |other| !self.is_closed(other) || self.is_due_to_retire(shard) && !self.is_due_to_retire(other);
+        self.ledger_shards().find(|&other| may_outlast(other) && self.shard(other).is_awaited_for(latest))
     }
 
     pub(crate) fn give_up(&mut self, shard: ShardId, decision: u64) {
@@ -267,17 +270,19 @@ impl Governance {
         planner.acts()
     }
 
+    fn is_due_to_retire(&self, shard: ShardId) -> bool {
+        self.shard(shard).role == Role::Retiring && self.is_unneeded(shard) && self.can_retire_safely(shard)
+    }
+
     fn retire_the_emptied(&mut self) {
-        let is_due = |&shard: &ShardId| {
-            self.shard(shard).role == Role::Retiring && self.is_unneeded(shard) && self.can_retire_safely(shard)
-        };
-        let due: Vec<_> = self.ledger_shards().filter(is_due).collect();
-        for shard in due {
-            if !self.is_closed(shard) {
-                self.close(shard);
-            } else if self.retirement_awaits(shard).is_none() {
+        let due = self.ledger_shards().filter(|&shard| self.is_due_to_retire(shard));
+        let (closed, open): (Vec<_>, Vec<_>) = due.partition(|&shard| self.is_closed(shard));
+        // A closing between two retirements would hold back the second, which the first did not wait for.
+        for shard in closed {
+            if self.retirement_awaits(shard).is_none() {
                 self.decide(Cause::Settled { shard }, Ok(vec![Act::Retire(shard)]));
             }
         }
+        open.into_iter().for_each(|shard| self.close(shard));
     }
 }

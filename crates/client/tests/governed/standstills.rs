@@ -1,7 +1,7 @@
 //! X5, M5: keys that have left must prove nothing to a shard that was out of touch meanwhile.
 
 use crate::gate::{MERCHANTS, RIDERS, address};
-use crate::network::{A, B, C, GATE, GOV, Network, Setting, millis, secs};
+use crate::network::{A, B, C, GATE, GOV, Network, Setting, millis, secs, standby};
 use protocol::merkle::Log;
 use protocol::wire::{Agreement, PeerMessage, Relay, Request};
 use protocol::*;
@@ -13,11 +13,14 @@ use validator::Input;
 
 /// A credit that `robbed` never sent, for an account of C. The keys that have left sign it, and two liars.
 fn forged_slice(network: &Network, robbed: ShardId, cursor: u64, amount: u64) -> Slice {
+    let payee = (0..).map(address).find(|thief| network.state().directory().shard_of(thief) == C).unwrap();
+    forged_slice_of(network, robbed, cursor, StreamEntry::Credit(Credit { payee, amount: Amount(amount) }))
+}
+
+fn forged_slice_of(network: &Network, robbed: ShardId, cursor: u64, entry: StreamEntry) -> Slice {
     let (first, present) = (fixtures::committee(robbed).keys(), network.committee(robbed).keys());
     let stolen = (0..SEATS).filter(|&seat| seat >= 5 || !present.contains(&first[seat]));
     let model = network.foremost(robbed).chain().slice(A, 0, Epoch(0)).unwrap();
-    let payee = (0..).map(address).find(|thief| network.state().directory().shard_of(thief) == C).unwrap();
-    let entry = StreamEntry::Credit(Credit { payee, amount: Amount(amount) });
     let stream: Log = (0..cursor).map(|_| Hash::ZERO).chain([entry.hash()]).collect();
     let counts = StreamCounts { sent: cursor + 1, ..model.link.counts };
     let link = Link { counts, stream: stream.root(), ..model.link };
@@ -228,6 +231,71 @@ fn a_retirement_waits_for_a_shard_that_is_down_until_that_retires_too_or_the_ope
         network.see_through(retirement);
         assert!(network.state().directory().is_retired(B));
     }
+}
+
+/// A is closed and cut off, and its keys stay for an archive's sake. So governance still listens to it.
+#[test]
+fn a_closed_shard_that_cannot_retire_yet_takes_no_order_by_the_keys_of_another() {
+    for abandons in [false, true] {
+        let mut network = Network::start(Setting::paused(3, 0));
+        network.is_quiet = true;
+        [A, B].into_iter().for_each(|shard| _ = network.carry_out(Action::Drain { shard }));
+        network.order(Action::AddArchive { key: SecretKey::derived("archive", 0).public() });
+        network.wait(secs(3));
+        let [sleepers, first, others] = [A, B, C].map(|shard| network.committee(shard).keys());
+        let thief = standby(99).1;
+        let order = Order::Seat { sitting: Box::new(sleepers), seat: Seat::new(6), member: thief.clone() };
+        let cursor = network.foremost(A).chain().tip().counts(B).received;
+        let mut slice = forged_slice_of(&network, B, cursor, StreamEntry::Order(Box::new(order)));
+        slice.source.certificate = fixtures::certify(B, slice.source.certificate.statement, 0..5);
+
+        // C hears of the closings only once A's reports have lapsed.
+        let passes = move |from, to| sleepers.contains(&from) == sleepers.contains(&to);
+        network.meddle(move |from, to, it| {
+            passes(from, to) && !(others.contains(&to) && matches!(it, PeerMessage::Relay(_)))
+        });
+        let [_, retirement] = [A, B].map(|shard| network.order(Action::Retire { shard }));
+        network.until("A is not heard", |network| !network.state().is_beating(A));
+        network.meddle(move |from, to, _| passes(from, to));
+        network.wait(secs(15));
+        assert_eq!(network.state().plan(&Action::Refill { shard: A }), Err(governance::Refused::Closed(A)));
+        if abandons {
+            network.carry_out(Action::Abandon { shard: A });
+        }
+        if network.state().directory().is_retired(B) {
+            show_to_a(&mut network, slice, first[6]);
+        }
+        network.meddle(|_, _, _| true);
+        network.wait(secs(10));
+        let listed = network.state().directory().committee(A).unwrap();
+        assert_eq!(listed.seat_of(&thief.key), None, "governance lists the thief's key");
+        network.see_through(retirement);
+    }
+}
+
+/// A is down, so B stays closed meanwhile.
+#[test]
+fn a_closed_shard_can_be_rescued_and_one_that_never_started_retires_with_it() {
+    let mut network = Network::start(Setting::paused(3, 10));
+    network.is_quiet = true;
+    [A, B].into_iter().for_each(|shard| _ = network.carry_out(Action::Drain { shard }));
+    let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
+    network.kill(sleepers);
+    let retirement = network.order(Action::Retire { shard: B });
+    let (added, standbys) = (ShardId(3), Vec::from_iter((0..7).map(|number| standby(number).1.key)));
+    network.kill(standbys.clone());
+    network.order(Action::AddShard { standbys });
+    let giving_up = network.order(Action::Retire { shard: added });
+    network.kill(first[..3].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(B));
+    network.carry_out(Action::Rescue { shard: B, survivors: first[3..].to_vec() });
+    assert_eq!([B, added].map(|shard| network.state().retirement_awaits(shard)), [Some(A); 2]);
+    network.boot(sleepers);
+    [retirement, giving_up].into_iter().for_each(|order| _ = network.see_through(order));
+    assert!([B, added].iter().all(|&shard| network.state().directory().is_retired(shard)));
+    network.carry_out(Action::Refill { shard: A });
+    let held = [A, C].map(|shard| network.foremost(shard).chain().ledger().unwrap().total());
+    assert_eq!(held.iter().sum::<u128>(), u128::from(network.genesis.supply().0), "balances, and the supply");
 }
 
 /// The directory that a new shard starts from does not list the closed shards.
