@@ -112,6 +112,9 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A base from the middle of a move put kept blocks in the gap (archive-x20)](archive-x20-a-base-from-the-middle-of-a-move.md)
 - [A liar who alone has a base can fill a validator's disk (archive-x21)](archive-x21-a-liar-who-alone-has-a-base.md)
 - [A passing failure put kept blocks in the gap (archive-x22)](archive-x22-a-passing-failure-widens-a-gap.md)
+- [Blocks that only silent validators keep go in an accepted gap (archive-x23)](archive-x23-a-base-that-only-the-silent-hold.md)
+- [A base whose fetches all broke off was given up (archive-x24)](archive-x24-fetches-that-all-break-off.md)
+- [A base dated in the future held up a retired shard (archive-x25)](archive-x25-a-retired-shards-base-in-the-future.md)
 - [One ride was charged twice, or opened by another fare (clients-1, clients-2, clients-8)](clients-1-one-ride-two-charges.md)
 - [A gateway's false 404 made a gate charge again (clients-2)](clients-2-a-false-404.md)
 - [Operators read one command, and signed another (clients-3)](clients-3-text-that-steers-a-terminal.md)

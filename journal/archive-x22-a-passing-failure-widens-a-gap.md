@@ -19,5 +19,5 @@ is not in the future, the shard's clocks were the wrong ones, and the archive ex
 
 **What it cost.** The archive stays behind for as long as it waits, says why, and holds one more state of the shard in memory.
 
-**What it leaves.** One or two silent seats cannot be told from liars, so a base that only they hold is given up after three tries. So is one whose every fetch breaks off.
-A retired shard's validators may have gone for good, so the archive does not wait for silent ones.
+**What it left.** A base that only silent validators hold is still given up ([archive-x23](archive-x23-a-base-that-only-the-silent-hold.md)).
+So was one whose every fetch broke off ([archive-x24](archive-x24-fetches-that-all-break-off.md)). The wait for the clock could hold up a retired shard ([archive-x25](archive-x25-a-retired-shards-base-in-the-future.md)).

@@ -31,6 +31,7 @@ pub(super) struct Follower<'a> {
     stop: &'a Stop,
     shard: ShardId,
     source: Source,
+    governance: Source,
     salvage: Salvage,
     checkpoint: Checkpoint,
     signing: Signing,
@@ -60,6 +61,7 @@ impl<'a> Follower<'a> {
             stop,
             shard,
             source,
+            governance: Source::new(shared.client.clone(), shared.runtime.clone(), ShardId::GOVERNANCE),
             salvage: Salvage::new(shared.client.clone(), shared.runtime.clone(), shared.genesis.clone(), shard),
             checkpoint: Checkpoint::at(Height(0)),
             signing: Signing::default(),
@@ -291,10 +293,11 @@ impl<'a> Follower<'a> {
         // G2: a state after the last block in its notice has nothing to be checked against.
         let end = self.source.retirement().and_then(|it| Some(it.retirement(self.shard)?.history.height));
         match self.salvage.oldest_state(scribe.height(), || self.source.committees()) {
+            Ok(Some(chain)) if end.is_some_and(|end| chain.tip().id().height >= end) => return Ok(false),
             Ok(Some(chain)) if Scribe::is_in_future(&chain, calendar::now()) => self.wait_or_pass(chain)?,
             Ok(Some(chain)) if Scribe::is_mid_move(&chain) => self.pass(chain, Scribe::is_mid_move)?,
-            Ok(Some(chain)) if end.is_none_or(|end| chain.tip().id().height < end) => self.skip_to(scribe, chain)?,
-            Ok(_) => return Ok(false),
+            Ok(Some(chain)) => self.skip_to(scribe, chain)?,
+            Ok(None) => return Ok(false),
             Err(why) => {
                 self.complain(&why);
                 self.stop.sleep(RETRY_PAUSE);
@@ -305,10 +308,9 @@ impl<'a> Follower<'a> {
 
     /// This state is dated in the future. The wrong clock may be ours, unless a later state shows that the shard's went back.
     fn wait_or_pass(&mut self, chain: Chain) -> Result<(), Error> {
-        let (present, now) = (self.source.state(&self.shared.genesis), calendar::now());
+        let (present, now) = (self.state_after(&chain), calendar::now());
         let is_in_future = |state: &Chain| Scribe::is_in_future(state, now);
-        let is_later = |state: &Chain| state.tip().id().height > chain.tip().id().height;
-        if is_in_future(&chain) && present.is_ok_and(|present| is_later(&present) && !is_in_future(&present)) {
+        if is_in_future(&chain) && present.is_some_and(|present| !is_in_future(&present)) {
             return self.pass(chain, is_in_future);
         }
         self.salvage.keep(chain);
@@ -316,6 +318,18 @@ impl<'a> Follower<'a> {
         self.source.failed();
         self.stop.sleep(RETRY_PAUSE);
         Ok(())
+    }
+
+    /// A present state that was made after this one. A retired shard has none, so governance's stands in.
+    fn state_after(&mut self, chain: &Chain) -> Option<Chain> {
+        let genesis = &self.shared.genesis;
+        if !self.is_retired {
+            return self.source.state(genesis).ok().filter(|it| it.tip().id().height > chain.tip().id().height);
+        }
+        let state = self.governance.state(genesis).ok().filter(|it| it.directory().is_retired(self.shard));
+        // Another seat is asked next time.
+        self.governance.failed();
+        state
     }
 
     /// No gap can end at this state, and a saved snapshot is the same at every try. So this executes the blocks after it,

@@ -21,6 +21,8 @@ pub(super) struct Salvage {
     genesis: Arc<Genesis>,
     shard: ShardId,
     tries: [u32; SEATS],
+    /// Whether a seat's last try ended because it failed to answer.
+    fell_silent: [bool; SEATS],
     /// Of the last snapshot at which no gap could end. Seats are asked for their next.
     passed_over: Height,
     /// The oldest state that the blocks after such snapshots have led to, or that waits for our clock.
@@ -29,7 +31,8 @@ pub(super) struct Salvage {
 
 impl Salvage {
     pub fn new(client: Client, runtime: Handle, genesis: Arc<Genesis>, shard: ShardId) -> Self {
-        Self { client, runtime, genesis, shard, tries: [0; SEATS], passed_over: Height(0), reached: None }
+        let (tries, fell_silent) = Default::default();
+        Self { client, runtime, genesis, shard, tries, fell_silent, passed_over: Height(0), reached: None }
     }
 
     pub fn caught_up(&mut self) {
@@ -62,13 +65,17 @@ impl Salvage {
         let above = above.max(self.passed_over);
         let (mut offers, mut failure) = (Vec::new(), None);
         let known = self.runtime.block_on(self.client.directory()).map_err(text)?;
+        if !known.is_retired(self.shard) {
+            self.forgive_silence();
+        }
         let answers = self.ask_all(Question::SavedSnapshot(PartId { height: above.next(), index: 0 }));
         // So many are not all liars, and will be back. But a retired shard's validators may have gone for good.
-        let failed = answers.iter().filter(|(_, it)| !matches!(it, Ok(_) | Err(Unknown::Refused(Refusal::Gone))));
+        let failed = answers.iter().filter(|(_, answer)| is_silence(answer));
         if failed.count() > FAULTS && !known.is_retired(self.shard) {
             return Err("too few of its validators say which snapshots they keep".into());
         }
         for (seat, answer) in answers {
+            self.fell_silent[seat.index()] = is_silence(&answer);
             let begun = match answer {
                 Ok(Reply::Snapshot { part, .. }) => {
                     Restore::begin(self.genesis.clone(), self.shard, &part.bytes, &Zip215).map_err(text)
@@ -109,14 +116,32 @@ impl Salvage {
         restore.finish().map(Some).map_err(text)
     }
 
+    /// More than two seats that have lost their last try to silence are not all liars, so they get their tries back.
+    fn forgive_silence(&mut self) {
+        let silent =
+            Vec::from_iter((0..SEATS).filter(|&seat| self.fell_silent[seat] && self.tries[seat] >= MOST_TRIES));
+        if silent.len() > FAULTS {
+            silent.into_iter().for_each(|seat| self.tries[seat] = 0);
+        }
+    }
+
     /// M5: keys that have left can sign any state. So such a snapshot counts only if its block is an ancestor of one that
     /// the shard's newest keys have signed.
-    fn follow_to_keys(&self, first: Seat, mut at: BlockId, keys: Hash, committees: &Committees) -> Result<(), String> {
+    fn follow_to_keys(
+        &mut self,
+        first: Seat,
+        mut at: BlockId,
+        keys: Hash,
+        committees: &Committees,
+    ) -> Result<(), String> {
         loop {
             let mut seats = [first].into_iter().chain(Seat::all());
             let next = seats.find_map(|seat| {
-                let run =
-                    self.runtime.block_on(self.client.blocks(self.shard, seat, at.height.next(), PATIENCE)).ok()?;
+                let answer = self.runtime.block_on(self.client.blocks(self.shard, seat, at.height.next(), PATIENCE));
+                if seat == first {
+                    self.fell_silent[seat.index()] = is_silence(&answer);
+                }
+                let run = answer.ok()?;
                 let mut headers = run.blocks.iter().map(|block| &block.header);
                 headers.try_fold(at, |parent, header| (header.parent_id() == parent).then(|| header.id()))?;
                 let header = run.blocks.last()?.header.clone();
@@ -131,10 +156,12 @@ impl Salvage {
     }
 
     /// Says whether there was another.
-    fn fetch_part(&self, seat: Seat, restore: &mut Restore) -> Result<bool, String> {
+    fn fetch_part(&mut self, seat: Seat, restore: &mut Restore) -> Result<bool, String> {
         let Some(index) = restore.next_part() else { return Ok(false) };
         let question = Question::SavedSnapshot(PartId { height: restore.height(), index });
-        match self.runtime.block_on(self.client.ask(self.shard, seat, question, PATIENCE)).map_err(text)? {
+        let answer = self.runtime.block_on(self.client.ask(self.shard, seat, question, PATIENCE));
+        self.fell_silent[seat.index()] = is_silence(&answer);
+        match answer.map_err(text)? {
             Reply::Snapshot { part, .. } => restore.add(&part.bytes).map(|()| true).map_err(text),
             _ => Err(text(BadSnapshot::OutOfOrder)),
         }
@@ -149,6 +176,11 @@ impl Salvage {
         let asked: Vec<_> = Seat::all().filter(|seat| self.tries[seat.index()] < MOST_TRIES).map(ask).collect();
         asked.into_iter().filter_map(|answer| self.runtime.block_on(answer).ok()).collect()
     }
+}
+
+/// It neither gives what was asked for, nor says that it is gone.
+fn is_silence<T>(answer: &Result<T, Unknown>) -> bool {
+    !matches!(answer, Ok(_) | Err(Unknown::Refused(Refusal::Gone)))
 }
 
 fn height_of(chain: &Chain) -> Height {

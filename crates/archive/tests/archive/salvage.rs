@@ -2,27 +2,44 @@
 
 use crate::world::*;
 use chain::Snapshot;
-use client::Connector;
+use client::{Checkpoint, Connector};
 use net::{Event, Links};
 use protocol::wire::{MAX_RUN_BLOCKS, PartId, Refusal, Reply, Request, SnapshotPart};
-use protocol::{Height, Receipt, SEATS, Seat, ShardId, Time, Verified, codec, fixtures};
+use protocol::{Action, Height, Receipt, SEATS, Seat, ShardId, Time, Verified, codec, fixtures};
 use ridgeline_archive::{Absence, Error, Progress, Settings, calendar};
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 const A: ShardId = SHARDS[0];
 
-/// It keeps these snapshots, and the blocks after the first. The last is its present state. It refuses the first
-/// `busy_for` requests for a saved one, and as many for blocks.
-async fn serve(world: &World, saved: &[Snapshot], busy_for: usize, seat: Seat, listener: TcpListener) {
+/// How many requests of each kind a validator refuses at first.
+#[derive(Clone, Copy, Default)]
+struct Busy {
+    saved: usize,
+    blocks: usize,
+    /// Of a saved snapshot.
+    later_parts: usize,
+}
+
+fn all_busy_for(requests: usize) -> impl Fn(Seat) -> Busy {
+    move |_| Busy { saved: requests, blocks: requests, later_parts: 0 }
+}
+
+/// It keeps these snapshots, and the blocks after the first. The last is its present state.
+async fn serve(
+    world: &World,
+    saved: &[Snapshot],
+    mut busy: Busy,
+    (shard, seat): (ShardId, Seat),
+    listener: TcpListener,
+) {
     listener.set_nonblocking(true).unwrap();
-    let mut links = Links::validator(&fixtures::validator_key(A, seat), world.genesis.network, listener).unwrap();
+    let mut links = Links::validator(&fixtures::validator_key(shard, seat), world.genesis.network, listener).unwrap();
     links.set_roster([], &[fixtures::access_key().public()]);
     let part_of = |snapshot: Option<&Snapshot>, ticket, index| {
         let (id, bytes) = (PartId { height: snapshot?.height(), index }, snapshot?.part(index)?);
         Some(Reply::Snapshot { ticket, part: SnapshotPart { id, bytes } })
     };
-    let [mut saved_refusals, mut block_refusals] = [busy_for; 2];
     loop {
         links.ready().await;
         let mut questions = Vec::new();
@@ -35,19 +52,23 @@ async fn serve(world: &World, saved: &[Snapshot], busy_for: usize, seat: Seat, l
         for (asker, request) in questions {
             let reply = match request {
                 Request::Snapshot { ticket, part } => part_of(saved.last(), ticket, part.index),
-                Request::SavedSnapshot { ticket, .. } if saved_refusals > 0 => {
-                    saved_refusals -= 1;
+                Request::SavedSnapshot { ticket, .. } if busy.saved > 0 => {
+                    busy.saved -= 1;
                     Some(Reply::Refused { ticket, why: Refusal::Busy })
                 }
-                Request::Blocks { ticket, .. } if block_refusals > 0 => {
-                    block_refusals -= 1;
+                Request::SavedSnapshot { ticket, part } if part.index > 0 && busy.later_parts > 0 => {
+                    busy.later_parts -= 1;
+                    Some(Reply::Refused { ticket, why: Refusal::Busy })
+                }
+                Request::Blocks { ticket, .. } if busy.blocks > 0 => {
+                    busy.blocks -= 1;
                     Some(Reply::Refused { ticket, why: Refusal::Busy })
                 }
                 Request::SavedSnapshot { ticket, part } => {
                     part_of(saved.iter().find(|it| it.height() >= part.height), ticket, part.index)
                 }
                 Request::Blocks { ticket, from } if from > saved[0].height() => {
-                    world.run_after(A, Height(from.0 - 1), MAX_RUN_BLOCKS).map(|run| Reply::Blocks { ticket, run })
+                    world.run_after(shard, Height(from.0 - 1), MAX_RUN_BLOCKS).map(|run| Reply::Blocks { ticket, run })
                 }
                 Request::Blocks { ticket, .. } => Some(Reply::Refused { ticket, why: Refusal::Gone }),
                 _ => None,
@@ -101,7 +122,7 @@ async fn assert_later_fare_is_found(mid_move: usize, blocks_between: usize, busy
     let present = world.chain(A).snapshot().unwrap();
     let saved = [base, after_the_move].map(|base| [base, present.clone()]);
     let saved_by = |seat: Seat| &saved[usize::from(seat.index() >= mid_move)][..];
-    assert_found(&world, listeners, &books, saved_by, busy_for, &paid).await;
+    assert_found(&world, listeners, &books, saved_by, all_busy_for(busy_for), &paid).await;
 }
 
 #[tokio::test]
@@ -111,7 +132,7 @@ async fn validators_that_are_all_busy_for_a_while_do_not_widen_the_gap() {
     let base = world.chain(A).snapshot().unwrap();
     let (books, paid, present) = pay(&mut world);
     let saved = [base, present];
-    assert_found(&world, listeners, &books, |_| &saved, 3, &paid).await;
+    assert_found(&world, listeners, &books, |_| &saved, all_busy_for(3), &paid).await;
 }
 
 /// The archive's clock is too far behind for 20 s, which is longer than three tries take. One seat has the base.
@@ -124,7 +145,7 @@ async fn an_archive_whose_clock_is_behind_for_a_while_does_not_widen_the_gap() {
     let base = world.chain(A).snapshot().unwrap();
     let (books, paid, present) = pay(&mut world);
     let saved = [base, present];
-    assert_found(&world, listeners, &books, |seat| &saved[seat.index().min(1)..], 0, &paid).await;
+    assert_found(&world, listeners, &books, |seat| &saved[seat.index().min(1)..], all_busy_for(0), &paid).await;
 }
 
 /// The archive's clock is right, so it must not wait for the base's date.
@@ -137,18 +158,84 @@ async fn a_base_from_clocks_that_were_ahead_does_not_put_the_later_blocks_in_the
     (0..MAX_RUN_BLOCKS).for_each(|_| world.block(A, []));
     let (books, paid, present) = pay(&mut world);
     let saved = [base, present];
-    assert_found(&world, listeners, &books, |_| &saved, 0, &paid).await;
+    assert_found(&world, listeners, &books, |_| &saved, all_busy_for(0), &paid).await;
+}
+
+#[tokio::test]
+async fn a_base_whose_fetches_all_break_off_for_a_while_does_not_widen_the_gap() {
+    assert_base_is_used(3, Busy { later_parts: 3, ..Busy::default() }).await;
+}
+
+#[tokio::test]
+async fn two_liars_who_never_give_the_rest_of_a_base_do_not_hold_the_archive_up() {
+    let (mut world, listeners) = found(day(FIRST_DAY).start);
+    let older = world.chain(A).snapshot().unwrap();
+    world.deliver();
+    world.block(A, []);
+    let base = world.chain(A).snapshot().unwrap();
+    let (books, paid, present) = pay(&mut world);
+    let (saved, lies) = ([older, base, present], |seat: Seat| seat.index() < 2);
+    let busy = |seat| Busy { later_parts: if lies(seat) { usize::MAX } else { 0 }, ..Busy::default() };
+    assert_found(&world, listeners, &books, |seat| &saved[usize::from(!lies(seat))..], busy, &paid).await;
+}
+
+#[test]
+fn a_base_that_only_two_silent_validators_hold_is_waited_for() {
+    fixtures::expected_failure("archive-x23", "the fare is not found", || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(assert_base_is_used(2, Busy { saved: 3, ..Busy::default() }));
+    });
+}
+
+/// Only so many seats have the base, and only they are busy.
+async fn assert_base_is_used(holders: usize, busy: Busy) {
+    let (mut world, listeners) = found(day(FIRST_DAY).start);
+    world.deliver();
+    let base = world.chain(A).snapshot().unwrap();
+    let (books, paid, present) = pay(&mut world);
+    let (saved, holds) = ([base, present], |seat: Seat| seat.index() < holders);
+    let busy = |seat| if holds(seat) { busy } else { Busy::default() };
+    assert_found(&world, listeners, &books, |seat| &saved[usize::from(!holds(seat))..], busy, &paid).await;
+}
+
+/// A retired shard has no present state to show that the archive's clock is right.
+#[tokio::test]
+async fn a_liars_base_from_clocks_that_were_ahead_does_not_hold_up_a_retired_shard() {
+    let (mut world, listeners) = found_with(day(FIRST_DAY).start, &[A, ShardId::GOVERNANCE]);
+    world.deliver();
+    world.at(calendar::now() + 365 * DAY, |world| world.block(A, []));
+    let ahead = world.chain(A).snapshot().unwrap();
+    world.block(A, []);
+    let base = world.chain(A).snapshot().unwrap();
+    let (mut books, paid, _) = pay(&mut world);
+    retire(&mut world, &mut books);
+    let saved = [ahead, base, world.chain(A).snapshot().unwrap()];
+    assert_found(&world, listeners, &books, |seat| &saved[seat.index().min(1)..], all_busy_for(0), &paid).await;
+}
+
+fn retire(world: &mut World, books: &mut Books) {
+    assert!(world.order(Action::Drain { shard: A }));
+    world.deliver_until(|_, _| true, |directory| directory.placement.count_of(A) == 0);
+    world.deliver();
+    assert!(world.order(Action::Retire { shard: A }));
+    world.deliver_until(|_, _| true, |directory| directory.is_retired(A));
+    world.deliver();
+    books.catch_up(world, [SHARDS[1], SHARDS[2]]);
 }
 
 /// Only the validators of the first shard can be reached.
 fn found(time: Time) -> (World, Vec<TcpListener>) {
-    let listeners = Vec::from_iter(Seat::all().map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
+    found_with(time, &[A])
+}
+
+fn found_with(time: Time, reachable: &[ShardId]) -> (World, Vec<TcpListener>) {
+    let listeners = Vec::from_iter((0..reachable.len() * SEATS).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
     let world = World::founded(|genesis| {
         genesis.time = time;
         for committee in &mut genesis.directory.committees {
-            let is_up = committee.shard() == A;
-            for (member, listener) in committee.members.iter_mut().zip(&listeners) {
-                let port = if is_up { listener.local_addr().unwrap().port() } else { 1 };
+            let place = reachable.iter().position(|&shard| shard == committee.shard());
+            for (seat, member) in committee.members.iter_mut().enumerate() {
+                let port = place.map_or(1, |place| listeners[place * SEATS + seat].local_addr().unwrap().port());
                 member.endpoint = format!("127.0.0.1:{port}");
             }
         }
@@ -171,11 +258,17 @@ async fn assert_found<'a>(
     listeners: Vec<TcpListener>,
     books: &Books,
     saved_by: impl Fn(Seat) -> &'a [Snapshot],
-    busy_for: usize,
+    busy: impl Fn(Seat) -> Busy,
     paid: &Verified<Receipt>,
 ) {
     let (genesis, access_key) = (world.genesis.clone(), fixtures::access_key());
-    let connector = Connector { genesis, access_key, checkpoint_file: None, contacts: Vec::new() };
+    let (governance, folder) = (world.chain(ShardId::GOVERNANCE), tempfile::tempdir().unwrap());
+    let checkpoint_file = world.directory().is_retired(A).then(|| folder.path().join("checkpoint"));
+    if let Some(path) = &checkpoint_file {
+        let directory = Some((world.directory().clone(), governance.read(None).unwrap()));
+        std::fs::write(path, codec::encode(&Checkpoint { introductions: Vec::new(), directory, copy: None })).unwrap();
+    }
+    let connector = Connector { genesis, access_key, checkpoint_file, contacts: Vec::new() };
     let settings = Settings {
         database: books.location.clone(),
         share: "1/3".parse().unwrap(),
@@ -186,15 +279,19 @@ async fn assert_found<'a>(
         checkpoint_every_bytes: u64::MAX,
         accept_gaps: true,
     };
-    let is_at_tip = |it: &Progress| (it.shard, it.height) == (A, world.chain(A).tip().id().height);
+    let is_at_tip = |it: &Progress| it.shard == A && (it.retired || it.height == world.chain(A).tip().id().height);
     let has_caught_up = async {
         let began = Instant::now();
         while !books.archive.progress().unwrap().iter().any(is_at_tip) && began.elapsed() < Duration::from_secs(180) {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
-    let validators =
-        Seat::all().zip(listeners).map(|(seat, listener)| serve(world, saved_by(seat), busy_for, seat, listener));
+    let governed = [governance.snapshot().unwrap()];
+    let seats = [A, ShardId::GOVERNANCE].into_iter().flat_map(|shard| Seat::all().map(move |seat| (shard, seat)));
+    let validators = seats.zip(listeners).map(|((shard, seat), listener)| {
+        let (saved, busy) = if shard == A { (saved_by(seat), busy(seat)) } else { (&governed[..], Busy::default()) };
+        serve(world, saved, busy, (shard, seat), listener)
+    });
     tokio::select! {
         _ = futures_util::future::join_all(validators) => unreachable!("they serve for ever"),
         ended = ridgeline_archive::follow(connector, settings, has_caught_up) => ended.unwrap(),
