@@ -169,6 +169,7 @@ async fn a_base_whose_fetches_all_break_off_for_a_while_does_not_widen_the_gap()
 #[tokio::test]
 async fn two_liars_who_never_give_the_rest_of_a_base_do_not_hold_the_archive_up() {
     let (mut world, listeners) = found(day(FIRST_DAY).start);
+    world.block(A, []);
     let older = world.chain(A).snapshot().unwrap();
     world.deliver();
     world.block(A, []);
@@ -183,7 +184,7 @@ async fn two_liars_who_never_give_the_rest_of_a_base_do_not_hold_the_archive_up(
 fn a_base_that_only_two_silent_validators_hold_is_waited_for() {
     fixtures::expected_failure("archive-x23", "the fare is not found", || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        runtime.block_on(assert_base_is_used(2, Busy { saved: 3, ..Busy::default() }));
+        runtime.block_on(assert_base_is_used(2, Busy { saved: 30, ..Busy::default() }));
     });
 }
 
