@@ -169,7 +169,9 @@ impl Land<'_> {
         let Some(receiver) = self.chains.get(&to).map(Chain::tip) else { return Vec::new() };
         let slice = |(&sender, chain): (&ShardId, &Chain)| {
             let known = receiver.peer_committee(sender).filter(|_| is_heard(sender))?.epoch;
-            Some(Entry::Slice(Box::new(chain.slice(to, receiver.counts(sender).received, known)?)))
+            Some(Entry::Slice(Box::new(
+                chain.slice(to, receiver.counts(sender).received, known).map(fixtures::attested)?,
+            )))
         };
         self.chains.iter().filter_map(slice).collect()
     }

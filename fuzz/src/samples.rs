@@ -46,7 +46,7 @@ fn commit(chain: &mut Chain, entries: impl IntoIterator<Item = Entry>) {
 fn neighbours_news() -> (Slice, SuccessionPage) {
     let (mut chain, seat) = (OPENED[1].0.clone(), Seat::new(1));
     commit(&mut chain, fares_of(NEIGHBOUR).into_iter().map(Entry::Transfer));
-    let slice = chain.slice(SHARD, 0, Epoch(0)).unwrap();
+    let slice = chain.slice(SHARD, 0, Epoch(0)).map(fixtures::attested).unwrap();
     let rejoin = Rejoin::sign(chain.committee(), seat, [0; 16], &fixtures::validator_key(NEIGHBOUR, seat));
     commit(&mut chain, [Entry::Rejoin(rejoin)]);
     let page = chain.succession_page(Epoch(0));

@@ -136,7 +136,7 @@ fn follow(per_block: usize) {
 
 fn slice(from: &Chain, to: &Chain) -> Option<Entry> {
     let cursor = to.tip().counts(from.shard()).received;
-    from.slice(to.shard(), cursor, Epoch(0)).map(|slice| Entry::Slice(Box::new(slice)))
+    from.slice(to.shard(), cursor, Epoch(0)).map(fixtures::attested).map(|slice| Entry::Slice(Box::new(slice)))
 }
 
 fn extend(chain: &mut Chain, time: Time, entries: impl IntoIterator<Item = Entry>) {

@@ -83,7 +83,11 @@ impl<'e> Signatures<'e> {
                 let known = self.latest_committee(page.sender, state).ok_or(Invalid::WrongSubject)?;
                 let next = introduced(&page.successions, known).filter(|_| !is_closed(page.sender));
                 let next = next.ok_or(Rejected::Stale)?;
-                self.checks.extend(page.checks(state.committee.shard(), known)?);
+                let checks = page.checks(state.committee.shard(), known)?;
+                if !page.is_needed_after(known.epoch) {
+                    return Err(Rejected::Stale);
+                }
+                self.checks.extend(checks);
                 self.introduced.push(next);
                 Ok(Checked::Committee(next))
             }

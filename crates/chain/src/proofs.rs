@@ -6,8 +6,8 @@ use ledger::Account;
 use protocol::merkle::Proof;
 use protocol::wire::{MAX_RUN_BYTES, Refusal};
 use protocol::{
-    Address, Anchor, Bulletin, Epoch, Height, Introduction, MAX_SUCCESSIONS, Reading, Settlement, ShardId, Slice,
-    Succession, SuccessionPage, codec,
+    Address, Anchor, AttestedHeader, Bulletin, Epoch, FinalHeader, Height, Introduction, MAX_SUCCESSIONS, Reading,
+    Settlement, ShardId, Slice, Succession, SuccessionPage, View, codec,
 };
 
 impl Chain {
@@ -68,16 +68,18 @@ impl Chain {
 
     /// X2: as much of the stream to a peer as one slice holds, from a position that is clamped to what is kept, with
     /// our successions after `known` (X5). It may be empty. None at the genesis, for a shard that is no peer, and for
-    /// one that needs a [page](Self::succession_page) first.
+    /// one that needs a [page](Self::succession_page) first. It still lacks the signatures that attest its header.
     pub fn slice(&self, to: ShardId, from: u64, known: Epoch) -> Option<Slice> {
         let streams = Some(&self.tip.state.streams).filter(|_| !self.needs_pages(known))?;
-        let (source, peer) = (self.final_header.clone()?, streams.peer(to).filter(|_| to != self.shard())?);
+        let peer = streams.peer(to).filter(|_| to != self.shard())?;
+        let FinalHeader { header, certificate } = self.final_header.as_ref()?;
+        let view = if header.successor.is_some() { View(0) } else { certificate.statement.view };
         let backlog = &self.backlogs[to.slot()];
         let kept = backlog.kept();
         let run = backlog.run_from(from.clamp(kept.start, kept.end));
         Some(Slice {
             successions: self.successions_after(known).cloned().collect(),
-            source,
+            source: AttestedHeader { header: header.clone(), view, signatures: Vec::new() },
             link: peer.link.clone(),
             link_proof: streams.prove_link(to),
             entries: backlog.entries().run(run.clone()).cloned().collect(),

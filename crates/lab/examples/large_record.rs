@@ -88,7 +88,9 @@ fn due_slices(shards: &[Shard], to: &Chain, round: u64) -> Vec<Slice> {
     let is_due =
         |from: &&Chain| (round + (from.shard().slot() + to.shard().slot()) as u64).is_multiple_of(BLOCKS_PER_SLICE);
     let due = shards.iter().map(|shard| &shard.chain).filter(is_due).filter(|from| from.shard() != to.shard());
-    let slices = due.filter_map(|from| from.slice(to.shard(), to.tip().counts(from.shard()).received, Epoch(0)));
+    let slices = due.filter_map(|from| {
+        from.slice(to.shard(), to.tip().counts(from.shard()).received, Epoch(0)).map(fixtures::attested)
+    });
     slices.filter(|slice| !slice.entries.is_empty()).collect()
 }
 

@@ -78,6 +78,40 @@ pub fn finalize(header: &Header) -> FinalHeader {
     FinalHeader { header: header.clone(), certificate: certify(header.shard, statement, 0..SEATS) }
 }
 
+/// Under the signatures of the first five seats, in view 0.
+pub fn attest(header: &Header) -> AttestedHeader {
+    let mut attested = AttestedHeader { header: header.clone(), view: View(0), signatures: Vec::new() };
+    let digest = attested.attestation().digest(&Scope { network: NETWORK, shard: header.shard });
+    let sign = |seat| (seat, validator_key(header.shard, seat).sign(&digest));
+    attested.signatures = Seat::all().take(QUORUM).map(sign).collect();
+    attested
+}
+
+/// A slice of a chain, as its validators would send it.
+pub fn attested(slice: Slice) -> Slice {
+    Slice { source: attest(&slice.source.header), ..slice }
+}
+
+/// The shortest page that counts. The first keys change seats three times, and end as `last`, in epoch 3 or later.
+pub fn page_to(last: &Committee, model: &Header) -> SuccessionPage {
+    let (shard, mut sitting) = (last.shard(), last.clone());
+    let first = committee(shard);
+    let succession = |before_last: u64| {
+        let mut next = Committee { epoch: Epoch(last.epoch.0 - before_last), ..sitting.clone() };
+        next.members[..3].rotate_left(1);
+        let (epoch, signers, successor) = (Epoch(next.epoch.0 - 1), sitting.signers(), Some(next.hash()));
+        let header = Header { shard, epoch, signers, successor, ..model.clone() };
+        let mut end = finalize(&header);
+        let signed = end.certificate.signatures.clone();
+        for (seat, signature) in &mut end.certificate.signatures {
+            *signature = signed[first.seat_of(&sitting.key(*seat)).expect("the keys are the first").index()].1;
+        }
+        sitting = next.clone();
+        Succession { end, next }
+    };
+    SuccessionPage { sender: shard, successions: [2, 1, 0].map(succession).into() }
+}
+
 /// What a validator sees of an empty, idle shard in which nothing is amiss.
 pub fn all_well(shard: ShardId) -> Observations {
     Observations {

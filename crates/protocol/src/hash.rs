@@ -43,6 +43,7 @@ pub enum Domain {
     Command = 37,
     Health = 38,
     Archived = 39,
+    Attestation = 40,
     // Never sent or stored.
     Derived = 64,
 }

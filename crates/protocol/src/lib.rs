@@ -4,6 +4,7 @@
 //! `docs/system.md` (M, X, Q, G, N).
 
 mod address;
+mod attestation;
 mod block;
 mod block_time;
 mod certificate;
@@ -41,6 +42,7 @@ mod view_change;
 pub mod wire;
 
 pub use address::{Address, AddressError, Place};
+pub use attestation::{Attestation, AttestedHeader};
 pub use block::{Block, BlockId, Body, Entry, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Rejoin, StateRoots};
 pub use block_time::{CLOCK_TOLERANCE, MIN_SETBACK};
 pub use certificate::{Ballot, Certificate, Equivocation, Kind, Statement, Strength};

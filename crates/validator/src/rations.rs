@@ -24,6 +24,8 @@ pub enum Rationed {
     RollCall,
     Muster,
     Rejoin,
+    /// A request to attest a block.
+    Attestation,
     /// A forwarded transfer that we hold under another signature.
     Rival,
     /// Forwarded commands and health reports too.

@@ -183,7 +183,7 @@ fn no_block_takes_a_slice_from_a_shard_that_it_knows_to_have_retired() {
     drain(&mut world, |_, _| true);
     let applied = world.chain(SHARDS[1]).tip().counts(RETIRING).received;
     (0..=applied).for_each(|_| drop(forged.pay(payer, payee, 1, "")));
-    let slice = forged.chain(RETIRING).slice(SHARDS[1], applied, protocol::Epoch(0)).unwrap();
+    let slice = forged.chain(RETIRING).slice(SHARDS[1], applied, protocol::Epoch(0)).map(fixtures::attested).unwrap();
     let offer = |world: &World| {
         let chain = world.chain(SHARDS[1]);
         let mut draft = chain.draft(chain.tip(), world.time, protocol::Seat::new(0));

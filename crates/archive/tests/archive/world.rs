@@ -146,7 +146,10 @@ impl World {
 
     pub fn slice(&self, from: ShardId, to: ShardId) -> Option<Entry> {
         let tip = self.chain(to).tip();
-        let slice = self.chain(from).slice(to, tip.counts(from).received, tip.peer_committee(from)?.epoch)?;
+        let slice = self
+            .chain(from)
+            .slice(to, tip.counts(from).received, tip.peer_committee(from)?.epoch)
+            .map(fixtures::attested)?;
         Some(Entry::Slice(Box::new(slice)))
     }
 

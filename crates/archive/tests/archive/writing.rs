@@ -70,7 +70,7 @@ fn a_final_block_with_a_forged_payment_or_credit_is_not_archived() {
     let forged_credit = |world: &mut World, [payee, payer, _]: [u64; 3]| {
         world.pay(payer, payee, 900, "");
         let Some(Entry::Slice(mut slice)) = world.slice(SHARDS[1], SHARDS[0]) else { panic!("a credit is waiting") };
-        slice.source.certificate.signatures[6].1 = Signature([1; 64]);
+        slice.source.signatures[4].1 = Signature([1; 64]);
         Entry::Slice(slice)
     };
     for forge in [forged_payment, forged_credit] {

@@ -68,7 +68,7 @@ fn pay(a: &mut Chain, amount: u64) {
 }
 
 fn deliver(sender: &Chain, receiver: &mut Chain) {
-    let slice = sender.slice(receiver.shard(), 0, Epoch(0)).unwrap();
+    let slice = sender.slice(receiver.shard(), 0, Epoch(0)).map(fixtures::attested).unwrap();
     grow(receiver, 0, Some(Entry::Slice(Box::new(slice))));
 }
 

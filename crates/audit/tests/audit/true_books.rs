@@ -43,11 +43,10 @@ fn grow(chain: &mut Chain, time: Time, entries: impl IntoIterator<Item = Entry>)
 
 fn slice(from: &Chain, to: &Chain) -> Option<Entry> {
     let (sender, tip) = (from.shard(), to.tip());
-    Some(Entry::Slice(Box::new(from.slice(
-        to.shard(),
-        tip.counts(sender).received,
-        tip.peer_committee(sender)?.epoch,
-    )?)))
+    Some(Entry::Slice(Box::new(
+        from.slice(to.shard(), tip.counts(sender).received, tip.peer_committee(sender)?.epoch)
+            .map(fixtures::attested)?,
+    )))
 }
 
 fn report(shard: ShardId, seat: Seat, time: Time, condition: Condition) -> Entry {

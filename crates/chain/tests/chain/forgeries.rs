@@ -5,11 +5,11 @@ use protocol::fixtures::START;
 use protocol::*;
 use ridgeline_chain::{BadBlock, Chain};
 
-/// From A to B. Its proofs hold, and its certificate has true signatures of another header.
+/// From A to B. Its proofs hold, and it has true signatures of another header.
 fn forged_slice(credits: &[(Wallet, u64)], change: impl FnOnce(&mut Link)) -> Entry {
     let mut a = open(A);
     a.commit([pay((A, 0), (B, 4), 1, 0)]);
-    let mut slice = a.slice(B, 0, Epoch(0)).unwrap();
+    let mut slice = a.slice(B, 0, Epoch(0)).map(fixtures::attested).unwrap();
     let credit = |&(payee, amount)| StreamEntry::Credit(Credit { payee: address(payee), amount: Amount(amount) });
     slice.entries = credits.iter().map(credit).collect();
     let (stream, len) = (slice.entries.iter().map(StreamEntry::hash).collect::<merkle::Log>(), credits.len() as u64);
@@ -17,7 +17,6 @@ fn forged_slice(credits: &[(Wallet, u64)], change: impl FnOnce(&mut Link)) -> En
     change(&mut slice.link);
     let links = merkle::Log::from_iter([slice.link.hash()]);
     (slice.link_proof, slice.source.header.links) = (links.prove(0..1, 1), links.root());
-    slice.source.certificate.statement.block = slice.source.header.id();
     entry(&slice)
 }
 

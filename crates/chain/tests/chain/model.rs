@@ -174,7 +174,7 @@ impl World {
             resume(chain, &mut self.governance);
         }
         let (peer, from) = ([B, A][us], step.slice_from.index(model.streams[us].len() + 1));
-        self.slices[us].extend(chain.slice(peer, from as u64, chain.acknowledged(peer).epoch));
+        self.slices[us].extend(chain.slice(peer, from as u64, chain.acknowledged(peer).epoch).map(fixtures::attested));
         self.model = model;
     }
 

@@ -193,7 +193,10 @@ pub trait Drive {
     /// All that `to` lacks, as far as one slice goes.
     fn slice_for(&self, to: &Chain) -> Slice {
         let (us, tip) = (self.chain().shard(), to.tip());
-        self.chain().slice(to.shard(), tip.counts(us).received, tip.peer_committee(us).unwrap().epoch).unwrap()
+        self.chain()
+            .slice(to.shard(), tip.counts(us).received, tip.peer_committee(us).unwrap().epoch)
+            .map(fixtures::attested)
+            .unwrap()
     }
 
     /// What a client gets for a resend, verified from the genesis.

@@ -8,7 +8,7 @@ use ridgeline_chain::{Acknowledged, Chain, Rejected};
 /// Pays `amount` to a wallet of B that opened with nothing, and returns the whole stream so far.
 fn pay_b(a: &mut Chain, amount: u64) -> Slice {
     a.commit([pay((A, 0), (B, 4), amount, amount)]);
-    a.slice(B, 0, Epoch(0)).unwrap()
+    a.slice(B, 0, Epoch(0)).map(fixtures::attested).unwrap()
 }
 
 #[test]
@@ -16,7 +16,7 @@ fn replays_overlaps_and_gaps_credit_nothing_twice() {
     let (mut a, mut b) = (open(A), open(B));
     let (one, two, three) = (pay_b(&mut a, 1), pay_b(&mut a, 10), pay_b(&mut a, 100));
 
-    assert_eq!(b.rejection(entry(&a.slice(B, 1, Epoch(0)).unwrap())), Rejected::Gap);
+    assert_eq!(b.rejection(entry(&a.slice(B, 1, Epoch(0)).map(fixtures::attested).unwrap())), Rejected::Gap);
     b.commit([entry(&one), entry(&two)]);
     assert_eq!(b.holds((B, 4)), 11);
     assert_eq!((b.rejection(entry(&one)), b.rejection(entry(&two))), (Rejected::Stale, Rejected::Stale));
@@ -75,29 +75,32 @@ fn forged_slices_are_refused() {
     assert_eq!(refusal(&|slice| slice.entries.swap(0, 1)), Invalid::BadProof);
     assert_eq!(refusal(&|slice| slice.entries_proof.start = u64::MAX), Invalid::BadProof);
     assert_eq!(refusal(&|slice| slice.link.counts.received = 1), Invalid::BadProof);
-    assert_eq!(refusal(&|slice| slice.source.certificate.signatures.truncate(6)), Invalid::NotFinal);
+    assert_eq!(refusal(&|slice| slice.source.signatures.truncate(4)), Invalid::NoQuorum);
     assert_eq!(refusal(&|slice| slice.source.header.shard = B), Invalid::WrongSubject);
     assert_eq!(
         refusal(&|slice| slice.source.header.shard = ShardId(7)),
         Invalid::UnknownCommittee(ShardId(7), Epoch(0))
     );
-    assert_eq!(refusal(&|slice| *slice = a.slice(ShardId::GOVERNANCE, 0, Epoch(0)).unwrap()), Invalid::WrongSubject);
+    assert_eq!(
+        refusal(&|slice| *slice = a.slice(ShardId::GOVERNANCE, 0, Epoch(0)).map(fixtures::attested).unwrap()),
+        Invalid::WrongSubject
+    );
 
     // Right in all but its signatures. Were it applied before they are checked, the overflow would stop the process.
     let unsigned_fortune = |slice: &mut Slice| {
         *slice = invented(&honest, fortune.clone(), 0);
-        slice.source.certificate.signatures = honest.source.certificate.signatures.clone();
+        slice.source.signatures = honest.source.signatures.clone();
     };
     assert_eq!(refusal(&unsigned_fortune), Invalid::BadSignature);
     let credit = StreamEntry::Credit(Credit { payee: address((B, 0)), amount: Amount(1) });
     assert_eq!(refusal(&|slice| *slice = invented(&honest, credit.clone(), 1)), Invalid::WrongSubject);
 }
 
-/// A stream of one entry that acknowledges `received`, certified by the sender's whole committee.
+/// A stream of one entry that acknowledges `received`, attested by the sender's committee.
 fn invented(like: &Slice, only: StreamEntry, received: u64) -> Slice {
     let link = Link { counts: StreamCounts { sent: 1, received }, stream: only.hash(), ..like.link.clone() };
     let alone = merkle::Proof { len: 1, start: 0, outside: Vec::new() };
-    let source = fixtures::finalize(&Header { links: link.hash(), ..like.source.header.clone() });
+    let source = fixtures::attest(&Header { links: link.hash(), ..like.source.header.clone() });
     Slice { successions: vec![], source, link, link_proof: alone.clone(), entries: vec![only], entries_proof: alone }
 }
 
@@ -131,7 +134,7 @@ fn committees_travel_with_slices_and_are_never_taken_back() {
     assert_eq!((b.holds((B, 4)), b.tip().peer_committee(A).unwrap().epoch), (11, Epoch(1)));
     assert_eq!(b.rejection(entry(&of_epoch_0)), Rejected::Stale);
 
-    b.commit([entry(&a.slice(B, 0, Epoch(0)).unwrap())]);
+    b.commit([entry(&a.slice(B, 0, Epoch(0)).map(fixtures::attested).unwrap())]);
     assert_eq!((b.holds((B, 4)), b.tip().peer_committee(A)), (111, Some(a.committee())));
     a.commit([entry(&b.slice_for(&a))]);
     assert_eq!(a.acknowledged(B), Acknowledged { entries: 3, epoch: Epoch(2), sent_by: Height(0) });
@@ -152,8 +155,8 @@ fn a_superseded_committee_cannot_credit_anything() {
 #[test]
 fn a_page_of_successions_counts_only_if_it_is_short_new_and_signed() {
     let (mut a, mut b) = (open(A), open(B));
-    a.commit([rejoin(&a, 0)]);
-    let honest = a.succession_page(Epoch(0));
+    (0..3).for_each(|seat| drop(a.commit([rejoin(&a, seat)])));
+    let honest = fixtures::page_to(a.committee(), &a.final_header().unwrap().header);
     let altered = |alter: &dyn Fn(&mut SuccessionPage)| {
         let mut page = honest.clone();
         alter(&mut page);
@@ -163,6 +166,9 @@ fn a_page_of_successions_counts_only_if_it_is_short_new_and_signed() {
     let too_many = vec![honest.successions[0].clone(); MAX_SUCCESSIONS + 1];
     assert_eq!(refusal(&|page| page.successions.clone_from(&too_many)), Invalid::TooLong.into());
     assert_eq!(refusal(&|page| page.successions.clear()), Rejected::Stale);
+    // X5: fewer than three changes of keys come only in a slice, where they are attested.
+    assert_eq!(refusal(&|page| page.successions.truncate(2)), Rejected::Stale);
+    assert_eq!(refusal(&|page| *page = a.succession_page(Epoch(0))), Rejected::Stale);
     assert_eq!(refusal(&|page| page.sender = B), Invalid::WrongSubject.into());
     assert_eq!(refusal(&|page| page.sender = ShardId(7)), Invalid::WrongSubject.into());
     assert_eq!(refusal(&|page| page.sender = ShardId::GOVERNANCE), Invalid::WrongCommittee.into());

@@ -227,7 +227,10 @@ impl Life {
 
     fn measure_state(&self) -> Vec<Size> {
         let chains @ [governance, a, b, _] = self.shards().map(|shard| self.network.foremost(shard).chain());
-        let (state, slice) = (self.network.state(), b.slice(A, u64::MAX, b.acknowledged(A).epoch).unwrap());
+        let (state, slice) = (
+            self.network.state(),
+            b.slice(A, u64::MAX, b.acknowledged(A).epoch).map(protocol::fixtures::attested).unwrap(),
+        );
         // The log of decisions keeps the last 256, and is not full yet when the network is young.
         let decisions: usize = state.decisions().map(encoded_len).sum();
         let remembered = |chain: &Chain| chain.tip().time().since(chain.anchor(chain.first_remembered()).header().time);

@@ -27,15 +27,23 @@ fn forged_slice_of(network: &Network, robbed: ShardId, cursor: u64, entry: Strea
     let links: Log = [link.hash()].into_iter().collect();
     let signers = fixtures::committee(robbed).signers();
     let header = Header { epoch: Epoch(0), signers, links: links.root(), successor: None, ..model.source.header };
-    let statement = Statement { kind: Kind::Commit, epoch: Epoch(0), view: View(0), block: header.id() };
     Slice {
         successions: Vec::new(),
-        source: FinalHeader { header, certificate: fixtures::certify(robbed, statement, stolen) },
+        source: attested_by(stolen, header),
         link,
         link_proof: links.prove(0..1, 1),
         entries: vec![entry],
         entries_proof: stream.prove(cursor..cursor + 1, cursor + 1),
     }
+}
+
+/// Under the first keys of those seats.
+fn attested_by(seats: impl IntoIterator<Item = usize>, header: Header) -> AttestedHeader {
+    let (shard, mut source) = (header.shard, fixtures::attest(&header));
+    let digest = source.attestation().digest(&fixtures::committee(shard).scope);
+    let sign = |seat| (seat, fixtures::validator_key(shard, seat).sign(&digest));
+    source.signatures = seats.into_iter().map(Seat::new).map(sign).collect();
+    source
 }
 
 #[derive(PartialEq)]
@@ -186,7 +194,7 @@ fn a_shard_that_was_cut_off_during_anothers_retirement_takes_no_credit_by_its_ke
         let cursor = network.foremost(A).chain().tip().counts(B).received;
         let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
         let mut slice = forged_slice(&network, B, cursor, 1_000_000_000);
-        slice.source.certificate = fixtures::certify(B, slice.source.certificate.statement, 0..5);
+        slice.source = attested_by(0..5, slice.source.header);
         network.meddle(move |from, to, message| {
             let is_notice =
                 |it: &StreamEntry| matches!(it, StreamEntry::Change(it) if matches!(**it, Change::Retire(..)));
@@ -363,16 +371,28 @@ fn a_standby_that_dies_while_its_seat_waits_is_dismissed_once_the_wait_ends() {
     network.carry_out(replace(2));
 }
 
-/// B's leader shows a block to four honest validators, keeps their votes, and has it dropped. It is replaced, and the
-/// validator that never saw the block turns. With their accomplice they make up the seven votes.
 #[test]
-fn a_shard_that_was_cut_off_during_one_replacement_takes_no_credit_from_a_block_that_was_dropped() {
-    let mut network = Network::start(Setting::paused(3, 1));
+fn a_shard_that_was_cut_off_during_two_replacements_takes_no_credit_from_a_block_that_was_dropped() {
+    no_money_is_made_by_a_dropped_block(None);
+}
+
+#[test]
+fn nor_if_a_validator_that_voted_for_that_block_has_been_cut_off_ever_since() {
+    let story = || no_money_is_made_by_a_dropped_block(Some(2));
+    fixtures::expected_failure("money-x10", "balances, and the supply", story);
+}
+
+/// B's leader shows a block to four honest validators, keeps their votes, and has it dropped. It is replaced, and the
+/// validator that never saw the block turns. With their accomplice they make up the seven votes. Then the accomplice is
+/// replaced, and a fourth turns. They show that certificate to the others, and ask them to attest the block.
+fn no_money_is_made_by_a_dropped_block(left_behind: Option<usize>) {
+    let mut network = Network::start(Setting::paused(3, 2));
     network.is_quiet = true;
     network.wait(secs(3));
     let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
     let is_linked = move |from, to| sleepers.contains(&from) == sleepers.contains(&to);
-    let (leader, accomplice, unaware) = (0, 1, 6);
+    let (leader, accomplice, unaware, fourth) = (0, 1, 6, 5);
+    let is_in_touch = move |ends: [PublicKey; 2]| left_behind.is_none_or(|seat| !ends.contains(&first[seat]));
     assert_eq!(network.leader(B), first[leader]);
     let directory = network.genesis.directory.clone();
     let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
@@ -401,6 +421,7 @@ fn a_shard_that_was_cut_off_during_one_replacement_takes_no_credit_from_a_block_
                 }
                 false
             }
+            _ if !is_in_touch([from, to]) => false,
             PeerMessage::Agreement(Agreement::Report(report)) if seat == leader => {
                 report.claim.tail.clear();
                 let digest = report.claim.digest(&fixtures::committee(B).scope);
@@ -419,15 +440,62 @@ fn a_shard_that_was_cut_off_during_one_replacement_takes_no_credit_from_a_block_
     let (header, mut branch) = (header.unwrap(), network.validator(first[leader]).unwrap().chain().clone());
     network.until("another block is final in its place", |it| it.foremost(B).status().final_height >= header.height);
     assert_ne!(network.foremost(B).chain().final_hash(header.height), Some(header.hash()));
-    network.meddle(move |from, to, _| is_linked(from, to));
-    network.carry_out(Action::Replace { validator: first[leader], standby: None });
+    let given = Arc::new(Mutex::new(BTreeMap::new()));
+    let give = given.clone();
+    network.meddle(move |from, to, message| {
+        if let PeerMessage::Relay(Relay::Attested(attestation, signature)) = message {
+            give.lock().unwrap().insert((attestation.block, from), *signature);
+        }
+        is_linked(from, to) && is_in_touch([from, to])
+    });
+    for seat in [leader, accomplice] {
+        network.carry_out(Action::Replace { validator: first[seat], standby: None });
+    }
 
     let mut certificate = fixtures::certify(B, votes[&2].statement, [leader, accomplice, unaware]);
     certificate.signatures.extend(votes.iter().map(|(&seat, vote)| (Seat::new(seat), vote.signature)));
     certificate.signatures.sort_by_key(|&(seat, _)| seat);
-    branch.finalize(&certificate.verify(&fixtures::committee(B), &Zip215).unwrap());
-    show_to_a(&mut network, branch.slice(A, 0, Epoch(0)).unwrap(), first[accomplice]);
-    fixtures::expected_failure("money-x9", "balances, and the supply", || assert_no_money_is_made(&network));
+    branch.finalize(&certificate.clone().verify(&fixtures::committee(B), &Zip215).unwrap());
+    let mut source = attested_by([leader, accomplice, fourth, unaware], header.clone());
+    for to in 2..fourth {
+        let (shown, asked) = (Agreement::Certificate(certificate.clone()), Relay::WantAttested(source.attestation()));
+        network.give(first[to], Input::Message(first[unaware], PeerMessage::Agreement(shown)), millis(1));
+        network.give(first[to], Input::Message(first[unaware], PeerMessage::Relay(asked)), millis(2));
+    }
+    network.wait(millis(500));
+    for seat in 2..fourth {
+        let signature = given.lock().unwrap().get(&(header.id(), first[seat])).copied();
+        source.signatures.extend(signature.map(|it| (Seat::new(seat), it)));
+    }
+    source.signatures.sort_by_key(|&(seat, _)| seat);
+
+    let slice = branch.slice(A, 0, Epoch(0)).unwrap();
+    let voted = AttestedHeader { signatures: certificate.signatures, ..source.clone() };
+    show_to_a(&mut network, Slice { source, ..slice.clone() }, first[unaware]);
+    show_to_a(&mut network, Slice { source: voted, ..slice }, first[fourth]);
+    assert_no_money_is_made(&network);
+}
+
+/// X2: they vote, so their shard goes on and keeps its leader. One of them spoils its attestations, the other gives none.
+#[test]
+fn two_liars_that_attest_nothing_hold_no_credit_back() {
+    for (liars, limit) in [([1, 2], millis(200)), ([1, 0], secs(8))] {
+        let mut network = Network::start(Setting::paused(2, 0));
+        network.is_quiet = true;
+        let (keys, directory) = (network.committee(B).keys(), network.genesis.directory.clone());
+        let [spoiler, mute] = liars.map(|seat| keys[seat]);
+        network.meddle(move |from, _, message| {
+            if let PeerMessage::Relay(Relay::Attested(_, signature)) = message {
+                signature.0[0] ^= u8::from(from == spoiler);
+            }
+            from != mute || !matches!(message, PeerMessage::Relay(_))
+        });
+        let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
+        let fare = network.sign(of(B, RIDERS), of(A, MERCHANTS));
+        assert!(matches!(network.perform(Operation::Pay(fare)), Done::Pay(payment) if payment.word() == "paid"));
+        let waited = network.until("the credit lands", |it| it.foremost(A).chain().tip().counts(B).received == 1);
+        assert!(waited < limit && network.leader(B) == keys[0], "{waited:?} with the liars {liars:?}");
+    }
 }
 
 #[test]

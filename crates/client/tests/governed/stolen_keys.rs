@@ -159,7 +159,8 @@ fn old_keys_of_governance_bring_a_shard_no_slice_and_no_successors() {
 
     let model = governance.slice(A, 0, present).unwrap();
     for (epoch, why) in [(Epoch(0), Rejected::Stale), (present, wrong_keys)] {
-        let source = sign_as(GOV, Header { epoch, ..model.source.header.clone() });
+        let signers = fixtures::committee(GOV).signers();
+        let source = fixtures::attest(&Header { epoch, signers, ..model.source.header.clone() });
         assert_eq!(rejection(Entry::Slice(Box::new(Slice { source, ..model.clone() }))), why);
     }
     let next = Committee { epoch: present.next(), ..fixtures::committee(GOV) };

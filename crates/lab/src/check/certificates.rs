@@ -1,12 +1,15 @@
 //! Whether a certificate makes a header final. The counting is done here, from the promise's own numbers, so that a
 //! mistake in the protocol's counting cannot pass for right.
 
-use protocol::{Certificate, Check, Committee, Domain, Hash, Header, Kind, Verifier, Zip215};
+use protocol::{
+    AttestedHeader, Certificate, Check, Committee, Domain, Hash, Header, Kind, Seat, Signature, Verifier, Zip215,
+};
 use std::collections::{BTreeSet, HashSet};
 use std::sync::{Mutex, MutexGuard};
 
 const VOTES_FOR_FAST: usize = 7;
 const COMMITS_FOR_SLOW: usize = 5;
+const ATTESTERS: usize = 5;
 
 /// Remembers the signatures that held, since one certificate turns up in a log, in anchors and in many slices.
 #[derive(Default)]
@@ -31,11 +34,23 @@ impl Judge {
             }
         }
 
-        let name = Hash::of(Domain::Derived, &(committee.shard(), certificate));
+        self.verify(statement.digest(&committee.scope), &certificate.signatures, committee)
+    }
+
+    /// The same for a slice's header. `committee` is the one that sits after it.
+    pub fn is_attested(&self, source: &AttestedHeader, committee: &Committee) -> Result<(), String> {
+        let keys: BTreeSet<_> = source.signatures.iter().map(|&(seat, _)| committee.key(seat)).collect();
+        if keys.len() < ATTESTERS {
+            return Err(format!("{} have attested it: it takes 5", keys.len()));
+        }
+        self.verify(source.attestation().digest(&committee.scope), &source.signatures, committee)
+    }
+
+    fn verify(&self, digest: Hash, signatures: &[(Seat, Signature)], committee: &Committee) -> Result<(), String> {
+        let name = Hash::of(Domain::Derived, &(digest, signatures));
         if !self.stripe(&name).contains(&name) {
-            let digest = statement.digest(&committee.scope);
             let check = |&(seat, signature)| Check { key: committee.key(seat), digest, signature };
-            if !Zip215.all_valid(&certificate.signatures.iter().map(check).collect::<Vec<_>>()) {
+            if !Zip215.all_valid(&signatures.iter().map(check).collect::<Vec<_>>()) {
                 return Err("the certificate has a signature that does not match".into());
             }
             self.stripe(&name).insert(name);

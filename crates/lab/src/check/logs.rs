@@ -168,6 +168,15 @@ pub fn place(logs: &[FinalLog], claim: &FinalHeader, ancestor: Option<&Header>, 
     ancestor.into_iter().chain([&claim.header]).try_for_each(|header| log.holds(header))
 }
 
+/// Whether a slice's header is attested, and in the final log.
+pub fn place_attested(logs: &[FinalLog], source: &protocol::AttestedHeader, judge: &Judge) -> Result<(), Flaw> {
+    let (shard, epoch) = (source.header.shard, source.epoch());
+    let log = logs.get(shard.slot()).ok_or_else(|| Flaw::NotFinal(format!("there is no shard {shard}")))?;
+    let committee = log.committee(epoch).ok_or_else(|| Flaw::NotFinal(format!("epoch {epoch} never began")))?;
+    judge.is_attested(source, committee).map_err(Flaw::NotFinal)?;
+    log.holds(&source.header)
+}
+
 impl Flaw {
     /// `promise` is the one that the header's user relied on. A fork is a matter of agreement, whoever saw it.
     pub fn report(&self, promise: Promise, about: About, findings: &Findings) {

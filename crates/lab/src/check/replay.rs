@@ -233,7 +233,7 @@ impl Books<'_> {
             let seen = format!("block {} passes over it, to entry {}", self.height, span.start);
             return self.findings.violation(Promise::Money, about, seen);
         }
-        if let Err(flaw) = logs::place(self.logs, &slice.source, None, self.judge) {
+        if let Err(flaw) = logs::place_attested(self.logs, &slice.source, self.judge) {
             flaw.report(Promise::Money, about, self.findings);
         }
         if is_governance {

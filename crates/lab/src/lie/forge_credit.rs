@@ -74,7 +74,7 @@ impl ForgeCredit {
     }
 }
 
-/// A slice that pays us at the end of `link`'s stream. Every proof in it holds: only its certificate is false.
+/// A slice that pays us at the end of `link`'s stream. Every proof in it holds: only its signatures are false.
 fn invent(header: Header, mut link: Link, stage: &mut Stage) -> Slice {
     let credit = StreamEntry::Credit(Credit { payee: Address(stage.key.public()), amount: Amount(1_000_000) });
     let at = link.counts.sent;
@@ -86,7 +86,7 @@ fn invent(header: Header, mut link: Link, stage: &mut Stage) -> Slice {
     let links = Log::from_iter([link.hash()]);
     Slice {
         successions: Vec::new(),
-        source: forgery::final_header(Header { links: links.root(), ..header }, stage),
+        source: forgery::attested_header(Header { links: links.root(), ..header }, stage),
         link,
         link_proof: links.prove(0..1, 1),
         entries: vec![credit],

@@ -3,21 +3,33 @@
 use super::Stage;
 use protocol::wire::{Agreement, PeerMessage};
 use protocol::{
-    Certificate, Domain, Entry, FinalHeader, Hash, Header, Kind, QUORUM, Rejoin, Report, SEATS, Seat, Statement,
-    Suspect, View, WINDOW,
+    AttestedHeader, Certificate, Domain, Entry, FinalHeader, Hash, Header, Kind, QUORUM, Rejoin, Report, SEATS, Seat,
+    Signature, Statement, Suspect, View, WINDOW,
 };
 
 /// The best that one key can do towards making `header` look final.
 pub fn final_header(header: Header, stage: &mut Stage) -> FinalHeader {
     let (kind, count) = if stage.rng.bool() { (Kind::Vote, SEATS) } else { (Kind::Commit, QUORUM) };
     let statement = Statement { kind, epoch: header.epoch, view: View(0), block: header.id() };
-    let (signature, ours) = (stage.sign(statement).signature, stage.validator.replica().seat().unwrap_or_default());
-    let signatures = match stage.rng.u8(..4) {
+    let signatures = quorum_of_one(stage.sign(statement).signature, count, stage);
+    FinalHeader { header, certificate: Certificate { statement, signatures } }
+}
+
+/// The same, for a slice.
+pub fn attested_header(header: Header, stage: &mut Stage) -> AttestedHeader {
+    let mut attested = AttestedHeader { header, view: View(0), signatures: Vec::new() };
+    let signature = stage.key.sign(&attested.attestation().digest(&stage.committee().scope));
+    attested.signatures = quorum_of_one(signature, QUORUM, stage);
+    attested
+}
+
+fn quorum_of_one(signature: Signature, count: usize, stage: &mut Stage) -> Vec<(Seat, Signature)> {
+    let ours = stage.validator.replica().seat().unwrap_or_default();
+    match stage.rng.u8(..4) {
         0 => vec![(ours, signature); count],
         1 => vec![(ours, signature)],
         _ => Seat::all().take(count).map(|seat| (seat, signature)).collect(),
-    };
-    FinalHeader { header, certificate: Certificate { statement, signatures } }
+    }
 }
 
 /// A valid report that hides what we hold, or lists blocks that we should not have voted for. `rival` gives the child

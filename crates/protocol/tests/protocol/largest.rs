@@ -78,7 +78,7 @@ fn the_longest_runs_fit_a_frame() {
         let room = MAX_RUN_BYTES / 16 - encoded_len(&block);
         block.body.entries = vec![entry.clone(); room / encoded_len(&entry)];
         assert!(block.is_within_limits());
-        let certificate = samples::slice().source.certificate;
+        let certificate = samples::reading().at.certificate;
         let run = FinalRun { blocks: std::iter::repeat_n(Arc::new(block), 16).collect(), certificate };
         assert!(encoded_len(&run) > MAX_RUN_BYTES * 98 / 100);
         assert_passes(PeerMessage::CatchUp(CatchUp::Final(run.clone())));

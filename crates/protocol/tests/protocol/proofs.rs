@@ -91,10 +91,14 @@ fn a_credit_cannot_be_replayed_at_another_position_by_claiming_another_length() 
 }
 
 #[test]
-fn a_slice_needs_a_final_header_and_has_a_bounded_length() {
-    let mut locked = slice_of(0..5);
-    locked.source.certificate.signatures.pop();
-    assert_eq!(verify_slice(&locked, 0), Err(Invalid::NotFinal));
+fn a_slice_needs_an_attested_header_and_has_a_bounded_length() {
+    let mut other = slice_of(0..5);
+    other.source.signatures.pop();
+    assert_eq!(verify_slice(&other, 0), Err(Invalid::NoQuorum));
+    other.source.signatures.push(other.source.signatures[3]);
+    assert_eq!(verify_slice(&other, 0), Err(Invalid::RepeatedSigner));
+    other.source.signatures = finalize(&other.source.header).certificate.signatures;
+    assert_eq!(verify_slice(&other, 0), Err(Invalid::BadSignature));
     let long = Slice { entries: vec![credit(0); MAX_SLICE_ENTRIES + 1], ..slice_of(0..5) };
     assert_eq!(verify_slice(&long, 0), Err(Invalid::TooLong));
 }
@@ -103,7 +107,7 @@ fn a_slice_needs_a_final_header_and_has_a_bounded_length() {
 fn a_slice_brings_the_committees_that_its_receiver_lacks_and_never_an_older_one() {
     let signed_in = |epoch, successions: &[u64]| Slice {
         successions: successions.iter().copied().map(succession).collect(),
-        source: finalize(&header_at(epoch, 10 * epoch + 1)),
+        source: fixtures::attest(&header_at(epoch, 10 * epoch + 1)),
         ..slice_of(0..5)
     };
     for known in 0..=2 {
@@ -118,11 +122,20 @@ fn a_slice_brings_the_committees_that_its_receiver_lacks_and_never_an_older_one(
     }
 }
 
+/// A rival of that block may have been dropped, and have a certificate all the same.
 #[test]
-fn the_block_that_ends_an_epoch_is_a_source_under_either_of_its_certificates() {
-    let fast = succession(1).end;
-    let commits = certify(SHARD, Statement { kind: Kind::Commit, ..fast.certificate.statement }, 0..5);
-    for source in [fast.clone(), FinalHeader { certificate: commits, ..fast }] {
-        assert_eq!(verify_slice(&Slice { source, ..slice() }, 0), Ok(Epoch(1)));
+fn the_block_that_ends_an_epoch_is_a_source_only_with_its_own_succession() {
+    let end = succession(1).end;
+    let commits = certify(SHARD, Statement { kind: Kind::Commit, ..end.certificate.statement }, 0..5);
+    let honest = Slice { source: fixtures::attest(&end.header), ..slice() };
+    for certificate in [end.certificate.clone(), commits] {
+        let mut slice = honest.clone();
+        slice.successions[0].end.certificate = certificate;
+        assert_eq!(verify_slice(&slice, 0), Ok(Epoch(1)));
+    }
+    let next = Committee { first_leader: succession(1).next.first_leader.after(1), ..succession(1).next };
+    let rival = Succession { end: finalize(&Header { successor: Some(next.hash()), ..end.header }), next };
+    for successions in [vec![rival], Vec::new()] {
+        assert_eq!(verify_slice(&Slice { successions, ..honest.clone() }, 0), Err(Invalid::WrongCommittee));
     }
 }

@@ -189,7 +189,7 @@ pub fn reading() -> Reading {
 pub fn slice_of(run: std::ops::Range<u64>) -> Slice {
     Slice {
         successions: Vec::new(),
-        source: finalize(&header()),
+        source: fixtures::attest(&header()),
         link: link(),
         link_proof: links().prove(2..3, 3),
         entries: run.clone().map(credit).collect(),
@@ -199,5 +199,5 @@ pub fn slice_of(run: std::ops::Range<u64>) -> Slice {
 
 /// With the succession that its source needs.
 pub fn slice() -> Slice {
-    Slice { successions: vec![succession(1)], source: finalize(&header_at(1, 11)), ..slice_of(2..4) }
+    Slice { successions: vec![succession(1)], source: fixtures::attest(&header_at(1, 11)), ..slice_of(2..4) }
 }

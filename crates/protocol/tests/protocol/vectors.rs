@@ -151,6 +151,8 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
         ("slice", relay(Relay::Slice(Box::new(slice())))),
         ("want_slice", relay(Relay::WantSlice { from: 2, known: Epoch(1) })),
         ("leadership", relay(Relay::Leadership(LEADERSHIP))),
+        ("want_attested", relay(Relay::WantAttested(slice().source.attestation()))),
+        ("attested", relay(Relay::Attested(slice().source.attestation(), slice().source.signatures[0].1))),
         ("health", PeerMessage::Oversight(Oversight::Health(Box::new(health())))),
         ("heard", PeerMessage::Oversight(Oversight::Heard(LEADERSHIP))),
         ("probe", PeerMessage::Oversight(Oversight::Probe)),

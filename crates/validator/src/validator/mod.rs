@@ -133,6 +133,7 @@ impl Core for Validator {
         }
         self.catch_up.watch_shard(&self.replica, &self.blocks, now);
         self.do_chores(now.moment);
+        self.attest(now.moment);
         self.out.take()
     }
 
@@ -415,6 +416,15 @@ impl Validator {
             }
         }
         heard_ourselves
+    }
+
+    /// X2: followers attest a block only once they know that it is final, so a leader that asks them tells them too.
+    fn attest(&mut self, now: Moment) {
+        let keys = (&self.setup.key, &*self.verifier);
+        if self.relay.attesting.advance(&self.replica, self.blocks.chain(), keys, now, &mut self.out) {
+            self.replica.announce_final();
+            self.send_and_write(now);
+        }
     }
 
     /// All that no fare waits for.

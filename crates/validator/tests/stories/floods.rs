@@ -94,7 +94,7 @@ fn proposals_too_large_for_a_block_are_not_kept() {
 fn forged_slices_cost_one_check_a_liar_and_reach_no_leader() {
     let mut shard = Shard::honest();
     let mut forged = shard.neighbours_slice();
-    forged.source.certificate.signatures[0].1 = fare(0, 1).signature;
+    forged.source.signatures[0].1 = fare(0, 1).signature;
 
     for victim in [0, 3] {
         for round in 0..3 {

@@ -143,7 +143,7 @@ impl World {
     }
 
     fn slice_from(&self, position: u64) -> Box<Slice> {
-        Box::new(self.sender.slice(VICTIM, position, Epoch(0)).unwrap())
+        Box::new(self.sender.slice(VICTIM, position, Epoch(0)).map(fixtures::attested).unwrap())
     }
 
     /// For one second, a credit comes every 10 ms, in a slice that begins `overlap` entries before it.
@@ -204,18 +204,20 @@ fn a_lying_follower_cannot_fill_blocks_with_old_credits() {
 fn a_page_padded_with_an_old_succession_does_not_fill_a_block() {
     let mut world = World::new();
     let liar = fixtures::validator_key(SENDER, Seat::new(6));
-    world.sender_commits([Entry::Rejoin(Rejoin::sign(world.sender.committee(), Seat::new(6), [0; 16], &liar))]);
-    let mut page = world.sender.succession_page(Epoch(0));
+    world.sender_pays(1);
+    let last = protocol::Committee { epoch: Epoch(3), ..fixtures::committee(SENDER) };
+    let mut page = fixtures::page_to(&last, &world.slice_from(0).source.header);
     let mut junk = page.successions[0].clone();
     junk.next.epoch = Epoch(0);
-    junk.next.members[0].endpoint = "x".repeat(MAX_BLOCK_BYTES - 3 * codec::encoded_len(&junk));
+    junk.next.members[0].endpoint = "x".repeat(MAX_BLOCK_BYTES - 5 * codec::encoded_len(&junk));
     page.successions.insert(0, junk);
 
     world.logged_bytes = 0;
     world.step([(liar.public(), PeerMessage::Relay(Relay::Successions(page)))]);
     world.wait(20);
 
-    assert!(world.logged_bytes < 20_000, "one succession took {} bytes of every log", world.logged_bytes);
+    assert_eq!(world.validators[2].chain().tip().peer_committee(SENDER), Some(&last));
+    assert!(world.logged_bytes < 20_000, "three successions took {} bytes of every log", world.logged_bytes);
 }
 
 #[test]
@@ -303,7 +305,7 @@ fn one_credit_after_a_made_up_succession(world: &mut World) -> Box<Slice> {
     let mut slice = world.slice_from(world.sent() - 1);
     let mut next = world.sender.committee().clone();
     next.members[0].endpoint = "x".repeat(180_000);
-    slice.successions.push(Succession { end: slice.source.clone(), next });
+    slice.successions.push(Succession { end: fixtures::finalize(&slice.source.header), next });
     slice
 }
 

@@ -20,7 +20,7 @@ fn swelling_block(rig: &Rig) -> (Arc<Block>, Certificate) {
     let (counts, peer_epoch) = Default::default();
     let slice = Box::new(Slice {
         successions: Vec::new(),
-        source: FinalHeader { header: block.header.clone(), certificate: run.certificate.clone() },
+        source: protocol::fixtures::attest(&block.header),
         link: Link { peer: SHARD, counts, stream: Hash::ZERO, sent_value: 0, received_value: 0, peer_epoch },
         link_proof: proof.clone(),
         entries: vec![StreamEntry::Change(Box::new(Change::Stalled(SHARD, true))); MAX_SLICE_ENTRIES],

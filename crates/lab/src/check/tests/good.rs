@@ -172,7 +172,7 @@ fn an_acknowledgement_from_above_the_senders_copy_is_no_credit() {
     story.close();
     story.block(EAST, []);
     let known = story.chain(WEST).tip().peer_committee(EAST).unwrap().epoch;
-    let acknowledgement = story.chain(EAST).slice(WEST, u64::MAX, known).unwrap();
+    let acknowledgement = story.chain(EAST).slice(WEST, u64::MAX, known).map(protocol::fixtures::attested).unwrap();
     story.blocks.pop();
     story.block(WEST, [protocol::Entry::Slice(Box::new(acknowledgement))]);
     assert_passes(&story);

@@ -316,11 +316,10 @@ mod money {
     }
 
     #[test]
-    fn a_credit_on_the_word_of_a_lock() {
+    fn a_credit_on_the_word_of_four() {
         let (mut story, ..) = with_crossing_fare();
-        let source = &mut last_slice(&mut story, WEST).source;
-        source.certificate = certify(&source.header, Kind::Vote, 0..6);
-        assert_breaks(&story, &[(Money, "6 signers of Vote"), (Agreement, "not those that its header names")]);
+        last_slice(&mut story, WEST).source.signatures.pop();
+        assert_breaks(&story, &[(Money, "4 have attested"), (Agreement, "not those that its header names")]);
     }
 
     #[test]

@@ -176,7 +176,8 @@ impl Story {
         let receiver = self.chain(to).tip();
         let (cursor, known) = (receiver.counts(from).received, receiver.peer_committee(from).unwrap().epoch);
         if self.chain(from).tip().counts(to).sent > cursor {
-            let slice = self.chain(from).slice(to, cursor.saturating_sub(overlap), known).unwrap();
+            let slice =
+                self.chain(from).slice(to, cursor.saturating_sub(overlap), known).map(fixtures::attested).unwrap();
             self.block(to, [Entry::Slice(Box::new(slice))]);
         }
     }
@@ -276,7 +277,7 @@ impl Story {
         for Final { block: Block { header, body }, settlements, certificate } in &mut self.blocks {
             for entry in &mut body.entries {
                 if let Entry::Slice(slice) = entry {
-                    slice.source = same_place(&redone, &slice.source.header);
+                    slice.source = fixtures::attest(&same_place(&redone, &slice.source.header).header);
                 }
             }
             let history = &mut histories[header.shard.slot()];

@@ -130,13 +130,23 @@ impl Truth {
         Some(format!("at height {} it has {:?}, where {ours:?} is final", at.height, at.hash))
     }
 
-    /// Someone honest holds this header as final. So are its ancestors then, and the sources of the slices in them.
+    /// Someone honest holds this header as final.
     pub fn finalize(&mut self, FinalHeader { header, certificate }: &FinalHeader) -> Verdict {
+        self.extend_to(header)?;
+        if certificate.strength() == Some(Strength::Fast) {
+            let log = &mut self.logs[header.shard.slot()];
+            log.last_fast = log.last_fast.max(header.height);
+        }
+        Ok(())
+    }
+
+    /// It is final. So are its ancestors then, and the sources of the slices in them.
+    fn extend_to(&mut self, header: &protocol::Header) -> Verdict {
         let shard = header.shard;
         for (hash, block) in self.extension(self.log(shard), header.id()).map_err(|why| format!("{shard:?}: {why}"))? {
             for entry in &block.body.entries {
                 if let Entry::Slice(slice) = entry {
-                    self.finalize(&slice.source)?;
+                    self.extend_to(&slice.source.header)?;
                 }
             }
             let (log, height) = (&mut self.logs[shard.slot()], block.header.height);
@@ -146,10 +156,6 @@ impl Truth {
             log.time = block.header.time;
             log.hashes.push(hash);
             self.books.enter(&block).map_err(|why| format!("{shard:?}, height {height}: {why}"))?;
-        }
-        if certificate.strength() == Some(Strength::Fast) {
-            let log = &mut self.logs[shard.slot()];
-            log.last_fast = log.last_fast.max(header.height);
         }
         Ok(())
     }

@@ -1,0 +1,192 @@
+//! X2: a slice leaves only once five validators have attested its header. Whoever has slices to send asks the others
+//! itself, so no leader stands between them, and the five honest ones are enough.
+
+use crate::Output;
+use crate::outbox::Outbox;
+use chain::Chain;
+use consensus::Replica;
+use protocol::wire::{PeerMessage, Relay};
+use protocol::{
+    Attestation, Check, Committee, Hash, Height, Moment, PublicKey, QUORUM, SEATS, Seat, SecretKey, Signature, Slice,
+    Verifier,
+};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// While this many headers wait for signatures, no slice is made of another.
+const MOST_ROUNDS: usize = 32;
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// Its slices are then lost, as they might be on a link (X3).
+const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Attesting {
+    /// Those that lack signatures, and the tip's.
+    rounds: BTreeMap<Height, Round>,
+    /// When we last asked about a new header.
+    pub began_at: Moment,
+    /// What each member has asked of us, until we have a final block at that height.
+    asked: BTreeMap<PublicKey, Vec<Attestation>>,
+}
+
+/// The gathering of signatures for one header.
+struct Round {
+    attestation: Attestation,
+    /// The hash of the keys that are to sign.
+    signers: Hash,
+    answers: [Answer; SEATS],
+    waiting: Vec<(PublicKey, Slice)>,
+    /// When we first asked, and when last.
+    asked_at: Option<(Moment, Moment)>,
+}
+
+#[derive(Clone, Copy)]
+enum Answer {
+    None,
+    Unchecked(Signature),
+    Good(Signature),
+    Bad,
+}
+
+impl Attesting {
+    /// Whether a slice of the tip would need no new round.
+    pub fn covers_tip(&self, chain: &Chain) -> bool {
+        self.rounds.contains_key(&chain.tip().id().height)
+    }
+
+    pub fn has_room(&self, chain: &Chain) -> bool {
+        self.rounds.len() < MOST_ROUNDS || self.covers_tip(chain)
+    }
+
+    pub fn waiting_for(&self, receiver: PublicKey) -> usize {
+        self.rounds.values().flat_map(|round| &round.waiting).filter(|(to, _)| *to == receiver).count()
+    }
+
+    /// Sends a slice of the tip, as soon as it is attested.
+    pub fn send(&mut self, to: PublicKey, slice: Slice, chain: &Chain) {
+        let round = self.rounds.entry(slice.source.header.height).or_insert_with(|| Round {
+            attestation: slice.source.attestation(),
+            signers: attesters(chain).signers(),
+            answers: [Answer::None; SEATS],
+            waiting: Vec::new(),
+            asked_at: None,
+        });
+        round.waiting.push((to, slice));
+    }
+
+    pub fn on_request(&mut self, from: PublicKey, attestation: Attestation) {
+        let asked = self.asked.entry(from).or_default();
+        if asked.len() < MOST_ROUNDS && !asked.contains(&attestation) {
+            asked.push(attestation);
+        }
+    }
+
+    pub fn on_answer(&mut self, from: Seat, attestation: Attestation, signature: Signature) {
+        if let Some(round) = self.rounds.get_mut(&attestation.block.height).filter(|it| it.attestation == attestation)
+            && let answer @ Answer::None = &mut round.answers[from.index()]
+        {
+            *answer = Answer::Unchecked(signature);
+        }
+    }
+
+    /// Answers, asks, and sends the slices that are attested. Says whether it has asked about a new header.
+    pub fn advance(
+        &mut self,
+        replica: &Replica,
+        chain: &Chain,
+        (key, verifier): (&SecretKey, &dyn Verifier),
+        now: Moment,
+        out: &mut Outbox,
+    ) -> bool {
+        self.answer(replica, chain, key, out);
+        if self.rounds.values().all(|round| round.waiting.is_empty()) {
+            return false;
+        }
+        let (committee, mut has_begun) = (attesters(chain), false);
+        let signers = committee.signers();
+        self.rounds.retain(|&height, round| {
+            if round.signers != signers {
+                return false;
+            }
+            if let Some(us) = committee.seat_of(&key.public())
+                && let answer @ Answer::None = &mut round.answers[us.index()]
+            {
+                *answer = sign(round.attestation, replica, chain, key).map_or(Answer::None, Answer::Good);
+            }
+            if let Some(signatures) = round.quorum(committee, verifier) {
+                for (to, mut slice) in round.waiting.drain(..) {
+                    slice.source.signatures.clone_from(&signatures);
+                    out.send(to, PeerMessage::Relay(Relay::Slice(Box::new(slice))));
+                }
+                return height == chain.tip().id().height;
+            }
+            has_begun |= round.asked_at.is_none();
+            round.ask(committee, key.public(), now, out)
+        });
+        if has_begun {
+            self.began_at = now;
+        }
+        has_begun
+    }
+
+    fn answer(&mut self, replica: &Replica, chain: &Chain, key: &SecretKey, out: &mut Outbox) {
+        self.asked.retain(|&asker, asked| {
+            asked.retain(|&attestation| {
+                if let Some(signature) = sign(attestation, replica, chain, key) {
+                    out.send(asker, PeerMessage::Relay(Relay::Attested(attestation, signature)));
+                }
+                attestation.block.height > chain.tip().id().height
+            });
+            !asked.is_empty() && attesters(chain).seat_of(&asker).is_some()
+        });
+    }
+}
+
+impl Round {
+    /// Signatures are verified together, and only when there are enough to matter.
+    fn quorum(&mut self, committee: &Committee, verifier: &dyn Verifier) -> Option<Vec<(Seat, Signature)>> {
+        loop {
+            let good = self.signatures(|answer| if let Answer::Good(it) = answer { Some(it) } else { None });
+            let mut next = self.signatures(|answer| if let Answer::Unchecked(it) = answer { Some(it) } else { None });
+            if good.len() >= QUORUM || good.len() + next.len() < QUORUM {
+                return (good.len() >= QUORUM).then_some(good);
+            }
+            next.truncate(QUORUM - good.len());
+            let digest = self.attestation.digest(&committee.scope);
+            let checks: Vec<_> =
+                next.iter().map(|&(seat, signature)| Check { key: committee.key(seat), digest, signature }).collect();
+            for ((seat, signature), valid) in next.into_iter().zip(verifier.each_valid(&checks)) {
+                self.answers[seat.index()] = if valid { Answer::Good(signature) } else { Answer::Bad };
+            }
+        }
+    }
+
+    fn signatures(&self, pick: impl Fn(Answer) -> Option<Signature>) -> Vec<(Seat, Signature)> {
+        Seat::all().zip(self.answers).filter_map(|(seat, answer)| Some((seat, pick(answer)?))).collect()
+    }
+
+    /// Asks those who have not answered, if that is due (L4). Says whether the round goes on.
+    fn ask(&mut self, committee: &Committee, us: PublicKey, now: Moment, out: &mut Outbox) -> bool {
+        if self.asked_at.is_some_and(|(_, last)| now.since(last) < ASK_AGAIN_AFTER) {
+            return true;
+        }
+        let first = self.asked_at.map_or(now, |(first, _)| first);
+        self.asked_at = Some((first, now));
+        let silent = Seat::all().filter(|seat| matches!(self.answers[seat.index()], Answer::None));
+        let request = PeerMessage::Relay(Relay::WantAttested(self.attestation));
+        out.push(Output::Send(silent.map(|seat| committee.key(seat)).filter(|&key| key != us).collect(), request));
+        now.since(first) < GIVE_UP_AFTER
+    }
+}
+
+/// The rule itself: we sign only for a block of our own final log, and only once our peers have borne that log out (R1).
+fn sign(attestation: Attestation, replica: &Replica, chain: &Chain, key: &SecretKey) -> Option<Signature> {
+    let (Attestation { block, reached }, voting) = (attestation, replica.voting());
+    let is_true = chain.final_hash(block.height) == Some(block.hash) && reached <= (voting.epoch(), voting.view());
+    (is_true && replica.is_active()).then(|| key.sign(&attestation.digest(&attesters(chain).scope)))
+}
+
+/// The committee that sits after the tip.
+pub fn attesters(chain: &Chain) -> &Committee {
+    chain.tip().peer_committee(chain.shard()).expect("a shard knows its own committee")
+}
