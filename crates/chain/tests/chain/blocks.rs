@@ -152,7 +152,7 @@ fn all_signatures_of_a_block_go_in_one_batch() {
 
     let batches = Batches(Mutex::default());
     let executed = a.execute(a.tip(), block(&a.child(a.tip(), START, entries)), &batches).unwrap();
-    assert_eq!(*batches.0.lock().unwrap(), [1 + SEATS + 1 + 1]);
+    assert_eq!(*batches.0.lock().unwrap(), [1 + QUORUM + 1 + 1]);
     assert!(executed.settlements().map(|settled| settled.position.index).eq([0, 3]));
 }
 

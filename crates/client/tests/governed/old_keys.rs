@@ -398,6 +398,10 @@ fn nor_with_two_liars_of_the_owner_and_three_validators_that_have_not_seen_the_a
     network.order(Action::MoveRun { run: Run::of(rider.bucket()), to: B });
     pass_on_until(&mut network, &|it| it.foremost(B).chain().read(Some(&rider)).is_ok());
     network.meddle(move |from, to, _| !owners[4..].contains(&from) && !owners[4..].contains(&to));
+    // Four cannot attest the news (X2), so a fifth signature is made up for them.
+    let news = fixtures::attested(network.foremost(B).chain().slice(GOV, 0, Epoch(0)).unwrap());
+    let message = wire::PeerMessage::Relay(wire::Relay::Slice(Box::new(news)));
+    network.give(network.leader(GOV), Input::Message(owners[0], message), millis(1));
     network.until("governance has it at B", |it| it.state().directory().shard_of(&rider) == B);
     network.order(Action::GoOnWithout { shard: B });
     assert_ne!(forge_with_witnesses(network, &owners[4..]), "paid");
