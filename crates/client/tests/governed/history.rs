@@ -505,9 +505,11 @@ fn backfill_below_a_gap(is_lost_before: bool, peers: [Below; 7]) -> (bool, bool)
         let CatchUp::Past(run) = message else { return true };
         let (from, below) = (asked, peers[keys.iter().position(|&key| key == sender).unwrap()]);
         run.blocks.retain(|block| block.header.height >= from);
+        // A run may begin above the height that was asked for.
+        let begins_in_gap = run.blocks.first().is_some_and(|it| (lost..above).contains(&it.header.height));
         if from == Height(1) && below == Below::Forges {
             *run = lie.clone();
-        } else if from < above && (from >= lost || below != Below::Gives) {
+        } else if from < above && (from >= lost || begins_in_gap || below != Below::Gives) {
             *message = CatchUp::NoPast { from, next: above };
         } else if run.blocks[0].header.height < lost && run.certificate.block().height >= lost {
             run.blocks.retain(|block| block.header.height < lost);

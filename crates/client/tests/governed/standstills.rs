@@ -379,7 +379,7 @@ fn a_shard_that_was_cut_off_during_two_replacements_takes_no_credit_from_a_block
 #[test]
 fn nor_if_a_validator_that_voted_for_that_block_has_been_cut_off_ever_since() {
     let story = || no_money_is_made_by_a_dropped_block(Some(2));
-    fixtures::expected_failure("money-x10", "balances, and the supply", story);
+    fixtures::expected_failure("money-x12", "balances, and the supply", story);
 }
 
 /// B's leader shows a block to four honest validators, keeps their votes, and has it dropped. It is replaced, and the
