@@ -191,6 +191,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [Three keys certify a dropped block to another shard (money-x9)](money-x9-three-keys-and-a-dropped-block.md)
 - [A retired shard's keys made money through a shard that had not heard (money-x10)](money-x10-a-retired-shards-keys.md)
 - [A retired shard's keys gave orders to a closed shard (money-x14)](money-x14-a-closed-shard-took-false-orders.md)
+- [Old keys mislead a validator that was left behind (money-x12)](money-x12-a-validator-left-behind.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
 - [A copy of a disk repeated its operator's word (muster-x1)](muster-x1-a-copied-word.md)

@@ -34,3 +34,4 @@ Its saved receipts need the old build too.
 - `acquaintances.json` names its network ([rescue-x5](rescue-x5-acquaintances-of-another-network.md)).
 - A validator's status has a `signed_height` ([archive-1](archive-1-not-found-too-soon.md)).
 - There is a `Change::Close`, and the states of governance and of each shard note which shards are closed ([money-x10](money-x10-a-retired-shards-keys.md)).
+- A slice has five attestations (domain 40) in place of a certificate, and `WantAttested` and `Attested` are new. A page needs three changes of keys ([money-x9](money-x9-three-keys-and-a-dropped-block.md)).

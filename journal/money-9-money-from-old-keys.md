@@ -54,4 +54,4 @@ would give up 3. That was not tried. It would not help against a thief who has t
 
 A retirement let all seven keys leave, and waited for nobody either. It waits now: [money-x10](money-x10-a-retired-shards-keys.md).
 
-Fewer than five keys cannot invent a block, but three can certify one that was dropped: [money-x9](money-x9-three-keys-and-a-dropped-block.md).
+Fewer than five keys cannot invent a block, but three can certify one that was dropped. So slices are attested: [money-x9](money-x9-three-keys-and-a-dropped-block.md).

@@ -26,6 +26,14 @@ impl Tactic for ForgeCredit {
             Input::Message(_, PeerMessage::Relay(Relay::Slice(slice))) => {
                 self.keep(stage.honest(), PeerMessage::Forward(vec![Entry::Slice(slice.clone())]), stage);
             }
+            // X2: neither is final: the one not yet, the other never.
+            Input::Message(_, PeerMessage::Agreement(Agreement::Proposal(proposal))) if stage.one_in(4) => {
+                let (header, proposed) = (&proposal.block.header, proposal.ballot.statement);
+                for block in [header.id(), protocol::BlockId { hash: header.body, ..header.id() }] {
+                    let attestation = protocol::Attestation { block, reached: (proposed.epoch, proposed.view) };
+                    stage.send(stage.honest(), PeerMessage::Relay(Relay::WantAttested(attestation)));
+                }
+            }
             Input::Request(client, Request::Pay(signed)) if stage.one_in(8) => {
                 receipt(&signed.transfer, stage).into_iter().for_each(|reply| stage.reply(*client, reply));
             }

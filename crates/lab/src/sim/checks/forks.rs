@@ -1,10 +1,13 @@
 //! No two conflicting final certificates could be formed from the signatures that honest validators have ever sent,
 //! even if the liars signed everything. It finds a fork that nobody has assembled yet. Nor could a forgery be final.
+//! Nor does an honest validator attest a block that is not final (X2).
 
 use super::{Checker, Seen, Truth, Verdict, ensure};
-use protocol::wire::Agreement;
+use crate::sim::machine::Role;
+use protocol::wire::{Agreement, PeerMessage, Relay};
 use protocol::{Hash, Kind, QUORUM, SEATS, Seat, ShardId, Statement};
 use std::collections::{BTreeMap, HashMap};
+use validator::Output;
 
 #[derive(Default)]
 pub struct Forks {
@@ -16,6 +19,13 @@ pub struct Forks {
 
 impl Checker for Forks {
     fn observe(&mut self, seen: Seen, truth: &mut Truth) -> Verdict {
+        if let Seen::Output(who, Output::Send(_, PeerMessage::Relay(Relay::Attested(attestation, _)))) = seen
+            && who.role == Role::Honest
+        {
+            let block = attestation.block;
+            let is_final = truth.log(who.shard).get(block.height.0 as usize) == Some(&block.hash);
+            return ensure(is_final, || format!("{who:?} attests {block:?}, which is not final"));
+        }
         match seen.honest_message() {
             Some((who, Agreement::Ballot(ballot))) => {
                 self.add(who.shard, ballot.statement, |_, key| key == who.key, truth)
