@@ -463,11 +463,12 @@ fn no_money_is_made_by_a_dropped_block(left_behind: Option<usize>) {
         network.give(first[to], Input::Message(first[unaware], PeerMessage::Relay(asked)), millis(2));
     }
     network.wait(millis(500));
-    for seat in 2..fourth {
-        let signature = given.lock().unwrap().get(&(header.id(), first[seat])).copied();
-        source.signatures.extend(signature.map(|it| (Seat::new(seat), it)));
+    for (seat, key) in Seat::all().zip(first) {
+        let signature = given.lock().unwrap().get(&(header.id(), key)).copied();
+        source.signatures.extend(signature.map(|it| (seat, it)));
     }
     source.signatures.sort_by_key(|&(seat, _)| seat);
+    source.signatures.dedup();
 
     let slice = branch.slice(A, 0, Epoch(0)).unwrap();
     let voted = AttestedHeader { signatures: certificate.signatures, ..source.clone() };
