@@ -8,7 +8,9 @@ use crate::sim::network::{Class, Parties};
 use crate::sim::world::World;
 use crate::sim::{Detail, Mark};
 use governance::Role;
-use protocol::{Action, Height, PublicKey, ShardId};
+use protocol::wire::{PeerMessage, Relay};
+use protocol::{Action, Epoch, Height, PublicKey, Seat, ShardId};
+use validator::Input;
 
 const A: ShardId = ShardId(0);
 const ADDED: ShardId = ShardId(1);
@@ -49,10 +51,31 @@ impl World {
         }
     }
 
+    /// X2: its leader alone could get no slice attested. So the signatures are made up for it.
+    fn tell_governance_of_the_added_shard(&mut self) {
+        if self.checks.truth.governance.role(ADDED).is_some_and(|role| role != Role::Founding) {
+            return;
+        }
+        let news = self.members(ADDED).find_map(|machine| {
+            let chain = machine.validator()?.chain();
+            Some((machine.who.key, chain.committee().clone(), chain.slice(ShardId::GOVERNANCE, 0, Epoch(1))?))
+        });
+        if let Some((leader, committee, mut slice)) = news {
+            let digest = slice.source.attestation().digest(&committee.scope);
+            let holder = |seat| self.machines.iter().find(|it| it.who.key == committee.key(seat)).unwrap();
+            slice.source.signatures = Seat::all().map(|seat| (seat, holder(seat).key.sign(&digest))).collect();
+            for to in Vec::from_iter(self.members(ShardId::GOVERNANCE).map(|machine| machine.who.machine)) {
+                self.give(to, Input::Message(leader, PeerMessage::Relay(Relay::Slice(Box::new(slice.clone())))));
+            }
+        }
+        self.agenda.after(ms(20), Self::tell_governance_of_the_added_shard);
+    }
+
     /// In a network of one shard and seven standbys. It strikes once governance has heard from the new shard.
     pub(super) fn add_a_shard_and_strike_it(&mut self) {
         self.hide_finality(14..21);
         self.in_turn(1, |_, _| Action::AddShard { standbys: Vec::new() });
+        self.tell_governance_of_the_added_shard();
         self.strike_at_genesis(ADDED, |world| {
             let truth = &world.checks.truth;
             truth.height(ADDED) > Height(0) && truth.governance.role(ADDED).is_some_and(|role| role != Role::Founding)
