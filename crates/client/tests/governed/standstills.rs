@@ -255,7 +255,7 @@ fn a_closed_shard_that_cannot_retire_yet_takes_no_order_by_the_keys_of_another()
         let order = Order::Seat { sitting: Box::new(sleepers), seat: Seat::new(6), member: thief.clone() };
         let cursor = network.foremost(A).chain().tip().counts(B).received;
         let mut slice = forged_slice_of(&network, B, cursor, StreamEntry::Order(Box::new(order)));
-        slice.source.certificate = fixtures::certify(B, slice.source.certificate.statement, 0..5);
+        slice.source = attested_by(0..5, slice.source.header);
 
         // C hears of the closings only once A's reports have lapsed.
         let passes = move |from, to| sleepers.contains(&from) == sleepers.contains(&to);
