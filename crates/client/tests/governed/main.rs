@@ -1,5 +1,6 @@
 //! Whole networks in memory: real validators, governance among them, and a real session that pays and reads throughout.
 
+mod attesting;
 mod checkpoints;
 mod commands;
 mod departed;

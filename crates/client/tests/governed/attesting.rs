@@ -1,0 +1,114 @@
+//! X2: slices need five attestations, and must not stall for want of them.
+
+use crate::network::{A, B, C, GOV, Network, Setting, millis, secs, standby};
+use protocol::wire::{PeerMessage, Relay};
+use protocol::{Action, Epoch, PublicKey, SEATS};
+use std::{cell::Cell, rc::Rc};
+use validator::Input;
+
+fn busy(shards: usize, standbys: u64) -> Network {
+    let mut network = Network::start(Setting::paused(shards, standbys));
+    network.is_quiet = true;
+    network.open_gates();
+    network
+}
+
+/// The newcomer is then one of the only five who can attest its own seating.
+#[test]
+fn a_sound_validator_is_replaced_though_two_others_die_as_it_is_ordered() {
+    for (shard, outgoing, dead) in [(A, 0, [1, 2]), (A, 4, [0, 1]), (GOV, 0, [1, 2]), (GOV, 4, [0, 1])] {
+        let mut network = busy(2, 1);
+        let first = network.committee(shard).keys();
+        let decision = network.order(Action::Replace { validator: first[outgoing], standby: None });
+        network.kill(dead.map(|seat| first[seat]));
+        network.see_through(decision);
+        assert!(network.committee(shard).keys().contains(&standby(0).1.key));
+        network.audit();
+    }
+}
+
+/// No slice ever tells governance of that seating.
+#[test]
+fn a_shard_that_loses_its_quorum_before_a_seating_is_attested_is_rescued() {
+    for survivors in [&[0, 1, 2][..], &[0, 1, 4], &[0, 1, 2, 4]] {
+        let mut network = busy(2, 5);
+        let first = network.committee(A).keys();
+        let mut next = first;
+        next[4] = standby(0).1.key;
+        network.meddle(|_, _, it| !matches!(it, PeerMessage::Relay(Relay::Attested(of, _)) if of.reached.0 > Epoch(0)));
+        network.order(Action::Replace { validator: first[4], standby: Some(next[4]) });
+        let has_seen = |it: &Network, key| it.validator(key).unwrap().chain().committee().epoch == Epoch(1);
+        network.until("all have seen it", |it| next.iter().all(|&key| has_seen(it, key)));
+        let survivors: Vec<PublicKey> = survivors.iter().map(|&seat| next[seat]).collect();
+        network.kill(next.into_iter().filter(|key| !survivors.contains(key)));
+        network.meddle(|_, _, _| true);
+        network.until("it is marked", |it| it.state().directory().is_stalled(A));
+        assert_eq!(network.state().directory().committee(A).unwrap().keys(), first);
+        network.carry_out(Action::Rescue { shard: A, survivors });
+        network.audit();
+    }
+}
+
+/// The liars lead and vote, so the shard runs without the third, whose attestation every slice needs.
+#[test]
+fn two_liars_that_shut_a_slow_third_out_hold_no_credit_back() {
+    let mut network = Network::start(Setting::paused(2, 0));
+    network.is_quiet = true;
+    let keys = network.committee(B).keys();
+    network.machine(keys[6]).delay = millis(400);
+    network.meddle(move |from, to, message| {
+        !keys[..2].contains(&from) || to != keys[6] && !matches!(message, PeerMessage::Relay(_))
+    });
+    network.open_gates();
+    let sent = network.foremost(B).chain().tip().counts(A).sent;
+    let waited = network.until("they land", |it| it.foremost(A).chain().tip().counts(B).received >= sent);
+    assert!(sent > 0 && waited < secs(10) && network.leader(B) == keys[0], "{sent} credits after {waited:?}");
+}
+
+/// In every shard, governance too. The other five are restarted, in turn, once the work has begun.
+#[test]
+fn a_shard_is_added_and_another_retires_though_two_of_each_attest_and_relay_nothing() {
+    let mut network = busy(2, 7);
+    let first = [GOV, A, B].map(|shard| network.committee(shard).keys());
+    let mut liars = Vec::from_iter(first.iter().flat_map(|keys| keys[5..].to_vec()));
+    liars.extend([5, 6].map(|number| standby(number).1.key));
+    network.meddle(move |from, _, it| !(liars.contains(&from) && matches!(it, PeerMessage::Relay(_))));
+    network.carry_out(Action::AddShard { standbys: Vec::new() });
+    let decision = network.order(Action::Retire { shard: A });
+    for seat in 0..5 {
+        let keys = first.map(|keys| keys[seat]).into_iter().filter(|key| !network.machines[key].retired);
+        let keys = Vec::from_iter(keys);
+        network.kill(keys.clone());
+        network.wait(millis(100));
+        network.boot(keys);
+        network.wait(millis(100));
+    }
+    network.see_through(decision);
+    network.until("its keys are erased", |it| first[1].iter().all(|key| it.machines[key].retired));
+    network.audit();
+}
+
+/// However often slices are asked for, a validator attests a block about once for each of its peers.
+#[test]
+fn liars_that_ask_for_slices_all_the_time_cause_few_attestations() {
+    let mut network = busy(3, 0);
+    let (victims, signed) = (network.committee(B).keys(), Rc::new(Cell::new(0)));
+    let count = signed.clone();
+    network.meddle(move |from, _, it| {
+        count.set(count.get() + u64::from(from == victims[3] && matches!(it, PeerMessage::Relay(Relay::Attested(..)))));
+        true
+    });
+    let liars = Vec::from_iter([A, C, GOV].into_iter().flat_map(|it| network.committee(it).keys()[5..].to_vec()));
+    let (began, height) = (network.now().moment, network.foremost(B).status().final_height);
+    for _ in 0..400 {
+        for (&liar, to) in liars.iter().flat_map(|liar| victims.map(|to| (liar, to))) {
+            let request = PeerMessage::Relay(Relay::WantSlice { from: 0, known: Epoch(0) });
+            network.give(to, Input::Message(liar, request), millis(1));
+        }
+        network.wait(millis(5));
+    }
+    let blocks = network.foremost(B).status().final_height.0 - height.0;
+    assert!((blocks..SEATS as u64 * blocks).contains(&signed.get()), "{} for {blocks} blocks", signed.get());
+    assert!(network.gate.longest_wait(began, network.now().moment) < millis(100));
+    network.audit();
+}
