@@ -21,6 +21,7 @@ An idle shard would need a further block for each credit, and every client a new
 **Tests.** In `client/tests/governed/standstills.rs`, `a_shard_that_was_cut_off_during_two_replacements_…` was the expected failure. Its thief now has four keys, and asks the
 honest validators for a fifth signature. It fails if they sign without looking at their log. `two_liars_that_attest_nothing_…` is about stalling, and
 `a_page_of_successions_counts_only_…` in `chain/tests/chain/streams.rs` about pages. In the simulator, `forge-credit` asks for false attestations, and `forks` checks every honest one.
+An independent review tried to stall or flood the attesting, and failed. Its stories are in `client/tests/governed/attesting.rs`.
 
 **Cost.** A new format of slices, and two messages. A shard with fewer than five working validators sends no slices, where any one could before. So its last credits wait until it is back.
 
