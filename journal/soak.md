@@ -112,3 +112,18 @@ seed 3, passed: all 900,838 fares were paid, p99 225 ms. Governance replaced thr
 
 Two validators that had been random liars went on growing afterwards, from 32 MB to 51 and 74, and then levelled off. A third had
 92 MB at the last sample. Such a liar keeps up to eight old snapshots, which probably explains it. The median stayed at 36 MB or less.
+
+## Two seats of every shard lost at rush hour
+
+On `2f478bc`, with all 343 processes on one quiet 32-core machine with IFMA:
+
+    ridgeline-lab run --out DIR --shards 48 --wallets 30000000 --rate 60000 --seconds 60 --rtt-ms 20 --seed 61 --faults two.csv
+
+    at_ms,action,shard,validators,arg
+    5000,save-disk,all,0,
+    15000,kill,all,0+1,
+    25000,restart,all,0,old-disk
+    25000,restart,all,1,empty-disk
+
+The checker passed. All 3,597,678 fares were paid, with a median wait of 70 ms, a p99 of 199 ms and a longest wait of 551 ms. The slowest credit took 3.5 s.
+There were 177 view changes, and every validator had recovered when the load ended.
