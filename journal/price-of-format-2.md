@@ -29,4 +29,18 @@ Throughput and CPU at rush hour are as they were. Under twice the load the media
 spread of the old runs. The clear costs are that an overloaded shard changes its honest leader three or four times
 ([known-1](known-1-a-leader-that-serves-only-its-followers.md)), and that the slowest credits take about 0.8 s longer.
 
-Rush hour on a machine with IFMA, where it is no overload, has not been measured again.
+## Without overload, and with the later fixes
+
+`d2e97d9` again, and `2f478bc`, in which [slices are attested](money-x9-three-keys-and-a-dropped-block.md) too. They ran in turn on an idle 32-core AMD EPYC, with half the
+shards and the same load on each. The checker passed all six runs, every fare was paid, and no view changed.
+
+    benchmarks/rush.py short --seed 52 --rtt-ms 20 --shards 24
+
+| Half of rush hour, 20 ms apart | Before | After |
+|---|---|---|
+| Median wait, ms | 71; 70; 69 | 68; 67; 67 |
+| p99, ms | 98; 93; 92 | 92; 88; 88 |
+| Credits' p99, ms | 612; 607; 604 | 611; 611; 608 |
+| Validators' CPU, µs a fare | 575; 564; 530 | 634; 618; 607 |
+
+Validators use about 10% more CPU, and riders wait no longer.
