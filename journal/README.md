@@ -217,7 +217,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A voter can hold a run that it cannot serve after a rescue (rescue-x3)](rescue-x3-a-run-after-a-rescue.md)
 - [A rescue that was ordered twice could stand for good (rescue-x4)](rescue-x4-a-rescue-overtaken-by-another.md)
 - [Another network's acquaintances could erase a spare's key (rescue-x5)](rescue-x5-acquaintances-of-another-network.md)
-- [Retired keys can keep another from being erased (rescue-x6)](rescue-x6-retired-keys-crowd-out-another.md)
+- [Retired keys could keep another from being erased (rescue-x6)](rescue-x6-retired-keys-crowd-out-another.md)
 - [An archive took too few pages of an added shard's snapshot (rescue-x7)](rescue-x7-too-few-pages.md)
 - [Old keys could pad the rejoin before a rescue (rescue-x8)](rescue-x8-a-padded-rejoin.md)
 - [A late host undid the placement (runbooks-1)](runbooks-1-late-hosts.md)

@@ -31,6 +31,6 @@ Governance never takes a key twice, so that is proof.
 must erase nothing; and a thief who gets nothing but bulletins. The limits of the links are in `net/tests/links.rs`.
 An independent review cut the hour to 3 s, and ran real processes. A validator of a shard and one of governance each erased its key within 6 s of its return.
 
-**Cost.** A stolen retired key can read the directory for ever: who sits where, and the public access keys. A thief with eight can crowd out a
+**Cost.** A stolen retired key can read the directory for ever: who sits where, and the public access keys. A thief with many can delay a
 validator that wants to learn that it has left ([rescue-x6](rescue-x6-retired-keys-crowd-out-another.md)). One that knows nobody who still sits in governance needs contacts ([rescue-x1](rescue-x1-only-strangers-are-left.md)).
 A standby that is not in the genesis and never heard that it was admitted keeps its key, with which it has signed no block.

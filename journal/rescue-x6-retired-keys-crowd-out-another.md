@@ -1,20 +1,24 @@
-# Retired keys can keep another from being erased (rescue-x6)
-
-**Fixed for a thief with up to seven retired keys. Open for eight or more.**
+# Retired keys could keep another from being erased (rescue-x6)
 
 **How it showed.** A validator comes back over an hour after its replacement. A thief asks all of governance for bulletins, a thousand times a second
 under each of four retired keys. The validator gets no answer, and keeps its key. Once the thief stops, it erases it.
+A first fix held against seven keys. Eight that kept connecting still closed the validator's link before it was answered.
 
-**Cause.** Governance answers [at most four retired keys at a time](promises-12-a-missed-retirement.md#down-for-over-an-hour), and whoever asked first got the next answer.
-Four keys could also fill the eight links, and a new link closed the oldest.
+**Cause.** Governance gives retired keys [eight links and 16 answers a second](promises-12-a-missed-retirement.md#down-for-over-an-hour). A new link closed the oldest,
+and whoever asked first got the next answer. Answers to listed keys counted too, so four lying validators could use them all up.
 
-**Fix.** Retired keys wait in a line, each once, and are answered in turn at the same rate as before. When the links are full, a key that would
-have two gives one up before any other does.
+**Fix.** Retired keys wait in line, for a link and then for an answer.
 
-**Tests.** `a_thief_with_four_retired_keys_does_not_keep_a_fifth_from_being_erased`, and `a_thief_with_seven_departed_keys_…` in `net/tests/links.rs`.
-Each fails without its half of the fix.
+- A key has one link at most, and takes a number when it connects. A ninth link closes one that is over a minute old, or else the one with the highest number.
+- A key whose link is closed to make room, within its minute, keeps its number for its next try. Any other takes a new one.
+- Those that are connected are answered in turn, one every 62.5 ms, whatever listed keys ask. So each waits half a second at most.
 
-**Cost.** The line holds 56 bytes for each retired key that asks.
+No key gets ahead of one that waits, however many the thief has saved up. To close the validator's link, it needs seven links with lower
+numbers, and a number is used up once its link ends for any other reason or lasts a minute. So the lower numbers run out. Then the validator has a minute, which is enough for
+a bulletin and some sixty pages before it, or 12,000 changes of governance's seats. No place is held for a key that is away, so it may try as seldom as it likes.
 
-**Still open.** Eight keys that keep connecting close the validator's link before its turn comes, and one more retired key stays on its disk.
-`nor_can_one_with_eight`, in `net/tests/links.rs`, is expected to fail. A cure would need turns at connecting, and a least life for each link. That was not tried.
+**Tests.** In `net/tests/links.rs`: `nor_can_one_with_eight`, `a_departed_key_that_keeps_trying_…` and `departed_keys_that_stay_connected_…`.
+In `client/tests/governed/departed.rs`: `a_thief_with_four_retired_keys_…`, `nor_do_four_listed_keys` and `retired_keys_that_stay_connected_…`. Each fails without its part of the fix.
+
+**Cost.** Links and answers are bounded as before. A validator of governance keeps 40 bytes for each retired key that it has cut short, and forgets them when it restarts.
+A thief can still delay the validator: by about a minute, or one of its tries, for every seven stolen keys.

@@ -242,8 +242,8 @@ async fn departed_keys_get_a_few_links_for_small_frames_and_are_never_dialled() 
         assert!(host.links.send(guest.remote(), &vec![0; 1 << 20]));
         until([&mut host, guest], |[_, guest]| guest.frames.len() == 1).await;
     }
-    assert!(matches!(host.downs[..], [(first, LinkError::Full)] if first == guests[0].remote()));
-    assert!(!host.links.send(guests[0].remote(), b"to nobody"));
+    assert!(matches!(host.downs[..], [(eighth, LinkError::Full)] if eighth == guests[7].remote()));
+    assert!(!host.links.send(guests[7].remote(), b"to nobody"));
 
     guests[8].links.send(host.remote(), &vec![0; MAX_REQUEST_BYTES + 1]);
     until([&mut host, &mut guests[8]], |[host, _]| host.downs.len() == 2).await;
@@ -274,8 +274,63 @@ async fn a_thief_with_seven_departed_keys_cannot_close_the_link_of_another() {
 
 #[tokio::test]
 async fn nor_can_one_with_eight() {
-    let is_kept = keeps_its_link_beside_a_thief(8).await;
-    protocol::fixtures::expected_failure("rescue-x6", "its link is closed", || assert!(is_kept, "its link is closed"));
+    assert!(keeps_its_link_beside_a_thief(8).await);
+    assert!(keeps_its_link_beside_a_thief(16).await);
+}
+
+/// A validator of governance, to which the keys numbered 1 to 99 have departed.
+fn host_of_departed() -> End {
+    let mut host = End::validator(0);
+    host.links.set_departed(&Vec::from_iter((1..100).map(|number| wallet(number).public())));
+    host
+}
+
+/// Connects with each of these keys in turn. The links stay open for as long as the result is kept.
+async fn visit(host: &mut End, numbers: impl IntoIterator<Item = u64>) -> Vec<End> {
+    let mut guests = Vec::new();
+    for number in numbers {
+        let (mut guest, earlier) = (End::validator(number), host.frames.len());
+        guest.know(host);
+        guest.links.send(host.remote(), b"have I left?");
+        until([host, &mut guest], |[host, _]| host.frames.len() > earlier).await;
+        assert!(host.ups.len() - host.downs.len() <= 8);
+        guests.push(guest);
+    }
+    guests
+}
+
+async fn leap(seconds: u64) {
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(seconds)).await;
+    tokio::time::resume();
+}
+
+/// The validator tries once a minute. Each time the thief is there first, with 20 old keys and 7 that it has saved up,
+/// and then connects with 8 more.
+#[tokio::test]
+async fn a_departed_key_that_keeps_trying_gets_a_link_that_no_thief_can_close() {
+    let (mut host, mut saved, mut _open) = (host_of_departed(), 22.., Vec::new());
+    for tries in 1..=5 {
+        let before: Vec<_> = (2..22).chain(saved.by_ref().take(7)).collect();
+        _open = visit(&mut host, before.into_iter().chain([1]).chain(saved.by_ref().take(8))).await;
+        if host.links.is_up(wallet(1).public()) {
+            return assert!(tries > 1, "the thief's keys were ahead of it");
+        }
+        leap(60).await;
+    }
+    panic!("its link is closed every time");
+}
+
+#[tokio::test]
+async fn departed_keys_that_stay_connected_are_ahead_of_a_later_one_for_a_minute() {
+    let mut host = host_of_departed();
+    let _idle = visit(&mut host, 2..9).await;
+    let _early = visit(&mut host, [1, 9]).await;
+    assert!(!host.links.is_up(wallet(1).public()));
+
+    leap(60).await;
+    let _later = visit(&mut host, [1].into_iter().chain(10..20).chain(2..9).chain([20])).await;
+    assert!(host.links.is_up(wallet(1).public()));
 }
 
 #[tokio::test]

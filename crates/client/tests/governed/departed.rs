@@ -167,21 +167,68 @@ fn the_forgotten_validators_of_a_retired_shard_keep_their_keys_until_the_archive
     network.until("all have erased their keys", |network| keys.iter().all(|key| network.machines[key].retired));
 }
 
+fn want_bulletin() -> PeerMessage {
+    PeerMessage::Oversight(Oversight::WantBulletin { version: 0, known: [Epoch(0); 2] })
+}
+
 #[test]
 fn a_thief_with_four_retired_keys_does_not_keep_a_fifth_from_being_erased() {
     let mut network = start(1, 5);
     let [sleeper, stolen @ ..] = [A; 5].map(|shard| replace_while_down(&mut network, shard));
     pass_an_hour(&mut network);
-    let want = PeerMessage::Oversight(Oversight::WantBulletin { version: 0, known: [Epoch(0); 2] });
     let governance = network.committee(GOV).keys();
     for step in 0..10_000 {
         for (to, thief) in governance.into_iter().flat_map(|to| stolen.map(|thief| (to, thief))) {
-            network.give(to, Input::Message(thief, want.clone()), millis(1));
+            network.give(to, Input::Message(thief, want_bulletin()), millis(1));
         }
         network.wait(millis(1));
         network.boot((step == 100).then_some(sleeper));
     }
     assert!(network.machines[&sleeper].retired, "it has kept its key");
+}
+
+/// Two liars in each of two shards ask all of governance as often as they are answered.
+#[test]
+fn nor_do_four_listed_keys() {
+    let mut network = start(2, 1);
+    let sleeper = replace_while_down(&mut network, A);
+    pass_an_hour(&mut network);
+    let liars = [A, B].map(|shard| network.committee(shard).keys()[..2].to_vec()).concat();
+    let governance = network.committee(GOV).keys();
+    for step in 0..40 {
+        for (to, &liar) in governance.into_iter().flat_map(|to| liars.iter().map(move |liar| (to, liar))) {
+            network.give(to, Input::Message(liar, want_bulletin()), millis(1));
+        }
+        network.wait(millis(100));
+        network.boot((step == 1).then_some(sleeper));
+        network.wait(millis(150));
+    }
+    assert!(network.machines[&sleeper].retired, "it has kept its key");
+}
+
+/// An answer that comes late is not taken, so the wait must not depend on who else asks, or has asked and gone.
+#[test]
+fn retired_keys_that_stay_connected_are_answered_within_half_a_second_and_at_most_16_a_second() {
+    let mut network = start(1, 12);
+    let keys = [A; 12].map(|shard| replace_while_down(&mut network, shard));
+    pass_an_hour(&mut network);
+    let ((overheard, answers), host) = (mpsc::channel(), network.committee(GOV).keys()[0]);
+    network.meddle(move |from, to, _| {
+        if from == host && keys.contains(&to) {
+            overheard.send(to).unwrap();
+        }
+        !keys.contains(&from) && !keys.contains(&to)
+    });
+    network.boot(keys);
+
+    keys.iter().for_each(|&key| network.give(host, Input::Message(key, want_bulletin()), millis(1)));
+    keys[1..5].iter().for_each(|&key| network.give(host, Input::LinkDown(key), millis(1)));
+    network.wait(millis(250));
+    let mut answered = Vec::from_iter(answers.try_iter());
+    assert_eq!(answered.len(), 4);
+    network.wait(millis(250));
+    answered.extend(answers.try_iter());
+    assert_eq!(answered, [&keys[..1], &keys[5..]].concat());
 }
 
 #[test]

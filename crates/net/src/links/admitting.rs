@@ -1,6 +1,6 @@
 //! N1, M7: who gets in. Strangers can hold only a bounded number of sockets, and a bounded share of each turn.
 
-use super::{Links, Remote};
+use super::Links;
 use crate::LinkError;
 use crate::handshake::{Caller, Identity};
 use crate::hello::{self, Role, Word};
@@ -14,16 +14,27 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::Instant;
 
 /// Enough for all the validators of 48 shards to dial at once.
 const MAX_HALF_OPEN: usize = 384;
 const MAX_CLIENTS: usize = 8192;
 /// Allowances and turns are by connection, so this bounds what one access key can take. A gateway has up to four.
 const MAX_CLIENTS_OF_A_KEY: usize = 64;
-/// The links of all retired keys together.
+/// The links of all retired keys together. Each key has one at most.
 const MAX_DEPARTED: usize = 8;
+/// Time for a bulletin and some sixty pages before it, while all the other links ask too.
+const VISIT: Duration = Duration::from_secs(60);
 const ACCEPTS_PER_TURN: usize = 8;
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
+
+/// G3: a retired key's claim to its link.
+#[derive(Clone, Copy)]
+pub(super) struct Visit {
+    /// Its place in the line. The lowest has waited longest.
+    number: u64,
+    ends: Instant,
+}
 
 pub(super) struct Door {
     listener: TcpListener,
@@ -118,24 +129,31 @@ impl Links {
 
     fn judge(&mut self, key: PublicKey, role: Role) -> Word {
         match role {
-            Role::Validator if self.peers.get(&key).is_some_and(|peer| !peer.has_departed) => Word::Welcome,
+            Role::Validator if self.peers.get(&key).is_some_and(|peer| peer.visit.is_none()) => Word::Welcome,
             Role::Validator if self.departed.contains(&key) => self.find_room_for_departed(key),
             Role::Client if self.access_keys.contains(&key) => self.find_room_for_client(key),
             _ => Word::NotListed,
         }
     }
 
-    /// The oldest gives way, so that idle links cannot keep out a validator that has yet to learn that it has left.
-    /// But a key that would have two links gives one up first, so that it cannot close another's by connecting again.
+    /// A visit that is over gives way, or else the one that is last in line. Only a key that is cut short like that keeps
+    /// its place. So no key gets ahead of one that waits, and those that are ahead use up their places by keeping it out.
     fn find_room_for_departed(&mut self, key: PublicKey) -> Word {
-        let unlisted = self.open.iter().filter(|(_, open)| !open.is_listed_validator);
-        let links: Vec<_> = unlisted.filter(|(_, open)| matches!(open.remote, Remote::Validator(_))).collect();
-        if links.len() >= MAX_DEPARTED {
-            let is_spare = |of: PublicKey| of == key || self.peers[&of].links.len() > 1;
-            let (&id, _) = *links.iter().find(|(_, open)| is_spare(open.key)).unwrap_or(&links[0]);
-            self.close(id, LinkError::Full);
+        if let Some(&earlier) = self.peers.get(&key).and_then(|peer| peer.links.first()) {
+            self.close(earlier, LinkError::Closed);
         }
-        self.peers.entry(key).or_default().has_departed = true;
+        let now = Instant::now();
+        let visits: Vec<_> = self.peers.iter().filter_map(|(&key, it)| Some((it.visit?, key, it.links[0]))).collect();
+        if visits.len() >= MAX_DEPARTED
+            && let Some((visit, other, id)) = visits.into_iter().max_by_key(|(it, ..)| (it.ends <= now, it.number))
+        {
+            self.close(id, LinkError::Full);
+            if now < visit.ends {
+                self.cut_short.insert(other, visit.number);
+            }
+        }
+        let number = self.cut_short.remove(&key).unwrap_or(self.links_opened);
+        self.peers.entry(key).or_default().visit = Some(Visit { number, ends: now + VISIT });
         Word::Welcome
     }
 

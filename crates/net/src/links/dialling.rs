@@ -1,5 +1,6 @@
 //! Dialling validators: only when there is something to send (N2), and never in a tight loop.
 
+use super::admitting::Visit;
 use super::{Event, Links, Remote};
 use crate::hello::Role;
 use protocol::{Member, PublicKey};
@@ -18,8 +19,8 @@ const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Peer {
     pub endpoint: String,
-    /// G3: it is not on the roster, and is here only for as long as its link.
-    pub has_departed: bool,
+    /// G3: if it has departed. Then it is not on the roster, and is here only for as long as its link.
+    pub visit: Option<Visit>,
     /// Oldest first.
     pub links: Vec<u64>,
     /// Frames that wait for the dial.

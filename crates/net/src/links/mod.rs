@@ -49,6 +49,8 @@ pub struct Links {
     peers: HashMap<PublicKey, Peer>,
     /// G3: keys that may dial in as validators, on a client's terms. Each is among `peers` only while it has a link.
     departed: HashSet<PublicKey>,
+    /// Those of them whose last link was closed early to make room, each with its place in the line.
+    cut_short: HashMap<PublicKey, u64>,
     access_keys: HashSet<PublicKey>,
     open: BTreeMap<u64, Open>,
     links_opened: u64,
@@ -104,6 +106,7 @@ impl Links {
             identity: Arc::new(identity),
             peers: HashMap::new(),
             departed: HashSet::new(),
+            cut_short: HashMap::new(),
             access_keys: HashSet::new(),
             open: BTreeMap::new(),
             links_opened: 0,
@@ -220,7 +223,7 @@ impl Links {
         let start_of_key = u64::from_le_bytes(*key.0.first_chunk().expect("a key has 32 bytes")) << CONNECTION_BITS;
         let id = self.links_opened | if role == Role::Client { start_of_key } else { 0 };
         self.links_opened += 1;
-        let is_listed_validator = role == Role::Validator && !self.peers[&key].has_departed;
+        let is_listed_validator = role == Role::Validator && self.peers[&key].visit.is_none();
         let (remote, siblings) = match role {
             Role::Client => (Remote::Client(id), Vec::new()),
             Role::Validator => {
@@ -247,7 +250,7 @@ impl Links {
             if self.is_up(key) {
                 return;
             }
-            if self.peers[&key].has_departed {
+            if self.peers[&key].visit.is_some() {
                 self.peers.remove(&key);
             }
         }

@@ -15,8 +15,8 @@ const ASK_INTERVAL: Duration = Duration::from_millis(500);
 /// The validator that we report to is asked as a rule, since there is a link to it. But it may be keeping quiet.
 const ANOTHER_ONE_IN: u64 = 3;
 const MOST_AWAITED: usize = 4;
-/// A retired key is answered only while fewer than this many others have just been.
-const MOST_WITH_DEPARTED: usize = 4;
+/// Between two answers to retired keys. Eight may be connected, so each is answered before it asks again.
+const LINE_INTERVAL: Duration = Duration::from_micros(62_500);
 /// Pages are taken from so many at once, so that two liars cannot keep an honest sender out.
 const MOST_PAGING: usize = BACKING;
 const PAGE_PATIENCE: Duration = Duration::from_secs(10);
@@ -41,8 +41,9 @@ pub struct Bulletins {
     awaited: VecDeque<(PublicKey, u64)>,
     paging: BTreeMap<PublicKey, Paging>,
     answered_at: BTreeMap<PublicKey, Moment>,
-    /// The retired keys that wait for an answer, each once, with what it last asked.
+    /// The retired keys that are connected and wait for an answer, each once, with what it last asked.
     line: VecDeque<(PublicKey, (u64, [Epoch; 2]))>,
+    line_due: Moment,
 }
 
 impl Bulletins {
@@ -183,28 +184,29 @@ impl Bulletins {
         true
     }
 
-    /// Retired keys are answered in turn, so one gains nothing by asking more often. The line moves when any of them asks.
-    pub fn answer_in_turn(
-        &mut self,
-        to: PublicKey,
-        asked: (u64, [Epoch; 2]),
-        chain: &Chain,
-        now: Moment,
-        out: &mut Outbox,
-    ) {
-        match self.line.iter_mut().find(|(key, _)| *key == to) {
+    /// Retired keys are answered in turn, so one gains nothing by asking more often.
+    pub fn join_line(&mut self, key: PublicKey, asked: (u64, [Epoch; 2])) {
+        match self.line.iter_mut().find(|(waiting, _)| *waiting == key) {
             Some(place) => place.1 = asked,
-            None => self.line.push_back((to, asked)),
+            None => self.line.push_back((key, asked)),
         }
-        while self.has_time_to_spare(now)
+    }
+
+    pub fn leave_line(&mut self, key: &PublicKey) {
+        self.line.retain(|(waiting, _)| waiting != key);
+    }
+
+    pub fn move_line(&mut self, chain: &Chain, now: Moment, out: &mut Outbox) {
+        if now >= self.line_due
             && let Some((to, asked)) = self.line.pop_front()
         {
+            self.line_due = now + LINE_INTERVAL;
             self.answer(to, asked, chain, now, out);
         }
     }
 
-    fn has_time_to_spare(&self, now: Moment) -> bool {
-        self.answered_at.values().filter(|&&at| now.since(at) < ASK_INTERVAL / 2).count() < MOST_WITH_DEPARTED
+    pub fn line_deadline(&self) -> Moment {
+        if self.line.is_empty() { Moment::NEVER } else { self.line_due }
     }
 
     pub fn answer(
