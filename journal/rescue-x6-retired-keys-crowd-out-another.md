@@ -17,8 +17,10 @@ No key gets ahead of one that waits, however many the thief has saved up. To clo
 numbers, and a number is used up once its link ends for any other reason or lasts a minute. So the lower numbers run out. Then the validator has a minute, which is enough for
 a bulletin and some sixty pages before it, or 12,000 changes of governance's seats. No place is held for a key that is away, so it may try as seldom as it likes.
 
-**Tests.** In `net/tests/links.rs`: `nor_can_one_with_eight`, `a_departed_key_that_keeps_trying_…` and `departed_keys_that_stay_connected_…`.
+**Tests.** In `net/tests/links.rs`: `nor_can_one_with_eight`, `a_departed_key_that_keeps_trying_…`, `a_thief_that_cuts_its_own_keys_short_…` and `departed_keys_that_stay_connected_…`.
 In `client/tests/governed/departed.rs`: `a_thief_with_four_retired_keys_…`, `nor_do_four_listed_keys` and `retired_keys_that_stay_connected_…`. Each fails without its part of the fix.
 
 **Cost.** Links and answers are bounded as before. A validator of governance keeps 40 bytes for each retired key that it has cut short, and forgets them when it restarts.
-A thief can still delay the validator: by about a minute, or one of its tries, for every seven stolen keys.
+A thief can still delay the validator, and the delay grows with the square of the stolen keys. An independent review found that seven keys can be cut short by seven with
+lower numbers just before their minute is over, and be used again. That way 35 keys held a validator off for 11 minutes. By the same count, 336 would do so for 19 hours.
+The thief must do this at every honest validator of governance.

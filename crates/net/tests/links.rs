@@ -321,6 +321,27 @@ async fn a_departed_key_that_keeps_trying_gets_a_link_that_no_thief_can_close() 
     panic!("its link is closed every time");
 }
 
+/// The worst that we know of. Before the minute of seven keys is over, the thief has them cut short by seven with lower
+/// numbers, so that they keep theirs. Only the lowest seven of each pass are used up.
+#[tokio::test]
+async fn a_thief_that_cuts_its_own_keys_short_runs_out_of_places_too() {
+    const SEVENS: u64 = 5;
+    let (mut host, seven) = (host_of_departed(), |group: u64| 2 + 7 * group..9 + 7 * group);
+    let mut open = visit(&mut host, (0..SEVENS).flat_map(seven).chain([1, 99])).await;
+    for lowest in 1..SEVENS {
+        leap(60).await;
+        for group in (lowest..SEVENS).rev() {
+            open.extend(visit(&mut host, seven(group).chain([1, 99])).await);
+            assert!(!host.links.is_up(wallet(1).public()), "the thief's keys were ahead of it");
+            // A thief would wait longer. The rest is for a busy machine.
+            leap(20).await;
+        }
+    }
+    leap(60).await;
+    open.extend(visit(&mut host, (0..SEVENS).flat_map(seven).chain([1, 99]).chain((0..SEVENS).flat_map(seven))).await);
+    assert!(host.links.is_up(wallet(1).public()));
+}
+
 #[tokio::test]
 async fn departed_keys_that_stay_connected_are_ahead_of_a_later_one_for_a_minute() {
     let mut host = host_of_departed();
