@@ -9,6 +9,7 @@ import pathlib
 import random
 import re
 import select
+import signal
 import subprocess
 import time
 
@@ -188,6 +189,72 @@ def shared_archive(network):
             victim.start()
         time.sleep(rng.uniform(0, 3))
     return judge(network, {"P66 those that are left do not take over": missed}, "64 fares were looked up meanwhile")
+
+
+@story
+def archive_beside_liars(network):
+    """Two followers in a row withhold blocks, and then two say nothing. Each may cost the archive one turn of 3 s."""
+    network.start(1, archive=True, steered=True)
+    network.load(12, 0.05)
+    rider, seats, longest = Client(network, "rider"), network.seats("0"), {}
+    for kind in "none", "lie", "pause":
+        until("the shard is whole", network.is_whole)
+        leader = leader_of(network, "0")
+        victims = [seats[(leader + n) % 7] for n in (3, 4) if kind != "none"]
+        network.note("fault", kind=kind, victims=[victim.name for victim in victims])
+        for victim in victims:
+            victim.steer(lie="withhold", accomplices=victims) if kind == "lie" else victim.signal(signal.SIGSTOP)
+        ends, waits = time.time() + 40, []  # it asks a silent one again after 30 s
+        while time.time() < ends:
+            fare = rider.pay("w100", "m0", 1)
+            wait_for(lambda: rider.look_up(fare["id"])["status"] == 200, 30)
+            waits.append(time.time() - fare["at"])
+        longest[kind] = round(max(waits), 1)
+        for victim in victims:
+            victim.signal(signal.SIGCONT)
+            victim.steer()
+    late = [[kind, wait] for kind, wait in longest.items() if wait > 3 * 3]
+    return judge(network, {"P67 two liars cost a third turn": late}, f"the archive's longest lags in s: {longest}")
+
+
+@story
+def old_age(network):
+    """Fares, rejoins and moves, and then five times as many. At rest, no snapshot or answer may have grown by a fifth."""
+    network.start(2, archive=True, snapshot_every_bytes=4096)
+    rng, rider = random.Random(network.options.seed), Client(network, "rider")
+    seats = {shard: network.seats(shard) for shard in ("0", "1")}
+
+    def ride(client):
+        while network.loaded:
+            client.send(client.sign(f"m{rng.randrange(1, 6)}", f"w{rng.randrange(90)}", 1, lasts=3))
+            time.sleep(0.05)
+
+    def live(rounds):
+        network.loaded = True
+        for _ in range(6):
+            network.spawn(ride, Client(network, None))
+        for _ in range(rounds):
+            for victim in (victims := [rng.choice(it) for it in seats.values()]):
+                victim.lose_disk()
+                victim.start()
+            network.note("fault", kind="empty-disk", victims=[victim.name for victim in victims])
+            for to in 1, 0:
+                network.run(f"admin place {KEYS['m0'].address} --to {to} --timeout 60")
+            until("the shards are whole", network.is_whole)
+        network.end_load()
+        time.sleep(90)  # a shard forgets a fare a minute after its expiry, and then takes another snapshot
+        sizes = {}
+        for shard, validators in seats.items():
+            newest = [max(pathlib.Path(it.data).glob("snapshot-[0-9]*")) for it in validators]
+            sizes[f"snapshot {shard}"] = sorted(file.stat().st_size for file in newest)[3]
+        fare = rider.pay("w100", "m0", 1)
+        sizes["receipt"] = len(get(network, f"/v1/transfers/{fare['id']}?wait_ms=15000")[1]["receipt"]["bytes"])
+        sizes["reading"] = len(get(network, f"/v1/accounts/{KEYS['m0'].address}/balance")[1]["reading"]["bytes"])
+        return sizes | {"token": len(rider.token)}
+
+    young, old = live(4), live(20)
+    grown = [name for name in young if old[name] > 1.2 * young[name]]
+    return judge(network, {"P77 it grows with age": grown}, f"sizes went from {young} to {old}")
 
 
 @story
