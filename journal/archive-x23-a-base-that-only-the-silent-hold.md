@@ -4,14 +4,25 @@
 
 **How it shows.** An archive with `--accept-gaps` looks for the oldest base: a saved state, with the blocks after it. It goes on without that base, and those blocks, in two cases:
 
-- Only one or two validators hold it, and each fails to give it three times.
-- The shard has retired, and all that hold it fail to give it three times.
+- Only one or two honest validators hold it, and each fails to give it three times.
+- The shard has retired, and for three rounds its holders cannot be reached or do not answer. It waits if three say that they are busy, or offer the base and break off
+  ([archive-x28](archive-x28-a-retired-shards-busy-validators.md)).
 
-**Why no fix is possible.** Take two runs. In the first, the holders are silent for a while and then answer. In the second they never answer, or never give the rest of what they began.
-The second is allowed: any two validators may crash or lie, and all of a retired shard's may have left. So there the archive must go on at some time, or `--accept-gaps` would never
-end, and no later block would be archived. Let the silence of the first run last beyond that time. Until then the archive gets the same bytes in both, so it goes on in the first too.
-More tries would only move that time.
+**Why no fix is possible.** For each case there is a run in which nobody will ever give the base. There the archive must go on at some time, or `--accept-gaps` would never end, and no later block would be archived.
+Now let the holders be silent until just after that time. Until then the archive has the same database and gets the same bytes, so it goes on here too. More tries would only move that time.
 
-**What to do.** Start all of the shard's validators before you accept a gap. Without `--accept-gaps` the archive skips nothing.
+In the first case, that run is the one in which the two holders have crashed for good, or lie.
 
-**Test.** `a_base_that_only_two_silent_validators_hold_is_waited_for`, in `archive/salvage.rs`, is expected to fail. It shows the first case. The second has no test of its own.
+In the second it needs no faulty validator. An archive signs for the end of a retired shard, and all seven erase their keys and stop, as they should. Its database is then put back to a backup from before.
+Compare an archive whose database is put back to the same backup just before it has signed, while all seven still run but are cut off from it. Nothing tells the two apart:
+
+- The database is the archive's only memory, so it does not know whether it has signed.
+- Governance lists the retirement before the validators leave, and does not record when they do.
+- A host that has been given back answers no more than one that is cut off.
+
+An archive without a key is waited for by nobody, so for it the validators may have left at any time.
+
+**What to do.** Start all of the shard's validators, and check that the archive reaches them, before you accept a gap. Without `--accept-gaps` the archive skips nothing.
+
+**Tests**, in `archive/salvage.rs`. `a_base_that_only_two_silent_validators_hold_is_waited_for` and `a_retired_shards_validators_are_waited_for_while_they_answer_nothing` are expected to fail.
+`two_liars_who_never_give_the_rest_of_a_base_do_not_hold_the_archive_up` and `two_liars_who_are_busy_for_ever_do_not_hold_up_a_retired_shard` are runs in which it must go on.

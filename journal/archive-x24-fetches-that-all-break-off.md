@@ -6,7 +6,7 @@ An archive with `--accept-gaps` went on from the present, without the blocks tha
 **The cause.** Only a failure to say what it keeps could be free of cost to a seat. A fetch that broke off always used up a try.
 
 **The fix.** When more than two seats have lost their last try by failing to answer, one of them is honest, so they get their tries back. That holds for any part of the base, and for the blocks that
-lead from a base by old keys to the present ones. It does not hold for a retired shard ([archive-x23](archive-x23-a-base-that-only-the-silent-hold.md)).
+lead from a base by old keys to the present ones. For a retired shard, see [archive-x28](archive-x28-a-retired-shards-busy-validators.md).
 
 **Tests**, in `archive/salvage.rs`. `a_base_whose_fetches_all_break_off_for_a_while_does_not_widen_the_gap` fails without the fix.
 `two_liars_who_never_give_the_rest_of_a_base_do_not_hold_the_archive_up` checks its limit. No test breaks off the blocks after a base by old keys.

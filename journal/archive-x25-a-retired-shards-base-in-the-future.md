@@ -11,3 +11,4 @@ A base at or after the last block in the retirement's notice is of no use, and i
 **Test.** `a_liars_base_from_clocks_that_were_ahead_does_not_hold_up_a_retired_shard`, in `archive/salvage.rs`, fails without the fix.
 
 **What it cost.** In this case the archive fetches governance's state, and waits while none of its validators answers.
+It also gave up a base whose date was near ([archive-x29](archive-x29-a-date-that-soon-comes.md)).

@@ -24,6 +24,8 @@ const RETIRED_PAUSE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// An archive that is well writes each shard more often than this.
 const WRITER_PATIENCE: Duration = Duration::from_secs(5);
+/// To execute past a snapshot puts blocks in the gap. So one that is dated no further ahead is always waited for.
+const LONGEST_WAIT_FOR_DATE: Duration = Duration::from_secs(3600);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(super) struct Follower<'a> {
@@ -158,7 +160,7 @@ impl<'a> Follower<'a> {
     }
 
     fn gives_up(&self) -> bool {
-        self.source.is_exhausted() && self.shared.settings.accept_gaps
+        self.source.is_exhausted() && !self.source.is_busy() && self.shared.settings.accept_gaps
     }
 
     /// The shard as it was before its first block. None while a new shard's warrant cannot be had.
@@ -296,7 +298,8 @@ impl<'a> Follower<'a> {
             Ok(Some(chain)) if end.is_some_and(|end| chain.tip().id().height >= end) => return Ok(false),
             Ok(Some(chain)) if Scribe::is_in_future(&chain, calendar::now()) => self.wait_or_pass(chain)?,
             Ok(Some(chain)) if Scribe::is_mid_move(&chain) => self.pass(chain, Scribe::is_mid_move)?,
-            Ok(Some(chain)) => self.skip_to(scribe, chain)?,
+            // The database's failure must cost no seat a try.
+            Ok(Some(chain)) => self.skip_to(scribe, chain.clone()).inspect_err(|_| self.salvage.keep(chain))?,
             Ok(None) => return Ok(false),
             Err(why) => {
                 self.complain(&why);
@@ -308,10 +311,9 @@ impl<'a> Follower<'a> {
 
     /// This state is dated in the future. The wrong clock may be ours, unless a later state shows that the shard's went back.
     fn wait_or_pass(&mut self, chain: Chain) -> Result<(), Error> {
-        let (present, now) = (self.state_after(&chain), calendar::now());
-        let is_in_future = |state: &Chain| Scribe::is_in_future(state, now);
-        if is_in_future(&chain) && present.is_some_and(|present| !is_in_future(&present)) {
-            return self.pass(chain, is_in_future);
+        let is_far = |state: &Chain| Scribe::is_in_future(state, calendar::now() + LONGEST_WAIT_FOR_DATE);
+        if is_far(&chain) && self.state_after(&chain).is_some_and(|it| !Scribe::is_in_future(&it, calendar::now())) {
+            return self.pass(chain, is_far);
         }
         self.salvage.keep(chain);
         self.complain(&"the snapshot to go on from is dated in the future. Check this machine's clock");
@@ -351,7 +353,7 @@ impl<'a> Follower<'a> {
             }
         }
         // Unless an honest validator says that the blocks are gone, they may be given later.
-        let is_lost = is_unfit(&chain) && (said_gone.len() >= BACKING || self.is_retired);
+        let is_lost = is_unfit(&chain) && (said_gone.len() >= BACKING || (self.is_retired && !self.source.is_busy()));
         if is_unfit(&chain) {
             self.complain(&"no validator gives the blocks after the snapshot to go on from");
             self.stop.sleep(RETRY_PAUSE);

@@ -1,6 +1,7 @@
 //! N3: where an archive goes on that must accept a gap. Validators keep the blocks that it has not signed for, and a
 //! snapshot to execute them on. It takes the oldest snapshot that is on offer, so the gap leaves those blocks out.
 
+use super::source::is_busy;
 use chain::{BadSnapshot, Chain, Restore};
 use client::{Client, Question, Unknown};
 use protocol::wire::{PartId, Refusal, Reply};
@@ -65,17 +66,16 @@ impl Salvage {
         let above = above.max(self.passed_over);
         let (mut offers, mut failure) = (Vec::new(), None);
         let known = self.runtime.block_on(self.client.directory()).map_err(text)?;
-        if !known.is_retired(self.shard) {
-            self.forgive_silence();
-        }
+        self.forgive_silence();
+        // A retired shard's validators may have gone for good, unless they say that they are busy.
+        let is_silent = if known.is_retired(self.shard) { is_busy } else { is_silence };
         let answers = self.ask_all(Question::SavedSnapshot(PartId { height: above.next(), index: 0 }));
-        // So many are not all liars, and will be back. But a retired shard's validators may have gone for good.
-        let failed = answers.iter().filter(|(_, answer)| is_silence(answer));
-        if failed.count() > FAULTS && !known.is_retired(self.shard) {
+        // So many are not all liars, and will be back.
+        if answers.iter().filter(|(_, answer)| is_silent(answer.as_ref().err())).count() > FAULTS {
             return Err("too few of its validators say which snapshots they keep".into());
         }
         for (seat, answer) in answers {
-            self.fell_silent[seat.index()] = is_silence(&answer);
+            self.fell_silent[seat.index()] = is_silent(answer.as_ref().err());
             let begun = match answer {
                 Ok(Reply::Snapshot { part, .. }) => {
                     Restore::begin(self.genesis.clone(), self.shard, &part.bytes, &Zip215).map_err(text)
@@ -101,7 +101,7 @@ impl Salvage {
             restore.require_present_keys(&known).map_err(text)?;
         } else {
             let committees = committees().map_err(text)?;
-            self.follow_to_keys(seat, header.id(), committee.signers(), &committees)?;
+            self.follow_to_keys(seat, header.id(), committee.signers(), &committees, is_silent)?;
             // Old keys could go on with pages for ever.
             for _ in 0..committees.most_pages(self.shard) {
                 if restore.is_paging() {
@@ -133,13 +133,14 @@ impl Salvage {
         mut at: BlockId,
         keys: Hash,
         committees: &Committees,
+        is_silent: fn(Option<&Unknown>) -> bool,
     ) -> Result<(), String> {
         loop {
             let mut seats = [first].into_iter().chain(Seat::all());
             let next = seats.find_map(|seat| {
                 let answer = self.runtime.block_on(self.client.blocks(self.shard, seat, at.height.next(), PATIENCE));
                 if seat == first {
-                    self.fell_silent[seat.index()] = is_silence(&answer);
+                    self.fell_silent[seat.index()] = is_silent(answer.as_ref().err());
                 }
                 let run = answer.ok()?;
                 let mut headers = run.blocks.iter().map(|block| &block.header);
@@ -160,7 +161,8 @@ impl Salvage {
         let Some(index) = restore.next_part() else { return Ok(false) };
         let question = Question::SavedSnapshot(PartId { height: restore.height(), index });
         let answer = self.runtime.block_on(self.client.ask(self.shard, seat, question, PATIENCE));
-        self.fell_silent[seat.index()] = is_silence(&answer);
+        // Even in a retired shard: it has just offered this snapshot, so it had not left when the try began.
+        self.fell_silent[seat.index()] = is_silence(answer.as_ref().err());
         match answer.map_err(text)? {
             Reply::Snapshot { part, .. } => restore.add(&part.bytes).map(|()| true).map_err(text),
             _ => Err(text(BadSnapshot::OutOfOrder)),
@@ -179,8 +181,8 @@ impl Salvage {
 }
 
 /// It neither gives what was asked for, nor says that it is gone.
-fn is_silence<T>(answer: &Result<T, Unknown>) -> bool {
-    !matches!(answer, Ok(_) | Err(Unknown::Refused(Refusal::Gone)))
+fn is_silence(failure: Option<&Unknown>) -> bool {
+    !matches!(failure, None | Some(Unknown::Refused(Refusal::Gone)))
 }
 
 fn height_of(chain: &Chain) -> Height {

@@ -25,12 +25,14 @@ pub(super) struct Source {
     /// Since the last success.
     failures: usize,
     said_gone: [bool; SEATS],
+    /// In its latest answer.
+    said_busy: [bool; SEATS],
 }
 
 impl Source {
     pub fn new(client: Client, runtime: Handle, shard: ShardId) -> Self {
-        let (turns, failed_at, failures, said_gone) = Default::default();
-        Self { client, runtime, shard, turns, turn_began: Instant::now(), failed_at, failures, said_gone }
+        let (turns, failed_at, failures, said_gone, said_busy) = Default::default();
+        Self { client, runtime, shard, turns, turn_began: Instant::now(), failed_at, failures, said_gone, said_busy }
     }
 
     pub fn blocks(&mut self, from: Height) -> Result<FinalRun, Unknown> {
@@ -120,6 +122,11 @@ impl Source {
         self.is_exhausted() && self.said_gone.iter().filter(|&&gone| gone).count() >= BACKING
     }
 
+    /// Whether an honest validator is there, and may give later what it refuses now.
+    pub fn is_busy(&self) -> bool {
+        self.said_busy.iter().filter(|&&busy| busy).count() >= BACKING
+    }
+
     /// The leader is asked only once others have failed, since its time is the fares' time.
     fn next_seat(&mut self) {
         let leader = self.runtime.block_on(self.client.leader(self.shard));
@@ -133,6 +140,11 @@ impl Source {
 
     fn note<T>(&mut self, answer: Result<T, Unknown>) -> Result<T, Unknown> {
         self.said_gone[self.turns.seat.index()] |= matches!(answer, Err(Unknown::Refused(Refusal::Gone)));
+        self.said_busy[self.turns.seat.index()] = is_busy(answer.as_ref().err());
         answer
     }
+}
+
+pub(super) fn is_busy(failure: Option<&Unknown>) -> bool {
+    matches!(failure, Some(Unknown::Refused(Refusal::Busy)))
 }

@@ -7,22 +7,28 @@ use net::{Event, Links};
 use protocol::wire::{MAX_RUN_BLOCKS, PartId, Refusal, Reply, Request, SnapshotPart};
 use protocol::{Action, Height, Receipt, SEATS, Seat, ShardId, Time, Verified, codec, fixtures};
 use ridgeline_archive::{Absence, Error, Progress, Settings, calendar};
+use std::cell::Cell;
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 const A: ShardId = SHARDS[0];
+const PATIENCE: Duration = Duration::from_secs(180);
 
 /// How many requests of each kind a validator refuses at first.
 #[derive(Clone, Copy, Default)]
 struct Busy {
     saved: usize,
     blocks: usize,
+    /// So many requests for blocks are answered before those.
+    first_blocks: usize,
     /// Of a saved snapshot.
     later_parts: usize,
+    /// It does not refuse them, but answers nothing, as if it were frozen or cut off.
+    is_mute: bool,
 }
 
 fn all_busy_for(requests: usize) -> impl Fn(Seat) -> Busy {
-    move |_| Busy { saved: requests, blocks: requests, later_parts: 0 }
+    move |_| Busy { saved: requests, blocks: requests, ..Busy::default() }
 }
 
 /// It keeps these snapshots, and the blocks after the first. The last is its present state.
@@ -32,6 +38,7 @@ async fn serve(
     mut busy: Busy,
     (shard, seat): (ShardId, Seat),
     listener: TcpListener,
+    highest_asked: &Cell<Height>,
 ) {
     listener.set_nonblocking(true).unwrap();
     let mut links = Links::validator(&fixtures::validator_key(shard, seat), world.genesis.network, listener).unwrap();
@@ -50,6 +57,11 @@ async fn serve(
             Ok(())
         });
         for (asker, request) in questions {
+            if let Request::Blocks { from, .. } = request {
+                highest_asked.set(highest_asked.get().max(from));
+            }
+            let is_spared = matches!(request, Request::Blocks { .. }) && busy.first_blocks > 0;
+            busy.first_blocks -= usize::from(is_spared);
             let reply = match request {
                 Request::Snapshot { ticket, part } => part_of(saved.last(), ticket, part.index),
                 Request::SavedSnapshot { ticket, .. } if busy.saved > 0 => {
@@ -60,7 +72,7 @@ async fn serve(
                     busy.later_parts -= 1;
                     Some(Reply::Refused { ticket, why: Refusal::Busy })
                 }
-                Request::Blocks { ticket, .. } if busy.blocks > 0 => {
+                Request::Blocks { ticket, .. } if busy.blocks > 0 && !is_spared => {
                     busy.blocks -= 1;
                     Some(Reply::Refused { ticket, why: Refusal::Busy })
                 }
@@ -73,7 +85,9 @@ async fn serve(
                 Request::Blocks { ticket, .. } => Some(Reply::Refused { ticket, why: Refusal::Gone }),
                 _ => None,
             };
-            if let Some(reply) = reply {
+            let is_kept_back =
+                |reply: &Reply| busy.is_mute && matches!(reply, Reply::Refused { why: Refusal::Busy, .. });
+            if let Some(reply) = reply.filter(|reply| !is_kept_back(reply)) {
                 links.send(asker, &codec::encode(&reply));
             }
         }
@@ -138,14 +152,16 @@ async fn validators_that_are_all_busy_for_a_while_do_not_widen_the_gap() {
 /// The archive's clock is too far behind for 20 s, which is longer than three tries take. One seat has the base.
 #[tokio::test]
 async fn an_archive_whose_clock_is_behind_for_a_while_does_not_widen_the_gap() {
-    let now = calendar::now();
-    let first_too_late = (0..).map(|s| now + Duration::from_secs(s)).find(|time| time.is_in_future(now)).unwrap();
-    let (mut world, listeners) = found(first_too_late + Duration::from_secs(19));
+    let (mut world, listeners) = found(first_too_late(calendar::now()) + Duration::from_secs(19));
     world.deliver();
     let base = world.chain(A).snapshot().unwrap();
     let (books, paid, present) = pay(&mut world);
     let saved = [base, present];
     assert_found(&world, listeners, &books, |seat| &saved[seat.index().min(1)..], all_busy_for(0), &paid).await;
+}
+
+fn first_too_late(now: Time) -> Time {
+    (0..).map(|s| now + Duration::from_secs(s)).find(|time| time.is_in_future(now)).unwrap()
 }
 
 /// The archive's clock is right, so it must not wait for the base's date.
@@ -214,6 +230,135 @@ async fn a_liars_base_from_clocks_that_were_ahead_does_not_hold_up_a_retired_sha
     assert_found(&world, listeners, &books, |seat| &saved[seat.index().min(1)..], all_busy_for(0), &paid).await;
 }
 
+/// The archive's clock is right, and the shard's were ahead at the base and at the fare. But that date soon comes.
+#[tokio::test]
+async fn a_base_from_clocks_that_were_a_little_ahead_is_waited_for_though_its_shard_has_retired() {
+    let (mut world, listeners) = found_with(calendar::now(), &[A, ShardId::GOVERNANCE]);
+    world.deliver();
+    let (rider, mut made) = (world.wallet_in(A), None);
+    world.at(first_too_late(calendar::now()) + Duration::from_secs(25), |world| {
+        world.block(A, []);
+        made = Some(([world.chain(A).snapshot().unwrap()], world.pay(rider, rider, 7, "")));
+    });
+    let ((saved, paid), mut books) = (made.unwrap(), Books::in_sqlite(&world));
+    retire(&mut world, &mut books);
+    assert_found(&world, listeners, &books, |_| &saved, all_busy_for(0), &paid).await;
+}
+
+#[tokio::test]
+async fn an_archive_whose_clock_is_hours_behind_passes_no_base() {
+    assert_no_base_is_passed(false).await;
+}
+
+/// Two of governance's validators give a state from before the retirement, whose date is not in the future.
+#[tokio::test]
+async fn an_archive_whose_clock_is_hours_behind_passes_no_base_of_a_retired_shard() {
+    assert_no_base_is_passed(true).await;
+}
+
+async fn assert_no_base_is_passed(is_retired: bool) {
+    let (mut world, listeners) = found_with(calendar::now(), &[A, ShardId::GOVERNANCE]);
+    world.deliver();
+    let old = [world.chain(ShardId::GOVERNANCE).snapshot().unwrap()];
+    world.live(DAY / 12);
+    world.deliver();
+    let base = world.chain(A).snapshot().unwrap();
+    let (mut books, _, present) = pay(&mut world);
+    if is_retired {
+        retire(&mut world, &mut books);
+    }
+    let (saved, governed) = ([base, present], [world.chain(ShardId::GOVERNANCE).snapshot().unwrap()]);
+    let governed_by = |seat: Seat| if seat.index() < 2 { &old[..] } else { &governed };
+    let patience = Duration::from_secs(20);
+    let (went_on, asked) =
+        follow(&world, listeners, &books, (|_| &saved, governed_by), all_busy_for(0), patience).await;
+    // A retired shard's base is proven by the first run after it.
+    assert!(!went_on && asked <= saved[0].height().next(), "it executes past the base");
+}
+
+#[tokio::test]
+async fn a_retired_shards_validators_are_waited_for_while_they_refuse_to_offer_a_base() {
+    assert_retired_base_is_used(false, |_| Busy { saved: 6, ..Busy::default() }).await;
+}
+
+#[tokio::test]
+async fn a_retired_shards_validators_are_waited_for_while_they_break_off_a_base() {
+    assert_retired_base_is_used(false, |_| Busy { later_parts: 3, ..Busy::default() }).await;
+}
+
+#[tokio::test]
+async fn a_retired_shards_validators_are_waited_for_while_they_refuse_the_blocks_that_prove_a_base() {
+    assert_retired_base_is_used(false, |_| Busy { blocks: 30, ..Busy::default() }).await;
+}
+
+#[tokio::test]
+async fn a_retired_shards_validators_are_waited_for_while_they_refuse_the_blocks_after_a_base() {
+    assert_retired_base_is_used(false, busy_once_the_base_is_proven).await;
+}
+
+#[tokio::test]
+async fn a_retired_shards_validators_are_waited_for_while_they_refuse_the_blocks_after_a_future_base() {
+    assert_retired_base_is_used(true, busy_once_the_base_is_proven).await;
+}
+
+fn busy_once_the_base_is_proven(seat: Seat) -> Busy {
+    Busy { blocks: 6, first_blocks: usize::from(seat.index() == 0), ..Busy::default() }
+}
+
+/// The other five have left.
+#[tokio::test]
+async fn two_liars_who_are_busy_for_ever_do_not_hold_up_a_retired_shard() {
+    let busy = |seat: Seat| Busy { saved: usize::MAX, is_mute: seat.index() >= 2, ..Busy::default() };
+    let (world, listeners, books, _, saved) = retire_after_a_fare(false);
+    let governed = [world.chain(ShardId::GOVERNANCE).snapshot().unwrap()];
+    let (went_on, _) = follow(&world, listeners, &books, (|_| &saved, |_| &governed), busy, PATIENCE).await;
+    assert!(went_on, "the archive does not go on");
+}
+
+/// Until it goes on, the archive sees just what it would if they had all left.
+#[test]
+fn a_retired_shards_validators_are_waited_for_while_they_answer_nothing() {
+    fixtures::expected_failure("archive-x23", "the fare is not found", || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(assert_retired_base_is_used(false, |_| Busy { saved: 30, is_mute: true, ..Busy::default() }));
+    });
+}
+
+async fn assert_retired_base_is_used(is_in_future: bool, busy: impl Fn(Seat) -> Busy) {
+    let (world, listeners, books, paid, saved) = retire_after_a_fare(is_in_future);
+    assert_found(&world, listeners, &books, |_| &saved, busy, &paid).await;
+}
+
+/// The base from before the fare may be dated in the future.
+fn retire_after_a_fare(is_in_future: bool) -> (World, Vec<TcpListener>, Books, Verified<Receipt>, [Snapshot; 1]) {
+    let (mut world, listeners) = found_with(day(FIRST_DAY).start, &[A, ShardId::GOVERNANCE]);
+    world.deliver();
+    if is_in_future {
+        world.at(calendar::now() + 365 * DAY, |world| world.block(A, []));
+    }
+    let base = world.chain(A).snapshot().unwrap();
+    (0..MAX_RUN_BLOCKS * usize::from(is_in_future)).for_each(|_| world.block(A, []));
+    let (mut books, paid, _) = pay(&mut world);
+    retire(&mut world, &mut books);
+    (world, listeners, books, paid, [base])
+}
+
+/// One seat has the base. The database refuses the gap more often than that seat has tries.
+#[tokio::test]
+async fn a_database_that_fails_for_a_while_does_not_widen_the_gap() {
+    let (mut world, listeners) = found(day(FIRST_DAY).start);
+    world.deliver();
+    let base = world.chain(A).snapshot().unwrap();
+    let (books, paid, present) = pay(&mut world);
+    let database = rusqlite::Connection::open(books.location.to_string()).unwrap();
+    let seconds = "CAST(strftime('%s', 'now') AS INTEGER)";
+    let until: i64 = database.query_row(&format!("SELECT {seconds} + 35"), [], |row| row.get(0)).unwrap();
+    let refusal = format!("WHEN {seconds} < {until} BEGIN SELECT RAISE(ABORT, 'the disk is full'); END");
+    database.execute_batch(&format!("CREATE TRIGGER is_full BEFORE INSERT ON gaps {refusal}")).unwrap();
+    let saved = [base, present];
+    assert_found(&world, listeners, &books, |seat| &saved[seat.index().min(1)..], all_busy_for(0), &paid).await;
+}
+
 fn retire(world: &mut World, books: &mut Books) {
     assert!(world.order(Action::Drain { shard: A }));
     world.deliver_until(|_, _| true, |directory| directory.placement.count_of(A) == 0);
@@ -262,6 +407,23 @@ async fn assert_found<'a>(
     busy: impl Fn(Seat) -> Busy,
     paid: &Verified<Receipt>,
 ) {
+    let governed = [world.chain(ShardId::GOVERNANCE).snapshot().unwrap()];
+    let (went_on, _) = follow(world, listeners, books, (saved_by, |_| &governed), busy, PATIENCE).await;
+    assert!(went_on, "the archive does not go on");
+    let answer = books.archive.transfer(paid.settlement.id, Absence::AsOf(world.inquire()), &token_of(paid));
+    assert!(matches!(answer, Ok(Some(_))), "the fare is not found: {answer:?}");
+}
+
+/// Says whether the archive has caught up in that time, and the highest height from which it has asked for blocks.
+async fn follow<'a, 'b>(
+    world: &World,
+    listeners: Vec<TcpListener>,
+    books: &Books,
+    (saved_by, governed_by): (impl Fn(Seat) -> &'a [Snapshot], impl Fn(Seat) -> &'b [Snapshot]),
+    busy: impl Fn(Seat) -> Busy,
+    patience: Duration,
+) -> (bool, Height) {
+    let highest_asked = Cell::new(Height(0));
     let (genesis, access_key) = (world.genesis.clone(), fixtures::access_key());
     let (governance, folder) = (world.chain(ShardId::GOVERNANCE), tempfile::tempdir().unwrap());
     let checkpoint_file = world.directory().is_retired(A).then(|| folder.path().join("checkpoint"));
@@ -283,21 +445,19 @@ async fn assert_found<'a>(
     let is_at_tip = |it: &Progress| it.shard == A && (it.retired || it.height == world.chain(A).tip().id().height);
     let has_caught_up = async {
         let began = Instant::now();
-        while !books.archive.progress().unwrap().iter().any(is_at_tip) && began.elapsed() < Duration::from_secs(180) {
+        while !books.archive.progress().unwrap().iter().any(is_at_tip) && began.elapsed() < patience {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
-    let governed = [governance.snapshot().unwrap()];
     let seats = [A, ShardId::GOVERNANCE].into_iter().flat_map(|shard| Seat::all().map(move |seat| (shard, seat)));
     let validators = seats.zip(listeners).map(|((shard, seat), listener)| {
-        let (saved, busy) = if shard == A { (saved_by(seat), busy(seat)) } else { (&governed[..], Busy::default()) };
-        serve(world, saved, busy, (shard, seat), listener)
+        let (saved, busy) =
+            if shard == A { (saved_by(seat), busy(seat)) } else { (governed_by(seat), Busy::default()) };
+        serve(world, saved, busy, (shard, seat), listener, &highest_asked)
     });
     tokio::select! {
         _ = futures_util::future::join_all(validators) => unreachable!("they serve for ever"),
         ended = ridgeline_archive::follow(connector, settings, has_caught_up) => ended.unwrap(),
     }
-    assert!(books.archive.progress().unwrap().iter().any(is_at_tip), "the archive does not go on");
-    let answer = books.archive.transfer(paid.settlement.id, Absence::AsOf(world.inquire()), &token_of(paid));
-    assert!(matches!(answer, Ok(Some(_))), "the fare is not found: {answer:?}");
+    (books.archive.progress().unwrap().iter().any(is_at_tip), highest_asked.get())
 }
