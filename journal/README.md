@@ -110,11 +110,15 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A true base of an added shard was refused for its pages (archive-x11)](archive-x11-a-base-with-many-pages.md)
 - [After a muster, a validator's word never counted towards "not found" (archive-x12)](archive-x12-a-signed-height-after-a-muster.md)
 - [A base from the middle of a move put kept blocks in the gap (archive-x20)](archive-x20-a-base-from-the-middle-of-a-move.md)
-- [A liar who alone has a base can fill a validator's disk (archive-x21)](archive-x21-a-liar-who-alone-has-a-base.md)
+- [A liar who alone had a base could fill a validator's disk (archive-x21)](archive-x21-a-liar-who-alone-has-a-base.md)
 - [A passing failure put kept blocks in the gap (archive-x22)](archive-x22-a-passing-failure-widens-a-gap.md)
 - [Blocks that only silent validators keep go in an accepted gap (archive-x23)](archive-x23-a-base-that-only-the-silent-hold.md)
 - [A base whose fetches all broke off was given up (archive-x24)](archive-x24-fetches-that-all-break-off.md)
 - [A base dated in the future held up a retired shard (archive-x25)](archive-x25-a-retired-shards-base-in-the-future.md)
+- [Runs that repeated each other filled a newcomer's disk (archive-x26)](archive-x26-runs-that-repeat-each-other.md)
+- [A database that failed for a while put kept blocks in the gap (archive-x27)](archive-x27-a-failing-database-widens-a-gap.md)
+- [A retired shard's busy validators were taken for gone (archive-x28)](archive-x28-a-retired-shards-busy-validators.md)
+- [A base was given up for a date that would soon have come (archive-x29)](archive-x29-a-date-that-soon-comes.md)
 - [One ride was charged twice, or opened by another fare (clients-1, clients-2, clients-8)](clients-1-one-ride-two-charges.md)
 - [A gateway's false 404 made a gate charge again (clients-2)](clients-2-a-false-404.md)
 - [Operators read one command, and signed another (clients-3)](clients-3-text-that-steers-a-terminal.md)

@@ -15,4 +15,4 @@ archives have passed. It waits at most three minutes for the blocks after an off
 **What it cost.** A silent peer delays each round by 6 s. Over a slow link, a standby may take its seat before it has its base. A liar with a recent base is tried first, and can
 send it at 100 KB a second. That costs only time, since each part must add to a certified state and each liar is tried once: 40 MB would take seven minutes, of the hour that a standby has
 (`two_slow_liars_with_the_newest_bases_delay_a_replacement_by_seconds_and_it_has_a_base`, with a small state).
-While no honest peer has a base and the archives are behind, a liar can still feed a validator the shard's true past ([archive-x21](archive-x21-a-liar-who-alone-has-a-base.md)).
+While no honest peer has a base and the archives are behind, a liar can still feed a validator the shard's true past, as far as there is room to spare ([archive-x21](archive-x21-a-liar-who-alone-has-a-base.md)).

@@ -107,7 +107,8 @@ impl<'a, C: Core> Shell<'a, C> {
             if !self.writer.is_idle() {
                 let news = self.writer.work()?;
                 let now = self.clock.now();
-                news.for_each(|input| self.core.handle(input, now));
+                let room = self.writer.room.take().map(Input::DiskRoom);
+                news.chain(room).for_each(|input| self.core.handle(input, now));
                 self.poll_core();
             }
             if self.retired {

@@ -35,6 +35,8 @@ pub(crate) struct Writer<D: Disk> {
     /// N3: the writes since a start on a full disk, and any snapshot after them, until there is room.
     waiting: Vec<Job>,
     disk_low: bool,
+    /// N3: the latest measurement of the disk, until the validator is told.
+    pub room: Option<u64>,
     space_check_due: Instant,
 }
 
@@ -49,6 +51,7 @@ impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
             jobs: Vec::new(),
             waiting: Vec::new(),
             disk_low: false,
+            room: None,
             space_check_due: Instant::now(),
         }
     }
@@ -123,6 +126,7 @@ impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
         }
         self.space_check_due = now + SPACE_CHECK_INTERVAL;
         let low = self.log.disk_is_low().inspect_err(|error| tracing::debug!("{error}")).ok()?;
+        self.room = Some(self.log.room());
         (std::mem::replace(&mut self.disk_low, low) != low).then_some(Input::DiskLow(low))
     }
 

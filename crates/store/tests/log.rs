@@ -242,7 +242,9 @@ fn low_space_is_noticed() {
     let (mut log, ..) = open(&disk);
     assert!(!log.disk_is_low().unwrap());
     disk.set_free_bytes(config().min_free_bytes - 1);
-    assert!(log.disk_is_low().unwrap());
+    assert!(log.disk_is_low().unwrap() && log.room() == 0);
+    disk.set_free_bytes(config().min_free_bytes + 7);
+    assert!(!log.disk_is_low().unwrap() && log.room() == 7);
 }
 
 #[test]

@@ -213,6 +213,11 @@ impl Backfill {
         kept
     }
 
+    /// Its last run is not kept, so it is asked no more in this pass.
+    pub fn turn_down(&mut self, peer: PublicKey) {
+        self.peers.entry(peer).and_modify(|peer| peer.misses = MOST_MISSES);
+    }
+
     pub fn on_lacking(&mut self, from: PublicKey, height: Height, next: Height, now: Moment) {
         let Some((peer, top)) = self.answered(from, |asked| asked.from == height, now) else { return };
         let next = next.max(height.next());

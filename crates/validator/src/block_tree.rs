@@ -1,6 +1,7 @@
 //! The blocks as agreement sees them: the chain, those at hand that are not executed yet, and what of all this still
 //! has to be written down.
 
+use crate::budget::Expense;
 use crate::intake::Intake;
 use crate::replay::Stored;
 use chain::{Chain, Executed, Finalized};
@@ -117,6 +118,11 @@ impl BlockTree {
     /// N3.
     pub fn backfill(&mut self, run: FinalRun) {
         self.unwritten.push(Stored::Backfilled(Box::new(run)));
+    }
+
+    /// N3.
+    pub fn note_spent(&mut self, expense: Expense) {
+        self.unwritten.push(Stored::Spent(expense, self.tip().height));
     }
 
     /// N3.

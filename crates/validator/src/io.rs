@@ -70,6 +70,8 @@ pub enum Input {
     SnapshotRead(ReadId, Option<Vec<u8>>),
     /// N3: while true, new transfers are refused.
     DiskLow(bool),
+    /// N3: how many more bytes the disk takes before it is low. About once a second, if the shell can measure it.
+    DiskRoom(u64),
     /// A few times a second, if the shell can measure it.
     Crowding(Crowding),
 }

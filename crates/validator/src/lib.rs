@@ -8,6 +8,7 @@
 mod backfill;
 mod base;
 mod block_tree;
+mod budget;
 mod catch_up;
 mod config;
 mod crowding;

@@ -1,6 +1,7 @@
 //! What a validator writes to its log, and how it starts again from that.
 
 use crate::block_tree::BlockTree;
+use crate::budget::{Budget, Expense};
 use crate::retention::Retention;
 use crate::server::Holdings;
 use crate::{Config, Core, Input, LogRecord, Validator};
@@ -33,6 +34,8 @@ pub enum Stored {
     Admitted,
     /// N3: the latest word of each archive, and the height of the tip at the time.
     Archived(Vec<Archived>, Height),
+    /// N3: what a backfilled run has cost of the budget, and the height of the tip at the time.
+    Spent(Expense, Height),
 }
 
 impl Stored {
@@ -42,7 +45,7 @@ impl Stored {
             Self::Final(certificate) => certificate.block().height,
             Self::Warrant(warrant) => warrant.charter.start.map_or(Height(0), |start| start.height).next(),
             Self::Backfilled(run) => run.certificate.block().height.apart(),
-            Self::Archived(_, tip) => tip.next(),
+            Self::Archived(_, tip) | Self::Spent(_, tip) => tip.next(),
             Self::Born | Self::Voting(_) | Self::Admitted => Height(0),
         };
         LogRecord { height, bytes: codec::encode(self) }
@@ -107,6 +110,7 @@ pub struct Replay {
     named_final: Height,
     bytes_since_base: u64,
     holdings: Holdings,
+    budget: Budget,
     archived: Vec<Archived>,
     older_snapshots: BTreeSet<Height>,
 }
@@ -127,6 +131,7 @@ impl Replay {
             doubted: false,
             bytes_since_base: 0,
             holdings: Holdings::default(),
+            budget: Budget::default(),
             archived: Vec::new(),
             older_snapshots: BTreeSet::new(),
         }
@@ -150,6 +155,7 @@ impl Replay {
             Ok(Stored::Born) => self.born = true,
             Ok(Stored::Backfilled(_)) => {}
             Ok(Stored::Archived(words, _)) => self.archived = words,
+            Ok(Stored::Spent(expense, _)) => self.budget.note(expense),
             Ok(Stored::Voting(voting)) => (self.voting, self.admitted) = (Some(*voting), false),
             Ok(Stored::Admitted) => self.admitted = true,
             Ok(Stored::Warrant(warrant)) => {
@@ -234,7 +240,7 @@ impl Replay {
         }
         let retention = Retention::new(&self.archived, self.older_snapshots);
         let mut validator = Validator::new(setup, blocks, found, retention, self.standby, self.bytes_since_base, now)
-            .holding(self.holdings);
+            .holding(self.holdings, self.budget);
         // N3: a base above the genesis is a saved snapshot. A validator that refuses transfers is long in making another.
         if self.base > Height(0) {
             validator.handle(Input::SnapshotSaved(self.base), now);

@@ -728,23 +728,117 @@ fn two_slow_liars_with_the_newest_bases_delay_a_replacement_by_seconds_and_it_ha
     assert_has_base(&network, newcomer, signed);
 }
 
-/// An honest base is about one snapshot below the archives' height. This liar is quick, and its base is many below.
-#[test]
-fn a_liar_who_alone_has_a_base_cannot_put_the_whole_past_on_a_newcomers_disk() {
-    let ((mut network, _), newcomer) = (replace_beside_a_hoarder(true), standby(0).1.key);
-    let liar = network.committee(A).keys()[0];
-    network.machine(liar).delay = millis(0);
+/// Only the first seat offers a base. It is quick, and its base is many snapshots below the archives' height. Also returns
+/// the bytes of its log.
+fn replace_beside_the_only_base() -> (Network, PublicKey, u64) {
+    let (mut network, _) = replace_beside_a_hoarder(true);
+    let holder = network.committee(A).keys()[0];
+    network.machine(holder).delay = millis(0);
     network.meddle(move |from, _, message| {
         if let PeerMessage::CatchUp(CatchUp::Base(part)) = message {
-            part.take_if(|_| from != liar);
+            part.take_if(|_| from != holder);
+        }
+        true
+    });
+    let past = network.machines[&holder].disk.log_bytes();
+    (network, holder, past)
+}
+
+/// The newcomer's disk is low once its log has `capacity` bytes. It is measured once a second, as by a node.
+fn wait_with_capacity(network: &mut Network, capacity: u64, seconds: u64) {
+    let newcomer = standby(0).1.key;
+    for _ in 0..seconds {
+        let room = capacity.saturating_sub(network.machines[&newcomer].disk.log_bytes());
+        network.give(newcomer, Input::DiskRoom(room), secs(0));
+        network.give(newcomer, Input::DiskLow(room == 0), secs(0));
+        network.wait(secs(1));
+        assert!(!network.validator(newcomer).unwrap().status().refuses_transfers, "it refuses transfers");
+    }
+}
+
+/// Neither later rounds nor restarts give the liar a new share.
+#[test]
+fn a_liar_who_alone_has_a_base_cannot_fill_a_newcomers_disk() {
+    let ((mut network, _, past), newcomer) = (replace_beside_the_only_base(), standby(0).1.key);
+    let capacity = past / 3;
+    let backfilled = |network: &Network| network.machines[&newcomer].disk.backfilled_bytes();
+    wait_with_capacity(&mut network, capacity, 90);
+    assert!(network.committee(A).keys().contains(&newcomer), "the replacement still waits");
+    let before = backfilled(&network);
+    assert!(before > 0 && before < capacity / 2, "{before} of {capacity} bytes are spent");
+    for _ in 0..3 {
+        network.kill([newcomer]);
+        network.boot([newcomer]);
+        wait_with_capacity(&mut network, capacity, 15);
+    }
+    assert_eq!(backfilled(&network), before);
+}
+
+/// The newcomer sees just what it does in the test above, so there it may not turn the base down for its age.
+#[test]
+fn a_very_old_base_that_is_the_last_is_copied_once_there_is_room() {
+    let ((mut network, holder, past), newcomer) = (replace_beside_the_only_base(), standby(0).1.key);
+    wait_with_capacity(&mut network, past / 3, 20);
+    let base = network.machines[&holder].disk.oldest_snapshot();
+    assert!(network.machines[&newcomer].disk.oldest_snapshot() > base);
+    wait_with_capacity(&mut network, past * 8, 90);
+    assert_eq!(network.machines[&newcomer].disk.oldest_snapshot(), base);
+    assert_has_base(&network, newcomer, Height(1500));
+}
+
+/// Its peers could pass such blocks on, and use up the budget of every later newcomer.
+#[test]
+fn old_blocks_that_do_not_lead_up_to_the_unarchived_ones_are_not_kept() {
+    let ((mut network, liar, _), newcomer) = (replace_beside_the_only_base(), standby(0).1.key);
+    let oldest = network.machines[&liar].disk.oldest_snapshot().unwrap().next();
+    let (mut asked, is_offered) = ((Height(0), None), Rc::new(Cell::new(false)));
+    let offered = is_offered.clone();
+    // It denies the blocks just below those that the others have, and gives its first ones.
+    network.meddle(move |from, _, message| {
+        let PeerMessage::CatchUp(message) = message else { return true };
+        match message {
+            CatchUp::Base(part) if from != liar => *part = None,
+            CatchUp::WantPast { from, top } => asked = (*from, *top),
+            CatchUp::Past(_) if from == liar && asked == (oldest, None) => offered.set(true),
+            CatchUp::Past(_) if from == liar => *message = CatchUp::NoPast { from: asked.0, next: Height(u64::MAX) },
+            _ => {}
         }
         true
     });
     network.until("it sits", |network| network.committee(A).keys().contains(&newcomer));
-    let oldest = network.machines[&liar].disk.oldest_snapshot().unwrap();
-    fixtures::expected_failure("archive-x21", "it has fetched the liar's whole past", || {
-        assert!(!network.machines[&newcomer].disk.holds(oldest.next()), "it has fetched the liar's whole past");
-    });
+    assert!(is_offered.get());
+    assert!(!network.machines[&newcomer].disk.holds(oldest), "it keeps blocks that lead nowhere");
+}
+
+/// The liars' runs have one block that the newcomer lacks, and then many that it has. The others' first answers are lost.
+#[test]
+fn two_liars_whose_runs_repeat_each_other_neither_fill_a_newcomers_disk_nor_keep_blocks_from_it() {
+    let (mut network, _) = unarchived(Setting::paused(1, 1));
+    network.is_quiet = true;
+    network.open_gates();
+    network.until("there are many blocks", |network| network.foremost(A).status().final_height > Height(1000));
+    network.close_gates();
+    let (keys, height) = (network.committee(A).keys(), network.foremost(A).status().final_height);
+    let capacity = 3 * network.machines[&keys[0]].disk.log_bytes();
+    let lie = move |are_others_heard| {
+        move |from, to, message: &mut PeerMessage| {
+            match message {
+                PeerMessage::CatchUp(CatchUp::WantPast { from, top: Some(top) }) if keys[..2].contains(&to) => {
+                    *from = *top;
+                }
+                PeerMessage::CatchUp(CatchUp::Past(_)) => return are_others_heard || keys[..2].contains(&from),
+                _ => {}
+            }
+            true
+        }
+    };
+    network.meddle(lie(false));
+    network.order(Action::Replace { validator: keys[6], standby: None });
+    wait_with_capacity(&mut network, capacity, 30);
+    network.meddle(lie(true));
+    wait_with_capacity(&mut network, capacity, 30);
+    let held = BTreeSet::from_iter(network.machines[&standby(0).1.key].disk.blocks().map(|it| it.header.height.0));
+    assert!((1..=height.0).all(|height| held.contains(&height)), "unarchived blocks are missing");
 }
 
 /// A backup has only the newest snapshot. Each is also killed when it has saved its base, and has not heard so.

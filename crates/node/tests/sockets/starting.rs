@@ -9,7 +9,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
-use validator::{Core, Input, Output};
+use validator::{Core, Input, Output, WriteId};
 
 fn refusal(shard: &mut Shard, seat: usize) -> String {
     shard.try_start(seat, Options::default()).unwrap_err().to_string()
@@ -163,4 +163,39 @@ fn a_core_is_polled_at_its_deadlines_and_when_woken() {
     }
     waker.stop();
     node.join().unwrap().unwrap();
+}
+
+/// Writes once, and passes on what it is told of its disk.
+struct Surveyor(Vec<Output>, mpsc::Sender<u64>);
+
+impl Core for Surveyor {
+    fn handle(&mut self, input: Input, _: Now) {
+        if let Input::DiskRoom(bytes) = input {
+            let _ = self.1.send(bytes);
+        }
+    }
+
+    fn poll(&mut self, _: Now) -> Vec<Output> {
+        std::mem::take(&mut self.0)
+    }
+
+    fn deadline(&self) -> Moment {
+        Moment::NEVER
+    }
+}
+
+#[test]
+fn a_core_is_told_the_room_on_its_disk_with_its_first_write() {
+    let shard = Shard::create();
+    let (folder, (told, rooms), (started, waker)) = (shard.folder(0), mpsc::channel(), mpsc::channel());
+    let node = thread::spawn(move || {
+        ridgeline_node::run_with(&folder, Options::default(), |_, waker| {
+            started.send(waker).unwrap();
+            Surveyor(vec![Output::Write(WriteId(1), vec![validator::first_record()])], told)
+        })
+    });
+    let (waker, room) = (waker.recv().unwrap(), rooms.recv_timeout(PATIENCE));
+    waker.stop();
+    node.join().unwrap().unwrap();
+    assert!(room.is_ok_and(|bytes| bytes > 0), "{room:?}");
 }

@@ -69,6 +69,7 @@ pub struct Log<D: Disk> {
     no_chores_before: u64,
     /// While it is, no segment is kept for recycling.
     is_low: bool,
+    room: u64,
     stopped: bool,
 }
 
@@ -137,8 +138,14 @@ impl<D: Disk> Log<D> {
 
     /// N3: whether new transfers should be refused.
     pub fn disk_is_low(&mut self) -> Result<bool, Error> {
-        self.is_low = self.disk.free_bytes().doing("measure", "the free space")? < self.config.min_free_bytes;
+        let free = self.disk.free_bytes().doing("measure", "the free space")?;
+        (self.is_low, self.room) = (free < self.config.min_free_bytes, free.saturating_sub(self.config.min_free_bytes));
         Ok(self.is_low)
+    }
+
+    /// N3: how many bytes the disk was from being low, when [`Self::disk_is_low`] last measured it.
+    pub fn room(&self) -> u64 {
+        self.room
     }
 
     /// Moves on to the spare segment if this one is full. If no spare is ready, this one grows instead: that is a

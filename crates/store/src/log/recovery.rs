@@ -100,6 +100,7 @@ impl<D: Disk> Log<D> {
             surplus_below: 0,
             no_chores_before: 0,
             is_low: false,
+            room: 0,
             stopped: false,
         };
         Ok((log, damage))

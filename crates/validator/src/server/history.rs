@@ -106,7 +106,8 @@ pub fn run_in_records(records: &[Vec<u8>], from: Height) -> Result<FinalRun, NoR
                     return Ok(*run);
                 }
             }
-            Stored::Born | Stored::Voting(_) | Stored::Warrant(_) | Stored::Admitted | Stored::Archived(..) => {}
+            Stored::Born | Stored::Voting(_) | Stored::Warrant(_) | Stored::Admitted => {}
+            Stored::Archived(..) | Stored::Spent(..) => {}
         }
     }
     let (mut final_blocks, mut next) = (Vec::new(), from);

@@ -9,6 +9,7 @@ mod standby;
 use crate::backfill::Backfill;
 use crate::base::{self, Base};
 use crate::block_tree::BlockTree;
+use crate::budget::Budget;
 use crate::catch_up::{CatchUp, Contacts};
 use crate::config::millis;
 use crate::desk::Desk;
@@ -54,6 +55,7 @@ pub struct Validator {
     catch_up: CatchUp,
     backfill: Backfill,
     base: Base,
+    budget: Budget,
     server: Server,
     known: Known,
     rations: Rations,
@@ -109,6 +111,7 @@ impl Core for Validator {
                     self.out.event(Event::DiskLow(low));
                 }
             }
+            Input::DiskRoom(bytes) => self.budget.room = bytes,
             Input::Crowding(crowding) => {
                 (self.proposer.pacer.crowding, self.relay.crowding) = (Some(crowding), Some(crowding));
                 self.catch_up.straggling.on_crowding(crowding);
@@ -204,6 +207,7 @@ impl Validator {
             catch_up: CatchUp::default(),
             backfill: Backfill::default(),
             base: Base::default(),
+            budget: Budget::default(),
             server: Server::new(config.recent_blocks_bytes),
             rations: Rations::default(),
             leadership: None,
@@ -221,8 +225,8 @@ impl Validator {
         validator
     }
 
-    pub(crate) fn holding(mut self, holdings: Holdings) -> Self {
-        self.server.holdings = holdings;
+    pub(crate) fn holding(mut self, holdings: Holdings, budget: Budget) -> Self {
+        (self.server.holdings, self.budget) = (holdings, budget);
         self
     }
 
@@ -431,7 +435,11 @@ impl Validator {
     fn do_chores(&mut self, now: Moment) {
         let has_room = !self.desk.disk_low && !self.blocks.is_paused();
         let unarchived = self.unarchived();
-        let lacks_below = self.lacks_base_below().filter(|_| has_room && self.durability.leads_to_tip());
+        let lacks_below = self.lacks_base_below();
+        if lacks_below.is_none() && self.server.holdings.next_missing(*unarchived.start()) > *unarchived.end() {
+            self.budget.clear();
+        }
+        let lacks_below = lacks_below.filter(|_| has_room && self.durability.leads_to_tip());
         let Self { replica, blocks, desk, relay, out, .. } = self;
         let chain = blocks.chain();
         relay.advance(replica, chain, now, out);

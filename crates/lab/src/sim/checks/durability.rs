@@ -74,6 +74,7 @@ impl Disk {
                 | Stored::Warrant(_)
                 | Stored::Backfilled(_)
                 | Stored::Admitted
+                | Stored::Spent(..)
                 | Stored::Archived(..) => {}
             }
         }
