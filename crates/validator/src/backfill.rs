@@ -213,7 +213,7 @@ impl Backfill {
         kept
     }
 
-    /// Its last run is not kept, so it is asked no more in this pass.
+    /// Its last run does not fit the budget, so it is asked no more in this pass.
     pub fn turn_down(&mut self, peer: PublicKey) {
         self.peers.entry(peer).and_modify(|peer| peer.misses = MOST_MISSES);
     }

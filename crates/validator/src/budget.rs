@@ -39,8 +39,8 @@ impl Default for Budget {
 }
 
 impl Budget {
-    /// Says whether the run may be kept. A base leaves at least its own size free. Unarchived blocks have no such joint
-    /// limit, or others could use it up and keep the last holder's blocks out.
+    /// Says whether the run fits. A base leaves at least its own size free. Unarchived blocks have no such joint
+    /// limit, or others could use it up and hold up the last holder's blocks.
     pub fn spend(&mut self, expense @ Expense { peer, purpose, bytes }: Expense) -> bool {
         let left = self.room.saturating_sub(bytes);
         let by_one = self.spent.get(&(peer, purpose)).unwrap_or(&0);

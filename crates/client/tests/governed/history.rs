@@ -2,7 +2,7 @@
 
 use crate::network::{A, GATE, Network, Setting, millis, secs, standby};
 use protocol::wire::{Agreement, Archived, CatchUp, FinalRun, Oversight, PeerMessage, Request};
-use protocol::{Action, Block, Condition, Epoch, Height, PublicKey, SecretKey, fixtures};
+use protocol::{Action, Block, Condition, Epoch, Height, PublicKey, SecretKey, codec, fixtures};
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -734,9 +734,17 @@ fn replace_beside_the_only_base() -> (Network, PublicKey, u64) {
     let (mut network, _) = replace_beside_a_hoarder(true);
     let holder = network.committee(A).keys()[0];
     network.machine(holder).delay = millis(0);
-    network.meddle(move |from, _, message| {
-        if let PeerMessage::CatchUp(CatchUp::Base(part)) = message {
-            part.take_if(|_| from != holder);
+    // Its runs are short, or not even one would fit its share of a small disk.
+    network.meddle(move |from, to, message| {
+        let PeerMessage::CatchUp(message) = message else { return true };
+        match message {
+            CatchUp::Base(part) if from != holder => *part = None,
+            CatchUp::WantPast { from, top: Some(top) } if to == holder => *from = Height(top.0.max(10) - 9),
+            CatchUp::Past(run) if from == holder => {
+                run.blocks.truncate(10);
+                run.certificate = fixtures::finalize(&run.blocks.last().unwrap().header).certificate;
+            }
+            _ => {}
         }
         true
     });
@@ -810,20 +818,32 @@ fn old_blocks_that_do_not_lead_up_to_the_unarchived_ones_are_not_kept() {
     assert!(!network.machines[&newcomer].disk.holds(oldest), "it keeps blocks that lead nowhere");
 }
 
-/// The liars' runs have one block that the newcomer lacks, and then many that it has. The others' first answers are lost.
-#[test]
-fn two_liars_whose_runs_repeat_each_other_neither_fill_a_newcomers_disk_nor_keep_blocks_from_it() {
-    let (mut network, _) = unarchived(Setting::paused(1, 1));
+/// Also returns the height of shard A, and the bytes of its blocks.
+fn with_unarchived_blocks(count: u64, standbys: u64) -> (Network, Height, u64) {
+    let (mut network, _) = unarchived(Setting::paused(1, standbys));
     network.is_quiet = true;
     network.open_gates();
-    network.until("there are many blocks", |network| network.foremost(A).status().final_height > Height(1000));
+    network.until("there are many blocks", |network| network.foremost(A).status().final_height > Height(count));
     network.close_gates();
-    let (keys, height) = (network.committee(A).keys(), network.foremost(A).status().final_height);
-    let capacity = 3 * network.machines[&keys[0]].disk.log_bytes();
+    let blocks = network.machines[&network.committee(A).keys()[0]].disk.blocks();
+    let bytes = blocks.map(|block| codec::encoded_len(&block) as u64).sum();
+    let height = network.foremost(A).status().final_height;
+    (network, height, bytes)
+}
+
+#[track_caller]
+fn assert_newcomer_holds(network: &Network, height: Height) {
+    let held = BTreeSet::from_iter(network.machines[&standby(0).1.key].disk.blocks().map(|it| it.header.height.0));
+    assert!((1..=height.0).all(|height| held.contains(&height)), "unarchived blocks are missing");
+}
+
+/// The liars' runs have one block that the newcomer lacks, and then many that it has. The others' first answers are lost.
+fn replace_beside_repeaters(network: &mut Network, liars: usize, capacity: u64) {
+    let keys = network.committee(A).keys();
     let lie = move |are_others_heard| {
         move |from, to, message: &mut PeerMessage| {
             match message {
-                PeerMessage::CatchUp(CatchUp::WantPast { from, top: Some(top) }) if keys[..2].contains(&to) => {
+                PeerMessage::CatchUp(CatchUp::WantPast { from, top: Some(top) }) if keys[..liars].contains(&to) => {
                     *from = *top;
                 }
                 PeerMessage::CatchUp(CatchUp::Past(_)) => return are_others_heard || keys[..2].contains(&from),
@@ -834,11 +854,62 @@ fn two_liars_whose_runs_repeat_each_other_neither_fill_a_newcomers_disk_nor_keep
     };
     network.meddle(lie(false));
     network.order(Action::Replace { validator: keys[6], standby: None });
-    wait_with_capacity(&mut network, capacity, 30);
+    wait_with_capacity(network, capacity, 30);
     network.meddle(lie(true));
-    wait_with_capacity(&mut network, capacity, 30);
-    let held = BTreeSet::from_iter(network.machines[&standby(0).1.key].disk.blocks().map(|it| it.header.height.0));
-    assert!((1..=height.0).all(|height| held.contains(&height)), "unarchived blocks are missing");
+    wait_with_capacity(network, capacity, 30);
+}
+
+#[test]
+fn two_liars_whose_runs_repeat_each_other_neither_fill_a_newcomers_disk_nor_keep_blocks_from_it() {
+    let (mut network, height, _) = with_unarchived_blocks(1000, 1);
+    let capacity = 3 * network.machines[&network.committee(A).keys()[0]].disk.log_bytes();
+    replace_beside_repeaters(&mut network, 2, capacity);
+    assert_newcomer_holds(&network, height);
+}
+
+#[test]
+fn two_liars_cannot_fill_a_disk_that_has_room_for_an_honest_backfill() {
+    let replace = |liars| {
+        let (mut network, height, bytes) = with_unarchived_blocks(1000, 1);
+        replace_beside_repeaters(&mut network, liars, 2 * bytes);
+        assert_newcomer_holds(&network, height);
+    };
+    replace(0);
+    fixtures::expected_failure("archive-x26", "it refuses transfers", || replace(2));
+}
+
+/// The holder has backfilled, so it passes its runs on whole. The liar is quicker, and gives all but the first block of each.
+#[test]
+fn a_liar_cannot_keep_the_last_holders_blocks_out_by_making_its_runs_repeat() {
+    let (mut network, height, bytes) = with_unarchived_blocks(3000, 2);
+    let (keys, holder, newcomer) = (network.committee(A).keys(), standby(1).1.key, standby(0).1.key);
+    network.carry_out(Action::Replace { validator: keys[6], standby: Some(holder) });
+    network.machine(holder).delay = millis(100);
+    let (runs, mut asked) = (Vec::from_iter(network.machines[&holder].disk.backfilled_runs()), (Height(0), None));
+    network.meddle(move |from, _, message| {
+        let PeerMessage::CatchUp(message) = message else { return true };
+        match message {
+            CatchUp::WantPast { from, top } => asked = (*from, *top),
+            CatchUp::Past(past) if from != holder && past.blocks[0].header.height <= height => {
+                let first = |run: &FinalRun| Some(run.blocks[0].header.height);
+                *message = match runs
+                    .iter()
+                    .find(|run| (first(run)..=Some(run.certificate.block().height)).contains(&asked.1))
+                {
+                    Some(run) if from == keys[0] && first(run) < asked.1 => {
+                        CatchUp::Past(FinalRun { blocks: run.blocks[1..].to_vec(), ..run.clone() })
+                    }
+                    _ => CatchUp::NoPast { from: asked.0, next: Height(u64::MAX) },
+                };
+            }
+            _ => {}
+        }
+        true
+    });
+    network.order(Action::Replace { validator: keys[5], standby: None });
+    wait_with_capacity(&mut network, 4 * bytes, 120);
+    assert_newcomer_holds(&network, height);
+    assert!(network.committee(A).keys().contains(&newcomer), "the replacement still waits");
 }
 
 /// A backup has only the newest snapshot. Each is also killed when it has saved its base, and has not heard so.
