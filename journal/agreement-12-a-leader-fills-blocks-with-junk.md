@@ -39,8 +39,8 @@ With a throwaway assertion that no honest leader proposes any old news, seeds 0.
 
 **Cost.** A follower looks once at each entry of a slice. Nothing else.
 
-## What remains
+A leader could also give each new credit a slice of its own: see [agreement-x1](agreement-x1-a-slice-for-each-credit.md).
 
-A leader that gives each new credit a slice of its own still writes faster than an honest peak: see [agreement-x1](agreement-x1-a-slice-for-each-credit.md).
+## What remains
 
 Liars that take turns with their voters get up to 1.9 times the rate. A liar that has money can open accounts with a unit each, and those stay.

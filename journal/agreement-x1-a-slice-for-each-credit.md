@@ -1,19 +1,35 @@
 # A leader fills disks with a slice for each credit (agreement-x1)
 
-**Open.** It is what remains of [agreement-12](agreement-12-a-leader-fills-blocks-with-junk.md). One lying leader must not fill a disk faster than an honest peak does.
+It is what remained of [agreement-12](agreement-12-a-leader-fills-blocks-with-junk.md). One lying leader must not fill a disk faster than an honest peak does.
 
-**How it showed.** A leader brought each new credit in a slice of its own, of 1,215 bytes. In simulated time a follower logged 65 MB in 5 s, and the liar
-still led. By the code it can keep up 11.5 MB a second. It needs about 9,500 true credits a second, which it can pay to itself from another shard.
-A slice of 51 credits measured 3,297 bytes. So a shard that is paid all of twice rush hour, in 2,350 such slices a second, writes 7.7 MB a second.
-Any other honest shard writes far less. No money is at risk.
+**How it showed.** A leader brought each new credit in a slice of its own, with over a KB of proofs. A follower logged 57 MB in 5 s, and the liar
+still led. It needs about 10,000 true credits a second, which it can pay to itself from other shards. Liars that brought such slices to an honest leader did as much.
+The honest peak is a shard that is paid all of twice rush hour: 120,000 credits a second, in a slice of each stream every 60 ms. That writes 6.4 MB a second.
 
-**Cause.** M8 counts a KiB of a slice's proofs as one entry, as it does a KiB of a handover.
+**Cause.** M8 counted a KiB of a slice's proofs as one entry, as it does a KiB of a handover.
 
-**Test.** `a_lying_leader_that_gives_each_credit_a_slice_of_its_own_…`, in `validator/tests/stories/padding.rs`, is an expected failure.
+**Fix** (M8, `validator/src/intake.rs`, and `add_arrivals` in `validator/src/relay/mod.rs`).
 
-**Two fixes were weighed.** Neither was run.
+1. Each slice counts as 4 more entries, as a block's own header does. So slices of one credit fill a log at about 2.6 MB a second. Liars that take turns with
+   their voters get five thirds of that, or 4.4 MB. Both figures are worked out from the rule. Leader and followers count alike, so an honest leader keeps its votes.
+2. When more slices wait than the rate has room for, a leader takes one a block from each validator of another shard. What its own followers forward does not wait.
 
-- One more entry for each slice would hold this liar to about 6 MB a second. But it takes the honest shard above to its limit, and liars that take turns with
-  their voters would still get five thirds as much.
-- Slices that are cut short could count as old news does. But any liar can bring such slices to an honest leader, which would then have less room for fares.
-  That leader would first have to refuse them, and its followers must then not hold it to them (L3).
+The first rule alone caused a new bug. Liars filled an honest leader's blocks with small slices, the rate spaced those blocks far apart, and the leader was deposed.
+It was deposed too when its followers had to take turns.
+
+**Tests.** They are in `validator/tests/stories/padding.rs`, and run in simulated time. In the last two, the shard also takes 2,500 fares a second.
+
+| Test | Before | After |
+|---|---|---|
+| `a_lying_leader_that_gives_each_credit_a_slice_of_its_own_…`, at four rates | 57 MB in 5 s | at most 15 MB, with its burst |
+| `liars_that_bring_a_slice_for_each_credit_…`: 96 liars and an honest leader | 63 MB in 6 s | 17 MB. It still leads, and fares and credits end under 1 s behind |
+| `a_shard_that_is_paid_all_of_twice_rush_hour_keeps_up` | 38 MB in 6 s | the same, and no credit is later |
+
+**Cost.** No format changes, and no block's validity. The figures here are worked out from the rule, unless they name a test.
+
+- A shard takes at most about 1,900 slices a second, where it took 8,500. At rush hour it is sent 67 in turn, which use 3% more of its rate.
+- If all fares go to one shard, it is sent 780, which use 31% more. The honest peak above takes over nine tenths of the rate, so such a shard has little to spare.
+- Liars in many shards need fewer credits to use up an honest leader's rate: beside 2,500 fares, about 1,500 a second, not 6,000. In the test of 96 liars its blocks then came 70 ms apart, not 30.
+
+**What the rule does not bound.** New entries of a stream and new successions still count by the KiB, up to 10 MB a second. They are true, and a leader cannot make them up.
+An honest leader writes such entries as fast, in a handover or after a stall.

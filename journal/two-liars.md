@@ -29,7 +29,7 @@ Each test of those four, and that of known-11, failed with its fix taken out.
 |---|---|---|
 | money-5 | 94 liars fill the followers' queues, and governance's leader frees the places just in time | **broken**, and mended: [leaders-x13](leaders-x13-reports-expire-in-the-queue.md) |
 | known-7 | three to seven stalls at six rhythms in a pause, which ends at 14 different times | no needless drain, but some were missed. Mended: [money-x11](money-x11-the-newest-stalls-were-forgotten.md) |
-| agreement-12 | a slice for each new credit | **broken**, and open: [agreement-x1](agreement-x1-a-slice-for-each-credit.md) |
+| agreement-12 | a slice for each new credit | **broken**, and mended: [agreement-x1](agreement-x1-a-slice-for-each-credit.md) |
 | money-7 | the same 94 report ten times a second to the followers alone, under an honest leader whose clock is 4.8 s wrong | held |
 | known-5 | heartbeats at eight rhythms, or just within the timeout and with false echoes | held: a spell is prolonged by 27 s at most |
 | agreement-7 | a validator is kept from all final certificates, and given locks with padded branches above its tip | held: it fetched 32 blocks, and the shard paid |

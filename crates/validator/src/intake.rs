@@ -12,7 +12,7 @@ use std::time::Duration;
 const BYTES_PER_ENTRY: usize = 1024;
 /// Old news counts as one more for each of these, so that it fills a log no faster than fares of about 200 bytes do.
 const OLD_BYTES_PER_ENTRY: usize = 256;
-/// Its header is written and remembered too.
+/// A block's header is written and remembered too. Each slice brings one more, with about a KiB of proofs.
 pub const ENTRIES_PER_HEADER: usize = 4;
 /// How far ahead of the rate a leader may be, and a follower that is to vote. The difference allows for delays.
 const LEADERS_BURST: Duration = Duration::from_millis(500);
@@ -49,7 +49,8 @@ impl Intake {
 
     fn cost(&self, block: &Block, old_bytes: usize) -> Duration {
         let entries = block.body.entries.len().max(codec::encoded_len(block) / BYTES_PER_ENTRY);
-        self.per_entry * (entries + old_bytes / OLD_BYTES_PER_ENTRY + ENTRIES_PER_HEADER) as u32
+        let headers = 1 + block.body.entries.iter().filter(|entry| matches!(entry, Entry::Slice(_))).count();
+        self.per_entry * (entries + old_bytes / OLD_BYTES_PER_ENTRY + headers * ENTRIES_PER_HEADER) as u32
     }
 
     pub fn allows_vote(&self) -> bool {

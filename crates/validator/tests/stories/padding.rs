@@ -3,13 +3,13 @@
 
 use chain::Chain;
 use protocol::merkle::Log;
-use protocol::wire::{Agreement, Heartbeat, PeerMessage, Proposal, Relay};
+use protocol::wire::{Agreement, Heartbeat, PeerMessage, Proposal, Relay, Request};
 use protocol::{
     Address, AlreadyChecked, Amount, Ballot, Certificate, Entry, Epoch, Genesis, Height, Kind, MAX_BLOCK_BYTES,
     MAX_SLICE_ENTRIES, Moment, Now, Placement, PublicKey, Rejoin, SEATS, Seat, ShardId, Signature, SignedTransfer,
     Slice, Statement, Succession, Transfer, Verifier, View, Zip215, codec, fixtures,
 };
-use ridgeline_validator::{Config, Core, Input, Output, Setup, Validator};
+use ridgeline_validator::{ClientId, Config, Core, Input, Output, Setup, Validator};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,8 +25,39 @@ fn key(shard: ShardId, seat: usize) -> PublicKey {
     fixtures::validator_key(shard, Seat::new(seat)).public()
 }
 
+fn held_by(placement: &Placement, shard: ShardId) -> Address {
+    (0..).map(fixtures::address).find(|address| placement.route(address.bucket()).shard == shard).unwrap()
+}
+
+fn open(placement: &Placement, shard: ShardId) -> (Vec<u8>, protocol::Opening) {
+    ledger::opening::write(placement, shard, &[(held_by(placement, shard), Amount(1 << 20))]).unwrap()
+}
+
+fn first_chain(genesis: &Arc<Genesis>, shard: ShardId) -> Chain {
+    Chain::from_genesis(genesis.clone(), shard, &open(&genesis.directory.placement, shard).0).unwrap()
+}
+
+fn fare_from(placement: &Placement, shard: ShardId) -> Transfer {
+    let (payer, payee) = (held_by(placement, shard), held_by(placement, VICTIM));
+    Transfer { payer, payee, ..fixtures::transfer(0, 1, 1, 0).transfer }
+}
+
+fn unsigned(fare: &Transfer, number: u64) -> SignedTransfer {
+    let transfer = Transfer { nonce: u128::from(number).to_le_bytes(), ..fare.clone() };
+    SignedTransfer { transfer, signature: Signature([0; 64]) }
+}
+
+fn commit(chain: &mut Chain, entries: impl IntoIterator<Item = Entry>, now: Now) {
+    let mut draft = chain.draft(chain.tip(), now.time, Seat::new(0));
+    entries.into_iter().for_each(|entry| draft.add(entry, &AlreadyChecked).unwrap());
+    let executed = draft.finish();
+    let certificate = fixtures::finalize(&chain.insert(executed).block().unwrap().header).certificate;
+    chain.finalize(&certificate.verify(chain.committee(), &AlreadyChecked).unwrap());
+}
+
 /// Seven real validators of one shard, and the true log of another.
 struct World {
+    genesis: Arc<Genesis>,
     validators: Vec<Validator>,
     sender: Chain,
     fare: Transfer,
@@ -39,26 +70,18 @@ struct World {
 
 impl World {
     fn new() -> Self {
-        Self::checking_with(Arc::new(Zip215))
+        Self::among(2, Arc::new(Zip215))
     }
 
-    fn checking_with(verifier: Arc<dyn Verifier>) -> Self {
-        let placement = Placement::even(2);
-        let held_by = |shard| {
-            let is_held = |address: &Address| placement.route(address.bucket()).shard == shard;
-            (0..).map(fixtures::address).find(is_held).unwrap()
-        };
-        let open = |shard| ledger::opening::write(&placement, shard, &[(held_by(shard), Amount(1 << 20))]).unwrap();
-        let [(ours, our_summary), (theirs, their_summary)] = [VICTIM, SENDER].map(open);
-        let genesis = Arc::new(fixtures::genesis(vec![our_summary, their_summary]));
+    fn among(shards: u16, verifier: Arc<dyn Verifier>) -> Self {
+        let placement = Placement::even(shards.into());
+        let genesis = Arc::new(fixtures::genesis((0..shards).map(|it| open(&placement, ShardId(it)).1).collect()));
+        let ours = open(&placement, VICTIM).0;
         let mut world = Self {
+            genesis: genesis.clone(),
             validators: Vec::new(),
-            sender: Chain::from_genesis(genesis.clone(), SENDER, &theirs).unwrap(),
-            fare: Transfer {
-                payer: held_by(SENDER),
-                payee: held_by(VICTIM),
-                ..fixtures::transfer(0, 1, 1, 0).transfer
-            },
+            sender: first_chain(&genesis, SENDER),
+            fare: fare_from(&placement, SENDER),
             elapsed: Duration::ZERO,
             logged_bytes: 0,
             overheard: None,
@@ -118,20 +141,14 @@ impl World {
     }
 
     fn sender_commits(&mut self, entries: impl IntoIterator<Item = Entry>) {
-        let mut draft = self.sender.draft(self.sender.tip(), self.now().time, Seat::new(0));
-        entries.into_iter().for_each(|entry| draft.add(entry, &AlreadyChecked).unwrap());
-        let executed = draft.finish();
-        let certificate = fixtures::finalize(&self.sender.insert(executed).block().unwrap().header).certificate;
-        self.sender.finalize(&certificate.verify(self.sender.committee(), &Zip215).unwrap());
+        let now = self.now();
+        commit(&mut self.sender, entries, now);
     }
 
     /// Riders of the other shard pay a merchant of ours.
     fn sender_pays(&mut self, count: u64) {
         let (fare, first) = (self.fare.clone(), self.sent());
-        self.sender_commits((first..first + count).map(|number| {
-            let transfer = Transfer { nonce: u128::from(number).to_le_bytes(), ..fare.clone() };
-            Entry::Transfer(SignedTransfer { transfer, signature: Signature([0; 64]) })
-        }));
+        self.sender_commits((first..first + count).map(|number| Entry::Transfer(unsigned(&fare, number))));
     }
 
     fn sent(&self) -> u64 {
@@ -338,25 +355,126 @@ fn control_a_leader_may_write_new_entries_faster_than_fares() {
 }
 
 /// Each new credit comes in a slice of its own, with over 1 KB of proofs. A shard that is paid all of twice rush hour
-/// writes under 8 MB a second. The bound is five seconds of that, and one more for a burst.
+/// writes over 6 MB a second. The bound is three fifths of that for 5 s, since liars may take turns with their voters.
 #[test]
 fn a_lying_leader_that_gives_each_credit_a_slice_of_its_own_writes_no_more_than_an_honest_peak() {
-    let (mut hashes, mut position) = (Log::default(), FULL_SLICE);
-    // All signatures are true, and there are too many to check here.
-    let (logged, leads) = lead_with(World::checking_with(Arc::new(AlreadyChecked)), 12_000_000, |world| {
-        if position == world.sent() {
-            world.sender_pays(64);
-            while hashes.kept().end < world.sent() {
-                world.slice_from(hashes.kept().end).entries.iter().for_each(|entry| hashes.push(entry.hash()));
+    for bytes_per_second in [12_000_000, 6_000_000, 4_000_000, 3_000_000] {
+        let (mut hashes, mut position) = (Log::default(), FULL_SLICE);
+        // All signatures are true, and there are too many to check here.
+        let (logged, leads) = lead_with(World::among(2, Arc::new(AlreadyChecked)), bytes_per_second, |world| {
+            if position == world.sent() {
+                world.sender_pays(64);
+                while hashes.kept().end < world.sent() {
+                    world.slice_from(hashes.kept().end).entries.iter().for_each(|entry| hashes.push(entry.hash()));
+                }
             }
-        }
-        let mut slice = world.slice_from(position);
-        slice.entries.truncate(1);
-        slice.entries_proof = hashes.prove(position..position + 1, world.sent());
-        position += 1;
+            position += 1;
+            one_credit_of(&world.slice_from(position - 1), position - 1, &hashes)
+        });
+        assert!(logged < 18_000_000, "it logged {logged} bytes in 5 s; the liar still leads: {leads}");
+    }
+}
+
+fn one_credit_of(slice: &Slice, position: u64, hashes: &Log) -> Box<Slice> {
+    Box::new(Slice {
+        entries: vec![slice.entries[(position - slice.span().start) as usize].clone()],
+        entries_proof: hashes.prove(position..position + 1, slice.link.counts.sent),
+        ..slice.clone()
+    })
+}
+
+/// One of 47 shards that pay ours.
+struct Payer {
+    chain: Chain,
+    fare: Transfer,
+    hashes: Log,
+}
+
+impl Payer {
+    fn sent(&self) -> u64 {
+        self.hashes.kept().end
+    }
+
+    /// Returns the slice of these credits.
+    fn pay(&mut self, count: u64, now: Now) -> Box<Slice> {
+        let first = self.sent();
+        commit(&mut self.chain, (first..first + count).map(|it| Entry::Transfer(unsigned(&self.fare, it))), now);
+        let slice = self.slice_from(first).unwrap();
+        slice.entries.iter().for_each(|entry| self.hashes.push(entry.hash()));
         slice
+    }
+
+    fn slice_from(&self, position: u64) -> Option<Box<Slice>> {
+        self.chain.slice(VICTIM, position, Epoch(0)).map(fixtures::attested).map(Box::new)
+    }
+}
+
+/// A leader sends a stream's credits at most this often (X3).
+const STEPS_PER_SLICE: u64 = 6;
+
+/// For 6 s, each of 47 shards makes this many credits every 60 ms. `bring` is given the number of that round, their slice,
+/// and our cursor, and says who is sent what. Our leader is honest, and gets its share of twice rush hour's fares.
+/// It must still lead at the end, with all but the last `late` rounds of fares and credits final.
+/// Returns what a follower has logged.
+fn assert_keeps_up(
+    credits: u64,
+    late: u64,
+    bring: impl Fn(&Payer, u64, Box<Slice>, u64) -> Vec<(usize, (PublicKey, PeerMessage))>,
+) -> usize {
+    let (rounds, fares) = (100, 25);
+    let mut world = World::among(48, Arc::new(AlreadyChecked));
+    let (genesis, client) = (world.genesis.clone(), ClientId(0));
+    let placement = &genesis.directory.placement;
+    let payer = |it| Payer { chain: first_chain(&genesis, it), fare: fare_from(placement, it), hashes: Log::default() };
+    let (mut payers, fare): (Vec<_>, _) = ((1..48).map(ShardId).map(payer).collect(), fare_from(placement, VICTIM));
+    let cursor = |world: &World, payer: &Payer| world.validators[2].chain().tip().counts(payer.chain.shard()).received;
+    world.deliver([(LEADER, Input::Connected(client))].into());
+    world.logged_bytes = 0;
+    for step in 0..rounds * STEPS_PER_SLICE {
+        let pay = |number| (LEADER, Input::Request(client, Request::Pay(unsigned(&fare, number))));
+        let mut inputs: VecDeque<_> = (step * fares..(step + 1) * fares).map(pay).collect();
+        for payer in payers.iter_mut().skip((step % STEPS_PER_SLICE) as usize).step_by(STEPS_PER_SLICE as usize) {
+            let slice = payer.pay(credits, world.now());
+            let brought = bring(payer, step / STEPS_PER_SLICE, slice, cursor(&world, payer));
+            inputs.extend(brought.into_iter().map(|(seat, (from, message))| (seat, Input::Message(from, message))));
+        }
+        world.deliver(inputs);
+    }
+    let (view, paid) = (world.validators[2].status().leadership.view, world.validators[2].chain().memory_size().1);
+    let landed = payers.iter().map(|payer| cursor(&world, payer)).min().unwrap();
+    let seen = format!("{view:?}, {paid} fares, {landed} credits of the slowest stream, {} bytes", world.logged_bytes);
+    assert!(view == View(0) && landed >= (rounds - late) * credits, "{seen}");
+    assert!(paid as u64 >= (rounds - late) * STEPS_PER_SLICE * fares, "{seen}");
+    world.logged_bytes
+}
+
+/// 120,000 credits a second, in as many slices as honest leaders send in turn.
+#[test]
+fn a_shard_that_is_paid_all_of_twice_rush_hour_keeps_up() {
+    assert_keeps_up(153, 2, |payer, _, slice, _| {
+        vec![(LEADER, (key(payer.chain.shard(), 0), PeerMessage::Relay(Relay::Slice(slice))))]
     });
-    fixtures::expected_failure("agreement-x1", "the liar still leads: true", || {
-        assert!(logged < 48_000_000, "it logged {logged} bytes in 5 s; the liar still leads: {leads}");
+}
+
+/// Two liars in each of the 48 shards cut up 10,000 credits a second. An honest validator sends each stream every 720 ms,
+/// all at once, to one of our four honest followers, who holds the leader to it.
+#[test]
+fn liars_that_bring_a_slice_for_each_credit_neither_stall_nor_depose_an_honest_leader() {
+    let logged = assert_keeps_up(13, 16, |payer, round, _, cursor| {
+        let (shard, whole) = (payer.chain.shard(), payer.slice_from(cursor).unwrap());
+        let from = |seat, slice| (key(shard, seat), PeerMessage::Relay(Relay::Slice(slice)));
+        let mut brought = Vec::new();
+        for slice in whole.span().take(32).map(|position| one_credit_of(&whole, position, &payer.hashes)) {
+            if shard.0 <= 2 {
+                let forward = PeerMessage::Forward(vec![Entry::Slice(slice.clone())]);
+                brought.push((LEADER, (key(VICTIM, 4 + usize::from(shard.0)), forward)));
+            }
+            brought.extend([5, 6].map(|liar| (LEADER, from(liar, slice.clone()))));
+        }
+        if round % 12 == 0 {
+            brought.push((1 + usize::from(shard.0) % 4, from(0, whole)));
+        }
+        brought
     });
+    assert!(logged < 21_000_000, "it logged {logged} bytes in 6 s");
 }
