@@ -14,6 +14,8 @@ const BYTES_PER_ENTRY: usize = 1024;
 const OLD_BYTES_PER_ENTRY: usize = 256;
 /// A block's header is written and remembered too. Each slice brings one more, with about a KiB of proofs.
 pub const ENTRIES_PER_HEADER: usize = 4;
+/// A small slice counts as five entries, so with this many beside each, fares keep over a third of the rate.
+const FARES_PER_SLICE: usize = 3;
 /// How far ahead of the rate a leader may be, and a follower that is to vote. The difference allows for delays.
 const LEADERS_BURST: Duration = Duration::from_millis(500);
 const VOTERS_BURST: Duration = Duration::from_secs(1);
@@ -65,6 +67,11 @@ impl Intake {
     /// How many transfers that block may take.
     pub fn room(&self) -> usize {
         (self.now + LEADERS_BURST + THROTTLED_INTERVAL).since(self.paid_at).div_duration_f64(self.per_entry) as usize
+    }
+
+    /// Many slices put the next block far off. So fares get room in proportion, or liars could crowd them out with slices.
+    pub fn room_beside(&self, slices: usize) -> usize {
+        self.room().max(slices * FARES_PER_SLICE)
     }
 }
 

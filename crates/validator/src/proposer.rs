@@ -62,8 +62,8 @@ impl Proposer {
         let mut draft = chain.draft(chain.get(&parent.hash).expect("the next parent is held"), now.time, seat);
 
         // Credits go first, so that the block's own transfers can spend them.
-        relay.add_arrivals(&mut draft, blocks.intake.room(), chain, verifier, now.moment, out);
-        let taken = desk.take(self.pacer.room().min(blocks.intake.room()), verifier, now.moment, out);
+        let slices = relay.add_arrivals(&mut draft, blocks.intake.room(), chain, verifier, now.moment, out);
+        let taken = desk.take(self.pacer.room().min(blocks.intake.room_beside(slices)), verifier, now.moment, out);
         let entries: Vec<_> = taken.iter().map(|(_, transfer)| Entry::Transfer(transfer.clone())).collect();
         draft.warm(&entries);
         for ((id, transfer), entry) in taken.into_iter().zip(entries) {

@@ -414,7 +414,7 @@ const STEPS_PER_SLICE: u64 = 6;
 
 /// For 6 s, each of 47 shards makes this many credits every 60 ms. `bring` is given the number of that round, their slice,
 /// and our cursor, and says who is sent what. Our leader is honest, and gets its share of twice rush hour's fares.
-/// It must still lead at the end, with all but the last `late` rounds of fares and credits final.
+/// It must still lead at the end, with all but the last `late` rounds of credits final, and of fares at most 4.
 /// Returns what a follower has logged.
 fn assert_keeps_up(
     credits: u64,
@@ -444,7 +444,7 @@ fn assert_keeps_up(
     let landed = payers.iter().map(|payer| cursor(&world, payer)).min().unwrap();
     let seen = format!("{view:?}, {paid} fares, {landed} credits of the slowest stream, {} bytes", world.logged_bytes);
     assert!(view == View(0) && landed >= (rounds - late) * credits, "{seen}");
-    assert!(paid as u64 >= (rounds - late) * STEPS_PER_SLICE * fares, "{seen}");
+    assert!(paid as u64 >= (rounds - late.min(4)) * STEPS_PER_SLICE * fares, "{seen}");
     world.logged_bytes
 }
 
@@ -477,4 +477,30 @@ fn liars_that_bring_a_slice_for_each_credit_neither_stall_nor_depose_an_honest_l
         brought
     });
     assert!(logged < 21_000_000, "it logged {logged} bytes in 6 s");
+}
+
+/// What followers forward does not take turns. So liars also bring a slice of every stream to an honest follower,
+/// and our own two forward as many as they may. Each block then has about 200 slices.
+#[test]
+fn liars_that_bring_small_slices_through_followers_do_not_crowd_out_fares() {
+    assert_keeps_up(40, 16, |payer, round, _, cursor| {
+        let (shard, whole) = (payer.chain.shard(), payer.slice_from(cursor).unwrap());
+        let from = |seat, slice| (key(shard, seat), PeerMessage::Relay(Relay::Slice(slice)));
+        let singles = whole.span().take(32).map(|position| one_credit_of(&whole, position, &payer.hashes));
+        let mut brought = Vec::new();
+        if shard.0 <= 2 {
+            let forward = PeerMessage::Forward(singles.map(Entry::Slice).collect());
+            brought.push((LEADER, (key(VICTIM, 4 + usize::from(shard.0)), forward)));
+        } else {
+            brought.extend([5, 6].into_iter().zip(singles).map(|(liar, slice)| (LEADER, from(liar, slice))));
+            let mut three = whole.clone();
+            three.entries.truncate(3);
+            three.entries_proof = payer.hashes.prove(three.span(), payer.sent());
+            brought.push((1 + usize::from(shard.0) % 4, from(5, three)));
+        }
+        if round % 12 == u64::from(shard.0) % 12 {
+            brought.push((LEADER, from(0, whole)));
+        }
+        brought
+    });
 }
