@@ -196,6 +196,8 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A retired shard's keys made money through a shard that had not heard (money-x10)](money-x10-a-retired-shards-keys.md)
 - [A retired shard's keys gave orders to a closed shard (money-x14)](money-x14-a-closed-shard-took-false-orders.md)
 - [Old keys mislead a validator that was left behind (money-x12)](money-x12-a-validator-left-behind.md)
+- [A seating that only four attest keeps a dead validator's seat empty (meet-x1)](meet-x1-a-seating-that-four-attest.md)
+- [Governance's third seat waits for slices that only that seat could attest (meet-x2)](meet-x2-governances-third-seat-waits-for-itself.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
 - [A copy of a disk repeated its operator's word (muster-x1)](muster-x1-a-copied-word.md)

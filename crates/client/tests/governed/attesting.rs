@@ -1,9 +1,10 @@
 //! X2: slices need five attestations, and must not stall for want of them.
 
-use crate::network::{A, B, C, GOV, Network, Setting, millis, secs, standby};
+use crate::gate::{MERCHANTS, RIDERS, address};
+use crate::network::{A, B, C, Disk, GOV, Network, Setting, millis, secs, standby};
 use protocol::wire::{PeerMessage, Relay};
-use protocol::{Action, Epoch, PublicKey, SEATS};
-use std::{cell::Cell, rc::Rc};
+use protocol::{Action, Epoch, PublicKey, SEATS, fixtures};
+use std::{cell::Cell, ops::Range, rc::Rc};
 use validator::Input;
 
 fn busy(shards: usize, standbys: u64) -> Network {
@@ -110,5 +111,97 @@ fn liars_that_ask_for_slices_all_the_time_cause_few_attestations() {
     let blocks = network.foremost(B).status().final_height.0 - height.0;
     assert!((blocks..SEATS as u64 * blocks).contains(&signed.get()), "{} for {blocks} blocks", signed.get());
     assert!(network.gate.longest_wait(began, network.now().moment) < millis(100));
+    network.audit();
+}
+
+/// They vote, so their shard runs on.
+fn let_two_relay_nothing(network: &mut Network, liars: [PublicKey; 2]) {
+    network.meddle(move |from, _, it| !(liars.contains(&from) && matches!(it, PeerMessage::Relay(_))));
+}
+
+/// A rider of B pays a merchant of A. Says whether all of B's credits have landed a minute later.
+fn a_credit_lands(network: &mut Network) -> bool {
+    let directory = network.genesis.directory.clone();
+    let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
+    network.gate.reads_after_paying = false;
+    network.tap(of(B, RIDERS), of(A, MERCHANTS));
+    network.close_gates();
+    network.wait(secs(60));
+    network.foremost(A).chain().tip().counts(B).received == network.foremost(B).chain().tip().counts(A).sent
+}
+
+/// B has two liars, and a third dies for good as a sound validator is replaced.
+fn a_seating_that_four_attest() -> (Network, [PublicKey; SEATS]) {
+    let mut network = Network::start(Setting::unpaused(2, 5));
+    network.is_quiet = true;
+    let first = network.committee(B).keys();
+    let_two_relay_nothing(&mut network, [first[0], first[1]]);
+    network.order(Action::Replace { validator: first[2], standby: None });
+    network.kill([first[3]]);
+    network.until("the standby sits", |it| it.committee(B).seat_of(&first[2]).is_none());
+    (network, first)
+}
+
+#[test]
+fn a_validator_that_dies_beside_two_liars_during_a_replacement_is_replaced_too() {
+    fixtures::expected_failure("meet-x1", "the credit waits for the dead validator", || {
+        let (mut network, _) = a_seating_that_four_attest();
+        assert!(a_credit_lands(&mut network), "the credit waits for the dead validator");
+    });
+}
+
+/// The runbook's ways out of meet-x1.
+#[test]
+fn that_shard_sends_its_credits_once_the_dead_key_runs_again_or_it_is_stopped_and_rescued() {
+    for has_key in [true, false] {
+        let (mut network, first) = a_seating_that_four_attest();
+        assert!(!a_credit_lands(&mut network));
+        if has_key {
+            network.machine(first[3]).disk = Disk::default();
+            network.boot([first[3]]);
+        } else {
+            let rescue = Action::Rescue { shard: B, survivors: first[4..].to_vec() };
+            assert_eq!(network.state().plan(&rescue), Err(governance::Refused::NotStalled(B)));
+            network.kill(first[4..].to_vec());
+            network.until("it is marked", |it| it.state().directory().is_stalled(B));
+            let decision = network.order(rescue);
+            network.boot(first[4..].to_vec());
+            network.see_through(decision);
+        }
+        network.audit();
+    }
+}
+
+/// A stands still while governance replaces two of its own. Then a third dies, beside two liars, and A comes back.
+fn a_third_seat_of_governance_that_waits_for_its_own_slices() -> Network {
+    let mut network = Network::start(Setting::paused(2, 3));
+    network.is_quiet = true;
+    let (first, sleepers) = (network.committee(GOV).keys(), network.committee(A).keys());
+    let_two_relay_nothing(&mut network, [first[5], first[6]]);
+    network.kill(sleepers);
+    (0..2).for_each(|seat| _ = network.carry_out(Action::Replace { validator: first[seat], standby: None }));
+    network.kill([first[2]]);
+    network.wait(secs(25));
+    network.boot(sleepers);
+    network.order(Action::Replace { validator: first[2], standby: None });
+    network
+}
+
+#[test]
+fn a_dead_seat_of_governance_beside_two_liars_is_filled_once_every_shard_is_back() {
+    fixtures::expected_failure("meet-x2", "the seat and the shard wait for each other", || {
+        let mut network = a_third_seat_of_governance_that_waits_for_its_own_slices();
+        assert!(a_credit_lands(&mut network), "the seat and the shard wait for each other");
+    });
+}
+
+/// The runbook's way out of meet-x2.
+#[test]
+fn that_seat_is_filled_once_the_operators_go_on_without_the_shard() {
+    let mut network = a_third_seat_of_governance_that_waits_for_its_own_slices();
+    assert!(!a_credit_lands(&mut network));
+    let state = network.state();
+    assert!(state.is_beating(A) && state.seating_awaits(&state.seatings()[0]) == Some(A));
+    network.order(Action::GoOnWithout { shard: A });
     network.audit();
 }
