@@ -1,7 +1,7 @@
 //! G4: the validators' reports, and what can be believed of them. Three of a committee include an honest one, so a
 //! figure is believed if three report that much or more.
 
-use crate::{Governance, Witnesses};
+use crate::{Basis, Governance, Witnesses};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{
     BACKING, Bucket, Caught, ClosedExpiries, Health, Height, MIN_SETBACK, Observations, PublicKey, SEATS, ShardId, Time,
@@ -21,7 +21,7 @@ const LONGEST_STEP: Duration = Duration::from_secs(20);
 /// A liar must not fill governance's log.
 const LEAST_REPORT_INTERVAL_MS: u32 = 100;
 /// L3, L6: a leader that is not deposed can hold a report back, and make block time gain, by less than this in all.
-const LONGEST_FORCED_LAPSE_MS: u32 = 10_000;
+pub(crate) const LONGEST_FORCED_LAPSE_MS: u32 = 10_000;
 /// A shard is slow only at this many times the usual delay, so that a wide or busy network drains nobody.
 const SLOW_FACTOR: u32 = 3;
 
@@ -117,6 +117,10 @@ impl Governance {
 
     pub(crate) fn last_heard(&self, validator: &PublicKey) -> Time {
         self.reports.get(validator).map(|heard| heard.at).unwrap_or_default()
+    }
+
+    pub(crate) fn last_named_version(&self, validator: &PublicKey) -> Option<u64> {
+        self.reports.get(validator).map(|heard| heard.health.directory_version)
     }
 
     fn observations(&self, shard: ShardId) -> impl Iterator<Item = (PublicKey, &Observations)> {
@@ -218,7 +222,8 @@ impl Governance {
 
     pub(crate) fn pass_verdicts(&mut self) {
         let (time, life_ms) = (self.time, self.policy.report_life_ms);
-        let [present, lasting] = [life_ms, life_ms.saturating_add(LONGEST_FORCED_LAPSE_MS)].map(|it| self.verdicts(it));
+        let [present, lasting] =
+            [life_ms, life_ms.saturating_add(LONGEST_FORCED_LAPSE_MS)].map(|it| self.verdicts(it, |_, _| true));
         for ((shard, verdict), (_, lasting)) in present.into_iter().zip(lasting) {
             let state = self.shard_mut(shard);
             if std::mem::replace(&mut state.verdict, verdict) != verdict {
@@ -230,10 +235,17 @@ impl Governance {
         }
     }
 
-    /// By the reports that are younger than `life_ms`.
-    fn verdicts(&self, life_ms: u32) -> Vec<(ShardId, Verdict)> {
+    /// Whether the shard's verdict stands if, of its own committee, only those are heard who count.
+    pub(crate) fn is_verdict_borne_out(&self, shard: ShardId, basis: Basis) -> bool {
+        let verdicts = || self.verdicts(self.policy.report_life_ms, |of, key| of != shard || self.counts(basis, key));
+        basis == Basis::AllReports || verdicts().contains(&(shard, self.shard(shard).verdict))
+    }
+
+    /// By the reports that are younger than `life_ms`, of those who are heard.
+    fn verdicts(&self, life_ms: u32, is_heard: impl Fn(ShardId, &PublicKey) -> bool) -> Vec<(ShardId, Verdict)> {
         let delay_and_load = |shard| {
-            let observed: Vec<_> = self.observations_within(life_ms, shard).collect();
+            let observed: Vec<_> =
+                self.observations_within(life_ms, shard).filter(|(key, _)| is_heard(shard, key)).collect();
             let believe = |figure: fn(&Observations) -> u32| {
                 let mut witnesses: Witnesses = observed.iter().map(|&(key, it)| (key, figure(it))).collect();
                 witnesses.sort_by_key(|&(_, figure)| Reverse(figure));

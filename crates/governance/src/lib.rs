@@ -5,6 +5,7 @@
 //! confirmation, in `moves` and `settling` (G2), `seats` (G3), `shards` and `rescue` (G5).
 
 mod act;
+mod challenge;
 mod commands;
 mod decision;
 mod health;
@@ -19,6 +20,7 @@ mod settling;
 mod shards;
 
 pub use act::Act;
+pub use challenge::Basis;
 pub use commands::BadCommand;
 pub use decision::{Cause, Decision, Witnesses};
 pub use health::{Assessment, Verdict};
@@ -30,6 +32,7 @@ pub use seats::Seating;
 pub use shards::Role;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use challenge::Challenge;
 use health::Heard;
 use protocol::{
     Change, Charter, Confirmation, Directory, Domain, Genesis, Hash, Operators, Order, Policy, PublicKey, Seat,
@@ -63,6 +66,8 @@ pub struct Governance {
     closed_expiries: Vec<(Time, Time)>,
     /// The directory's version just after governance's time last jumped. A report that names an older one may be of any age.
     jump_version: u64,
+    /// Until it expires.
+    challenge: Option<Challenge>,
     /// Each validator's latest.
     reports: BTreeMap<PublicKey, Heard>,
     /// By slot.
@@ -107,6 +112,7 @@ impl Governance {
             next_sequence: 0,
             closed_expiries: Vec::new(),
             jump_version: 0,
+            challenge: None,
             reports: BTreeMap::new(),
             shards: vec![Shard::new(Role::Serving, genesis.time); genesis.directory.committees.len()],
             moves: Vec::new(),
@@ -126,7 +132,7 @@ impl Governance {
         let is_jump = self.would_jump_to(time);
         let last = std::mem::replace(&mut self.time, time);
         if is_jump {
-            self.change(Change::TimeJumped);
+            self.change(Change::Challenge);
             self.jump_version = self.directory.version;
         }
         if time < last || self.has_passed(self.policy.report_life_ms, last) {
@@ -137,6 +143,7 @@ impl Governance {
             self.reports.clear();
         }
         self.excuse_spares(time.since(last));
+        self.expire_challenge();
     }
 
     /// Names the block's proposer. A leader that fails or restarts is always replaced, however short the outage, and the
@@ -165,8 +172,14 @@ impl Governance {
         self.pass_verdicts();
         // Each decision removes its own cause. The bound only spreads very many over several blocks.
         for _ in 0..16 {
-            let Some((cause, acts)) = policy::decide(self) else { break };
-            self.decide(cause, Ok(acts));
+            if policy::decide(self, Basis::AllReports).is_none() {
+                break;
+            }
+            match policy::decide(self, Basis::Answers) {
+                Some((cause, acts)) => self.decide(cause, Ok(acts)),
+                None if self.challenge.is_none() => self.issue_challenge(),
+                None => break,
+            }
         }
         self.advance_rescues();
         self.advance_seatings();

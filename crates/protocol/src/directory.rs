@@ -82,8 +82,9 @@ pub enum Change {
         settled: Vec<Run>,
     },
     Archives(Vec<PublicKey>),
-    /// G4: governance's time has jumped. Only the version changes, so that new reports can be told from old ones.
-    TimeJumped,
+    /// G4: governance's time has jumped, or its policy is about to act. Only the version changes, so that new reports
+    /// can be told from old ones.
+    Challenge,
     /// X5: the shard is about to retire, and no ledger shard takes anything more from it. Here only the version changes.
     Close(ShardId),
 }
@@ -189,7 +190,7 @@ impl Directory {
             Change::Forget(key) => notices.leaving.retain(|member| member.key != *key),
             Change::AccessKeys(keys) => self.access_keys.clone_from(keys),
             Change::Archives(keys) => self.archives.clone_from(keys),
-            Change::TimeJumped | Change::Close(_) => {}
+            Change::Challenge | Change::Close(_) => {}
             Change::Stalled(shard, stalled) => {
                 notices.stalled.retain(|other| other != shard);
                 notices.stalled.extend(stalled.then_some(*shard));

@@ -330,11 +330,31 @@ fn clocks_that_are_behind_when_an_outage_ends_do_not_revive_its_reports() {
     assert_eq!(hears_when_back_with_clocks_that_show(1800), [false, true]);
 }
 
+/// The log shows no jump, so governance cannot tell those reports from new ones until it has asked.
 #[test]
 fn clocks_that_stood_still_through_an_outage_do_not_revive_its_reports() {
-    fixtures::expected_failure("clocks-x2", "an old report is heard", || {
-        assert!(!hears_when_back_with_clocks_that_show(1)[0], "an old report is heard");
-    });
+    let (mut governance, spare) = (open(ShardId::GOVERNANCE), fixtures::validator_key(ShardId(9), Seat::new(0)));
+    let member = Member { key: spare.public(), endpoint: "spare:7000".into() };
+    obey(&mut governance, Action::AddStandby { member, site: None });
+    governance.run_until(seconds(120));
+    let (old, missed) = (governance.directory().version, fixtures::validator_key(A, Seat::new(6)).public());
+    let seen = Observations { absent_ms: vec![(missed, u32::MAX)], ..fixtures::all_well(A) };
+    let hear = |governance: &mut Chain, time, directory_version| {
+        let complaints =
+            Seat::all().take(6).map(|it| (fixtures::validator_key(A, it), Condition::Seated(seen.clone())));
+        let reports = complaints.chain([(spare.clone(), Condition::Spare)]).map(|(key, condition)| {
+            let (validator, process) = (key.public(), fixtures::PROCESS);
+            let health = Health { validator, process, time, directory_version, condition, testimony: None };
+            Entry::Health(Box::new(health.sign(fixtures::NETWORK, &key)))
+        });
+        governance.commit_at(time, reports);
+        governance.governance().unwrap().seatings().len()
+    };
+    for second in 121..240 {
+        assert_eq!(hear(&mut governance, seconds(second), old), 0, "old reports have a validator replaced");
+    }
+    let new = governance.directory().version;
+    assert_eq!(hear(&mut governance, seconds(240), new), 1, "new ones do");
 }
 
 #[test]

@@ -16,12 +16,16 @@ pub fn key(shard: ShardId, seat: usize) -> PublicKey {
     fixtures::committee(shard).key(Seat::new(seat))
 }
 
+type Naming = Box<dyn Fn(&Directory, Seat) -> u64>;
+
 pub struct Bench {
     pub state: Governance,
     /// Every order so far.
     pub orders: Vec<(ShardId, Order)>,
     /// The buckets of which shard A has been told that they have settled.
     pub settled: Vec<Run>,
+    /// The directory's version that a seat's reports name.
+    pub names: Naming,
 }
 
 impl Bench {
@@ -29,7 +33,9 @@ impl Bench {
         let mut genesis =
             fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }; shards]);
         amend(&mut genesis);
-        let mut bench = Self { state: Governance::from_genesis(&genesis), orders: Vec::new(), settled: Vec::new() };
+        let (state, names) =
+            (Governance::from_genesis(&genesis), Box::new(|_: &Directory, _| fixtures::LATEST_VERSION));
+        let mut bench = Self { state, orders: Vec::new(), settled: Vec::new(), names };
         bench.run(1, |_, _, _| ());
         bench
     }
@@ -39,12 +45,12 @@ impl Bench {
         for _ in 0..seconds {
             let (time, directory) = (self.state.time() + Duration::from_secs(1), self.state.directory().clone());
             self.state.begin_block(time);
-            let mut hear = |validator, condition| {
+            let mut hear = |validator, directory_version, condition| {
                 self.state.hear(&Health {
                     validator,
                     process: fixtures::PROCESS,
                     time,
-                    directory_version: fixtures::LATEST_VERSION,
+                    directory_version,
                     condition,
                     testimony: None,
                 })
@@ -52,9 +58,9 @@ impl Bench {
             for (committee, seat) in directory.sitting().flat_map(|it| Seat::all().map(move |seat| (it, seat))) {
                 let mut observed = fixtures::all_well(committee.shard());
                 amend(&directory, seat, &mut observed);
-                hear(committee.key(seat), Condition::Seated(observed));
+                hear(committee.key(seat), (self.names)(&directory, seat), Condition::Seated(observed));
             }
-            directory.standbys.iter().for_each(|standby| hear(standby.key, Condition::Spare));
+            directory.standbys.iter().for_each(|standby| hear(standby.key, fixtures::LATEST_VERSION, Condition::Spare));
             directory.shards().for_each(|shard| self.state.note_version(shard, directory.version));
             while self.end_block() {}
         }

@@ -3,6 +3,7 @@
 mod archives;
 mod bench;
 mod calling_off;
+mod challenges;
 mod largest;
 mod old_stalls;
 mod placing;

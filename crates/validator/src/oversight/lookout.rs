@@ -34,7 +34,7 @@ impl Lookout {
         self.missed.entry(shard).and_modify(|missed| missed.beating_at[seat.index()] = now);
     }
 
-    /// Returns the shards that have been silent for long enough to be marked, and are not yet.
+    /// Returns the shards that have been silent for long enough to be marked.
     pub fn look(&mut self, state: &Governance, now: Moment, out: &mut Outbox) -> Vec<(ShardId, u32)> {
         let (directory, policy) = (state.directory(), state.policy());
         // The others may be starting too.
@@ -56,7 +56,7 @@ impl Lookout {
             let mut beating_at = missed.beating_at;
             beating_at.sort_unstable();
             let silent_ms = millis_since(beating_at[SEATS - BACKING], now);
-            if silent_ms >= policy.stalled_after_ms && !directory.is_stalled(shard) && silent.len() < MOST_NAMED {
+            if silent_ms >= policy.stalled_after_ms && silent.len() < MOST_NAMED {
                 silent.push((shard, silent_ms));
             }
         }

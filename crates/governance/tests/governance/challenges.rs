@@ -1,0 +1,148 @@
+//! G4: the policy acts only on reports that were made after it asked, and liars gain nothing by not answering.
+
+use crate::bench::*;
+use protocol::*;
+use ridgeline_governance::{Cause, Role};
+
+type Trouble = fn(&mut Observations);
+
+fn bench() -> Bench {
+    Bench::new(4, |genesis| genesis.directory.standbys = vec![standby(0, "x"), standby(1, "y")])
+}
+
+fn in_a(trouble: Trouble) -> impl Fn(&Directory, Seat, &mut Observations) {
+    move |_, _, observed| {
+        if observed.shard == A {
+            trouble(observed)
+        }
+    }
+}
+
+fn words(bench: &Bench) -> Vec<&'static str> {
+    bench.causes().iter().map(Cause::word).collect()
+}
+
+const DEAD: Trouble = |it| it.absent_ms = vec![(key(A, 6), u32::MAX)];
+const SLOW: Trouble = |it| it.delay_ms = 400;
+const STALLED: Trouble = |it| it.stalled_ms = Some(u32::MAX);
+const OVERLOADED: Trouble = |it| it.transfers_per_s = 20_000;
+
+/// For two minutes the reports are those of an outage, which name the directory of its beginning. Then they are new.
+fn waits_for_answers(mut bench: Bench, trouble: Trouble, word: &str) {
+    let (before, old) = (words(&bench), bench.state.directory().version);
+    bench.names = Box::new(move |_, _| old);
+    bench.run(120, in_a(trouble));
+    assert_eq!(words(&bench), before, "it has acted on old reports");
+
+    bench.names = Box::new(|directory, _| directory.version);
+    bench.run(2, in_a(trouble));
+    assert_eq!(words(&bench)[before.len()..], [word]);
+}
+
+#[test]
+fn old_reports_replace_nobody() {
+    waits_for_answers(bench(), DEAD, "dead");
+}
+
+#[test]
+fn old_reports_move_nothing() {
+    waits_for_answers(bench(), SLOW, "slow");
+    waits_for_answers(bench(), OVERLOADED, "overloaded");
+}
+
+#[test]
+fn old_reports_mark_no_shard_as_stalled() {
+    waits_for_answers(bench(), STALLED, "stalled");
+}
+
+#[test]
+fn old_reports_drain_no_shard_that_was_marked_before_the_outage() {
+    let mut bench = bench();
+    bench.run(1, in_a(STALLED));
+    assert_eq!(words(&bench), ["stalled"]);
+    // Reports that name the mark are answers too, for as long as its challenge is open. These say nothing that counts.
+    bench.run(35, in_a(|it| it.shard = B));
+    waits_for_answers(bench, STALLED, "stays-stalled");
+}
+
+#[test]
+fn old_reports_refill_no_shard() {
+    let mut bench = bench();
+    bench.run(6, in_a(SLOW));
+    assert_eq!(bench.state.role(A), Some(Role::Resting));
+    waits_for_answers(bench, |_| (), "well");
+}
+
+/// Governance's clocks stay behind. Liars keep every report, the answers too, until its date has come.
+#[test]
+fn answers_that_were_kept_for_longer_than_a_challenge_is_open_count_for_nothing() {
+    for (behind_s, is_replaced) in [(30, true), (35, false), (36, false), (70, false), (100, false)] {
+        let (mut bench, mut versions) = (bench(), vec![0; behind_s]);
+        for second in 0..400 {
+            let named = versions[second];
+            bench.names = Box::new(move |_, _| named);
+            bench.run(1, in_a(DEAD));
+            versions.push(bench.state.directory().version);
+        }
+        assert_eq!(words(&bench).contains(&"dead"), is_replaced, "{behind_s} s behind");
+    }
+}
+
+/// Seats 0 and 1 of every shard lie, and never answer.
+fn with_liars() -> Bench {
+    let mut bench = bench();
+    bench.names = Box::new(|directory, seat| if seat.index() < 2 { 0 } else { directory.version });
+    bench
+}
+
+#[test]
+fn liars_cause_no_challenge_alone_and_one_in_35_s_with_an_honest_witness() {
+    for (witnesses, challenges) in [(2, 0), (3, 10)] {
+        let mut bench = with_liars();
+        bench.run(350, |_, seat, observed| {
+            if [A, B].contains(&observed.shard) && seat.index() < witnesses {
+                [DEAD, SLOW].iter().for_each(|trouble| trouble(observed));
+            }
+        });
+        assert_eq!((bench.state.directory().version, words(&bench)), (challenges, vec![]));
+    }
+}
+
+/// The liars and two honest validators miss seat 6. Later, whatever the age of the challenge, four honest ones miss seat 5.
+#[test]
+fn liars_who_never_answer_do_not_delay_the_replacement_of_the_dead() {
+    let slander = |seat: Seat, observed: &mut Observations| {
+        if observed.shard == A && seat.index() < 4 {
+            DEAD(observed);
+        }
+    };
+    for seconds in 0..80 {
+        let mut bench = with_liars();
+        bench.run(seconds, |_, seat, observed| slander(seat, observed));
+        bench.run(2, |_, seat, observed| {
+            slander(seat, observed);
+            if observed.shard == A && [2, 3, 4, 6].contains(&seat.index()) {
+                observed.absent_ms.push((key(A, 5), u32::MAX));
+            }
+        });
+        let causes = bench.causes();
+        assert!(
+            matches!(causes[..], [Cause::Dead { validator, .. }] if validator == key(A, 5)),
+            "{seconds}: {causes:?}"
+        );
+    }
+}
+
+#[test]
+fn the_dead_go_before_a_liar_but_a_death_that_nobody_confirms_keeps_it_for_only_15_s() {
+    for (missers, seconds, word) in [(6, 2, "dead"), (4, 16, "forged")] {
+        let mut bench = with_liars();
+        bench.run(seconds, |_, seat, observed| {
+            if observed.shard == A {
+                observed.forgers = vec![key(A, 0)];
+                observed.absent_ms = Vec::from_iter((seat.index() < missers).then_some((key(A, 6), u32::MAX)));
+            }
+        });
+        assert_eq!(words(&bench), [word]);
+    }
+}
