@@ -1,6 +1,6 @@
 # Reports of an outage can be heard later, if governance's clocks are behind (clocks-x2)
 
-Fixed in two steps: where governance's time jumps, and [where its clocks stood still](#clocks-that-stood-still).
+Fixed where governance's time jumps, and for the most part [where its clocks stood still](#clocks-that-stood-still). [Three cases are open](#still-open).
 
 **How it showed.** Governance has an outage, and then three honest validators' clocks, and two more, go back to a time within it that is not closed yet. A liar sends the reports of that time,
 which it has kept. The policy replaces a validator, or drains a shard, that was in trouble then. No money is touched.
@@ -36,9 +36,9 @@ with only those witnesses whose reports name that version or a later one. What s
 - A stalled shard is drained only if three still say that it is stalled. The mark alone may be from before the outage. So governance's validators now go on reporting the silence of a shard that is marked.
 
 **Tests.** `clocks_that_stood_still_through_an_outage_do_not_revive_its_reports` was an expected failure, and asked that no such report be *heard*. Only a governance that makes versions all the time could meet that,
-so it now asks that none be acted on. `governance/tests/governance/challenges.rs` has each rule, late answers, and liars who never answer. `client/tests/misled/challenges.rs` has the story above, and a stream that is held back.
+so it now asks that none be acted on. `governance/tests/governance/challenges.rs` has each rule, late answers, and liars who never answer. `client/tests/misled/challenges.rs` has the story above, a stream that is held back, and liars who give no bulletins.
 
-**Cost.** One more version of the directory for most decisions, which every client fetches. Up to 17 bytes in governance's state. Two small requests a second from each validator that reports trouble.
+**Cost.** One more version of the directory for most decisions, which every client fetches. Up to 17 bytes in governance's state. Two small requests a second from each validator that reports trouble, each answered with the whole directory if there is a newer one.
 A proven liar keeps its seat for up to 15 s more if it helps to report a death and does not answer. A stall that ends before the answers is not marked. And each decision comes later. These are the
 means of eight runs in simulated time, from the fault to the first decision:
 
@@ -49,11 +49,23 @@ means of eight runs in simulated time, from the fault to the first decision:
 | six die | 7.9 s | 8.2 s | 10.1 s |
 | three become slow | 6.1 s | 6.7 s | 7.1 s |
 
-**What no fix can remove.** Governance may be suspended after it has asked. It then decides late, on reports from the first seconds of its outage: those dated up to 45 s after the challenge. The same happens to any decision
-whose order an outage holds up, and no further question helps, since the outage may begin after that one too.
-
 **Two things that the fix brought to light.**
 
 - Early answers first went out at every change of seats, when peers miss each other for a moment. Governance then refused the next replacement for 2 s, and 47 tests failed. A validator now does not answer early while it has missed a peer for under 2 s.
-- In a stalled shard, a follower went on forwarding a fare that its pool had given up. Whether the fare ran when the shard came back depended on a millisecond. That was no wrong answer, since its client had been told `unknown`.
-  The later decisions made `a_shard_without_a_quorum_is_marked_and_carries_out_its_orders_when_it_is_back` hit that millisecond. A follower now lets such a fare go (`validator/src/forwarder.rs`).
+- A follower went on forwarding [a fare that it had given up](leaders-x14-a-fare-that-was-given-up.md).
+
+## Still open
+
+Each needs governance's clocks to go on from where they stopped. An independent review wrote an expected failure for each, in `client/tests/misled/challenges.rs`.
+
+- **A challenge was open when the outage began.** Every report that names it is an answer, up to those dated 45 s after it, whatever the challenge was about. So a validator that dies
+  early in the outage, and is back before its end, is still replaced. Two liars and one honest witness of any trouble can keep a challenge open all the time.
+  A challenge for each decision would narrow this to troubles that began before the outage. It was not tried: liars could then cause versions without bound, or, with a bound, make true decisions wait.
+  No rule removes the rest, since an outage may begin just after the last answer.
+  (`a_governance_that_was_suspended_just_after_a_challenge_evicts_nobody_by_old_reports`)
+- **A standby that is being seated is dismissed as silent**, and erases its key. Governance hears no new report while its clocks are behind, so this takes no liar. Operators must add another standby.
+  (`a_governance_whose_clocks_are_behind_dismisses_no_standby_that_is_well`)
+- **Old reports take a stalled mark off**, if the shard ran for a while in the outage. Its clients then wait out their deadlines, and do not fail fast.
+  (`old_reports_take_no_mark_off_a_shard_that_is_stalled`)
+
+The last two rules wait for no challenge. To make them wait was not tried.

@@ -1,21 +1,24 @@
 //! G4: the policy asks before it acts. Liars can neither answer with old reports, nor keep the question from a shard.
 
-use crate::network::{A, GOV, Network, Setting, millis, secs};
+use crate::network::{A, B, GOV, Network, Setting, millis, secs};
 use crate::shifted;
 use governance::Cause;
 use protocol::wire::{Oversight, PeerMessage};
 use protocol::*;
 use std::sync::mpsc;
+use std::time::Duration;
 use validator::Input;
 
-/// Five of governance are suspended for a minute, with their clocks. Meanwhile `lost` validators of A are down for 45 s.
-/// The two others lie. They keep every report, the answers to challenges too, and send it to the leader a minute late.
-fn suspend_governance_and_replay(lost: usize) {
-    const BEHIND_MS: i64 = -60_000;
-    let mut network = Network::quiet(Setting::unpaused(4, 1));
-    network.wait(secs(10));
-    let (governors, victims) = (network.committee(GOV).keys(), network.committee(A).keys()[3..][..lost].to_vec());
-    let (overhear, overheard) = mpsc::channel();
+const BEHIND_MS: i64 = -60_000;
+
+/// Five of governance are suspended with their clocks, while `outage` takes a minute. The two others lie. They keep every
+/// report, the answers to challenges too, and send it to the leader a minute late. `watch` sees the 150 s after that.
+fn suspend_governance_and_replay(
+    network: &mut Network,
+    outage: impl FnOnce(&mut Network),
+    mut watch: impl FnMut(&Network),
+) {
+    let (governors, (overhear, overheard)) = (network.committee(GOV).keys(), mpsc::channel());
     let suspended: Vec<_> = governors[2..].iter().map(|&key| (key, network.machine(key).validator.take())).collect();
     network.meddle(move |from, _, message| {
         if let PeerMessage::Oversight(Oversight::Health(report)) = message
@@ -25,17 +28,14 @@ fn suspend_governance_and_replay(lost: usize) {
         }
         true
     });
-    network.kill(victims.clone());
-    network.wait(secs(45));
-    network.boot(victims);
-    network.wait(secs(15));
+    outage(network);
     governors.into_iter().for_each(|key| network.set_clock(key, BEHIND_MS));
     for (key, validator) in suspended {
         let machine = network.machine(key);
         (machine.validator, machine.frozen_for) = (validator, millis(BEHIND_MS.unsigned_abs()));
     }
 
-    let (mut kept, mut is_heard) = (Vec::new(), false);
+    let mut kept = Vec::new();
     for _ in 0..750 {
         network.wait(millis(200));
         kept.extend(overheard.try_iter());
@@ -44,20 +44,123 @@ fn suspend_governance_and_replay(lost: usize) {
             let from = report.health.validator;
             network.give(leader, Input::Message(from, PeerMessage::Oversight(Oversight::Health(report))), millis(0));
         }
-        is_heard |= network.state().assess(A).absent_ms[3] >= 30_000;
+        watch(network);
     }
+}
+
+/// `lost` validators of A are down for the first 45 s of governance's outage. Returns what the policy decides after it.
+fn decided_by_old_reports(mut network: Network, lost: usize) -> Vec<Cause> {
+    let (victims, before, mut is_heard) =
+        (network.committee(A).keys()[3..][..lost].to_vec(), network.causes().len(), false);
+    let outage = |network: &mut Network| {
+        network.kill(victims.clone());
+        network.wait(secs(45));
+        network.boot(victims);
+        network.wait(secs(15));
+    };
+    suspend_governance_and_replay(&mut network, outage, |it| is_heard |= it.state().assess(A).absent_ms[3] >= 30_000);
     assert!(is_heard, "the reports of the outage were not heard, so this shows nothing");
-    assert_eq!(network.causes(), [], "every validator was back before governance was");
+    network.causes().split_off(before)
+}
+
+fn settled_network(standbys: u64) -> Network {
+    let mut network = Network::quiet(Setting::unpaused(4, standbys));
+    network.wait(secs(10));
+    network
 }
 
 #[test]
 fn a_governance_that_was_suspended_evicts_nobody_by_old_reports() {
-    suspend_governance_and_replay(1);
+    assert_eq!(decided_by_old_reports(settled_network(1), 1), []);
 }
 
 #[test]
 fn a_governance_that_was_suspended_marks_and_drains_no_shard_by_old_reports() {
-    suspend_governance_and_replay(3);
+    assert_eq!(decided_by_old_reports(settled_network(1), 3), []);
+}
+
+/// The challenge was about a death in another shard. A's trouble both begins and ends in governance's outage.
+#[test]
+fn a_governance_that_was_suspended_just_after_a_challenge_evicts_nobody_by_old_reports() {
+    fixtures::expected_failure("clocks-x2", "a validator that is well is replaced", || {
+        let mut network = settled_network(2);
+        network.kill([network.committee(B).key(Seat::new(4))]);
+        network.until("it is replaced", |network| network.state().totals().seats_replaced == 1);
+        let causes = decided_by_old_reports(network, 1);
+        let is_evicted = causes.iter().any(|cause| matches!(cause, Cause::Dead { .. }));
+        assert!(!is_evicted, "a validator that is well is replaced");
+    });
+}
+
+/// Nobody lies. Governance hears no report once its clocks are behind.
+#[test]
+fn a_governance_whose_clocks_are_behind_dismisses_no_standby_that_is_well() {
+    fixtures::expected_failure("clocks-x2", "the standby has erased its key", || {
+        let mut network = settled_network(1);
+        network.kill([network.committee(A).key(Seat::new(4))]);
+        network.until("a standby is chosen", |network| !network.state().seatings().is_empty());
+        let governors = network.committee(GOV).keys();
+        let suspended = governors.map(|key| (key, network.machine(key).validator.take()));
+        network.wait(secs(60));
+        for (key, validator) in suspended {
+            network.set_clock(key, BEHIND_MS);
+            let machine = network.machine(key);
+            (machine.validator, machine.frozen_for) = (validator, secs(60));
+        }
+        network.wait(secs(40));
+        assert_eq!(network.erased_keys(), 0, "the standby has erased its key");
+    });
+}
+
+/// A is marked before governance's outage. It runs for a while in that, and then stops again.
+#[test]
+fn old_reports_take_no_mark_off_a_shard_that_is_stalled() {
+    fixtures::expected_failure("clocks-x2", "its mark is off", || {
+        let mut network = settled_network(0);
+        let victims = network.committee(A).keys()[4..].to_vec();
+        network.kill(victims.clone());
+        network.until("it is marked", |network| network.state().directory().is_stalled(A));
+        network.wait(secs(60));
+        let outage = |network: &mut Network| {
+            network.boot(victims.clone());
+            network.wait(secs(30));
+            network.kill(victims);
+            network.wait(secs(30));
+        };
+        suspend_governance_and_replay(&mut network, outage, |network| {
+            assert!(network.state().directory().is_stalled(A), "its mark is off");
+        });
+    });
+}
+
+/// Governance's leader and the next in line give no bulletins, and no stream leaves governance. Two of A, which go on
+/// voting, report nothing. Returns how long it takes from the challenge to a decision.
+fn decides_among_liars(trouble: fn(&mut Network, &[PublicKey]), word: &str) -> Duration {
+    let mut network = settled_network(1);
+    let (governors, members) = (network.committee(GOV).keys(), network.committee(A).keys());
+    assert_eq!(network.leader(GOV), governors[0]);
+    network.meddle(move |from, _, message| match message {
+        PeerMessage::Relay(_) => !governors.contains(&from),
+        PeerMessage::Oversight(Oversight::Bulletin(_)) => !governors[..2].contains(&from),
+        PeerMessage::Oversight(Oversight::Health(_)) => !members[..2].contains(&from),
+        _ => true,
+    });
+    trouble(&mut network, &members);
+    network.until("it asks", |network| network.state().directory().version > 0);
+    network.until("it decides", |network| network.causes().iter().any(|cause| cause.word() == word))
+}
+
+#[test]
+fn two_liars_of_governance_and_two_of_the_shard_put_no_decision_off_for_long() {
+    let slow = |network: &mut Network, members: &[PublicKey]| {
+        members[4..].iter().for_each(|&key| network.machine(key).delay = millis(200))
+    };
+    let waits = [
+        decides_among_liars(|network, members| network.kill([members[6]]), "dead"),
+        decides_among_liars(|network, members| network.kill(members[4..].to_vec()), "stalled"),
+        decides_among_liars(slow, "slow"),
+    ];
+    assert!(waits.iter().all(|&it| it < secs(6)), "{waits:?}");
 }
 
 /// This is more than leaders can do (X3).
