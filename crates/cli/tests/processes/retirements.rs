@@ -10,7 +10,7 @@ use fleet::Derived::{Merchant, Wallet};
 use fleet::ValidatorId;
 use net::{Event, Links};
 use protocol::merkle::{Log, Proof};
-use protocol::wire::{PartId, Refusal, Reply, Request, SnapshotPart};
+use protocol::wire::{FinalRun, PartId, Refusal, Reply, Request, SnapshotPart};
 use protocol::*;
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -319,5 +319,63 @@ fn old_keys_of_governance_that_prove_a_true_charter_anew_do_not_stop_an_archive(
         assert_eq!(archive.child.try_wait().unwrap(), None, "the archive has stopped");
         reader.progress().is_ok_and(|shards| shards.get(1).is_some_and(|added| added.height > Height(0)))
     });
+    assert_archived(&rig, "network/archive.sqlite", &payments);
+}
+
+/// Three keys leave, and the archive knows it. They and two liars sign another first block, and a liar answers first.
+#[test]
+fn an_archive_that_is_behind_takes_no_false_block_by_keys_that_it_knows_to_have_left() {
+    let rig = admin::start(1, 3);
+    let read_key = |at| node::key_file::read(&rig.network.folder(seat(at)).join(node::KEY_FILE)).unwrap();
+    let (genesis, keys) = (rig.network.genesis().clone(), [0, 1, 2, 3, 4].map(read_key));
+    let payments = rig.pay(&rig.fares(40));
+    let Ok(Reply::Blocks { run, .. }) = rig.ask(seat(1), Question::Blocks(Height(1))) else { panic!("no blocks") };
+    let mut block = Block::clone(&run.blocks[0]);
+    block.body.proposer = block.body.proposer.after(1);
+    block.header.body = block.body.hash();
+    let statement = Statement { kind: Kind::Commit, epoch: Epoch(0), view: View(0), block: block.header.id() };
+    let digest = statement.digest(&genesis.scope(SHARD));
+    let signatures = Seat::all().zip(&keys).map(|(seat, key)| (seat, key.sign(&digest))).collect();
+    let run = FinalRun { blocks: vec![block.into()], certificate: Certificate { statement, signatures } };
+
+    for at in 2..5 {
+        admin(&rig, &format!("replace 0/{at}"));
+    }
+    eventually("the client knows", || {
+        rig.block_on(rig.client.governance(DEADLINE)).unwrap();
+        let directory = rig.block_on(rig.client.directory()).unwrap();
+        keys[2..].iter().all(|key| directory.seat_of(&key.public()).is_none())
+    });
+    rig.block_on(rig.network.connector().unwrap().save(&rig.client)).unwrap();
+    let others = [&[0, 5, 6].map(seat)[..], &[0, 1, 2].map(ValidatorId::Standby)].concat();
+    rig.kill(others.iter().copied().chain([seat(1)]));
+
+    let listener = TcpListener::bind(&rig.network.member(seat(1)).endpoint).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let _archive = Service::start(&rig, "archive");
+    let lie = async {
+        let mut links = Links::validator(&keys[1], genesis.network, listener).unwrap();
+        links.set_roster([], &[rig.network.access_key().unwrap().public()]);
+        // The second question shows that the first answer has arrived.
+        let mut asked = 0;
+        while asked < 2 {
+            links.ready().await;
+            let mut questions = Vec::new();
+            links.receive(|event| {
+                if let Event::Frame(archive, bytes) = event
+                    && let Request::Blocks { ticket, .. } = codec::decode(bytes)?
+                {
+                    questions.push((archive, ticket));
+                }
+                Ok(())
+            });
+            for (archive, ticket) in questions {
+                asked += 1;
+                links.send(archive, &codec::encode(&Reply::Blocks { ticket, run: run.clone() }));
+            }
+        }
+    };
+    rig.block_on(async { tokio::time::timeout(DEADLINE, lie).await }).unwrap();
+    rig.restart(others);
     assert_archived(&rig, "network/archive.sqlite", &payments);
 }

@@ -6,6 +6,7 @@ mod commands;
 mod departed;
 mod forged_successions;
 mod gate;
+mod hearsay;
 mod history;
 mod long_life;
 mod many_keys;

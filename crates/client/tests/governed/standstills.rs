@@ -2,8 +2,9 @@
 
 use crate::gate::{MERCHANTS, RIDERS, address};
 use crate::network::{A, B, C, GATE, GOV, Network, Setting, millis, secs, standby};
+use chain::Chain;
 use protocol::merkle::Log;
-use protocol::wire::{Agreement, PeerMessage, Relay, Request};
+use protocol::wire::{Agreement, CatchUp, FinalRun, PeerMessage, Relay, Request};
 use protocol::*;
 use ridgeline_client::{Done, Operation};
 use std::collections::BTreeMap;
@@ -270,7 +271,8 @@ fn a_closed_shard_that_cannot_retire_yet_takes_no_order_by_the_keys_of_another()
         if abandons {
             network.carry_out(Action::Abandon { shard: A });
         }
-        if network.state().directory().is_retired(B) {
+        assert_eq!(network.state().directory().is_retired(B), abandons);
+        if abandons {
             show_to_a(&mut network, slice, first[6]);
         }
         network.meddle(|_, _, _| true);
@@ -279,6 +281,30 @@ fn a_closed_shard_that_cannot_retire_yet_takes_no_order_by_the_keys_of_another()
         assert_eq!(listed.seat_of(&thief.key), None, "governance lists the thief's key");
         network.see_through(retirement);
     }
+}
+
+/// A and B retire in one block, so neither waits for the other. A's reports arrive, but it hears nothing. N3: its validators
+/// must keep their keys, since only they can give an archive its last blocks.
+#[test]
+fn nor_does_one_that_has_retired_with_the_other_and_still_owes_an_archive_its_blocks() {
+    let mut network = Network::start(Setting::paused(3, 0));
+    network.is_quiet = true;
+    [A, B].into_iter().for_each(|shard| _ = network.carry_out(Action::Drain { shard }));
+    network.order(Action::AddArchive { key: SecretKey::derived("archive", 0).public() });
+    network.wait(secs(3));
+    let [sleepers, first] = [A, B].map(|shard| network.committee(shard).keys());
+    let cursor = network.foremost(A).chain().tip().counts(B).received;
+    let change = Change::Retire(A, HistoryRoot::default());
+    let mut slice = forged_slice_of(&network, B, cursor, StreamEntry::Change(Box::new(change)));
+    slice.source = attested_by(0..5, slice.source.header);
+
+    network.meddle(move |from, to, _| !sleepers.contains(&to) || sleepers.contains(&from));
+    [A, B].into_iter().for_each(|shard| _ = network.order(Action::Retire { shard }));
+    network.until("both have retired", |network| [A, B].iter().all(|&it| network.state().directory().is_retired(it)));
+    show_to_a(&mut network, slice, first[6]);
+    network.meddle(|_, _, _| true);
+    network.wait(secs(10));
+    assert_eq!(sleepers.map(|key| network.machines[&key].retired), [false; SEATS], "erased keys");
 }
 
 /// A is down, so B stays closed meanwhile.
@@ -382,16 +408,64 @@ fn nor_if_a_validator_that_voted_for_that_block_has_been_cut_off_ever_since() {
     fixtures::expected_failure("money-x12", "balances, and the supply", story);
 }
 
-/// B's leader shows a block to four honest validators, keeps their votes, and has it dropped. It is replaced, and the
-/// validator that never saw the block turns. With their accomplice they make up the seven votes. Then the accomplice is
-/// replaced, and a fourth turns. They show that certificate to the others, and ask them to attest the block.
-fn no_money_is_made_by_a_dropped_block(left_behind: Option<usize>) {
+/// One key has left, and no shard is cut off. The validator was down since its vote, and has heard of the change before
+/// a liar answers its question for blocks.
+#[test]
+fn a_validator_that_catches_up_across_a_replacement_takes_no_block_that_was_dropped() {
+    let story = || {
+        let Dropped { mut network, header, certificate, mut branch } = drop_a_block(Some(2));
+        let first = fixtures::committee(B).keys();
+        let (victim, liar) = (first[2], first[6]);
+        network.kill([victim]);
+        network.meddle(|_, _, _| true);
+        network.carry_out(Action::Replace { validator: first[0], standby: None });
+        network.wait(secs(3));
+        let is_news = |it: &PeerMessage| matches!(it, PeerMessage::Oversight(_));
+        network.meddle(move |_, to, message| to != victim || is_news(message));
+        network.boot([victim]);
+        network.until("it has heard", |it| {
+            it.machines[&victim].acquaintances.validators.iter().all(|it| it.key != first[0])
+        });
+
+        let blocks =
+            branch.finalize(&verified(&certificate)).blocks.iter().map(|it| it.block().unwrap().clone()).collect();
+        let run = PeerMessage::CatchUp(CatchUp::Final(FinalRun { blocks, certificate }));
+        network.meddle(move |from, to, message| match message {
+            PeerMessage::CatchUp(CatchUp::Final(_)) if to == victim && from == liar => {
+                *message = run.clone();
+                true
+            }
+            _ => to != victim || is_news(message),
+        });
+        network.wait(secs(15));
+        let held = network.validator(victim).unwrap().chain().final_hash(header.height);
+        assert_ne!(held, Some(header.hash()), "honest validators have forked");
+    };
+    fixtures::expected_failure("money-x24", "honest validators have forked", story);
+}
+
+fn verified(certificate: &Certificate) -> Verified<Certificate> {
+    certificate.clone().verify(&fixtures::committee(B), &Zip215).unwrap()
+}
+
+struct Dropped {
+    network: Network,
+    header: Header,
+    /// Four honest votes, and those of seats 0, 1 and 6.
+    certificate: Certificate,
+    /// It holds the block above its tip.
+    branch: Chain,
+}
+
+/// B's leader shows a block to four honest validators, keeps their votes, and has it dropped. Once it is replaced, the
+/// validator that never saw the block may turn. With their accomplice they make up the seven votes. A is cut off meanwhile.
+fn drop_a_block(left_behind: Option<usize>) -> Dropped {
     let mut network = Network::start(Setting::paused(3, 2));
     network.is_quiet = true;
     network.wait(secs(3));
     let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
     let is_linked = move |from, to| sleepers.contains(&from) == sleepers.contains(&to);
-    let (leader, accomplice, unaware, fourth) = (0, 1, 6, 5);
+    let (leader, accomplice, unaware) = (0, 1, 6);
     let is_in_touch = move |ends: [PublicKey; 2]| left_behind.is_none_or(|seat| !ends.contains(&first[seat]));
     assert_eq!(network.leader(B), first[leader]);
     let directory = network.genesis.directory.clone();
@@ -437,9 +511,23 @@ fn no_money_is_made_by_a_dropped_block(left_behind: Option<usize>) {
     network.give(first[leader], Input::Request(GATE, Request::Pay(signed)), millis(2));
     network.wait(millis(50));
     let (header, votes) = kept.lock().unwrap().clone();
-    let (header, mut branch) = (header.unwrap(), network.validator(first[leader]).unwrap().chain().clone());
+    let (header, branch) = (header.unwrap(), network.validator(first[leader]).unwrap().chain().clone());
     network.until("another block is final in its place", |it| it.foremost(B).status().final_height >= header.height);
     assert_ne!(network.foremost(B).chain().final_hash(header.height), Some(header.hash()));
+    let mut certificate = fixtures::certify(B, votes[&2].statement, [leader, accomplice, unaware]);
+    certificate.signatures.extend(votes.iter().map(|(&seat, vote)| (Seat::new(seat), vote.signature)));
+    certificate.signatures.sort_by_key(|&(seat, _)| seat);
+    Dropped { network, header, certificate, branch }
+}
+
+/// The leader and its accomplice are replaced, and two more turn. They show the certificate to the others, and ask them to
+/// attest the block.
+fn no_money_is_made_by_a_dropped_block(left_behind: Option<usize>) {
+    let Dropped { mut network, header, certificate, mut branch } = drop_a_block(left_behind);
+    let (sleepers, first) = (fixtures::committee(A).keys(), fixtures::committee(B).keys());
+    let is_linked = move |from, to| sleepers.contains(&from) == sleepers.contains(&to);
+    let (leader, accomplice, unaware, fourth) = (0, 1, 6, 5);
+    let is_in_touch = move |ends: [PublicKey; 2]| left_behind.is_none_or(|seat| !ends.contains(&first[seat]));
     let given = Arc::new(Mutex::new(BTreeMap::new()));
     let give = given.clone();
     network.meddle(move |from, to, message| {
@@ -452,10 +540,7 @@ fn no_money_is_made_by_a_dropped_block(left_behind: Option<usize>) {
         network.carry_out(Action::Replace { validator: first[seat], standby: None });
     }
 
-    let mut certificate = fixtures::certify(B, votes[&2].statement, [leader, accomplice, unaware]);
-    certificate.signatures.extend(votes.iter().map(|(&seat, vote)| (Seat::new(seat), vote.signature)));
-    certificate.signatures.sort_by_key(|&(seat, _)| seat);
-    branch.finalize(&certificate.clone().verify(&fixtures::committee(B), &Zip215).unwrap());
+    branch.finalize(&verified(&certificate));
     let mut source = attested_by([leader, accomplice, fourth, unaware], header.clone());
     for to in 2..fourth {
         let (shown, asked) = (Agreement::Certificate(certificate.clone()), Relay::WantAttested(source.attestation()));

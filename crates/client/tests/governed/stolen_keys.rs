@@ -3,7 +3,7 @@
 
 use crate::network::{A, B, C, GOV, Network, Setting, millis, secs, standby};
 use chain::{Chain, Rejected, Snapshot};
-use protocol::wire::{Agreement, CatchUp, Oversight, PeerMessage, SnapshotPart};
+use protocol::wire::{Agreement, CatchUp, FinalRun, Oversight, PeerMessage, SnapshotPart};
 use protocol::*;
 use std::sync::mpsc;
 use validator::Input;
@@ -65,7 +65,7 @@ fn lie(
     network.meddle(move |from, to, message| {
         let is_diverted = match message {
             PeerMessage::Oversight(Oversight::WantBulletin { .. }) => !about_snapshots,
-            PeerMessage::CatchUp(CatchUp::WantPart(_)) => about_snapshots,
+            PeerMessage::CatchUp(CatchUp::WantPart(_) | CatchUp::WantFinal { .. }) => about_snapshots,
             _ => false,
         } && listed.contains(&from);
         if is_diverted && to == liar {
@@ -76,8 +76,8 @@ fn lie(
     let mut deceived = Vec::new();
     for _ in 0..1_500 {
         network.wait(millis(10));
-        for (victim, question) in questions.try_iter() {
-            network.give(victim, Input::Message(liar, answer(&question).unwrap()), millis(1));
+        for (victim, answer) in questions.try_iter().filter_map(|(from, question)| Some((from, answer(&question)?))) {
+            network.give(victim, Input::Message(liar, answer), millis(1));
             deceived.push(victim);
         }
     }
@@ -149,6 +149,24 @@ fn old_keys_of_governance_cannot_rescue_another_shard_and_speak_in_its_name() {
     });
 }
 
+/// It has no log, but its acquaintances show who sat in governance before it stopped.
+#[test]
+fn old_keys_of_governance_prove_no_directory_to_a_standby_that_has_restarted() {
+    let mut network = Network::start(Setting::paused(1, 4));
+    replace_three(&mut network, GOV);
+    let (spare, liar) = (network.state().spares()[0].key, fixtures::committee(GOV).key(Seat::new(6)));
+    let directory = false_directory(&network, Change::Dismiss(spare));
+    let bulletin = false_bulletin(&network, &fixtures::committee(GOV), directory);
+    network.kill([spare]);
+    network.boot([spare]);
+    lie(&mut network, liar, &[spare], |_| {
+        Some(PeerMessage::Oversight(Oversight::Bulletin(Box::new(bulletin.clone()))))
+    });
+    assert!(!network.machines[&spare].retired, "it has erased its key");
+    network.until("it is spare", |network| !network.state().spares().is_empty());
+    network.carry_out(Action::Replace { validator: liar, standby: Some(spare) });
+}
+
 #[test]
 fn old_keys_of_governance_bring_a_shard_no_slice_and_no_successors() {
     let mut network = Network::start(Setting::paused(2, 3));
@@ -199,6 +217,39 @@ fn a_snapshot_by_old_keys_of_the_shard_is_refused() {
     let mut network = Network::start(Setting::paused(2, 4));
     let chain = network.restore(&network.foremost(A).chain().snapshot().unwrap());
     replace_three(&mut network, A);
+    a_standby_refuses(&mut network, A, false_snapshot(chain, A));
+}
+
+/// The state of height 0 is true, and has no signers. But the first keys can sign any block after it.
+#[test]
+fn a_standby_is_not_sent_back_to_the_genesis_and_from_there_onto_a_false_branch() {
+    let mut network = Network::start(Setting::paused(2, 4));
+    replace_three(&mut network, A);
+    let chain = network.at_genesis(A);
+    let block = chain.draft(chain.tip(), network.now().time, Seat::new(0)).finish().block().unwrap().clone();
+    let (false_block, certificate) = (block.header.hash(), sign_as(A, block.header.clone()).certificate);
+    let (run, parts) = (FinalRun { blocks: vec![block], certificate }, serving(chain.snapshot().unwrap()));
+
+    let (seated, spare) = (network.committee(A).keys(), network.state().spares()[0].key);
+    network.meddle(move |from, _, message| from != spare || !matches!(message, PeerMessage::CatchUp(_)));
+    let replacement = network.order(Action::Replace { validator: seated[5], standby: Some(spare) });
+    lie(&mut network, seated[6], &[spare], |question| match question {
+        PeerMessage::CatchUp(CatchUp::WantFinal { .. }) => Some(PeerMessage::CatchUp(CatchUp::Final(run.clone()))),
+        _ => parts(question),
+    });
+    assert_ne!(network.validator(spare).unwrap().chain().tip().id().hash, false_block, "it has forked");
+    network.see_through(replacement);
+}
+
+/// One validator is dead, and the liars fall silent until the shard is marked. No rescue needs the old keys believed.
+#[test]
+fn liars_who_stall_their_shard_do_not_get_a_snapshot_by_old_keys_believed() {
+    let mut network = Network::start(Setting::paused(2, 4));
+    let chain = network.restore(&network.foremost(A).chain().snapshot().unwrap());
+    replace_three(&mut network, A);
+    let seated = network.committee(A).keys();
+    network.kill([seated[0], seated[4], seated[5]]);
+    network.until("it is marked", |network| network.state().directory().is_stalled(A));
     a_standby_refuses(&mut network, A, false_snapshot(chain, A));
 }
 

@@ -1,0 +1,98 @@
+//! G1: a ledger shard's copy of the directory is hearsay. Its keys may have left, and then sign whatever they like.
+
+use crate::network::{A, B, GOV, Network, Setting, millis, secs, standby};
+use protocol::wire::{Oversight, PeerMessage, Relay};
+use protocol::*;
+use validator::Input;
+
+/// By five of B's first keys.
+fn false_copy(network: &Network, changes: &[Change]) -> Bulletin {
+    let Bulletin { at, roots, directory, .. } = network.foremost(B).chain().bulletin().unwrap();
+    let mut directory = Directory { version: 1_000, ..directory };
+    changes.iter().for_each(|change| directory.apply(change));
+    let roots = StateRoots { directory: directory.hash(), ..roots };
+    let header = Header { state: roots.hash(), ..at.header };
+    let statement = Statement { kind: Kind::Commit, block: header.id(), ..at.certificate.statement };
+    let at = FinalHeader { header, certificate: fixtures::certify(B, statement, [0, 1, 2, 5, 6]) };
+    Bulletin { introductions: Vec::new(), at, roots, directory }
+}
+
+/// For a minute the victims hear nobody but each other, and the thief. It answers in the name of those five.
+fn tell(network: &mut Network, victims: [PublicKey; SEATS], bulletin: Bulletin) {
+    network.meddle(move |from, to, _| victims.contains(&from) == victims.contains(&to));
+    network.boot(victims);
+    let message = PeerMessage::Oversight(Oversight::Bulletin(Box::new(bulletin)));
+    for _ in 0..240 {
+        for (victim, seat) in victims.into_iter().flat_map(|it| [0, 1, 2, 5, 6].map(|seat| (it, seat))) {
+            let thief = fixtures::committee(B).key(Seat::new(seat));
+            network.give(victim, Input::Message(thief, message.clone()), millis(1));
+        }
+        network.wait(millis(250));
+    }
+    network.meddle(|_, _, _| true);
+    assert_eq!(victims.map(|key| network.machines[&key].retired), [false; SEATS], "erased keys");
+}
+
+/// One directory has A erase its keys. The other has it listen to the thief alone.
+fn lies() -> [Vec<Change>; 2] {
+    let members = std::array::from_fn(|seat| standby(100 + seat as u64).1);
+    let usurp = |shard| Committee { epoch: Epoch(99), members: members.clone(), ..fixtures::committee(shard) };
+    let forget = [A, GOV].map(|shard| fixtures::committee(shard).keys()).concat().into_iter().map(Change::Forget);
+    let keep_key = fixtures::committee(A).members.map(Change::Standby);
+    let seats = [GOV, A].map(usurp).map(Change::Committee);
+    [vec![Change::Retire(A, HistoryRoot::default())], seats.into_iter().chain(forget).chain(keep_key).collect()]
+}
+
+fn assert_a_is_still_governed(network: &mut Network) {
+    network.until("A is heard", |network| network.state().is_beating(A));
+    network.carry_out(Action::Replace { validator: network.leader(A), standby: None });
+}
+
+/// A holds all the accounts. It has heard that B is closed, which lets B's keys leave, and is cut off before the notice comes.
+#[test]
+fn a_retired_shards_keys_neither_erase_nor_deafen_a_shard_that_has_heard_only_of_the_closing() {
+    for changes in lies() {
+        let mut network = Network::start(Setting::paused(2, 1));
+        network.is_quiet = true;
+        network.carry_out(Action::Drain { shard: B });
+        let (victims, bulletin) = (network.committee(A).keys(), false_copy(&network, &changes));
+        network.meddle(move |_, to, message| {
+            let is_notice =
+                |it: &StreamEntry| matches!(it, StreamEntry::Change(it) if matches!(**it, Change::Retire(..)));
+            let PeerMessage::Relay(Relay::Slice(slice)) = message else { return true };
+            !(victims.contains(&to) && slice.entries.iter().any(is_notice))
+        });
+        network.order(Action::Retire { shard: B });
+        network.until("B's keys have left", |network| network.state().directory().is_retired(B));
+        tell(&mut network, victims, bulletin);
+        assert_a_is_still_governed(&mut network);
+    }
+}
+
+/// X5: a shard that has stood still is safe from a rescue's lost keys.
+#[test]
+fn nor_do_the_lost_keys_of_a_rescue_harm_a_shard_that_was_switched_off() {
+    let mut network = Network::start(Setting::paused(2, 4));
+    network.is_quiet = true;
+    let (victims, first) = (network.committee(A).keys(), network.committee(B).keys());
+    let bulletin = false_copy(&network, &[Change::Retire(A, HistoryRoot::default())]);
+    network.kill([&victims[..], &first[..3]].concat());
+    network.until("it is marked", |network| network.state().directory().is_stalled(B));
+    network.carry_out(Action::Rescue { shard: B, survivors: first[3..].to_vec() });
+    network.wait(secs(30));
+    tell(&mut network, victims, bulletin);
+    assert_a_is_still_governed(&mut network);
+}
+
+/// It has no log, so it goes by hearsay until it has heard governance. But not as far as that.
+#[test]
+fn a_standby_that_has_just_started_erases_its_key_on_no_ledger_shards_word() {
+    let mut network = Network::start(Setting::paused(2, 7));
+    network.is_quiet = true;
+    let victims = std::array::from_fn(|number| standby(number as u64).1.key);
+    network.carry_out(Action::Drain { shard: B });
+    let bulletin = false_copy(&network, &victims.map(Change::Dismiss));
+    network.carry_out(Action::Retire { shard: B });
+    network.kill(victims);
+    tell(&mut network, victims, bulletin);
+}
