@@ -64,8 +64,8 @@ impl Paging {
         certified(lineage.unfold(Epoch(0), Epoch(0)).count() == self.count, "successions")?;
         let is_small = |introduction| encoded_len(&introduction) <= MAX_INTRODUCTION_BYTES;
         certified(lineage.unfold(Epoch(0), Epoch(0)).all(is_small), "successions")?;
-        if let Some((header, known)) = head.tip.header().zip(self.known.as_ref()) {
-            lineage.require_present_keys(header, known)?;
+        if let Some(known) = &self.known {
+            head.require_present_keys(lineage, known)?;
         }
         Ok(Trust::Vouched(Box::new(lineage.clone())))
     }
@@ -99,10 +99,9 @@ impl Restore {
     /// M5: old keys verify from the genesis too. So a stranger's snapshot must pass this, with the newest directory that
     /// is known, before any more of it is fetched. If pages are still to come, it is they that must pass.
     pub fn require_present_keys(&mut self, known: &Directory) -> Result<(), BadSnapshot> {
-        match (&mut self.trust, self.head.tip.header()) {
-            (Trust::Paging(paging), _) => paging.known = Some(Box::new(known.clone())),
-            (Trust::Vouched(lineage), Some(header)) => lineage.require_present_keys(header, known)?,
-            (Trust::Vouched(_), None) => {}
+        match &mut self.trust {
+            Trust::Paging(paging) => paging.known = Some(Box::new(known.clone())),
+            Trust::Vouched(lineage) => self.head.require_present_keys(lineage, known)?,
         }
         Ok(())
     }
@@ -346,6 +345,16 @@ impl Head {
     fn decode(part_0: &[u8]) -> Result<Self, BadSnapshot> {
         let version = decode(part_0.get(..size_of_val(&VERSION)).unwrap_or_default())?;
         if version == VERSION { Ok(decode(part_0)?) } else { Err(BadSnapshot::Version(version)) }
+    }
+
+    /// M5: height 0 has no signers, but whoever starts there must believe the first keys for the blocks that follow.
+    fn require_present_keys(&self, lineage: &Lineage, known: &Directory) -> Result<(), Invalid> {
+        let first = lineage.latest();
+        match (self.tip.header(), known.committee(first.shard())) {
+            (Some(header), _) => lineage.require_present_keys(header, known),
+            (None, Some(listed)) if listed.keys() != first.keys() => Err(Invalid::RetiredKeys(first.shard())),
+            (None, _) => Ok(()),
+        }
     }
 
     /// Ties all of it, but for the number of parts, to its final header.

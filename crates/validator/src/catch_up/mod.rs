@@ -11,8 +11,8 @@ use chain::{BadSnapshot, Chain, Restore};
 use consensus::{Blocks, Replica};
 use protocol::wire::{self, FinalRun, PartId, PeerMessage, SnapshotPart};
 use protocol::{
-    BACKING, Block, BlockId, Committee, Directory, FAULTS, Height, Moment, Now, PublicKey, SEATS, Seat, ShardId,
-    Verifier, WINDOW, codec,
+    BACKING, Block, BlockId, Charter, Committee, Directory, FAULTS, Height, Moment, Now, PublicKey, SEATS, Seat,
+    ShardId, Verifier, WINDOW, codec,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -411,11 +411,14 @@ impl CatchUp {
 }
 
 /// M5: the honest members of the newest committee may hold no final block of its own yet. That happens in a rescue (G5), or
-/// if liars keep the certificates to themselves. Their snapshots are then signed by earlier keys. So in a stalled shard, or
+/// if liars keep the certificates to themselves. Their snapshots are then signed by earlier keys. So in a rescue, or
 /// if an honest member backs it, a snapshot is held only to the keys that our own chain has reached.
 fn directory_for_snapshots(ours: &Chain, newest: &Directory, is_backed: bool) -> Directory {
     let mut directory = newest.clone();
-    if is_backed || directory.is_stalled(ours.shard()) {
+    let (shard, notices) = (ours.shard(), &newest.notices);
+    let is_chartered = |it: &Charter| it.start.is_some() && newest.committee(shard) == Some(&it.committee);
+    let has_rescue = notices.halts.iter().any(|it| it.shard == shard) || notices.charters.iter().any(is_chartered);
+    if is_backed || (newest.is_stalled(shard) && has_rescue) {
         directory.committees[ours.shard().slot()] = ours.lineage().latest().clone();
     }
     directory
