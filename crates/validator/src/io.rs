@@ -112,6 +112,7 @@ pub enum Output {
 pub struct Acquaintances {
     pub network: Option<protocol::NetworkId>,
     pub directory_version: u64,
+    /// Governance's come first, by seat.
     pub validators: Vec<Member>,
 }
 

@@ -1,8 +1,9 @@
 //! N1: which validators and clients this one knows, by the certified state.
 
+use crate::oversight::Bulletins;
 use crate::{Config, Roster};
 use chain::{Chain, Executed};
-use protocol::{Directory, Entry, Member, PublicKey, Seat, ShardId};
+use protocol::{Entry, Member, PublicKey, Seat, ShardId};
 use std::collections::BTreeMap;
 
 pub struct Known {
@@ -12,10 +13,11 @@ pub struct Known {
 }
 
 impl Known {
-    /// `directory` is the newest that is known. A shard's own word on its committee may be newer still (X5).
-    pub fn at_tip(chain: &Chain, directory: &Directory, config: &Config) -> Self {
-        let contacts = &config.contacts;
-        let listed = contacts.iter().chain(&directory.notices.leaving).chain(directory.validators());
+    /// By the newest directory that is known. A shard's own word on its committee may be newer still (X5).
+    pub fn at_tip(chain: &Chain, bulletins: &Bulletins, config: &Config) -> Self {
+        let (directory, contacts) = (bulletins.directory(chain), &config.contacts);
+        let listed =
+            bulletins.leads(chain).chain(contacts).chain(&directory.notices.leaving).chain(directory.validators());
         let mut members: BTreeMap<PublicKey, &Member> = listed.map(|member| (member.key, member)).collect();
         let mut seats = BTreeMap::new();
         for listed in directory.sitting() {

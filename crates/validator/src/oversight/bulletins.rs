@@ -1,12 +1,12 @@
 //! G1: asking for the directory, for a validator that no stream brings it to; and answering those who ask.
 
-use crate::Config;
 use crate::outbox::Outbox;
+use crate::{Acquaintances, Config};
 use chain::Chain;
 use protocol::wire::{Oversight, PeerMessage};
 use protocol::{
-    BACKING, Bulletin, Charter, Committee, Committees, Directory, Epoch, Introduction, Member, Moment, PublicKey, Seat,
-    ShardId, Verified, Verifier, Warrant, is_full_page, take_page,
+    BACKING, Bulletin, Charter, Committee, Committees, Directory, Epoch, Introduction, Member, Moment, PublicKey,
+    SEATS, Seat, ShardId, Verified, Verifier, Warrant, is_full_page, take_page,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -34,7 +34,10 @@ struct Paging {
 pub struct Bulletins {
     /// Governance's, as of its latest bulletin. Most validators never ask for one.
     committees: Option<Committees>,
+    /// A ledger shard's is **hearsay**, since its keys may have left. That is kept only by a validator that is lost.
     latest: Option<Verified<Bulletin>>,
+    /// All that the others take from hearsay: who sits in governance, if we did not know them.
+    leads: Vec<Member>,
     due: Moment,
     asked: u64,
     /// Each with the version that it was asked for.
@@ -51,6 +54,26 @@ impl Bulletins {
     pub fn directory<'a>(&'a self, chain: &'a Chain) -> &'a Directory {
         let told = self.latest.as_ref().map(|bulletin| &bulletin.directory);
         told.filter(|told| told.version > chain.directory().version).unwrap_or(chain.directory())
+    }
+
+    /// Whether that directory is only a ledger shard's word.
+    pub fn is_hearsay(&self, chain: &Chain) -> bool {
+        self.has_only_hearsay() && self.directory(chain).version > chain.directory().version
+    }
+
+    fn has_only_hearsay(&self) -> bool {
+        self.latest.as_ref().is_some_and(|it| !it.is_from_governance())
+    }
+
+    /// It has heard nothing of governance's, by its log or by a bulletin.
+    fn is_lost(&self, chain: &Chain) -> bool {
+        chain.final_header().is_none() && !self.latest.as_ref().is_some_and(|it| it.is_from_governance())
+    }
+
+    /// Whom to ask for governance's word, beside those whom the directory lists there.
+    pub fn leads<'a>(&'a self, chain: &'a Chain) -> impl Iterator<Item = &'a Member> {
+        let governance = &self.directory(chain).committees[ShardId::GOVERNANCE.slot()];
+        self.leads.iter().filter(|lead| governance.seat_of(&lead.key).is_none())
     }
 
     pub fn warrant(
@@ -74,7 +97,7 @@ impl Bulletins {
     /// whom the genesis lists may have been replaced. So does one whose disk is older than what it remembers.
     pub fn ask(&mut self, chain: &Chain, (governance, target): (&Committee, Seat), config: &Config, out: &mut Outbox) {
         let directory = self.directory(chain);
-        let is_lost = chain.final_header().is_none() && !self.latest.as_ref().is_some_and(|it| it.is_from_governance());
+        let is_lost = self.is_lost(chain);
         let acquaintances = config.acquaintances.beyond(directory);
         let (turn, by_turns) = (self.asked / ANOTHER_ONE_IN, self.asked % ANOTHER_ONE_IN);
         let mut whom = vec![governance.key(if by_turns == 0 { target.after(turn) } else { target })];
@@ -89,8 +112,9 @@ impl Bulletins {
             };
             whom.push(other.key);
         }
-        let has_only_hearsay = self.latest.as_ref().is_some_and(|it| !it.is_from_governance());
-        let version = directory.version + u64::from(!is_lost && !has_only_hearsay);
+        let leads: Vec<_> = self.leads(chain).collect();
+        whom.extend(self.asked.checked_rem(leads.len() as u64).map(|at| leads[at as usize].key));
+        let version = directory.version + u64::from(!is_lost && !self.has_only_hearsay());
         self.asked += 1;
         whom.into_iter().for_each(|key| self.send_question(key, version, out));
     }
@@ -160,7 +184,13 @@ impl Bulletins {
     }
 
     /// Says whether it was news.
-    pub fn on_bulletin(&mut self, from: PublicKey, bulletin: Bulletin, chain: &Chain, verifier: &dyn Verifier) -> bool {
+    pub fn on_bulletin(
+        &mut self,
+        from: PublicKey,
+        bulletin: Bulletin,
+        (chain, kept): (&Chain, &Acquaintances),
+        verifier: &dyn Verifier,
+    ) -> bool {
         let rank = |bulletin @ Bulletin { directory, .. }: &Bulletin| {
             let governance = directory.committee(ShardId::GOVERNANCE).map(|committee| committee.epoch);
             (governance, bulletin.is_from_governance(), directory.version)
@@ -176,9 +206,27 @@ impl Bulletins {
             return false;
         }
         if bulletin.is_from_governance() {
+            // M5: its disk may know no more than the genesis, but the keys that it has seen leave are no better for that.
+            if let Some(remembered) = kept.beyond(chain.directory()).first_chunk::<SEATS>() {
+                let earlier = lineage.path_to(header.epoch).iter().map(Introduction::committee);
+                let mut signers = earlier.chain(chain.genesis().directory.committee(ShardId::GOVERNANCE));
+                if !signers.any(|it| it.keys() == remembered.each_ref().map(|member| member.key)) {
+                    return false;
+                }
+            }
             // Its pages may have told of another shard too, for which it does not vouch.
             self.committees.insert(Committees::new(chain.genesis())).replace(lineage.clone());
             self.paging.clear();
+            self.leads.clear();
+        } else if !self.is_lost(chain) {
+            // Those whom we ask all the time could otherwise push out every true lead before it is followed.
+            let governance = &self.directory(chain).committees[ShardId::GOVERNANCE.slot()];
+            if governance.members.iter().chain(&self.leads).any(|member| member.key == from) {
+                return false;
+            }
+            let listed = bulletin.directory.committee(ShardId::GOVERNANCE);
+            self.leads = listed.into_iter().flat_map(|it| it.members.clone()).collect();
+            return true;
         }
         self.latest = Some(bulletin);
         true
@@ -262,7 +310,7 @@ mod tests {
             let (at, from) = (fixtures::finalize(&header), fixtures::committee(signer).key(Seat::new(0)));
             bulletins.send_question(from, 0, &mut Outbox::default());
             let bulletin = Bulletin { introductions: Vec::new(), at, roots, directory: directory.clone() };
-            bulletins.on_bulletin(from, bulletin, &chain, &Zip215)
+            bulletins.on_bulletin(from, bulletin, (&chain, &Acquaintances::default()), &Zip215)
         };
 
         let mut directory = genesis.directory.clone();

@@ -185,7 +185,7 @@ impl Validator {
             setup.config.acquaintances = crate::Acquaintances { network, ..Default::default() };
         }
         let Setup { key, config, verifier, entropy } = &setup;
-        let known = Known::at_tip(chain, chain.directory(), config);
+        let known = Known::at_tip(chain, &Bulletins::default(), config);
         let decision = chain.governance().map_or(0, |state| state.totals().decisions);
         let mut out = Outbox::default();
         out.push(Output::Roster(known.roster.clone()));
@@ -336,13 +336,13 @@ impl Validator {
     }
 
     fn refresh_roster(&mut self) {
-        let known = Known::at_tip(self.chain(), self.bulletins.directory(self.chain()), &self.setup.config);
+        let known = Known::at_tip(self.chain(), &self.bulletins, &self.setup.config);
         if known.roster != self.known.roster {
             self.out.push(Output::Roster(known.roster.clone()));
         }
         self.known = known;
-        // What is remembered may be our only proof that we were once listed.
-        if self.is_forgotten() {
+        // What is remembered may be our only proof that we were once listed, and it decides whose keys we believe.
+        if self.is_forgotten() || self.bulletins.is_hearsay(self.chain()) {
             return;
         }
         let (chain, kept) = (self.blocks.chain(), &mut self.setup.config.acquaintances);
