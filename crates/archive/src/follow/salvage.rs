@@ -127,7 +127,7 @@ impl Salvage {
 
     /// M5: keys that have left can sign any state. So such a snapshot counts only if its block is an ancestor of one that
     /// the shard's newest keys have signed.
-    fn follow_to_keys(
+    pub fn follow_to_keys(
         &mut self,
         first: Seat,
         mut at: BlockId,

@@ -4,7 +4,7 @@ use super::turns::Turns;
 use chain::{Chain, Restore};
 use client::{Client, Question, ReadToken, Subject, Unknown};
 use protocol::wire::{Archived, FinalRun, PartId, Refusal};
-use protocol::{BACKING, Committees, Directory, Genesis, Height, SEATS, Seat, ShardId, Zip215};
+use protocol::{BACKING, BlockId, Committees, Directory, Genesis, Hash, Header, Height, SEATS, Seat, ShardId, Zip215};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
@@ -27,18 +27,45 @@ pub(super) struct Source {
     said_gone: [bool; SEATS],
     /// In its latest answer.
     said_busy: [bool; SEATS],
+    /// The order in which seats are asked to back a block. One that does not goes last.
+    backers: Vec<Seat>,
 }
 
 impl Source {
     pub fn new(client: Client, runtime: Handle, shard: ShardId) -> Self {
         let (turns, failed_at, failures, said_gone, said_busy) = Default::default();
-        Self { client, runtime, shard, turns, turn_began: Instant::now(), failed_at, failures, said_gone, said_busy }
+        let (turn_began, backers) = (Instant::now(), Seat::all().collect());
+        Self { client, runtime, shard, turns, turn_began, failed_at, failures, said_gone, said_busy, backers }
     }
 
     pub fn blocks(&mut self, from: Height) -> Result<FinalRun, Unknown> {
         self.next_seat();
         let answer = self.runtime.block_on(self.client.blocks(self.shard, self.turns.seat, from, PATIENCE));
         self.note(answer)
+    }
+
+    /// The hash of the shard's keys, if the directory shows that some of those who signed this header have left.
+    pub fn keys_after(&self, header: &Header) -> Option<Hash> {
+        let directory = self.runtime.block_on(self.client.directory()).ok()?;
+        let listed = directory.committee(self.shard)?;
+        (listed.epoch > header.epoch && listed.signers() != header.signers).then(|| listed.signers())
+    }
+
+    /// Whether three seats give this block. One of them is honest.
+    pub fn is_backed(&mut self, block: BlockId) -> bool {
+        let mut count = 0;
+        for seat in self.backers.clone() {
+            let answer = self.runtime.block_on(self.client.blocks(self.shard, seat, block.height, PATIENCE));
+            if answer.is_ok_and(|run| run.blocks.iter().any(|given| given.header.id() == block)) {
+                count += 1;
+                if count == BACKING {
+                    return true;
+                }
+            } else {
+                self.backers.sort_by_key(|&other| other == seat);
+            }
+        }
+        false
     }
 
     /// The shard's present state, verified from the genesis.
