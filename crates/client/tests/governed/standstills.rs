@@ -4,7 +4,7 @@ use crate::gate::{MERCHANTS, RIDERS, address};
 use crate::network::{A, B, C, GATE, GOV, Network, Setting, millis, secs, standby};
 use chain::Chain;
 use protocol::merkle::Log;
-use protocol::wire::{Agreement, CatchUp, FinalRun, PeerMessage, Relay, Request};
+use protocol::wire::{Agreement, CatchUp, FinalRun, Oversight, PeerMessage, Relay, Request};
 use protocol::*;
 use ridgeline_client::{Done, Operation};
 use std::collections::BTreeMap;
@@ -428,7 +428,7 @@ fn a_validator_that_catches_up_across_a_replacement_takes_no_block_that_was_drop
         });
 
         let blocks =
-            branch.finalize(&verified(&certificate)).blocks.iter().map(|it| it.block().unwrap().clone()).collect();
+            branch.finalize(&verified(B, &certificate)).blocks.iter().map(|it| it.block().unwrap().clone()).collect();
         let run = PeerMessage::CatchUp(CatchUp::Final(FinalRun { blocks, certificate }));
         network.meddle(move |from, to, message| match message {
             PeerMessage::CatchUp(CatchUp::Final(_)) if to == victim && from == liar => {
@@ -444,8 +444,55 @@ fn a_validator_that_catches_up_across_a_replacement_takes_no_block_that_was_drop
     fixtures::expected_failure("money-x24", "honest validators have forked", story);
 }
 
-fn verified(certificate: &Certificate) -> Verified<Certificate> {
-    certificate.clone().verify(&fixtures::committee(B), &Zip215).unwrap()
+#[test]
+fn a_shard_whose_founders_are_shown_the_warrant_of_a_dropped_block_serves_its_riders() {
+    add_a_shard_after_a_dropped_block(false);
+    fixtures::expected_failure("money-x27", "a fare in the added shard", || add_a_shard_after_a_dropped_block(true));
+}
+
+/// Governance's leader has the block with a command to add a shard dropped. It is replaced, and the command is given again.
+/// The founders hear none of that, and may first be shown the dropped block. Its charter has another number than the true one.
+fn add_a_shard_after_a_dropped_block(is_shown: bool) {
+    let mut network = Network::start(Setting::paused(2, 8));
+    network.is_quiet = true;
+    network.wait(secs(3));
+    let founders = Vec::from_iter((0..7).map(|number| standby(number).1.key));
+    let (add, first) = (Action::AddShard { standbys: founders.clone() }, network.committee(GOV).keys());
+    let command = Box::new(fixtures::endorse(network.state().draft(add.clone(), network.now().time + millis(100))));
+    let asked = (Entry::Command(command.clone()), Request::Governance { ticket: 0, command: Some(command) });
+    let Dropped { mut network, certificate, mut branch, .. } = drop_the_block_with(network, GOV, asked, None);
+    branch.finalize(&verified(GOV, &certificate));
+    let (dropped, deaf, liar) = (branch.bulletin().unwrap(), founders.clone(), first[1]);
+    let is_bulletin = |it: &PeerMessage| matches!(it, PeerMessage::Oversight(Oversight::Bulletin(_)));
+    network.meddle(move |_, to, message| !(deaf.contains(&to) && is_bulletin(message)));
+    network.wait(secs(3));
+    network.carry_out(Action::Replace { validator: first[0], standby: Some(standby(7).1.key) });
+    network.wait(secs(3));
+    let founding = network.order(add);
+
+    let lie = PeerMessage::Oversight(Oversight::Bulletin(Box::new(dropped)));
+    for _ in 0..if is_shown { 60 } else { 0 } {
+        founders.iter().for_each(|&to| network.give(to, Input::Message(liar, lie.clone()), millis(1)));
+        network.wait(millis(250));
+    }
+    network.meddle(|_, _, _| true);
+    network.see_through(founding);
+    network.wait(secs(30));
+    let directory = network.state().directory().clone();
+    let rider = RIDERS.into_iter().find(|&it| directory.shard_of(&address(it)) == C).unwrap();
+
+    let pay = |network: &mut Network| {
+        let fare = network.sign(rider, MERCHANTS.start);
+        matches!(network.perform(Operation::Pay(fare)), Done::Pay(payment) if payment.word() == "paid")
+    };
+    let is_served = pay(&mut network);
+    network.carry_out(Action::Retire { shard: C });
+    assert!(pay(&mut network), "a retirement brings the riders back");
+    assert!(is_served, "a fare in the added shard");
+}
+
+fn verified(shard: ShardId, certificate: &Certificate) -> Verified<Certificate> {
+    certificate.clone().verify(&fixtures::committee(shard), &Zip215).unwrap()
 }
 
 struct Dropped {
@@ -457,25 +504,35 @@ struct Dropped {
     branch: Chain,
 }
 
-/// B's leader shows a block to four honest validators, keeps their votes, and has it dropped. Once it is replaced, the
-/// validator that never saw the block may turn. With their accomplice they make up the seven votes. A is cut off meanwhile.
+/// It holds a fare from B to A.
 fn drop_a_block(left_behind: Option<usize>) -> Dropped {
     let mut network = Network::start(Setting::paused(3, 2));
     network.is_quiet = true;
     network.wait(secs(3));
-    let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
-    let is_linked = move |from, to| sleepers.contains(&from) == sleepers.contains(&to);
-    let (leader, accomplice, unaware) = (0, 1, 6);
-    let is_in_touch = move |ends: [PublicKey; 2]| left_behind.is_none_or(|seat| !ends.contains(&first[seat]));
-    assert_eq!(network.leader(B), first[leader]);
     let directory = network.genesis.directory.clone();
     let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
     let transfer = network.sign(of(B, RIDERS), of(A, MERCHANTS)).transfer;
     let signed =
         Transfer { expiry: network.now().time + millis(100), ..transfer }.sign(&fixtures::wallet(of(B, RIDERS)));
+    drop_the_block_with(network, B, (Entry::Transfer(signed.clone()), Request::Pay(signed)), left_behind)
+}
+
+/// The leader shows a block to four honest validators, keeps their votes, and has it dropped. Once it is replaced, the
+/// validator that never saw the block may turn. With their accomplice they make up the seven votes. A is cut off meanwhile.
+fn drop_the_block_with(
+    mut network: Network,
+    shard: ShardId,
+    (entry, request): (Entry, Request),
+    left_behind: Option<usize>,
+) -> Dropped {
+    let (sleepers, first) = (network.committee(A).keys(), network.committee(shard).keys());
+    let is_linked = move |from, to| sleepers.contains(&from) == sleepers.contains(&to);
+    let (leader, accomplice, unaware) = (0, 1, 6);
+    let is_in_touch = move |ends: [PublicKey; 2]| left_behind.is_none_or(|seat| !ends.contains(&first[seat]));
+    assert_eq!(network.leader(shard), first[leader]);
 
     let kept = Arc::new(Mutex::new((None::<Header>, BTreeMap::new())));
-    let (keep, entry) = (kept.clone(), Entry::Transfer(signed.clone()));
+    let keep = kept.clone();
     network.meddle(move |from, to, message| {
         let (header, votes) = &mut *keep.lock().unwrap();
         let Some(seat) = first.iter().position(|&key| key == from) else { return is_linked(from, to) };
@@ -498,8 +555,8 @@ fn drop_a_block(left_behind: Option<usize>) -> Dropped {
             _ if !is_in_touch([from, to]) => false,
             PeerMessage::Agreement(Agreement::Report(report)) if seat == leader => {
                 report.claim.tail.clear();
-                let digest = report.claim.digest(&fixtures::committee(B).scope);
-                report.signature = fixtures::validator_key(B, Seat::new(leader)).sign(&digest);
+                let digest = report.claim.digest(&fixtures::committee(shard).scope);
+                report.signature = fixtures::validator_key(shard, Seat::new(leader)).sign(&digest);
                 true
             }
             PeerMessage::Agreement(Agreement::Report(_)) => !matches!(seat, 2 | 3),
@@ -508,13 +565,14 @@ fn drop_a_block(left_behind: Option<usize>) -> Dropped {
         }
     });
     network.give(first[leader], Input::Connected(GATE), millis(1));
-    network.give(first[leader], Input::Request(GATE, Request::Pay(signed)), millis(2));
+    network.give(first[leader], Input::Request(GATE, request), millis(2));
     network.wait(millis(50));
     let (header, votes) = kept.lock().unwrap().clone();
     let (header, branch) = (header.unwrap(), network.validator(first[leader]).unwrap().chain().clone());
-    network.until("another block is final in its place", |it| it.foremost(B).status().final_height >= header.height);
-    assert_ne!(network.foremost(B).chain().final_hash(header.height), Some(header.hash()));
-    let mut certificate = fixtures::certify(B, votes[&2].statement, [leader, accomplice, unaware]);
+    network
+        .until("another block is final in its place", |it| it.foremost(shard).status().final_height >= header.height);
+    assert_ne!(network.foremost(shard).chain().final_hash(header.height), Some(header.hash()));
+    let mut certificate = fixtures::certify(shard, votes[&2].statement, [leader, accomplice, unaware]);
     certificate.signatures.extend(votes.iter().map(|(&seat, vote)| (Seat::new(seat), vote.signature)));
     certificate.signatures.sort_by_key(|&(seat, _)| seat);
     Dropped { network, header, certificate, branch }
@@ -540,7 +598,7 @@ fn no_money_is_made_by_a_dropped_block(left_behind: Option<usize>) {
         network.carry_out(Action::Replace { validator: first[seat], standby: None });
     }
 
-    branch.finalize(&verified(&certificate));
+    branch.finalize(&verified(B, &certificate));
     let mut source = attested_by([leader, accomplice, fourth, unaware], header.clone());
     for to in 2..fourth {
         let (shown, asked) = (Agreement::Certificate(certificate.clone()), Relay::WantAttested(source.attestation()));

@@ -152,12 +152,24 @@ fn old_keys_of_governance_cannot_rescue_another_shard_and_speak_in_its_name() {
 /// It has no log, but its acquaintances show who sat in governance before it stopped.
 #[test]
 fn old_keys_of_governance_prove_no_directory_to_a_standby_that_has_restarted() {
+    a_standby_hears_the_thief_first(true);
+}
+
+#[test]
+fn nor_to_one_that_knows_only_the_genesis() {
+    fixtures::expected_failure("money-x26", "it has erased its key", || a_standby_hears_the_thief_first(false));
+}
+
+fn a_standby_hears_the_thief_first(has_acquaintances: bool) {
     let mut network = Network::start(Setting::paused(1, 4));
     replace_three(&mut network, GOV);
     let (spare, liar) = (network.state().spares()[0].key, fixtures::committee(GOV).key(Seat::new(6)));
     let directory = false_directory(&network, Change::Dismiss(spare));
     let bulletin = false_bulletin(&network, &fixtures::committee(GOV), directory);
     network.kill([spare]);
+    if !has_acquaintances {
+        network.machine(spare).acquaintances = Default::default();
+    }
     network.boot([spare]);
     lie(&mut network, liar, &[spare], |_| {
         Some(PeerMessage::Oversight(Oversight::Bulletin(Box::new(bulletin.clone()))))
