@@ -199,6 +199,14 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [Old keys mislead a validator that was left behind (money-x12)](money-x12-a-validator-left-behind.md)
 - [A seating that only four attest keeps a dead validator's seat empty (meet-x1)](meet-x1-a-seating-that-four-attest.md)
 - [Governance's third seat waits for slices that only that seat could attest (meet-x2)](meet-x2-governances-third-seat-waits-for-itself.md)
+- [A retired shard's keys had another shard erase its own (money-x20)](money-x20-a-bulletin-by-a-retired-shard.md)
+- [A ledger shard's stream could carry governance's orders (money-x21)](money-x21-orders-from-a-ledger-shard.md)
+- [A standby forgot at each start that keys had left governance (money-x22)](money-x22-a-restart-forgot-governances-keys.md)
+- [Two ways round the check of a snapshot's keys (money-x23)](money-x23-two-ways-round-the-check-of-a-snapshot.md)
+- [A validator that catches up believes keys that have left (money-x24)](money-x24-catching-up-by-old-keys.md)
+- [An archive took a false block by keys that it knew to have left (money-x25)](money-x25-an-archive-took-a-block-by-old-keys.md)
+- [A node that has not heard that keys have left believes them (money-x26)](money-x26-a-node-that-knows-only-the-genesis.md)
+- [A shard that was founded by the warrant of a dropped block serves nobody (money-x27)](money-x27-the-warrant-of-a-dropped-block.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
 - [A copy of a disk repeated its operator's word (muster-x1)](muster-x1-a-copied-word.md)

@@ -40,4 +40,5 @@ Each validator of the receiver checks five signatures a slice, not seven. A slic
 Rush hour with 48 shards was not measured.
 
 **What remains.** An honest validator can be misled about its own log, if it too has missed the replacement: [money-x12](money-x12-a-validator-left-behind.md).
-Bulletins, warrants and snapshots still rest on certificates. They carry no credit to another shard, and no attack through them was tried.
+Bulletins, warrants and snapshots still rest on certificates. They carry no credit to another shard. An independent review attacked them with old keys, and found
+[money-x20](money-x20-a-bulletin-by-a-retired-shard.md) and money-x22 to money-x27.

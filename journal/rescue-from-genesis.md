@@ -29,6 +29,6 @@ accounts then arrive piece by piece under that root, as they always do.
 So fetching, pacing, saving and restarting are the code that was there already. The standby saves the snapshot before it
 signs anything (S7). It then fetches the blocks up to the rescue's start by their hashes, as every member does.
 
-A liar can offer this snapshot to a standby of an old shard. That is no worse than the old snapshots that it could offer
-before: the standby asks for the blocks after it, is told that they are gone, and takes a newer one. An audit does not
+A liar can offer this snapshot to a standby of an old shard. The standby refuses it if the shard's keys have changed since
+([money-x23](money-x23-two-ways-round-the-check-of-a-snapshot.md)). Otherwise it asks for the blocks after it, is told that they are gone, and takes a newer one. An audit does not
 count a snapshot of height 0, and an archive takes only one that is ahead of it.
