@@ -1,5 +1,5 @@
-//! G3: whom a validator asks for the directory when those whom its disk names are gone. None of them is trusted.
-//! The file also shows a validator that it was once listed.
+//! G3: whom a validator asks for the directory when those whom its disk names are gone. The file also shows a
+//! validator that it was once listed, and which keys of governance it may believe.
 
 use protocol::Member;
 use std::fs::{self, File};
@@ -11,14 +11,28 @@ use validator::Acquaintances;
 const FILE: &str = "acquaintances.json";
 const UNFINISHED_FILE: &str = "acquaintances.new";
 
+/// With one wrong key of governance, a validator would refuse every true bulletin.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Checked {
+    checksum: u32,
+    #[serde(flatten)]
+    acquaintances: Acquaintances,
+}
+
+fn checksum(acquaintances: &Acquaintances) -> u32 {
+    crc32fast::hash(&serde_json::to_vec(acquaintances).expect("it holds only numbers and strings"))
+}
+
 /// A file that is missing or damaged names nobody, and is written anew.
 pub(crate) fn read(folder: &Path) -> Acquaintances {
-    serde_json::from_slice(&fs::read(folder.join(FILE)).unwrap_or_default()).unwrap_or_default()
+    let found = serde_json::from_slice::<Checked>(&fs::read(folder.join(FILE)).unwrap_or_default()).ok();
+    found.filter(|it| it.checksum == checksum(&it.acquaintances)).map(|it| it.acquaintances).unwrap_or_default()
 }
 
 pub(crate) fn write(folder: &Path, acquaintances: &Acquaintances) -> io::Result<()> {
     let mut file = File::create(folder.join(UNFINISHED_FILE))?;
-    file.write_all(&serde_json::to_vec(acquaintances)?)?;
+    let checked = Checked { checksum: checksum(acquaintances), acquaintances: acquaintances.clone() };
+    file.write_all(&serde_json::to_vec(&checked)?)?;
     file.sync_all()?;
     fs::rename(folder.join(UNFINISHED_FILE), folder.join(FILE))
 }
@@ -30,4 +44,26 @@ pub(crate) fn read_contacts(genesis: &Path) -> Vec<Member> {
         Some(Member { key: key.parse().ok()?, endpoint: endpoint.trim().into() })
     };
     fs::read_to_string(genesis.with_file_name("contacts")).unwrap_or_default().lines().filter_map(parse).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{ShardId, fixtures};
+
+    #[test]
+    fn a_file_with_one_wrong_bit_names_nobody() {
+        let (folder, validators) = (tempfile::tempdir().unwrap(), fixtures::committee(ShardId::GOVERNANCE).members);
+        let kept =
+            Acquaintances { network: Some(fixtures::NETWORK), directory_version: 4, validators: validators.into() };
+        write(folder.path(), &kept).unwrap();
+        assert_eq!(read(folder.path()), kept);
+        let whole = fs::read(folder.path().join(FILE)).unwrap();
+        for at in 0..whole.len() {
+            let mut damaged = whole.clone();
+            damaged[at] ^= 1;
+            fs::write(folder.path().join(FILE), damaged).unwrap();
+            assert_eq!(read(folder.path()), Acquaintances::default(), "byte {at}");
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! The thread that keeps one shard written.
 
-use super::salvage::Salvage;
+use super::salvage::{Salvage, is_silence};
 use super::signing::Signing;
 use super::source::Source;
 use super::{Shared, Stop};
@@ -9,8 +9,8 @@ use chain::Chain;
 use client::Unknown;
 use protocol::wire::{Archived, FinalRun, Refusal};
 use protocol::{
-    BACKING, Charter, Committee, Committees, Epoch, Header, Height, Introduction, Invalid, SEATS, ShardId, Verified,
-    Warrant, Zip215, codec,
+    BACKING, BlockId, Charter, Committee, Committees, Epoch, Hash, Height, Introduction, Invalid, SEATS, ShardId,
+    Verified, Warrant, Zip215, codec,
 };
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -241,7 +241,11 @@ impl<'a> Follower<'a> {
             committee = rescued.ok_or(Error::Forged(Invalid::UnknownCommittee(self.shard, epoch)))?;
             warrants.into_iter().for_each(|warrant| scribe.expect(warrant));
         }
-        if !run.blocks.last().is_none_or(|last| self.is_vouched_for(&last.header)) {
+        // Only a run that follows our tip is looked into, or a liar could lead us through the whole past at its own pace.
+        if let Some(last) = run.blocks.last()
+            && let Some(keys) = self.source.keys_after(&last.header)
+            && !self.is_vouched_for(scribe.certified(&run, &committee).map_err(Error::Forged)?.header.id(), keys)
+        {
             return Err(Error::Forged(Invalid::RetiredKeys(self.shard)));
         }
         scribe.take(run, &committee).inspect(|()| self.checkpoint.bytes_since += bytes)
@@ -249,11 +253,13 @@ impl<'a> Follower<'a> {
 
     /// M5: keys that have left can certify a block that was dropped, or any. So their block counts only if three seats give
     /// it, or it is an ancestor of one that the newest keys have signed.
-    fn is_vouched_for(&mut self, header: &Header) -> bool {
-        let Some(keys) = self.source.keys_after(header) else { return true };
-        let (seat, block) = (self.source.seat(), header.id());
+    fn is_vouched_for(&mut self, block: BlockId, keys: Hash) -> bool {
+        let seat = self.source.seat();
         self.source.is_backed(block)
-            || self.source.committees().is_ok_and(|all| self.salvage.follow_to_keys(seat, block, keys, &all).is_ok())
+            || self
+                .source
+                .committees()
+                .is_ok_and(|all| self.salvage.follow_to_keys(seat, block, keys, &all, is_silence).is_ok())
     }
 
     /// The warrants among the shard's later committees, and the committees that they introduce.

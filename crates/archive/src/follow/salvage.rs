@@ -181,7 +181,7 @@ impl Salvage {
 }
 
 /// It neither gives what was asked for, nor says that it is gone.
-fn is_silence(failure: Option<&Unknown>) -> bool {
+pub(super) fn is_silence(failure: Option<&Unknown>) -> bool {
     !matches!(failure, None | Some(Unknown::Refused(Refusal::Gone)))
 }
 

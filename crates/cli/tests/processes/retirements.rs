@@ -13,6 +13,7 @@ use protocol::merkle::{Log, Proof};
 use protocol::wire::{FinalRun, PartId, Refusal, Reply, Request, SnapshotPart};
 use protocol::*;
 use std::net::TcpListener;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -378,4 +379,125 @@ fn an_archive_that_is_behind_takes_no_false_block_by_keys_that_it_knows_to_have_
     rig.block_on(async { tokio::time::timeout(DEADLINE, lie).await }).unwrap();
     rig.restart(others);
     assert_archived(&rig, "network/archive.sqlite", &payments);
+}
+
+/// Five of the shard's first keys, three of which have left, and the first block of their false branch.
+struct Thief {
+    keys: [SecretKey; 5],
+    first: Block,
+    /// The heights that the archive has asked a liar for.
+    asked: Mutex<Vec<Height>>,
+}
+
+impl Thief {
+    /// The archive will know that those keys have left. Seats 0 and 1 are the liars.
+    fn rob(rig: &Rig) -> Self {
+        let read_key = |at| node::key_file::read(&rig.network.folder(seat(at)).join(node::KEY_FILE)).unwrap();
+        let keys = [0, 1, 2, 3, 4].map(read_key);
+        let Ok(Reply::Blocks { run, .. }) = rig.ask(seat(1), Question::Blocks(Height(1))) else { panic!("no blocks") };
+        let mut first = Block::clone(&run.blocks[0]);
+        first.body.proposer = first.body.proposer.after(1);
+        first.header.body = first.body.hash();
+        (2..5).for_each(|at| _ = admin(rig, &format!("replace 0/{at}")));
+        eventually("the client knows", || {
+            rig.block_on(rig.client.governance(DEADLINE)).unwrap();
+            let directory = rig.block_on(rig.client.directory()).unwrap();
+            keys[2..].iter().all(|key| directory.seat_of(&key.public()).is_none())
+        });
+        rig.wait_until_all_are_current(SHARD);
+        rig.block_on(rig.network.connector().unwrap().save(&rig.client)).unwrap();
+        Self { keys, first, asked: Mutex::default() }
+    }
+
+    fn run_at(&self, rig: &Rig, height: Height, epoch: Epoch) -> FinalRun {
+        let mut block = self.first.clone();
+        while block.header.height < height {
+            (block.header.parent, block.header.height) = (block.header.hash(), block.header.height.next());
+        }
+        let statement = Statement { kind: Kind::Commit, epoch, view: View(0), block: block.header.id() };
+        let digest = statement.digest(&rig.network.genesis().scope(SHARD));
+        let signatures = Seat::all().zip(&self.keys).map(|(seat, key)| (seat, key.sign(&digest))).collect();
+        FinalRun { blocks: vec![block.into()], certificate: Certificate { statement, signatures } }
+    }
+
+    /// In place of their validators, the liars give the false branch while `story` lasts. Above `top` they repeat that block.
+    /// Their certificates name `epoch`.
+    fn lie_during(&self, rig: &Rig, (top, epoch): (Height, Epoch), story: impl FnOnce() + Send) {
+        let lie = async |at: usize| {
+            let listener = TcpListener::bind(&rig.network.member(seat(at)).endpoint).unwrap();
+            listener.set_nonblocking(true).unwrap();
+            let mut links = Links::validator(&self.keys[at], rig.network.genesis().network, listener).unwrap();
+            links.set_roster([], &[rig.network.access_key().unwrap().public()]);
+            loop {
+                links.ready().await;
+                let mut questions = Vec::new();
+                links.receive(|event| {
+                    if let Event::Frame(archive, bytes) = event
+                        && let Request::Blocks { ticket, from } = codec::decode(bytes)?
+                    {
+                        questions.push((archive, ticket, from));
+                    }
+                    Ok(())
+                });
+                for (archive, ticket, from) in questions {
+                    self.asked.lock().unwrap().push(from);
+                    let reply = Reply::Blocks { ticket, run: self.run_at(rig, from.min(top), epoch) };
+                    links.send(archive, &codec::encode(&reply));
+                }
+            }
+        };
+        rig.kill([0, 1].map(seat));
+        thread::scope(|scope| {
+            let story = scope.spawn(story);
+            let ended = async {
+                while !story.is_finished() {
+                    tokio::time::sleep(Duration::from_millis(20)).await;
+                }
+            };
+            rig.block_on(async { tokio::select!(() = lie(0) => (), () = lie(1) => (), () = ended => ()) });
+        });
+    }
+}
+
+fn await_archived(rig: &Rig, height: Height) {
+    let reader =
+        Archive::new(Location::Sqlite(rig.shell.path("network/archive.sqlite")), rig.network.genesis().clone());
+    eventually("the archive has come that far", || {
+        reader.progress().is_ok_and(|shards| shards.first().is_some_and(|shard| shard.height >= height))
+    });
+}
+
+const NEWCOMERS: [ValidatorId; 3] = [ValidatorId::Standby(0), ValidatorId::Standby(1), ValidatorId::Standby(2)];
+
+/// Two seats give the true blocks, and two give false ones. Only the true ones lead on to the keys that sit.
+#[test]
+fn an_archive_takes_blocks_by_old_keys_from_their_last_two_holders_beside_two_liars() {
+    let rig = admin::start(1, 3);
+    let (payments, thief) = (rig.pay(&rig.fares(40)), Thief::rob(&rig));
+    let paid_at = payments.iter().map(|it| it.receipt().unwrap().anchor.header().height).max().unwrap();
+    rig.kill(NEWCOMERS);
+    thief.lie_during(&rig, (Height(u64::MAX), Epoch(0)), || {
+        let _archive = Service::start(&rig, "archive --accept-gaps");
+        await_archived(&rig, paid_at);
+        rig.restart(NEWCOMERS);
+        assert_archived(&rig, "network/archive.sqlite", &payments);
+    });
+}
+
+/// A liar who got the archive to look into an old block could then give it the whole past, one block in three seconds.
+#[test]
+fn an_archive_that_has_caught_up_is_not_led_back_by_a_run_that_does_not_follow_its_tip() {
+    let rig = admin::start(1, 3);
+    let thief = Thief::rob(&rig);
+    let _archive = Service::start(&rig, "archive");
+    let height = rig.status(seat(5)).final_height;
+    await_archived(&rig, height);
+    let epoch = rig.block_on(rig.client.directory()).unwrap().committee(SHARD).unwrap().epoch;
+    thief.lie_during(&rig, (Height(1), epoch), || {
+        // Then it has nobody else to ask.
+        rig.kill(NEWCOMERS.into_iter().chain([5, 6].map(seat)));
+        eventually("the liars are asked again and again", || thief.asked.lock().unwrap().len() > 2);
+    });
+    let asked = thief.asked.into_inner().unwrap();
+    assert!(asked.iter().all(|&from| from > height), "above {height}, it asked for {asked:?}");
 }

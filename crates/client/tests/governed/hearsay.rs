@@ -1,14 +1,19 @@
 //! G1: a ledger shard's copy of the directory is hearsay. Its keys may have left, and then sign whatever they like.
 
 use crate::network::{A, B, GOV, Network, Setting, millis, secs, standby};
-use protocol::wire::{Oversight, PeerMessage, Relay};
+use protocol::merkle::Log;
+use protocol::wire::{CatchUp, Oversight, PartId, PeerMessage, Relay, SnapshotPart};
 use protocol::*;
 use validator::Input;
 
 /// By five of B's first keys.
 fn false_copy(network: &Network, changes: &[Change]) -> Bulletin {
+    false_copy_after(network, 1_000, changes)
+}
+
+fn false_copy_after(network: &Network, version: u64, changes: &[Change]) -> Bulletin {
     let Bulletin { at, roots, directory, .. } = network.foremost(B).chain().bulletin().unwrap();
-    let mut directory = Directory { version: 1_000, ..directory };
+    let mut directory = Directory { version, ..directory };
     changes.iter().for_each(|change| directory.apply(change));
     let roots = StateRoots { directory: directory.hash(), ..roots };
     let header = Header { state: roots.hash(), ..at.header };
@@ -95,4 +100,114 @@ fn a_standby_that_has_just_started_erases_its_key_on_no_ledger_shards_word() {
     network.carry_out(Action::Retire { shard: B });
     network.kill(victims);
     tell(&mut network, victims, bulletin);
+}
+
+/// The lie has it take up B. Governance's true word then says that B has retired.
+#[test]
+fn nor_because_hearsay_had_assigned_it_to_a_shard_that_has_retired() {
+    let mut network = Network::start(Setting::paused(2, 7));
+    network.is_quiet = true;
+    let victims = std::array::from_fn(|number| standby(number as u64).1.key);
+    network.carry_out(Action::Drain { shard: B });
+    let bulletin = false_copy_after(&network, 0, &victims.map(|key| Change::Assign(key, B)));
+    network.carry_out(Action::Retire { shard: B });
+    network.kill(victims);
+    tell(&mut network, victims, bulletin);
+    assert!(victims.iter().any(|&key| network.validator(key).unwrap().chain().shard() == B), "none was misled");
+    network.wait(secs(10));
+    assert_eq!(victims.map(|key| network.machines[&key].retired), [false; SEATS], "erased keys");
+}
+
+/// B's state, with one more change in its directory. A snapshot does not show who sent that.
+fn false_state(network: &Network, change: Change) -> chain::Snapshot {
+    struct Gullible;
+    impl Verifier for Gullible {
+        fn all_valid(&self, _: &[Check]) -> bool {
+            true
+        }
+    }
+    let mut chain = network.restore(&network.foremost(B).chain().snapshot().unwrap());
+    let (cursor, entry) = (chain.tip().counts(GOV).received, StreamEntry::Change(Box::new(change)));
+    let model = network.foremost(GOV).chain().slice(B, cursor, Epoch(0)).unwrap();
+    let stream: Log = (0..cursor).map(|_| Hash::ZERO).chain([entry.hash()]).collect();
+    let link =
+        Link { counts: StreamCounts { sent: cursor + 1, ..model.link.counts }, stream: stream.root(), ..model.link };
+    let links = Log::from_iter([link.hash()]);
+    let slice = Slice {
+        successions: Vec::new(),
+        source: fixtures::attest(&Header { links: links.root(), ..model.source.header }),
+        link,
+        link_proof: links.prove(0..1, 1),
+        entries: vec![entry],
+        entries_proof: stream.prove(cursor..cursor + 1, cursor + 1),
+    };
+    let mut draft = chain.draft(chain.tip(), chain.tip().time(), Seat::new(0));
+    draft.add(Entry::Slice(Box::new(slice)), &Gullible).unwrap();
+    let executed = draft.finish();
+    let header = chain.insert(executed).block().unwrap().header.clone();
+    chain.finalize(&fixtures::finalize(&header).certificate.verify(chain.committee(), &Zip215).unwrap());
+    chain.snapshot().unwrap()
+}
+
+/// Hearsay has it take up B, and a snapshot by the same keys then gives it a log. It takes that log's directory for governance's.
+#[test]
+fn nor_on_the_word_of_a_snapshot_that_hearsay_led_it_to() {
+    let mut network = Network::start(Setting::paused(2, 1));
+    network.is_quiet = true;
+    let victim = standby(0).1.key;
+    network.carry_out(Action::Drain { shard: B });
+    network.wait(secs(3));
+    let bulletin = false_copy_after(&network, 0, &[Change::Assign(victim, B)]);
+    let snapshot = false_state(&network, Change::Dismiss(victim));
+    network.carry_out(Action::Retire { shard: B });
+    let part =
+        |index| SnapshotPart { id: PartId { height: snapshot.height(), index }, bytes: snapshot.part(index).unwrap() };
+    let parts = (0..snapshot.parts()).map(|index| PeerMessage::CatchUp(CatchUp::Part(part(index))));
+    let lies = Vec::from_iter(parts.chain([PeerMessage::Oversight(Oversight::Bulletin(Box::new(bulletin)))]));
+
+    network.kill([victim]);
+    network.meddle(move |from, to, _| from != victim && to != victim);
+    network.boot([victim]);
+    for _ in 0..1_200 {
+        for (thief, lie) in
+            fixtures::committee(B).keys().into_iter().flat_map(|key| lies.iter().map(move |it| (key, it)))
+        {
+            network.give(victim, Input::Message(thief, lie.clone()), millis(1));
+        }
+        network.wait(millis(50));
+    }
+    let erased = "it has erased its key";
+    fixtures::expected_failure("money-x26", erased, || assert!(!network.machines[&victim].retired, "{erased}"));
+}
+
+/// Nobody lies. The validator hears of one change from B first, and of all else by its own log.
+#[test]
+fn a_lead_that_has_left_governance_since_is_not_let_in() {
+    let mut network = Network::start(Setting::paused(2, 1));
+    network.is_quiet = true;
+    let (shard, governance) = (network.committee(A).keys(), network.committee(GOV).keys());
+    let (told, heard) = std::sync::mpsc::channel();
+    network.meddle(move |from, to, message| {
+        if let PeerMessage::Oversight(Oversight::Bulletin(_)) = message
+            && shard.contains(&to)
+            && !governance.contains(&from)
+        {
+            told.send(to).unwrap();
+        }
+        !(shard.contains(&to) && governance.contains(&from))
+    });
+    network.order(Action::GrantAccess { key: standby(9).1.key });
+    network.wait(secs(60));
+    let listener = heard.try_recv().unwrap();
+    let is_bulletin = |it: &PeerMessage| matches!(it, PeerMessage::Oversight(Oversight::Bulletin(_)));
+    network.meddle(move |_, to, message| to != listener || !is_bulletin(message));
+    network.wait(secs(10));
+    network.carry_out(Action::Replace { validator: governance[3], standby: None });
+    network.wait(secs(5));
+    network.leap(secs(3700));
+    network.until("it is forgotten", |network| network.state().directory().notices.leaving.is_empty());
+    network.wait(secs(5));
+    network.meddle(|_, _, _| true);
+    network.wait(secs(30));
+    assert!(!network.machines[&listener].admits(governance[3]));
 }

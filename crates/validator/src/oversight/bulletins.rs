@@ -38,6 +38,8 @@ pub struct Bulletins {
     latest: Option<Verified<Bulletin>>,
     /// All that the others take from hearsay: who sits in governance, if we did not know them.
     leads: Vec<Member>,
+    /// Our directory's version when we took them. They lapse with it, or one that has left since would still be let in.
+    leads_version: u64,
     due: Moment,
     asked: u64,
     /// Each with the version that it was asked for.
@@ -72,8 +74,10 @@ impl Bulletins {
 
     /// Whom to ask for governance's word, beside those whom the directory lists there.
     pub fn leads<'a>(&'a self, chain: &'a Chain) -> impl Iterator<Item = &'a Member> {
-        let governance = &self.directory(chain).committees[ShardId::GOVERNANCE.slot()];
-        self.leads.iter().filter(|lead| governance.seat_of(&lead.key).is_none())
+        let directory = self.directory(chain);
+        let (governance, hold) =
+            (&directory.committees[ShardId::GOVERNANCE.slot()], directory.version == self.leads_version);
+        self.leads.iter().filter(move |lead| hold && governance.seat_of(&lead.key).is_none())
     }
 
     pub fn warrant(
@@ -221,9 +225,10 @@ impl Bulletins {
         } else if !self.is_lost(chain) {
             // Those whom we ask all the time could otherwise push out every true lead before it is followed.
             let governance = &self.directory(chain).committees[ShardId::GOVERNANCE.slot()];
-            if governance.members.iter().chain(&self.leads).any(|member| member.key == from) {
+            if governance.members.iter().chain(self.leads(chain)).any(|member| member.key == from) {
                 return false;
             }
+            self.leads_version = self.directory(chain).version;
             let listed = bulletin.directory.committee(ShardId::GOVERNANCE);
             self.leads = listed.into_iter().flat_map(|it| it.members.clone()).collect();
             return true;
@@ -316,7 +321,7 @@ mod tests {
         let mut directory = genesis.directory.clone();
         directory.apply(&Change::Retire(retired, HistoryRoot::default()));
         assert!(is_believed(serving, &directory));
-        // A validator that believed this one would erase its key.
+        // It has no log, so it would go by this one.
         directory.apply(&Change::Retire(chain.shard(), HistoryRoot::default()));
         assert!(!is_believed(retired, &directory));
         assert!(is_believed(serving, &directory));
