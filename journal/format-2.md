@@ -31,7 +31,7 @@ Its saved receipts need the old build too.
 - Validators have two more messages, `ClockCall` and `ClockAnswer` ([clocks-x1](clocks-x1-expired-and-run-once.md#fixed-one-machine-that-stood-still)).
 - A health report names a directory's version, governance's state holds one and its open challenge, and there is a `Change::Challenge` ([clocks-x2](clocks-x2-old-reports.md)).
 - A shard's state holds, for each peer, the height that its last entries came from ([archive-13](archive-13-the-audit-and-wrong-clocks.md)).
-- `acquaintances.json` names its network ([rescue-x5](rescue-x5-acquaintances-of-another-network.md)).
+- `acquaintances.json` names its network ([rescue-x5](rescue-x5-acquaintances-of-another-network.md)), and has a checksum ([money-x22](money-x22-a-restart-forgot-governances-keys.md)).
 - A validator's status has a `signed_height` ([archive-1](archive-1-not-found-too-soon.md)).
 - There is a `Change::Close`, and the states of governance and of each shard note which shards are closed ([money-x10](money-x10-a-retired-shards-keys.md)).
 - A slice has five attestations (domain 40) in place of a certificate, and `WantAttested` and `Attested` are new. A page needs three changes of keys ([money-x9](money-x9-three-keys-and-a-dropped-block.md)).

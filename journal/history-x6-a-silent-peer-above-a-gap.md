@@ -18,7 +18,8 @@ that gap. If fewer than three sitting validators hold them, they are not copied.
 
 In both, two peers offer well-certified blocks and five say that they have none. Nothing that the newcomer trusts tells them apart: the hash chain ends at the gap, and a proof under a
 later header's root of history needs the hashes of the lost blocks, of which only the last is known. So whoever copies the blocks in the first case stores a false past in the second.
-Ridgeline stores none. The newcomer does not count those blocks as lost either, so their holders keep their seats, and the archive can still read from them. They go only with the
+Ridgeline stores none. The newcomer does not count those blocks as lost either, so their holders keep their seats. An archive that knows of the change of keys cannot tell the two cases apart either, and takes neither
+([money-x25](money-x25-an-archive-took-a-block-by-old-keys.md)). They go only with the
 last disk that holds them ([history-x2](history-x2-the-last-holder-is-down.md)).
 
 That shows that no rule can copy all such blocks and store no false one. It does not show that none of them can be proved. If just one block is lost, its hash is known, and the next

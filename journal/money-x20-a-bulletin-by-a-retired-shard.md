@@ -10,9 +10,14 @@ The lost keys of a rescue erased six keys of a shard that was switched off, whic
 **Fix** (G1, `validator/oversight/bulletins.rs`). A ledger shard's bulletin is hearsay. A validator that has a final block, or a bulletin of governance, takes from it only whom to ask.
 It lets those in, and asks them for governance's own. One that has neither still goes by hearsay, so that it finds its shard while governance is down. But it erases no key on that word, and does not remember it.
 
-**Tests.** The three in `client/tests/governed/hearsay.rs`.
+A second review found two more faults:
+
+- Hearsay assigned seven spares to a shard that had retired. Governance's true bulletin then had them erase their keys, as members of that shard. Now a retirement erases no key that the directory still lists.
+- Nobody lied, but a validator kept the names from one bulletin for as long as governance sent it none. It went on letting in a key that had left governance since. Now those names lapse when its directory changes.
+
+**Tests.** Those in `client/tests/governed/hearsay.rs`.
 
 **Cost.** While governance is down, a validator that has a log learns nothing from another shard's bulletin: not its own shard's new members, nor that it has left.
 Finding a new governance takes one more exchange. A false lead costs two questions a second until governance answers.
 
-**What remains.** Hearsay can still mislead a validator without a log: [money-x26](money-x26-a-node-that-knows-only-the-genesis.md).
+**What remains.** Hearsay can still mislead a validator without a log, and a false snapshot can then have it erase its key: [money-x26](money-x26-a-node-that-knows-only-the-genesis.md).
