@@ -35,9 +35,26 @@ A drained shard that is switched off counts too, so retire it. The standby is no
 which lasts until that shard is heard again, and takes the old risk. The tests in which a shard misses a whole new governance now give that command.
 Governance's state has three more fields for each shard.
 
-## What remains, and why
+## A rescue
 
-A rescue (G5) changes three or four keys at once, and waits for no other shard. `a_shard_that_was_cut_off_during_anothers_rescue_…` is an expected failure.
+A rescue (G5) changes three or four keys at once, and waited for no other shard. With two liars, the lost keys made money through a shard that was cut off meanwhile.
+
+**Fix** (X5, `governance/rescue.rs`, `chain/standstill.rs`). No shard takes anything from one that its directory lists as halted. The charter, with which the keys leave,
+waits until every other ledger shard's slices show the directory with that halt.
+
+Two stalled shards would wait for each other. So a shard is not awaited once its own survivors have halted and testified. It can finalize nothing before its own charter, and
+its first block then counts as a standstill, however short that was. It says so after it confirms its new committee. So by the time that governance
+acknowledges the standstill, it awaits that shard again.
+
+**Tests.** In `standstills.rs`, `a_shard_that_was_cut_off_during_anothers_rescue_…` was the expected failure, and fails without the wait. `nor_does_one_that_has_heard_of_the_halt_…`
+fails without the refusal. `two_rescues_do_not_wait_for_each_other_…` fails without the exception, and makes money without the standstill.
+`nor_by_keys_that_have_left_in_a_rescue` now goes on without the shard, so that it still shows the rule on standstills. `a_rescue_that_waits_for_another_shard_…` in `cli/tests/processes/admin.rs` is about what operators see.
+
+**Cost.** A rescue takes one more exchange with every shard, and the rescued shard one with governance before it takes credits. While another shard is stalled, cut off or switched off,
+the riders of the shard that needs the rescue cannot pay. That lasts until the other is back or is rescued too, or the operators go on without it. The dry run warns of it, and `status` names the shard.
+
+## Why it has a price
+
 No rule gives all three of these:
 
 1. A takes no credit that the lost keys of B and two liars have signed.
@@ -46,11 +63,9 @@ No rule gives all three of these:
 
 Let A run, and hear only five keys of the committee of B that it knows. In one world they are B, and all else is down. Memory is finite, so by 2 A must
 take their credits in the end (X4). In the other, A is cut off, B has been rescued by 3, and they are the thief's. A gets the same bytes, and takes the credits, against 1.
-To give up 2 stops fares in an outage of governance. To give up 3 stops B's fares until A is back, and for good if A needs a rescue too. Either stops fares.
-The same goes for a shard that the operators go on without. One that has stood still for over 20 s is still safe in both cases, unless the keys are governance's.
 
-This shows that safety would cost availability, and no more. A rescue that waited until every other shard had heard of the halt, unless the operators went on without it,
-would give up 3. That was not tried. It would not help against a thief who has the keys as soon as their machines are lost.
+We give up 3, and operators who say `admin go-on-without` give up 1. A shard that has stood still for over 20 s is safe even then, unless the keys are governance's.
+No wait helps against a thief who has the keys as soon as their machines are lost. They still sit then, so the shard has more than two liars.
 
 A retirement let all seven keys leave, and waited for nobody either. It waits now: [money-x10](money-x10-a-retired-shards-keys.md).
 

@@ -7,7 +7,7 @@ With that fifth signature shard A, which was cut off too, takes a credit whose d
 **Cause.** The validator has not heard that keys have left, so it believes their certificate. Five who have not moved on are a quorum of the old committee.
 
 **Why every fix has a price.** Take the thief's keys and the validators that were left behind, five in all, and let A hear only them. In one world all five are honest, nobody
-was replaced, and the other two of B and governance are down. B must then go on, and A must take its credits in the end: see [money-9](money-9-money-from-old-keys.md#what-remains-and-why).
+was replaced, and the other two of B and governance are down. B must then go on, and A must take its credits in the end: see [money-9](money-9-money-from-old-keys.md#why-it-has-a-price).
 In the other, the thief plays its part of that world. A and the validators get the same bytes, so they do the same, while the true B has gone another way.
 
 That holds as long as B can replace a validator while A and two of its own are out of touch. Governance could replace none until all seven have answered, but then it could not replace one

@@ -25,8 +25,8 @@ pub enum Rejected {
         "the slice starts above the cursor, follows from blocks that this branch lacks, or its sender has just changed"
     )]
     Gap,
-    /// X5: a slice or a page of a ledger shard.
-    #[error("this shard has stood still, and governance has not told it since whose keys sit")]
+    /// X5: a slice or a page of a ledger shard, if this one has stood still or that one is halted.
+    #[error("its keys may have left, and governance has yet to say whose keys sit")]
     AwaitsGovernance,
     /// A rejoin of a seat that has just rejoined.
     #[error("it cannot go in a block of so early a time")]

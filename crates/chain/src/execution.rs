@@ -155,13 +155,13 @@ impl<'a> Execution<'a> {
         };
         execution.advance_horizon(parent.time);
         execution.open_duties();
-        execution.notice_standstill(parent.time);
         if let Some(charter) = charter {
             execution.state.seat(charter.committee.clone());
             execution.confirm_committee();
         } else if parent.changes_keys() {
             execution.state.key_changes.push(parent.id);
         }
+        execution.notice_standstill(parent.time, charter.is_some());
         Ok(execution)
     }
 

@@ -1,5 +1,6 @@
 //! X5: a shard that has stood still knows only the committees of before, whose keys may have left meanwhile. So it tells
 //! governance, and takes nothing from a ledger shard until it has applied all that governance had sent when it heard.
+//! Nor does any shard take anything from one that is halted, since a rescue is about to let its keys leave.
 
 use crate::MAX_STEP;
 use crate::execution::Execution;
@@ -19,8 +20,12 @@ pub(crate) enum Resuming {
 impl Execution<'_> {
     /// Before the first entry. Clocks that go back may hide a standstill, so that counts as one. Governance needs no such
     /// rule: while it stands still, it orders no change of keys.
-    pub(crate) fn notice_standstill(&mut self, parent: Time) {
-        if !(parent..=parent + MAX_STEP).contains(&self.time) && self.chain.shard() != ShardId::GOVERNANCE {
+    ///
+    /// A rescue counts too, however short, since other rescues do not wait for a shard that has halted. They do once
+    /// governance has its new committee's confirmation, so that must be in the stream already.
+    pub(crate) fn notice_standstill(&mut self, parent: Time, was_rescued: bool) {
+        let has_stood_still = was_rescued || !(parent..=parent + MAX_STEP).contains(&self.time);
+        if has_stood_still && self.chain.shard() != ShardId::GOVERNANCE {
             self.confirm(Confirmation::Resumed);
             let entries = self.state.streams.counts(ShardId::GOVERNANCE).sent;
             Arc::make_mut(&mut self.state.duties).resuming = Some(Resuming::Told { entries });
@@ -39,6 +44,6 @@ impl Execution<'_> {
     }
 
     pub(crate) fn waits_for_governance_to_vouch_for(&self, peer: ShardId) -> bool {
-        self.state.duties.resuming.is_some() && peer != ShardId::GOVERNANCE
+        self.state.duties.resuming.is_some() && peer != ShardId::GOVERNANCE || self.state.directory.is_halted(peer)
     }
 }

@@ -43,9 +43,14 @@ pub fn pending(state: &Governance) -> Vec<Order> {
         let unaware = state.seating_awaits(it).map(|shard| format!("shard {shard} to hear of the last replacements"));
         order(Some(it.decision), vec![it.shard], what, unaware.unwrap_or(waits_for.into()))
     });
-    let rescues = state.rescues().iter().map(|it| Order {
-        waits_for: rescue_waits_for(it, directory),
-        ..order(Some(it.decision), vec![it.shard], format!("rescue shard {}", it.shard), String::new())
+    let rescues = state.rescues().iter().map(|it| {
+        let unaware = state.rescue_awaits(it).map(|shard| {
+            format!("shard {shard} to hear of the halt. Bring it back, rescue it too, or see `ridgeline admin go-on-without --help`")
+        });
+        Order {
+            waits_for: unaware.unwrap_or_else(|| rescue_waits_for(it, directory)),
+            ..order(Some(it.decision), vec![it.shard], format!("rescue shard {}", it.shard), String::new())
+        }
     });
     let roles = directory.shards().filter_map(|shard| {
         let is_moving = state.moves().iter().any(|it| it.from == shard);

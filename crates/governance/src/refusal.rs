@@ -73,6 +73,11 @@ pub enum Warning {
     StillDraining(ShardId),
     #[error("the survivor {0} is not reporting: the rescue will wait for it")]
     Silent(PublicKey),
+    #[error(
+        "shard {0} is not seen to run, and the rescue will wait until it has heard of the halt. Bring it back, rescue it \
+         too, or see `ridgeline admin go-on-without --help`"
+    )]
+    MustHearOfHalt(ShardId),
     #[error("{0} is not named as a survivor, but it still reports: be sure that its disk is lost")]
     StillAlive(PublicKey),
     #[error(

@@ -119,6 +119,8 @@ impl Governance {
         let unnamed = committee.keys().into_iter().filter(|key| !survivors.contains(key));
         warnings.extend(unnamed.filter(|key| self.report(key).is_some()).map(Warning::StillAlive));
         warnings.extend(survivors.iter().copied().filter(|key| self.report(key).is_none()).map(Warning::Silent));
+        let unheard = self.must_hear_of_halt(shard, self.directory.version + 1).filter(|&it| !self.is_beating(it));
+        warnings.extend(unheard.map(Warning::MustHearOfHalt));
         Ok(Plan { acts: vec![Act::Halt { shard, survivors, members }], warnings })
     }
 
@@ -142,11 +144,9 @@ impl Governance {
                 *testimony = given.or(testimony.as_ref()).cloned();
             }
             self.rescues[index] = rescue.clone();
-            // Survivors who have not even reached the committee in the directory will testify again when they have.
-            let listed = self.directory.committees[rescue.shard.slot()].epoch;
-            if let Some((highest, start)) = rescue
-                .start()
-                .filter(|&(highest, _)| highest >= listed && !rescue.chartered && rescue.unconfirmed().is_none())
+            if let Some((highest, start)) = self.confirmed_start(&rescue)
+                && !rescue.chartered
+                && self.rescue_awaits(&rescue).is_none()
             {
                 let head = |it: &Testimony| Height(it.lock.height.0.saturating_add(it.tail.len() as u64));
                 let heads =
@@ -158,6 +158,28 @@ impl Governance {
                 );
             }
         }
+    }
+
+    fn confirmed_start(&self, rescue: &Rescue) -> Option<(Epoch, BlockId)> {
+        // Survivors who have not even reached the committee in the directory will testify again when they have.
+        let listed = self.directory.committees[rescue.shard.slot()].epoch;
+        rescue.start().filter(|&(highest, _)| highest >= listed && rescue.unconfirmed().is_none())
+    }
+
+    /// X5: the shard for which a rescue waits once its survivors have testified, if any. The charter lets three or four
+    /// keys leave, and with two liars they could sign anything for a shard that has not heard of the halt.
+    pub fn rescue_awaits(&self, rescue: &Rescue) -> Option<ShardId> {
+        self.confirmed_start(rescue).filter(|_| !rescue.chartered)?;
+        self.must_hear_of_halt(rescue.shard, rescue.halt).next()
+    }
+
+    /// Not a shard that has halted itself, or two rescues would wait for each other. It finalizes nothing more before its
+    /// own charter, and then takes nothing from a ledger shard until it has caught up with governance.
+    fn must_hear_of_halt(&self, of: ShardId, halt: u64) -> impl Iterator<Item = ShardId> {
+        let has_halted = move |shard| {
+            self.rescues.iter().any(|it| it.shard == shard && (it.chartered || self.confirmed_start(it).is_some()))
+        };
+        self.ledger_shards().filter(move |&it| it != of && self.shard(it).is_awaited_for(halt) && !has_halted(it))
     }
 
     pub(crate) fn charter(&mut self, shard: ShardId, epoch: Epoch, start: BlockId) {

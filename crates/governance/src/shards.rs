@@ -59,7 +59,7 @@ pub(crate) struct Shard {
     pub archived: Height,
     /// X5: the newest directory that its headers have shown.
     pub holds_version: u64,
-    /// X5: no seating or retirement waits for it until it shows a later directory than this, by the operators' word.
+    /// X5: no seating, rescue or retirement waits for it until it shows a later directory than this, by the operators' word.
     pub excused_in: Option<u64>,
     /// X5: the directories that listed the last two keys to leave its committee, the earlier first.
     pub keys_left_in: [u64; 2],

@@ -147,6 +147,11 @@ impl Directory {
         self.notices.stalled.contains(&shard)
     }
 
+    /// G5: from the order of a rescue until its charter.
+    pub fn is_halted(&self, shard: ShardId) -> bool {
+        self.notices.halts.iter().any(|halt| halt.shard == shard)
+    }
+
     pub fn is_retired(&self, shard: ShardId) -> bool {
         self.retirement(shard).is_some()
     }

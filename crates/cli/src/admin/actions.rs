@@ -61,11 +61,11 @@ pub enum Wish {
         #[command(flatten)]
         how: How,
     },
-    /// Replace validators and retire shards without waiting for a shard that is out of touch, until it is back
+    /// Replace validators, and rescue or retire shards, without waiting for a shard that is out of touch, until it is back
     ///
-    /// No third seat of a committee changes while a shard has not heard of the last two, and no shard retires while another
-    /// has not heard that it is closed, since the keys that have left could then make money through that shard. This
-    /// takes that risk. Destroy those keys before the shard comes back.
+    /// No third seat of a committee changes while a shard has not heard of the last two, and no shard is rescued or retires
+    /// while another has not heard that it is halted or closed, since the keys that have left could then make money through
+    /// that shard. This takes that risk. Destroy those keys before the shard comes back.
     GoOnWithout {
         /// Its number
         shard: ShardId,
@@ -206,6 +206,8 @@ pub enum Wish {
     /// This is the one step that rests on your word and not on a certificate. Whoever signs vouches that the survivors
     /// are honest, that their disks are intact, and that the shard's other validators are destroyed and will never run
     /// again. If that is not so, final fares may be lost. If the others can be brought back, do that instead.
+    ///
+    /// It waits until every other shard has heard of it, or has halted for a rescue of its own. See `go-on-without`.
     #[command(after_help = "Example:\n  ridgeline admin rescue 3 --survivors 0,2,5,6 --dry-run")]
     Rescue {
         /// Its number

@@ -314,6 +314,25 @@ fn a_shard_that_lost_four_is_shown_stalled_fails_fast_and_is_rescued() {
 }
 
 #[test]
+fn a_rescue_that_waits_for_another_shard_says_so_and_does_not_succeed() {
+    let rig = start(2, 3);
+    rig.kill(seats_of(SHARD).take(3).chain(seats_of(ShardId(1))));
+    let rescue = "admin rescue 0 --survivors 3,4,5,6";
+    let shows = |line: &str, text: &str| {
+        let output = rig.shell.command(line).output().unwrap();
+        String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).contains(text)
+    };
+    eventually("the dry run warns", || shows(&format!("{rescue} --dry-run"), "shard 1 is not seen to run"));
+    rig.shell.says(&format!("{rescue} --vouch --timeout 10"), 6, "unknown");
+    eventually("status names the shard", || shows("status", "waiting for shard 1 to hear of the halt"));
+    admin(&rig, "go-on-without 1");
+    eventually("it is rescued", || {
+        let state = rig.block_on(rig.client.governance(DEADLINE)).unwrap().state;
+        state.rescues().is_empty() && state.totals().seats_replaced == 3
+    });
+}
+
+#[test]
 fn access_keys_endpoints_the_policy_and_the_operators_are_changed() {
     let rig = start(1, 1);
     let shell = &rig.shell;

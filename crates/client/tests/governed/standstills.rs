@@ -59,6 +59,7 @@ enum Meanwhile {
 enum By {
     Replacements,
     Rescue,
+    RescueThatGoesOnWithoutA,
 }
 
 /// G2: "A drain is done, and the shard may be switched off, once those buckets have settled."
@@ -79,16 +80,13 @@ fn no_money_is_made_by_old_keys(robbed: ShardId, meanwhile: Meanwhile, by: By) {
             (0..2).for_each(|seat| _ = network.carry_out(replace(seat)));
             network.order(replace(2))
         }
-        By::Rescue => {
-            network.kill(first[..3].to_vec());
-            network.until("it is marked", |network| network.state().directory().is_stalled(robbed));
-            network.order(Action::Rescue { shard: robbed, survivors: first[3..].to_vec() })
-        }
+        By::Rescue | By::RescueThatGoesOnWithoutA => lose_three_and_order_the_rescue(&mut network, robbed),
     };
-    if matches!(by, By::Rescue) {
+    if matches!(by, By::RescueThatGoesOnWithoutA) {
+        network.order(Action::GoOnWithout { shard: A });
         network.see_through(last);
     }
-    // The third replacement takes less than this, unless it waits.
+    // The last order takes less than this, unless it waits.
     network.wait(secs(3));
     network.wait(secs(if meanwhile == Meanwhile::IsSwitchedOffBriefly { 1 } else { 60 }));
 
@@ -102,6 +100,13 @@ fn no_money_is_made_by_old_keys(robbed: ShardId, meanwhile: Meanwhile, by: By) {
     network.meddle(|_, _, _| true);
     network.see_through(last);
     assert!(first[..3].iter().all(|key| !network.committee(robbed).keys().contains(key)));
+}
+
+fn lose_three_and_order_the_rescue(network: &mut Network, shard: ShardId) -> u64 {
+    let keys = network.committee(shard).keys();
+    network.kill(keys[..3].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(shard));
+    network.order(Action::Rescue { shard, survivors: keys[3..].to_vec() })
 }
 
 /// For half a second, the liar is the only one of another shard whose link to A is up.
@@ -128,10 +133,10 @@ fn a_drained_shard_that_is_switched_on_again_passes_on_no_credit_by_keys_that_ha
     no_money_is_made_by_old_keys(B, Meanwhile::IsSwitchedOff, By::Replacements);
 }
 
-/// A rescue waits for no other shard, so only the rule on standstills is in the thief's way.
+/// The rescue does not wait, so only the rule on standstills is in the thief's way.
 #[test]
 fn nor_by_keys_that_have_left_in_a_rescue() {
-    no_money_is_made_by_old_keys(B, Meanwhile::IsSwitchedOff, By::Rescue);
+    no_money_is_made_by_old_keys(B, Meanwhile::IsSwitchedOff, By::RescueThatGoesOnWithoutA);
 }
 
 #[test]
@@ -179,8 +184,65 @@ fn a_third_seat_waits_for_a_shard_that_is_down_until_the_operators_go_on_without
 
 #[test]
 fn a_shard_that_was_cut_off_during_anothers_rescue_takes_no_credit_by_the_lost_keys() {
-    let story = || no_money_is_made_by_old_keys(B, Meanwhile::IsCutOff, By::Rescue);
-    fixtures::expected_failure("money-9", "balances, and the supply", story);
+    no_money_is_made_by_old_keys(B, Meanwhile::IsCutOff, By::Rescue);
+}
+
+fn brings(message: &PeerMessage, is_it: impl Fn(&Change) -> bool) -> bool {
+    let PeerMessage::Relay(Relay::Slice(slice)) = message else { return false };
+    slice.entries.iter().any(|entry| matches!(entry, StreamEntry::Change(change) if is_it(change)))
+}
+
+#[test]
+fn nor_does_one_that_has_heard_of_the_halt_but_not_of_the_charter() {
+    let mut network = Network::start(Setting::paused(3, 3));
+    network.is_quiet = true;
+    let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
+    network.meddle(move |_, to, it| !(sleepers.contains(&to) && brings(it, |it| matches!(it, Change::Charter(_)))));
+    let rescue = lose_three_and_order_the_rescue(&mut network, B);
+    network.see_through(rescue);
+    assert_eq!(network.foremost(A).chain().tip().peer_committee(B).unwrap().keys(), first);
+    let slice = forged_slice(&network, B, 0, 1_000_000_000);
+    show_to_a(&mut network, slice, first[6]);
+    network.meddle(|_, _, _| true);
+    network.wait(secs(20));
+    assert_no_money_is_made(&network);
+}
+
+/// A is back within 20 s, and the thief reaches it before any slice of governance does.
+#[test]
+fn two_rescues_do_not_wait_for_each_other_and_neither_shard_takes_the_others_lost_keys() {
+    let mut network = Network::start(Setting::paused(3, 6));
+    network.is_quiet = true;
+    let ([of_a, of_b], began) = ([A, B].map(|shard| network.committee(shard).keys()), network.now());
+    network.kill(of_a[..3].to_vec());
+    let first = lose_three_and_order_the_rescue(&mut network, B);
+    network.wait(secs(3));
+    let state = network.state();
+    assert_eq!((state.rescue_awaits(&state.rescues()[0]), state.is_done(first)), (Some(A), false));
+    let again = state.plan(&Action::Rescue { shard: B, survivors: of_b[3..].to_vec() }).unwrap();
+    assert!(again.warnings.contains(&governance::Warning::MustHearOfHalt(A)), "{:?}", again.warnings);
+
+    let spares = Vec::from_iter(state.spares().iter().map(|it| it.key));
+    let deaf = [&of_a[..], &spares].concat();
+    network.meddle(move |from, to, it| {
+        !(deaf.contains(&to) && !deaf.contains(&from) && matches!(it, PeerMessage::Relay(_)))
+    });
+    let second = network.order(Action::Rescue { shard: A, survivors: of_a[3..].to_vec() });
+    network.until("both are chartered", |it| it.state().rescues().iter().all(|rescue| rescue.chartered));
+    network.until("A runs", |network| network.foremost(A).chain().lineage().latest().epoch == Epoch(2));
+    network.until("B runs", |network| network.foremost(B).chain().lineage().latest().epoch == Epoch(2));
+    assert!(network.now().time < began.time + secs(19));
+    let slice = forged_slice(&network, B, 0, 1_000_000_000);
+    for to in network.committee(A).keys() {
+        network.give(to, Input::Message(of_b[6], PeerMessage::Relay(Relay::Slice(Box::new(slice.clone())))), millis(1));
+    }
+    network.wait(millis(500));
+    network.meddle(|_, _, _| true);
+    [first, second].into_iter().for_each(|order| _ = network.see_through(order));
+    network.wait(secs(20));
+    assert_no_money_is_made(&network);
+    network.open_gates();
+    network.audit();
 }
 
 /// A is cut off before the retirement is ordered, or once it has heard that B is closed. Five of B's keys are stolen if
@@ -307,22 +369,25 @@ fn nor_does_one_that_has_retired_with_the_other_and_still_owes_an_archive_its_bl
     assert_eq!(sleepers.map(|key| network.machines[&key].retired), [false; SEATS], "erased keys");
 }
 
-/// A is down, so B stays closed meanwhile.
+/// A goes down once it has heard of the halt, so B stays closed meanwhile. A survivor is late.
 #[test]
 fn a_closed_shard_can_be_rescued_and_one_that_never_started_retires_with_it() {
     let mut network = Network::start(Setting::paused(3, 10));
     network.is_quiet = true;
     [A, B].into_iter().for_each(|shard| _ = network.carry_out(Action::Drain { shard }));
     let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
+    network.kill([first[3]]);
+    let rescue = lose_three_and_order_the_rescue(&mut network, B);
+    network.wait(secs(3));
     network.kill(sleepers);
     let retirement = network.order(Action::Retire { shard: B });
-    let (added, standbys) = (ShardId(3), Vec::from_iter((0..7).map(|number| standby(number).1.key)));
+    let (added, standbys) = (ShardId(3), Vec::from_iter(network.state().spares().iter().map(|it| it.key)));
     network.kill(standbys.clone());
     network.order(Action::AddShard { standbys });
     let giving_up = network.order(Action::Retire { shard: added });
-    network.kill(first[..3].to_vec());
-    network.until("it is marked", |network| network.state().directory().is_stalled(B));
-    network.carry_out(Action::Rescue { shard: B, survivors: first[3..].to_vec() });
+    assert_eq!((network.state().retirement_awaits(B), network.state().rescues()[0].chartered), (Some(A), false));
+    network.boot([first[3]]);
+    network.see_through(rescue);
     assert_eq!([B, added].map(|shard| network.state().retirement_awaits(shard)), [Some(A); 2]);
     network.boot(sleepers);
     [retirement, giving_up].into_iter().for_each(|order| _ = network.see_through(order));
