@@ -28,12 +28,14 @@ are four. It trusts no clock, and neither credits nor fares wait.
 
 **Tests.** The three expected failures in `standstills.rs` are plain tests now, and fail without the rule. They order the third replacement
 without awaiting it, forge with every key that has left and two more, and see the replacement end once the shard is back. `nor_by_keys_that_have_left_in_a_rescue`
-now shows the need for the rule on standstills. `a_third_seat_waits_for_a_shard_that_is_down_…` is about the wait.
+now shows the need for the rule on standstills. `a_seat_waits_for_a_shard_that_is_down_…` is about the wait.
 
 **Cost.** While one shard is stalled, cut off or switched off, every other committee can replace only two validators. The third waits, and `status` says for whom.
 A drained shard that is switched off counts too, so retire it. The standby is not dismissed meanwhile, even if it dies, but is once the wait ends. A shard that is lost for good would stop all healing, so the operators can say `admin go-on-without`,
 which lasts until that shard is heard again, and takes the old risk. The tests in which a shard misses a whole new governance now give that command.
 Governance's state has three more fields for each shard.
+
+Two keys proved too many. Every replacement waits now, by the rule of [money-x12](money-x12-a-validator-left-behind.md), which has taken this one's place.
 
 ## A rescue
 

@@ -1,6 +1,6 @@
-# Old keys mislead a validator that was left behind (money-x12)
+# Old keys misled a validator that was left behind (money-x12)
 
-**How it shows.** As in [money-x9](money-x9-three-keys-and-a-dropped-block.md), but one of B's honest validators is cut off from the moment that it has voted for the block
+**How it showed.** As in [money-x9](money-x9-three-keys-and-a-dropped-block.md), but one of B's honest validators is cut off from the moment that it has voted for the block
 that is dropped. Two seats are replaced, and the thief has four keys. It shows that validator the seven votes. The validator takes the block as final, and attests it.
 With that fifth signature shard A, which was cut off too, takes a credit whose debit never happened. Three keys would need two such validators.
 
@@ -10,10 +10,30 @@ With that fifth signature shard A, which was cut off too, takes a credit whose d
 was replaced, and the other two of B and governance are down. B must then go on, and A must take its credits in the end: see [money-9](money-9-money-from-old-keys.md#why-it-has-a-price).
 In the other, the thief plays its part of that world. A and the validators get the same bytes, so they do the same, while the true B has gone another way.
 
-That holds as long as B can replace a validator while A and two of its own are out of touch. Governance could replace none until all seven have answered, but then it could not replace one
-beside another that is dead. Or it could first tell every shard to stop counting the key, and wait until all have heard, as it does for a [retirement](money-x10-a-retired-shards-keys.md).
-One shard that is down would then stop all healing, and a liar would keep its seat meanwhile. Neither was tried. So this shows that safety would cost availability, and no more.
-
 The block need not be one that was dropped, and the validators need not have voted for it. The five can make any valid block final among themselves.
+So a key must not leave while A is out of touch, or else not while two of B are. The second would keep two dead validators from ever being replaced, so we chose the first.
 
-**Test.** `nor_if_a_validator_that_voted_for_that_block_has_been_cut_off_ever_since`, in `client/tests/governed/standstills.rs`, is an expected failure.
+**Fix** (X5, `governance/seats.rs`, `chain/execution.rs`, `validator/relay/attesting.rs`). Once the standby has caught up, governance has every ledger shard *set aside* the key
+that is to leave. A slice then needs five attestations without it. The seat is given away only when all have confirmed that.
+
+So every key that A counts still sits, and at most two of them lie. Five of the new committee have attested the change, so at most two honest ones have missed it. That makes four.
+This replaces the rule of money-9 that no shard may fall three keys behind.
+
+Two faults in each shard must stop neither credits nor healing. If the key is one of the two, five others are left. If it is a sound one, only four may be:
+
+- The key's own shard hears first, and leaves the key out of its slices. So none is refused if governance goes down halfway.
+- Governance counts the key until it orders the seat to change, since the shard's own confirmation may need it.
+- A sender that has no five without the key after 250 ms also sends its slices with it. So governance can still tell those who have not heard, even of one of its own keys.
+- A key that is set aside is sure to leave: the seating can no longer be called off, but by a rescue or a retirement. Nothing is set aside while another shard is marked stalled.
+
+**Tests.** In `client/tests/governed/standstills.rs`, `nor_if_a_validator_that_voted_for_that_block_…` was the expected failure, and makes money without the wait. `nor_if_two_have_…`
+makes money if a shard counts the key. `a_sound_validator_is_replaced_though_two_others_attest_nothing_…` stalls without the second sending, and `credits_flow_while_a_key_is_set_aside_…` if the sender does not leave the key out.
+Stories that replace a validator while a shard is down now say `go-on-without` first.
+
+**Cost.** While one shard is stalled, cut off or switched off, no validator is replaced anywhere, where each committee could replace two. A dead one or a liar keeps its seat until that shard is back,
+rescued or retired, or the operators go on without it. `status` names the shard. Each replacement takes two more exchanges with governance, one of them for every shard.
+
+If a shard drops out just as a sound key is set aside, that lasts as long as the wait. Two faults among the other six then hold their shard's credits back, and a standby that dies meanwhile is seated
+all the same, as one of the shard's faults. There is a new order, a new confirmation, and new state roots.
+
+**What remains.** `admin go-on-without` takes the old risk. The validators that were left behind are still misled, as is any node that has not heard ([guarantees.md](../docs/guarantees.md)).

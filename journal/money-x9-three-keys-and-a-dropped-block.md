@@ -39,6 +39,6 @@ So a credit takes one more round trip within its shard, and may wait 60 ms for t
 Each validator of the receiver checks five signatures a slice, not seven. A slice that a read or a move waits for gets a header at once, so many such reads cost more.
 Rush hour with 48 shards was not measured.
 
-**What remains.** An honest validator can be misled about its own log, if it too has missed the replacement: [money-x12](money-x12-a-validator-left-behind.md).
+**What remains.** An honest validator can be misled about its own log, if it too has missed the replacement. So keys are now set aside before they leave: [money-x12](money-x12-a-validator-left-behind.md).
 Bulletins, warrants and snapshots still rest on certificates. They carry no credit to another shard. An independent review attacked them with old keys, and found
 [money-x20](money-x20-a-bulletin-by-a-retired-shard.md) and money-x22 to money-x27.

@@ -148,14 +148,14 @@ def narrow_gap(network):
 
 @story
 def third_seat(network):
-    """A shard is down. A third seat of another must wait for it, until the operators go on without it."""
+    """Two seats are replaced, and another shard goes down. The third must wait, until the operators go on without it."""
     network.start(2, 4, archive=True)
     network.load()
     down, old = network.seats("1"), network.seats("0")
-    kill_at_once(down)
-    network.note("fault", kind="kill", victims=[victim.name for victim in down])
     for seat in 0, 1:
         until("a seat is replaced", lambda: network.run(f"admin replace 0/{seat} --timeout 200")[0] == 0, 150)
+    kill_at_once(down)
+    network.note("fault", kind="kill", victims=[victim.name for victim in down])
     code = network.run("admin replace 0/2 --timeout 20")[0]
     broken = {"P4 a third seat changes unheard": [code] * (code == 0 or network.seats("0")[2] is not old[2])}
     if code not in (0, 6):

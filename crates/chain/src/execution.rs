@@ -12,7 +12,7 @@ use governance::Governance;
 use ledger::Version;
 use protocol::{
     AlreadyChecked, BlockId, Body, Check, Committee, Entry, Hash, Header, Health, Height, Invalid, MAX_BLOCK_BYTES,
-    MAX_BLOCK_ENTRIES, Member, Position, Record, Rejoin, Seat, ShardId, SignedCommand, Slice, StateRoots, Time,
+    MAX_BLOCK_ENTRIES, Member, Position, QUORUM, Record, Rejoin, Seat, ShardId, SignedCommand, Slice, StateRoots, Time,
     Transfer, TransferId,
 };
 use std::collections::BTreeSet;
@@ -207,6 +207,7 @@ impl<'a> Execution<'a> {
                 Err(Rejected::AwaitsGovernance)
             }
             Checked::Slice(slice) if self.doubts_committee_of(slice.sender()) => Err(Rejected::Gap),
+            Checked::Slice(slice) if self.needs_key_set_aside(slice) => Err(Rejected::AwaitsGovernance),
             Checked::Slice(slice) => {
                 self.state.streams.admit(slice)?;
                 self.state.is_ready_for(slice).map(|()| Checked::Slice(slice))
@@ -235,6 +236,16 @@ impl<'a> Execution<'a> {
     fn doubts_committee_of(&self, peer: ShardId) -> bool {
         let lacks_directory = self.state.directory.committee(self.chain.shard()).is_none();
         self.reintroduced.contains(&peer) || (lacks_directory && peer != ShardId::GOVERNANCE)
+    }
+
+    /// X5: whether a vetted slice has its five attestations only with a key that may have left.
+    fn needs_key_set_aside(&self, slice: &Slice) -> bool {
+        let (Some(aside), Some(peer)) = (self.state.set_aside(slice.sender()), self.state.streams.peer(slice.sender()))
+        else {
+            return false;
+        };
+        let attesters = introduced(&slice.successions, &peer.committee).unwrap_or(&peer.committee);
+        slice.source.signatures.iter().filter(|&&(seat, _)| attesters.key(seat) != aside).count() < QUORUM
     }
 
     fn governance(&self) -> Result<&Governance, Invalid> {

@@ -88,6 +88,8 @@ impl Execution<'_> {
             Change::Flushed { settled, .. } => self.settle(settled),
             Change::Close(shard) => _ = Arc::make_mut(&mut self.state.duties).closed.insert(*shard),
             Change::Retire(shard, _) => _ = Arc::make_mut(&mut self.state.duties).closed.remove(shard),
+            // A rescue calls the replacement off, and the key may be a survivor's.
+            Change::Charter(it) => _ = Arc::make_mut(&mut self.state.duties).set_aside.remove(&it.committee.shard()),
             _ => {}
         }
     }
@@ -110,6 +112,10 @@ impl Execution<'_> {
                 Arc::make_mut(&mut self.state.duties).confirm_committee = true;
             }
             Order::Seat { .. } => {}
+            &Order::SetAside { shard, key, decision } => {
+                Arc::make_mut(&mut self.state.duties).set_aside.insert(shard, key);
+                self.confirm(Confirmation::SetAside { decision });
+            }
             Order::Flush { round } => {
                 let lengths = self.state.streams.table().into_iter().map(|counts| counts.sent).collect();
                 Arc::make_mut(&mut self.state.duties).flush = Some((*round, lengths));

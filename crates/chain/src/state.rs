@@ -9,7 +9,9 @@ use crate::streams::Streams;
 use ledger::Account;
 use protocol::merkle::Frontier;
 use protocol::wire::Refusal;
-use protocol::{Committee, Directory, Domain, Hash, StateRoots, StreamCounts, Time, Timing, Transfer};
+use protocol::{
+    Committee, Directory, Domain, Hash, PublicKey, ShardId, StateRoots, StreamCounts, Time, Timing, Transfer,
+};
 use std::sync::Arc;
 
 #[derive(Clone)]
@@ -32,6 +34,14 @@ pub(crate) struct State {
 }
 
 impl State {
+    /// X5: the key of `shard` whose attestations do not count here.
+    pub fn set_aside(&self, shard: ShardId) -> Option<PublicKey> {
+        match self.machine.governance() {
+            Some(governance) => governance.set_aside(shard),
+            None => self.duties.set_aside.get(&shard).copied(),
+        }
+    }
+
     /// Whether a block of the given time may execute a transfer, if it is signed and new.
     pub fn admit<'a>(&self, transfer: &'a Transfer, time: Time) -> Result<Admitted<'a>, Refusal> {
         transfer.check_form(self.committee.scope.network).map_err(Refusal::Invalid)?;

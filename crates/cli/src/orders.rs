@@ -40,7 +40,8 @@ pub fn pending(state: &Governance) -> Vec<Order> {
             }
             _ => "the standby to catch up",
         };
-        let unaware = state.seating_awaits(it).map(|shard| format!("shard {shard} to hear of the last replacements"));
+        let unaware =
+            state.seating_awaits(it).map(|shard| format!("shard {shard} to hear that a key is about to leave"));
         order(Some(it.decision), vec![it.shard], what, unaware.unwrap_or(waits_for.into()))
     });
     let rescues = state.rescues().iter().map(|it| {

@@ -35,8 +35,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use challenge::Challenge;
 use health::Heard;
 use protocol::{
-    Change, Charter, Confirmation, Directory, Domain, Genesis, Hash, Operators, Order, Policy, PublicKey, Seat,
-    ShardId, StreamEntry, Time,
+    Change, Confirmation, Directory, Domain, Genesis, Hash, Operators, Order, Policy, PublicKey, Seat, ShardId,
+    StreamEntry, Time,
 };
 use settling::{Flush, Settling};
 use shards::Shard;
@@ -164,6 +164,7 @@ impl Governance {
                 self.settling.on_flushed(shard, Flush { round, height, history })
             }
             Confirmation::Resumed => {}
+            &Confirmation::SetAside { decision } => self.on_set_aside(shard, decision),
         }
     }
 
@@ -247,9 +248,6 @@ impl Governance {
 
     /// G1: changes the original, and every shard's copy after it.
     fn change(&mut self, change: Change) {
-        if let Change::Committee(next) | Change::Charter(Charter { committee: next, .. }) = &change {
-            self.note_keys_that_leave(next);
-        }
         let informed: Vec<_> = self.ledger_shards().collect();
         Arc::make_mut(&mut self.directory).apply(&change);
         for shard in informed.into_iter().filter(|&shard| !self.directory.is_retired(shard)) {

@@ -191,10 +191,10 @@ impl Governance {
         Ok(Plan::of([Act::ListStandby(member)].into_iter().chain(set_site)))
     }
 
-    /// Once its shard has been told to seat it, that cannot be called back.
+    /// Once it has caught up, its seating cannot be called back.
     fn plan_dismissal(&self, key: PublicKey) -> Result<Plan, Refused> {
         self.directory.standby(&key).ok_or(Refused::NoSuchValidator(key))?;
-        let is_catching_up = self.seatings.iter().any(|seating| seating.incoming.key == key && !seating.ordered);
+        let is_catching_up = self.seatings.iter().any(|seating| seating.incoming.key == key && seating.aware.is_none());
         match self.directory.assignment(&key) {
             Some(shard) if !is_catching_up => Err(Refused::SeatsBusy(shard)),
             _ => Ok(Plan::of([Act::Dismiss(key)])),

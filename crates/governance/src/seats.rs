@@ -17,7 +17,10 @@ pub struct Seating {
     pub incoming: Member,
     pub decision: u64,
     pub since: Time,
-    /// Whether the standby has caught up, and the shard has been told to seat it.
+    /// X5: the shards that have set the leaving key aside. None until the standby has caught up. From then on the seating
+    /// cannot be called off.
+    pub aware: Option<Vec<ShardId>>,
+    /// Whether the shard has been told to seat it.
     pub ordered: bool,
     /// N3: whether it has caught up, and then gone on to fetch what the archives lack.
     pub has_backfilled: bool,
@@ -141,6 +144,7 @@ impl Governance {
             incoming,
             decision,
             since: self.time,
+            aware: None,
             ordered: false,
             has_backfilled: false,
         });
@@ -148,7 +152,7 @@ impl Governance {
 
     pub(crate) fn advance_seatings(&mut self) {
         for index in 0..self.seatings.len() {
-            let Seating { shard, seat, incoming, ordered, .. } = self.seatings[index].clone();
+            let Seating { shard, seat, incoming, aware, ordered, .. } = self.seatings[index].clone();
             let sitting = self.directory.committees[shard.slot()].keys();
             if self.seating_awaits(&self.seatings[index]).is_some() {
                 // That is not the standby's fault, so its time to catch up does not run.
@@ -164,7 +168,7 @@ impl Governance {
                     self.seatings[index].has_backfilled = true;
                     // The wait ends well before this standby would be given up.
                     let is_rested = |at| self.has_passed(backfill_limit_ms(&self.policy) / 2, at);
-                    let hurries = !ordered
+                    let hurries = aware.is_none()
                         && has_failed(self, shard, sitting[seat.index()])
                         && self.has_other_holders(shard, &sitting[seat.index()])
                         && self.shard(shard).hurried_at.is_none_or(is_rested);
@@ -175,23 +179,68 @@ impl Governance {
                 }
                 _ => false,
             };
-            if !ordered && (caught_up || sitting.contains(&incoming.key)) {
+            if aware.is_none() && (caught_up || sitting.contains(&incoming.key)) {
+                // Governance knows at once.
+                self.seatings[index].aware = Some(vec![ShardId::GOVERNANCE]);
+                self.tell_to_set_aside(index, if shard == ShardId::GOVERNANCE { None } else { Some(shard) });
+            }
+            let seating = &self.seatings[index];
+            if !ordered && seating.aware.is_some() && self.seating_awaits(seating).is_none() {
                 self.order(shard, Order::Seat { sitting: Box::new(sitting), seat, member: incoming });
                 self.seatings[index].ordered = true;
             }
         }
     }
 
-    /// X5: the shard for which a seating waits, if any. A shard believes the committee that it last heard of. Three keys
-    /// that have left it, and two liars, could sign anything for it. So no shard may fall three keys behind.
-    pub fn seating_awaits(&self, seating: &Seating) -> Option<ShardId> {
-        let changes_key = self.directory.committees[seating.shard.slot()].key(seating.seat) != seating.incoming.key;
-        self.two_keys_behind(seating.shard).filter(|_| changes_key && !seating.ordered)
+    /// None if only an endpoint changes.
+    fn leaving_key(&self, seating: &Seating) -> Option<PublicKey> {
+        Some(self.directory.committees[seating.shard.slot()].key(seating.seat)).filter(|&it| it != seating.incoming.key)
     }
 
-    fn two_keys_behind(&self, of: ShardId) -> Option<ShardId> {
-        let [earlier, _] = self.shard(of).keys_left_in;
-        self.ledger_shards().find(|&other| other != of && self.shard(other).is_awaited_for(earlier))
+    /// Tells one shard, or else all but the key's own.
+    fn tell_to_set_aside(&mut self, index: usize, only: Option<ShardId>) {
+        let Seating { shard, decision, .. } = self.seatings[index];
+        let Some(key) = self.leaving_key(&self.seatings[index]) else { return };
+        let told: Vec<_> = self.ledger_shards().filter(|&it| only.map_or(it != shard, |only| it == only)).collect();
+        told.into_iter().for_each(|it| self.order(it, Order::SetAside { shard, key, decision }));
+    }
+
+    /// X5: the key's own shard hears first, so that its slices do without that key before any other refuses it.
+    pub(crate) fn on_set_aside(&mut self, by: ShardId, decision: u64) {
+        let Some(index) = self.seatings.iter().position(|it| it.decision == decision) else { return };
+        self.seatings[index].aware.iter_mut().for_each(|aware| aware.push(by));
+        if by == self.seatings[index].shard {
+            self.tell_to_set_aside(index, None);
+        }
+    }
+
+    /// X5: before its directory, a new shard hears of the keys that the others have been told to set aside.
+    pub(crate) fn tell_new_shard_of_seatings(&mut self, shard: ShardId) {
+        for index in 0..self.seatings.len() {
+            let seating = &self.seatings[index];
+            if seating.aware.as_ref().is_some_and(|aware| aware.contains(&seating.shard)) {
+                self.tell_to_set_aside(index, Some(shard));
+            }
+        }
+    }
+
+    /// X5: the key that governance leaves out of its own slices, or does not count in those of another shard. It counts
+    /// that one until the seat is given away, since the shard's confirmation may need it.
+    pub fn set_aside(&self, shard: ShardId) -> Option<PublicKey> {
+        let is_due = |it: &Seating| if shard == ShardId::GOVERNANCE { it.aware.is_some() } else { it.ordered };
+        self.leaving_key(self.seatings.iter().find(|it| it.shard == shard && is_due(it))?)
+    }
+
+    /// X5: the shard for which a seating waits, if any. The key that leaves, two liars and two honest validators that miss
+    /// the change would be five. So it leaves only once no shard counts it. While one is stalled or has not started,
+    /// it is not even set aside.
+    pub fn seating_awaits(&self, seating: &Seating) -> Option<ShardId> {
+        self.leaving_key(seating).filter(|_| !seating.ordered)?;
+        let mut others = self.ledger_shards().filter(|&it| it != seating.shard && self.shard(it).excused_in.is_none());
+        match &seating.aware {
+            None => others.find(|&it| self.directory.is_stalled(it) || self.shard(it).role == Role::Founding),
+            Some(aware) => [seating.shard].into_iter().chain(others).find(|it| !aware.contains(it)),
+        }
     }
 
     /// A final header of that shard has this version of the directory.
@@ -199,16 +248,6 @@ impl Governance {
         let shard = self.shard_mut(shard);
         shard.holds_version = shard.holds_version.max(version);
         shard.excused_in.take_if(|excused_in| *excused_in < version);
-    }
-
-    /// Just before the directory lists `next`.
-    pub(crate) fn note_keys_that_leave(&mut self, next: &Committee) {
-        let (listed, version) =
-            (self.directory.committee(next.shard()).map(Committee::keys), self.directory.version + 1);
-        let left_in = &mut self.shard_mut(next.shard()).keys_left_in;
-        for _ in listed.iter().flatten().filter(|key| next.seat_of(key).is_none()) {
-            *left_in = [left_in[1], version];
-        }
     }
 
     pub(crate) fn on_sits(&mut self, committee: &Committee) {

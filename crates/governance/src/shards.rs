@@ -61,8 +61,6 @@ pub(crate) struct Shard {
     pub holds_version: u64,
     /// X5: no seating, rescue or retirement waits for it until it shows a later directory than this, by the operators' word.
     pub excused_in: Option<u64>,
-    /// X5: the directories that listed the last two keys to leave its committee, the earlier first.
-    pub keys_left_in: [u64; 2],
     /// X5: the directory that last told the others to take nothing more from it.
     pub closed_in: Option<u64>,
     /// N3: it retires whatever the archives lack.
@@ -99,7 +97,6 @@ impl Shard {
             archived: Height(0),
             holds_version: 0,
             excused_in: None,
-            keys_left_in: [0; 2],
             closed_in: None,
             is_given_up: false,
         }
@@ -191,6 +188,7 @@ impl Governance {
         self.shards.push(Shard { decision, holds_version, ..Shard::new(Role::Founding, self.time) });
         self.settling.add_shard(shard);
         self.change(Change::Charter(Charter { number: self.directory.version + 1, committee, start: None }));
+        self.tell_new_shard_of_seatings(shard);
         self.outbox.push((shard, StreamEntry::Change(Box::new(Change::Whole((*self.directory).clone())))));
         // The directory does not list the closed shards.
         let closed: Vec<_> = self.ledger_shards().filter(|&other| self.is_closed(other)).collect();

@@ -63,9 +63,9 @@ pub enum Wish {
     },
     /// Replace validators, and rescue or retire shards, without waiting for a shard that is out of touch, until it is back
     ///
-    /// No third seat of a committee changes while a shard has not heard of the last two, and no shard is rescued or retires
-    /// while another has not heard that it is halted or closed, since the keys that have left could then make money through
-    /// that shard. This takes that risk. Destroy those keys before the shard comes back.
+    /// No key leaves, by a replacement, a rescue or a retirement, until every shard has heard that it must not count that key.
+    /// The keys that have left could otherwise make money through that shard. This takes that risk.
+    /// Destroy those keys before the shard comes back.
     GoOnWithout {
         /// Its number
         shard: ShardId,

@@ -117,6 +117,7 @@ fn a_new_shard_needs_no_slice_for_the_changes_that_governance_made_before_its_ch
     let founders = network.state().directory().committee(B).unwrap().keys();
     network.kill([founders[6]]);
     network.until("the others have founded it", |it| founders[..6].iter().all(|&key| it.is_active(key)));
+    network.order(Action::GoOnWithout { shard: B });
     replace(&mut network, 2);
     network.boot([founders[6]]);
     network.until("the last has too", |network| network.is_active(founders[6]));

@@ -74,12 +74,9 @@ fn no_money_is_made_by_old_keys(robbed: ShardId, meanwhile: Meanwhile, by: By) {
         Meanwhile::IsSwitchedOff | Meanwhile::IsSwitchedOffBriefly => network.kill(sleepers),
         Meanwhile::IsCutOff => network.meddle(move |from, to, _| sleepers.contains(&from) == sleepers.contains(&to)),
     }
+    let replace = |seat: usize| Action::Replace { validator: first[seat], standby: None };
     let last = match by {
-        By::Replacements => {
-            let replace = |seat: usize| Action::Replace { validator: first[seat], standby: None };
-            (0..2).for_each(|seat| _ = network.carry_out(replace(seat)));
-            network.order(replace(2))
-        }
+        By::Replacements => order_until_one_waits(&mut network, (0..3).map(replace)),
         By::Rescue | By::RescueThatGoesOnWithoutA => lose_three_and_order_the_rescue(&mut network, robbed),
     };
     if matches!(by, By::RescueThatGoesOnWithoutA) {
@@ -99,7 +96,25 @@ fn no_money_is_made_by_old_keys(robbed: ShardId, meanwhile: Meanwhile, by: By) {
 
     network.meddle(|_, _, _| true);
     network.see_through(last);
+    for seat in [1, 2] {
+        if matches!(by, By::Replacements) && network.committee(robbed).keys().contains(&first[seat]) {
+            network.carry_out(replace(seat));
+        }
+    }
     assert!(first[..3].iter().all(|key| !network.committee(robbed).keys().contains(key)));
+}
+
+/// Returns the last decision.
+fn order_until_one_waits(network: &mut Network, actions: impl Iterator<Item = Action>) -> u64 {
+    let mut last = 0;
+    for action in actions {
+        last = network.order(action);
+        network.wait(secs(3));
+        if !network.state().is_done(last) {
+            break;
+        }
+    }
+    last
 }
 
 fn lose_three_and_order_the_rescue(network: &mut Network, shard: ShardId) -> u64 {
@@ -161,7 +176,7 @@ fn a_shard_that_was_switched_off_takes_no_credit_by_old_keys_of_governance() {
 
 /// The wait outlasts the standby's time to catch up. The operators' word lasts only until the shard is heard again.
 #[test]
-fn a_third_seat_waits_for_a_shard_that_is_down_until_the_operators_go_on_without_it() {
+fn a_seat_waits_for_a_shard_that_is_down_until_the_operators_go_on_without_it() {
     let mut network = Network::start(Setting::paused(2, 6));
     network.is_quiet = true;
     let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
@@ -169,13 +184,13 @@ fn a_third_seat_waits_for_a_shard_that_is_down_until_the_operators_go_on_without
     let limit = millis(network.state().policy().catch_up_limit_ms.into());
     for wait in [limit + secs(5), secs(5)] {
         network.kill(sleepers);
-        replacements.by_ref().take(2).for_each(|it| _ = network.carry_out(it));
-        let third = network.order(replacements.next().unwrap());
+        let decision = network.order(replacements.next().unwrap());
         network.wait(wait);
         let state = network.state();
         assert_eq!(state.seating_awaits(&state.seatings()[0]), Some(A));
         network.order(Action::GoOnWithout { shard: A });
-        network.see_through(third);
+        network.see_through(decision);
+        replacements.by_ref().take(2).for_each(|it| _ = network.carry_out(it));
         network.boot(sleepers);
         network.wait(secs(15));
     }
@@ -451,26 +466,39 @@ fn a_standby_that_dies_while_its_seat_waits_is_dismissed_once_the_wait_ends() {
     let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
     let replace = |seat: usize| Action::Replace { validator: first[seat], standby: None };
     network.kill(sleepers);
-    (0..2).for_each(|seat| _ = network.carry_out(replace(seat)));
+    network.until("it is marked", |network| network.state().directory().is_stalled(A));
     network.order(replace(2));
     network.wait(secs(3));
     network.kill([network.state().seatings()[0].incoming.key]);
     network.wait(secs(20));
     network.boot(sleepers);
     network.until("it is dismissed", |network| network.state().seatings().is_empty());
-    assert_eq!(network.state().totals().seats_replaced, 2);
+    assert_eq!(network.state().totals().seats_replaced, 0);
     network.carry_out(replace(2));
 }
 
 #[test]
 fn a_shard_that_was_cut_off_during_two_replacements_takes_no_credit_from_a_block_that_was_dropped() {
-    no_money_is_made_by_a_dropped_block(None);
+    no_money_is_made_by_a_dropped_block(&[], Unaware::AndLeftOut);
 }
 
 #[test]
 fn nor_if_a_validator_that_voted_for_that_block_has_been_cut_off_ever_since() {
-    let story = || no_money_is_made_by_a_dropped_block(Some(2));
-    fixtures::expected_failure("money-x12", "balances, and the supply", story);
+    no_money_is_made_by_a_dropped_block(&[2], Unaware::OfAll);
+}
+
+#[test]
+fn nor_if_two_have_and_the_shard_has_heard_only_that_a_key_is_set_aside() {
+    no_money_is_made_by_a_dropped_block(&[2, 3], Unaware::OfTheSeating);
+}
+
+/// What A misses of B's replacements.
+#[derive(Clone, Copy, PartialEq)]
+enum Unaware {
+    OfAll,
+    /// The operators go on without it.
+    AndLeftOut,
+    OfTheSeating,
 }
 
 /// One key has left, and no shard is cut off. The validator was down since its vote, and has heard of the change before
@@ -478,7 +506,7 @@ fn nor_if_a_validator_that_voted_for_that_block_has_been_cut_off_ever_since() {
 #[test]
 fn a_validator_that_catches_up_across_a_replacement_takes_no_block_that_was_dropped() {
     let story = || {
-        let Dropped { mut network, header, certificate, mut branch } = drop_a_block(Some(2));
+        let Dropped { mut network, header, certificate, mut branch } = drop_a_block(&[2]);
         let first = fixtures::committee(B).keys();
         let (victim, liar) = (first[2], first[6]);
         network.kill([victim]);
@@ -525,7 +553,7 @@ fn add_a_shard_after_a_dropped_block(is_shown: bool) {
     let (add, first) = (Action::AddShard { standbys: founders.clone() }, network.committee(GOV).keys());
     let command = Box::new(fixtures::endorse(network.state().draft(add.clone(), network.now().time + millis(100))));
     let asked = (Entry::Command(command.clone()), Request::Governance { ticket: 0, command: Some(command) });
-    let Dropped { mut network, certificate, mut branch, .. } = drop_the_block_with(network, GOV, asked, None);
+    let Dropped { mut network, certificate, mut branch, .. } = drop_the_block_with(network, GOV, asked, &[]);
     branch.finalize(&verified(GOV, &certificate));
     let (dropped, deaf, liar) = (branch.bulletin().unwrap(), founders.clone(), first[1]);
     let is_bulletin = |it: &PeerMessage| matches!(it, PeerMessage::Oversight(Oversight::Bulletin(_)));
@@ -570,7 +598,7 @@ struct Dropped {
 }
 
 /// It holds a fare from B to A.
-fn drop_a_block(left_behind: Option<usize>) -> Dropped {
+fn drop_a_block(left_behind: &'static [usize]) -> Dropped {
     let mut network = Network::start(Setting::paused(3, 2));
     network.is_quiet = true;
     network.wait(secs(3));
@@ -588,12 +616,12 @@ fn drop_the_block_with(
     mut network: Network,
     shard: ShardId,
     (entry, request): (Entry, Request),
-    left_behind: Option<usize>,
+    left_behind: &'static [usize],
 ) -> Dropped {
     let (sleepers, first) = (network.committee(A).keys(), network.committee(shard).keys());
     let is_linked = move |from, to| sleepers.contains(&from) == sleepers.contains(&to);
     let (leader, accomplice, unaware) = (0, 1, 6);
-    let is_in_touch = move |ends: [PublicKey; 2]| left_behind.is_none_or(|seat| !ends.contains(&first[seat]));
+    let is_in_touch = move |ends: [PublicKey; 2]| left_behind.iter().all(|&seat| !ends.contains(&first[seat]));
     assert_eq!(network.leader(shard), first[leader]);
 
     let kept = Arc::new(Mutex::new((None::<Header>, BTreeMap::new())));
@@ -626,7 +654,8 @@ fn drop_the_block_with(
             }
             PeerMessage::Agreement(Agreement::Report(_)) => !matches!(seat, 2 | 3),
             PeerMessage::Agreement(Agreement::Suspect(_)) => true,
-            _ => seat != leader && is_linked(from, to),
+            // With two left behind, the next view needs the old leader's vote.
+            _ => (seat != leader || left_behind.len() == 2) && is_linked(from, to),
         }
     });
     network.give(first[leader], Input::Connected(GATE), millis(1));
@@ -644,27 +673,41 @@ fn drop_the_block_with(
 }
 
 /// The leader and its accomplice are replaced, and two more turn. They show the certificate to the others, and ask them to
-/// attest the block.
-fn no_money_is_made_by_a_dropped_block(left_behind: Option<usize>) {
+/// attest the block. Nobody turns for a replacement that waits, since B would then have three liars.
+fn no_money_is_made_by_a_dropped_block(left_behind: &'static [usize], a_is: Unaware) {
     let Dropped { mut network, header, certificate, mut branch } = drop_a_block(left_behind);
     let (sleepers, first) = (fixtures::committee(A).keys(), fixtures::committee(B).keys());
     let is_linked = move |from, to| sleepers.contains(&from) == sleepers.contains(&to);
     let (leader, accomplice, unaware, fourth) = (0, 1, 6, 5);
-    let is_in_touch = move |ends: [PublicKey; 2]| left_behind.is_none_or(|seat| !ends.contains(&first[seat]));
+    let is_in_touch = move |ends: [PublicKey; 2]| left_behind.iter().all(|&seat| !ends.contains(&first[seat]));
     let given = Arc::new(Mutex::new(BTreeMap::new()));
-    let give = given.clone();
+    let (give, governance) = (given.clone(), network.committee(GOV).keys());
     network.meddle(move |from, to, message| {
         if let PeerMessage::Relay(Relay::Attested(attestation, signature)) = message {
             give.lock().unwrap().insert((attestation.block, from), *signature);
         }
-        is_linked(from, to) && is_in_touch([from, to])
+        let a_hears = a_is == Unaware::OfTheSeating
+            && (governance.contains(&from) || governance.contains(&to))
+            && !matches!(message, PeerMessage::Oversight(Oversight::Bulletin(_)))
+            && !brings(message, |it| matches!(it, Change::Committee(_)));
+        (is_linked(from, to) || a_hears) && is_in_touch([from, to])
     });
-    for seat in [leader, accomplice] {
-        network.carry_out(Action::Replace { validator: first[seat], standby: None });
+    if a_is == Unaware::AndLeftOut {
+        network.order(Action::GoOnWithout { shard: A });
     }
+    let replace = |seat: usize| Action::Replace { validator: first[seat], standby: None };
+    order_until_one_waits(&mut network, [leader, accomplice].into_iter().take(3 - left_behind.len()).map(replace));
+    network.wait(secs(10));
+    let have_left = first.iter().filter(|key| !network.committee(B).keys().contains(key)).count();
+    assert_eq!(network.foremost(A).chain().tip().peer_committee(B).unwrap().keys(), first);
+    if have_left == 0 {
+        assert!(a_is == Unaware::OfAll && network.state().seating_awaits(&network.state().seatings()[0]) == Some(A));
+        return;
+    }
+    assert_eq!(have_left, if a_is == Unaware::OfTheSeating { 1 } else { 2 });
 
     branch.finalize(&verified(B, &certificate));
-    let mut source = attested_by([leader, accomplice, fourth, unaware], header.clone());
+    let mut source = attested_by([leader, accomplice, unaware, fourth].into_iter().take(2 + have_left), header.clone());
     for to in 2..fourth {
         let (shown, asked) = (Agreement::Certificate(certificate.clone()), Relay::WantAttested(source.attestation()));
         network.give(first[to], Input::Message(first[unaware], PeerMessage::Agreement(shown)), millis(1));
@@ -683,6 +726,71 @@ fn no_money_is_made_by_a_dropped_block(left_behind: Option<usize>) {
     show_to_a(&mut network, Slice { source, ..slice.clone() }, first[unaware]);
     show_to_a(&mut network, Slice { source: voted, ..slice }, first[fourth]);
     assert_no_money_is_made(&network);
+}
+
+/// X5: the two leave only four who can attest without the key that is set aside. Those who have not heard must take the fifth.
+#[test]
+fn a_sound_validator_is_replaced_though_two_others_attest_nothing_and_a_shard_is_late_to_hear() {
+    for shard in [B, GOV] {
+        let mut network = Network::start(Setting::paused(3, 1));
+        network.is_quiet = true;
+        network.open_gates();
+        let (late, keys) = (network.committee(A).keys(), network.committee(shard).keys());
+        let is_mute = move |from, it: &PeerMessage| keys[5..].contains(&from) && matches!(it, PeerMessage::Relay(_));
+        network.meddle(move |from, to, it| {
+            !(is_mute(from, it) || late.contains(&to) && !late.contains(&from) && matches!(it, PeerMessage::Relay(_)))
+        });
+        let decision = network.order(Action::Replace { validator: keys[1], standby: None });
+        network.wait(secs(15));
+        let seating = network.state().seatings()[0].clone();
+        assert!(seating.aware.as_ref().unwrap().contains(&C) && network.state().seating_awaits(&seating) == Some(A));
+        network.meddle(move |from, _, it| !is_mute(from, it));
+        network.see_through(decision);
+        network.audit();
+    }
+}
+
+#[test]
+fn a_shard_that_is_added_while_a_key_is_set_aside_is_told_and_awaited_too() {
+    let mut network = Network::start(Setting::paused(2, 8));
+    network.is_quiet = true;
+    let (late, keys, added) = (network.committee(A).keys(), network.committee(B).keys(), C);
+    network.meddle(move |from, to, it| {
+        !(late.contains(&to) && !late.contains(&from) && matches!(it, PeerMessage::Relay(_)))
+    });
+    let decision = network.order(Action::Replace { validator: keys[1], standby: None });
+    network.until("B has heard", |it| it.state().seatings()[0].aware.as_ref().is_some_and(|it| it.contains(&B)));
+    let founders = Vec::from_iter(network.state().spares().iter().map(|it| it.key));
+    network.meddle(move |_, to, it| {
+        !((late.contains(&to) || founders.contains(&to)) && matches!(it, PeerMessage::Relay(Relay::Slice(_))))
+    });
+    let founding = network.order(Action::AddShard { standbys: Vec::new() });
+    network.order(Action::GoOnWithout { shard: A });
+    network.wait(secs(5));
+    assert_eq!(network.state().seating_awaits(&network.state().seatings()[0]), Some(added));
+    network.meddle(|_, _, _| true);
+    [decision, founding].into_iter().for_each(|order| _ = network.see_through(order));
+    network.open_gates();
+    network.audit();
+}
+
+/// X5: B's slices do without the key before C refuses it, so they need no governance.
+#[test]
+fn credits_flow_while_a_key_is_set_aside_and_governance_is_down() {
+    let mut network = Network::start(Setting::paused(3, 1));
+    network.is_quiet = true;
+    let [late, keys, governance] = [A, B, GOV].map(|shard| network.committee(shard).keys());
+    network.open_gates();
+    network.meddle(move |from, to, it| {
+        !(governance.contains(&from) && late.contains(&to) && matches!(it, PeerMessage::Relay(_)))
+    });
+    network.order(Action::Replace { validator: keys[0], standby: None });
+    network.until("C has heard", |it| it.state().seatings()[0].aware.as_ref().is_some_and(|it| it.contains(&C)));
+    network.kill(governance);
+    network.wait(secs(1));
+    let sent = network.foremost(B).chain().tip().counts(C).sent;
+    let waited = network.until("they land", |it| it.foremost(C).chain().tip().counts(B).received >= sent);
+    assert!(waited < secs(1), "{waited:?}");
 }
 
 /// X2: they vote, so their shard goes on and keeps its leader. One of them spoils its attestations, the other gives none.

@@ -117,6 +117,7 @@ fn no_key_is_erased_by(forge: fn(&Network, Directory) -> Bulletin) {
     assert_eq!(victims.map(|victim| network.machines[&victim].retired), [false; 2]);
 
     // The forgery has left nothing behind that makes them deaf to the true governance.
+    network.order(Action::GoOnWithout { shard: A });
     network.carry_out(Action::Replace { validator: liar, standby: Some(spare) });
     let (key, member) = standby(4);
     network.order(Action::AddStandby { member, site: None });

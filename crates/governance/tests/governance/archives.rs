@@ -123,7 +123,7 @@ fn backfill_while(bench: &mut Bench, seconds: u32, amend: impl Fn(&mut Observati
                 testimony: None,
             });
         }
-        bench.state.end_block();
+        while bench.end_block() {}
     }
     bench.state.seatings().iter().any(|seating| seating.ordered)
 }
@@ -153,7 +153,7 @@ fn a_standby_that_has_backfilled_for_long_is_seated_when_it_is_through() {
         condition,
         testimony: None,
     });
-    bench.state.end_block();
+    while bench.end_block() {}
     assert!(bench.state.seatings().iter().any(|seating| seating.ordered));
 }
 
@@ -206,7 +206,7 @@ fn a_second_dead_seat_waits_for_the_backfill_but_no_longer_than_half_an_hour_and
                     testimony: None,
                 });
             }
-            bench.state.end_block();
+            while bench.end_block() {}
         }
         bench.state.seatings()[0].ordered
     };

@@ -66,8 +66,8 @@ impl Bench {
         }
     }
 
-    /// Says whether there was a handover to confirm.
-    fn end_block(&mut self) -> bool {
+    /// Says whether there was a handover to confirm, or a key to set aside.
+    pub fn end_block(&mut self) -> bool {
         let mut confirmed = false;
         for (shard, entry) in self.state.end_block() {
             if let (A, StreamEntry::Change(change)) = (shard, &entry)
@@ -82,6 +82,11 @@ impl Bench {
                 let held = run.buckets().map(|bucket| (bucket, placement.route(bucket).generation.next()));
                 self.state.confirm(to, &Confirmation::Holds(held.collect()));
                 confirmed = true;
+            }
+            if let Order::SetAside { decision, .. } = *order {
+                self.state.confirm(shard, &Confirmation::SetAside { decision });
+                confirmed = true;
+                continue;
             }
             self.orders.push((shard, *order));
         }

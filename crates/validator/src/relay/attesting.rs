@@ -36,6 +36,8 @@ struct Round {
     signers: Hash,
     answers: [Answer; SEATS],
     waiting: Vec<(PublicKey, Slice)>,
+    /// X5: how many of those have been sent with the signature of a key that is set aside, for want of another.
+    sent_anyway: usize,
     /// When we first asked, and when last.
     asked_at: Option<(Moment, Moment)>,
 }
@@ -69,6 +71,7 @@ impl Attesting {
             signers: attesters(chain).signers(),
             answers: [Answer::None; SEATS],
             waiting: Vec::new(),
+            sent_anyway: 0,
             asked_at: None,
         });
         round.waiting.push((to, slice));
@@ -103,7 +106,7 @@ impl Attesting {
             return false;
         }
         let (committee, mut has_begun) = (attesters(chain), false);
-        let signers = committee.signers();
+        let (signers, aside) = (committee.signers(), chain.set_aside().and_then(|key| committee.seat_of(&key)));
         self.rounds.retain(|&height, round| {
             if round.signers != signers {
                 return false;
@@ -113,12 +116,18 @@ impl Attesting {
             {
                 *answer = sign(round.attestation, replica, chain, key).map_or(Answer::None, Answer::Good);
             }
-            if let Some(signatures) = round.quorum(committee, verifier) {
-                for (to, mut slice) in round.waiting.drain(..) {
-                    slice.source.signatures.clone_from(&signatures);
-                    out.send(to, PeerMessage::Relay(Relay::Slice(Box::new(slice))));
-                }
+            if let Some(signatures) = round.quorum(committee, aside, verifier) {
+                round.waiting.drain(..).for_each(|it| dispatch(it, &signatures, out));
+                round.sent_anyway = 0;
                 return height == chain.tip().id().height;
+            }
+            // X5: the seat is given away only once all have heard, and two faults must not keep that news from them.
+            if aside.is_some()
+                && round.asked_at.is_some_and(|(first, _)| now.since(first) >= ASK_AGAIN_AFTER)
+                && let Some(signatures) = round.quorum(committee, None, verifier)
+            {
+                round.waiting[round.sent_anyway..].iter().for_each(|it| dispatch(it.clone(), &signatures, out));
+                round.sent_anyway = round.waiting.len();
             }
             has_begun |= round.asked_at.is_none();
             round.ask(committee, key.public(), now, out)
@@ -144,10 +153,16 @@ impl Attesting {
 
 impl Round {
     /// Signatures are verified together, and only when there are enough to matter.
-    fn quorum(&mut self, committee: &Committee, verifier: &dyn Verifier) -> Option<Vec<(Seat, Signature)>> {
+    fn quorum(
+        &mut self,
+        committee: &Committee,
+        without: Option<Seat>,
+        verifier: &dyn Verifier,
+    ) -> Option<Vec<(Seat, Signature)>> {
         loop {
-            let good = self.signatures(|answer| if let Answer::Good(it) = answer { Some(it) } else { None });
-            let mut next = self.signatures(|answer| if let Answer::Unchecked(it) = answer { Some(it) } else { None });
+            let good = self.signatures(without, |answer| if let Answer::Good(it) = answer { Some(it) } else { None });
+            let mut next =
+                self.signatures(without, |answer| if let Answer::Unchecked(it) = answer { Some(it) } else { None });
             if good.len() >= QUORUM || good.len() + next.len() < QUORUM {
                 return (good.len() >= QUORUM).then_some(good);
             }
@@ -161,8 +176,9 @@ impl Round {
         }
     }
 
-    fn signatures(&self, pick: impl Fn(Answer) -> Option<Signature>) -> Vec<(Seat, Signature)> {
-        Seat::all().zip(self.answers).filter_map(|(seat, answer)| Some((seat, pick(answer)?))).collect()
+    fn signatures(&self, without: Option<Seat>, pick: impl Fn(Answer) -> Option<Signature>) -> Vec<(Seat, Signature)> {
+        let answers = Seat::all().zip(self.answers).filter(|&(seat, _)| Some(seat) != without);
+        answers.filter_map(|(seat, answer)| Some((seat, pick(answer)?))).collect()
     }
 
     /// Asks those who have not answered, if that is due (L4). Says whether the round goes on.
@@ -177,6 +193,11 @@ impl Round {
         out.push(Output::Send(silent.map(|seat| committee.key(seat)).filter(|&key| key != us).collect(), request));
         now.since(first) < GIVE_UP_AFTER
     }
+}
+
+fn dispatch((to, mut slice): (PublicKey, Slice), signatures: &[(Seat, Signature)], out: &mut Outbox) {
+    slice.source.signatures = signatures.to_vec();
+    out.send(to, PeerMessage::Relay(Relay::Slice(Box::new(slice))));
 }
 
 /// The rule itself: we sign only for a block of our own final log, and only once our peers have borne that log out (R1).

@@ -251,8 +251,8 @@ fn a_shard_that_stood_still_while_all_of_governance_was_replaced_finds_it_again(
         world.checks.observe(Seen::Struck(ShardId(0)));
         world.agenda.after(ms(500), |world| (0..7).for_each(|seat| world.stop(world.seat(seat), true)));
         world.in_turn(8, move |_, turn| match turn {
-            2 => Action::GoOnWithout { shard: ShardId(0) },
-            _ => Action::Replace { validator: first[turn - usize::from(turn > 2)], standby: None },
+            0 => Action::GoOnWithout { shard: ShardId(0) },
+            _ => Action::Replace { validator: first[turn - 1], standby: None },
         });
         world.agenda.after(ms(13_900), |world| {
             assert_eq!(world.checks.truth.governance.totals().seats_replaced, 7);
