@@ -137,6 +137,7 @@ fn a_seating_that_four_attest() -> (Network, [PublicKey; SEATS]) {
     let first = network.committee(B).keys();
     let_two_relay_nothing(&mut network, [first[0], first[1]]);
     network.order(Action::Replace { validator: first[2], standby: None });
+    network.until("the seat is to change", |it| it.state().seatings()[0].ordered);
     network.kill([first[3]]);
     network.until("the standby sits", |it| it.committee(B).seat_of(&first[2]).is_none());
     (network, first)
@@ -172,14 +173,13 @@ fn that_shard_sends_its_credits_once_the_dead_key_runs_again_or_it_is_stopped_an
     }
 }
 
-/// A stands still while governance replaces two of its own. Then a third dies, beside two liars, and A comes back.
-fn a_third_seat_of_governance_that_waits_for_its_own_slices() -> Network {
+/// A stands still. One of governance dies, beside two liars, and A comes back.
+fn a_seat_of_governance_that_waits_for_its_own_slices() -> Network {
     let mut network = Network::start(Setting::paused(2, 3));
     network.is_quiet = true;
     let (first, sleepers) = (network.committee(GOV).keys(), network.committee(A).keys());
     let_two_relay_nothing(&mut network, [first[5], first[6]]);
     network.kill(sleepers);
-    (0..2).for_each(|seat| _ = network.carry_out(Action::Replace { validator: first[seat], standby: None }));
     network.kill([first[2]]);
     network.wait(secs(25));
     network.boot(sleepers);
@@ -190,18 +190,21 @@ fn a_third_seat_of_governance_that_waits_for_its_own_slices() -> Network {
 #[test]
 fn a_dead_seat_of_governance_beside_two_liars_is_filled_once_every_shard_is_back() {
     fixtures::expected_failure("meet-x2", "the seat and the shard wait for each other", || {
-        let mut network = a_third_seat_of_governance_that_waits_for_its_own_slices();
+        let mut network = a_seat_of_governance_that_waits_for_its_own_slices();
         assert!(a_credit_lands(&mut network), "the seat and the shard wait for each other");
     });
 }
 
 /// The runbook's way out of meet-x2.
 #[test]
-fn that_seat_is_filled_once_the_operators_go_on_without_the_shard() {
-    let mut network = a_third_seat_of_governance_that_waits_for_its_own_slices();
+fn that_seat_is_filled_once_the_operators_go_on_without_the_shards() {
+    let mut network = a_seat_of_governance_that_waits_for_its_own_slices();
     assert!(!a_credit_lands(&mut network));
-    let state = network.state();
-    assert!(state.is_beating(A) && state.seating_awaits(&state.seatings()[0]) == Some(A));
-    network.order(Action::GoOnWithout { shard: A });
+    for shard in [A, B] {
+        let state = network.state();
+        assert!(state.is_beating(shard) && state.seating_awaits(&state.seatings()[0]) == Some(shard));
+        network.order(Action::GoOnWithout { shard });
+        network.wait(secs(3));
+    }
     network.audit();
 }

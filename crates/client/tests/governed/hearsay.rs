@@ -83,6 +83,7 @@ fn nor_do_the_lost_keys_of_a_rescue_harm_a_shard_that_was_switched_off() {
     let bulletin = false_copy(&network, &[Change::Retire(A, HistoryRoot::default())]);
     network.kill([&victims[..], &first[..3]].concat());
     network.until("it is marked", |network| network.state().directory().is_stalled(B));
+    network.order(Action::GoOnWithout { shard: A });
     network.carry_out(Action::Rescue { shard: B, survivors: first[3..].to_vec() });
     network.wait(secs(30));
     tell(&mut network, victims, bulletin);
