@@ -199,6 +199,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [Old keys mislead a validator that was left behind (money-x12)](money-x12-a-validator-left-behind.md)
 - [A seating that only four attest keeps a dead validator's seat empty (meet-x1)](meet-x1-a-seating-that-four-attest.md)
 - [Governance's dead seat waits for slices that only that seat could attest (meet-x2)](meet-x2-governances-seat-waits-for-itself.md)
+- [A sound key stays set aside while a third shard is down (meet-x3)](meet-x3-a-key-that-stays-set-aside.md)
 - [A retired shard's keys had another shard erase its own (money-x20)](money-x20-a-bulletin-by-a-retired-shard.md)
 - [A ledger shard's stream could carry governance's orders (money-x21)](money-x21-orders-from-a-ledger-shard.md)
 - [A standby forgot at each start that keys had left governance (money-x22)](money-x22-a-restart-forgot-governances-keys.md)

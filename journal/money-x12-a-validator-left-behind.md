@@ -26,6 +26,14 @@ Two faults in each shard must stop neither credits nor healing. If the key is on
 - A sender that has no five without the key after 250 ms also sends its slices with it. So governance can still tell those who have not heard, even of one of its own keys.
 - A key that is set aside is sure to leave: the seating can no longer be called off, but by a rescue or a retirement. Nothing is set aside while another shard is marked stalled.
 
+An independent review found two ways in which the first version waited for good. Both are fixed.
+
+- Governance and a shard each replaced a sound validator, with two silent liars in each. The shard had set governance's key aside, and its confirmation was still on its way when its own seat
+  was ordered. From then on each refused the other's slices. Now that order waits for the confirmation.
+- A dead validator beside two silent liars was no longer replaced, since its shard could not confirm anything. Now a shard need not confirm for a dead key of its own.
+
+Their tests are `sound_validators_of_governance_and_a_shard_…` and `a_validator_that_dies_beside_two_liars_is_replaced` in `attesting.rs`. Each waited in vain without its fix.
+
 **Tests.** In `client/tests/governed/standstills.rs`, `nor_if_a_validator_that_voted_for_that_block_…` was the expected failure, and makes money without the wait. `nor_if_two_have_…`
 makes money if a shard counts the key. `a_sound_validator_is_replaced_though_two_others_attest_nothing_…` stalls without the second sending, and `credits_flow_while_a_key_is_set_aside_…` if the sender does not leave the key out.
 Stories that replace a validator while a shard is down now say `go-on-without` first.
@@ -33,7 +41,7 @@ Stories that replace a validator while a shard is down now say `go-on-without` f
 **Cost.** While one shard is stalled, cut off or switched off, no validator is replaced anywhere, where each committee could replace two. A dead one or a liar keeps its seat until that shard is back,
 rescued or retired, or the operators go on without it. `status` names the shard. Each replacement takes two more exchanges with governance, one of them for every shard.
 
-If a shard drops out just as a sound key is set aside, that lasts as long as the wait. Two faults among the other six then hold their shard's credits back, and a standby that dies meanwhile is seated
-all the same, as one of the shard's faults. There is a new order, a new confirmation, and new state roots.
+If a shard drops out just as a sound key is set aside, that lasts as long as the wait. Two faults among the other six then hold their shard's credits back ([meet-x3](meet-x3-a-key-that-stays-set-aside.md)), and a standby that dies meanwhile is seated
+all the same, as one of the shard's faults. A dead seat of governance beside two silent liars now waits for an operator ([meet-x2](meet-x2-governances-seat-waits-for-itself.md)). There is a new order, a new confirmation, and new state roots.
 
 **What remains.** `admin go-on-without` takes the old risk. The validators that were left behind are still misled, as is any node that has not heard ([guarantees.md](../docs/guarantees.md)).

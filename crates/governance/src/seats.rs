@@ -152,8 +152,12 @@ impl Governance {
 
     pub(crate) fn advance_seatings(&mut self) {
         for index in 0..self.seatings.len() {
-            let Seating { shard, seat, incoming, aware, ordered, .. } = self.seatings[index].clone();
+            let Seating { shard, seat, incoming, aware, ordered, decision, .. } = self.seatings[index].clone();
             let sitting = self.directory.committees[shard.slot()].keys();
+            // X5: its slices do without a dead key already. Beside two liars it could not say so until the standby sits.
+            if self.is_dead(shard, &sitting[seat.index()]) {
+                self.on_set_aside(shard, decision);
+            }
             if self.seating_awaits(&self.seatings[index]).is_some() {
                 // That is not the standby's fault, so its time to catch up does not run.
                 self.seatings[index].since = self.time;
@@ -208,7 +212,8 @@ impl Governance {
     /// X5: the key's own shard hears first, so that its slices do without that key before any other refuses it.
     pub(crate) fn on_set_aside(&mut self, by: ShardId, decision: u64) {
         let Some(index) = self.seatings.iter().position(|it| it.decision == decision) else { return };
-        self.seatings[index].aware.iter_mut().for_each(|aware| aware.push(by));
+        let Some(aware) = self.seatings[index].aware.as_mut().filter(|aware| !aware.contains(&by)) else { return };
+        aware.push(by);
         if by == self.seatings[index].shard {
             self.tell_to_set_aside(index, None);
         }
@@ -235,12 +240,22 @@ impl Governance {
     /// the change would be five. So it leaves only once no shard counts it. While one is stalled or has not started,
     /// it is not even set aside.
     pub fn seating_awaits(&self, seating: &Seating) -> Option<ShardId> {
-        self.leaving_key(seating).filter(|_| !seating.ordered)?;
+        let key = self.leaving_key(seating).filter(|_| !seating.ordered)?;
         let mut others = self.ledger_shards().filter(|&it| it != seating.shard && self.shard(it).excused_in.is_none());
         match &seating.aware {
             None => others.find(|&it| self.directory.is_stalled(it) || self.shard(it).role == Role::Founding),
+            Some(_) if self.is_to_confirm_for_governance(seating.shard) && !self.is_dead(seating.shard, &key) => {
+                Some(seating.shard)
+            }
             Some(aware) => [seating.shard].into_iter().chain(others).find(|it| !aware.contains(it)),
         }
+    }
+
+    /// X5: such a shard's own seat waits. With two faults on each side, it would refuse the slice with that order, and
+    /// governance the slice with its confirmation.
+    fn is_to_confirm_for_governance(&self, shard: ShardId) -> bool {
+        let own = self.seatings.iter().find(|it| it.shard == ShardId::GOVERNANCE && !it.ordered);
+        own.and_then(|it| it.aware.as_ref()).is_some_and(|aware| !aware.contains(&shard))
     }
 
     /// A final header of that shard has this version of the directory.

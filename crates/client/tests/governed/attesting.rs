@@ -3,7 +3,7 @@
 use crate::gate::{MERCHANTS, RIDERS, address};
 use crate::network::{A, B, C, Disk, GOV, Network, Setting, millis, secs, standby};
 use protocol::wire::{PeerMessage, Relay};
-use protocol::{Action, Epoch, PublicKey, SEATS, fixtures};
+use protocol::{Action, Epoch, PublicKey, SEATS, ShardId, fixtures};
 use std::{cell::Cell, ops::Range, rc::Rc};
 use validator::Input;
 
@@ -207,4 +207,82 @@ fn that_seat_is_filled_once_the_operators_go_on_without_the_shards() {
         network.wait(secs(3));
     }
     network.audit();
+}
+
+/// B has heard that governance's key is set aside, and its answer is slow. Its own seat must not be ordered meanwhile:
+/// governance would take no more of B's slices, nor B of governance's.
+#[test]
+fn sound_validators_of_governance_and_a_shard_are_replaced_at_once_though_two_of_each_relay_nothing() {
+    let mut network = Network::start(Setting::paused(2, 2));
+    network.is_quiet = true;
+    let [late, slow, governance] = [A, B, GOV].map(|shard| network.committee(shard).keys());
+    let hold_up = |network: &mut Network, senders: Vec<PublicKey>| {
+        network.meddle(move |from, to, it| {
+            let is_mute = slow[5..].contains(&from) || governance[5..].contains(&from);
+            !(matches!(it, PeerMessage::Relay(_)) && (is_mute || senders.contains(&from) && governance.contains(&to)))
+        })
+    };
+    hold_up(&mut network, late.to_vec());
+    let first = network.order(Action::Replace { validator: slow[1], standby: None });
+    network.until("B has heard", |it| it.state().seatings()[0].aware.as_ref().is_some_and(|it| it.contains(&B)));
+    hold_up(&mut network, [late, slow].concat());
+    let second = network.order(Action::Replace { validator: governance[1], standby: None });
+    network.wait(secs(2));
+    hold_up(&mut network, slow.to_vec());
+    network.until("A has heard", |it| it.state().seatings()[0].aware.as_ref().is_some_and(|it| it.contains(&A)));
+    hold_up(&mut network, Vec::new());
+    [first, second].into_iter().for_each(|decision| _ = network.see_through(decision));
+    assert!(a_credit_lands(&mut network));
+}
+
+/// B cannot confirm anything until the standby sits.
+#[test]
+fn a_validator_that_dies_beside_two_liars_is_replaced() {
+    let mut network = Network::start(Setting::unpaused(2, 1));
+    network.is_quiet = true;
+    let first = network.committee(B).keys();
+    let_two_relay_nothing(&mut network, [first[5], first[6]]);
+    network.kill([first[3]]);
+    network.until("it is replaced", |it| it.state().totals().seats_replaced == 1);
+    assert!(a_credit_lands(&mut network));
+}
+
+/// C stalls before it has confirmed. Then two others of the key's shard fall silent.
+fn a_shard_drops_out_as_a_sound_key_is_set_aside(shard: ShardId) -> (Network, u64) {
+    let mut network = Network::start(Setting::paused(3, 5));
+    network.is_quiet = true;
+    let (sleepers, keys) = (network.committee(C).keys(), network.committee(shard).keys());
+    network.meddle(move |from, _, it| !(sleepers.contains(&from) && matches!(it, PeerMessage::Relay(_))));
+    let decision = network.order(Action::Replace { validator: keys[1], standby: None });
+    network.until("A and B have heard", |it| it.state().seatings()[0].aware.as_ref().is_some_and(|it| it.len() == 3));
+    network.kill(sleepers[..3].to_vec());
+    let_two_relay_nothing(&mut network, [keys[5], keys[6]]);
+    (network, decision)
+}
+
+#[test]
+fn a_shard_that_drops_out_as_a_sound_key_is_set_aside_holds_back_no_credit_between_two_others() {
+    fixtures::expected_failure("meet-x3", "the credit waits for a third shard", || {
+        let (mut network, _) = a_shard_drops_out_as_a_sound_key_is_set_aside(B);
+        assert!(a_credit_lands(&mut network), "the credit waits for a third shard");
+    });
+}
+
+/// The runbook's ways out of meet-x3. If the key is governance's, the others cannot hear of a halt until it has left.
+#[test]
+fn that_key_leaves_once_the_shard_is_rescued_or_left_out() {
+    for shard in [B, GOV] {
+        let (mut network, seating) = a_shard_drops_out_as_a_sound_key_is_set_aside(shard);
+        network.until("it is marked", |it| it.state().directory().is_stalled(C));
+        let survivors = network.committee(C).keys()[3..].to_vec();
+        let rescue = network.order(Action::Rescue { shard: C, survivors });
+        if shard == GOV {
+            network.wait(secs(60));
+            assert!(!network.state().is_done(rescue));
+            network.order(Action::GoOnWithout { shard: C });
+        }
+        [seating, rescue].into_iter().for_each(|decision| _ = network.see_through(decision));
+        assert!(a_credit_lands(&mut network));
+        network.audit();
+    }
 }
