@@ -236,6 +236,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [Retired keys could keep another from being erased (rescue-x6)](rescue-x6-retired-keys-crowd-out-another.md)
 - [An archive took too few pages of an added shard's snapshot (rescue-x7)](rescue-x7-too-few-pages.md)
 - [Old keys could pad the rejoin before a rescue (rescue-x8)](rescue-x8-a-padded-rejoin.md)
+- [A rescue and a retirement waited for each other (rescue-x9)](rescue-x9-a-rescue-and-a-retirement.md)
 - [A late host undid the placement (runbooks-1)](runbooks-1-late-hosts.md)
 - [Work that was called off was reported as done (runbooks-2, runbooks-8)](runbooks-2-called-off-is-not-done.md)
 - [A shard was drained and retired before it was archived (runbooks-3, runbooks-7)](runbooks-3-retired-before-it-was-archived.md)

@@ -22,4 +22,4 @@ the two steps. It makes money without the wait, and without the refusal. The two
 Three tests in `governance/tests/governance/archives.rs` run one block more.
 
 **Cost.** A retirement takes one more exchange with every shard. While a shard is stalled, cut off or switched off, no other retires, unless that one is
-retired too. `refill` is refused once the shard is closed. New state roots, and a new kind of change.
+retired too, or [has halted for a rescue](rescue-x9-a-rescue-and-a-retirement.md). `refill` is refused once the shard is closed. New state roots, and a new kind of change.

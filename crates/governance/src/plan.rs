@@ -156,7 +156,8 @@ impl Governance {
         let (mut after, set_role) = (self.clone(), Act::SetRole(shard, role));
         after.carry_out(&set_role, 0);
         let mut planner = Planner::new(&after);
-        require(planner.spread(shard, planner.free(shard)), Refused::NoRecipient)?;
+        let is_emptied = present.is_draining() && self.is_unneeded(shard);
+        require(is_emptied || planner.spread(shard, planner.free(shard)), Refused::NoRecipient)?;
         Ok(Plan::of([set_role].into_iter().chain(planner.acts())))
     }
 

@@ -173,13 +173,17 @@ impl Governance {
         self.must_hear_of_halt(rescue.shard, rescue.halt).next()
     }
 
-    /// Not a shard that has halted itself, or two rescues would wait for each other. It finalizes nothing more before its
-    /// own charter, and then takes nothing from a ledger shard until it has caught up with governance.
     fn must_hear_of_halt(&self, of: ShardId, halt: u64) -> impl Iterator<Item = ShardId> {
-        let has_halted = move |shard| {
-            self.rescues.iter().any(|it| it.shard == shard && (it.chartered || self.confirmed_start(it).is_some()))
-        };
-        self.ledger_shards().filter(move |&it| it != of && self.shard(it).is_awaited_for(halt) && !has_halted(it))
+        self.ledger_shards().filter(move |&it| it != of && self.is_awaited_for(it, halt))
+    }
+
+    /// X5: whether keys must stay until the shard has shown that it holds this directory. Not if it has halted: its rescue
+    /// may be waiting for the shard whose keys are to leave. It finalizes nothing more before its charter, and then takes
+    /// nothing from a ledger shard until it has caught up with governance.
+    pub(crate) fn is_awaited_for(&self, shard: ShardId, version: u64) -> bool {
+        let has_halted = |it: &Rescue| it.shard == shard && (it.chartered || self.confirmed_start(it).is_some());
+        let state = self.shard(shard);
+        state.holds_version < version && state.excused_in.is_none() && !self.rescues.iter().any(has_halted)
     }
 
     pub(crate) fn charter(&mut self, shard: ShardId, epoch: Epoch, start: BlockId) {

@@ -68,11 +68,6 @@ pub(crate) struct Shard {
 }
 
 impl Shard {
-    /// X5: whether keys must stay until it has shown that it holds this directory.
-    pub fn is_awaited_for(&self, version: u64) -> bool {
-        self.holds_version < version && self.excused_in.is_none()
-    }
-
     /// G4: since when the policy takes the present verdict to have held. A lying leader can make any report lapse for a
     /// moment, so that alone does not start the count afresh.
     pub fn held_since(&self) -> Time {
@@ -213,7 +208,7 @@ impl Governance {
         let latest = self.ledger_shards().filter_map(|it| self.shard(it).closed_in).max()?;
         let may_outlast =
             |other| !self.is_closed(other) || self.is_due_to_retire(shard) && !self.is_due_to_retire(other);
-        self.ledger_shards().find(|&other| may_outlast(other) && self.shard(other).is_awaited_for(latest))
+        self.ledger_shards().find(|&other| may_outlast(other) && self.is_awaited_for(other, latest))
     }
 
     pub(crate) fn give_up(&mut self, shard: ShardId, decision: u64) {

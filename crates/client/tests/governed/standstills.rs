@@ -260,6 +260,91 @@ fn two_rescues_do_not_wait_for_each_other_and_neither_shard_takes_the_others_los
     network.audit();
 }
 
+/// B is drained and switched off, and the operators retire it to let A's rescue go on. A is back within 20 s, and a lying
+/// leader has a slice by five of B's keys before any of governance has come.
+#[test]
+fn a_rescue_and_a_retirement_do_not_wait_for_each_other_and_the_retired_keys_prove_nothing() {
+    let mut network = Network::start(Setting::paused(3, 3));
+    network.is_quiet = true;
+    network.carry_out(Action::Drain { shard: B });
+    network.wait(secs(3));
+    let ([of_a, of_b], began) = ([A, B].map(|shard| network.committee(shard).keys()), network.now());
+    let cursor = network.foremost(A).chain().tip().counts(B).received;
+    let mut slice = forged_slice(&network, B, cursor, 1_000_000_000);
+    slice.source = attested_by(0..5, slice.source.header);
+    let deaf = Vec::from_iter(network.state().spares().iter().map(|it| it.key).chain(of_a));
+    network.meddle(move |from, to, it| {
+        !(deaf.contains(&to) && !deaf.contains(&from) && matches!(it, PeerMessage::Relay(_)))
+    });
+    network.kill(of_b);
+    let rescue = lose_three_and_order_the_rescue(&mut network, A);
+    network.wait(secs(2));
+    assert_eq!(network.state().rescue_awaits(&network.state().rescues()[0]), Some(B));
+
+    network.carry_out(Action::Retire { shard: B });
+    network.until("A runs", |network| network.foremost(A).chain().lineage().latest().epoch == Epoch(2));
+    assert!(network.now().time < began.time + secs(19));
+    let chain = network.foremost(A).chain();
+    let mut draft = chain.draft(chain.tip(), chain.tip().time(), Seat::new(0));
+    assert_eq!(draft.add(Entry::Slice(Box::new(slice)), &Zip215), Err(chain::Rejected::AwaitsGovernance));
+    network.meddle(|_, _, _| true);
+    network.see_through(rescue);
+}
+
+#[test]
+fn the_only_serving_shard_is_rescued_once_the_drained_one_that_it_awaits_is_retired() {
+    let mut network = Network::start(Setting::paused(2, 3));
+    network.is_quiet = true;
+    network.carry_out(Action::Drain { shard: B });
+    network.kill(network.committee(B).keys());
+    let rescue = lose_three_and_order_the_rescue(&mut network, A);
+    network.carry_out(Action::Retire { shard: B });
+    network.see_through(rescue);
+    network.open_gates();
+    network.audit();
+}
+
+/// A has taken some of B's credits. The slices with the rest reach it while B is halted, and again after the rescue.
+#[test]
+fn credits_that_a_halt_held_back_land_once_after_the_rescue() {
+    let mut network = Network::start(Setting::paused(2, 3));
+    (network.is_quiet, network.gate.reads_after_paying) = (true, false);
+    network.open_gates();
+    let [of_a, of_b] = [A, B].map(|shard| network.committee(shard).keys());
+    let kept = Arc::new(Mutex::new(Vec::new()));
+    let keep = kept.clone();
+    network.meddle(move |from, to, it| {
+        let is_kept = of_b.contains(&from) && of_a.contains(&to) && matches!(it, PeerMessage::Relay(Relay::Slice(_)));
+        keep.lock().unwrap().extend(is_kept.then(|| it.clone()));
+        !is_kept
+    });
+    network.wait(secs(2));
+    network.close_gates();
+    let received = |network: &Network| network.foremost(A).chain().tip().counts(B).received;
+    let (taken, sent) = (received(&network), network.foremost(B).chain().tip().counts(A).sent);
+    assert!(0 < taken && taken < sent);
+    let slices = kept.lock().unwrap().clone();
+    let deliver = |network: &mut Network| {
+        for slice in &slices {
+            network.give(network.leader(A), Input::Message(of_b[6], slice.clone()), millis(1));
+            network.wait(millis(50));
+        }
+    };
+
+    // The rescue waits for this survivor.
+    network.kill([of_b[3]]);
+    let rescue = lose_three_and_order_the_rescue(&mut network, B);
+    network.until("A has heard", |network| network.foremost(A).chain().directory().is_halted(B));
+    deliver(&mut network);
+    assert_eq!(received(&network), taken);
+    network.boot([of_b[3]]);
+    network.meddle(|_, _, _| true);
+    network.see_through(rescue);
+    network.until("the rest land", |network| received(network) == sent);
+    deliver(&mut network);
+    network.audit();
+}
+
 /// A is cut off before the retirement is ordered, or once it has heard that B is closed. Five of B's keys are stolen if
 /// they have left.
 #[test]
