@@ -207,7 +207,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A validator that catches up believes keys that have left (money-x24)](money-x24-catching-up-by-old-keys.md)
 - [An archive took a false block by keys that it knew to have left (money-x25)](money-x25-an-archive-took-a-block-by-old-keys.md)
 - [A node that has not heard that keys have left believes them (money-x26)](money-x26-a-node-that-knows-only-the-genesis.md)
-- [A shard that was founded by the warrant of a dropped block serves nobody (money-x27)](money-x27-the-warrant-of-a-dropped-block.md)
+- [A shard that was founded or rescued by the warrant of a dropped block served nobody (money-x27)](money-x27-the-warrant-of-a-dropped-block.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
 - [A copy of a disk repeated its operator's word (muster-x1)](muster-x1-a-copied-word.md)

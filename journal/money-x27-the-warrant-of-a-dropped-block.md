@@ -1,17 +1,22 @@
-# A shard that was founded by the warrant of a dropped block serves nobody (money-x27)
+# A shard that was founded or rescued by the warrant of a dropped block served nobody (money-x27)
 
-**Open. A fix is possible, and was not tried.**
+**How it showed.** Governance's leader keeps four honest votes for the block that adds a shard, and has it dropped. It is replaced, and the operators give the command again. The seven founders hear no bulletin meanwhile.
+The old leader's key and two liars complete the certificate, and show them the dropped block. They founded the shard by its warrant, whose charter has the true committee but another number.
+Governance heard that committee confirm, and gave it a third of the accounts. Its riders' fares ended as `unknown`, since clients refuse a warrant by keys that have left unless the directory lists its charter. No money was lost.
 
-**How it shows.** Governance's leader keeps four honest votes for the block that adds a shard, and has it dropped. It is replaced, and the operators give the command again. The seven founders hear no bulletin meanwhile.
-The old leader's key and two liars complete the certificate, and show them the dropped block. They found the shard by its warrant, whose charter has the true committee but another number.
-Governance hears that committee confirm, and gives it a third of the accounts. Its riders' fares end as `unknown`. No money is lost, and they pay again once the shard is retired.
+A rescue went the same way when the dropped block held the last testimony, and so the charter.
 
-**Cause.** A warrant rests on a certificate, which three keys can complete ([money-x9](money-x9-three-keys-and-a-dropped-block.md)). Governance never checks by which charter a shard began.
-Clients do: they refuse a warrant by keys that have left unless the directory lists its charter.
+**Cause.** A warrant rests on a certificate, which three keys can complete ([money-x9](money-x9-three-keys-and-a-dropped-block.md)). A validator acted on the first that it was shown, and that cannot be taken back.
 
-By reading, standbys refuse the shard's snapshots for the same reason. An archive would begin it from another first state, and stop. A rescue's warrant is open to the same attack. None of those was staged.
+**Fix** (G1, `validator/oversight/bulletins.rs`). A validator takes a warrant from a bulletin only once five of governance have each sent it a bulletin that lists that charter. It asks all seven, twice a second.
+An honest validator's bulletin is of its own final log, and a thief has at most four keys. The five honest ones are enough. The link shows who sent a bulletin, so no signature is added and no format changes.
 
-**What a fix would take.** Either governance's validators attest a bulletin that brings a charter, as they do a slice. Or the charter's number goes into the new shard's state, and the shard confirms nothing
-unless the directory lists that number. The second is smaller, and does nothing for a rescue.
+We also considered putting the charter's number into a new shard's state. That would find a false founding only afterwards, and do nothing for a rescue.
 
-**Test.** `a_shard_whose_founders_are_shown_the_warrant_…`, in `client/tests/governed/standstills.rs`, is an expected failure.
+**Tests.** In `client/tests/governed/standstills.rs`, `a_shard_whose_founders_are_shown_the_warrant_…` was the expected failure. In `a_shard_whose_rescuers_are_shown_the_warrant_…` the thief has four keys,
+and its two that still sit then fall silent. It fails if four witnesses are enough. `a_shard_is_founded_and_rescued_while_two_of_governance_are_down` is about stalling.
+
+**Cost.** A founding or a rescue waits for one more round of questions, which begins within half a second. Each validator that acts on the charter fetches about seven more bulletins.
+While fewer than five of governance answer, nobody takes up a charter, where one answer was enough before. That also holds up a standby or an empty disk that joins an added shard, and a validator that catches up across a rescue by blocks.
+
+**What remains.** The rest of a bulletin still rests on its certificate. And an honest witness can be misled about its own log: [money-x24](money-x24-catching-up-by-old-keys.md).

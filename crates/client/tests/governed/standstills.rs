@@ -625,7 +625,7 @@ fn a_validator_that_catches_up_across_a_replacement_takes_no_block_that_was_drop
 #[test]
 fn a_shard_whose_founders_are_shown_the_warrant_of_a_dropped_block_serves_its_riders() {
     add_a_shard_after_a_dropped_block(false);
-    fixtures::expected_failure("money-x27", "a fare in the added shard", || add_a_shard_after_a_dropped_block(true));
+    add_a_shard_after_a_dropped_block(true);
 }
 
 /// Governance's leader has the block with a command to add a shard dropped. It is replaced, and the command is given again.
@@ -637,7 +637,8 @@ fn add_a_shard_after_a_dropped_block(is_shown: bool) {
     let founders = Vec::from_iter((0..7).map(|number| standby(number).1.key));
     let (add, first) = (Action::AddShard { standbys: founders.clone() }, network.committee(GOV).keys());
     let command = Box::new(fixtures::endorse(network.state().draft(add.clone(), network.now().time + millis(100))));
-    let asked = (Entry::Command(command.clone()), Request::Governance { ticket: 0, command: Some(command) });
+    let request = Request::Governance { ticket: 0, command: Some(command.clone()) };
+    let asked = (Entry::Command(command), Input::Request(GATE, request));
     let Dropped { mut network, certificate, mut branch, .. } = drop_the_block_with(network, GOV, asked, &[]);
     branch.finalize(&verified(GOV, &certificate));
     let (dropped, deaf, liar) = (branch.bulletin().unwrap(), founders.clone(), first[1]);
@@ -669,6 +670,83 @@ fn add_a_shard_after_a_dropped_block(is_shown: bool) {
     assert!(is_served, "a fare in the added shard");
 }
 
+#[test]
+fn a_shard_whose_rescuers_are_shown_the_warrant_of_a_dropped_block_serves_its_riders() {
+    rescue_after_a_dropped_block(0..0);
+    rescue_after_a_dropped_block(0..4);
+}
+
+/// The block with the last testimony, and so with the charter, is dropped. That survivor is down until governance's leader
+/// and its accomplice are replaced, so the true charter has another number. Their keys and two liars may show the dropped one.
+fn rescue_after_a_dropped_block(showing: Range<usize>) {
+    let mut network = Network::start(Setting::paused(2, 5));
+    network.is_quiet = true;
+    network.wait(secs(3));
+    let (first, struck) = (network.committee(GOV).keys(), network.committee(B).keys());
+    network.kill(struck[..3].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(B));
+    let (last, kept) = (struck[6], Arc::new(Mutex::new(None)));
+    let keep = kept.clone();
+    network.meddle(move |from, _, message| match message {
+        PeerMessage::Oversight(Oversight::Health(it)) if from == last && it.health.testimony.is_some() => {
+            *keep.lock().unwrap() = Some(it.clone());
+            false
+        }
+        _ => true,
+    });
+    let rescue = network.order(Action::Rescue { shard: B, survivors: struck[3..].to_vec() });
+    network.wait(secs(5));
+    network.kill([last]);
+    let report = kept.lock().unwrap().take().unwrap();
+    let given =
+        (Entry::Health(report.clone()), Input::Message(last, PeerMessage::Oversight(Oversight::Health(report))));
+    let Dropped { mut network, certificate, mut branch, .. } = drop_the_block_with(network, GOV, given, &[]);
+    branch.finalize(&verified(GOV, &certificate));
+    let dropped = branch.bulletin().unwrap();
+    let charter = dropped.directory.notices.charters[0].clone();
+    let rescuers = charter.committee.keys();
+    let is_bulletin = |it: &PeerMessage| matches!(it, PeerMessage::Oversight(Oversight::Bulletin(_)));
+    network.meddle(move |_, to, message| !(rescuers.contains(&to) && is_bulletin(message)));
+    network.wait(secs(3));
+    for validator in [first[0], first[1]] {
+        network.carry_out(Action::Replace { validator, standby: None });
+    }
+    network.boot([last]);
+    network.until("it is chartered", |network| !network.state().directory().notices.charters.is_empty());
+    assert_ne!(network.state().directory().notices.charters[0], charter);
+
+    let lie = PeerMessage::Oversight(Oversight::Bulletin(Box::new(dropped)));
+    for _ in 0..60 {
+        for &thief in &[first[0], first[1], first[5], first[6]][showing.clone()] {
+            rescuers.iter().for_each(|&to| network.give(to, Input::Message(thief, lie.clone()), millis(1)));
+        }
+        network.wait(millis(250));
+    }
+    // The two liars fall silent, so it takes all of the honest five.
+    network.meddle(move |from, _, _| !first[5..].contains(&from));
+    network.see_through(rescue);
+    network.wait(secs(30));
+    let rider = RIDERS.into_iter().find(|&it| network.state().directory().shard_of(&address(it)) == B).unwrap();
+    let fare = network.sign(rider, MERCHANTS.start);
+    let is_served = matches!(network.perform(Operation::Pay(fare)), Done::Pay(payment) if payment.word() == "paid");
+    assert!(is_served, "a fare in the rescued shard, after {} keys have shown the dropped block", showing.len());
+}
+
+/// Two of governance are down from the start. The other five are just enough to bear out a charter.
+#[test]
+fn a_shard_is_founded_and_rescued_while_two_of_governance_are_down() {
+    let mut network = Network::start(Setting::paused(2, 10));
+    network.is_quiet = true;
+    network.kill(network.committee(GOV).keys()[..2].to_vec());
+    network.wait(secs(5));
+    network.carry_out(Action::AddShard { standbys: Vec::new() });
+    let founders = network.committee(C).keys();
+    network.kill(founders[..3].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(C));
+    network.carry_out(Action::Rescue { shard: C, survivors: founders[3..].to_vec() });
+    assert!(founders[..3].iter().all(|key| !network.committee(C).keys().contains(key)));
+}
+
 fn verified(shard: ShardId, certificate: &Certificate) -> Verified<Certificate> {
     certificate.clone().verify(&fixtures::committee(shard), &Zip215).unwrap()
 }
@@ -692,7 +770,12 @@ fn drop_a_block(left_behind: &'static [usize]) -> Dropped {
     let transfer = network.sign(of(B, RIDERS), of(A, MERCHANTS)).transfer;
     let signed =
         Transfer { expiry: network.now().time + millis(100), ..transfer }.sign(&fixtures::wallet(of(B, RIDERS)));
-    drop_the_block_with(network, B, (Entry::Transfer(signed.clone()), Request::Pay(signed)), left_behind)
+    drop_the_block_with(
+        network,
+        B,
+        (Entry::Transfer(signed.clone()), Input::Request(GATE, Request::Pay(signed))),
+        left_behind,
+    )
 }
 
 /// The leader shows a block to four honest validators, keeps their votes, and has it dropped. Once it is replaced, the
@@ -700,7 +783,7 @@ fn drop_a_block(left_behind: &'static [usize]) -> Dropped {
 fn drop_the_block_with(
     mut network: Network,
     shard: ShardId,
-    (entry, request): (Entry, Request),
+    (entry, input): (Entry, Input),
     left_behind: &'static [usize],
 ) -> Dropped {
     let (sleepers, first) = (network.committee(A).keys(), network.committee(shard).keys());
@@ -744,8 +827,9 @@ fn drop_the_block_with(
         }
     });
     network.give(first[leader], Input::Connected(GATE), millis(1));
-    network.give(first[leader], Input::Request(GATE, request), millis(2));
+    network.give(first[leader], input, millis(2));
     network.wait(millis(50));
+    network.until("four have voted", |_| kept.lock().unwrap().1.len() == 4);
     let (header, votes) = kept.lock().unwrap().clone();
     let (header, branch) = (header.unwrap(), network.validator(first[leader]).unwrap().chain().clone());
     network

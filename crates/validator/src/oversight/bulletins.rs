@@ -6,9 +6,9 @@ use chain::Chain;
 use protocol::wire::{Oversight, PeerMessage};
 use protocol::{
     BACKING, Bulletin, Charter, Committee, Committees, Directory, Epoch, Introduction, Member, Moment, PublicKey,
-    SEATS, Seat, ShardId, Verified, Verifier, Warrant, is_full_page, take_page,
+    QUORUM, SEATS, Seat, ShardId, Verified, Verifier, Warrant, is_full_page, take_page,
 };
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 const ASK_INTERVAL: Duration = Duration::from_millis(500);
@@ -40,6 +40,8 @@ pub struct Bulletins {
     leads: Vec<Member>,
     /// Our directory's version when we took them. They lapse with it, or one that has left since would still be let in.
     leads_version: u64,
+    /// A charter in `latest` that we are to act on, and its **witnesses**: those of governance whose own bulletins list it.
+    wanted: Option<(Charter, BTreeSet<PublicKey>)>,
     due: Moment,
     asked: u64,
     /// Each with the version that it was asked for.
@@ -80,13 +82,43 @@ impl Bulletins {
         self.leads.iter().filter(move |lead| hold && governance.seat_of(&lead.key).is_none())
     }
 
+    /// G1: only once five of governance are its witnesses. Three keys can complete the certificate of a dropped block, and
+    /// a charter cannot be taken back. An honest validator's bulletin is of its own final log, and a thief has at most four keys.
     pub fn warrant(
         &mut self,
         is_wanted: impl Fn(&Charter) -> bool,
         verifier: &dyn Verifier,
     ) -> Option<Verified<Warrant>> {
+        let earlier = self.wanted.take();
         let warrant = self.latest.as_ref()?.warrant(is_wanted)?;
+        let witnesses = earlier.filter(|(charter, _)| *charter == warrant.charter).map(|(_, witnesses)| witnesses);
+        self.wanted = Some((warrant.charter.clone(), witnesses.unwrap_or_default()));
+        if SEATS - self.missing_witnesses().count() < QUORUM {
+            return None;
+        }
+        self.wanted = None;
         self.committees.as_mut()?.verify_warrant(warrant, verifier).ok()
+    }
+
+    /// Nobody, unless a charter is wanted.
+    fn missing_witnesses(&self) -> impl Iterator<Item = PublicKey> {
+        self.latest.iter().zip(&self.wanted).flat_map(|(latest, (_, witnesses))| {
+            let governance = &latest.directory.committees[ShardId::GOVERNANCE.slot()];
+            governance.keys().into_iter().filter(|key| !witnesses.contains(key))
+        })
+    }
+
+    /// For any version, since the true directory may have a lower one than a dropped block's.
+    pub fn ask_for_witnesses(&self, out: &mut Outbox) {
+        self.missing_witnesses().for_each(|to| out.send(to, self.question(0)));
+    }
+
+    /// Says whether the sender is a new witness. The link shows whose word it is, so nothing need be verified.
+    pub fn note_witness(&mut self, from: PublicKey, bulletin: &Bulletin) -> bool {
+        self.missing_witnesses().any(|key| key == from)
+            && self.wanted.as_mut().is_some_and(|(charter, witnesses)| {
+                bulletin.directory.notices.charters.contains(charter) && witnesses.insert(from)
+            })
     }
 
     pub fn is_due(&mut self, now: Moment) -> bool {
@@ -149,9 +181,13 @@ impl Bulletins {
         if !self.paging.contains_key(&to) {
             self.awaited.push_front((to, version));
             self.awaited.truncate(MOST_AWAITED);
-            let governance = self.committees.as_ref().map_or(Epoch(0), |it| it.latest_epoch(ShardId::GOVERNANCE));
-            out.send(to, PeerMessage::Oversight(Oversight::WantBulletin { version, known: [Epoch(0), governance] }));
+            out.send(to, self.question(version));
         }
+    }
+
+    fn question(&self, version: u64) -> PeerMessage {
+        let governance = self.committees.as_ref().map_or(Epoch(0), |it| it.latest_epoch(ShardId::GOVERNANCE));
+        PeerMessage::Oversight(Oversight::WantBulletin { version, known: [Epoch(0), governance] })
     }
 
     /// If it owes an answer: the version that it was asked for, and the committees from which the answer goes on. They are
@@ -233,6 +269,7 @@ impl Bulletins {
             self.leads = listed.into_iter().flat_map(|it| it.members.clone()).collect();
             return true;
         }
+        self.wanted.take_if(|(charter, _)| !bulletin.directory.notices.charters.contains(charter));
         self.latest = Some(bulletin);
         true
     }
