@@ -708,6 +708,8 @@ fn rescue_after_a_dropped_block(showing: Range<usize>) {
     let is_bulletin = |it: &PeerMessage| matches!(it, PeerMessage::Oversight(Oversight::Bulletin(_)));
     network.meddle(move |_, to, message| !(rescuers.contains(&to) && is_bulletin(message)));
     network.wait(secs(3));
+    // No replacement is to wait for the stalled shard.
+    network.order(Action::GoOnWithout { shard: B });
     for validator in [first[0], first[1]] {
         network.carry_out(Action::Replace { validator, standby: None });
     }
