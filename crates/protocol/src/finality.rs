@@ -2,8 +2,8 @@
 
 use crate::error::require;
 use crate::{
-    BlockId, Certificate, Check, Committee, Directory, Epoch, Genesis, Header, Height, Invalid, ShardId, Verified,
-    Verifier, Warrant,
+    BlockId, Certificate, Charter, Check, Committee, Directory, Epoch, Genesis, Header, Height, Invalid, ShardId,
+    Verified, Verifier, Warrant,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
@@ -130,15 +130,27 @@ impl Lineage {
         header.signers == keys || (header.epoch > known.epoch && self.as_of(known.epoch).signers() == keys)
     }
 
-    /// M5: refuses a verified header that rests on keys which `directory` shows to have left. Those may be the shard's
-    /// own, or those of governance under a warrant whose charter the directory does not list.
-    pub fn require_present_keys(&self, header: &Header, directory: &Directory) -> Result<(), Invalid> {
-        let governance = &directory.committees[ShardId::GOVERNANCE.slot()];
-        let is_false = |introduction: &Introduction| {
-            matches!(introduction, Introduction::Warrant(warrant)
-                if !directory.notices.charters.contains(&warrant.charter) && !warrant.is_signed_since(governance))
+    /// M5: refuses a warrant whose charter `directory` does not list, unless that may be later than the directory, and
+    /// rests on no keys of governance that have left. A dropped block's charter may name the true committee (X2).
+    pub fn require_true_warrants(&self, directory: &Directory) -> Result<(), Invalid> {
+        let (governance, listed) = (&directory.committees[ShardId::GOVERNANCE.slot()], &directory.notices.charters);
+        let may_be_later = |Charter { number, committee, .. }: &Charter| {
+            let is_rival =
+                |it: &Charter| (it.committee.shard(), it.committee.epoch) == (committee.shard(), committee.epoch);
+            *number > directory.version && !listed.iter().any(is_rival)
         };
-        require(!self.introductions.iter().any(is_false), Invalid::RetiredKeys(ShardId::GOVERNANCE))?;
+        let is_true = |introduction: &Introduction| match introduction {
+            Introduction::Succession(_) => true,
+            Introduction::Warrant(it) => {
+                listed.contains(&it.charter) || (may_be_later(&it.charter) && it.is_signed_since(governance))
+            }
+        };
+        require(self.introductions.iter().all(is_true), Invalid::RetiredKeys(ShardId::GOVERNANCE))
+    }
+
+    /// M5: refuses a verified header that rests on keys which `directory` shows to have left, or on a false warrant.
+    pub fn require_present_keys(&self, header: &Header, directory: &Directory) -> Result<(), Invalid> {
+        self.require_true_warrants(directory)?;
         let is_present = directory.committee(header.shard).is_none_or(|known| self.is_signed_since(header, known));
         require(is_present && !directory.is_retired(header.shard), Invalid::RetiredKeys(header.shard))
     }

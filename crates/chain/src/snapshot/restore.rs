@@ -353,7 +353,7 @@ impl Head {
         match (self.tip.header(), known.committee(first.shard())) {
             (Some(header), _) => lineage.require_present_keys(header, known),
             (None, Some(listed)) if listed.keys() != first.keys() => Err(Invalid::RetiredKeys(first.shard())),
-            (None, _) => Ok(()),
+            (None, _) => lineage.require_true_warrants(known),
         }
     }
 

@@ -749,6 +749,146 @@ fn a_shard_is_founded_and_rescued_while_two_of_governance_are_down() {
     assert!(founders[..3].iter().all(|key| !network.committee(C).keys().contains(key)));
 }
 
+#[test]
+fn a_standby_takes_no_snapshot_that_brings_the_warrant_of_a_dropped_block() {
+    offer_a_snapshot_with_a_dropped_warrant(false);
+    offer_a_snapshot_with_a_dropped_warrant(true);
+}
+
+/// The true charter has the same committee as the dropped one, so the shard's true state verifies under either warrant.
+/// A standby has taken up the true one. It has not heard that governance's leader was replaced since.
+fn offer_a_snapshot_with_a_dropped_warrant(is_of_height_0: bool) {
+    let mut network = Network::start(Setting::paused(2, 10));
+    network.is_quiet = true;
+    network.wait(secs(3));
+    let founders = Vec::from_iter((0..7).map(|number| standby(number).1.key));
+    let (add, first) = (Action::AddShard { standbys: founders.clone() }, network.committee(GOV).keys());
+    let command = Box::new(fixtures::endorse(network.state().draft(add.clone(), network.now().time + millis(100))));
+    let request = Request::Governance { ticket: 0, command: Some(command.clone()) };
+    let asked = (Entry::Command(command), Input::Request(GATE, request));
+    let Dropped { mut network, certificate, mut branch, .. } = drop_the_block_with(network, GOV, asked, &[]);
+    branch.finalize(&verified(GOV, &certificate));
+    let dropped = branch.bulletin().unwrap().warrant(|_| true).unwrap();
+    network.meddle(|_, _, _| true);
+    network.wait(secs(3));
+    // Any change of the directory gives the true charter another number.
+    network.carry_out(Action::Replace { validator: network.committee(B).keys()[3], standby: Some(standby(7).1.key) });
+    network.carry_out(add);
+    let charter = network.state().directory().notices.charters[0].clone();
+    assert!(charter != dropped.charter && charter.committee == dropped.charter.committee);
+
+    let (joiner, liar) = (standby(8).1.key, founders[6]);
+    let is_part = |it: &PeerMessage| matches!(it, PeerMessage::CatchUp(CatchUp::Part(_)));
+    network.meddle(move |_, _, message| !is_part(message));
+    let replacement = network.order(Action::Replace { validator: founders[3], standby: Some(joiner) });
+    network.until("it follows", |network| network.validator(joiner).unwrap().chain().shard() == C);
+    let is_bulletin = |it: &PeerMessage| matches!(it, PeerMessage::Oversight(Oversight::Bulletin(_)));
+    network.meddle(move |_, to, message| to != joiner || !(is_part(message) || is_bulletin(message)));
+    network.carry_out(Action::Replace { validator: first[0], standby: Some(standby(9).1.key) });
+
+    let Introduction::Warrant(held) = &network.validator(liar).unwrap().chain().lineage().since(Epoch(0))[0] else {
+        panic!("an added shard begins with its warrant")
+    };
+    let (held, swapped) = (codec::encode(&held.bare()), Arc::new(Mutex::new(0)));
+    let warrant = Committees::new(&network.genesis).verify_warrant(dropped.clone(), &Zip215).unwrap();
+    let beginning = Chain::founded(network.genesis.clone(), warrant).snapshot().unwrap();
+    let (count, mut first_asked, mut index) = (swapped.clone(), None, 0);
+    network.meddle(move |from, to, message| match message {
+        // The liar's own code would not answer for that height.
+        PeerMessage::CatchUp(CatchUp::WantPart(id)) if is_of_height_0 && (from, to) == (joiner, liar) => {
+            (index, *id) = (id.index, *first_asked.get_or_insert(*id));
+            true
+        }
+        PeerMessage::CatchUp(CatchUp::Part(part)) if is_of_height_0 && (from, to) == (liar, joiner) => {
+            (part.id.height, part.id.index, part.bytes) = (Height(0), index, beginning.part(index).unwrap());
+            *count.lock().unwrap() += 1;
+            true
+        }
+        PeerMessage::CatchUp(CatchUp::Part(part)) if to == joiner => {
+            if let Some(at) = part.bytes.windows(held.len()).position(|it| it == held).filter(|_| from == liar) {
+                part.bytes.splice(at..at + held.len(), codec::encode(&dropped.bare()));
+                *count.lock().unwrap() += 1;
+            }
+            from == liar
+        }
+        _ => to != joiner || !is_bulletin(message),
+    });
+    network.until("the liar is asked", |_| *swapped.lock().unwrap() > 0);
+    network.wait(secs(3));
+    network.meddle(|_, _, _| true);
+    network.see_through(replacement);
+    let held = network.validator(joiner).unwrap().chain().charter_number();
+    assert_eq!(held, charter.number, "the number of its charter (height 0: {is_of_height_0})");
+}
+
+/// The founders know of their charter from one bulletin. Four whom it lists in governance then leave or crash.
+#[test]
+fn a_shard_is_founded_while_the_witnesses_of_its_charter_are_replaced() {
+    let mut network = Network::start(Setting::paused(2, 9));
+    network.is_quiet = true;
+    let (founders, first) = (Vec::from_iter((0..7).map(|it| standby(it).1.key)), network.committee(GOV).keys());
+    let deaf = founders.clone();
+    network.meddle(move |from, to, message| {
+        !(deaf.contains(&to) && from != first[0] && matches!(message, PeerMessage::Oversight(Oversight::Bulletin(_))))
+    });
+    let founding = network.order(Action::AddShard { standbys: founders.clone() });
+    network.wait(secs(15));
+    let deaf = founders.clone();
+    network.meddle(move |_, to, message| {
+        !(deaf.contains(&to) && matches!(message, PeerMessage::Oversight(Oversight::Bulletin(_))))
+    });
+    network.order(Action::GoOnWithout { shard: C });
+    for (validator, number) in [(first[0], 7), (first[1], 8)] {
+        network.carry_out(Action::Replace { validator, standby: Some(standby(number).1.key) });
+    }
+    network.kill(first[..4].to_vec());
+    assert!(founders.iter().all(|&key| network.validator(key).unwrap().chain().shard() == GOV));
+    network.meddle(|_, _, _| true);
+    network.see_through(founding);
+}
+
+/// Five of governance run, and for each restart none. A charter that is on the disk needs no witness.
+#[test]
+fn a_shard_that_was_added_and_rescued_restarts_and_pays_without_governance() {
+    let mut network = Network::start(Setting::paused(2, 10));
+    network.is_quiet = true;
+    let governance = network.committee(GOV).keys();
+    network.kill(governance[..2].to_vec());
+    network.wait(secs(5));
+    let restart_alone = |network: &mut Network| {
+        let (members, directory) = (network.committee(C).keys(), network.state().directory().clone());
+        let of_c = |mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == C).unwrap();
+        let (rider, merchant) = (of_c(RIDERS), of_c(MERCHANTS));
+        for has_governance in [true, false] {
+            if !has_governance {
+                network.kill(governance[2..].to_vec());
+                network.kill(members);
+                network.boot(members);
+                network.until("all take part", |network| members.iter().all(|&key| network.is_active(key)));
+            }
+            let fare = network.sign(rider, merchant);
+            assert!(matches!(network.perform(Operation::Pay(fare)), Done::Pay(payment) if payment.word() == "paid"));
+        }
+        network.boot(governance[2..].to_vec());
+        network.wait(secs(30));
+    };
+    network.carry_out(Action::AddShard { standbys: Vec::new() });
+    network.wait(secs(30));
+    restart_alone(&mut network);
+
+    let founders = network.committee(C).keys();
+    network.kill(founders[..3].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(C));
+    network.carry_out(Action::Rescue { shard: C, survivors: founders[3..].to_vec() });
+    restart_alone(&mut network);
+
+    let emptied = founders[3];
+    network.kill([emptied]);
+    network.machine(emptied).disk = Default::default();
+    network.boot([emptied]);
+    network.until("one with an empty disk takes part", |network| network.is_active(emptied));
+}
+
 fn verified(shard: ShardId, certificate: &Certificate) -> Verified<Certificate> {
     certificate.clone().verify(&fixtures::committee(shard), &Zip215).unwrap()
 }

@@ -83,7 +83,7 @@ impl Bulletins {
     }
 
     /// G1: only once five of governance are its witnesses. Three keys can complete the certificate of a dropped block, and
-    /// a charter cannot be taken back. An honest validator's bulletin is of its own final log, and a thief has at most four keys.
+    /// a charter cannot be taken back. An honest validator's bulletin is of its own final log, so four keys do not help a thief.
     pub fn warrant(
         &mut self,
         is_wanted: impl Fn(&Charter) -> bool,
