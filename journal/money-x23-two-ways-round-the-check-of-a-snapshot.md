@@ -14,4 +14,4 @@ the directory lists its halt, or its committee is a rescue's. They count as befo
 
 **Cost.** If a shard stalls just after a change of keys, before any block of the new ones is known as final, a member without a state needs three peers to offer the same snapshot, or a rescue.
 
-**What remains.** In a rescue, a standby takes a snapshot by old keys from any member: see [money-x24](money-x24-catching-up-by-old-keys.md).
+**Since then.** In a rescue, earlier keys count only if a survivor offers the snapshot: see [money-x24](money-x24-catching-up-by-old-keys.md).

@@ -66,6 +66,11 @@ pub trait Blocks {
     /// L3: whether a signature in any block, held or not, is certainly false.
     fn holds_forgery(&self, block: &Block, verifier: &dyn Verifier) -> bool;
 
+    /// M5: whether a certificate is by keys that are known to have left, and nobody has confirmed its block yet.
+    fn doubts(&self, _: &Certificate) -> bool {
+        false
+    }
+
     /// Makes a held block above the tip final, with its ancestors.
     fn finalize(&mut self, certificate: &Verified<Certificate>);
 }

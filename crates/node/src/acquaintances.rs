@@ -1,5 +1,5 @@
 //! G3: whom a validator asks for the directory when those whom its disk names are gone. The file also shows a
-//! validator that it was once listed, and which keys of governance it may believe.
+//! validator that it was once listed, and which keys of governance and of its own shard it may believe.
 
 use protocol::Member;
 use std::fs::{self, File};
@@ -54,8 +54,12 @@ mod tests {
     #[test]
     fn a_file_with_one_wrong_bit_names_nobody() {
         let (folder, validators) = (tempfile::tempdir().unwrap(), fixtures::committee(ShardId::GOVERNANCE).members);
-        let kept =
-            Acquaintances { network: Some(fixtures::NETWORK), directory_version: 4, validators: validators.into() };
+        let kept = Acquaintances {
+            network: Some(fixtures::NETWORK),
+            directory_version: 4,
+            validators: validators.into(),
+            committee: Some(fixtures::committee(ShardId(0))),
+        };
         write(folder.path(), &kept).unwrap();
         assert_eq!(read(folder.path()), kept);
         let whole = fs::read(folder.path().join(FILE)).unwrap();

@@ -149,7 +149,11 @@ impl Directory {
 
     /// G5: from the order of a rescue until its charter.
     pub fn is_halted(&self, shard: ShardId) -> bool {
-        self.notices.halts.iter().any(|halt| halt.shard == shard)
+        self.notices.halts.iter().any(|halt| halt.shard == shard && Some(halt.number) > self.last_charter(shard))
+    }
+
+    fn last_charter(&self, shard: ShardId) -> Option<u64> {
+        self.notices.charters.iter().filter(|it| it.committee.shard() == shard).map(|it| it.number).max()
     }
 
     pub fn is_retired(&self, shard: ShardId) -> bool {
@@ -179,7 +183,6 @@ impl Directory {
             Change::Routes(routes) => routes.iter().for_each(|&(run, route)| self.placement.set(run, route)),
             Change::Committee(committee) => self.seat(committee),
             Change::Charter(charter) => {
-                notices.halts.retain(|halt| halt.shard != charter.committee.shard());
                 notices.charters.push(charter.clone());
                 self.seat(&charter.committee);
             }
@@ -197,6 +200,10 @@ impl Directory {
             Change::Archives(keys) => self.archives.clone_from(keys),
             Change::Challenge | Change::Close(_) => {}
             Change::Stalled(shard, stalled) => {
+                // G5: a halt outlasts its charter until the shard runs again, since it says whom the newcomers may trust.
+                let is_halted = self.is_halted(*shard);
+                let notices = &mut self.notices;
+                notices.halts.retain(|halt| halt.shard != *shard || is_halted);
                 notices.stalled.retain(|other| other != shard);
                 notices.stalled.extend(stalled.then_some(*shard));
             }

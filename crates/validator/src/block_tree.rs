@@ -11,7 +11,7 @@ use protocol::{
     AlreadyChecked, Block, BlockId, Certificate, Committee, Epoch, Genesis, Hash, Height, MAX_BLOCK_BYTES, Seat, Time,
     Verified, Verifier, WINDOW, Warrant, codec,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 const MOST_PROPOSED: usize = 4 * WINDOW;
@@ -36,6 +36,9 @@ pub struct BlockTree {
     /// L4: from the log, of a snapshot that was never saved. The voting state may be in the epoch after it, and no other
     /// honest validator need have it.
     pub stranded: Option<Certificate>,
+    /// M5: the newest committee that we have heard of. A certificate by earlier keys counts only for a confirmed block.
+    pub successors: Option<Committee>,
+    confirmed: BTreeSet<BlockId>,
 }
 
 impl BlockTree {
@@ -51,6 +54,8 @@ impl BlockTree {
             unwritten,
             finalized,
             stranded: None,
+            successors: None,
+            confirmed: BTreeSet::new(),
         }
     }
 
@@ -106,6 +111,12 @@ impl BlockTree {
         let tip = self.tip().height;
         self.proposed.retain(|block, _| block.height > tip);
         self.fetched.retain(|block, _| block.height > tip);
+        self.confirmed.retain(|block| block.height > tip);
+    }
+
+    /// M5.
+    pub fn confirm(&mut self, block: BlockId) {
+        self.confirmed.insert(block);
     }
 
     pub fn hold(&mut self, executed: Executed) -> Arc<Block> {
@@ -324,6 +335,13 @@ impl Blocks for BlockTree {
 
     fn holds_forgery(&self, block: &Block, verifier: &dyn Verifier) -> bool {
         self.chain.holds_forgery(block, verifier)
+    }
+
+    fn doubts(&self, certificate: &Certificate) -> bool {
+        let (signers, block) = (self.signers(certificate.statement.epoch), certificate.block());
+        self.successors.as_ref().is_some_and(|later| signers.epoch < later.epoch && signers.keys() != later.keys())
+            && !self.confirmed.contains(&block)
+            && self.stranded.as_ref().is_none_or(|ours| ours.block() != block)
     }
 
     fn finalize(&mut self, certificate: &Verified<Certificate>) {

@@ -106,7 +106,7 @@ pub enum Output {
     Event(Event),
 }
 
-/// G3: the validators of the newest directory that this one has known. They are only asked, and never trusted. But if
+/// G3: the validators of the newest directory that this one has known. None is trusted alone. But if
 /// this one is among them, a newer directory that lacks it proves that it has left.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Acquaintances {
@@ -114,9 +114,17 @@ pub struct Acquaintances {
     pub directory_version: u64,
     /// Governance's come first, by seat.
     pub validators: Vec<Member>,
+    /// M5: that directory's committee of its own shard, so that a restart brings no old keys back into credit.
+    #[serde(default)]
+    pub committee: Option<protocol::Committee>,
 }
 
 impl Acquaintances {
+    /// None, once a directory is known that is as new.
+    pub(crate) fn committee(&self, chain: &chain::Chain, known: &protocol::Directory) -> Option<&protocol::Committee> {
+        self.committee.as_ref().filter(|it| self.directory_version > known.version && it.shard() == chain.shard())
+    }
+
     /// Nobody, once a directory is known that is as new.
     pub(crate) fn beyond(&self, directory: &protocol::Directory) -> &[Member] {
         if self.directory_version > directory.version { &self.validators } else { &[] }

@@ -128,8 +128,12 @@ fn the_acquaintances_of_another_network_erase_no_key() {
     network.order(Action::AddStandby { member: member.clone(), site: None });
     network.install(secret, None);
     network.kill([key]);
-    network.machine(key).acquaintances =
-        Acquaintances { network: Some(NetworkId([9; 16])), directory_version: 1, validators: vec![member] };
+    network.machine(key).acquaintances = Acquaintances {
+        network: Some(NetworkId([9; 16])),
+        directory_version: 1,
+        validators: vec![member],
+        committee: None,
+    };
     network.meddle(move |_, to, message| {
         if let (true, PeerMessage::Oversight(Oversight::Bulletin(bulletin))) = (to == key, message) {
             **bulletin = old.clone();

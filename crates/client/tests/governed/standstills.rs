@@ -4,7 +4,7 @@ use crate::gate::{MERCHANTS, RIDERS, address};
 use crate::network::{A, B, C, GATE, GOV, Network, Setting, millis, secs, standby};
 use chain::Chain;
 use protocol::merkle::Log;
-use protocol::wire::{Agreement, CatchUp, FinalRun, Oversight, PeerMessage, Relay, Request};
+use protocol::wire::{Agreement, CatchUp, FinalRun, Oversight, PeerMessage, Relay, Request, Word};
 use protocol::*;
 use ridgeline_client::{Done, Operation};
 use std::collections::BTreeMap;
@@ -586,40 +586,136 @@ enum Unaware {
     OfTheSeating,
 }
 
-/// One key has left, and no shard is cut off. The validator was down since its vote, and has heard of the change before
-/// a liar answers its question for blocks.
 #[test]
 fn a_validator_that_catches_up_across_a_replacement_takes_no_block_that_was_dropped() {
-    let story = || {
-        let Dropped { mut network, header, certificate, mut branch } = drop_a_block(&[2]);
-        let first = fixtures::committee(B).keys();
-        let (victim, liar) = (first[2], first[6]);
+    catch_up_beside_liars(News::Heard, false);
+}
+
+#[test]
+fn nor_if_the_certificate_comes_through_agreement() {
+    catch_up_beside_liars(News::Heard, true);
+}
+
+#[test]
+fn nor_if_it_has_restarted_since_it_heard_of_the_replacement() {
+    catch_up_beside_liars(News::HeardBeforeRestart, false);
+}
+
+#[test]
+fn nor_if_the_liar_speaks_before_it_has_heard() {
+    fixtures::expected_failure("money-x24", "honest validators have forked", || {
+        catch_up_beside_liars(News::Missed, true)
+    });
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum News {
+    Heard,
+    HeardBeforeRestart,
+    Missed,
+}
+
+/// One key has left, and no shard is cut off. The validator was down since its vote. One liar shows it the dropped block, and
+/// both say that this is final. At last they fall silent, and it must catch up without them, and without governance.
+fn catch_up_beside_liars(news: News, through_agreement: bool) {
+    let Dropped { mut network, header, certificate, mut branch } = drop_a_block(&[2]);
+    let first = fixtures::committee(B).keys();
+    let (victim, liars) = (first[2], [first[6], first[1]]);
+    network.kill([victim]);
+    network.meddle(|_, _, _| true);
+    network.carry_out(Action::Replace { validator: first[0], standby: None });
+    network.wait(secs(3));
+    let is_news = |it: &PeerMessage| matches!(it, PeerMessage::Oversight(_));
+    network.meddle(move |_, to, message| to != victim || (is_news(message) && news != News::Missed));
+    network.boot([victim]);
+    if news != News::Missed {
+        network.until("it has heard", |it| {
+            let known = &it.machines[&victim].acquaintances.validators;
+            !known.is_empty() && known.iter().all(|it| it.key != first[0])
+        });
+    }
+    if news == News::HeardBeforeRestart {
         network.kill([victim]);
-        network.meddle(|_, _, _| true);
-        network.carry_out(Action::Replace { validator: first[0], standby: None });
+        network.meddle(move |_, to, _| to != victim);
+        network.boot([victim]);
+    }
+
+    let blocks =
+        branch.finalize(&verified(B, &certificate)).blocks.iter().map(|it| it.block().unwrap().clone()).collect();
+    let shown = PeerMessage::Agreement(Agreement::Certificate(certificate.clone()));
+    let run = PeerMessage::CatchUp(CatchUp::Final(FinalRun { blocks, certificate }));
+    let (dropped, asked) = (header.id(), Arc::new(Mutex::new(through_agreement)));
+    let was_asked = asked.clone();
+    network.meddle(move |from, to, message| match message {
+        PeerMessage::CatchUp(CatchUp::Final(_)) if to == victim && from == liars[0] && !through_agreement => {
+            (*message, *was_asked.lock().unwrap()) = (run.clone(), true);
+            true
+        }
+        PeerMessage::CatchUp(CatchUp::Word { .. }) => true,
+        // It has no news, so it looks for blocks only if a peer says that it is ahead.
+        PeerMessage::Agreement(Agreement::Heartbeat(_)) if from == liars[0] => true,
+        _ => to != victim || (is_news(message) && news == News::Heard),
+    });
+    for _ in 0..150 {
+        if through_agreement {
+            network.give(victim, Input::Message(liars[0], shown.clone()), millis(1));
+        }
+        let lie = PeerMessage::CatchUp(CatchUp::Word { block: dropped, word: Word::Final });
+        liars.into_iter().for_each(|liar| network.give(victim, Input::Message(liar, lie.clone()), millis(2)));
+        network.wait(millis(100));
+    }
+    assert!(*asked.lock().unwrap(), "it must have asked the liar");
+    let held = network.validator(victim).unwrap().chain().final_hash(header.height);
+    assert_ne!(held, Some(header.hash()), "honest validators have forked");
+
+    let (target, governance) = (network.foremost(B).status().final_height, network.committee(GOV).keys());
+    network.kill([&liars[..], &governance].concat());
+    network.meddle(|_, _, it| !matches!(it, PeerMessage::CatchUp(CatchUp::Part(_))));
+    network.until("it votes again", |it| it.validator(victim).unwrap().status().final_height.0 > target.0 + 5);
+}
+
+/// The others have forgotten the hashes of the blocks that it lacks, or none of their answers arrives.
+#[test]
+fn a_validator_whose_blocks_by_old_keys_nobody_confirms_takes_a_snapshot() {
+    for (absence, is_answered, limit) in [(secs(200), true, secs(3)), (secs(3), false, secs(30))] {
+        let mut network = Network::start(Setting::paused(1, 1));
+        network.is_quiet = true;
         network.wait(secs(3));
+        let first = network.committee(A).keys();
+        let victim = first[2];
         let is_news = |it: &PeerMessage| matches!(it, PeerMessage::Oversight(_));
         network.meddle(move |_, to, message| to != victim || is_news(message));
-        network.boot([victim]);
-        network.until("it has heard", |it| {
-            it.machines[&victim].acquaintances.validators.iter().all(|it| it.key != first[0])
+        network.carry_out(Action::Replace { validator: first[6], standby: Some(standby(0).1.key) });
+        network.wait(absence + secs(5));
+        let target = network.foremost(A).status().final_height;
+        let height = |network: &Network| network.validator(victim).unwrap().status().final_height;
+        assert!(height(&network) < target);
+        assert!(network.machines[&victim].acquaintances.committee.as_ref().is_some_and(|it| it.keys() != first));
+        network.meddle(move |_, _, it| {
+            is_answered || !matches!(it, PeerMessage::CatchUp(CatchUp::Word { .. } | CatchUp::Gone))
         });
+        let waited = network.until("it has caught up", |it| height(it) > target);
+        assert!(waited < limit, "{waited:?}");
+    }
+}
 
-        let blocks =
-            branch.finalize(&verified(B, &certificate)).blocks.iter().map(|it| it.block().unwrap().clone()).collect();
-        let run = PeerMessage::CatchUp(CatchUp::Final(FinalRun { blocks, certificate }));
-        network.meddle(move |from, to, message| match message {
-            PeerMessage::CatchUp(CatchUp::Final(_)) if to == victim && from == liar => {
-                *message = run.clone();
-                true
-            }
-            _ => to != victim || is_news(message),
-        });
-        network.wait(secs(15));
-        let held = network.validator(victim).unwrap().chain().final_hash(header.height);
-        assert_ne!(held, Some(header.hash()), "honest validators have forked");
-    };
-    fixtures::expected_failure("money-x24", "honest validators have forked", story);
+/// Two are behind, and only one is left to confirm their blocks. The rescue waits for one of them. They are sent no snapshot.
+#[test]
+fn a_survivor_that_has_missed_a_replacement_catches_up_on_the_word_of_another() {
+    let mut network = Network::start(Setting::paused(1, 5));
+    network.is_quiet = true;
+    network.wait(secs(3));
+    let (first, newcomer) = (network.committee(A).keys(), standby(0).1.key);
+    let behind = [first[2], first[4]];
+    network.meddle(move |_, to, message| !behind.contains(&to) || matches!(message, PeerMessage::Oversight(_)));
+    network.carry_out(Action::Replace { validator: first[6], standby: Some(newcomer) });
+    network.wait(secs(45));
+    network.kill([first[0], first[1], first[3], newcomer]);
+    network.until("it is marked", |network| network.state().directory().is_stalled(A));
+    network.meddle(move |_, to, message| {
+        !behind.contains(&to) || !matches!(message, PeerMessage::CatchUp(CatchUp::Part(_)))
+    });
+    network.carry_out(Action::Rescue { shard: A, survivors: vec![first[2], first[4], first[5]] });
 }
 
 #[test]

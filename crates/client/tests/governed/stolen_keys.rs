@@ -233,6 +233,24 @@ fn a_snapshot_by_old_keys_of_the_shard_is_refused() {
     a_standby_refuses(&mut network, A, false_snapshot(chain, A));
 }
 
+/// The lost keys sign it, and two liars. The one that offers it is a standby that the rescue has seated.
+#[test]
+fn a_standby_in_a_rescue_takes_a_snapshot_by_old_keys_only_from_a_survivor() {
+    let mut network = Network::start(Setting::paused(2, 4));
+    network.is_quiet = true;
+    network.wait(secs(3));
+    let snapshot = false_snapshot(network.restore(&network.foremost(A).chain().snapshot().unwrap()), A);
+    let (first, spares) = (network.committee(A).keys(), [0, 1, 2, 3].map(|number| standby(number).1.key));
+    network.kill(first[..4].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(A));
+    network.meddle(move |from, _, message| !spares.contains(&from) || !matches!(message, PeerMessage::CatchUp(_)));
+    let rescue = network.order(Action::Rescue { shard: A, survivors: first[4..].to_vec() });
+    network.until("it is chartered", |network| !network.state().directory().notices.charters.is_empty());
+    lie(&mut network, spares[3], &spares[..3], serving(snapshot));
+    assert!(spares[..3].iter().all(|&victim| !network.validator(victim).unwrap().chain().has_state()));
+    network.see_through(rescue);
+}
+
 /// The state of height 0 is true, and has no signers. But the first keys can sign any block after it.
 #[test]
 fn a_standby_is_not_sent_back_to_the_genesis_and_from_there_onto_a_false_branch() {

@@ -8,7 +8,7 @@ mod peer;
 pub use archived::Archived;
 pub use client::{Leadership, Refusal, Reply, Request, Standing, Status};
 pub use governance::Oversight;
-pub use peer::{Agreement, CatchUp, Heartbeat, MusterAnswer, PeerMessage, Proposal, Relay, RollAnswer};
+pub use peer::{Agreement, CatchUp, Heartbeat, MusterAnswer, PeerMessage, Proposal, Relay, RollAnswer, Word};
 
 use crate::{Block, Certificate, Height};
 use borsh::{BorshDeserialize, BorshSerialize};

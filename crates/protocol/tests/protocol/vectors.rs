@@ -148,6 +148,8 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
         ("no_past", catch_up(CatchUp::NoPast { from: Height(5), next: Height(9) })),
         ("want_base", catch_up(CatchUp::WantBase(PART))),
         ("base", catch_up(CatchUp::Base(Some(snapshot_part())))),
+        ("want_word", catch_up(CatchUp::WantWord(header().id()))),
+        ("word", catch_up(CatchUp::Word { block: header().id(), word: ridgeline_protocol::wire::Word::Forgotten })),
         ("slice", relay(Relay::Slice(Box::new(slice())))),
         ("want_slice", relay(Relay::WantSlice { from: 2, known: Epoch(1) })),
         ("leadership", relay(Relay::Leadership(LEADERSHIP))),

@@ -1,18 +1,22 @@
 //! L4, R3: fetching what we lack from any peer: a branch by its hash, final blocks by height, or a whole snapshot.
-//! Everything is verified against certificates, so a liar can only waste some time.
+//! Everything is verified against certificates, so a liar can only waste some time. Those by keys that have left need more (M5).
 
+mod inquiry;
 mod straggling;
 mod waking;
+
+pub use inquiry::{Doubted, word_on};
 
 use crate::Event;
 use crate::block_tree::BlockTree;
 use crate::outbox::Outbox;
 use chain::{BadSnapshot, Chain, Restore};
 use consensus::{Blocks, Replica};
+use inquiry::Inquiry;
 use protocol::wire::{self, FinalRun, PartId, PeerMessage, SnapshotPart};
 use protocol::{
-    BACKING, Block, BlockId, Charter, Committee, Directory, FAULTS, Height, Moment, Now, PublicKey, SEATS, Seat,
-    ShardId, Verifier, WINDOW, codec,
+    BACKING, Block, BlockId, Committee, Directory, FAULTS, Height, Moment, Now, PublicKey, SEATS, Seat, ShardId,
+    Verifier, WINDOW, codec,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -42,6 +46,7 @@ const STRANDED_AFTER: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub struct CatchUp {
     pub straggling: Straggling,
+    pub inquiry: Inquiry,
     branch: Errand,
     wanted: Option<BlockId>,
     runs: Errand,
@@ -233,7 +238,9 @@ impl CatchUp {
         let is_stranded = self.tip.is_some_and(|(_, since)| now.since(since) > STRANDED_AFTER);
         let doubted = if peers.1.is_stalled || is_stranded || peers.0.is_mustering() { 0 } else { FAULTS };
         let blocks_are_gone = self.gone_until.iter().filter(|&&until| now < until).count() > doubted;
-        if !blocks_are_gone && blocks.chain().has_state() {
+        // M5: blocks that too few confirm are of no more use. A snapshot by the present keys needs nobody's word.
+        let is_unconfirmed = is_stranded && self.inquiry.is_open();
+        if !blocks_are_gone && !is_unconfirmed && blocks.chain().has_state() {
             if let Some(peer) = self.runs.next_ahead(peers, tip, now) {
                 ask(peer, wire::CatchUp::WantFinal { from: tip.next() }, out);
                 self.unanswered.truncate(MAX_UNANSWERED - 1);
@@ -278,6 +285,22 @@ impl CatchUp {
     ) -> bool {
         let Some(question) = self.unanswered.iter().position(|&asked| asked == from) else { return false };
         self.unanswered.remove(question);
+        if blocks.doubts(&run.certificate) {
+            self.inquiry.open(Doubted::Run(from, run.clone()), clocks.moment);
+            return false;
+        }
+        self.adopt(from, run, blocks, verifier, clocks)
+    }
+
+    /// The same, for a run that was asked for and is not in doubt.
+    pub fn adopt(
+        &mut self,
+        from: PublicKey,
+        run: &FinalRun,
+        blocks: &mut BlockTree,
+        verifier: &dyn Verifier,
+        clocks: Now,
+    ) -> bool {
         let (tip, now) = (blocks.chain().tip().clone(), clocks.moment);
         let adopted = blocks.chain().has_state() && !blocks.is_paused() && blocks.adopt(run, verifier);
         if adopted {
@@ -302,9 +325,13 @@ impl CatchUp {
         if self.snapshot.is_some() && self.parts.asked == Some(from) {
             self.give_up_snapshot(now);
         } else if self.runs.asked == Some(from) {
-            self.gone_until[self.runs.seat.index()] = now + GONE_BELIEVED_FOR;
+            self.note_gone(self.runs.seat, now);
             self.runs.failed(now);
         }
+    }
+
+    pub fn note_gone(&mut self, seat: Seat, now: Moment) {
+        self.gone_until[seat.index()] = now + GONE_BELIEVED_FOR;
     }
 
     /// No answer will come from there.
@@ -353,7 +380,8 @@ impl CatchUp {
         let (restore, asked_until, bytes) = match self.snapshot.take() {
             Some(Fetch::Manifest) if part.id.index == 0 => {
                 let mut restore = Restore::begin(ours.genesis().clone(), ours.shard(), &part.bytes, verifier)?;
-                let is_backed = self.note_offer(from, &restore, directory);
+                let is_backed =
+                    self.note_offer(from, &restore, directory) || is_survivor(&from, ours.shard(), directory);
                 restore.require_present_keys(&directory_for_snapshots(ours, directory, is_backed))?;
                 out.event(Event::FetchingSnapshot { from, height: restore.height(), parts: restore.parts() });
                 (Box::new(restore), 1, part.bytes.len())
@@ -406,22 +434,25 @@ impl CatchUp {
     }
 
     pub fn deadline(&self) -> Moment {
-        self.deadline.min(self.straggling.waking.deadline())
+        self.deadline.min(self.straggling.waking.deadline()).min(self.inquiry.deadline())
     }
 }
 
 /// M5: the honest members of the newest committee may hold no final block of its own yet. That happens in a rescue (G5), or
-/// if liars keep the certificates to themselves. Their snapshots are then signed by earlier keys. So in a rescue, or
-/// if an honest member backs it, a snapshot is held only to the keys that our own chain has reached.
+/// if liars keep the certificates to themselves. Their snapshots are then signed by earlier keys. So if an honest
+/// member backs it, a snapshot is held only to the keys that our own chain has reached.
 fn directory_for_snapshots(ours: &Chain, newest: &Directory, is_backed: bool) -> Directory {
     let mut directory = newest.clone();
-    let (shard, notices) = (ours.shard(), &newest.notices);
-    let is_chartered = |it: &Charter| it.start.is_some() && newest.committee(shard) == Some(&it.committee);
-    let has_rescue = notices.halts.iter().any(|it| it.shard == shard) || notices.charters.iter().any(is_chartered);
-    if is_backed || (newest.is_stalled(shard) && has_rescue) {
+    if is_backed {
         directory.committees[ours.shard().slot()] = ours.lineage().latest().clone();
     }
     directory
+}
+
+/// G5: whether the operators vouch for that validator, in a rescue that is under way.
+pub fn is_survivor(key: &PublicKey, shard: ShardId, directory: &Directory) -> bool {
+    directory.is_stalled(shard)
+        && directory.notices.halts.iter().any(|it| it.shard == shard && it.survivors.contains(key))
 }
 
 fn fair_time(bytes: usize) -> Duration {

@@ -5,12 +5,13 @@ mod oversight;
 mod requests;
 mod rescue;
 mod standby;
+mod succession;
 
 use crate::backfill::Backfill;
 use crate::base::{self, Base};
 use crate::block_tree::BlockTree;
 use crate::budget::Budget;
-use crate::catch_up::{CatchUp, Contacts};
+use crate::catch_up::{CatchUp, Contacts, Doubted};
 use crate::config::millis;
 use crate::desk::Desk;
 use crate::durability::Durability;
@@ -347,7 +348,14 @@ impl Validator {
         }
         let (chain, kept) = (self.blocks.chain(), &mut self.setup.config.acquaintances);
         let directory = self.bulletins.directory(chain);
-        if directory.version > kept.directory_version && !directory.validators().eq(&kept.validators) {
+        let committee = directory.committee(chain.shard()).filter(|_| self.standby.is_none());
+        let is_new = !directory.validators().eq(&kept.validators) && directory.version > kept.directory_version;
+        let has_other_keys = committee.is_some_and(|it| {
+            it.keys() != kept.committee.as_ref().unwrap_or(chain.lineage().latest()).keys()
+                && it.epoch > chain.lineage().latest().epoch
+        });
+        if is_new || (has_other_keys && directory.version >= kept.directory_version) {
+            kept.committee = committee.cloned();
             (kept.directory_version, kept.validators) = (directory.version, directory.validators().cloned().collect());
             self.out.push(Output::Remember(kept.clone()));
         }
@@ -393,6 +401,7 @@ impl Validator {
         for Outgoing { to, message } in ready.send.into_iter().filter(|outgoing| !outgoing.to.is_empty()) {
             self.out.push(Output::Send(to, PeerMessage::Agreement(message)));
         }
+        ready.doubted.into_iter().for_each(|it| self.catch_up.inquiry.open(Doubted::Certificate(it), now));
         for note in ready.notes {
             self.counters.view_changes += u64::from(matches!(note, Note::EnteredView(_)));
             self.out.event(Event::Agreement(note));
@@ -440,12 +449,13 @@ impl Validator {
             self.budget.clear();
         }
         let lacks_below = lacks_below.filter(|_| has_room && self.durability.leads_to_tip());
+        self.inquire(now);
         let Self { replica, blocks, desk, relay, out, .. } = self;
         let chain = blocks.chain();
         relay.advance(replica, chain, now, out);
         desk.reads.expire(now, out);
         desk.reads.awaited().for_each(|peer| relay.hurry(peer, chain, now, out));
-        let listed = self.bulletins.directory(chain).committee(chain.shard());
+        let listed = blocks.successors.as_ref();
         let committee = listed.filter(|listed| listed.epoch > chain.committee().epoch).unwrap_or(chain.committee());
         let is_stalled = self.bulletins.directory(chain).is_stalled(chain.shard());
         let with_survivors = rescue::with_survivors(committee, self.bulletins.directory(chain));

@@ -1,0 +1,66 @@
+//! M5: a validator that has heard of its shard's later keys, while its own log has not reached them.
+
+use super::Validator;
+use crate::catch_up::{self, Doubted};
+use consensus::Blocks;
+use protocol::wire::{CatchUp, PeerMessage, Word};
+use protocol::{BlockId, Certificate, Directory, Moment, Now, PublicKey};
+
+impl Validator {
+    /// By the newest directory that we have known, also before a restart.
+    pub(super) fn heed_successors(&mut self) {
+        let (chain, directory) = (self.chain(), self.bulletins.directory(self.chain()));
+        let listed = self.setup.config.acquaintances.committee(chain, directory).or(directory.committee(chain.shard()));
+        self.blocks.successors = listed.cloned();
+    }
+
+    /// G5: in a rescue too few may be left to confirm a block. The word of one survivor is enough.
+    pub(super) fn trust_survivor(&mut self, from: &PublicKey, certificate: &Certificate) {
+        if certificate.is_final()
+            && catch_up::is_survivor(from, self.chain().shard(), self.bulletins.directory(self.chain()))
+        {
+            self.blocks.confirm(certificate.block());
+        }
+    }
+
+    /// What a snapshot is held to.
+    pub(super) fn directory_as_remembered(&self) -> Option<Directory> {
+        let (chain, directory) = (self.chain(), self.bulletins.directory(self.chain()));
+        let remembered = self.setup.config.acquaintances.committee(chain, directory)?;
+        let mut directory = directory.clone();
+        *directory.committees.get_mut(chain.shard().slot())? = remembered.clone();
+        Some(directory)
+    }
+
+    pub(super) fn give_word(&mut self, to: PublicKey, block: BlockId) {
+        if let Some(word) = catch_up::word_on(block, self.chain()) {
+            self.out.send(to, PeerMessage::CatchUp(CatchUp::Word { block, word }));
+        }
+    }
+
+    pub(super) fn on_word(&mut self, from: PublicKey, block: BlockId, word: Word, now: Now) {
+        let Some(successors) = self.blocks.successors.as_ref().filter(|_| self.catch_up.inquiry.is_about(block)) else {
+            return;
+        };
+        let Some(seat) = successors.seat_of(&from) else { return };
+        if word == Word::Forgotten {
+            return self.catch_up.note_gone(seat, now.moment);
+        }
+        for doubted in self.catch_up.inquiry.on_final(from, block, successors) {
+            let certificate = match doubted {
+                Doubted::Certificate(certificate) => Some(certificate),
+                Doubted::Run(from, run) => {
+                    self.catch_up.adopt(from, &run, &mut self.blocks, &*self.verifier, now).then_some(run.certificate)
+                }
+            };
+            if let Some(certificate) = certificate {
+                self.blocks.confirm(certificate.block());
+                self.replica.on_certificate(certificate, &self.blocks, now.moment);
+            }
+        }
+    }
+
+    pub(super) fn inquire(&mut self, now: Moment) {
+        self.catch_up.inquiry.ask(self.blocks.successors.as_ref(), self.key, self.blocks.tip(), now, &mut self.out);
+    }
+}
