@@ -8,11 +8,11 @@ The lost keys of a rescue erased six keys of a shard that was switched off, whic
 **Cause.** A validator took any shard's copy of the directory for governance's word. The rules on closings and standstills guard only slices and pages.
 
 **Fix** (G1, `validator/oversight/bulletins.rs`). A ledger shard's bulletin is hearsay. A validator that has a final block, or a bulletin of governance, takes from it only whom to ask.
-It lets those in, and asks them for governance's own. One that has neither still goes by hearsay, so that it finds its shard while governance is down. But it erases no key on that word, and does not remember it.
+It lets those in, and asks them for governance's own. One that has neither at first still went by hearsay, so that it could find its shard while governance was down.
 
 A second review found two more faults:
 
-- Hearsay assigned seven spares to a shard that had retired. Governance's true bulletin then had them erase their keys, as members of that shard. Now a retirement erases no key that the directory still lists.
+- Hearsay assigned seven spares to a shard that had retired. Governance's true bulletin then had them erase their keys, as members of that shard. Now hearsay assigns nobody (money-x26).
 - Nobody lied, but a validator kept the names from one bulletin for as long as governance sent it none. It went on letting in a key that had left governance since. Now those names lapse when its directory changes.
 
 **Tests.** Those in `client/tests/governed/hearsay.rs`.
@@ -20,4 +20,4 @@ A second review found two more faults:
 **Cost.** While governance is down, a validator that has a log learns nothing from another shard's bulletin: not its own shard's new members, nor that it has left.
 Finding a new governance takes one more exchange. A false lead costs two questions a second until governance answers.
 
-**What remains.** Hearsay can still mislead a validator without a log, and a false snapshot can then have it erase its key: [money-x26](money-x26-a-node-that-knows-only-the-genesis.md).
+**Since then.** A validator without a log no longer goes by hearsay either: [money-x26](money-x26-a-node-that-knows-only-the-genesis.md).

@@ -90,7 +90,7 @@ fn nor_do_the_lost_keys_of_a_rescue_harm_a_shard_that_was_switched_off() {
     assert_a_is_still_governed(&mut network);
 }
 
-/// It has no log, so it goes by hearsay until it has heard governance. But not as far as that.
+/// It has no log, and has not heard governance yet.
 #[test]
 fn a_standby_that_has_just_started_erases_its_key_on_no_ledger_shards_word() {
     let mut network = Network::start(Setting::paused(2, 7));
@@ -103,7 +103,7 @@ fn a_standby_that_has_just_started_erases_its_key_on_no_ledger_shards_word() {
     tell(&mut network, victims, bulletin);
 }
 
-/// The lie has it take up B. Governance's true word then says that B has retired.
+/// The lie would have it take up B. Governance's true word then says that B has retired.
 #[test]
 fn nor_because_hearsay_had_assigned_it_to_a_shard_that_has_retired() {
     let mut network = Network::start(Setting::paused(2, 7));
@@ -114,7 +114,7 @@ fn nor_because_hearsay_had_assigned_it_to_a_shard_that_has_retired() {
     network.carry_out(Action::Retire { shard: B });
     network.kill(victims);
     tell(&mut network, victims, bulletin);
-    assert!(victims.iter().any(|&key| network.validator(key).unwrap().chain().shard() == B), "none was misled");
+    assert!(victims.iter().all(|&key| network.validator(key).unwrap().chain().shard() != B), "one was misled");
     network.wait(secs(10));
     assert_eq!(victims.map(|key| network.machines[&key].retired), [false; SEATS], "erased keys");
 }
@@ -150,7 +150,7 @@ fn false_state(network: &Network, change: Change) -> chain::Snapshot {
     chain.snapshot().unwrap()
 }
 
-/// Hearsay has it take up B, and a snapshot by the same keys then gives it a log. It takes that log's directory for governance's.
+/// Hearsay would have it take up B, and a snapshot by the same keys would give it a log. It would take that log's directory for governance's.
 #[test]
 fn nor_on_the_word_of_a_snapshot_that_hearsay_led_it_to() {
     let mut network = Network::start(Setting::paused(2, 1));
@@ -177,8 +177,7 @@ fn nor_on_the_word_of_a_snapshot_that_hearsay_led_it_to() {
         }
         network.wait(millis(50));
     }
-    let erased = "it has erased its key";
-    fixtures::expected_failure("money-x26", erased, || assert!(!network.machines[&victim].retired, "{erased}"));
+    assert!(!network.machines[&victim].retired, "it has erased its key");
 }
 
 /// Nobody lies. The validator hears of one change from B first, and of all else by its own log.
@@ -211,4 +210,23 @@ fn a_lead_that_has_left_governance_since_is_not_let_in() {
     network.meddle(|_, _, _| true);
     network.wait(secs(30));
     assert!(!network.machines[&listener].admits(governance[3]));
+}
+
+/// One directory hides the true governance from it, and the other has it follow a shard to which it was never assigned.
+#[test]
+fn a_standby_is_neither_deafened_nor_led_to_a_shard_by_hearsay() {
+    let victims: [_; SEATS] = std::array::from_fn(|number| standby(number as u64).1.key);
+    let [_, usurpation] = lies();
+    for changes in [usurpation, victims.map(|key| Change::Assign(key, A)).to_vec()] {
+        let mut network = Network::start(Setting::paused(2, 7));
+        network.is_quiet = true;
+        network.carry_out(Action::Drain { shard: B });
+        let bulletin = false_copy(&network, &changes);
+        network.carry_out(Action::Retire { shard: B });
+        network.kill(victims);
+        victims.into_iter().for_each(|key| network.machine(key).acquaintances = Default::default());
+        tell(&mut network, victims, bulletin);
+        network.until("all are spare again", |network| network.state().spares().len() == SEATS);
+        network.carry_out(Action::Replace { validator: network.leader(GOV), standby: Some(victims[0]) });
+    }
 }

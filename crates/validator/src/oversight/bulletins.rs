@@ -34,9 +34,9 @@ struct Paging {
 pub struct Bulletins {
     /// Governance's, as of its latest bulletin. Most validators never ask for one.
     committees: Option<Committees>,
-    /// A ledger shard's is **hearsay**, since its keys may have left. That is kept only by a validator that is lost.
+    /// Governance's. A ledger shard's is **hearsay**, since its keys may have left.
     latest: Option<Verified<Bulletin>>,
-    /// All that the others take from hearsay: who sits in governance, if we did not know them.
+    /// All that is taken from hearsay: who sits in governance, if we did not know them.
     leads: Vec<Member>,
     /// Our directory's version when we took them. They lapse with it, or one that has left since would still be let in.
     leads_version: u64,
@@ -60,18 +60,9 @@ impl Bulletins {
         told.filter(|told| told.version > chain.directory().version).unwrap_or(chain.directory())
     }
 
-    /// Whether that directory is only a ledger shard's word.
-    pub fn is_hearsay(&self, chain: &Chain) -> bool {
-        self.has_only_hearsay() && self.directory(chain).version > chain.directory().version
-    }
-
-    fn has_only_hearsay(&self) -> bool {
-        self.latest.as_ref().is_some_and(|it| !it.is_from_governance())
-    }
-
     /// It has heard nothing of governance's, by its log or by a bulletin.
     fn is_lost(&self, chain: &Chain) -> bool {
-        chain.final_header().is_none() && !self.latest.as_ref().is_some_and(|it| it.is_from_governance())
+        chain.final_header().is_none() && self.latest.is_none()
     }
 
     /// Whom to ask for governance's word, beside those whom the directory lists there.
@@ -150,7 +141,7 @@ impl Bulletins {
         }
         let leads: Vec<_> = self.leads(chain).collect();
         whom.extend(self.asked.checked_rem(leads.len() as u64).map(|at| leads[at as usize].key));
-        let version = directory.version + u64::from(!is_lost && !self.has_only_hearsay());
+        let version = directory.version + u64::from(!is_lost);
         self.asked += 1;
         whom.into_iter().for_each(|key| self.send_question(key, version, out));
     }
@@ -258,7 +249,9 @@ impl Bulletins {
             self.committees.insert(Committees::new(chain.genesis())).replace(lineage.clone());
             self.paging.clear();
             self.leads.clear();
-        } else if !self.is_lost(chain) {
+            self.wanted.take_if(|(charter, _)| !bulletin.directory.notices.charters.contains(charter));
+            self.latest = Some(bulletin);
+        } else {
             // Those whom we ask all the time could otherwise push out every true lead before it is followed.
             let governance = &self.directory(chain).committees[ShardId::GOVERNANCE.slot()];
             if governance.members.iter().chain(self.leads(chain)).any(|member| member.key == from) {
@@ -267,10 +260,7 @@ impl Bulletins {
             self.leads_version = self.directory(chain).version;
             let listed = bulletin.directory.committee(ShardId::GOVERNANCE);
             self.leads = listed.into_iter().flat_map(|it| it.members.clone()).collect();
-            return true;
         }
-        self.wanted.take_if(|(charter, _)| !bulletin.directory.notices.charters.contains(charter));
-        self.latest = Some(bulletin);
         true
     }
 
@@ -357,8 +347,9 @@ mod tests {
 
         let mut directory = genesis.directory.clone();
         directory.apply(&Change::Retire(retired, HistoryRoot::default()));
-        assert!(is_believed(serving, &directory));
-        // It has no log, so it would go by this one.
+        assert!(is_believed(ShardId::GOVERNANCE, &directory));
+        // It would take leads from this one.
+        directory.committees[ShardId::GOVERNANCE.slot()].epoch = Epoch(1);
         directory.apply(&Change::Retire(chain.shard(), HistoryRoot::default()));
         assert!(!is_believed(retired, &directory));
         assert!(is_believed(serving, &directory));

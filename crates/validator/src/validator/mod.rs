@@ -343,7 +343,7 @@ impl Validator {
         }
         self.known = known;
         // What is remembered may be our only proof that we were once listed, and it decides whose keys we believe.
-        if self.is_forgotten() || self.bulletins.is_hearsay(self.chain()) {
+        if self.is_forgotten() {
             return;
         }
         let (chain, kept) = (self.blocks.chain(), &mut self.setup.config.acquaintances);
