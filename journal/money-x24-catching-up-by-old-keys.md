@@ -14,7 +14,7 @@ say that it is in their final logs. One of three is honest.
 - The rule holds for runs, and for every certificate that reaches agreement. There it only sets a certificate aside, which is like losing a message. So the model is as it was.
 - The validator keeps its shard's latest committee in `acquaintances.json`. A restart does not undo the news, for blocks or for snapshots.
 - In a rescue too few may be left, but operators vouch for the survivors (G5). So one survivor's word is enough, and nobody else's counts alone, for a snapshot either.
-  To name them, the directory now lists the halt until the shard runs again.
+  To name them, the directory now lists the halt until the shard runs again. Other shards still refuse its slices only until the charter (X5).
 
 **Why catching up still ends.** Outside a rescue, the directory lists new keys only once they have made a block final. Five of them signed it, each with the earlier blocks final on its disk. With two faults, three of those answer.
 If three say that they have forgotten so old a hash, the validator takes a snapshot, which the present keys sign. It also does so if its tip has stood for 20 s and a block is still unconfirmed.
@@ -26,7 +26,10 @@ Each ends with both liars and governance down, and the validator must catch up w
 `a_standby_in_a_rescue_…` is in `stolen_keys.rs`.
 
 **Cost.** Two messages, and a round trip for each run before a change of keys. A validator that is behind such a change by more than its peers remember (M3) takes a snapshot, where it could replay the log before.
-One whose news is itself out of date may find too few of that committee left, and then waits for governance. None of this was measured.
+One whose news is itself out of date may find too few of that committee left, and then waits for governance.
+
+An independent review saw no longer waits for fares during ordinary replacements, on real processes with 4 shards. It found one more cost. A rescue stops if two survivors are lost before its first block, the third is far behind, and fewer than three standbys have caught up.
+It used to go on from the snapshot of one standby, which might have been false. Now the operators must order it again and name that standby: see `a_rescue_that_loses_two_survivors_…`.
 
 ## What remains, and why
 

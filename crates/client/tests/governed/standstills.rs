@@ -718,6 +718,32 @@ fn a_survivor_that_has_missed_a_replacement_catches_up_on_the_word_of_another() 
     network.carry_out(Action::Rescue { shard: A, survivors: vec![first[2], first[4], first[5]] });
 }
 
+/// G5: the survivor that is left is far behind. One standby has the state, but its word is enough only once it is named.
+#[test]
+fn a_rescue_that_loses_two_survivors_before_its_first_block_can_be_ordered_again() {
+    let mut network = Network::start(Setting::paused(1, 8));
+    network.is_quiet = true;
+    network.wait(secs(3));
+    let first = network.committee(A).keys();
+    let spares = Vec::from_iter(network.state().spares().iter().map(|it| it.key));
+    let deaf = [&spares[1..], &[first[4]]].concat();
+    network.meddle(move |_, to, it| !deaf.contains(&to) || matches!(it, PeerMessage::Oversight(_)));
+    network.wait(secs(60));
+    network.kill(first[..4].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(A));
+    let tip = network.foremost(A).chain().tip().id();
+    network.order(Action::Rescue { shard: A, survivors: first[4..].to_vec() });
+    network.until("it is chartered, and one standby has the state", |it| {
+        it.state().rescues()[0].chartered && it.validator(spares[0]).unwrap().chain().tip().id() == tip
+    });
+    network.kill([first[5], first[6]]);
+    network.meddle(|_, _, _| true);
+    network.wait(secs(30));
+    network.carry_out(Action::Rescue { shard: A, survivors: vec![first[4], spares[0], spares[1]] });
+    assert_eq!(network.foremost(A).chain().final_hash(tip.height), Some(tip.hash));
+    network.audit();
+}
+
 #[test]
 fn a_shard_whose_founders_are_shown_the_warrant_of_a_dropped_block_serves_its_riders() {
     add_a_shard_after_a_dropped_block(false);
