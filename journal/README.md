@@ -268,3 +268,4 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A removed token went on working if the new file had the old time (security-x4)](security-x4-tokens-with-the-old-time.md)
 - [Three small fixes had gaps (security-x5)](security-x5-three-small-leaks.md)
 - [A stolen access key shut out the busy payers of other keys (security-x6)](security-x6-busy-payers-behind-a-thief.md)
+- [The lab's node did not finish erasing its key (lab-x1)](lab-x1-a-steered-node-and-its-erased-key.md)

@@ -30,8 +30,10 @@ pub struct Conditions {
 /// Runs the validator of `folder` until it is told to stop.
 pub fn run_steered(folder: &Path) -> Result<()> {
     let first = next_conditions()?.context("a steered node expects its conditions on standard input")?;
-    let key = node::key_file::read(&folder.join(node::KEY_FILE))?;
+    // Whether a key that cannot be read is an error is for the node to say. A retired one is erased on purpose.
+    let key = node::key_file::read(&folder.join(node::KEY_FILE));
     node::run_with(folder, node::Options::default(), |validator, waker| {
+        let key = key.expect("the node has read the same key");
         let (sender, changes) = sync_channel(16);
         thread::spawn(move || {
             while let Some(conditions) = next_conditions().expect("the run writes well-formed conditions") {

@@ -41,3 +41,19 @@ fn a_misspelt_setting_is_refused_with_the_list_of_settings() {
 
     assert!(expect_exit(&output, 2).contains("leader_timeout_ms"));
 }
+
+#[test]
+fn a_steered_node_that_was_killed_while_it_erased_its_key_finishes_that_at_its_next_start() {
+    let rig = Rig::new();
+    rig.write("retired/node.toml", "listen = \"127.0.0.1:0\"\ngenesis = \"genesis.json\"\n");
+    rig.write("retired/retired", "");
+    rig.write("retired/validator.key", &"\0".repeat(163));
+    rig.write("conditions", &serde_json::to_string(&lab::wrapped::Conditions::default()).unwrap());
+
+    for _ in 0..2 {
+        let conditions = std::fs::File::open(rig.path("conditions")).unwrap();
+        let output = rig.command("node retired --steered").stdin(conditions).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        assert!(!rig.path("retired/validator.key").exists());
+    }
+}
