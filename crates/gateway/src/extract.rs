@@ -1,10 +1,11 @@
 //! The parts of a request. Whatever is wrong with one comes back as a problem, and never as axum's plain text.
 
+use crate::json::Outcome;
 use crate::problem::{Kind, Problem};
 use axum::body::to_bytes;
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
-use client::ReadToken;
+use client::{ReadToken, Unknown};
 use serde::de::DeserializeOwned;
 use std::time::Duration;
 
@@ -34,7 +35,7 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
     }
 }
 
-/// JSON, whatever its `Content-Type` says.
+/// A transfer to submit. JSON, whatever its `Content-Type` says.
 pub(crate) struct Body<T>(pub T);
 
 impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
@@ -42,7 +43,8 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
         let bytes = tokio::time::timeout(BODY_PATIENCE, to_bytes(request.into_body(), MOST_BODY_BYTES)).await;
-        let bytes = bytes.map_err(|_| Problem::malformed("the body", "it did not arrive in time"))?;
+        // The link may be slow, or this process may have been paused. The caller has nothing to mend, and sends it again.
+        let bytes = bytes.map_err(|_| Problem::from(Unknown::TimedOut).with_outcome(Outcome::Unknown))?;
         let bytes =
             bytes.map_err(|_| Problem::new(Kind::TooLarge, format!("a body has at most {MOST_BODY_BYTES} bytes")))?;
         serde_json::from_slice(&bytes).map(Self).map_err(|why| Problem::malformed("the body", why))

@@ -175,6 +175,20 @@ fn a_caller_that_is_refused_before_its_body_arrives_is_told_that_the_connection_
 }
 
 #[test]
+fn a_fare_whose_body_is_not_read_in_time_is_unknown_and_not_malformed() {
+    let rig = Rig::stopped(1, |_| ());
+    let (_service, app) = gateway(&rig, "--anonymous pay");
+    let mut stream = TcpStream::connect(app.url.replace("http://", "")).unwrap();
+    write!(stream, "POST /v1/transfers HTTP/1.1\r\nhost: gateway\r\nread-token: none\r\ncontent-length: 2\r\n\r\n")
+        .unwrap();
+
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).unwrap();
+
+    assert!(answer.starts_with("HTTP/1.1 504") && answer.contains(r#""outcome":"unknown""#), "{answer}");
+}
+
+#[test]
 fn it_speaks_tls_and_will_not_send_tokens_in_the_clear_unasked() {
     let rig = Rig::stopped(1, |_| ());
     rig.shell.says("gateway --listen 0.0.0.0:0", 1, "in the clear");
