@@ -4,7 +4,9 @@ use crate::json::Outcome;
 use crate::problem::{Kind, Problem};
 use axum::body::to_bytes;
 use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::header::CONNECTION;
 use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
 use client::{ReadToken, Unknown};
 use serde::de::DeserializeOwned;
 use std::time::Duration;
@@ -39,15 +41,19 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
 pub(crate) struct Body<T>(pub T);
 
 impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
-    type Rejection = Problem;
+    type Rejection = Response;
 
-    async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
-        let bytes = tokio::time::timeout(BODY_PATIENCE, to_bytes(request.into_body(), MOST_BODY_BYTES)).await;
-        // The link may be slow, or this process may have been paused. The caller has nothing to mend, and sends it again.
-        let bytes = bytes.map_err(|_| Problem::from(Unknown::TimedOut).with_outcome(Outcome::Unknown))?;
-        let bytes =
-            bytes.map_err(|_| Problem::new(Kind::TooLarge, format!("a body has at most {MOST_BODY_BYTES} bytes")))?;
-        serde_json::from_slice(&bytes).map(Self).map_err(|why| Problem::malformed("the body", why))
+    async fn from_request(request: Request, _: &S) -> Result<Self, Response> {
+        let read = to_bytes(request.into_body(), MOST_BODY_BYTES);
+        let Ok(bytes) = tokio::time::timeout(BODY_PATIENCE, read).await else {
+            // The link may be slow, or this process may have been paused. The caller has nothing to mend, and sends it
+            // again. That takes a new connection, since the body is left unread on this one.
+            let unknown = Problem::from(Unknown::TimedOut).with_outcome(Outcome::Unknown);
+            return Err(([(CONNECTION, "close")], unknown).into_response());
+        };
+        let too_large = |_| Problem::new(Kind::TooLarge, format!("a body has at most {MOST_BODY_BYTES} bytes"));
+        let parse = |bytes: &[u8]| serde_json::from_slice(bytes).map_err(|why| Problem::malformed("the body", why));
+        bytes.map_err(too_large).and_then(|bytes| parse(&bytes)).map(Self).map_err(Problem::into_response)
     }
 }
 

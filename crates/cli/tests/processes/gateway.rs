@@ -186,9 +186,7 @@ fn a_fare_whose_body_is_not_read_in_time_is_unknown_and_not_malformed() {
     stream.read_to_string(&mut answer).unwrap();
 
     assert!(answer.starts_with("HTTP/1.1 504") && answer.contains(r#""outcome":"unknown""#), "{answer}");
-    protocol::fixtures::expected_failure("clients-x4", "it closed unannounced", || {
-        assert!(answer.contains("connection: close\r\n"), "it closed unannounced: {answer}");
-    });
+    assert!(answer.contains("connection: close\r\n"), "it closed unannounced: {answer}");
 }
 
 #[test]
