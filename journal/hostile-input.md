@@ -31,6 +31,8 @@ reaching new code when it stopped, and `government` plays no rescue. At `524a0e4
 After the review's changes of format, each ran for another 120 s, and found nothing. That was 5,556 runs of `liars` and 800 of
 `government`. No seed holds a retired shard, or a header that depends on another shard.
 
+On `6f2605d`, with format 2, each ran for 300 s and found nothing. That was 14,118 runs of `liars` and 2,349 of `government`. The gateway passed all of its 2,474 cases.
+
 ## The model of epochs and restarts
 
 [A proof](proof.md) has since replaced this bounded model.

@@ -5,6 +5,7 @@
 **How it shows.** A sound validator of B is to be replaced. Shard C stalls before it has confirmed that the key is set aside, and before it is marked.
 Two others of B then attest nothing. B still confirms fares, but its credits to A wait for C, though B has only two faults and A has none.
 If the key is governance's, no shard that has set it aside hears governance any more. So C's rescue waits too, since A cannot hear of the halt.
+The simulator finds that by itself: `ridgeline-lab sim --seeds 5406911`.
 
 **Cause.** A has set the key aside, so B has four attestations that count there. The fifth would come from the standby, whose seat waits for C. The seating cannot be called off.
 

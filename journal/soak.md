@@ -125,5 +125,5 @@ On `2f478bc`, with all 343 processes on one quiet 32-core machine with IFMA:
     25000,restart,all,0,old-disk
     25000,restart,all,1,empty-disk
 
-The checker passed. All 3,597,678 fares were paid, with a median wait of 70 ms, a p99 of 199 ms and a longest wait of 551 ms. The slowest credit took 3.5 s.
+Seats 0 and 1 lead the first two views. The checker passed. All 3,597,678 fares were paid, with a median wait of 70 ms, a p99 of 199 ms and a longest wait of 551 ms. The slowest credit took 3.5 s.
 There were 177 view changes, and every validator had recovered when the load ended.
