@@ -52,9 +52,9 @@ impl Chain {
         })
     }
 
-    /// The charter whose committee signs the children of `parent`, if that is where one starts.
-    pub(crate) fn charter_after(&self, parent: BlockId) -> Option<&Charter> {
-        self.charters_in_force().filter(|charter| charter.start == Some(parent)).last()
+    /// The warrant of the charter whose committee signs the children of `parent`, if that is where one starts.
+    pub(crate) fn warrant_after(&self, parent: BlockId) -> Option<&Verified<Warrant>> {
+        self.warrants[..self.charters_in_force().count()].iter().rfind(|it| it.charter.start == Some(parent))
     }
 
     /// A block of this epoch has become final.

@@ -131,7 +131,8 @@ impl<'a> Execution<'a> {
             return Err(BadBlock::NoState);
         }
         let branch = parent.branch_above(chain.tip().id).ok_or(BadBlock::Detached)?;
-        let charter = chain.charter_after(parent.id);
+        let warrant = chain.warrant_after(parent.id);
+        let charter = warrant.map(|it| &it.charter);
         if parent.ends_epoch() && !branch.is_empty() && charter.is_none() {
             return Err(BadBlock::EpochEnded);
         }
@@ -160,6 +161,12 @@ impl<'a> Execution<'a> {
             execution.confirm_committee();
         } else if parent.changes_keys() {
             execution.state.key_changes.push(parent.id);
+        }
+        // X5: governance may have changed a seat without waiting for the halted shard.
+        if let Some(governance) = warrant.and_then(|it| it.author())
+            && execution.state.streams.peer(ShardId::GOVERNANCE).is_some_and(|it| it.committee.epoch < governance.epoch)
+        {
+            execution.state.streams.introduce(governance);
         }
         execution.notice_standstill(parent.time, charter.is_some());
         Ok(execution)

@@ -186,6 +186,13 @@ impl Governance {
         state.holds_version < version && state.excused_in.is_none() && !self.rescues.iter().any(has_halted)
     }
 
+    /// X5: no seating waits for such a shard, whose rescue may be waiting for the seat. It finalizes nothing before its
+    /// charter, and learns with the warrant who sat in governance until then. Of the other shards' keys it hears before it
+    /// takes their slices. A charter that is made already would not show a later change, so that shard is awaited again.
+    pub(crate) fn awaits_charter(&self, shard: ShardId) -> bool {
+        self.rescues.iter().any(|it| it.shard == shard && !it.chartered && self.confirmed_start(it).is_some())
+    }
+
     pub(crate) fn charter(&mut self, shard: ShardId, epoch: Epoch, start: BlockId) {
         let rescue = self.rescues.iter_mut().find(|rescue| rescue.shard == shard).expect("only a rescue is chartered");
         rescue.chartered = true;

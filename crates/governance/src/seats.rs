@@ -247,7 +247,10 @@ impl Governance {
             Some(_) if self.is_to_confirm_for_governance(seating.shard) && !self.is_dead(seating.shard, &key) => {
                 Some(seating.shard)
             }
-            Some(aware) => [seating.shard].into_iter().chain(others).find(|it| !aware.contains(it)),
+            Some(aware) => {
+                let others = others.filter(|&it| !self.awaits_charter(it));
+                [seating.shard].into_iter().chain(others).find(|it| !aware.contains(it))
+            }
         }
     }
 

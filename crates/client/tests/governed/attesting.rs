@@ -268,19 +268,27 @@ fn a_shard_that_drops_out_as_a_sound_key_is_set_aside_holds_back_no_credit_betwe
     });
 }
 
-/// The runbook's ways out of meet-x3. If the key is governance's, the others cannot hear of a halt until it has left.
+/// The runbook's way out of meet-x3 if the shard cannot be rescued.
 #[test]
-fn that_key_leaves_once_the_shard_is_rescued_or_left_out() {
+fn that_key_leaves_once_the_operators_go_on_without_the_shard() {
+    for shard in [B, GOV] {
+        let (mut network, seating) = a_shard_drops_out_as_a_sound_key_is_set_aside(shard);
+        network.wait(secs(60));
+        assert_eq!(network.state().seating_awaits(&network.state().seatings()[0]), Some(C));
+        network.order(Action::GoOnWithout { shard: C });
+        network.see_through(seating);
+        assert!(a_credit_lands(&mut network));
+    }
+}
+
+/// If the key is governance's, the others cannot hear of the halt until it has left. So the seat must not wait for the rescue.
+#[test]
+fn that_key_leaves_once_the_shard_is_rescued() {
     for shard in [B, GOV] {
         let (mut network, seating) = a_shard_drops_out_as_a_sound_key_is_set_aside(shard);
         network.until("it is marked", |it| it.state().directory().is_stalled(C));
         let survivors = network.committee(C).keys()[3..].to_vec();
         let rescue = network.order(Action::Rescue { shard: C, survivors });
-        if shard == GOV {
-            network.wait(secs(60));
-            assert!(!network.state().is_done(rescue));
-            network.order(Action::GoOnWithout { shard: C });
-        }
         [seating, rescue].into_iter().for_each(|decision| _ = network.see_through(decision));
         assert!(a_credit_lands(&mut network));
         network.audit();

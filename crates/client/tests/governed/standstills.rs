@@ -291,6 +291,82 @@ fn a_rescue_and_a_retirement_do_not_wait_for_each_other_and_the_retired_keys_pro
     network.see_through(rescue);
 }
 
+/// A stalls before it hears that a key is set aside, and no slice reaches it or its rescuers afterwards. Its rescue is
+/// chartered at once, or else only after the seat has changed hands, since C is late to hear of the halt.
+fn rescue_a_shard_that_a_seating_awaits(robbed: ShardId, is_chartered_at_once: bool) -> (Network, [u64; 2]) {
+    let mut network = Network::start(Setting::paused(3, 4));
+    network.is_quiet = true;
+    let ([of_a, of_c, first], incoming) = ([A, C, robbed].map(|it| network.committee(it).keys()), standby(0).1.key);
+    let deaf = Vec::from_iter((1..4).map(|number| standby(number).1.key).chain(of_a));
+    let hold_up = |network: &mut Network, holds_halt: bool| {
+        let deaf = deaf.clone();
+        network.meddle(move |from, to, it| {
+            !(deaf.contains(&to) && !deaf.contains(&from) && matches!(it, PeerMessage::Relay(_))
+                || holds_halt && of_c.contains(&to) && brings(it, |it| matches!(it, Change::Halt(_))))
+        })
+    };
+    hold_up(&mut network, !is_chartered_at_once);
+    let began = network.now();
+    let seating = network.order(Action::Replace { validator: first[1], standby: Some(incoming) });
+    network.until("B and C have heard", |it| it.state().seatings()[0].aware.as_ref().is_some_and(|it| it.len() == 3));
+    // Nothing is skipped for a shard whose survivors have not all testified.
+    network.kill([of_a[3]]);
+    let rescue = lose_three_and_order_the_rescue(&mut network, A);
+    network.wait(secs(1));
+    assert_eq!(network.state().seating_awaits(&network.state().seatings()[0]), Some(A));
+    network.boot([of_a[3]]);
+    if !is_chartered_at_once {
+        network.see_through(seating);
+        hold_up(&mut network, false);
+    }
+    network.until("A runs", |network| network.foremost(A).chain().lineage().latest().epoch == Epoch(2));
+    assert!(network.now().time < began.time + secs(19));
+    (network, [seating, rescue])
+}
+
+/// money-x12, against a shard for which the seat did not wait. The key that has left attests, with two liars and two
+/// validators that have missed the change. They reach A before any true slice does.
+fn a_rescued_shard_takes_no_credit_by_a_key_that_left_while_it_was_halted(robbed: ShardId) {
+    let (mut network, orders) = rescue_a_shard_that_a_seating_awaits(robbed, false);
+    let cursor = network.foremost(A).chain().tip().counts(robbed).received;
+    let mut slice = forged_slice(&network, robbed, cursor, 1_000_000_000);
+    slice.source = attested_by([1, 2, 3, 5, 6], slice.source.header);
+    let (liar, chain) = (network.committee(robbed).keys()[6], network.foremost(A).chain());
+    let mut draft = chain.draft(chain.tip(), chain.tip().time(), Seat::new(0));
+    let refusal = if robbed == GOV { chain::Rejected::Stale } else { chain::Rejected::AwaitsGovernance };
+    assert_eq!(draft.add(Entry::Slice(Box::new(slice.clone())), &Zip215), Err(refusal), "a lying leader's block");
+    for to in network.committee(A).keys() {
+        network.give(to, Input::Message(liar, PeerMessage::Relay(Relay::Slice(Box::new(slice.clone())))), millis(1));
+    }
+    network.wait(millis(500));
+    network.meddle(|_, _, _| true);
+    orders.into_iter().for_each(|order| _ = network.see_through(order));
+    network.wait(secs(20));
+    assert_no_money_is_made(&network);
+    network.open_gates();
+    network.audit();
+}
+
+#[test]
+fn a_rescued_shard_takes_no_credit_by_a_key_that_left_governance_while_it_was_halted() {
+    a_rescued_shard_takes_no_credit_by_a_key_that_left_while_it_was_halted(GOV);
+}
+
+#[test]
+fn a_rescued_shard_takes_no_credit_by_a_key_that_left_another_shard_while_it_was_halted() {
+    a_rescued_shard_takes_no_credit_by_a_key_that_left_while_it_was_halted(B);
+}
+
+/// Its warrant could not show that change.
+#[test]
+fn a_rescued_shard_is_awaited_again_from_its_charter_on() {
+    let (mut network, orders) = rescue_a_shard_that_a_seating_awaits(GOV, true);
+    network.wait(secs(10));
+    assert_eq!(network.committee(GOV).keys(), fixtures::committee(GOV).keys());
+    network.meddle(|_, _, _| true);
+    orders.into_iter().for_each(|order| _ = network.see_through(order));
+}
+
 #[test]
 fn the_only_serving_shard_is_rescued_once_the_drained_one_that_it_awaits_is_retired() {
     let mut network = Network::start(Setting::paused(2, 3));
