@@ -112,10 +112,11 @@ impl Execution<'_> {
                 Arc::make_mut(&mut self.state.duties).confirm_committee = true;
             }
             Order::Seat { .. } => {}
-            &Order::SetAside { shard, key, decision } => {
+            &Order::SetAside { shard, key, decision, attempt } => {
                 Arc::make_mut(&mut self.state.duties).set_aside.insert(shard, key);
-                self.confirm(Confirmation::SetAside { decision });
+                self.confirm(Confirmation::SetAside { decision, attempt });
             }
+            Order::CountAgain { shard } => _ = Arc::make_mut(&mut self.state.duties).set_aside.remove(shard),
             Order::Flush { round } => {
                 let lengths = self.state.streams.table().into_iter().map(|counts| counts.sent).collect();
                 Arc::make_mut(&mut self.state.duties).flush = Some((*round, lengths));

@@ -164,7 +164,7 @@ impl Governance {
                 self.settling.on_flushed(shard, Flush { round, height, history })
             }
             Confirmation::Resumed => {}
-            &Confirmation::SetAside { decision } => self.on_set_aside(shard, decision),
+            &Confirmation::SetAside { decision, attempt } => self.on_set_aside(shard, decision, attempt),
         }
     }
 

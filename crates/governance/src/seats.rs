@@ -17,9 +17,11 @@ pub struct Seating {
     pub incoming: Member,
     pub decision: u64,
     pub since: Time,
-    /// X5: the shards that have set the leaving key aside. None until the standby has caught up. From then on the seating
-    /// cannot be called off.
+    /// X5: the shards that have set the leaving key aside. None until the standby has caught up. While it is not, the
+    /// seating cannot be called off.
     pub aware: Option<Vec<ShardId>>,
+    /// X5: how often the shards have been told to count the key again. A confirmation from before that shows nothing.
+    pub attempt: u64,
     /// Whether the shard has been told to seat it.
     pub ordered: bool,
     /// N3: whether it has caught up, and then gone on to fetch what the archives lack.
@@ -145,6 +147,7 @@ impl Governance {
             decision,
             since: self.time,
             aware: None,
+            attempt: 0,
             ordered: false,
             has_backfilled: false,
         });
@@ -152,11 +155,12 @@ impl Governance {
 
     pub(crate) fn advance_seatings(&mut self) {
         for index in 0..self.seatings.len() {
-            let Seating { shard, seat, incoming, aware, ordered, decision, .. } = self.seatings[index].clone();
+            self.count_again_if_held_up(index);
+            let Seating { shard, seat, incoming, aware, attempt, ordered, decision, .. } = self.seatings[index].clone();
             let sitting = self.directory.committees[shard.slot()].keys();
             // X5: its slices do without a dead key already. Beside two liars it could not say so until the standby sits.
             if self.is_dead(shard, &sitting[seat.index()]) {
-                self.on_set_aside(shard, decision);
+                self.on_set_aside(shard, decision, attempt);
             }
             if self.seating_awaits(&self.seatings[index]).is_some() {
                 // That is not the standby's fault, so its time to catch up does not run.
@@ -203,15 +207,36 @@ impl Governance {
 
     /// Tells one shard, or else all but the key's own.
     fn tell_to_set_aside(&mut self, index: usize, only: Option<ShardId>) {
-        let Seating { shard, decision, .. } = self.seatings[index];
+        let Seating { shard, decision, attempt, .. } = self.seatings[index];
         let Some(key) = self.leaving_key(&self.seatings[index]) else { return };
         let told: Vec<_> = self.ledger_shards().filter(|&it| only.map_or(it != shard, |only| it == only)).collect();
-        told.into_iter().for_each(|it| self.order(it, Order::SetAside { shard, key, decision }));
+        told.into_iter().for_each(|it| self.order(it, Order::SetAside { shard, key, decision, attempt }));
+    }
+
+    /// X5: a shard that stays stalled would keep a sound key set aside, and its shard one fault short. So the seating
+    /// goes back to waiting for that shard. Not for a key of governance, without which the order might not be attested.
+    fn count_again_if_held_up(&mut self, index: usize) {
+        let seating @ Seating { shard, aware: Some(aware), ordered: false, .. } = &self.seatings[index] else { return };
+        let (shard, limit_ms) = (*shard, self.policy.dead_after_ms);
+        let is_sound = self.leaving_key(seating).is_some_and(|key| !self.is_dead(shard, &key));
+        let holds_up = |it: ShardId| {
+            let (state, is_awaited) = (self.shard(it), it != shard && !aware.contains(&it) && !self.awaits_charter(it));
+            let has_lasted = state.stalls.last().is_none_or(|&at| self.has_passed(limit_ms, at));
+            is_awaited && state.excused_in.is_none() && self.directory.is_stalled(it) && has_lasted
+        };
+        if shard != ShardId::GOVERNANCE && is_sound && self.ledger_shards().any(holds_up) {
+            self.seatings[index].aware = None;
+            self.seatings[index].attempt += 1;
+            let told: Vec<_> = self.ledger_shards().collect();
+            told.into_iter().for_each(|it| self.order(it, Order::CountAgain { shard }));
+        }
     }
 
     /// X5: the key's own shard hears first, so that its slices do without that key before any other refuses it.
-    pub(crate) fn on_set_aside(&mut self, by: ShardId, decision: u64) {
-        let Some(index) = self.seatings.iter().position(|it| it.decision == decision) else { return };
+    pub(crate) fn on_set_aside(&mut self, by: ShardId, decision: u64, attempt: u64) {
+        let Some(index) = self.seatings.iter().position(|it| (it.decision, it.attempt) == (decision, attempt)) else {
+            return;
+        };
         let Some(aware) = self.seatings[index].aware.as_mut().filter(|aware| !aware.contains(&by)) else { return };
         aware.push(by);
         if by == self.seatings[index].shard {

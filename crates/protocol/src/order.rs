@@ -17,7 +17,9 @@ pub enum Order {
     /// G2: confirm once all that you have sent so far is acknowledged.
     Flush { round: u64 },
     /// X5: this key of `shard` is about to leave. Count its attestations no more, and confirm that.
-    SetAside { shard: ShardId, key: PublicKey, decision: u64 },
+    SetAside { shard: ShardId, key: PublicKey, decision: u64, attempt: u64 },
+    /// X5: the key of `shard` that was last set aside stays for now. Count its attestations again.
+    CountAgain { shard: ShardId },
 }
 
 /// From a shard to governance.
@@ -34,8 +36,8 @@ pub enum Confirmation {
     KeepsRejoining { validator: PublicKey, rejoins: u32 },
     /// X5: it has stood still. Governance need only acknowledge this, as it does every entry.
     Resumed,
-    /// X5: it has set aside the key that this decision replaces.
-    SetAside { decision: u64 },
+    /// X5: it has set aside the key that this decision replaces, as ordered in that attempt.
+    SetAside { decision: u64, attempt: u64 },
 }
 
 /// G2: a part of a handover. Anyone can grind keys into one bucket, so a handover may be of any size; a parcel is not.

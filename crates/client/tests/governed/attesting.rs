@@ -262,9 +262,39 @@ fn a_shard_drops_out_as_a_sound_key_is_set_aside(shard: ShardId) -> (Network, u6
 
 #[test]
 fn a_shard_that_drops_out_as_a_sound_key_is_set_aside_holds_back_no_credit_between_two_others() {
-    fixtures::expected_failure("meet-x3", "the credit waits for a third shard", || {
-        let (mut network, _) = a_shard_drops_out_as_a_sound_key_is_set_aside(B);
-        assert!(a_credit_lands(&mut network), "the credit waits for a third shard");
+    let (mut network, _) = a_shard_drops_out_as_a_sound_key_is_set_aside(B);
+    assert!(a_credit_lands(&mut network), "the credit waits for a third shard");
+}
+
+/// C has confirmed, but that arrives only after the key has been counted again, and set aside anew. C may be counting it.
+#[test]
+fn a_confirmation_from_before_a_key_was_counted_again_lets_no_key_leave() {
+    let (mut network, seating) = a_shard_drops_out_as_a_sound_key_is_set_aside(B);
+    let (sleepers, governance) = (network.committee(C).keys(), network.committee(GOV).keys());
+    let is_slice = |it: &PeerMessage| matches!(it, PeerMessage::Relay(Relay::Slice(_)));
+    network.until("it counts again", |it| it.state().seatings()[0].aware.is_none());
+    network.meddle(move |from, to, it| !(is_slice(it) && (sleepers.contains(&from) || sleepers.contains(&to))));
+    network.boot(sleepers[..3].to_vec());
+    network.until("A and B have heard", |it| it.state().seatings()[0].aware.as_ref().is_some_and(|it| it.len() == 3));
+    let received = |it: &Network| it.foremost(GOV).chain().tip().counts(C).received;
+    let (before, sent) = (received(&network), network.foremost(C).chain().tip().counts(GOV).sent);
+    network.meddle(move |from, to, it| !(is_slice(it) && governance.contains(&from) && sleepers.contains(&to)));
+    network.until("the confirmation arrives", |it| before < sent && received(it) >= sent);
+    network.wait(secs(3));
+    assert_eq!(network.committee(B).keys(), fixtures::committee(B).keys());
+    network.meddle(|_, _, _| true);
+    network.see_through(seating);
+}
+
+/// Nobody has ordered C's rescue, and the key is governance's.
+#[test]
+fn a_shard_that_drops_out_as_a_sound_key_of_governance_is_set_aside_holds_back_no_order_for_another() {
+    fixtures::expected_failure("meet-x3", "the order waits for a third shard", || {
+        let (mut network, _) = a_shard_drops_out_as_a_sound_key_is_set_aside(GOV);
+        network.wait(secs(60));
+        let sent = network.foremost(GOV).chain().tip().counts(A).sent;
+        network.wait(secs(60));
+        assert!(network.foremost(A).chain().tip().counts(GOV).received >= sent, "the order waits for a third shard");
     });
 }
 

@@ -83,8 +83,8 @@ impl Bench {
                 self.state.confirm(to, &Confirmation::Holds(held.collect()));
                 confirmed = true;
             }
-            if let Order::SetAside { decision, .. } = *order {
-                self.state.confirm(shard, &Confirmation::SetAside { decision });
+            if let Order::SetAside { decision, attempt, .. } = *order {
+                self.state.confirm(shard, &Confirmation::SetAside { decision, attempt });
                 confirmed = true;
                 continue;
             }
