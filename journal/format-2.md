@@ -36,4 +36,5 @@ Its saved receipts need the old build too.
 - There is a `Change::Close`, and the states of governance and of each shard note which shards are closed ([money-x10](money-x10-a-retired-shards-keys.md)).
 - A slice has five attestations (domain 40) in place of a certificate, and `WantAttested` and `Attested` are new. A page needs three changes of keys ([money-x9](money-x9-three-keys-and-a-dropped-block.md)).
 - No slice or page of a halted shard enters a block, and the first block of a rescued shard appends `Resumed` ([money-9](money-9-money-from-old-keys.md#a-rescue)).
+- There is an order `CountAgain`, seatings number their attempts, and a rescued shard's first block takes governance's committee from its warrant ([meet-x3](meet-x3-a-key-that-stays-set-aside.md)).
 - There are an order and a confirmation `SetAside`. A shard's state holds the keys that are set aside, and a seating who has confirmed that. Governance no longer notes when keys left ([money-x12](money-x12-a-validator-left-behind.md)).

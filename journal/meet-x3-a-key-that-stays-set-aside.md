@@ -1,18 +1,45 @@
 # A sound key stays set aside while a third shard is down (meet-x3)
 
-**Open. A fix is possible for a ledger shard's key, and was not built.** It came with the fix of [money-x12](money-x12-a-validator-left-behind.md), which was the worse bug.
+**Two forms are fixed, and [a third is open](#what-remains).** It came with the fix of [money-x12](money-x12-a-validator-left-behind.md), which was the worse bug.
 
-**How it shows.** A sound validator of B is to be replaced. Shard C stalls before it has confirmed that the key is set aside, and before it is marked.
-Two others of B then attest nothing. B still confirms fares, but its credits to A wait for C, though B has only two faults and A has none.
-If the key is governance's, no shard that has set it aside hears governance any more. So C's rescue waits too, since A cannot hear of the halt.
-The simulator finds that by itself: `ridgeline-lab sim --seeds 5406911`.
+**How it showed.** A sound validator of B is to be replaced. Shard C stalls before it has confirmed that the key is set aside, and before it is marked.
+Two others of B then attest nothing. B still confirmed fares, but its credits to A waited for C, though B had only two faults and A had none.
 
-**Cause.** A has set the key aside, so B has four attestations that count there. The fifth would come from the standby, whose seat waits for C. The seating cannot be called off.
+If the key is governance's, no shard that has set it aside hears governance any more. So A could not hear that C was halted. C's rescue waited for A, and the seat for C,
+until the operators went on without C. The simulator found that by itself: `ridgeline-lab sim --seeds 5406911`.
 
-**Why it is not fixed yet.** Governance could tell the shards to count the key again. That needs another order, and confirmations that say which attempt they belong to:
-a late one from the first would let the key leave while it counts. It would not help with a key of governance, since the order could not be attested.
+**Cause.** A has set the key aside, so only four attestations count there. The fifth would come from the standby, whose seat waited for C. The seating could not be called off.
 
-**What it costs.** Time, and no money. It ends when C or one of the two is back, or C is rescued, unless the key is governance's. [Going on without C](../docs/runbooks.md#an-order-is-stuck) ends it in either case.
+## A seat does not wait for a shard that awaits its charter
 
-**Tests.** In `client/tests/governed/attesting.rs`, `a_shard_that_drops_out_as_a_sound_key_is_set_aside_…` is expected to fail.
-The test after it rescues C, goes on without it if the key is governance's, and sees every credit land.
+**Fix** (X5, `governance/rescue.rs`, `chain/execution.rs`). Once C's survivors have halted and testified, C finalizes nothing before its charter. So no seating waits for it until then.
+The rescue must make up for what C has not heard:
+
+- Its warrant shows governance's last change of keys before the charter. C's first block takes that committee as governance's, as a new shard does. Slices by earlier ones are stale.
+- That block counts as a standstill, as it did before. So C has applied the order to set aside a ledger shard's key before it takes that shard's slices.
+- The warrant cannot show a change after the charter. So from then on C is awaited again. It can answer by then without the seat.
+
+**Tests.** `that_key_leaves_once_the_shard_is_rescued` in `client/tests/governed/attesting.rs` waits in vain without the fix. In `standstills.rs`, the two tests `a_rescued_shard_takes_no_credit_by_a_key_that_left_…`
+show the rescued shard a false slice by the key that left, two liars and two others. One makes money without the warrant's committee, and the other without the standstill.
+`a_rescued_shard_is_awaited_again_…` fails if the exception outlasts the charter. Seed 5406911 passes.
+
+**Cost.** The first block of a rescued shard can have another state root than before.
+
+## A ledger shard's key is counted again
+
+**Fix** (X5, `governance/seats.rs`). If an awaited shard has been marked stalled for as long as it takes to call a validator dead (10 s by default), governance tells every shard to count the key again.
+The key still sits, so that is safe. The seating then waits as one that has not begun, and sets the key aside anew once the shard is back. A dead key stays set aside.
+
+Each order and confirmation names its attempt. Otherwise a late confirmation from the first would let the key leave while a shard counts it.
+
+**Tests.** In `attesting.rs`, `a_shard_that_drops_out_as_a_sound_key_is_set_aside_…` was the expected failure. `a_confirmation_from_before_…` sees the key leave if attempts are not told apart.
+
+**Cost.** There is an order `CountAgain`. The order and the confirmation `SetAside`, and each seating in governance's state, have one more number. Such a seating repeats its two exchanges.
+
+## What remains
+
+A sound key of governance is not counted again: beside two faults, the shards that have set it aside would refuse the slice with that order.
+So governance's orders wait until C or one of the two is back, or C's survivors have testified, or the operators [go on without C](../docs/runbooks.md#an-order-is-stuck).
+That costs time, and no money. `a_shard_that_drops_out_as_a_sound_key_of_governance_…` is expected to fail.
+
+A ledger shard's key also stays set aside while governance is down, or if C is never marked stalled though its slices do not arrive.

@@ -24,7 +24,7 @@ Two faults in each shard must stop neither credits nor healing. If the key is on
 - The key's own shard hears first, and leaves the key out of its slices. So none is refused if governance goes down halfway.
 - Governance counts the key until it orders the seat to change, since the shard's own confirmation may need it.
 - A sender that has no five without the key after 250 ms also sends its slices with it. So governance can still tell those who have not heard, even of one of its own keys.
-- A key that is set aside is sure to leave: the seating can no longer be called off, but by a rescue or a retirement. Nothing is set aside while another shard is marked stalled.
+- A key that is set aside is sure to leave: the seating can no longer be called off, but by a rescue or a retirement ([meet-x3](meet-x3-a-key-that-stays-set-aside.md) has since added a way back). Nothing is set aside while another shard is marked stalled.
 
 An independent review found two ways in which the first version waited for good. Both are fixed.
 
@@ -41,7 +41,7 @@ Stories that replace a validator while a shard is down now say `go-on-without` f
 **Cost.** While one shard is stalled, cut off or switched off, no validator is replaced anywhere, where each committee could replace two. A dead one or a liar keeps its seat until that shard is back,
 rescued or retired, or the operators go on without it. `status` names the shard. Each replacement takes two more exchanges with governance, one of them for every shard.
 
-If a shard drops out just as a sound key is set aside, that lasts as long as the wait. Two faults among the other six then hold their shard's credits back ([meet-x3](meet-x3-a-key-that-stays-set-aside.md)), and a standby that dies meanwhile is seated
+If a shard drops out just as a sound key is set aside, two faults among the other six hold their shard's slices back for a while ([meet-x3](meet-x3-a-key-that-stays-set-aside.md)), and a standby that dies while the key is set aside is seated
 all the same, as one of the shard's faults. A dead seat of governance beside two silent liars now waits for an operator ([meet-x2](meet-x2-governances-seat-waits-for-itself.md)). There is a new order, a new confirmation, and new state roots.
 
 **What remains.** `admin go-on-without` takes the old risk. The validators that were left behind are still misled, as is any node that has not heard ([guarantees.md](../docs/guarantees.md)).

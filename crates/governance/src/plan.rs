@@ -192,7 +192,7 @@ impl Governance {
         Ok(Plan::of([Act::ListStandby(member)].into_iter().chain(set_site)))
     }
 
-    /// Once it has caught up, its seating cannot be called back.
+    /// While the leaving key is set aside, its seating cannot be called back.
     fn plan_dismissal(&self, key: PublicKey) -> Result<Plan, Refused> {
         self.directory.standby(&key).ok_or(Refused::NoSuchValidator(key))?;
         let is_catching_up = self.seatings.iter().any(|seating| seating.incoming.key == key && seating.aware.is_none());

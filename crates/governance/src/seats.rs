@@ -17,7 +17,7 @@ pub struct Seating {
     pub incoming: Member,
     pub decision: u64,
     pub since: Time,
-    /// X5: the shards that have set the leaving key aside. None until the standby has caught up. While it is not, the
+    /// X5: the shards that have set the leaving key aside. None until the standby has caught up. While there are any, the
     /// seating cannot be called off.
     pub aware: Option<Vec<ShardId>>,
     /// X5: how often the shards have been told to count the key again. A confirmation from before that shows nothing.
