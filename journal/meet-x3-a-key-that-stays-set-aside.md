@@ -21,20 +21,25 @@ The rescue must make up for what C has not heard:
 
 **Tests.** `that_key_leaves_once_the_shard_is_rescued` in `client/tests/governed/attesting.rs` waits in vain without the fix. In `standstills.rs`, the two tests `a_rescued_shard_takes_no_credit_by_a_key_that_left_…`
 show the rescued shard a false slice by the key that left, two liars and two others. One makes money without the warrant's committee, and the other without the standstill.
-`a_rescued_shard_is_awaited_again_…` fails if the exception outlasts the charter. Seed 5406911 passes.
+`a_rescued_shard_is_awaited_again_…` fails if the exception outlasts the charter, and `no_key_leaves_governance_in_the_block_…` if a block's seatings come before its charters. Seed 5406911 passes.
 
 **Cost.** The first block of a rescued shard can have another state root than before.
 
 ## A ledger shard's key is counted again
 
-**Fix** (X5, `governance/seats.rs`). If an awaited shard has been marked stalled for as long as it takes to call a validator dead (10 s by default), governance tells every shard to count the key again.
+**Fix** (X5, `governance/seats.rs`). If an awaited shard has been marked stalled for as long as it takes to call a validator dead (10 s by default), governance tells the other shards to count the key again.
 The key still sits, so that is safe. The seating then waits as one that has not begun, and sets the key aside anew once the shard is back. A dead key stays set aside.
+
+The key's own shard is not told. It goes on leaving the key out, and uses it only if it finds no five without it in 250 ms. An independent review found why:
+the first version told that shard too. If governance went down before A had heard, A refused B's slices, though B had no fault.
 
 Each order and confirmation names its attempt. Otherwise a late confirmation from the first would let the key leave while a shard counts it.
 
 **Tests.** In `attesting.rs`, `a_shard_that_drops_out_as_a_sound_key_is_set_aside_…` was the expected failure. `a_confirmation_from_before_…` sees the key leave if attempts are not told apart.
+`credits_flow_though_governance_goes_down_…` fails if the key's own shard is told.
 
 **Cost.** There is an order `CountAgain`. The order and the confirmation `SetAside`, and each seating in governance's state, have one more number. Such a seating repeats its two exchanges.
+Beside two faults, B's slices leave 250 ms late. If the seating is then called off, that holds until B's next replacement or rescue.
 
 ## What remains
 

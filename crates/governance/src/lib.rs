@@ -182,6 +182,7 @@ impl Governance {
                 None => break,
             }
         }
+        // X5: rescues first. A warrant does not show a seat that changes in the block of its charter.
         self.advance_rescues();
         self.advance_seatings();
         self.advance_settling();

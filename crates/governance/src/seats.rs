@@ -227,7 +227,8 @@ impl Governance {
         if shard != ShardId::GOVERNANCE && is_sound && self.ledger_shards().any(holds_up) {
             self.seatings[index].aware = None;
             self.seatings[index].attempt += 1;
-            let told: Vec<_> = self.ledger_shards().collect();
+            // Its own shard goes on doing without the key where it can, or those who have not heard would refuse its slices.
+            let told: Vec<_> = self.ledger_shards().filter(|&it| it != shard).collect();
             told.into_iter().for_each(|it| self.order(it, Order::CountAgain { shard }));
         }
     }

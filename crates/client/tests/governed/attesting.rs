@@ -266,6 +266,20 @@ fn a_shard_that_drops_out_as_a_sound_key_is_set_aside_holds_back_no_credit_betwe
     assert!(a_credit_lands(&mut network), "the credit waits for a third shard");
 }
 
+/// B has no fault. A goes on refusing the key, so B's slices must go on doing without it.
+#[test]
+fn credits_flow_though_governance_goes_down_before_all_have_heard_that_a_key_counts_again() {
+    let (mut network, _) = a_shard_drops_out_as_a_sound_key_is_set_aside(B);
+    let [late, governance] = [A, GOV].map(|shard| network.committee(shard).keys());
+    network.meddle(move |from, to, it| {
+        !(governance.contains(&from) && late.contains(&to) && matches!(it, PeerMessage::Relay(_)))
+    });
+    network.until("it counts again", |it| it.state().seatings()[0].aware.is_none());
+    network.wait(secs(1));
+    network.kill(governance);
+    assert!(a_credit_lands(&mut network));
+}
+
 /// C has confirmed, but that arrives only after the key has been counted again, and set aside anew. C may be counting it.
 #[test]
 fn a_confirmation_from_before_a_key_was_counted_again_lets_no_key_leave() {

@@ -367,6 +367,27 @@ fn a_rescued_shard_is_awaited_again_from_its_charter_on() {
     orders.into_iter().for_each(|order| _ = network.see_through(order));
 }
 
+/// Nor could it show a change in the charter's own block. Here the seat and the charter both wait for C alone.
+#[test]
+fn no_key_leaves_governance_in_the_block_that_charters_a_shard_which_still_counts_it() {
+    let mut network = Network::start(Setting::paused(3, 4));
+    network.is_quiet = true;
+    let [of_a, of_c, first] = [A, C, GOV].map(|it| network.committee(it).keys());
+    let deaf = Vec::from_iter((1..4).map(|number| standby(number).1.key).chain(of_a).chain(of_c));
+    network.meddle(move |_, to, it| !(deaf.contains(&to) && matches!(it, PeerMessage::Relay(Relay::Slice(_)))));
+    let seating = network.order(Action::Replace { validator: first[1], standby: Some(standby(0).1.key) });
+    let rescue = lose_three_and_order_the_rescue(&mut network, A);
+    network.until("both wait for C", |it| {
+        let state = it.state();
+        [state.rescue_awaits(&state.rescues()[0]), state.seating_awaits(&state.seatings()[0])] == [Some(C); 2]
+    });
+    network.order(Action::GoOnWithout { shard: C });
+    network.until("A runs", |network| network.foremost(A).chain().lineage().latest().epoch == Epoch(2));
+    assert_eq!(network.committee(GOV).keys(), first);
+    network.meddle(|_, _, _| true);
+    [seating, rescue].into_iter().for_each(|order| _ = network.see_through(order));
+}
+
 #[test]
 fn the_only_serving_shard_is_rescued_once_the_drained_one_that_it_awaits_is_retired() {
     let mut network = Network::start(Setting::paused(2, 3));
