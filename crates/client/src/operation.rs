@@ -36,6 +36,7 @@ pub enum Subject {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Question {
     Status,
+    Directory,
     Blocks(Height),
     Hashes(Height),
     Snapshot(PartId),

@@ -1,7 +1,7 @@
 //! The gateway, as a gate or an app meets it.
 
 use crate::admin::{self, admin};
-use crate::rig::{Rig, SHARD, eventually, now, seats_of};
+use crate::rig::{Rig, SHARD, eventually, now, overlook_standstills, seats_of};
 use crate::service::{Service, add_token, decode, gateway};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use fleet::Derived::{Merchant, Wallet};
@@ -92,6 +92,29 @@ fn the_directory_and_later_committees_verify_from_the_genesis() {
         assert_eq!(answer["shards"][1]["buckets"], 16_384);
         rig.kill(seats_of(ShardId::GOVERNANCE).filter(|&id| rig.validators.pid(id).is_some()));
     }
+}
+
+/// clients-x5
+#[test]
+fn a_shards_copy_of_the_directory_is_shown_although_governance_fell_silent_with_a_newer_one() {
+    let rig = admin::start_planned(1, 0, overlook_standstills);
+    let (_service, app) = gateway(&rig, "");
+    let committees = Committees::new(rig.network.genesis());
+    let proven = |answer: &Value| {
+        let reading = decode::<Reading>(&answer["reading"]).verify(&committees, &Zip215).unwrap();
+        assert_eq!(decode::<Directory>(answer).hash(), reading.roots.directory);
+        (reading.at.header.shard, decode::<Directory>(answer).version)
+    };
+    let (_, older) = proven(&app.get_patiently("/v1/directory").json);
+
+    rig.kill(seats_of(SHARD));
+    let key = rig.shell.json("keygen gate.key", 0);
+    let _command =
+        Service::start(&rig, &format!("admin grant-access {} --timeout 100", key["address"].as_str().unwrap()));
+    eventually("it shows the change", || proven(&app.get_patiently("/v1/directory").json).1 > older);
+    rig.kill(seats_of(ShardId::GOVERNANCE));
+    rig.restart(seats_of(SHARD));
+    assert_eq!(proven(&app.get_patiently("/v1/directory").json), (SHARD, older));
 }
 
 #[test]

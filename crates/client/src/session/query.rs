@@ -220,6 +220,7 @@ impl Session {
 fn request(ticket: u64, question: Question) -> Request {
     match question {
         Question::Status => Request::Status { ticket },
+        Question::Directory => Request::Directory { ticket },
         Question::Blocks(from) => Request::Blocks { ticket, from },
         Question::Hashes(from) => Request::Hashes { ticket, from },
         Question::Snapshot(part) => Request::Snapshot { ticket, part },
@@ -232,6 +233,7 @@ fn answers(reply: &Reply, question: Question) -> bool {
     matches!(
         (question, reply),
         (Question::Status, Reply::Status { .. })
+            | (Question::Directory, Reply::Directory { .. })
             | (Question::Blocks(_), Reply::Blocks { .. })
             | (Question::Hashes(_), Reply::Hashes { .. })
             | (Question::Snapshot(_) | Question::SavedSnapshot(_), Reply::Snapshot { .. })

@@ -6,8 +6,9 @@ use crate::json::{Bytes, Number, Reading, Shard};
 use crate::problem::{Kind, Problem};
 use axum::Json;
 use axum::extract::State;
-use client::{Client, Read, ReadToken, Subject, Unknown};
-use protocol::{Committee, Epoch, ShardId, Verified};
+use client::{Client, Question, Read, ReadToken, Subject, Unknown};
+use protocol::wire::Reply;
+use protocol::{Committee, Epoch, Seat, ShardId, Verified};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -96,22 +97,34 @@ pub async fn directory(
     Ok(Json(Directory { bytes, version, shards, reading: (&reading).into() }))
 }
 
-/// A reading that shows a newer directory makes the client fetch it, so the two soon match.
+/// A reading that shows a newer directory makes the client fetch it, so the two soon match. One that shows an older may
+/// never match: governance can fall silent before its last change has reached any shard. So once each shard has had its
+/// turn, a shard's older copy will do.
 async fn proven_directory(
     client: &Client,
     deadline: Instant,
 ) -> Result<(Arc<protocol::Directory>, Verified<protocol::Reading>), Unknown> {
-    let mut shards = client.directory().await?.shards().collect::<Vec<_>>().into_iter().cycle().peekable();
+    let shards: Vec<_> = client.directory().await?.shards().collect();
+    let patience = || TURN.min(deadline.saturating_duration_since(Instant::now()));
+    let (mut turn, mut seat) = (0, Seat::new(0));
     loop {
-        let subject = Subject::Counts(*shards.peek().expect("governance is never retired"));
-        let patience = TURN.min(deadline.saturating_duration_since(Instant::now()));
-        let (read, directory) =
-            (client.read(subject, &mut ReadToken::default(), patience).await, client.directory().await?);
+        let shard = shards[turn % shards.len()];
+        let read = client.read(Subject::Counts(shard), &mut ReadToken::default(), patience()).await;
+        let directory = client.directory().await?;
         match read {
             Ok(read) if read.reading.roots.directory == directory.hash() => return Ok((directory, read.reading)),
             _ if Instant::now() >= deadline => return Err(read.err().unwrap_or(Unknown::TimedOut)),
             Ok(read) if read.reading.at.header.directory_version > directory.version => {}
-            _ => drop(shards.next()),
+            Ok(read) if turn >= shards.len() && shard != ShardId::GOVERNANCE => {
+                let answer = client.ask(shard, seat, Question::Directory, patience()).await;
+                if let Ok(Reply::Directory { directory: copy, .. }) = answer
+                    && copy.hash() == read.reading.roots.directory
+                {
+                    return Ok((Arc::new(*copy), read.reading));
+                }
+                (turn, seat) = (turn + 1, seat.after(1));
+            }
+            _ => turn += 1,
         }
         sleep(FETCH_PAUSE).await;
     }

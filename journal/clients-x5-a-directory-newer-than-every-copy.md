@@ -1,0 +1,16 @@
+# A gateway showed no directory while governance was down (clients-x5)
+
+**How it showed.** `the_directory_and_later_committees_verify_from_the_genesis` failed in CI, and in 17 of 48 runs on a quiet machine. On a
+busy one it passed. After governance was killed, `GET /v1/directory` answered 504 for good, although the shard was well.
+
+**Cause.** A gateway showed a directory only with a recent reading that held the hash of its own newest one. Governance can fall silent
+just after a change, which the gateway has heard of and no shard has. No reading then matched until governance was back. Fares went on.
+
+**Fix.** When every shard has had its turn without a match, the gateway fetches a shard's own copy, and shows it if that shard's verified
+reading holds its hash. The gateway goes on routing by the newer one, and the SDK never goes back to an older one.
+
+**Test.** `a_shards_copy_of_the_directory_is_shown_although_governance_fell_silent_with_a_newer_one` forces that order, and fails without the fix.
+The test that first showed it is unchanged. Both passed 100 runs of 100, at a priority that kept other work out of their way.
+
+**Cost.** In that state each such request asks every shard once, 25 ms apart, and then fetches a directory. A caller can be shown an older
+version than before, as it always could by another gateway.
