@@ -14,3 +14,13 @@ The test that first showed it is unchanged. Both passed 100 runs of 100, at a pr
 
 **Cost.** In that state each such request asks every shard once, 25 ms apart, and then fetches a directory. A caller can be shown an older
 version than before, as it always could by another gateway.
+
+**An independent review** found no caller that goes back to an older directory, and three faults. All are mended.
+
+- The gateway went on to the next shard and the next seat together. Two silent seats in each of three shards then made every request end in 504.
+  It now asks the seats of one shard in turn. `two_silent_seats_in_each_shard_hide_no_copy_of_the_directory` shows it.
+- On the word of a shard's copy, the gateway answered 404, "no such shard". Governance may have founded that shard since. Now only governance's
+  own directory gives that answer. So while governance is down, a request for a shard that the gateway does not know waits, and ends in 504.
+  The last assertion of the first test shows it.
+- That test expected one exact version. Governance also makes a new one when it has stood still for 20 s, as it may on a busy machine.
+  The test now looks for the key that was granted.

@@ -9,6 +9,8 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use client::{ReadToken, Unknown};
 use serde::de::DeserializeOwned;
+use std::error::Error;
+use std::io::{self, ErrorKind::InvalidData, ErrorKind::InvalidInput};
 use std::time::Duration;
 
 const MOST_BODY_BYTES: usize = 4096;
@@ -44,16 +46,25 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
     type Rejection = Response;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Response> {
-        let read = to_bytes(request.into_body(), MOST_BODY_BYTES);
-        let Ok(bytes) = tokio::time::timeout(BODY_PATIENCE, read).await else {
-            // The link may be slow, or this process may have been paused. The caller has nothing to mend, and sends it
-            // again. That takes a new connection, since the body is left unread on this one.
-            let unknown = Problem::from(Unknown::TimedOut).with_outcome(Outcome::Unknown);
-            return Err(([(CONNECTION, "close")], unknown).into_response());
-        };
-        let too_large = |_| Problem::new(Kind::TooLarge, format!("a body has at most {MOST_BODY_BYTES} bytes"));
-        let parse = |bytes: &[u8]| serde_json::from_slice(bytes).map_err(|why| Problem::malformed("the body", why));
-        bytes.map_err(too_large).and_then(|bytes| parse(&bytes)).map(Self).map_err(Problem::into_response)
+        let read = tokio::time::timeout(BODY_PATIENCE, to_bytes(request.into_body(), MOST_BODY_BYTES)).await;
+        // The link may be slow, or this process may have been paused. The caller has nothing to mend, and sends it again.
+        let late = |_| Problem::from(Unknown::TimedOut).with_outcome(Outcome::Unknown);
+        // What is left of the body would be taken for the next request, so that needs a new connection.
+        let closing = |problem| ([(CONNECTION, "close")], problem).into_response();
+        let bytes = read.map_err(late).and_then(|bytes| bytes.map_err(|why| unreadable(&why))).map_err(closing)?;
+        serde_json::from_slice(&bytes).map(Self).map_err(|why| Problem::malformed("the body", why).into_response())
+    }
+}
+
+/// Only the limit on its length fails a body without an error of the connection.
+fn unreadable(why: &(dyn Error + 'static)) -> Problem {
+    let causes = || std::iter::successors(Some(why), |&it| it.source());
+    match causes().find_map(|it| it.downcast_ref::<io::Error>()) {
+        Some(why) if matches!(why.kind(), InvalidInput | InvalidData) => Problem::malformed("the body", why),
+        _ if causes().any(|it| it.is::<hyper::Error>()) => {
+            Problem::new(Kind::Unknown, "the body was cut short").with_outcome(Outcome::Unknown)
+        }
+        _ => Problem::new(Kind::TooLarge, format!("a body has at most {MOST_BODY_BYTES} bytes")),
     }
 }
 

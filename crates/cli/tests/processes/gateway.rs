@@ -2,7 +2,7 @@
 
 use crate::admin::{self, admin};
 use crate::rig::{Rig, SHARD, eventually, now, overlook_standstills, seats_of};
-use crate::service::{Service, add_token, decode, gateway};
+use crate::service::{Caller, Service, add_token, decode, gateway};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use fleet::Derived::{Merchant, Wallet};
 use protocol::{
@@ -12,7 +12,7 @@ use protocol::{
 use rustix::process::Signal;
 use serde_json::Value;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::time::Duration;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
@@ -94,27 +94,53 @@ fn the_directory_and_later_committees_verify_from_the_genesis() {
     }
 }
 
+/// Governance grants a key while the shards are down. The gateway hears of it, governance dies, and the shards come back.
+/// Versions would not tell the copies apart, since governance also makes a new one after it has stood still.
+fn silence_governance_after_a_grant(rig: &Rig, app: &Caller, shards: u16) -> PublicKey {
+    let ledger = || (0..shards).map(ShardId).flat_map(seats_of);
+    rig.kill(ledger());
+    let granted: Address = rig.shell.json("keygen gate.key", 0)["address"].as_str().unwrap().parse().unwrap();
+    let _command = Service::start(rig, &format!("admin grant-access {granted} --timeout 100"));
+    eventually("it shows the change", || shown_directory(rig, app).1.access_keys.contains(&granted.0));
+    rig.kill(seats_of(ShardId::GOVERNANCE));
+    rig.restart(ledger());
+    granted.0
+}
+
+/// With the shard that proves it.
+fn shown_directory(rig: &Rig, app: &Caller) -> (ShardId, Directory) {
+    let (answer, committees) = (app.get_patiently("/v1/directory").json, Committees::new(rig.network.genesis()));
+    let reading = decode::<Reading>(&answer["reading"]).verify(&committees, &Zip215).unwrap();
+    let directory: Directory = decode(&answer);
+    assert_eq!(directory.hash(), reading.roots.directory);
+    (reading.at.header.shard, directory)
+}
+
 /// clients-x5
 #[test]
 fn a_shards_copy_of_the_directory_is_shown_although_governance_fell_silent_with_a_newer_one() {
     let rig = admin::start_planned(1, 0, overlook_standstills);
     let (_service, app) = gateway(&rig, "");
-    let committees = Committees::new(rig.network.genesis());
-    let proven = |answer: &Value| {
-        let reading = decode::<Reading>(&answer["reading"]).verify(&committees, &Zip215).unwrap();
-        assert_eq!(decode::<Directory>(answer).hash(), reading.roots.directory);
-        (reading.at.header.shard, decode::<Directory>(answer).version)
-    };
-    let (_, older) = proven(&app.get_patiently("/v1/directory").json);
+    let granted = silence_governance_after_a_grant(&rig, &app, 1);
 
-    rig.kill(seats_of(SHARD));
-    let key = rig.shell.json("keygen gate.key", 0);
-    let _command =
-        Service::start(&rig, &format!("admin grant-access {} --timeout 100", key["address"].as_str().unwrap()));
-    eventually("it shows the change", || proven(&app.get_patiently("/v1/directory").json).1 > older);
-    rig.kill(seats_of(ShardId::GOVERNANCE));
-    rig.restart(seats_of(SHARD));
-    assert_eq!(proven(&app.get_patiently("/v1/directory").json), (SHARD, older));
+    let (source, copy) = shown_directory(&rig, &app);
+    assert_eq!((source, copy.access_keys.contains(&granted)), (SHARD, false));
+    // A copy cannot show that governance has founded no such shard.
+    assert_eq!(app.get("/v1/shards/1/reading").kind(), (504, "unknown"));
+}
+
+/// clients-x5. The paused are the first six that a gateway would ask, if it went on to the next shard and seat together.
+#[test]
+fn two_silent_seats_in_each_shard_hide_no_copy_of_the_directory() {
+    let rig = admin::start_planned(3, 0, overlook_standstills);
+    let (_service, app) = gateway(&rig, "");
+    let granted = silence_governance_after_a_grant(&rig, &app, 3);
+    shown_directory(&rig, &app);
+
+    for turn in 0..6 {
+        rig.validators.pause(seats_of(ShardId(turn % 3)).nth(turn.into()).unwrap()).unwrap();
+    }
+    assert!(!shown_directory(&rig, &app).1.access_keys.contains(&granted));
 }
 
 #[test]
@@ -210,6 +236,33 @@ fn a_fare_whose_body_is_not_read_in_time_is_unknown_and_not_malformed() {
 
     assert!(answer.starts_with("HTTP/1.1 504") && answer.contains(r#""outcome":"unknown""#), "{answer}");
     assert!(answer.contains("connection: close\r\n"), "it closed unannounced: {answer}");
+}
+
+/// clients-x6
+#[test]
+fn a_body_that_is_cut_short_or_garbled_is_not_called_too_large() {
+    let rig = Rig::stopped(1, |_| ());
+    let (_service, app) = gateway(&rig, "--anonymous pay");
+    for (rest, status) in [
+        ("content-length: 200\r\n\r\n{}".into(), 504),
+        ("transfer-encoding: chunked\r\n\r\n2\r\n{}\r\n".into(), 504),
+        ("transfer-encoding: chunked\r\n\r\nzz\r\n".into(), 400),
+        (format!("transfer-encoding: chunked\r\n\r\n1001\r\n{}", " ".repeat(0x1001)), 413),
+    ] {
+        let mut stream = TcpStream::connect(app.url.replace("http://", "")).unwrap();
+        let request = format!("POST /v1/transfers HTTP/1.1\r\nhost: gateway\r\nread-token: none\r\n{rest}");
+        stream.write_all(request.as_bytes()).unwrap();
+        if status == 504 {
+            stream.shutdown(Shutdown::Write).unwrap();
+        }
+
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).unwrap();
+
+        assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{answer}");
+        assert_eq!(answer.contains(r#""outcome":"unknown""#), status == 504, "{answer}");
+        assert!(answer.contains("connection: close\r\n"), "{answer}");
+    }
 }
 
 #[test]

@@ -122,7 +122,9 @@ async fn proven_directory(
                 {
                     return Ok((Arc::new(*copy), read.reading));
                 }
-                (turn, seat) = (turn + 1, seat.after(1));
+                // Any two seats of each shard may be silent, but not the first three of one.
+                seat = seat.after(1);
+                turn += usize::from(seat == Seat::new(0));
             }
             _ => turn += 1,
         }
@@ -209,7 +211,8 @@ async fn introductions(
     gateway.reader.introductions(shard, known).await
 }
 
-/// The caller may have heard of a new shard through another gateway, before this one has.
+/// The caller may have heard of a new shard through another gateway, before this one has. Only governance can say that
+/// there is none: a shard's copy of the directory may lack it.
 pub(super) async fn read_shard(
     client: &Client,
     shard: ShardId,
@@ -217,8 +220,10 @@ pub(super) async fn read_shard(
     patience: Duration,
 ) -> Result<Read, Unknown> {
     let deadline = Instant::now() + patience;
-    if client.directory().await?.committee(shard).is_none() {
-        proven_directory(client, deadline).await?;
+    while client.directory().await?.committee(shard).is_none() {
+        if proven_directory(client, deadline).await?.1.at.header.shard == ShardId::GOVERNANCE {
+            break;
+        }
     }
     client.read(Subject::Counts(shard), token, deadline.saturating_duration_since(Instant::now())).await
 }
