@@ -316,6 +316,14 @@ mod money {
     }
 
     #[test]
+    fn a_credit_on_the_word_of_a_lock() {
+        let (mut story, ..) = with_crossing_fare();
+        let source = &mut last_slice(&mut story, WEST).source;
+        source.signatures = certify(&source.header, Kind::Vote, 0..6).signatures;
+        assert_breaks(&story, &[(Money, "does not match"), (Agreement, "not those that its header names")]);
+    }
+
+    #[test]
     fn a_credit_on_the_word_of_four() {
         let (mut story, ..) = with_crossing_fare();
         last_slice(&mut story, WEST).source.signatures.pop();

@@ -49,7 +49,7 @@ fn three_slow_validators_get_their_shard_drained_and_waits_are_usual_within_30_s
 
 #[test]
 fn a_shard_without_a_quorum_is_marked_slows_no_other_and_obeys_when_it_is_back() {
-    holds(Mix { between_taps: ms(100), ..governed(2, 0, ms(14_000)) }, |world| {
+    let arrange = |world: &mut World| {
         let (cast, travelling) = (&world.cast, &mut world.riders.travelling);
         travelling.retain(|&rider| cast.genesis.directory.shard_of(&cast.address(rider)) != A);
         world.agenda.after(ms(1000), |world| {
@@ -68,7 +68,10 @@ fn a_shard_without_a_quorum_is_marked_slows_no_other_and_obeys_when_it_is_back()
                 .agenda
                 .after(ms(12_400), move |world| assert_eq!(world.directory().placement.count_of(A), held - 100));
         });
-    });
+    };
+    let mix = Mix { between_taps: ms(100), ..governed(2, 0, ms(14_000)) };
+    holds(mix.clone(), arrange);
+    holds(mix.without_reboots(), arrange);
 }
 
 #[test]
