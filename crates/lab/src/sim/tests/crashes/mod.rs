@@ -29,10 +29,6 @@ fn quiet(shards: usize, standbys: usize) -> Mix {
 }
 
 impl Scenario {
-    fn without_reboots(self) -> Self {
-        Self { mix: self.mix.without_reboots(), ..self }
-    }
-
     /// A validator then restarts from a snapshot of the middle of the scenario, and the log before it is gone.
     /// Snapshots make a run several times dearer, so only whole shards crash. That leaves no peer to make up for a loss.
     fn with_many_snapshots(mut self) -> Self {
@@ -138,7 +134,6 @@ fn keep_seat_6_away(world: &mut World) {
 #[test]
 fn while_a_snapshot_is_installed() {
     snapshot_install().survives_every_crash();
-    snapshot_install().without_reboots().survives_every_crash();
 }
 
 /// Its roll call (R1) is not answered until the snapshot is saved. So it signs nothing meanwhile, and no signature's
@@ -151,17 +146,15 @@ fn while_a_snapshot_is_installed_by_a_validator_that_signs_nothing_yet() {
             false => world.agenda.after(ms(10), heal_once_it_is_saved),
         }
     }
-    let arrange: fn(&mut World) = |world| {
+    let arrange = |world: &mut World| {
         keep_seat_6_away(world);
         world.agenda.after(ms(1000), |world| {
             world.cut(Parties::ALL, Parties::machines([world.seat(6)]), Some(Class::RollCall));
             heal_once_it_is_saved(world);
         });
     };
-    let victims = [Alone("the validator that installs", |world| world.seat(6))];
-    let scenario = || Scenario { arrange, victims: victims.to_vec(), ..snapshot_install() };
-    scenario().survives_every_crash();
-    scenario().without_reboots().survives_every_crash();
+    let victims = vec![Alone("the validator that installs", |world| world.seat(6))];
+    Scenario { arrange, victims, ..snapshot_install() }.survives_every_crash();
 }
 
 /// R3: seat 6 loses its disk.

@@ -19,6 +19,8 @@ use store::MemoryDisk;
 const AFTERMATH: Duration = ms(100);
 /// Back before anybody has noticed, or after the leader has been replaced.
 const DOWNTIMES: [Duration; 2] = [ms(5), ms(400)];
+/// Ends the name of such a run.
+const WITHOUT_REBOOTS: &str = ", without reboots";
 
 pub struct Scenario {
     /// Its storm is the longest that the scenario may take without a crash.
@@ -87,19 +89,30 @@ impl CrashPoint {
 }
 
 impl Scenario {
-    /// Prints the number of crash points, which `--nocapture` shows.
+    /// After a reboot a muster can make up for what a disk has lost (R6). Without one, the disk alone must be enough.
     #[track_caller]
     pub fn survives_every_crash(mut self) {
         if let Ok(seed) = std::env::var("CRASH_SEED") {
             self.mix.seed = seed.parse().expect("CRASH_SEED is a number");
         }
-        let rehearsal = self.rehearse();
         if let Ok(name) = std::env::var("CRASH_REPLAY") {
-            return self.replay(&rehearsal, &name);
+            self.mix.has_reboots = !name.ends_with(WITHOUT_REBOOTS);
+            return self.replay(&self.rehearse(), name.trim_end_matches(WITHOUT_REBOOTS));
         }
+        for has_reboots in [false, true] {
+            self.mix.has_reboots = has_reboots;
+            self.sweep();
+        }
+    }
+
+    /// Prints the number of crash points, which `--nocapture` shows.
+    #[track_caller]
+    fn sweep(&self) {
+        let rehearsal = self.rehearse();
         let results = self.crash_everywhere(&rehearsal);
         println!("{} crash points, {} runs", rehearsal.points.len(), results.len());
-        let failed = |(name, violation): (String, Option<Violation>)| Some(format!("{name}: {}", violation?));
+        let form = if self.mix.has_reboots { "" } else { WITHOUT_REBOOTS };
+        let failed = |(name, violation): (String, Option<Violation>)| Some(format!("{name}{form}: {}", violation?));
         let failures: Vec<_> = results.into_iter().filter_map(failed).collect();
         let first = failures[..failures.len().min(8)].join("\n");
         assert!(failures.is_empty(), "{} runs failed. CRASH_REPLAY takes the name of one:\n{first}", failures.len());
