@@ -156,6 +156,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [New standbys kept nothing for the archive (disks-4)](disks-4-standbys-ignored-the-archive.md)
 - [Two honest peers were not believed that blocks are gone (disks-5)](disks-5-two-peers-were-not-believed.md)
 - [A backup of nothing was reported as a success (disks-6)](disks-6-a-backup-of-nothing.md)
+- [Tests of backups took a block that is known for one that is written (disks-x30)](disks-x30-tests-took-a-known-block-for-a-written-one.md)
 - [One unreadable sector kept a validator from starting (disks-7)](disks-7-a-bad-sector.md)
 - [The mark of an old copy stayed, or was forgotten (disks-8)](disks-8-the-mark-of-an-old-copy.md)
 - [A kill while a key was made or erased left a command that failed for ever (disks-9)](disks-9-kills-around-the-key-file.md)

@@ -130,14 +130,22 @@ fn a_backup_that_is_damaged_or_unfinished_is_not_restored() {
 fn a_validator_whose_disk_does_not_yield_its_state_is_not_backed_up() {
     let rig = Rig::tuned(1, keep_little_log);
     let data = rig.network.data(seat(3));
+    let files = |prefix: &str| {
+        let entries = fs::read_dir(&data).unwrap().map(Result::unwrap);
+        Vec::from_iter(entries.filter(|it| it.file_name().to_string_lossy().starts_with(prefix)).map(|it| it.path()))
+    };
+    // The first blocks need not be in the first segment. But a validator that has voted has written them (S7).
+    Books::open().pay_until_all_seven_sign(&rig);
+    let with_first_blocks = files("log-");
     eventually("its log is pruned", || {
         rig.pay(&rig.further_fares(500));
-        !data.join("log-000000000000").exists()
+        !with_first_blocks.iter().any(|segment| segment.exists())
     });
+    // It has also saved any snapshot that it has fetched.
+    Books::open().pay_until_all_seven_sign(&rig);
     rig.kill([seat(3)]);
     assert!(back_up(&rig, "intact") > 0);
-    let files = fs::read_dir(&data).unwrap().map(|entry| entry.unwrap().path());
-    let snapshots: Vec<_> = files.filter(|path| path.to_string_lossy().contains("/snapshot-0")).collect();
+    let snapshots = files("snapshot-0");
 
     for snapshot in &snapshots {
         let mut bytes = fs::read(snapshot).unwrap();

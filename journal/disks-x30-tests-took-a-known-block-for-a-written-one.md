@@ -1,0 +1,18 @@
+# Tests of backups took a block that is known for one that is written (disks-x30)
+
+A validator writes a block before it votes for it (S7). One that it has only fetched waits for its next write, for up to 2 s.
+So a validator that lags knows of blocks that are not on its disk yet. `backup` was right each time.
+
+**How it showed.** With seat 3 slowed down, `a_validator_whose_disk_does_not_yield_its_state_is_not_backed_up` got a backup although
+it had damaged every snapshot.
+
+**Cause.** It took the loss of the log's first segment for the loss of the first block. But a validator that starts late may write its
+first blocks in one batch, which is too large for that segment. The log was then still whole, and needed no snapshot.
+
+**Fix.** The test waits until all seven have signed, and then until every segment that seat 3 had at that moment is gone. It waits for
+all seven once more before the kill, since a snapshot that is fetched and not yet saved would fail its first backup (disks-6).
+No assertion has changed.
+
+**Shown** by starting seat 3 only after 450 fares. Before, 17 of 20 runs failed. After, none of 20.
+
+**Cost.** None to the system.
