@@ -46,7 +46,13 @@ async function pay(from: Wallet, to: string, amount: bigint): Promise<Receipt> {
 }
 
 const balance = async (account: string, reader = client) => (await reader.balance(account, PATIENT)).balance;
-const admin = (line: string) => network.run(`admin ${line} --timeout 100`);
+
+/** Governance goes by reports, which may be from before the last validators took part. So the plan is awaited first. */
+async function admin(line: string): Promise<void> {
+  const isPlanned = () => network.run(`admin ${line} --dry-run`).then(Boolean, () => false);
+  await eventually(`governance would ${line}`, isPlanned);
+  await network.run(`admin ${line} --timeout 100`);
+}
 
 test("the pinned genesis is the one in the network's folder", () => {
   assert.deepEqual(client.genesis, genesisFromJson(network.genesisJson));
