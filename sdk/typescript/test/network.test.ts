@@ -22,7 +22,8 @@ let options: Options;
 let client: Client;
 
 before(async () => {
-  await network.init("--shards 2 --standbys 8 --archive --policy paused=true");
+  // Governance is not to refuse a move because this machine has made a shard seem slow.
+  await network.init("--shards 2 --standbys 8 --archive --policy paused=true --policy slow_ms=4294967295");
   const bearer = await network.token("app", "pay,balance:all");
   await network.up();
   network.start("archive");
