@@ -23,6 +23,11 @@ fn retire_and_see_off(rig: &Rig) {
     eventually("its validators have erased their keys", || seats_of(SHARD).all(|id| !rig.network.can_run(id)));
 }
 
+/// A command waits for an archive that is behind, but not for one that has yet to make its database.
+fn await_database(rig: &Rig) {
+    await_archived(rig, Height(0));
+}
+
 /// A receipt from the shard that is to retire.
 fn pay_in_the_shard(rig: &Rig) -> Verified<Receipt> {
     let payments = rig.pay(&rig.fares(40));
@@ -34,6 +39,7 @@ fn pay_in_the_shard(rig: &Rig) -> Verified<Receipt> {
 fn an_archive_that_last_saw_a_shard_drained_does_not_deny_what_it_paid_after_a_refill() {
     let rig = admin::start(2, 0);
     let archive = Service::start(&rig, "archive");
+    await_database(&rig);
     admin(&rig, "drain 0");
     // "Not found" is said only once every shard is archived up to now.
     rig.shell.json(&format!("lookup {} --timeout 100", "0".repeat(64)), 9);
@@ -115,6 +121,7 @@ fn save_true_and_forged_receipts(rig: &Rig) -> Verified<Receipt> {
 fn only_the_true_receipts_of_an_earlier_committee_are_found_in_the_history_that_its_successor_signs() {
     let rig = start_awaiting_an_archive(1);
     let _archive = Service::start(&rig, "archive");
+    await_database(&rig);
     save_true_and_forged_receipts(&rig);
     admin(&rig, "replace 0/3");
 
