@@ -15,4 +15,9 @@ No assertion has changed.
 
 **Shown** by starting seat 3 only after 450 fares. Before, 17 of 20 runs failed. After, none of 20.
 
+**A second test,** `a_backup_taken_under_load_…`, assumed that a validator has written a block once it knows of two later ones. It failed
+with "the backup reaches 33, and the validator had reached 36". Now it also waits until all seven have signed a later block, and the
+backup must reach the same height as before. With each wake-up of seat 3 delayed by up to 1.5 s, for 6 s in every 8, it failed
+in 6 of 20 runs before, and in none of 20 after.
+
 **Cost.** None to the system.

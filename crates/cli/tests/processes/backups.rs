@@ -24,9 +24,10 @@ fn a_backup_taken_under_load_is_whole_and_its_restored_validator_rejoins() {
     books.pay(&rig, &early);
     let mut height = 0;
     for round in 0..8 {
-        // It has written a block by the time that it knows of a later one.
         let known = rig.status(seat(3)).final_height;
         eventually("it goes on", || rig.status(seat(3)).final_height.0 > known.0 + 1);
+        // What it has only fetched may not be on its disk yet. All of that is written before its next vote (S7).
+        books.pay_until_all_seven_sign(&rig);
         let in_flight = rig.send(&rig.fares(2000), DEADLINE);
         height = back_up(&rig, &format!("backup-{round}"));
         assert!(height >= known.0, "the backup reaches {height}, and the validator had reached {known}");
