@@ -57,7 +57,7 @@ Roots = namedtuple("Roots", "machine counts directory raw")
 AccountProof = namedtuple("AccountProof", "account page within_bucket generation owners above_bucket")
 Reading = namedtuple("Reading", "at roots counts account")
 Succession = namedtuple("Succession", "end next")
-Charter = namedtuple("Charter", "number committee start raw")
+Charter = namedtuple("Charter", "number committee start author raw")
 Warrant = namedtuple("Warrant", "charter successions at roots directory proof")
 Retirement = namedtuple("Retirement", "shard version height root")
 Directory = namedtuple("Directory", "version placement committees retired charters flushed raw")
@@ -171,7 +171,8 @@ class Decoder:
 
     def charter(self):
         start = self.at
-        return Charter(self.number(8), self.committee(), self.option(lambda: self.fields("Q32s")), self.since(start))
+        number, committee, block = self.number(8), self.committee(), self.option(lambda: self.fields("Q32s"))
+        return Charter(number, committee, block, self.committee(), self.since(start))
 
     def introduction(self):
         if self.number(1, 2) == 0:

@@ -163,7 +163,7 @@ impl<'a> Execution<'a> {
             execution.state.key_changes.push(parent.id);
         }
         // X5: governance may have changed a seat without waiting for the halted shard.
-        if let Some(governance) = warrant.and_then(|it| it.author())
+        if let Some(governance) = charter.map(|it| &it.author)
             && execution.state.streams.peer(ShardId::GOVERNANCE).is_some_and(|it| it.committee.epoch < governance.epoch)
         {
             execution.state.streams.introduce(governance);

@@ -182,7 +182,7 @@ impl Governance {
                 None => break,
             }
         }
-        // X5: rescues first. A warrant does not show a seat that changes in the block of its charter.
+        // X5: rescues first. A charter does not show a seat that changes in its own block.
         self.advance_rescues();
         self.advance_seatings();
         self.advance_settling();

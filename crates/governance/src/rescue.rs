@@ -187,7 +187,7 @@ impl Governance {
     }
 
     /// X5: no seating waits for such a shard, whose rescue may be waiting for the seat. It finalizes nothing before its
-    /// charter, and learns with the warrant who sat in governance until then. Of the other shards' keys it hears before it
+    /// charter, and learns from that who sat in governance until then. Of the other shards' keys it hears before it
     /// takes their slices. A charter that is made already would not show a later change, so that shard is awaited again.
     pub(crate) fn awaits_charter(&self, shard: ShardId) -> bool {
         self.rescues.iter().any(|it| it.shard == shard && !it.chartered && self.confirmed_start(it).is_some())
@@ -202,7 +202,12 @@ impl Governance {
         committee.first_leader = committee.seat_of(&rescue.survivors[0].0).expect("every survivor is seated");
         self.totals.seats_replaced += committee.keys().iter().filter(|key| last.seat_of(key).is_none()).count() as u64;
         self.dismiss_followers(shard, &committee.keys());
-        self.change(Change::Charter(Charter { number: self.directory.version + 1, committee, start: Some(start) }));
+        self.list_charter(committee, Some(start));
+    }
+
+    pub(crate) fn list_charter(&mut self, committee: Committee, start: Option<BlockId>) {
+        let author = self.directory.committees[ShardId::GOVERNANCE.slot()].clone();
+        self.change(Change::Charter(Charter { number: self.directory.version + 1, committee, start, author }));
     }
 
     pub(crate) fn dismiss_followers(&mut self, shard: ShardId, but: &[PublicKey]) {

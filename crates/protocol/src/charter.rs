@@ -15,6 +15,9 @@ pub struct Charter {
     pub committee: Committee,
     /// G5: the block from which a rescued shard goes on. None for a new shard.
     pub start: Option<BlockId>,
+    /// X5: governance's committee when it made the charter, and the first that the shard obeys. A warrant's successions
+    /// cannot tell that, since keys that have left can sign others that lead to the same keys.
+    pub author: Committee,
 }
 
 impl Charter {
@@ -45,13 +48,6 @@ pub struct Warrant {
 }
 
 impl Warrant {
-    /// Governance's committee as of its last change of keys before the charter, if it has had one. Every verified
-    /// warrant of one charter gives the same, whichever later header it rests on.
-    pub fn author(&self) -> Option<&Committee> {
-        let earlier = |succession: &&Succession| succession.end.header.directory_version < self.charter.number;
-        self.successions.iter().filter(|it| it.changes_keys()).rfind(earlier).map(|succession| &succession.next)
-    }
-
     /// Whether a verified warrant is signed by the keys of `known`, or by later keys that follow from those.
     pub(crate) fn is_signed_since(&self, known: &Committee) -> bool {
         let mut signed = self.successions.iter().map(|succession| &succession.end).chain([&self.at]);

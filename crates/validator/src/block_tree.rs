@@ -378,7 +378,8 @@ mod tests {
         let first = governance.draft(governance.tip(), genesis.time, Seat::new(0)).finish();
         let (mut directory, zero) = (genesis.directory.clone(), Hash::ZERO);
         let committee = Committee { epoch: Epoch(2 * number), ..fixtures::committee(SHARD) };
-        directory.notices.charters.push(Charter { number, committee, start: Some(start) });
+        let author = fixtures::committee(ShardId::GOVERNANCE);
+        directory.notices.charters.push(Charter { number, committee, start: Some(start), author });
         let roots = StateRoots { machine: zero, counts: zero, directory: directory.hash(), bookkeeping: zero };
         let at = fixtures::finalize(&Header { state: roots.hash(), ..first.block().unwrap().header.clone() });
         let warrant = Bulletin { introductions: Vec::new(), at, roots, directory }.warrant(|_| true).unwrap();

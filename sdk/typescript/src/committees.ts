@@ -20,7 +20,7 @@ import { Hash, hashOf, node, Proof, verifyProof } from "./hash.js";
 const Succession = struct({ end: FinalHeader, next: Committee });
 type Succession = Value<typeof Succession>;
 
-export const Charter = struct({ number: u64, committee: Committee, start: option(BlockId) });
+export const Charter = struct({ number: u64, committee: Committee, start: option(BlockId), author: Committee });
 
 const Warrant = struct({
   charter: Charter,

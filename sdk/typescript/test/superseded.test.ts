@@ -79,7 +79,8 @@ test("old keys cannot name successors of their own", async () => {
 });
 
 test("old keys of governance rescue a shard only if the directory lists that rescue", async () => {
-  const charter = { number: 1n, committee: later(0, "bb", 2n), start: { height: 4n, hash: "cc".repeat(32) } };
+  const start = { height: 4n, hash: "cc".repeat(32) };
+  const charter = { number: 1n, committee: later(0, "bb", 2n), start, author: later(GOVERNANCE, "aa") };
   const halves: [string, string] = ["dd".repeat(32), hashOf("charter", Charter, charter)];
   const old = reading({ shard: GOVERNANCE });
   const roots = { ...old.roots, directory: node(...halves) };
@@ -95,7 +96,8 @@ test("old keys of governance rescue a shard only if the directory lists that res
 });
 
 test("a committee of governance that ended before a charter was made cannot warrant it", () => {
-  const charter = { number: 5n, committee: later(0, "bb", 2n), start: { height: 4n, hash: "cc".repeat(32) } };
+  const start = { height: 4n, hash: "cc".repeat(32) };
+  const charter = { number: 5n, committee: later(0, "bb", 2n), start, author: later(GOVERNANCE, "aa") };
   const halves: [string, string] = ["dd".repeat(32), hashOf("charter", Charter, charter)];
   const old = reading({ shard: GOVERNANCE, height: 6n });
   const roots = { ...old.roots, directory: node(...halves) };

@@ -193,8 +193,8 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// X5: an added shard's first state holds governance's keys as of its charter. Older keys can prove the same charter, and
-    /// leave the later ones out. So a warrant by other keys than the present ones is made anew from governance's state.
+    /// M5: keys that have left governance can prove any charter, and the archive keeps the warrant that it starts from.
+    /// So a warrant by other keys than the present ones is made anew from governance's state.
     fn founding_warrant(&self) -> Option<Verified<Warrant>> {
         let Shared { client, runtime, genesis, .. } = self.shared;
         let founds = |charter: &Charter| charter.committee.shard() == self.shard && charter.start.is_none();

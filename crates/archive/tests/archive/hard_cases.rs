@@ -208,7 +208,8 @@ fn one_liar_cannot_stop_an_archive_that_is_behind_a_rescue() {
         let mut blocks = vec![grow(&mut chain, world.time, Some(Entry::Rejoin(rejoin)))];
         blocks.extend((0..blocks_after_the_rejoin).map(|_| grow(&mut chain, world.time, None)));
         let rescuers = Committee { epoch: Epoch(epoch), ..chain.committee().clone() };
-        let charter = Charter { number: 1, committee: rescuers.clone(), start: Some(chain.tip().id()) };
+        let author = fixtures::committee(ShardId::GOVERNANCE);
+        let charter = Charter { number: 1, committee: rescuers.clone(), start: Some(chain.tip().id()), author };
         let warrant = warrant(&world, &charter, &fixtures::committee(ShardId::GOVERNANCE), &[]);
         let warrant = Committees::new(&world.genesis).verify_warrant(warrant, &Zip215).unwrap();
         chain.expect(warrant.clone());
@@ -250,7 +251,8 @@ fn no_run_of_true_blocks_stops_an_archive_whatever_rejoins_and_rescues_it_crosse
                     let reported = if kind == 2 { committee.epoch } else { blocks.last().unwrap().1.header.epoch };
                     committee.epoch = Epoch(reported.0 + 2);
                     let (number, start) = (1 + u64::from(step), Some(chain.tip().id()));
-                    let charter = Charter { number, committee: committee.clone(), start };
+                    let author = fixtures::committee(ShardId::GOVERNANCE);
+                    let charter = Charter { number, committee: committee.clone(), start, author };
                     let warrant = warrant(&world, &charter, &fixtures::committee(ShardId::GOVERNANCE), &[]);
                     warrants.push(Committees::new(&world.genesis).verify_warrant(warrant, &Zip215).unwrap());
                     chain.expect(warrants.last().unwrap().clone());
@@ -297,7 +299,7 @@ fn old_keys_of_governance_cannot_stop_an_archive_of_an_added_shard() {
     let end = fixtures::finalize(&Header { successor: Some(next.hash()), ..last.clone() });
     let succession = Succession { end, next: next.clone() };
     let committee = Committee { epoch: Charter::FOUNDING_EPOCH, ..fixtures::committee(ShardId(3)) };
-    let charter = Charter { number: 5, committee, start: None };
+    let charter = Charter { number: 5, committee, start: None, author: next.clone() };
 
     let mut known = Committees::new(&world.genesis);
     let true_one = known.verify_warrant(warrant(&world, &charter, &next, &[succession]), &Zip215).unwrap();

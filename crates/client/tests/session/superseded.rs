@@ -99,7 +99,8 @@ fn old_keys_of_governance_rescue_a_shard_only_if_the_directory_lists_that_rescue
     governance.members[6].key = SecretKey::derived("standby", 1).public();
     let mut listing = Directory { version: 2, ..genesis().directory };
     listing.committees[0] = governance.clone();
-    listing.notices.charters.push(Charter { number: 2, committee: committee_in(2), start: Some(header(A, 4).id()) });
+    let (start, author) = (Some(header(A, 4).id()), fixtures::committee(ShardId::GOVERNANCE));
+    listing.notices.charters.push(Charter { number: 2, committee: committee_in(2), start, author });
     let Reading { at, roots, .. } = State::of(ShardId::GOVERNANCE, 3).knowing(&listing).reading();
     let warrant = Bulletin { introductions: Vec::new(), at, roots, directory: listing.clone() }.warrant(|_| true);
     let rescue = vec![Introduction::Warrant(Box::new(warrant.unwrap()))];

@@ -66,7 +66,7 @@ fn after_rejoins(next: Committee) -> Succession {
 
 pub fn charter(shard: ShardId, epoch: u64, start: Option<u64>) -> Charter {
     let start = start.map(|height| BlockId { height: Height(height), hash: Hash([0xee; 32]) });
-    Charter { number: 3, committee: committee(shard, epoch), start }
+    Charter { number: 3, committee: committee(shard, epoch), start, author: committee(ShardId::GOVERNANCE, 0) }
 }
 
 /// By governance's second committee.

@@ -10,7 +10,8 @@ const NEW: ShardId = ShardId(7);
 const START_HEIGHT: Height = Height(40);
 
 fn charter(shard: ShardId, epoch: u64, start: Option<BlockId>) -> Charter {
-    Charter { number: epoch, committee: Committee { epoch: Epoch(epoch), ..fixtures::committee(shard) }, start }
+    let committee = Committee { epoch: Epoch(epoch), ..fixtures::committee(shard) };
+    Charter { number: epoch, committee, start, author: fixtures::committee(ShardId::GOVERNANCE) }
 }
 
 fn rescue(epoch: u64) -> Charter {

@@ -238,7 +238,8 @@ fn a_committee_that_governance_never_chartered() {
     let mut story = Move::done().story;
     let Reading { at, roots, .. } = story.chain(GOVERNANCE).read(None).unwrap();
     let committee = Committee { epoch: Epoch(2), ..story.chain(EAST).committee().clone() };
-    let charter = Charter { number: 1, committee, start: Some(story.chain(EAST).tip().id()) };
+    let author = fixtures::committee(ShardId::GOVERNANCE);
+    let charter = Charter { number: 1, committee, start: Some(story.chain(EAST).tip().id()), author };
     let proof = merkle::Log::from_iter([charter.hash()]).prove(0..1, 1);
     let directory = [Hash::ZERO, charter.hash()];
     story.warrants.push(Warrant { charter, successions: Vec::new(), at, roots, directory, proof });
