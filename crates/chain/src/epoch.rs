@@ -77,13 +77,13 @@ impl Rejoins {
 /// M5: a running hash of the blocks that have changed the shard's keys. Keys that have left can sign other successions
 /// that lead to the keys which sit. This is how those vouch for the true ones.
 #[derive(Clone, Copy, BorshSerialize)]
-pub(crate) struct KeyChanges(Hash);
+pub struct KeyChanges(Hash);
 
 impl KeyChanges {
     pub const NONE: Self = Self(Hash::ZERO);
 
     /// A block cannot hold its own hash, so its child does this.
-    pub fn push(&mut self, end: BlockId) {
+    pub(crate) fn push(&mut self, end: BlockId) {
         self.0 = Hash::of(Domain::KeyChanges, &(self.0, end));
     }
 
@@ -97,6 +97,11 @@ impl KeyChanges {
         let ends = successions.filter_map(Introduction::origin);
         ends.filter(|end| *end != tip && !starts.contains(end)).for_each(|end| changes.push(end));
         changes
+    }
+
+    /// The root of a state's bookkeeping. These stand apart in it, so that a bulletin can prove them.
+    pub fn bookkeeping(self, other_books: Hash) -> Hash {
+        Hash::of(Domain::Bookkeeping, &(self, other_books))
     }
 }
 

@@ -33,7 +33,7 @@ mod streams;
 pub use chain::{Chain, Finalized};
 pub use draft::Draft;
 pub use effects::Effect;
-pub use epoch::{MAX_OPTIONAL_REJOINS, REJOIN_INTERVAL, Rejoined, TOO_MANY_REJOINS};
+pub use epoch::{KeyChanges, MAX_OPTIONAL_REJOINS, REJOIN_INTERVAL, Rejoined, TOO_MANY_REJOINS};
 pub use error::{BadBlock, BadOpening, BadSnapshot, Rejected};
 pub use executed::Executed;
 pub use memory::{MAX_RENEWED, MAX_STEP, MAX_STEP_WHILE_AHEAD, PROBATION, Recalled};

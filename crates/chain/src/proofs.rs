@@ -49,6 +49,7 @@ impl Chain {
             at: self.final_header.clone()?,
             introductions,
             roots: self.roots(),
+            other_books: self.tip.state.other_books(),
             directory: (**self.directory()).clone(),
         })
     }

@@ -77,21 +77,19 @@ impl State {
             machine: self.machine.seal(),
             counts: StreamCounts::hash_table(&self.streams.table()),
             directory: *self.directory_hash.get_or_insert_with(|| self.directory.hash()),
-            bookkeeping: bookkeeping(
-                (&self.committee, self.key_changes),
-                &self.horizon,
-                &self.rejoins,
-                &self.duties,
-                &self.streams.books(),
-            ),
+            bookkeeping: self.key_changes.bookkeeping(self.other_books()),
         }
+    }
+
+    pub fn other_books(&self) -> Hash {
+        other_books(&self.committee, &self.horizon, &self.rejoins, &self.duties, &self.streams.books())
     }
 }
 
 /// `peers` are each one's committee and what it has acknowledged, by slot. A header names only the keys of the shard's
 /// `own` committee, so without this a snapshot could change its endpoints or its first leader.
-pub(crate) fn bookkeeping(
-    own: (&Committee, KeyChanges),
+pub(crate) fn other_books(
+    own: &Committee,
     horizon: &Horizon,
     rejoins: &Rejoins,
     duties: &Duties,

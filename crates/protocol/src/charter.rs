@@ -73,6 +73,8 @@ pub struct Bulletin {
     pub introductions: Vec<Introduction>,
     pub at: FinalHeader,
     pub roots: StateRoots,
+    /// M5: the hash of all the bookkeeping but the changes of keys. With it, `roots` vouch for the introductions.
+    pub other_books: Hash,
     pub directory: Directory,
 }
 

@@ -382,7 +382,8 @@ mod tests {
         directory.notices.charters.push(Charter { number, committee, start: Some(start), author });
         let roots = StateRoots { machine: zero, counts: zero, directory: directory.hash(), bookkeeping: zero };
         let at = fixtures::finalize(&Header { state: roots.hash(), ..first.block().unwrap().header.clone() });
-        let warrant = Bulletin { introductions: Vec::new(), at, roots, directory }.warrant(|_| true).unwrap();
+        let warrant =
+            Bulletin { introductions: Vec::new(), at, roots, other_books: zero, directory }.warrant(|_| true).unwrap();
         Committees::new(genesis).verify_warrant(warrant, &AlreadyChecked).unwrap()
     }
 

@@ -184,7 +184,7 @@ fn run_of(blocks: &[Arc<Block>]) -> FinalRun {
 
 /// Governance's warrant of `charter`, at a block of its `committee`. Seats 0 to 4 sign.
 fn warrant(world: &World, charter: &Charter, committee: &Committee, successions: &[Succession]) -> Warrant {
-    let Bulletin { at, roots, mut directory, .. } = world.chain(ShardId::GOVERNANCE).bulletin().unwrap();
+    let Bulletin { at, roots, other_books, mut directory, .. } = world.chain(ShardId::GOVERNANCE).bulletin().unwrap();
     directory.notices.charters.push(charter.clone());
     let roots = StateRoots { directory: directory.hash(), ..roots };
     let (epoch, signers, height) = (committee.epoch, committee.signers(), Height(1 + committee.epoch.0));
@@ -192,7 +192,7 @@ fn warrant(world: &World, charter: &Charter, committee: &Committee, successions:
     let statement = Statement { kind: Kind::Commit, epoch, view: View(0), block: header.id() };
     let at = FinalHeader { certificate: fixtures::certify(ShardId::GOVERNANCE, statement, 0..5), header };
     let introductions = successions.iter().cloned().map(Introduction::from).collect();
-    Bulletin { introductions, at, roots, directory }.warrant(|_| true).unwrap()
+    Bulletin { introductions, at, roots, other_books, directory }.warrant(|_| true).unwrap()
 }
 
 /// Every block and signature here is true. An honest validator ends a run with its epoch, and the liar does not.

@@ -7,7 +7,7 @@ use crate::epoch::KeyChanges;
 use crate::error::certified;
 use crate::machine::Machine;
 use crate::memory::{Memory, Minutes};
-use crate::state::{State, bookkeeping};
+use crate::state::{State, other_books};
 use crate::streams::{Peer, Streams};
 use crate::{BadSnapshot, Chain, Executed};
 use governance::Governance;
@@ -393,15 +393,13 @@ impl Head {
         self.peers.iter().map(|(link, ..)| link)
     }
 
-    fn verify_against_roots(&self, own: (&Committee, KeyChanges)) -> Result<(), BadSnapshot> {
+    fn verify_against_roots(&self, (own, key_changes): (&Committee, KeyChanges)) -> Result<(), BadSnapshot> {
         certified(self.directory.hash() == self.roots.directory, "directory")?;
         let counts: Vec<_> = self.links().map(|link| link.counts).collect();
         certified(StreamCounts::hash_table(&counts) == self.roots.counts, "links")?;
         let books: Vec<_> = self.peers.iter().map(|(_, committee, acked)| (committee.hash(), *acked)).collect();
-        certified(
-            bookkeeping(own, &self.horizon, &self.rejoins, &self.duties, &books) == self.roots.bookkeeping,
-            "bookkeeping",
-        )
+        let others = other_books(own, &self.horizon, &self.rejoins, &self.duties, &books);
+        certified(key_changes.bookkeeping(others) == self.roots.bookkeeping, "bookkeeping")
     }
 }
 

@@ -12,14 +12,14 @@ fn false_copy(network: &Network, changes: &[Change]) -> Bulletin {
 }
 
 fn false_copy_after(network: &Network, version: u64, changes: &[Change]) -> Bulletin {
-    let Bulletin { at, roots, directory, .. } = network.foremost(B).chain().bulletin().unwrap();
+    let Bulletin { at, roots, other_books, directory, .. } = network.foremost(B).chain().bulletin().unwrap();
     let mut directory = Directory { version, ..directory };
     changes.iter().for_each(|change| directory.apply(change));
     let roots = StateRoots { directory: directory.hash(), ..roots };
     let header = Header { state: roots.hash(), ..at.header };
     let statement = Statement { kind: Kind::Commit, block: header.id(), ..at.certificate.statement };
     let at = FinalHeader { header, certificate: fixtures::certify(B, statement, [0, 1, 2, 5, 6]) };
-    Bulletin { introductions: Vec::new(), at, roots, directory }
+    Bulletin { introductions: Vec::new(), at, roots, other_books, directory }
 }
 
 /// For a minute the victims hear nobody but each other, and the thief. It answers in the name of those five.

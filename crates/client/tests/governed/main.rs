@@ -1,10 +1,10 @@
 //! Whole networks in memory: real validators, governance among them, and a real session that pays and reads throughout.
 
 mod attesting;
-mod authors;
 mod checkpoints;
 mod commands;
 mod departed;
+mod detours;
 mod forged_successions;
 mod gate;
 mod hearsay;

@@ -2,7 +2,7 @@
 //! passes on what those keys sign. Whoever knows a later committee must refuse it.
 
 use crate::network::{A, B, C, GOV, Network, Setting, millis, secs, standby};
-use chain::{Chain, Rejected, Snapshot};
+use chain::{Chain, KeyChanges, Rejected, Snapshot};
 use protocol::wire::{Agreement, CatchUp, FinalRun, Oversight, PeerMessage, SnapshotPart};
 use protocol::*;
 use std::sync::mpsc;
@@ -35,12 +35,13 @@ fn false_directory(network: &Network, change: Change) -> Directory {
 
 /// By governance's first keys, in the name of `committee`.
 fn false_bulletin(network: &Network, committee: &Committee, directory: Directory) -> Bulletin {
-    let Bulletin { at, roots, .. } = network.foremost(GOV).chain().bulletin().unwrap();
-    let roots = StateRoots { directory: directory.hash(), ..roots };
+    let Bulletin { at, roots, other_books, .. } = network.foremost(GOV).chain().bulletin().unwrap();
+    let bookkeeping = KeyChanges::NONE.bookkeeping(other_books);
+    let roots = StateRoots { directory: directory.hash(), bookkeeping, ..roots };
     let (shard, epoch, state) = (committee.shard(), committee.epoch, roots.hash());
     let height = if shard == GOV { Height(1) } else { Height(1 << 40) };
     let at = sign_as(GOV, Header { shard, epoch, height, state, ..at.header });
-    Bulletin { introductions: Vec::new(), at, roots, directory }
+    Bulletin { introductions: Vec::new(), at, roots, other_books, directory }
 }
 
 /// A rescue that hands a shard to governance's first keys.
@@ -299,7 +300,7 @@ fn two_liars_who_offer_the_same_snapshot_by_old_keys_do_not_back_it() {
     assert!(!network.validator(spare).unwrap().chain().has_state());
 }
 
-/// Its charter is the true one. But the state of height 0 also holds the committee of governance that the warrant shows.
+/// Its charter is the true one. But its warrant is by keys that had left governance before that was made.
 #[test]
 fn an_added_shards_first_state_cannot_name_an_old_governance() {
     let mut network = Network::start(Setting::paused(2, 11));

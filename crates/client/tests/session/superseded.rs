@@ -102,7 +102,9 @@ fn old_keys_of_governance_rescue_a_shard_only_if_the_directory_lists_that_rescue
     let (start, author) = (Some(header(A, 4).id()), fixtures::committee(ShardId::GOVERNANCE));
     listing.notices.charters.push(Charter { number: 2, committee: committee_in(2), start, author });
     let Reading { at, roots, .. } = State::of(ShardId::GOVERNANCE, 3).knowing(&listing).reading();
-    let warrant = Bulletin { introductions: Vec::new(), at, roots, directory: listing.clone() }.warrant(|_| true);
+    let warrant =
+        Bulletin { introductions: Vec::new(), at, roots, other_books: Hash::ZERO, directory: listing.clone() }
+            .warrant(|_| true);
     let rescue = vec![Introduction::Warrant(Box::new(warrant.unwrap()))];
 
     let mut stage = told_of(governance.clone());

@@ -23,7 +23,7 @@ fn bulletin(from: ShardId, charters: Vec<Charter>) -> Bulletin {
     let roots = StateRoots { directory: directory.hash(), ..roots() };
     let signers = fixtures::committee(from).signers();
     let at = finalize(&Header { shard: from, epoch: Epoch(0), signers, state: roots.hash(), ..header() });
-    Bulletin { introductions: Vec::new(), at, roots, directory }
+    Bulletin { introductions: Vec::new(), at, roots, other_books: Hash::ZERO, directory }
 }
 
 pub fn warrant(charter: Charter) -> Warrant {

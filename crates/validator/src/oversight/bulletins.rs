@@ -2,11 +2,11 @@
 
 use crate::outbox::Outbox;
 use crate::{Acquaintances, Config};
-use chain::Chain;
+use chain::{Chain, KeyChanges};
 use protocol::wire::{Oversight, PeerMessage};
 use protocol::{
-    BACKING, Bulletin, Charter, Committee, Committees, Directory, Epoch, Introduction, Member, Moment, PublicKey,
-    QUORUM, SEATS, Seat, ShardId, Verified, Verifier, Warrant, is_full_page, take_page,
+    AlreadyChecked, BACKING, Bulletin, Charter, Committee, Committees, Directory, Epoch, Introduction, Member, Moment,
+    PublicKey, QUORUM, SEATS, Seat, ShardId, Verified, Verifier, Warrant, is_full_page, take_page,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -89,6 +89,27 @@ impl Bulletins {
         }
         self.wanted = None;
         self.committees.as_mut()?.verify_warrant(warrant, verifier).ok()
+    }
+
+    /// M5: whether the warrants in a stranger's snapshot hold the successions of governance that we know, by a bulletin or
+    /// else by our own warrants. No root covers them, and a snapshot cannot be read if two of its warrants disagree.
+    pub fn bears_out(&self, offered: &Chain, ours: &Chain) -> bool {
+        let warrants = |chain: &Chain| {
+            Vec::from_iter(chain.lineage().since(Epoch(0)).iter().filter_map(|it| match it {
+                Introduction::Warrant(warrant) => Some(Warrant::clone(warrant)),
+                Introduction::Succession(_) => None,
+            }))
+        };
+        let mut known = self.committees.clone().unwrap_or_else(|| {
+            let mut known = Committees::new(ours.genesis());
+            warrants(ours).into_iter().for_each(|warrant| drop(known.verify_warrant(warrant, &AlreadyChecked)));
+            known
+        });
+        let ends = |warrant: &Warrant| Vec::from_iter(warrant.successions.iter().map(|it| it.end.header.id()));
+        warrants(offered).into_iter().all(|warrant| {
+            let shown = ends(&warrant);
+            known.verify_warrant(warrant, &AlreadyChecked).is_ok_and(|verified| ends(&verified) == shown)
+        })
     }
 
     /// Nobody, unless a charter is wanted.
@@ -237,6 +258,10 @@ impl Bulletins {
             return false;
         }
         if bulletin.is_from_governance() {
+            // M5: keys that have left can sign other successions that lead to the same keys, and a warrant would keep those.
+            if KeyChanges::of(lineage, header.id()).bookkeeping(bulletin.other_books) != bulletin.roots.bookkeeping {
+                return false;
+            }
             // M5: its disk may know no more than the genesis, but the keys that it has seen leave are no better for that.
             if let Some(remembered) = kept.beyond(chain.directory()).first_chunk::<SEATS>() {
                 let earlier = lineage.path_to(header.epoch).iter().map(Introduction::committee);
@@ -334,14 +359,15 @@ mod tests {
         let first = governance.draft(governance.tip(), genesis.time, Seat::new(0)).finish();
         let (chain, mut bulletins) = (Chain::stateless(genesis.clone(), ShardId(0)), Bulletins::default());
         let mut is_believed = |signer: ShardId, directory: &Directory| {
-            let zero = Hash::ZERO;
-            let roots = StateRoots { machine: zero, counts: zero, directory: directory.hash(), bookkeeping: zero };
+            let (zero, bookkeeping) = (Hash::ZERO, KeyChanges::NONE.bookkeeping(Hash::ZERO));
+            let roots = StateRoots { machine: zero, counts: zero, directory: directory.hash(), bookkeeping };
             let mut header = first.block().unwrap().header.clone();
             (header.shard, header.signers, header.state) =
                 (signer, fixtures::committee(signer).signers(), roots.hash());
             let (at, from) = (fixtures::finalize(&header), fixtures::committee(signer).key(Seat::new(0)));
             bulletins.send_question(from, 0, &mut Outbox::default());
-            let bulletin = Bulletin { introductions: Vec::new(), at, roots, directory: directory.clone() };
+            let bulletin =
+                Bulletin { introductions: Vec::new(), at, roots, other_books: zero, directory: directory.clone() };
             bulletins.on_bulletin(from, bulletin, (&chain, &Acquaintances::default()), &Zip215)
         };
 
