@@ -65,7 +65,11 @@ impl Governance {
             Act::SetSite(key, site) => drop(self.sites.insert(key, site)),
             Act::SetAccessKeys(keys) => self.change(Change::AccessKeys(keys)),
             Act::SetArchives(keys) => self.set_archives(keys),
-            Act::GoOnWithout(shard) => self.shard_mut(shard).excused_in = Some(self.directory.version),
+            Act::GoOnWithout(shard) => {
+                // X5: the word lapses once the shard shows a later directory, so there must be one.
+                self.shard_mut(shard).excused_in = Some(self.directory.version);
+                self.change(Change::Challenge);
+            }
             Act::SetPolicy(policy) => {
                 if self.policy.paused && !policy.paused {
                     self.unpaused_at = self.time;

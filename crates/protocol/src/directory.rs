@@ -83,7 +83,7 @@ pub enum Change {
     },
     Archives(Vec<PublicKey>),
     /// G4: governance's time has jumped, or its policy is about to act. Only the version changes, so that new reports
-    /// can be told from old ones.
+    /// can be told from old ones. So can a shard's new slices, when the operators go on without it (X5).
     Challenge,
     /// X5: the shard is about to retire, and no ledger shard takes anything more from it. Here only the version changes.
     Close(ShardId),

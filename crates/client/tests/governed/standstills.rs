@@ -197,6 +197,23 @@ fn a_seat_waits_for_a_shard_that_is_down_until_the_operators_go_on_without_it() 
     assert_eq!(network.state().totals().seats_replaced, 6);
 }
 
+/// The operators' word comes when the shard is back already, and the directory does not change afterwards.
+#[test]
+fn a_word_to_go_on_without_a_shard_that_is_heard_does_not_last_until_its_next_outage() {
+    let mut network = Network::start(Setting::paused(3, 3));
+    network.is_quiet = true;
+    network.order(Action::GoOnWithout { shard: A });
+    network.wait(secs(60));
+    let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
+    network.meddle(move |from, to, _| sleepers.contains(&from) == sleepers.contains(&to));
+    order_until_one_waits(&mut network, (0..3).map(|seat| Action::Replace { validator: first[seat], standby: None }));
+    let slice = forged_slice(&network, B, 0, 1_000_000_000);
+    show_to_a(&mut network, slice, first[6]);
+    network.meddle(|_, _, _| true);
+    network.wait(secs(20));
+    assert_no_money_is_made(&network);
+}
+
 #[test]
 fn a_shard_that_was_cut_off_during_anothers_rescue_takes_no_credit_by_the_lost_keys() {
     no_money_is_made_by_old_keys(B, Meanwhile::IsCutOff, By::Rescue);
@@ -672,6 +689,69 @@ fn nor_if_a_validator_that_voted_for_that_block_has_been_cut_off_ever_since() {
 #[test]
 fn nor_if_two_have_and_the_shard_has_heard_only_that_a_key_is_set_aside() {
     no_money_is_made_by_a_dropped_block(&[2, 3], Unaware::OfTheSeating);
+}
+
+#[test]
+fn a_validator_that_has_heard_of_a_replacement_and_lost_its_state_attests_no_branch_of_the_old_committee() {
+    lead_an_emptied_validator_astray(true);
+}
+
+#[test]
+fn nor_does_one_that_has_lost_its_acquaintances_too() {
+    fixtures::expected_failure("money-x32", "balances, and the supply", || lead_an_emptied_validator_astray(false));
+}
+
+/// A sets seat 0 of B aside, and is then cut off. Seats 2 and 3 miss the change. Seat 4 attests it, and then loses its disk.
+/// The key that has left and two liars go on with those three as if the order had never come. A second network plays that.
+fn lead_an_emptied_validator_astray(has_acquaintances: bool) {
+    let [first, sleepers] = [B, A].map(|shard| fixtures::committee(shard).keys());
+    let until_the_order = || {
+        let mut network = Network::start(Setting::paused(3, 1));
+        network.is_quiet = true;
+        network.meddle(|_, _, message| {
+            let is_order =
+                |it: &StreamEntry| matches!(it, StreamEntry::Order(it) if matches!(**it, Order::Seat { .. }));
+            !matches!(message, PeerMessage::Relay(Relay::Slice(slice)) if slice.entries.iter().any(is_order))
+        });
+        let decision = network.order(Action::Replace { validator: first[0], standby: None });
+        network.until("every shard has set the key aside", |network| network.state().seatings()[0].ordered);
+        (network, decision)
+    };
+    let ((mut network, decision), (mut branch, _)) = (until_the_order(), until_the_order());
+    let (behind, emptied) = ([first[2], first[3]], first[4]);
+    network.meddle(move |from, to, _| {
+        sleepers.contains(&from) == sleepers.contains(&to) && !behind.contains(&from) && !behind.contains(&to)
+    });
+    network.see_through(decision);
+    network.until("the key has left", |network| network.machines[&first[0]].retired);
+    network.wait(secs(3));
+    network.kill([emptied]);
+
+    branch.kill([emptied]);
+    branch.machine(emptied).disk = Default::default();
+    let remembered = network.machines[&emptied].acquaintances.clone();
+    branch.machine(emptied).acquaintances = if has_acquaintances { remembered } else { Default::default() };
+    let (kept, slices) = std::sync::mpsc::channel();
+    branch.meddle(move |from, to, message| {
+        if let PeerMessage::Relay(Relay::Slice(slice)) = message
+            && (slice.sender(), slice.link.peer, slice.entries.len()) == (B, A, 1)
+        {
+            kept.send(Slice::clone(slice)).unwrap();
+        }
+        [from, to].iter().all(|key| first.contains(key) && *key != first[1])
+    });
+    branch.boot([emptied]);
+    branch.until("it has rejoined", |branch| branch.is_active(emptied));
+    let directory = branch.genesis.directory.clone();
+    let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
+    let (fare, leader) = (branch.sign(of(B, RIDERS), of(A, MERCHANTS)), branch.leader(B));
+    branch.give(leader, Input::Connected(GATE), millis(1));
+    branch.give(leader, Input::Request(GATE, Request::Pay(fare)), millis(2));
+    branch.wait(secs(3));
+
+    let best = slices.try_iter().min_by_key(|it| it.source.signatures[0].0 == Seat::new(0));
+    show_to_a(&mut network, best.expect("the branch has sent its credit"), first[6]);
+    assert_no_money_is_made(&network);
 }
 
 /// What A misses of B's replacements.

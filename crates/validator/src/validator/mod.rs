@@ -433,6 +433,9 @@ impl Validator {
 
     /// X2: followers attest a block only once they know that it is final, so a leader that asks them tells them too.
     fn attest(&mut self, now: Moment) {
+        if self.is_behind_its_keys() {
+            return;
+        }
         let keys = (&self.setup.key, &*self.verifier);
         if self.relay.attesting.advance(&self.replica, self.blocks.chain(), keys, now, &mut self.out) {
             self.replica.announce_final();

@@ -14,6 +14,12 @@ impl Validator {
         self.blocks.successors = listed.cloned();
     }
 
+    /// X5: then it attests nothing. Two liars and a member that has missed the change can confirm a false branch to it, and
+    /// rejoins can take that to any epoch.
+    pub(super) fn is_behind_its_keys(&self) -> bool {
+        self.blocks.successors.as_ref().is_some_and(|later| !self.chain().lineage().reaches(later))
+    }
+
     /// G5: in a rescue too few may be left to confirm a block. The word of one survivor is enough.
     pub(super) fn trust_survivor(&mut self, from: &PublicKey, certificate: &Certificate) {
         if certificate.is_final()
