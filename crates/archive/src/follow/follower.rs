@@ -9,8 +9,8 @@ use chain::Chain;
 use client::Unknown;
 use protocol::wire::{Archived, FinalRun, Refusal};
 use protocol::{
-    BACKING, BlockId, Charter, Committee, Committees, Epoch, Hash, Height, Introduction, Invalid, SEATS, ShardId,
-    Verified, Warrant, Zip215, codec,
+    BACKING, BlockId, Charter, Committees, Epoch, Hash, Height, Introduction, Invalid, SEATS, ShardId, Verified,
+    Warrant, Zip215, codec,
 };
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -167,9 +167,9 @@ impl<'a> Follower<'a> {
     fn begin(&mut self) -> Result<Option<Chain>, Error> {
         let (Shared { genesis, settings, .. }, shard) = (self.shared, self.shard);
         if genesis.directory.committee(shard).is_none() {
-            let founding = self.founding_warrant();
+            let founding = self.warrants(|it| it.committee.shard() == shard && it.start.is_none()).pop();
             if founding.is_none() {
-                self.miss(&"nobody has shown its warrant under the present keys of governance");
+                self.miss(&"no validator of governance has shown its warrant");
                 self.stop.sleep(RETRY_PAUSE);
             }
             return Ok(founding.map(|warrant| Chain::founded(genesis.clone(), warrant)));
@@ -193,21 +193,20 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// M5: keys that have left governance can prove any charter, and the archive keeps the warrant that it starts from.
-    /// So a warrant by other keys than the present ones is made anew from governance's state.
-    fn founding_warrant(&self) -> Option<Verified<Warrant>> {
+    /// M5: keys that have left governance can sign other warrants of a true charter, or other successions in one. A checkpoint
+    /// that held those might not be readable. So warrants are made anew from governance's state, which covers its successions.
+    fn warrants(&self, is_wanted: impl Fn(&Charter) -> bool) -> Vec<Verified<Warrant>> {
         let Shared { client, runtime, genesis, .. } = self.shared;
-        let founds = |charter: &Charter| charter.committee.shard() == self.shard && charter.start.is_none();
-        let keys = runtime.block_on(client.directory()).ok()?.committee(ShardId::GOVERNANCE)?.signers();
-        let mut shown = self.lineage_after(Epoch(0)).0.into_iter();
-        shown.find(|warrant| founds(&warrant.charter) && warrant.at.header.signers == keys).or_else(|| {
-            let mut governance = Source::new(client.clone(), runtime.clone(), ShardId::GOVERNANCE);
-            (0..SEATS).take_while(|_| !self.stop.is_asked()).find_map(|_| {
-                let state = governance.state(genesis);
-                governance.failed();
-                Committees::new(genesis).verify_warrant(state.ok()?.bulletin()?.warrant(founds)?, &Zip215).ok()
-            })
-        })
+        let mut governance = Source::new(client.clone(), runtime.clone(), ShardId::GOVERNANCE);
+        let mut tries = (0..SEATS).take_while(|_| !self.stop.is_asked()).map(|_| {
+            let bulletin = governance.state(genesis).ok().and_then(|state| state.bulletin());
+            governance.failed();
+            let (Some(bulletin), mut known) = (bulletin, Committees::new(genesis)) else { return Vec::new() };
+            let wanted = bulletin.directory.notices.charters.iter().filter(|it| is_wanted(it));
+            let warrants = wanted.filter_map(|charter| bulletin.warrant(|it| it == charter));
+            warrants.filter_map(|warrant| known.verify_warrant(warrant, &Zip215).ok()).collect()
+        });
+        tries.find(|warrants| !warrants.is_empty()).unwrap_or_default()
     }
 
     fn advance(&mut self, scribe: &mut Scribe) -> Result<(), Error> {
@@ -236,10 +235,15 @@ impl<'a> Follower<'a> {
         let mut committee = scribe.chain().committee().clone();
         // G5: only a rescue's committee is not introduced by the blocks themselves.
         if epoch != committee.epoch {
-            let (warrants, committees) = self.lineage_after(committee.epoch);
-            let rescued = committees.into_iter().find(|later| later.epoch == epoch);
-            committee = rescued.ok_or(Error::Forged(Invalid::UnknownCommittee(self.shard, epoch)))?;
-            warrants.into_iter().for_each(|warrant| scribe.expect(warrant));
+            let unknown = || Error::Forged(Invalid::UnknownCommittee(self.shard, epoch));
+            let charter = self.rescue_in(epoch).filter(|_| epoch > committee.epoch).ok_or_else(unknown)?;
+            if scribe.chain().lacks(&charter) {
+                self.warrants(|it| scribe.chain().lacks(it)).into_iter().for_each(|warrant| scribe.expect(warrant));
+            }
+            if scribe.chain().lacks(&charter) {
+                return Err(unknown());
+            }
+            committee = charter.committee;
         }
         // Only a run that follows our tip is looked into, or a liar could lead us through the whole past at its own pace.
         if let Some(last) = run.blocks.last()
@@ -262,15 +266,13 @@ impl<'a> Follower<'a> {
                 .is_ok_and(|all| self.salvage.follow_to_keys(seat, block, keys, &all, is_silence).is_ok())
     }
 
-    /// The warrants among the shard's later committees, and the committees that they introduce.
-    fn lineage_after(&self, known: Epoch) -> (Vec<Verified<Warrant>>, Vec<Committee>) {
-        let Ok(mut committees) = self.source.committees() else { return Default::default() };
-        let later = committees.lineage(self.shard).map(|lineage| lineage.since(known).to_vec()).unwrap_or_default();
-        let verified = later.into_iter().filter_map(|introduction| match introduction {
-            Introduction::Warrant(warrant) => committees.verify_warrant(*warrant, &Zip215).ok(),
-            Introduction::Succession(_) => None,
-        });
-        verified.map(|warrant| (warrant.clone(), warrant.charter.committee.clone())).unzip()
+    /// The charter of the rescue that has seated the committee of this epoch.
+    fn rescue_in(&self, epoch: Epoch) -> Option<Charter> {
+        let committees = self.source.committees().ok()?;
+        committees.lineage(self.shard)?.since(Epoch(0)).iter().find_map(|introduction| match introduction {
+            Introduction::Warrant(it) if it.charter.committee.epoch == epoch => Some(it.charter.clone()),
+            _ => None,
+        })
     }
 
     fn checkpoint_if_due(&mut self, scribe: &mut Scribe) -> Result<(), Error> {

@@ -330,6 +330,47 @@ fn old_keys_of_governance_that_prove_a_true_charter_anew_do_not_stop_an_archive(
     assert_archived(&rig, "network/archive.sqlite", &payments);
 }
 
+/// The warrant is by the keys that sit. But the old ones have signed their succession anew, too large for any snapshot.
+#[test]
+fn old_keys_of_governance_that_pad_their_succession_do_not_spoil_an_archives_checkpoint() {
+    let (rig, governance) = (admin::start(1, 8), ShardId::GOVERNANCE);
+    let genesis = rig.network.genesis().clone();
+    let read_key = |id| node::key_file::read(&rig.network.folder(id).join(node::KEY_FILE)).unwrap();
+    let keys = Vec::from_iter(seats_of(governance).map(read_key));
+    admin(&rig, "replace gov/3");
+    admin(&rig, "add-shard");
+    let payments = rig.pay(&rig.fares(200));
+
+    let mut warrant = None;
+    eventually("a validator of governance shows the charter", || {
+        let state = rig.block_on(audit::pull(&rig.client, &genesis, governance, DEADLINE)).ok();
+        warrant = state.and_then(|state| state.bulletin()?.warrant(|_| true));
+        warrant.is_some()
+    });
+    let mut warrant = warrant.unwrap();
+    let FinalHeader { header, certificate } = &mut warrant.successions[0].end;
+    header.dependencies = vec![(ShardId(0), Height(0)); 7_000];
+    certificate.statement = Statement { kind: Kind::Vote, block: header.id(), ..certificate.statement };
+    let digest = certificate.statement.digest(&genesis.scope(governance));
+    certificate.signatures = Seat::all().zip(keys).map(|(seat, key)| (seat, key.sign(&digest))).collect();
+    let forged = Introduction::Warrant(Box::new(warrant));
+    Committees::new(&genesis).admit(&forged, &Zip215).unwrap();
+    let checkpoint = client::Checkpoint { introductions: vec![forged], directory: None, copy: None };
+    std::fs::write(rig.network.checkpoint_file(), codec::encode(&checkpoint)).unwrap();
+
+    let reader = Archive::new(Location::Sqlite(rig.shell.path("network/archive.sqlite")), genesis);
+    let added = || reader.progress().ok().and_then(|shards| Some(shards.get(1)?.height)).unwrap_or_default();
+    for _ in 0..2 {
+        let (before, mut archive) = (added(), Service::start(&rig, "archive"));
+        eventually("more of the added shard is archived", || {
+            assert_eq!(archive.child.try_wait().unwrap(), None, "the archive has stopped");
+            added() > before
+        });
+        assert_archived(&rig, "network/archive.sqlite", &payments);
+        archive.stop();
+    }
+}
+
 /// Three keys leave, and the archive knows it. They and two liars sign another first block, and a liar answers first.
 #[test]
 fn an_archive_that_is_behind_takes_no_false_block_by_keys_that_it_knows_to_have_left() {
