@@ -218,6 +218,11 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [An archive took a false block by keys that it knew to have left (money-x25)](money-x25-an-archive-took-a-block-by-old-keys.md)
 - [A node that has not heard that keys have left believes them (money-x26)](money-x26-a-node-that-knows-only-the-genesis.md)
 - [A shard that was founded or rescued by the warrant of a dropped block served nobody (money-x27)](money-x27-the-warrant-of-a-dropped-block.md)
+- [An added or rescued shard took a thief for governance (money-x30)](money-x30-a-detour-in-governances-successions.md)
+- [False successions in a warrant made a shard's snapshots unreadable (money-x31)](money-x31-a-detour-spoilt-every-snapshot.md)
+- [A validator that had lost its disk attested a branch of the old committee (money-x32)](money-x32-an-emptied-validator-attests-a-false-branch.md)
+- [A word to go on without a shard lasted until its next outage (money-x33)](money-x33-a-word-that-did-not-lapse.md)
+- [A padded warrant made an archive's checkpoint unreadable (money-x34)](money-x34-a-padded-warrant-stopped-an-archive.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
 - [A copy of a disk repeated its operator's word (muster-x1)](muster-x1-a-copied-word.md)

@@ -16,6 +16,7 @@ until the operators went on without C. The simulator found that by itself: `ridg
 The rescue must make up for what C has not heard:
 
 - Its warrant shows governance's last change of keys before the charter. C's first block takes that committee as governance's, as a new shard does. Slices by earlier ones are stale.
+  Since [money-x30](money-x30-a-detour-in-governances-successions.md) the charter itself names that committee.
 - That block counts as a standstill, as it did before. So C has applied the order to set aside a ledger shard's key before it takes that shard's slices.
 - The warrant cannot show a change after the charter. So from then on C is awaited again. It can answer by then without the seat.
 

@@ -44,4 +44,4 @@ rescued or retired, or the operators go on without it. `status` names the shard.
 If a shard drops out just as a sound key is set aside, two faults among the other six hold their shard's slices back for a while ([meet-x3](meet-x3-a-key-that-stays-set-aside.md)), and a standby that dies while the key is set aside is seated
 all the same, as one of the shard's faults. A dead seat of governance beside two silent liars now waits for an operator ([meet-x2](meet-x2-governances-seat-waits-for-itself.md)). There is a new order, a new confirmation, and new state roots.
 
-**What remains.** `admin go-on-without` takes the old risk. The validators that were left behind are still misled, as is any node that has not heard ([guarantees.md](../docs/guarantees.md)).
+**What remains.** A third honest validator can forget the change: [money-x32](money-x32-an-emptied-validator-attests-a-false-branch.md). `admin go-on-without` takes the old risk. The validators that were left behind are still misled, as is any node that has not heard ([guarantees.md](../docs/guarantees.md)).
