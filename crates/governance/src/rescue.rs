@@ -207,7 +207,8 @@ impl Governance {
 
     pub(crate) fn list_charter(&mut self, committee: Committee, start: Option<BlockId>) {
         let author = self.directory.committees[ShardId::GOVERNANCE.slot()].clone();
-        self.change(Change::Charter(Charter { number: self.directory.version + 1, committee, start, author }));
+        let charter = Charter { number: self.directory.version + 1, committee, start, author };
+        self.change(Change::Charter(Box::new(charter)));
     }
 
     pub(crate) fn dismiss_followers(&mut self, shard: ShardId, but: &[PublicKey]) {

@@ -64,7 +64,7 @@ pub enum Change {
     /// Those who enter it are standbys no longer, and those who are left out are leaving.
     Committee(Committee),
     /// As `Committee`.
-    Charter(Charter),
+    Charter(Box<Charter>),
     /// A new one, or a new endpoint.
     Standby(Member),
     Assign(PublicKey, ShardId),
@@ -183,7 +183,7 @@ impl Directory {
             Change::Routes(routes) => routes.iter().for_each(|&(run, route)| self.placement.set(run, route)),
             Change::Committee(committee) => self.seat(committee),
             Change::Charter(charter) => {
-                notices.charters.push(charter.clone());
+                notices.charters.push(Charter::clone(charter));
                 self.seat(&charter.committee);
             }
             Change::Standby(member) => match self.standbys.iter_mut().find(|standby| standby.key == member.key) {

@@ -49,7 +49,7 @@ fn false_rescue(network: &Network, shard: ShardId) -> Warrant {
     let (chain, members) = (network.foremost(shard).chain(), fixtures::committee(GOV).members);
     let committee = Committee { epoch: chain.committee().epoch.next().next(), members, ..chain.committee().clone() };
     let charter = Charter { number: 1_001, committee, start: Some(chain.tip().id()), author: fixtures::committee(GOV) };
-    let directory = false_directory(network, Change::Charter(charter.clone()));
+    let directory = false_directory(network, Change::Charter(Box::new(charter.clone())));
     false_bulletin(network, &fixtures::committee(GOV), directory).warrant(|it| *it == charter).unwrap()
 }
 
