@@ -1,6 +1,7 @@
 # Reports of an outage can be heard later, if governance's clocks are behind (clocks-x2)
 
-Fixed where governance's time jumps, and for the most part [where its clocks stood still](#clocks-that-stood-still). [Three cases are open](#still-open).
+Fixed where governance's time jumps, and [where its clocks stood still](#clocks-that-stood-still), by [a challenge for each decision](#a-challenge-for-each-decision).
+One case [has no fix](#no-fix-is-possible), and one is [still open](#still-open).
 
 **How it showed.** Governance has an outage, and then three honest validators' clocks, and two more, go back to a time within it that is not closed yet. A liar sends the reports of that time,
 which it has kept. The policy replaces a validator, or drains a shard, that was in trouble then. No money is touched.
@@ -30,7 +31,7 @@ the reports of the outage one after the other, and the policy replaces that vali
 with only those witnesses whose reports name that version or a later one. What speaks against a decision still counts from any report.
 
 - A challenge expires after 35 s. Otherwise liars would keep the answers too, until clocks that stay behind reach their dates.
-- There is one challenge at a time, for all shards. Two liars alone cause none. With an honest witness of some trouble, they can cause one version in 35 s by never answering.
+- At first there was one challenge at a time, for all shards. Two liars alone cause none.
 - Honest witnesses are enough for an answer, so silent liars delay no decision that those would bring about alone.
 - A validator that reports trouble asks for bulletins, since leaders can hold the stream back for 20 s. It answers at once, but at most once in a report's interval.
 - A stalled shard is drained only if three still say that it is stalled. The mark alone may be from before the outage. So governance's validators now go on reporting the silence of a shard that is marked.
@@ -38,7 +39,7 @@ with only those witnesses whose reports name that version or a later one. What s
 **Tests.** `clocks_that_stood_still_through_an_outage_do_not_revive_its_reports` was an expected failure, and asked that no such report be *heard*. Only a governance that makes versions all the time could meet that,
 so it now asks that none be acted on. `governance/tests/governance/challenges.rs` has each rule, late answers, and liars who never answer. `client/tests/misled/challenges.rs` has the story above, a stream that is held back, and liars who give no bulletins.
 
-**Cost.** One more version of the directory for most decisions, which every client fetches. Up to 17 bytes in governance's state. Two small requests a second from each validator that reports trouble, each answered with the whole directory if there is a newer one.
+**Cost.** One more version of the directory for most decisions, which every client fetches. Two small requests a second from each validator that reports trouble, each answered with the whole directory if there is a newer one.
 A proven liar keeps its seat for up to 15 s more if it helps to report a death and does not answer. A stall that ends before the answers is not marked. And each decision comes later. These are the
 means of eight runs in simulated time, from the fault to the first decision:
 
@@ -54,18 +55,62 @@ means of eight runs in simulated time, from the fault to the first decision:
 - Early answers first went out at every change of seats, when peers miss each other for a moment. Governance then refused the next replacement for 2 s, and 47 tests failed. A validator now does not answer early while it has missed a peer for under 2 s.
 - A follower went on forwarding [a fare that it had given up](leaders-x14-a-fare-that-was-given-up.md).
 
+## A challenge for each decision
+
+**How it showed.** An independent review found three more cases, each with clocks that go on from where they stopped.
+
+- A challenge about one shard was open when the outage began. Every report of the outage named it. So a validator of another shard, which died in the outage and came back, was replaced.
+- A standby that was being seated was dismissed as silent, and erased its key. Governance hears no new report while its clocks are behind, so this took no liar.
+- Old reports took the mark off a stalled shard, which had run for a while in the outage.
+
+**Cause.** One challenge vouched for every decision, and two rules waited for none.
+
+**Fix** (G4, `governance/src/challenge.rs`). A challenge belongs to one question, such as whether to replace this validator. It ends with that decision, or after 35 s.
+
+- Taking a mark off is such a question. Governance's validators go on probing a marked shard, and a validator that three probe asks for bulletins. A first version went by the mark in the validator's own directory.
+  One that had been down did not know of it, and so the mark stayed on for as long as the stream was held back.
+- Dismissing a standby is one too. Silence cannot name a version, so three of its shard must: that shows that governance hears. For a seat of governance they may be of any ledger shard.
+  The standby's time starts afresh while governance has not heard that shard for 15 s. Otherwise the answers could come just before its own next report.
+- A shard that three see finalize is not drained while its mark waits to come off.
+
+**What two liars can do.** They cannot stop a decision that honest witnesses would bring about, since no question waits for another and those witnesses answer. They cause no challenge alone.
+Where honest validators report some trouble, they can cause one version in 35 s for each such question, by never answering. Questions that come up in one block share a version.
+A proven liar waits for the answers about deaths in its shard only until the oldest such question is 15 s old, so it gains nothing by reporting one death after another.
+
+**Tests.** The three expected failures in `client/tests/misled/challenges.rs` are ordinary tests now. That file also has liars who keep a standby's reports back, and liars who would keep a mark on.
+`governance/tests/governance/challenges.rs` has each rule. Two tests in `policy.rs` had a standby dismissed by a governance that heard nobody at all, which is the second case above.
+The shard now reports in them, and the standby must go in the same second as before. Two tests on real processes now wait for the mark to come off, which they took for granted.
+
+**Cost.** A version of the directory for each decision, unless several come up together, and up to 49 bytes of governance's state for each open question. Seven probes a second to each validator of a marked shard, as before, until the mark is off.
+Leaders that hold the stream back can delay a standby's dismissal by about 20 s, if its shard reports no trouble. While every ledger shard is down, only operators can dismiss a standby for governance.
+These are the means of eight runs in simulated time:
+
+| From | To | One challenge for all | One for each |
+|---|---|---|---|
+| a validator dies | its replacement is ordered | 11.8 s | 11.8 s |
+| one of another shard dies just then | its replacement is ordered | 11.2 s | 11.7 s |
+| three die | the mark | 4.9 s | 4.9 s |
+| six die | the mark | 8.2 s | 8.2 s |
+| three die | the drain | 35.0 s | 35.1 s |
+| six die | the drain | 38.6 s | 38.7 s |
+| three become slow | the drain | 7.2 s | 7.2 s |
+| the three start again | the mark is off | 0.2 s | 0.7 s |
+| the six start again | the mark is off | 0.3 s | 0.9 s |
+| a standby dies as it is chosen | its dismissal | 20.2 s | 20.7 s |
+
+## No fix is possible
+
+Governance asks whether a validator is dead, and four answer truly that it is. Take two runs from there. In one, governance reads the answers at once, and must replace the validator.
+In the other, its machines are suspended first, the validator comes back, and their clocks go on from where they stopped. Governance then reads the same answers at the same time by its clocks, and newer
+reports may be slow to come. It cannot tell the runs apart, so it replaces the validator in both. Asking again only moves the place, since some answer is the last.
+
+The bound is that the same decision was already due in the 35 s before the outage, and that it is made once. A shorter life for challenges would narrow that, and let leaders that hold the answers back stop the policy.
+(`a_validator_that_came_back_while_governance_was_suspended_keeps_its_seat`)
+
 ## Still open
 
-Each needs governance's clocks to go on from where they stopped. An independent review wrote an expected failure for each, in `client/tests/misled/challenges.rs`.
+Governance's clocks are over 10 s behind, so it hears only the reports that a liar has kept for it. They are less than 45 s behind, so the kept answers come while their challenge is open.
+The liar sends those of the shard, and not those of its standby, which is dismissed as silent. (`liars_get_no_standby_dismissed_by_a_governance_that_is_20_s_behind`)
 
-- **A challenge was open when the outage began.** Every report that names it is an answer, up to those dated 45 s after it, whatever the challenge was about. So a validator that dies
-  early in the outage, and is back before its end, is still replaced. Two liars and one honest witness of any trouble can keep a challenge open all the time.
-  A challenge for each decision would narrow this to troubles that began before the outage. It was not tried: liars could then cause versions without bound, or, with a bound, make true decisions wait.
-  No rule removes the rest, since an outage may begin just after the last answer.
-  (`a_governance_that_was_suspended_just_after_a_challenge_evicts_nobody_by_old_reports`)
-- **A standby that is being seated is dismissed as silent**, and erases its key. Governance hears no new report while its clocks are behind, so this takes no liar. Operators must add another standby.
-  (`a_governance_whose_clocks_are_behind_dismisses_no_standby_that_is_well`)
-- **Old reports take a stalled mark off**, if the shard ran for a while in the outage. Its clients then wait out their deadlines, and do not fail fast.
-  (`old_reports_take_no_mark_off_a_shard_that_is_stalled`)
-
-The last two rules wait for no challenge. To make them wait was not tried.
+No other rule acts on silence in the log. Taking only prompt answers would let leaders that delay them keep a dead standby in line for ever, with no wrong clock, which is worse.
+Governance's validators could instead report that they still hear the standby, whatever its reports' dates. That needs a new field in reports, and a rule for a standby whose own clock is wrong. It was not tried.

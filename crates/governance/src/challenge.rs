@@ -4,56 +4,112 @@
 //! a decision is due, governance makes a new version of the directory. No honest validator can have named that before.
 
 use crate::health::LONGEST_FORCED_LAPSE_MS;
-use crate::{Governance, Witnesses};
+use crate::{Cause, Governance, Verdict, Witnesses, policy};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Change, PublicKey, Time};
+use protocol::{Change, PublicKey, ShardId, Time};
 
 /// X3: leaders that let slices trickle can keep a new directory from a shard for about this long.
 const LONGEST_TRICKLE_MS: u32 = 20_000;
 
+/// A challenge serves one decision. Otherwise one from before an outage would vouch for every report of the outage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Challenge {
+    question: Question,
     version: u64,
     at: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Question {
+    Mark(ShardId),
+    Unmark(ShardId),
+    Replace(PublicKey),
+    Dismiss(PublicKey),
+    /// Whether to move buckets on account of that verdict.
+    Move(ShardId, Verdict),
+}
+
+impl Question {
+    /// None for a cause that time does not undo.
+    fn about(cause: &Cause) -> Option<Self> {
+        match *cause {
+            Cause::Stalled { shard, .. } => Some(Self::Mark(shard)),
+            Cause::Resumed { shard, .. } => Some(Self::Unmark(shard)),
+            Cause::Dead { validator, .. } => Some(Self::Replace(validator)),
+            Cause::NeverCaughtUp { standby } => Some(Self::Dismiss(standby)),
+            Cause::Slow { shard, .. } => Some(Self::Move(shard, Verdict::Slow)),
+            Cause::StaysStalled { shard, .. } => Some(Self::Move(shard, Verdict::Stalled)),
+            Cause::Well { shard, .. } => Some(Self::Move(shard, Verdict::Well)),
+            Cause::Overloaded { shard, .. } => Some(Self::Move(shard, Verdict::Overloaded)),
+            Cause::Lied(_) | Cause::Forged { .. } | Cause::KeepsRejoining { .. } | Cause::KeepsStalling { .. } => None,
+            Cause::Command { .. } | Cause::Testified { .. } | Cause::Settled { .. } => None,
+        }
+    }
 }
 
 /// Whose word a rule takes that something must be done. What speaks against doing it counts from any report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Basis {
-    /// Enough for a challenge.
     AllReports,
-    /// Only the reports that name the open challenge, or a later directory. Enough for a decision.
+    /// All reports, but on no question that is open. Enough for a challenge.
+    Unasked,
+    /// Only the reports that name the question's challenge, or a later directory. Enough for a decision.
     Answers,
 }
 
 impl Governance {
-    /// One challenge serves all shards, and there is no other until it expires. That bounds the versions that liars can cause.
-    pub(crate) fn issue_challenge(&mut self) {
-        self.change(Change::Challenge);
-        self.challenge = Some(Challenge { version: self.directory.version, at: self.time });
+    /// One version serves all the questions that come up together. Says whether there were any.
+    pub(crate) fn issue_challenges(&mut self) -> bool {
+        let (open, version) = (self.challenges.len(), self.directory.version + 1);
+        while let Some(question) = self.next_question() {
+            self.challenges.push(Challenge { question, version, at: self.time });
+        }
+        let asks = self.challenges.len() > open;
+        if asks {
+            self.change(Change::Challenge);
+        }
+        asks
+    }
+
+    /// No question is asked again while it is open. That bounds the versions that liars can cause.
+    fn next_question(&self) -> Option<Question> {
+        let mut due = policy::rulings(self, Basis::Unasked).filter_map(|(cause, _)| Question::about(&cause));
+        due.find(|&question| self.challenge(question).is_none())
+    }
+
+    pub(crate) fn close_challenge(&mut self, decided: &Cause) {
+        self.challenges.retain(|it| Some(it.question) != Question::about(decided));
     }
 
     /// Under clocks that stay behind, liars could keep the answers too, until governance's time reaches their dates.
-    pub(crate) fn expire_challenge(&mut self) {
+    pub(crate) fn expire_challenges(&mut self) {
         let life_ms = self.time_to_answer_ms().saturating_add(LONGEST_TRICKLE_MS);
-        self.challenge = self.challenge.filter(|it| !self.has_passed(life_ms, it.at));
+        self.challenges = self.challenges.iter().copied().filter(|it| !self.has_passed(life_ms, it.at)).collect();
     }
 
-    pub(crate) fn are_answers_overdue(&self) -> bool {
-        self.challenge.is_some_and(|it| self.has_passed(self.time_to_answer_ms(), it.at))
+    pub(crate) fn are_answers_overdue(&self, question: Question) -> bool {
+        self.challenge(question).is_some_and(|it| self.has_passed(self.time_to_answer_ms(), it.at))
     }
 
     fn time_to_answer_ms(&self) -> u32 {
         self.policy.report_life_ms.saturating_add(LONGEST_FORCED_LAPSE_MS)
     }
 
-    pub(crate) fn counts(&self, basis: Basis, witness: &PublicKey) -> bool {
-        let answers = |it: Challenge| self.last_named_version(witness).is_some_and(|named| named >= it.version);
-        basis == Basis::AllReports || self.challenge.is_some_and(answers)
+    fn challenge(&self, question: Question) -> Option<&Challenge> {
+        self.challenges.iter().find(|it| it.question == question)
     }
 
-    pub(crate) fn counted(&self, basis: Basis, mut witnesses: Witnesses) -> Witnesses {
-        witnesses.retain(|(key, _)| self.counts(basis, key));
+    pub(crate) fn counts(&self, basis: Basis, question: Question, witness: &PublicKey) -> bool {
+        let answers = |it: &Challenge| self.last_named_version(witness).is_some_and(|named| named >= it.version);
+        match basis {
+            Basis::AllReports => true,
+            Basis::Unasked => self.challenge(question).is_none(),
+            Basis::Answers => self.challenge(question).is_some_and(answers),
+        }
+    }
+
+    pub(crate) fn counted(&self, basis: Basis, question: Question, mut witnesses: Witnesses) -> Witnesses {
+        witnesses.retain(|(key, _)| self.counts(basis, question, key));
         witnesses
     }
 }

@@ -1,6 +1,7 @@
 //! G4: the validators' reports, and what can be believed of them. Three of a committee include an honest one, so a
 //! figure is believed if three report that much or more.
 
+use crate::challenge::Question;
 use crate::{Basis, Governance, Witnesses};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{
@@ -102,6 +103,22 @@ impl Governance {
         if !leap.is_zero() {
             let spares = self.reports.values_mut().filter(|heard| heard.health.condition == protocol::Condition::Spare);
             spares.for_each(|heard| heard.at += leap);
+        }
+    }
+
+    /// Under clocks that are behind, governance hears only its own validators. So it misses a shard's standby only while
+    /// it hears that shard, and one for its own seats only while it hears some other.
+    pub(crate) fn shards_to_hear_for(&self, shard: ShardId) -> impl Iterator<Item = ShardId> {
+        self.ledger_shards().filter(move |&it| it == shard || shard == ShardId::GOVERNANCE)
+    }
+
+    /// Or else, when governance hears again, a standby would be given up just before its next report.
+    pub(crate) fn excuse_unheard_standbys(&mut self) {
+        for index in 0..self.seatings.len() {
+            let is_unheard = |it| self.shard(it).lasting_verdict.0 == Verdict::Unheard;
+            if self.shards_to_hear_for(self.seatings[index].shard).all(is_unheard) {
+                self.seatings[index].since = self.time;
+            }
         }
     }
 
@@ -237,8 +254,9 @@ impl Governance {
 
     /// Whether the shard's verdict stands if, of its own committee, only those are heard who count.
     pub(crate) fn is_verdict_borne_out(&self, shard: ShardId, basis: Basis) -> bool {
-        let verdicts = || self.verdicts(self.policy.report_life_ms, |of, key| of != shard || self.counts(basis, key));
-        basis == Basis::AllReports || verdicts().contains(&(shard, self.shard(shard).verdict))
+        let verdict = self.shard(shard).verdict;
+        let is_heard = |of, key: &PublicKey| of != shard || self.counts(basis, Question::Move(shard, verdict), key);
+        basis == Basis::AllReports || self.verdicts(self.policy.report_life_ms, is_heard).contains(&(shard, verdict))
     }
 
     /// By the reports that are younger than `life_ms`, of those who are heard.

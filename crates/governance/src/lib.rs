@@ -66,8 +66,8 @@ pub struct Governance {
     closed_expiries: Vec<(Time, Time)>,
     /// The directory's version just after governance's time last jumped. A report that names an older one may be of any age.
     jump_version: u64,
-    /// Until it expires.
-    challenge: Option<Challenge>,
+    /// Each until its decision is made, or it expires.
+    challenges: Vec<Challenge>,
     /// Each validator's latest.
     reports: BTreeMap<PublicKey, Heard>,
     /// By slot.
@@ -112,7 +112,7 @@ impl Governance {
             next_sequence: 0,
             closed_expiries: Vec::new(),
             jump_version: 0,
-            challenge: None,
+            challenges: Vec::new(),
             reports: BTreeMap::new(),
             shards: vec![Shard::new(Role::Serving, genesis.time); genesis.directory.committees.len()],
             moves: Vec::new(),
@@ -143,7 +143,7 @@ impl Governance {
             self.reports.clear();
         }
         self.excuse_spares(time.since(last));
-        self.expire_challenge();
+        self.expire_challenges();
     }
 
     /// Names the block's proposer. A leader that fails or restarts is always replaced, however short the outage, and the
@@ -171,15 +171,17 @@ impl Governance {
     /// Lets the policy decide, takes every next step that has become possible, and returns what is to be sent.
     pub fn end_block(&mut self) -> Vec<(ShardId, StreamEntry)> {
         self.pass_verdicts();
+        self.excuse_unheard_standbys();
         // Each decision removes its own cause. The bound only spreads very many over several blocks.
         for _ in 0..16 {
             if policy::decide(self, Basis::AllReports).is_none() {
                 break;
             }
-            match policy::decide(self, Basis::Answers) {
-                Some((cause, acts)) => self.decide(cause, Ok(acts)),
-                None if self.challenge.is_none() => self.issue_challenge(),
-                None => break,
+            if let Some((cause, acts)) = policy::decide(self, Basis::Answers) {
+                self.close_challenge(&cause);
+                self.decide(cause, Ok(acts));
+            } else if !self.issue_challenges() {
+                break;
             }
         }
         // X5: rescues first. A charter does not show a seat that changes in its own block.

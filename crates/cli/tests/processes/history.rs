@@ -121,6 +121,7 @@ fn a_shard_that_is_switched_off_retires_only_once_it_is_archived_and_the_command
     rig.restart(seats_of(shard));
     let _archive = Service::start(&rig, "archive --sign-after 1");
     eventually("the drain is done", || state().role_in_words(shard).unwrap() == "drained");
+    eventually("the first mark is off", || !state().directory().is_stalled(shard));
     switch_off();
     let lookup = format!("lookup {} --timeout 3", "0".repeat(64));
     for (line, code) in [("audit --timeout 25", 6), ("status", 7), ("roll --dry-run --shard 1 --timeout 3", 1)] {

@@ -66,6 +66,21 @@ impl Bench {
         }
     }
 
+    /// The shard's committee says that all is well, and nobody else is heard.
+    pub fn hear_only(&mut self, shard: ShardId) {
+        let (time, directory) = (self.state.time(), self.state.directory().clone());
+        for seat in Seat::all() {
+            self.state.hear(&Health {
+                validator: directory.committee(shard).unwrap().key(seat),
+                process: fixtures::PROCESS,
+                time,
+                directory_version: (self.names)(&directory, seat),
+                condition: Condition::Seated(fixtures::all_well(shard)),
+                testimony: None,
+            });
+        }
+    }
+
     /// Says whether there was a handover to confirm, or a key to set aside.
     pub fn end_block(&mut self) -> bool {
         let mut confirmed = false;

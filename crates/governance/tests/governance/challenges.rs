@@ -3,6 +3,7 @@
 use crate::bench::*;
 use protocol::*;
 use ridgeline_governance::{Cause, Role};
+use std::time::Duration;
 
 type Trouble = fn(&mut Observations);
 
@@ -71,6 +72,66 @@ fn old_reports_refill_no_shard() {
     bench.run(6, in_a(SLOW));
     assert_eq!(bench.state.role(A), Some(Role::Resting));
     waits_for_answers(bench, |_| (), "well");
+}
+
+#[test]
+fn old_reports_take_no_mark_off() {
+    let mut bench = bench();
+    bench.run(1, in_a(STALLED));
+    waits_for_answers(bench, |_| (), "resumed");
+}
+
+/// The reports of the outage name the earlier challenge, which nobody had answered.
+#[test]
+fn a_challenge_vouches_for_no_other_decision() {
+    let other_death: Trouble = |it| it.absent_ms = vec![(key(A, 5), u32::MAX)];
+    for earlier in [other_death, STALLED] {
+        for (trouble, word) in [(DEAD, "dead"), (SLOW, "slow"), (OVERLOADED, "overloaded")] {
+            let mut bench = bench();
+            bench.names = Box::new(|_, _| 0);
+            bench.run(1, in_a(earlier));
+            assert_eq!((bench.state.directory().version, words(&bench)), (1, vec![]));
+            waits_for_answers(bench, trouble, word);
+        }
+    }
+}
+
+#[test]
+fn a_challenge_serves_its_decision_once() {
+    let mut bench = bench();
+    bench.run(1, in_a(STALLED));
+    bench.run(1, |_, _, _| ());
+    assert_eq!(words(&bench), ["stalled", "resumed"]);
+    waits_for_answers(bench, STALLED, "stalled");
+}
+
+/// The standby that is to sit in `shard` is silent. Returns the second in which it is dismissed.
+fn dismissal(mut bench: Bench, shard: ShardId, heard_in: impl Fn(u32) -> ShardId) -> Option<u32> {
+    bench.command(Action::Replace { validator: key(shard, 6), standby: None });
+    (1..400).find(|&second| {
+        bench.state.begin_block(bench.state.time() + Duration::from_secs(1));
+        bench.hear_only(heard_in(second));
+        bench.state.end_block();
+        words(&bench).contains(&"never-caught-up")
+    })
+}
+
+#[test]
+fn a_standby_is_missed_only_while_governance_hears_others_than_itself() {
+    for shard in [A, ShardId::GOVERNANCE] {
+        let hears_after = |deaf_s| move |second| if second > deaf_s { A } else { ShardId::GOVERNANCE };
+        assert_eq!(dismissal(bench(), shard, hears_after(0)), Some(20));
+        assert_eq!(dismissal(bench(), shard, hears_after(200)), Some(220));
+    }
+}
+
+#[test]
+fn old_reports_of_the_others_dismiss_no_standby() {
+    for shard in [A, ShardId::GOVERNANCE] {
+        let mut bench = bench();
+        bench.names = Box::new(|_, _| 0);
+        assert_eq!(dismissal(bench, shard, |_| A), None);
+    }
 }
 
 /// Governance's clocks stay behind. Liars keep every report, the answers too, until its date has come.
@@ -145,4 +206,47 @@ fn the_dead_go_before_a_liar_but_a_death_that_nobody_confirms_keeps_it_for_only_
         });
         assert_eq!(words(&bench), [word]);
     }
+}
+
+/// Two honest validators are cut off, so the liars can have any other asked about.
+#[test]
+fn a_liar_does_not_keep_its_seat_by_reporting_one_death_after_another() {
+    let mut bench = with_liars();
+    for missed in [4, 5, 6, 6] {
+        bench.run(4, |_, seat, observed| {
+            if observed.shard == A {
+                observed.forgers = vec![key(A, 0)];
+                observed.absent_ms = Vec::from_iter((seat.index() < 4).then_some((key(A, missed), u32::MAX)));
+            }
+        });
+    }
+    assert_eq!(words(&bench), ["forged"]);
+}
+
+#[test]
+fn liars_who_never_answer_keep_no_mark_on_and_no_dead_standby_in_line() {
+    assert_eq!(dismissal(with_liars(), A, |_| A), Some(21));
+
+    let mut bench = with_liars();
+    bench.run(2, in_a(STALLED));
+    bench.run(2, |_, seat, observed| {
+        if observed.shard == A && [0, 1, 5, 6].contains(&seat.index()) {
+            STALLED(observed);
+        }
+    });
+    assert_eq!(words(&bench), ["stalled", "resumed"]);
+}
+
+/// Two liars and one that lags say that it is still stalled. The other four see it finalize, and have yet to answer.
+#[test]
+fn a_shard_is_not_drained_while_its_mark_waits_to_come_off() {
+    let mut bench = bench();
+    bench.run(25, in_a(STALLED));
+    bench.names = Box::new(|directory, seat| if seat.index() < 3 { directory.version } else { 0 });
+    bench.run(20, |_, seat, observed| {
+        if observed.shard == A && seat.index() < 3 {
+            STALLED(observed);
+        }
+    });
+    assert_eq!(words(&bench), ["stalled"]);
 }

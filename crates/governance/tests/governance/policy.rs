@@ -167,6 +167,7 @@ fn a_standby_is_not_dismissed_for_the_time_that_governance_was_down() {
     for second in 0..=20 {
         assert_eq!(bench.state.seatings().len(), 1);
         bench.state.begin_block(back + Duration::from_secs(second));
+        bench.hear_only(A);
         bench.state.end_block();
     }
     assert!(matches!(bench.causes()[1..], [Cause::NeverCaughtUp { .. }]));
@@ -181,6 +182,7 @@ fn a_standby_is_not_dismissed_for_reports_that_were_lost_with_a_leader_of_govern
         assert_eq!(bench.state.seatings().len(), 1);
         bench.state.begin_block(began + Duration::from_secs(second));
         bench.state.set_leader(protocol::Seat::new(usize::from(second >= 8)));
+        bench.hear_only(A);
         bench.state.end_block();
     }
     assert!(matches!(bench.causes()[1..], [Cause::NeverCaughtUp { .. }]));

@@ -83,6 +83,7 @@ fn a_shard_without_a_quorum_is_marked_finalizes_nothing_and_carries_out_its_orde
         4000,resume,0,faulted,
         4000,await,0,,empty
         4000,await,0,,whole
+        4000,await,0,,well
         4500,stop,all,,";
     let policy = "--policy drain_stalled_after_ms=1000 --policy refill_after_ms=3600000 --policy dead_after_ms=8000";
     let rig = Rig::new();

@@ -1,5 +1,6 @@
 //! G4: what a validator of governance observes for itself. A shard whose reports are missing from governance's log may
-//! be dead, or a lying leader may be leaving them out; so it asks that shard's validators directly.
+//! be dead, or a lying leader may be leaving them out; so it asks that shard's validators directly. It goes on
+//! asking for as long as the shard is marked stalled.
 
 use super::millis_since;
 use crate::Output;
@@ -44,7 +45,8 @@ impl Lookout {
         let (mut before, mut silent) = (std::mem::take(&mut self.missed), Vec::new());
         for committee in directory.sitting() {
             let shard = committee.shard();
-            if shard == ShardId::GOVERNANCE || state.role(shard) == Some(Role::Founding) || state.is_beating(shard) {
+            let is_well = state.is_beating(shard) && !directory.is_stalled(shard);
+            if shard == ShardId::GOVERNANCE || state.role(shard) == Some(Role::Founding) || is_well {
                 continue;
             }
             let fresh = Missed { probe_due: now + PROBE_INTERVAL, beating_at: [now; SEATS] };
