@@ -2,7 +2,7 @@
 
 use crate::standstill::Resuming;
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Bucket, Directory, Height, HistoryRoot, PublicKey, Route, ShardId};
+use protocol::{Bucket, Directory, Height, HistoryRoot, Route, ShardId, Swap};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -23,8 +23,8 @@ pub(crate) struct Duties {
     pub resuming: Option<Resuming>,
     /// X5: the shards that are about to retire. Nothing more is taken from them.
     pub closed: BTreeSet<ShardId>,
-    /// X5: the key that is about to leave each shard, or has left it. Its attestations do not count.
-    pub set_aside: BTreeMap<ShardId, PublicKey>,
+    /// X5: the key that is about to leave each shard, or has left it. Its attestations count only beside its standby's.
+    pub set_aside: BTreeMap<ShardId, Swap>,
 }
 
 impl Duties {

@@ -245,14 +245,16 @@ impl<'a> Execution<'a> {
         self.reintroduced.contains(&peer) || (lacks_directory && peer != ShardId::GOVERNANCE)
     }
 
-    /// X5: whether a vetted slice has its five attestations only with a key that may have left.
+    /// X5: whether a vetted slice has its five attestations only with a key that may have left. With that key's standby,
+    /// five have attested both of the committee before the change and of the one after it. One of the two sits.
     fn needs_key_set_aside(&self, slice: &Slice) -> bool {
         let (Some(aside), Some(peer)) = (self.state.set_aside(slice.sender()), self.state.streams.peer(slice.sender()))
         else {
             return false;
         };
         let attesters = introduced(&slice.successions, &peer.committee).unwrap_or(&peer.committee);
-        slice.source.signatures.iter().filter(|&&(seat, _)| attesters.key(seat) != aside).count() < QUORUM
+        let others = slice.source.signatures.iter().filter(|&&(seat, _)| attesters.key(seat) != aside.leaving);
+        others.count() < QUORUM && slice.source.standby.is_none_or(|(key, _)| key != aside.standby)
     }
 
     fn governance(&self) -> Result<&Governance, Invalid> {

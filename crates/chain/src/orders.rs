@@ -112,8 +112,8 @@ impl Execution<'_> {
                 Arc::make_mut(&mut self.state.duties).confirm_committee = true;
             }
             Order::Seat { .. } => {}
-            &Order::SetAside { shard, key, decision, attempt } => {
-                Arc::make_mut(&mut self.state.duties).set_aside.insert(shard, key);
+            &Order::SetAside { shard, keys, decision, attempt } => {
+                Arc::make_mut(&mut self.state.duties).set_aside.insert(shard, keys);
                 self.confirm(Confirmation::SetAside { decision, attempt });
             }
             Order::CountAgain { shard } => _ = Arc::make_mut(&mut self.state.duties).set_aside.remove(shard),

@@ -80,7 +80,7 @@ impl Chain {
         let run = backlog.run_from(from.clamp(kept.start, kept.end));
         Some(Slice {
             successions: self.successions_after(known).cloned().collect(),
-            source: AttestedHeader { header: header.clone(), view, signatures: Vec::new() },
+            source: AttestedHeader { header: header.clone(), view, signatures: Vec::new(), standby: None },
             link: peer.link.clone(),
             link_proof: streams.prove_link(to),
             entries: backlog.entries().run(run.clone()).cloned().collect(),

@@ -9,9 +9,7 @@ use crate::streams::Streams;
 use ledger::Account;
 use protocol::merkle::Frontier;
 use protocol::wire::Refusal;
-use protocol::{
-    Committee, Directory, Domain, Hash, PublicKey, ShardId, StateRoots, StreamCounts, Time, Timing, Transfer,
-};
+use protocol::{Committee, Directory, Domain, Hash, ShardId, StateRoots, StreamCounts, Swap, Time, Timing, Transfer};
 use std::sync::Arc;
 
 #[derive(Clone)]
@@ -34,8 +32,8 @@ pub(crate) struct State {
 }
 
 impl State {
-    /// X5: the key of `shard` whose attestations do not count here.
-    pub fn set_aside(&self, shard: ShardId) -> Option<PublicKey> {
+    /// X5: the key of `shard` whose attestations count here only beside its standby's.
+    pub fn set_aside(&self, shard: ShardId) -> Option<Swap> {
         match self.machine.governance() {
             Some(governance) => governance.set_aside(shard),
             None => self.duties.set_aside.get(&shard).copied(),

@@ -5,7 +5,7 @@ use crate::plan::require;
 use crate::policy::{backfill_limit_ms, has_failed};
 use crate::{Act, Governance, Plan, Refused, Role, Warning};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Change, Committee, Condition, FAULTS, Member, Order, PublicKey, SEATS, Seat, ShardId, Time};
+use protocol::{Change, Committee, Condition, FAULTS, Member, Order, PublicKey, SEATS, Seat, ShardId, Swap, Time};
 
 /// For how long a validator whose key is retired may still connect, to learn of it.
 const LEAVING_MS: u32 = 3_600_000;
@@ -205,12 +205,16 @@ impl Governance {
         Some(self.directory.committees[seating.shard.slot()].key(seating.seat)).filter(|&it| it != seating.incoming.key)
     }
 
+    fn swap(&self, seating: &Seating) -> Option<Swap> {
+        Some(Swap { leaving: self.leaving_key(seating)?, standby: seating.incoming.key })
+    }
+
     /// Tells one shard, or else all but the key's own.
     fn tell_to_set_aside(&mut self, index: usize, only: Option<ShardId>) {
         let Seating { shard, decision, attempt, .. } = self.seatings[index];
-        let Some(key) = self.leaving_key(&self.seatings[index]) else { return };
+        let Some(keys) = self.swap(&self.seatings[index]) else { return };
         let told: Vec<_> = self.ledger_shards().filter(|&it| only.map_or(it != shard, |only| it == only)).collect();
-        told.into_iter().for_each(|it| self.order(it, Order::SetAside { shard, key, decision, attempt }));
+        told.into_iter().for_each(|it| self.order(it, Order::SetAside { shard, keys, decision, attempt }));
     }
 
     /// X5: a shard that stays stalled would keep a sound key set aside, and its shard one fault short. So the seating
@@ -257,9 +261,9 @@ impl Governance {
 
     /// X5: the key that governance leaves out of its own slices, or does not count in those of another shard. It counts
     /// that one until the seat is given away, since the shard's confirmation may need it.
-    pub fn set_aside(&self, shard: ShardId) -> Option<PublicKey> {
+    pub fn set_aside(&self, shard: ShardId) -> Option<Swap> {
         let is_due = |it: &Seating| if shard == ShardId::GOVERNANCE { it.aware.is_some() } else { it.ordered };
-        self.leaving_key(self.seatings.iter().find(|it| it.shard == shard && is_due(it))?)
+        self.swap(self.seatings.iter().find(|it| it.shard == shard && is_due(it))?)
     }
 
     /// X5: the shard for which a seating waits, if any. The key that leaves, two liars and two honest validators that miss

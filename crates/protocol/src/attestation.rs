@@ -5,7 +5,9 @@
 
 use crate::certificate::distinct_signers;
 use crate::error::require;
-use crate::{BlockId, Check, Committee, Domain, Epoch, Hash, Header, Invalid, QUORUM, Scope, Seat, Signature, View};
+use crate::{
+    BlockId, Check, Committee, Domain, Epoch, Hash, Header, Invalid, PublicKey, QUORUM, Scope, Seat, Signature, View,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// "This block is final."
@@ -31,6 +33,8 @@ pub struct AttestedHeader {
     pub view: View,
     /// In ascending order of seat.
     pub signatures: Vec<(Seat, Signature)>,
+    /// X5: if one of the five is set aside, the attestation of the standby that is to have its seat. It is never one of the five.
+    pub standby: Option<(PublicKey, Signature)>,
 }
 
 impl AttestedHeader {
@@ -49,8 +53,10 @@ impl AttestedHeader {
         let names_them = header.successor.map_or(header.signers == committee.signers(), |it| it == committee.hash());
         let is_theirs = header.shard == committee.shard() && self.epoch() == committee.epoch && names_them;
         require(is_theirs, Invalid::WrongCommittee)?;
-        let checks = distinct_signers(&self.signatures, self.attestation().digest(&committee.scope), committee)?;
+        let digest = self.attestation().digest(&committee.scope);
+        let mut checks = distinct_signers(&self.signatures, digest, committee)?;
         require(checks.len() >= QUORUM, Invalid::NoQuorum)?;
+        checks.extend(self.standby.map(|(key, signature)| Check { key, digest, signature }));
         Ok(checks)
     }
 }

@@ -80,7 +80,7 @@ pub fn finalize(header: &Header) -> FinalHeader {
 
 /// Under the signatures of the first five seats, in view 0.
 pub fn attest(header: &Header) -> AttestedHeader {
-    let mut attested = AttestedHeader { header: header.clone(), view: View(0), signatures: Vec::new() };
+    let mut attested = AttestedHeader { header: header.clone(), view: View(0), signatures: Vec::new(), standby: None };
     let digest = attested.attestation().digest(&Scope { network: NETWORK, shard: header.shard });
     let sign = |seat| (seat, validator_key(header.shard, seat).sign(&digest));
     attested.signatures = Seat::all().take(QUORUM).map(sign).collect();

@@ -59,7 +59,7 @@ pub use hash::{Domain, Hash};
 pub use health::{Caught, Condition, HOT_BUCKETS, Health, Observations, SignedHealth, Testimony};
 pub use ids::{Amount, Bucket, Epoch, Generation, Height, NetworkId, Seat, ShardId, View};
 pub use keys::{PublicKey, SecretKey, Signature};
-pub use order::{Confirmation, Order, Parcel};
+pub use order::{Confirmation, Order, Parcel, Swap};
 pub use pages::{is_full_page, take_page};
 pub use placement::{Placement, Route, Run};
 pub use process::{BuildId, Process, ProcessId};

@@ -16,10 +16,17 @@ pub enum Order {
     Seat { sitting: Box<[PublicKey; SEATS]>, seat: Seat, member: Member },
     /// G2: confirm once all that you have sent so far is acknowledged.
     Flush { round: u64 },
-    /// X5: this key of `shard` is about to leave. Count its attestations no more, and confirm that.
-    SetAside { shard: ShardId, key: PublicKey, decision: u64, attempt: u64 },
+    /// X5: a key of `shard` is about to leave. Count its attestations only beside its standby's, and confirm that.
+    SetAside { shard: ShardId, keys: Swap, decision: u64, attempt: u64 },
     /// X5: the key of `shard` that was last set aside stays for now. Count its attestations again.
     CountAgain { shard: ShardId },
+}
+
+/// X5: the two keys of a seat that is about to change hands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Swap {
+    pub leaving: PublicKey,
+    pub standby: PublicKey,
 }
 
 /// From a shard to governance.

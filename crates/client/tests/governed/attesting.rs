@@ -303,13 +303,19 @@ fn a_confirmation_from_before_a_key_was_counted_again_lets_no_key_leave() {
 /// Nobody has ordered C's rescue, and the key is governance's.
 #[test]
 fn a_shard_that_drops_out_as_a_sound_key_of_governance_is_set_aside_holds_back_no_order_for_another() {
-    fixtures::expected_failure("meet-x3", "the order waits for a third shard", || {
-        let (mut network, _) = a_shard_drops_out_as_a_sound_key_is_set_aside(GOV);
-        network.wait(secs(60));
-        let sent = network.foremost(GOV).chain().tip().counts(A).sent;
-        network.wait(secs(60));
-        assert!(network.foremost(A).chain().tip().counts(GOV).received >= sent, "the order waits for a third shard");
-    });
+    let (mut network, _) = a_shard_drops_out_as_a_sound_key_is_set_aside(GOV);
+    network.wait(secs(60));
+    let sent = network.foremost(GOV).chain().tip().counts(A).sent;
+    network.wait(secs(60));
+    assert!(network.foremost(A).chain().tip().counts(GOV).received >= sent, "the order waits for a third shard");
+}
+
+/// Nobody is left to tell A that the key counts again.
+#[test]
+fn credits_flow_beside_two_faults_while_a_sound_key_is_set_aside_and_governance_is_down() {
+    let (mut network, _) = a_shard_drops_out_as_a_sound_key_is_set_aside(B);
+    network.kill(network.committee(GOV).keys());
+    assert!(a_credit_lands(&mut network), "the credit waits for governance");
 }
 
 /// The runbook's way out of meet-x3 if the shard cannot be rescued.

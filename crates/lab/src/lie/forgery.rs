@@ -17,7 +17,7 @@ pub fn final_header(header: Header, stage: &mut Stage) -> FinalHeader {
 
 /// The same, for a slice.
 pub fn attested_header(header: Header, stage: &mut Stage) -> AttestedHeader {
-    let mut attested = AttestedHeader { header, view: View(0), signatures: Vec::new() };
+    let mut attested = AttestedHeader { header, view: View(0), signatures: Vec::new(), standby: None };
     let signature = stage.key.sign(&attested.attestation().digest(&stage.committee().scope));
     attested.signatures = quorum_of_one(signature, QUORUM, stage);
     attested

@@ -35,6 +35,8 @@ struct Round {
     /// The hash of the keys that are to sign.
     signers: Hash,
     answers: [Answer; SEATS],
+    /// X5: the first answer of the standby for a key that is set aside.
+    standby: Option<(PublicKey, Answer)>,
     waiting: Vec<(PublicKey, Slice)>,
     /// X5: how many of those have been sent with the signature of a key that is set aside, for want of another.
     sent_anyway: usize,
@@ -70,6 +72,7 @@ impl Attesting {
             attestation: slice.source.attestation(),
             signers: attesters(chain).signers(),
             answers: [Answer::None; SEATS],
+            standby: None,
             waiting: Vec::new(),
             sent_anyway: 0,
             asked_at: None,
@@ -84,11 +87,15 @@ impl Attesting {
         }
     }
 
-    pub fn on_answer(&mut self, from: Seat, attestation: Attestation, signature: Signature) {
-        if let Some(round) = self.rounds.get_mut(&attestation.block.height).filter(|it| it.attestation == attestation)
-            && let answer @ Answer::None = &mut round.answers[from.index()]
-        {
-            *answer = Answer::Unchecked(signature);
+    pub fn on_answer(&mut self, from: PublicKey, attestation: Attestation, signature: Signature, chain: &Chain) {
+        let round = self.rounds.get_mut(&attestation.block.height).filter(|it| it.attestation == attestation);
+        let Some(round) = round else { return };
+        if let Some(seat) = attesters(chain).seat_of(&from) {
+            if let answer @ Answer::None = &mut round.answers[seat.index()] {
+                *answer = Answer::Unchecked(signature);
+            }
+        } else if standby(chain) == Some(from) {
+            round.standby.get_or_insert((from, Answer::Unchecked(signature)));
         }
     }
 
@@ -106,7 +113,7 @@ impl Attesting {
             return false;
         }
         let (committee, mut has_begun) = (attesters(chain), false);
-        let (signers, aside) = (committee.signers(), chain.set_aside().and_then(|key| committee.seat_of(&key)));
+        let (signers, aside) = (committee.signers(), chain.set_aside().and_then(|it| committee.seat_of(&it.leaving)));
         self.rounds.retain(|&height, round| {
             if round.signers != signers {
                 return false;
@@ -116,21 +123,30 @@ impl Attesting {
             {
                 *answer = sign(round.attestation, replica, chain, key).map_or(Answer::None, Answer::Good);
             }
-            if let Some(signatures) = round.quorum(committee, aside, verifier) {
-                round.waiting.drain(..).for_each(|it| dispatch(it, &signatures, out));
-                round.sent_anyway = 0;
-                return height == chain.tip().id().height;
+            let (mut signatures, mut seconder) = (round.quorum(committee, aside, verifier), None);
+            // X5: beside two faults it takes the key that is set aside. Those who have heard of that need its standby too.
+            let needs_key = signatures.is_none()
+                && aside.is_some()
+                && round.asked_at.is_some_and(|(first, _)| now.since(first) >= ASK_AGAIN_AFTER);
+            if needs_key {
+                signatures = round.quorum(committee, None, verifier);
+                seconder = round.standbys_attestation(committee, verifier);
             }
-            // X5: the seat is given away only once all have heard, and two faults must not keep that news from them.
-            if aside.is_some()
-                && round.asked_at.is_some_and(|(first, _)| now.since(first) >= ASK_AGAIN_AFTER)
-                && let Some(signatures) = round.quorum(committee, None, verifier)
-            {
-                round.waiting[round.sent_anyway..].iter().for_each(|it| dispatch(it.clone(), &signatures, out));
-                round.sent_anyway = round.waiting.len();
+            match signatures {
+                Some(signatures) if needs_key && seconder.is_none() => {
+                    let unsent = &round.waiting[round.sent_anyway..];
+                    unsent.iter().for_each(|it| dispatch(it.clone(), &signatures, None, out));
+                    round.sent_anyway = round.waiting.len();
+                }
+                Some(signatures) => {
+                    round.waiting.drain(..).for_each(|it| dispatch(it, &signatures, seconder, out));
+                    round.sent_anyway = 0;
+                    return height == chain.tip().id().height;
+                }
+                None => {}
             }
             has_begun |= round.asked_at.is_none();
-            round.ask(committee, key.public(), now, out)
+            round.ask(committee, standby(chain).filter(|_| needs_key), key.public(), now, out)
         });
         if has_begun {
             self.began_at = now;
@@ -176,13 +192,33 @@ impl Round {
         }
     }
 
+    fn standbys_attestation(
+        &mut self,
+        committee: &Committee,
+        verifier: &dyn Verifier,
+    ) -> Option<(PublicKey, Signature)> {
+        let (key, answer) = self.standby.as_mut()?;
+        if let Answer::Unchecked(signature) = *answer {
+            let check = Check { key: *key, digest: self.attestation.digest(&committee.scope), signature };
+            *answer = if verifier.all_valid(&[check]) { Answer::Good(signature) } else { Answer::Bad };
+        }
+        if let Answer::Good(signature) = *answer { Some((*key, signature)) } else { None }
+    }
+
     fn signatures(&self, without: Option<Seat>, pick: impl Fn(Answer) -> Option<Signature>) -> Vec<(Seat, Signature)> {
         let answers = Seat::all().zip(self.answers).filter(|&(seat, _)| Some(seat) != without);
         answers.filter_map(|(seat, answer)| Some((seat, pick(answer)?))).collect()
     }
 
     /// Asks those who have not answered, if that is due (L4). Says whether the round goes on.
-    fn ask(&mut self, committee: &Committee, us: PublicKey, now: Moment, out: &mut Outbox) -> bool {
+    fn ask(
+        &mut self,
+        committee: &Committee,
+        standby: Option<PublicKey>,
+        us: PublicKey,
+        now: Moment,
+        out: &mut Outbox,
+    ) -> bool {
         if self.asked_at.is_some_and(|(_, last)| now.since(last) < ASK_AGAIN_AFTER) {
             return true;
         }
@@ -190,21 +226,35 @@ impl Round {
         self.asked_at = Some((first, now));
         let silent = Seat::all().filter(|seat| matches!(self.answers[seat.index()], Answer::None));
         let request = PeerMessage::Relay(Relay::WantAttested(self.attestation));
-        out.push(Output::Send(silent.map(|seat| committee.key(seat)).filter(|&key| key != us).collect(), request));
+        let asked = silent.map(|seat| committee.key(seat)).chain(standby.filter(|_| self.standby.is_none()));
+        out.push(Output::Send(asked.filter(|&key| key != us).collect(), request));
         now.since(first) < GIVE_UP_AFTER
     }
 }
 
-fn dispatch((to, mut slice): (PublicKey, Slice), signatures: &[(Seat, Signature)], out: &mut Outbox) {
-    slice.source.signatures = signatures.to_vec();
+fn dispatch(
+    (to, mut slice): (PublicKey, Slice),
+    signatures: &[(Seat, Signature)],
+    standby: Option<(PublicKey, Signature)>,
+    out: &mut Outbox,
+) {
+    (slice.source.signatures, slice.source.standby) = (signatures.to_vec(), standby);
     out.send(to, PeerMessage::Relay(Relay::Slice(Box::new(slice))));
 }
 
 /// The rule itself: we sign only for a block of our own final log, and only once our peers have borne that log out (R1).
+/// A standby takes no part in agreement yet. Its signature only ever comes on top of five others (X5).
 fn sign(attestation: Attestation, replica: &Replica, chain: &Chain, key: &SecretKey) -> Option<Signature> {
     let (Attestation { block, reached }, voting) = (attestation, replica.voting());
-    let is_true = chain.final_hash(block.height) == Some(block.hash) && reached <= (voting.epoch(), voting.view());
-    (is_true && replica.is_active()).then(|| key.sign(&attestation.digest(&attesters(chain).scope)))
+    let may_sign =
+        replica.is_active() && reached <= (voting.epoch(), voting.view()) || standby(chain) == Some(key.public());
+    (may_sign && chain.final_hash(block.height) == Some(block.hash))
+        .then(|| key.sign(&attestation.digest(&attesters(chain).scope)))
+}
+
+/// X5: the standby for a key that is set aside, until that key has left.
+fn standby(chain: &Chain) -> Option<PublicKey> {
+    chain.set_aside().filter(|it| attesters(chain).seat_of(&it.leaving).is_some()).map(|it| it.standby)
 }
 
 /// The committee that sits after the tip.
