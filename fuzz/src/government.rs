@@ -147,6 +147,8 @@ impl Land<'_> {
                         silent_ms: Vec::new(),
                         archived: Default::default(),
                         holds_unarchived: true,
+                        set_aside: None,
+                        seated: None,
                     })
                 }
                 (None, Some(_)) => Condition::Following { caught_up: true },

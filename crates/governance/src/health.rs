@@ -140,7 +140,7 @@ impl Governance {
         self.reports.get(validator).map(|heard| heard.health.directory_version)
     }
 
-    fn observations(&self, shard: ShardId) -> impl Iterator<Item = (PublicKey, &Observations)> {
+    pub(crate) fn observations(&self, shard: ShardId) -> impl Iterator<Item = (PublicKey, &Observations)> {
         self.observations_within(self.policy.report_life_ms, shard)
     }
 

@@ -5,7 +5,9 @@ use crate::plan::require;
 use crate::policy::{backfill_limit_ms, has_failed};
 use crate::{Act, Governance, Plan, Refused, Role, Warning};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Change, Committee, Condition, FAULTS, Member, Order, PublicKey, SEATS, Seat, ShardId, Swap, Time};
+use protocol::{
+    BACKING, Change, Committee, Condition, FAULTS, Member, Order, PublicKey, SEATS, Seat, ShardId, Swap, Time,
+};
 
 /// For how long a validator whose key is retired may still connect, to learn of it.
 const LEAVING_MS: u32 = 3_600_000;
@@ -153,7 +155,38 @@ impl Governance {
         });
     }
 
+    /// Beside two liars and a dead validator a shard has no five who attest its confirmations. The dead one's seat is next in
+    /// line, so this seating must end without them. Three reports do instead.
+    fn confirm_by_reports(&mut self, seating: &Seating) {
+        let swap = self.swap(seating);
+        let heard = self.observations(seating.shard).filter(|(_, it)| swap.is_some() && it.set_aside == swap);
+        // X5: that a shard has heard of its own key only keeps its slices flowing. No money rests on it.
+        if heard.count() >= BACKING {
+            self.on_set_aside(seating.shard, seating.decision, seating.attempt);
+        }
+        if let Some(committee) = self.reported_committee(seating) {
+            self.on_sits(&committee);
+        }
+    }
+
+    /// The committee that an ordered seating leads to, if three report it. Each shows that five of its keys have signed in its epoch.
+    fn reported_committee(&self, seating: &Seating) -> Option<Committee> {
+        let observed = self.observations(seating.shard).filter(|_| seating.ordered);
+        let reports: Vec<_> = observed.filter_map(|(_, it)| it.seated.as_deref()).collect();
+        let mut next = self.directory.committees[seating.shard.slot()].clone();
+        next.members[seating.seat.index()] = seating.incoming.clone();
+        let epochs = reports.iter().map(|it| it.proof.header.epoch).filter(|&it| it > next.epoch);
+        let mut candidates = epochs.flat_map(|epoch| Seat::all().map(move |first_leader| (epoch, first_leader)));
+        candidates.find_map(|(epoch, first_leader)| {
+            let next = Committee { epoch, first_leader, ..next.clone() };
+            let claim = (next.hash(), next.keys(), epoch);
+            let backers = reports.iter().filter(|it| (it.committee, it.members, it.proof.header.epoch) == claim);
+            (backers.count() >= BACKING).then_some(next)
+        })
+    }
+
     pub(crate) fn advance_seatings(&mut self) {
+        self.seatings.clone().iter().for_each(|it| self.confirm_by_reports(it));
         for index in 0..self.seatings.len() {
             self.count_again_if_held_up(index);
             let Seating { shard, seat, incoming, aware, attempt, ordered, decision, .. } = self.seatings[index].clone();
@@ -270,25 +303,15 @@ impl Governance {
     /// the change would be five. So it leaves only once no shard counts it. While one is stalled or has not started,
     /// it is not even set aside.
     pub fn seating_awaits(&self, seating: &Seating) -> Option<ShardId> {
-        let key = self.leaving_key(seating).filter(|_| !seating.ordered)?;
+        self.leaving_key(seating).filter(|_| !seating.ordered)?;
         let mut others = self.ledger_shards().filter(|&it| it != seating.shard && self.shard(it).excused_in.is_none());
         match &seating.aware {
             None => others.find(|&it| self.directory.is_stalled(it) || self.shard(it).role == Role::Founding),
-            Some(_) if self.is_to_confirm_for_governance(seating.shard) && !self.is_dead(seating.shard, &key) => {
-                Some(seating.shard)
-            }
             Some(aware) => {
                 let others = others.filter(|&it| !self.awaits_charter(it));
                 [seating.shard].into_iter().chain(others).find(|it| !aware.contains(it))
             }
         }
-    }
-
-    /// X5: such a shard's own seat waits. With two faults on each side, it would refuse the slice with that order, and
-    /// governance the slice with its confirmation.
-    fn is_to_confirm_for_governance(&self, shard: ShardId) -> bool {
-        let own = self.seatings.iter().find(|it| it.shard == ShardId::GOVERNANCE && !it.ordered);
-        own.and_then(|it| it.aware.as_ref()).is_some_and(|aware| !aware.contains(&shard))
     }
 
     /// A final header of that shard has this version of the directory.

@@ -127,6 +127,8 @@ pub fn all_well(shard: ShardId) -> Observations {
         silent_ms: Vec::new(),
         archived: Default::default(),
         holds_unarchived: true,
+        set_aside: None,
+        seated: None,
     }
 }
 

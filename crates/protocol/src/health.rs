@@ -2,8 +2,8 @@
 
 use crate::error::require;
 use crate::{
-    Ballot, BlockId, Bucket, Certificate, Check, Committee, Domain, Epoch, FAULTS, Hash, Height, Invalid, Member,
-    NetworkId, Process, PublicKey, SEATS, Scope, Seat, SecretKey, ShardId, Signature, Time, View, codec,
+    Ballot, BlockId, Bucket, Certificate, Check, Committee, Domain, Epoch, FAULTS, FinalHeader, Hash, Height, Invalid,
+    Member, NetworkId, Process, PublicKey, SEATS, Scope, Seat, SecretKey, ShardId, Signature, Swap, Time, View, codec,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -63,6 +63,26 @@ pub struct Observations {
     pub archived: Height,
     /// N3: whether it votes, and its log has every final block above that height that is still to be had.
     pub holds_unarchived: bool,
+    /// G3: the key of its committee that its shard has set aside.
+    pub set_aside: Option<Swap>,
+    /// G3: its committee, if a seat has changed hands and the directory does not show that yet.
+    pub seated: Option<Box<Seated>>,
+}
+
+/// G3: what a shard would confirm in a slice, had it five who attest.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seated {
+    /// Its hash, since a report has no room for seven endpoints.
+    pub committee: Hash,
+    pub members: [PublicKey; SEATS],
+    /// X5: a block that five of them have signed. So at most two have missed the change.
+    pub proof: FinalHeader,
+}
+
+/// As much of a committee as it takes to check its signatures.
+fn signers(scope: Scope, epoch: Epoch, keys: [PublicKey; SEATS]) -> Committee {
+    let members = keys.map(|key| Member { key, endpoint: String::new() });
+    Committee { scope, epoch, members, first_leader: Seat::new(0) }
 }
 
 /// An [`Equivocation`](crate::Equivocation) that names its author by key, so that it outlasts the epoch.
@@ -95,9 +115,7 @@ impl Testimony {
         let Some((shard, certificate)) = &self.proof else { return Ok(Vec::new()) };
         let is_of_the_lock = (certificate.statement.view, certificate.block()) == (self.lock_view, self.lock);
         require(is_of_the_lock, Invalid::BadProof)?;
-        let (scope, members) =
-            (Scope { network, shard: *shard }, self.members.map(|key| Member { key, endpoint: String::new() }));
-        certificate.checks(&Committee { scope, epoch: self.epoch, members, first_leader: Seat::new(0) })
+        certificate.checks(&signers(Scope { network, shard: *shard }, self.epoch, self.members))
     }
 }
 
@@ -130,11 +148,18 @@ impl SignedHealth {
         let Self { health, signature } = self;
         require(codec::encoded_len(health) <= MAX_HEALTH_BYTES, Invalid::TooLong)?;
         let mut checks = vec![Check { key: health.validator, digest: health.digest(network), signature: *signature }];
-        if let Some(Observations { shard, caught, forgers, hot, .. }) = health.observations() {
+        if let Some(Observations { shard, caught, forgers, hot, seated, .. }) = health.observations() {
             require(caught.len().max(forgers.len()) <= FAULTS && hot.len() <= HOT_BUCKETS, Invalid::TooLong)?;
             for Caught { liar, ballots } in caught {
                 require(ballots[0].statement.contradicts(&ballots[1].statement), Invalid::NoConflict)?;
                 checks.extend(ballots.map(|ballot| ballot.check(&Scope { network, shard: *shard }, *liar)));
+            }
+            if let Some(Seated { members, proof, .. }) = seated.as_deref() {
+                checks.extend(proof.checks(&signers(
+                    Scope { network, shard: *shard },
+                    proof.header.epoch,
+                    *members,
+                ))?);
             }
         }
         if let Some(testimony) = &health.testimony {

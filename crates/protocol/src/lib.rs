@@ -56,7 +56,7 @@ pub use error::Invalid;
 pub use finality::{Committees, FinalHeader, Introduction, Lineage, Succession};
 pub use genesis::{Genesis, GenesisError, Opening};
 pub use hash::{Domain, Hash};
-pub use health::{Caught, Condition, HOT_BUCKETS, Health, Observations, SignedHealth, Testimony};
+pub use health::{Caught, Condition, HOT_BUCKETS, Health, Observations, Seated, SignedHealth, Testimony};
 pub use ids::{Amount, Bucket, Epoch, Generation, Height, NetworkId, Seat, ShardId, View};
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use order::{Confirmation, Order, Parcel, Swap};

@@ -130,47 +130,44 @@ fn a_credit_lands(network: &mut Network) -> bool {
     network.foremost(A).chain().tip().counts(B).received == network.foremost(B).chain().tip().counts(A).sent
 }
 
-/// B has two liars, and a third dies for good as a sound validator is replaced.
-fn a_seating_that_four_attest() -> (Network, [PublicKey; SEATS]) {
-    let mut network = Network::start(Setting::unpaused(2, 5));
+/// The shard has two liars, and a third validator dies for good as a sound one is replaced: before the key is set aside, or
+/// as the seat changes hands. Only four attest from then on, until the dead one is replaced too.
+fn a_third_dies_during_a_replacement(shard: ShardId, dies_early: bool) {
+    let mut network = Network::start(Setting::unpaused(2, 2));
     network.is_quiet = true;
-    let first = network.committee(B).keys();
+    let first = network.committee(shard).keys();
     let_two_relay_nothing(&mut network, [first[0], first[1]]);
     network.order(Action::Replace { validator: first[2], standby: None });
-    network.until("the seat is to change", |it| it.state().seatings()[0].ordered);
+    if dies_early {
+        assert_eq!(network.state().seatings()[0].aware, None);
+    } else {
+        network.until("the seat is to change", |it| it.state().seatings().first().is_none_or(|it| it.ordered));
+    }
     network.kill([first[3]]);
-    network.until("the standby sits", |it| it.committee(B).seat_of(&first[2]).is_none());
-    (network, first)
+    network.until("both are replaced", |it| it.state().totals().seats_replaced == 2);
+    assert!(a_credit_lands(&mut network));
+    network.audit();
 }
 
 #[test]
 fn a_validator_that_dies_beside_two_liars_during_a_replacement_is_replaced_too() {
-    fixtures::expected_failure("meet-x1", "the credit waits for the dead validator", || {
-        let (mut network, _) = a_seating_that_four_attest();
-        assert!(a_credit_lands(&mut network), "the credit waits for the dead validator");
-    });
+    a_third_dies_during_a_replacement(B, false);
 }
 
-/// The runbook's ways out of meet-x1.
 #[test]
-fn that_shard_sends_its_credits_once_the_dead_key_runs_again_or_it_is_stopped_and_rescued() {
-    for has_key in [true, false] {
-        let (mut network, first) = a_seating_that_four_attest();
-        assert!(!a_credit_lands(&mut network));
-        if has_key {
-            network.machine(first[3]).disk = Disk::default();
-            network.boot([first[3]]);
-        } else {
-            let rescue = Action::Rescue { shard: B, survivors: first[4..].to_vec() };
-            assert_eq!(network.state().plan(&rescue), Err(governance::Refused::NotStalled(B)));
-            network.kill(first[4..].to_vec());
-            network.until("it is marked", |it| it.state().directory().is_stalled(B));
-            let decision = network.order(rescue);
-            network.boot(first[4..].to_vec());
-            network.see_through(decision);
-        }
-        network.audit();
-    }
+fn so_is_one_that_dies_before_its_shard_has_confirmed_anything() {
+    a_third_dies_during_a_replacement(B, true);
+}
+
+#[test]
+fn two_validators_that_die_together_beside_a_liar_are_both_replaced() {
+    let mut network = Network::start(Setting::unpaused(2, 2));
+    network.is_quiet = true;
+    let first = network.committee(B).keys();
+    let_two_relay_nothing(&mut network, [first[0]; 2]);
+    network.kill([first[2], first[3]]);
+    network.until("both are replaced", |it| it.state().totals().seats_replaced == 2);
+    assert!(a_credit_lands(&mut network));
 }
 
 /// A stands still. One of governance dies, beside two liars, and A comes back.

@@ -55,6 +55,8 @@ pub fn health() -> SignedHealth {
         silent_ms: vec![(NEW, 8)],
         archived: Height(9),
         holds_unarchived: true,
+        set_aside: None,
+        seated: None,
     };
     Health {
         validator: key.public(),
