@@ -11,9 +11,9 @@ use crate::{BadBlock, Chain, Effect, Executed, Rejected, epoch};
 use governance::Governance;
 use ledger::Version;
 use protocol::{
-    AlreadyChecked, BlockId, Body, Check, Committee, Entry, Hash, Header, Health, Height, Invalid, MAX_BLOCK_BYTES,
-    MAX_BLOCK_ENTRIES, Member, Position, QUORUM, Record, Rejoin, Seat, ShardId, SignedCommand, Slice, StateRoots, Time,
-    Transfer, TransferId,
+    AlreadyChecked, BlockId, Body, Check, Committee, Confirmation, Entry, FAULTS, Hash, Header, Health, Height,
+    Invalid, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Member, Position, Previewed, QUORUM, Record, Rejoin, Seat, ShardId,
+    SignedCommand, Slice, StateRoots, Time, Transfer, TransferId,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -27,6 +27,8 @@ pub(crate) enum Checked<'e, T> {
     Health(&'e Health),
     /// The last that a page of successions introduces.
     Committee(&'e Committee),
+    /// The order that a preview shows, and who has attested it.
+    Preview(Box<(Previewed, Committee)>),
 }
 
 impl<T> Checked<'_, T> {
@@ -90,6 +92,13 @@ impl<'e> Signatures<'e> {
                 self.checks.extend(checks);
                 self.introduced.push(next);
                 Ok(Checked::Committee(next))
+            }
+            Entry::Preview(slice) => {
+                let known = self.latest_committee(ShardId::GOVERNANCE, state).ok_or(Invalid::WrongSubject)?;
+                let order = slice.previewed().ok_or(Invalid::WrongSubject)?;
+                let (checks, attesters) = slice.checks_as_preview(state.committee.shard(), known)?;
+                self.checks.extend(checks);
+                Ok(Checked::Preview(Box::new((order, attesters.clone()))))
             }
         }
     }
@@ -235,6 +244,9 @@ impl<'a> Execution<'a> {
             }
             Checked::Committee(next) if self.doubts_committee_of(next.shard()) => Err(Rejected::Gap),
             Checked::Committee(next) => Ok(Checked::Committee(next)),
+            Checked::Preview(_) if self.doubts_committee_of(ShardId::GOVERNANCE) => Err(Rejected::Gap),
+            Checked::Preview(it) if !self.heeds(it.0, &it.1) => Err(Rejected::Stale),
+            Checked::Preview(it) => Ok(Checked::Preview(it)),
         }
     }
 
@@ -248,13 +260,30 @@ impl<'a> Execution<'a> {
     /// X5: whether a vetted slice has its five attestations only with a key that may have left. With that key's standby,
     /// five have attested both of the committee before the change and of the one after it. One of the two sits.
     fn needs_key_set_aside(&self, slice: &Slice) -> bool {
-        let (Some(aside), Some(peer)) = (self.state.set_aside(slice.sender()), self.state.streams.peer(slice.sender()))
-        else {
+        let Some(peer) = self.state.streams.peer(slice.sender()) else { return false };
+        let ordered = self.state.set_aside(slice.sender());
+        let previewed = if slice.sender() == ShardId::GOVERNANCE { &self.state.duties.previewed[..] } else { &[] };
+        if ordered.is_none() && previewed.is_empty() {
             return false;
-        };
+        }
+        let swaps_of = |key| ordered.iter().chain(previewed).filter(move |it| it.leaving == key);
+        let standby = slice.source.standby.map(|(key, _)| key).filter(|&key| swaps_of(key).next().is_none());
         let attesters = introduced(&slice.successions, &peer.committee).unwrap_or(&peer.committee);
-        let others = slice.source.signatures.iter().filter(|&&(seat, _)| attesters.key(seat) != aside.leaving);
-        others.count() < QUORUM && slice.source.standby.is_none_or(|(key, _)| key != aside.standby)
+        let counts = |seat| swaps_of(attesters.key(seat)).all(|it| Some(it.standby) == standby);
+        slice.source.signatures.iter().filter(|&&(seat, _)| counts(seat)).count() < QUORUM
+    }
+
+    /// X5: whether a vetted preview is news, and can be believed. It cannot if a key of its `attesters` may have left, since that
+    /// key and two liars can mislead two more. And no shard may fall three keys behind, which with two liars could sign a succession.
+    fn heeds(&self, Previewed { position, keys, .. }: Previewed, attesters: &Committee) -> bool {
+        let Some(governance) = self.state.streams.peer(ShardId::GOVERNANCE) else { return false };
+        let ordered = self.state.set_aside(ShardId::GOVERNANCE);
+        let ordered = ordered.filter(|it| governance.committee.seat_of(&it.leaving).is_some());
+        let unheard = || ordered.iter().chain(&self.state.duties.previewed);
+        position >= governance.link.counts.received
+            && attesters.seat_of(&keys.leaving).is_some()
+            && unheard().all(|it| attesters.seat_of(&it.leaving).is_none())
+            && unheard().count() < FAULTS
     }
 
     fn governance(&self) -> Result<&Governance, Invalid> {
@@ -298,6 +327,11 @@ impl<'a> Execution<'a> {
             Checked::Command(signed) => self.state.machine.governance_mut().obey(signed),
             Checked::Health(health) => self.state.machine.governance_mut().hear(health),
             Checked::Committee(next) => self.state.streams.introduce(next),
+            Checked::Preview(it) => {
+                let Previewed { keys, decision, attempt, .. } = it.0;
+                Arc::make_mut(&mut self.state.duties).previewed.push(keys);
+                self.confirm(Confirmation::SetAside { keys, decision, attempt });
+            }
         }
     }
 

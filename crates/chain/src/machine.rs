@@ -88,7 +88,8 @@ impl Machine {
                     StreamEntry::Credit(credit) => Some(Account::new(credit.payee)),
                     _ => None,
                 })),
-                Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) | Entry::Successions(_) => {}
+                Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) | Entry::Successions(_) | Entry::Preview(_) => {
+                }
             }
         }
         ledger.warm(&accounts);

@@ -113,8 +113,10 @@ impl Execution<'_> {
             }
             Order::Seat { .. } => {}
             &Order::SetAside { shard, keys, decision, attempt } => {
-                Arc::make_mut(&mut self.state.duties).set_aside.insert(shard, keys);
-                self.confirm(Confirmation::SetAside { decision, attempt });
+                let duties = Arc::make_mut(&mut self.state.duties);
+                duties.set_aside.insert(shard, keys);
+                duties.previewed.retain(|it| (ShardId::GOVERNANCE, *it) != (shard, keys));
+                self.confirm(Confirmation::SetAside { keys, decision, attempt });
             }
             Order::CountAgain { shard } => _ = Arc::make_mut(&mut self.state.duties).set_aside.remove(shard),
             Order::Flush { round } => {

@@ -164,7 +164,7 @@ impl Governance {
                 self.settling.on_flushed(shard, Flush { round, height, history })
             }
             Confirmation::Resumed => {}
-            &Confirmation::SetAside { decision, attempt } => self.on_set_aside(shard, decision, attempt),
+            &Confirmation::SetAside { keys, decision, attempt } => self.on_confirmed(shard, keys, decision, attempt),
         }
     }
 

@@ -271,7 +271,7 @@ impl Governance {
     }
 
     /// X5: the key's own shard hears first, so that its slices do without that key before any other refuses it.
-    pub(crate) fn on_set_aside(&mut self, by: ShardId, decision: u64, attempt: u64) {
+    fn on_set_aside(&mut self, by: ShardId, decision: u64, attempt: u64) {
         let Some(index) = self.seatings.iter().position(|it| (it.decision, it.attempt) == (decision, attempt)) else {
             return;
         };
@@ -279,6 +279,12 @@ impl Governance {
         aware.push(by);
         if by == self.seatings[index].shard {
             self.tell_to_set_aside(index, None);
+        }
+    }
+
+    pub(crate) fn on_confirmed(&mut self, by: ShardId, keys: Swap, decision: u64, attempt: u64) {
+        if self.seatings.iter().any(|it| it.decision == decision && self.swap(it) == Some(keys)) {
+            self.on_set_aside(by, decision, attempt);
         }
     }
 

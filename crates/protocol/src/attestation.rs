@@ -49,13 +49,17 @@ impl AttestedHeader {
 
     /// Checks all but the signatures, and returns those for the caller's batch.
     pub fn checks(&self, committee: &Committee) -> Result<Vec<Check>, Invalid> {
+        self.checks_of(QUORUM, committee)
+    }
+
+    pub(crate) fn checks_of(&self, needed: usize, committee: &Committee) -> Result<Vec<Check>, Invalid> {
         let header = &self.header;
         let names_them = header.successor.map_or(header.signers == committee.signers(), |it| it == committee.hash());
         let is_theirs = header.shard == committee.shard() && self.epoch() == committee.epoch && names_them;
         require(is_theirs, Invalid::WrongCommittee)?;
         let digest = self.attestation().digest(&committee.scope);
         let mut checks = distinct_signers(&self.signatures, digest, committee)?;
-        require(checks.len() >= QUORUM, Invalid::NoQuorum)?;
+        require(checks.len() >= needed, Invalid::NoQuorum)?;
         checks.extend(self.standby.map(|(key, signature)| Check { key, digest, signature }));
         Ok(checks)
     }

@@ -106,6 +106,8 @@ pub enum Entry {
     /// Only in governance's log.
     Health(Box<SignedHealth>),
     Successions(#[borsh(serialize_with = "write_padded", deserialize_with = "read_padded")] SuccessionPage),
+    /// X5: a slice of governance that only four have attested. All that it can do is to set a key of governance aside.
+    Preview(Box<Slice>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

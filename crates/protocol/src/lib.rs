@@ -68,7 +68,8 @@ pub use reading::{AccountProof, BucketHead, Floor, Owners, PAGE_CAPACITY, Readin
 pub use receipt::{Anchor, CreditRoute, Outcome, Position, Receipt, Record, Settlement};
 pub use retirement::{HistoryRoot, Retirement};
 pub use stream::{
-    Credit, Link, MAX_SLICE_BYTES, MAX_SLICE_ENTRIES, MAX_SUCCESSIONS, Slice, StreamCounts, StreamEntry, SuccessionPage,
+    Credit, Link, MAX_SLICE_BYTES, MAX_SLICE_ENTRIES, MAX_SUCCESSIONS, PREVIEW_QUORUM, Previewed, Slice, StreamCounts,
+    StreamEntry, SuccessionPage,
 };
 pub use time::{Moment, Now, Time};
 pub use transfer::{DEFAULT_LIFETIME, GRACE, MAX_LIFETIME, Reference, SignedTransfer, Timing, Transfer, TransferId};

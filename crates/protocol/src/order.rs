@@ -43,8 +43,9 @@ pub enum Confirmation {
     KeepsRejoining { validator: PublicKey, rejoins: u32 },
     /// X5: it has stood still. Governance need only acknowledge this, as it does every entry.
     Resumed,
-    /// X5: it has set aside the key that this decision replaces, as ordered in that attempt.
-    SetAside { decision: u64, attempt: u64 },
+    /// X5: it has set aside the key that this decision replaces, as ordered in that attempt. It names the keys, so that it
+    /// confirms no other order of that number: one on a false branch of governance, or the true one after a false preview.
+    SetAside { keys: Swap, decision: u64, attempt: u64 },
 }
 
 /// G2: a part of a handover. Anyone can grind keys into one bucket, so a handover may be of any size; a parcel is not.

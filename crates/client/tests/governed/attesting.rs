@@ -186,24 +186,18 @@ fn a_seat_of_governance_that_waits_for_its_own_slices() -> Network {
 
 #[test]
 fn a_dead_seat_of_governance_beside_two_liars_is_filled_once_every_shard_is_back() {
-    fixtures::expected_failure("meet-x2", "the seat and the shard wait for each other", || {
-        let mut network = a_seat_of_governance_that_waits_for_its_own_slices();
-        assert!(a_credit_lands(&mut network), "the seat and the shard wait for each other");
-    });
+    let mut network = a_seat_of_governance_that_waits_for_its_own_slices();
+    assert!(a_credit_lands(&mut network), "the seat and the shard wait for each other");
+    assert_eq!(network.state().totals().seats_replaced, 1);
+    network.audit();
 }
 
-/// The runbook's way out of meet-x2.
+/// The shards then set two keys aside before they hear of either change.
 #[test]
-fn that_seat_is_filled_once_the_operators_go_on_without_the_shards() {
-    let mut network = a_seat_of_governance_that_waits_for_its_own_slices();
-    assert!(!a_credit_lands(&mut network));
-    for shard in [A, B] {
-        let state = network.state();
-        assert!(state.is_beating(shard) && state.seating_awaits(&state.seatings()[0]) == Some(shard));
-        network.order(Action::GoOnWithout { shard });
-        network.wait(secs(3));
+fn so_is_one_that_falls_empty_during_another_replacement() {
+    for dies_early in [false, true] {
+        a_third_dies_during_a_replacement(GOV, dies_early);
     }
-    network.audit();
 }
 
 /// B has heard that governance's key is set aside, and its answer is slow. Its own seat must not be ordered meanwhile:
@@ -338,6 +332,42 @@ fn that_key_leaves_once_the_shard_is_rescued() {
         let rescue = network.order(Action::Rescue { shard: C, survivors });
         [seating, rescue].into_iter().for_each(|decision| _ = network.see_through(decision));
         assert!(a_credit_lands(&mut network));
+        network.audit();
+    }
+}
+
+/// Neither shard can confirm that it has set the other's dead key aside.
+fn two_shards_with_three_faults_each() -> Network {
+    let mut network = Network::start(Setting::unpaused(2, 2));
+    network.is_quiet = true;
+    let [a, b] = [A, B].map(|shard| network.committee(shard).keys());
+    let liars = [a[5], a[6], b[5], b[6]];
+    network.meddle(move |from, _, it| !(liars.contains(&from) && matches!(it, PeerMessage::Relay(_))));
+    network.kill([a[3], b[3]]);
+    network
+}
+
+#[test]
+fn validators_that_die_beside_two_liars_in_each_of_two_shards_are_replaced() {
+    fixtures::expected_failure("meet-x4", "the two shards wait for each other", || {
+        assert!(a_credit_lands(&mut two_shards_with_three_faults_each()), "the two shards wait for each other");
+    });
+}
+
+/// The runbook's ways out of meet-x4.
+#[test]
+fn they_are_once_one_dead_key_runs_again_or_the_operators_go_on_without_one_shard() {
+    for has_key in [true, false] {
+        let mut network = two_shards_with_three_faults_each();
+        assert!(!a_credit_lands(&mut network));
+        if has_key {
+            let dead = network.committee(A).keys()[3];
+            network.machine(dead).disk = Disk::default();
+            network.boot([dead]);
+        } else {
+            network.order(Action::GoOnWithout { shard: A });
+        }
+        network.until("both are replaced", |it| it.state().totals().seats_replaced == 2);
         network.audit();
     }
 }

@@ -19,6 +19,7 @@ mod reads;
 mod rejoins;
 mod rescue;
 mod seats;
+mod setting_aside;
 mod shards;
 mod standstills;
 mod stolen_keys;

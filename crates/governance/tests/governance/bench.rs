@@ -98,8 +98,8 @@ impl Bench {
                 self.state.confirm(to, &Confirmation::Holds(held.collect()));
                 confirmed = true;
             }
-            if let Order::SetAside { decision, attempt, .. } = *order {
-                self.state.confirm(shard, &Confirmation::SetAside { decision, attempt });
+            if let Order::SetAside { keys, decision, attempt, .. } = *order {
+                self.state.confirm(shard, &Confirmation::SetAside { keys, decision, attempt });
                 confirmed = true;
                 continue;
             }

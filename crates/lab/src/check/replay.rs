@@ -144,7 +144,8 @@ impl Books<'_> {
                     self.replay.executions.push(Execution::new(settlement, signed.transfer.payee.bucket()));
                 }
                 Entry::Slice(slice) => self.slice(slice),
-                Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) | Entry::Successions(_) => {}
+                Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) | Entry::Successions(_) | Entry::Preview(_) => {
+                }
             }
         }
         for settlement in self.memory.end_block() {

@@ -155,6 +155,7 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
         ("leadership", relay(Relay::Leadership(LEADERSHIP))),
         ("want_attested", relay(Relay::WantAttested(slice().source.attestation()))),
         ("attested", relay(Relay::Attested(slice().source.attestation(), slice().source.signatures[0].1))),
+        ("preview", relay(Relay::Preview(Box::new(slice())))),
         ("health", PeerMessage::Oversight(Oversight::Health(Box::new(health())))),
         ("heard", PeerMessage::Oversight(Oversight::Heard(LEADERSHIP))),
         ("probe", PeerMessage::Oversight(Oversight::Probe)),

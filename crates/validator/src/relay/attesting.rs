@@ -7,8 +7,8 @@ use chain::Chain;
 use consensus::Replica;
 use protocol::wire::{PeerMessage, Relay};
 use protocol::{
-    Attestation, Check, Committee, Hash, Height, Moment, PublicKey, QUORUM, SEATS, Seat, SecretKey, Signature, Slice,
-    Verifier,
+    Attestation, Check, Committee, Hash, Height, Moment, PREVIEW_QUORUM, PublicKey, QUORUM, SEATS, Seat, SecretKey,
+    Signature, Slice, Verifier,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -40,6 +40,8 @@ struct Round {
     waiting: Vec<(PublicKey, Slice)>,
     /// X5: how many of those have been sent with the signature of a key that is set aside, for want of another.
     sent_anyway: usize,
+    /// X5: how many have had their chance to go as a preview.
+    previewed: usize,
     /// When we first asked, and when last.
     asked_at: Option<(Moment, Moment)>,
 }
@@ -75,6 +77,7 @@ impl Attesting {
             standby: None,
             waiting: Vec::new(),
             sent_anyway: 0,
+            previewed: 0,
             asked_at: None,
         });
         round.waiting.push((to, slice));
@@ -123,13 +126,13 @@ impl Attesting {
             {
                 *answer = sign(round.attestation, replica, chain, key).map_or(Answer::None, Answer::Good);
             }
-            let (mut signatures, mut seconder) = (round.quorum(committee, aside, verifier), None);
+            let (mut signatures, mut seconder) = (round.quorum(QUORUM, committee, aside, verifier), None);
             // X5: beside two faults it takes the key that is set aside. Those who have heard of that need its standby too.
             let needs_key = signatures.is_none()
                 && aside.is_some()
                 && round.asked_at.is_some_and(|(first, _)| now.since(first) >= ASK_AGAIN_AFTER);
             if needs_key {
-                signatures = round.quorum(committee, None, verifier);
+                signatures = round.quorum(QUORUM, committee, None, verifier);
                 seconder = round.standbys_attestation(committee, verifier);
             }
             match signatures {
@@ -140,9 +143,10 @@ impl Attesting {
                 }
                 Some(signatures) => {
                     round.waiting.drain(..).for_each(|it| dispatch(it, &signatures, seconder, out));
-                    round.sent_anyway = 0;
+                    (round.sent_anyway, round.previewed) = (0, 0);
                     return height == chain.tip().id().height;
                 }
+                None if needs_key && chain.governance().is_some() => round.send_previews(committee, verifier, out),
                 None => {}
             }
             has_begun |= round.asked_at.is_none();
@@ -171,6 +175,7 @@ impl Round {
     /// Signatures are verified together, and only when there are enough to matter.
     fn quorum(
         &mut self,
+        needed: usize,
         committee: &Committee,
         without: Option<Seat>,
         verifier: &dyn Verifier,
@@ -179,10 +184,10 @@ impl Round {
             let good = self.signatures(without, |answer| if let Answer::Good(it) = answer { Some(it) } else { None });
             let mut next =
                 self.signatures(without, |answer| if let Answer::Unchecked(it) = answer { Some(it) } else { None });
-            if good.len() >= QUORUM || good.len() + next.len() < QUORUM {
-                return (good.len() >= QUORUM).then_some(good);
+            if good.len() >= needed || good.len() + next.len() < needed {
+                return (good.len() >= needed).then_some(good);
             }
-            next.truncate(QUORUM - good.len());
+            next.truncate(needed - good.len());
             let digest = self.attestation.digest(&committee.scope);
             let checks: Vec<_> =
                 next.iter().map(|&(seat, signature)| Check { key: committee.key(seat), digest, signature }).collect();
@@ -190,6 +195,17 @@ impl Round {
                 self.answers[seat.index()] = if valid { Answer::Good(signature) } else { Answer::Bad };
             }
         }
+    }
+
+    /// X5: the fifth attestation may have to come from the seat that waits for these orders.
+    fn send_previews(&mut self, committee: &Committee, verifier: &dyn Verifier, out: &mut Outbox) {
+        let Some(signatures) = self.quorum(PREVIEW_QUORUM, committee, None, verifier) else { return };
+        for (to, slice) in self.waiting[self.previewed..].iter().filter(|(_, it)| it.previewed().is_some()) {
+            let mut slice = Box::new(slice.clone());
+            slice.source.signatures = signatures.clone();
+            out.send(*to, PeerMessage::Relay(Relay::Preview(slice)));
+        }
+        self.previewed = self.waiting.len();
     }
 
     fn standbys_attestation(

@@ -166,7 +166,9 @@ impl Books {
         (0..).zip(&block.body.entries).try_for_each(|(index, entry)| match entry {
             Entry::Transfer(signed) => self.settle(signed, &block.header, index),
             Entry::Slice(slice) => self.land(slice, &block.header),
-            Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) | Entry::Successions(_) => Ok(()),
+            Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) | Entry::Successions(_) | Entry::Preview(_) => {
+                Ok(())
+            }
         })?;
         self.memory(&block.header).end_block();
         Ok(())

@@ -1,0 +1,191 @@
+//! X5: a standby's attestation, a preview and a report each keep a seating going. None may give old keys a way in.
+
+use crate::gate::address;
+use crate::network::{A, B, GOV, Network, Setting, millis, secs, standby};
+use chain::{Draft, Rejected};
+use protocol::merkle::Log;
+use protocol::wire::{Oversight, PeerMessage, Relay};
+use protocol::*;
+use validator::Input;
+
+fn quiet(standbys: u64) -> Network {
+    let mut network = Network::start(Setting::paused(2, standbys));
+    network.is_quiet = true;
+    network.wait(secs(3));
+    network
+}
+
+/// Hands the test a draft of A's next block.
+fn with_draft(network: &Network, test: impl FnOnce(&mut Draft)) {
+    let chain = network.foremost(A).chain();
+    test(&mut chain.draft(chain.tip(), chain.tip().time(), Seat::new(0)));
+}
+
+/// The standby of that number is to have that seat of the first committee.
+fn swap(shard: ShardId, seat: usize, number: u64) -> Swap {
+    Swap { leaving: fixtures::committee(shard).keys()[seat], standby: standby(number).1.key }
+}
+
+fn set_aside(shard: ShardId, keys: Swap) -> StreamEntry {
+    StreamEntry::Order(Box::new(Order::SetAside { shard, keys, decision: 1, attempt: 0 }))
+}
+
+fn credit() -> StreamEntry {
+    StreamEntry::Credit(Credit { payee: address(0), amount: Amount(1) })
+}
+
+/// Entries that the sender never sent to A, from `start` on. Its first committee has made those `swaps`. Nobody has attested it yet.
+fn invented(network: &Network, sender: ShardId, start: u64, entries: Vec<StreamEntry>, swaps: &[Swap]) -> Slice {
+    let model = network.foremost(sender).chain().slice(A, 0, Epoch(0)).unwrap();
+    let stream: Log = (0..start).map(|_| Hash::ZERO).chain(entries.iter().map(StreamEntry::hash)).collect();
+    let end = start + entries.len() as u64;
+    let link = Link { counts: StreamCounts { sent: end, received: 0 }, stream: stream.root(), ..model.link };
+    let links: Log = [link.hash()].into_iter().collect();
+    let (mut sitting, mut successions) = (fixtures::committee(sender), Vec::new());
+    let header_of = |it: &Committee, successor| {
+        let (epoch, signers, links) = (it.epoch, it.signers(), links.root());
+        Header { epoch, signers, links, successor, ..model.source.header.clone() }
+    };
+    for it in swaps {
+        let mut next = Committee { epoch: sitting.epoch.next(), ..sitting.clone() };
+        next.members[sitting.seat_of(&it.leaving).unwrap().index()].key = it.standby;
+        successions
+            .push(Succession { end: commit(header_of(&sitting, Some(next.hash())), 2..SEATS), next: next.clone() });
+        sitting = next;
+    }
+    let (link_proof, entries_proof) = (links.prove(0..1, 1), stream.prove(start..end, end));
+    Slice {
+        successions,
+        source: fixtures::attest(&header_of(&sitting, None)),
+        link,
+        link_proof,
+        entries,
+        entries_proof,
+    }
+}
+
+/// Under the first keys of those seats.
+fn commit(header: Header, seats: impl IntoIterator<Item = usize>) -> FinalHeader {
+    let statement = Statement { kind: Kind::Commit, epoch: header.epoch, view: View(0), block: header.id() };
+    FinalHeader { certificate: fixtures::certify(header.shard, statement, seats), header }
+}
+
+/// By the first keys of those seats, and perhaps by a standby.
+fn attested(mut slice: Slice, seats: &[usize], by_standby: Option<u64>) -> Box<Slice> {
+    let shard = slice.sender();
+    let digest = slice.source.attestation().digest(&fixtures::committee(shard).scope);
+    let sign = |&seat| (Seat::new(seat), fixtures::validator_key(shard, Seat::new(seat)).sign(&digest));
+    slice.source.signatures = seats.iter().map(sign).collect();
+    slice.source.standby = by_standby.map(|number| standby(number).0).map(|key| (key.public(), key.sign(&digest)));
+    Box::new(slice)
+}
+
+#[test]
+fn a_key_that_is_set_aside_counts_only_beside_its_own_standby_and_four_others() {
+    let network = quiet(2);
+    with_draft(&network, |draft| {
+        let order = invented(&network, GOV, draft.counts(GOV).received, vec![set_aside(B, swap(B, 0, 0))], &[]);
+        draft.add(Entry::Slice(Box::new(order)), &Zip215).unwrap();
+        let slice = invented(&network, B, draft.counts(B).received, vec![credit()], &[]);
+        let by = |seats: &[usize], standby| attested(slice.clone(), seats, standby);
+        let mut forged = by(&[0, 1, 2, 3, 4], Some(1));
+        forged.source.standby.as_mut().unwrap().0 = standby(0).1.key;
+        let mut add = |slice| draft.add(Entry::Slice(slice), &Zip215);
+        assert_eq!(add(by(&[0, 1, 2, 3, 4], None)), Err(Rejected::AwaitsGovernance));
+        assert_eq!(add(by(&[0, 1, 2, 3, 4], Some(1))), Err(Rejected::AwaitsGovernance));
+        assert_eq!(add(forged), Err(Invalid::BadSignature.into()));
+        assert_eq!(add(by(&[1, 2, 3, 4], Some(0))), Err(Invalid::NoQuorum.into()));
+        assert_eq!(add(by(&[0, 1, 2, 3, 4], Some(0))), Ok(()));
+    });
+}
+
+#[test]
+fn a_preview_sets_its_key_aside_and_applies_nothing_else() {
+    let network = quiet(2);
+    with_draft(&network, |draft| {
+        let cursor = draft.counts(GOV).received;
+        let slice = invented(&network, GOV, cursor, vec![credit(), set_aside(GOV, swap(GOV, 0, 0))], &[]);
+        let by = |seats: &[usize]| attested(slice.clone(), seats, None);
+        assert_eq!(draft.add(Entry::Preview(by(&[1, 2, 3])), &Zip215), Err(Invalid::NoQuorum.into()));
+        assert_eq!(draft.add(Entry::Slice(by(&[1, 2, 3, 4])), &Zip215), Err(Invalid::NoQuorum.into()));
+        assert_eq!(draft.add(Entry::Preview(by(&[1, 2, 3, 4])), &Zip215), Ok(()));
+        assert_eq!(draft.counts(GOV).received, cursor);
+        assert_eq!(draft.add(Entry::Preview(by(&[1, 2, 3, 4])), &Zip215), Err(Rejected::Stale));
+        assert_eq!(draft.add(Entry::Slice(by(&[0, 1, 2, 3, 4])), &Zip215), Err(Rejected::AwaitsGovernance));
+
+        // An earlier order, which the stream brings only now, must not take its place.
+        let earlier = invented(&network, GOV, cursor, vec![set_aside(GOV, swap(GOV, 6, 1))], &[]);
+        draft.add(Entry::Slice(attested(earlier, &[1, 2, 3, 4, 5], None)), &Zip215).unwrap();
+        let later = attested(invented(&network, GOV, cursor + 1, vec![credit()], &[]), &[0, 1, 2, 3, 4], None);
+        assert_eq!(draft.add(Entry::Slice(later), &Zip215), Err(Rejected::AwaitsGovernance));
+    });
+}
+
+#[test]
+fn no_preview_counts_by_a_committee_whose_key_may_have_left_or_puts_a_shard_three_keys_behind() {
+    let network = quiet(3);
+    with_draft(&network, |draft| {
+        let (cursor, swaps) = (draft.counts(GOV).received, [0, 1, 2].map(|it| swap(GOV, it, it as u64)));
+        let mut preview = |number: usize, made: usize| {
+            let slice = invented(&network, GOV, cursor, vec![set_aside(GOV, swaps[number])], &swaps[..made]);
+            draft.add(Entry::Preview(attested(slice, &[3, 4, 5, 6], None)), &Zip215)
+        };
+        assert_eq!(preview(0, 0), Ok(()));
+        assert_eq!(preview(1, 0), Err(Rejected::Stale));
+        assert_eq!(preview(1, 1), Ok(()));
+        assert_eq!(preview(2, 2), Err(Rejected::Stale));
+    });
+}
+
+/// A is kept from the true order. A false preview has the right number, and other keys.
+#[test]
+fn a_confirmation_for_other_keys_lets_no_key_leave() {
+    let mut network = quiet(2);
+    let [deaf, first] = [A, GOV].map(|shard| network.committee(shard).keys());
+    network.meddle(move |from, to, it| {
+        !(first.contains(&from) && deaf.contains(&to) && matches!(it, PeerMessage::Relay(_)))
+    });
+    let decision = network.order(Action::Replace { validator: first[0], standby: Some(standby(0).1.key) });
+    network.until("B has heard", |it| it.state().seatings()[0].aware.as_ref().is_some_and(|it| it.contains(&B)));
+    let order = Order::SetAside { shard: GOV, keys: swap(GOV, 1, 1), decision, attempt: 0 };
+    let counts = network.foremost(A).chain().tip().counts(GOV);
+    let slice = invented(&network, GOV, counts.received, vec![StreamEntry::Order(Box::new(order))], &[]);
+    let preview = PeerMessage::Relay(Relay::Preview(attested(slice, &[3, 4, 5, 6], None)));
+    network.give(network.leader(A), Input::Message(first[6], preview), millis(1));
+    network.until("A's answer arrives", |it| it.foremost(GOV).chain().tip().counts(A).received > counts.sent);
+    network.wait(secs(3));
+    assert_eq!(network.committee(GOV).keys(), first);
+}
+
+/// B is kept from the order. Some of it report that the seat has changed hands, and some sign a block to show it.
+#[test]
+fn a_seating_ends_on_reports_only_if_three_agree_and_five_have_signed() {
+    for (reporters, signers, ends) in [(4, 4, false), (2, 5, false), (3, 5, true)] {
+        let mut network = quiet(1);
+        let [first, governance] = [B, GOV].map(|shard| network.committee(shard).keys());
+        let is_seat = |it: &StreamEntry| matches!(it, StreamEntry::Order(it) if matches!(**it, Order::Seat { .. }));
+        let mut next = Committee { epoch: Epoch(1), ..fixtures::committee(B) };
+        next.members[0] = standby(0).1;
+        let model = network.foremost(B).chain().final_header().unwrap().header.clone();
+        let proof = commit(Header { epoch: next.epoch, signers: next.signers(), ..model }, 1..=signers);
+        let seated = Seated { committee: next.hash(), members: next.keys(), proof };
+        network.meddle(move |from, _, message| match message {
+            PeerMessage::Relay(Relay::Slice(it)) => !(governance.contains(&from) && it.entries.iter().any(is_seat)),
+            PeerMessage::Oversight(Oversight::Health(signed)) => {
+                if let Some(seat) = (1..=reporters).find(|&seat| first[seat] == from)
+                    && let Condition::Seated(observed) = &mut signed.health.condition
+                {
+                    observed.seated = Some(Box::new(seated.clone()));
+                    **signed =
+                        signed.health.clone().sign(fixtures::NETWORK, &fixtures::validator_key(B, Seat::new(seat)));
+                }
+                true
+            }
+            _ => true,
+        });
+        network.order(Action::Replace { validator: first[0], standby: None });
+        network.until("the seat is to change", |it| it.state().seatings().first().is_none_or(|it| it.ordered));
+        network.wait(secs(10));
+        assert_eq!(network.state().totals().seats_replaced == 1, ends, "{reporters} report, and {signers} sign");
+    }
+}
