@@ -159,7 +159,9 @@ impl Governance {
     /// line, so this seating must end without them. Three reports do instead.
     fn confirm_by_reports(&mut self, seating: &Seating) {
         let swap = self.swap(seating);
-        let heard = self.observations(seating.shard).filter(|(_, it)| swap.is_some() && it.set_aside == swap);
+        let heard = self
+            .observations(seating.shard)
+            .filter(|(_, it)| swap.is_some() && it.set_aside.as_deref() == swap.as_ref());
         // X5: that a shard has heard of its own key only keeps its slices flowing. No money rests on it.
         if heard.count() >= BACKING {
             self.on_set_aside(seating.shard, seating.decision, seating.attempt);

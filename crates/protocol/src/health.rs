@@ -64,7 +64,7 @@ pub struct Observations {
     /// N3: whether it votes, and its log has every final block above that height that is still to be had.
     pub holds_unarchived: bool,
     /// G3: the key of its committee that its shard has set aside.
-    pub set_aside: Option<Swap>,
+    pub set_aside: Option<Box<Swap>>,
     /// G3: its committee, if a seat has changed hands and the directory does not show that yet.
     pub seated: Option<Box<Seated>>,
 }
