@@ -207,9 +207,10 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A retired shard's keys made money through a shard that had not heard (money-x10)](money-x10-a-retired-shards-keys.md)
 - [A retired shard's keys gave orders to a closed shard (money-x14)](money-x14-a-closed-shard-took-false-orders.md)
 - [Old keys mislead a validator that was left behind (money-x12)](money-x12-a-validator-left-behind.md)
-- [A seating that only four attest keeps a dead validator's seat empty (meet-x1)](meet-x1-a-seating-that-four-attest.md)
-- [Governance's dead seat waits for slices that only that seat could attest (meet-x2)](meet-x2-governances-seat-waits-for-itself.md)
-- [A sound key stays set aside while a third shard is down (meet-x3)](meet-x3-a-key-that-stays-set-aside.md)
+- [A seating that only four attest kept a dead validator's seat empty (meet-x1)](meet-x1-a-seating-that-four-attest.md)
+- [Governance's dead seat waited for slices that only that seat could attest (meet-x2)](meet-x2-governances-seat-waits-for-itself.md)
+- [A sound key stayed set aside while a third shard was down (meet-x3)](meet-x3-a-key-that-stays-set-aside.md)
+- [Two shards with three faults each wait for each other (meet-x4)](meet-x4-two-shards-with-three-faults.md)
 - [A retired shard's keys had another shard erase its own (money-x20)](money-x20-a-bulletin-by-a-retired-shard.md)
 - [A ledger shard's stream could carry governance's orders (money-x21)](money-x21-orders-from-a-ledger-shard.md)
 - [A standby forgot at each start that keys had left governance (money-x22)](money-x22-a-restart-forgot-governances-keys.md)

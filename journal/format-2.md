@@ -37,4 +37,6 @@ Its saved receipts need the old build too.
 - A slice has five attestations (domain 40) in place of a certificate, and `WantAttested` and `Attested` are new. A page needs three changes of keys ([money-x9](money-x9-three-keys-and-a-dropped-block.md)).
 - No slice or page of a halted shard enters a block, and the first block of a rescued shard appends `Resumed` ([money-9](money-9-money-from-old-keys.md#a-rescue)).
 - There is an order `CountAgain`, seatings number their attempts, and a rescued shard's first block takes governance's committee from its warrant ([meet-x3](meet-x3-a-key-that-stays-set-aside.md)).
+- A slice may carry a standby's attestation, and `SetAside` names that standby ([meet-x3](meet-x3-a-key-that-stays-set-aside.md#the-standby-attests-too)). A report may name a key that is set aside, and a new committee ([meet-x1](meet-x1-a-seating-that-four-attest.md)).
+  There are an entry and a message `Preview`, and a shard's state holds the keys that it has set aside on one ([meet-x2](meet-x2-governances-seat-waits-for-itself.md)).
 - There are an order and a confirmation `SetAside`. A shard's state holds the keys that are set aside, and a seating who has confirmed that. Governance no longer notes when keys left ([money-x12](money-x12-a-validator-left-behind.md)).

@@ -1,24 +1,22 @@
-# A seating that only four attest keeps a dead validator's seat empty (meet-x1)
+# A seating that only four attest kept a dead validator's seat empty (meet-x1)
 
-**Open. A fix is possible, and was not built.** It takes three bad validators in one shard, which is one more than progress is promised for.
+**How it showed.** Two liars of a ledger shard vote, but attest and relay nothing. An honest validator dies for good while another is being replaced.
+The shard still confirmed fares, but none of its credits left, and the dead seat was never filled. Two honest validators that died together beside one such liar
+had the same effect: the policy replaced the first, and never the second. An independent review found it. It takes one more fault than progress is promised for.
 
-**How it shows.** Two liars of a ledger shard vote, but attest and relay nothing. An honest validator dies for good just as another is replaced.
-The shard still confirms fares, but none of its credits leave, and the dead seat is never filled. Two honest validators that die together
-have the same effect with no operator's order: the policy replaces the first, and never the second. An independent review found it.
+**Cause.** A slice needs five attestations ([money-x9](money-x9-three-keys-and-a-dropped-block.md)), and only four gave one. Governance learned of a seating only from slices,
+and changes one seat of a shard at a time (G3). So it never ordered the seat that would bring the fifth.
 
-**Cause.** Three rules meet.
+**Fix** (G3, `governance/seats.rs`, `protocol/health.rs`). A seating needs two confirmations from its own shard. Three health reports can now stand in for each.
 
-1. A slice needs five attestations ([money-x9](money-x9-three-keys-and-a-dropped-block.md)), and the new committee has four who give one.
-2. Governance learns of a seating only from a slice, and changes one seat of a shard at a time (G3). So it never orders the seat that would bring the fifth.
-3. A rescue is refused, since the shard is not stalled (G5).
+- *That the shard has set its own key aside.* No money rests on that. It only keeps the shard's slices flowing.
+- *That the seat has changed hands.* The key leaves on this word, and X5 counts on five of the new committee having seen the change ([money-x12](money-x12-a-validator-left-behind.md)).
+  So each report carries a header that names the new keys, with a certificate by five of them. The liars' votes count there, and without a liar's vote the shard would not run.
 
-One dead validator beside two such liars is replaced as usual, if no other seat is changing hands. Its standby is the fifth.
+Governance believes only the committee that it has ordered. It takes no entry of the shard's stream that way.
 
-**Why it is not fixed yet.** Governance could believe the seating on a certificate, or on three validators' reports, or could order a second seat before it has heard
-of the first. Each changes what X5 counts on: that governance knows which keys have left. To allow the rescue of a shard that runs would only save the operators one step.
+**Tests.** In `client/tests/governed/attesting.rs`, `a_validator_that_dies_beside_two_liars_during_a_replacement_…` was the expected failure. It and `two_validators_that_die_together_…` wait in vain without the second kind of report,
+and `so_is_one_that_dies_before_…` without the first. In `setting_aside.rs`, `a_seating_ends_on_reports_only_if_…` sees the key leave if the certificate is not checked.
 
-**What it costs.** Time, and no money. The credits wait in the backlog, and so do reads that must include them.
-Start the dead key again, even on an empty disk. If the key is lost, [stop the shard and rescue it](../docs/runbooks.md#an-order-is-stuck).
-
-**Tests.** In `client/tests/governed/attesting.rs`, `a_validator_that_dies_beside_two_liars_during_a_replacement_…` is expected to fail.
-The test after it takes both ways out, and every credit lands.
+**Cost.** A report has two more fields, and about 1.2 KB more between a change of seats and its news. So governance has new state roots.
+The credits still wait until the dead validator is replaced. Two such shards at once wait for each other ([meet-x4](meet-x4-two-shards-with-three-faults.md)).

@@ -1,6 +1,6 @@
-# A sound key stays set aside while a third shard is down (meet-x3)
+# A sound key stayed set aside while a third shard was down (meet-x3)
 
-**Two forms are fixed, and [a third is open](#what-remains).** It came with the fix of [money-x12](money-x12-a-validator-left-behind.md), which was the worse bug.
+It took three fixes. The bug came with the fix of [money-x12](money-x12-a-validator-left-behind.md), which was the worse bug.
 
 **How it showed.** A sound validator of B is to be replaced. Shard C stalls before it has confirmed that the key is set aside, and before it is marked.
 Two others of B then attest nothing. B still confirmed fares, but its credits to A waited for C, though B had only two faults and A had none.
@@ -36,16 +36,27 @@ the first version told that shard too. If governance went down before A had hear
 
 Each order and confirmation names its attempt. Otherwise a late confirmation from the first would let the key leave while a shard counts it.
 
-**Tests.** In `attesting.rs`, `a_shard_that_drops_out_as_a_sound_key_is_set_aside_…` was the expected failure. `a_confirmation_from_before_…` sees the key leave if attempts are not told apart.
+**Tests.** In `attesting.rs`, `a_shard_that_drops_out_as_a_sound_key_is_set_aside_…` was the expected failure. Since the next fix, this one matters only if the standby has died too, as in `nor_if_the_standby_has_died_too`. `a_confirmation_from_before_…` sees the key leave if attempts are not told apart.
 `credits_flow_though_governance_goes_down_…` fails if the key's own shard is told.
 
 **Cost.** There is an order `CountAgain`. The order and the confirmation `SetAside`, and each seating in governance's state, have one more number. Such a seating repeats its two exchanges.
 Beside two faults, B's slices leave 250 ms late. If the seating is then called off, that holds until B's next replacement or rescue.
 
-## What remains
+## The standby attests too
 
-A sound key of governance is not counted again: beside two faults, the shards that have set it aside would refuse the slice with that order.
-So governance's orders wait until C or one of the two is back, or C's survivors have testified, or the operators [go on without C](../docs/runbooks.md#an-order-is-stuck).
-That costs time, and no money. `a_shard_that_drops_out_as_a_sound_key_of_governance_…` is expected to fail.
+Two forms were left. Nobody can have a ledger shard's key counted again while governance is down. And governance's own key cannot be: the order would need that key's attestation.
+A would get the same bytes from a thief who has the key after it has left, with two liars and two validators that were left behind.
 
-A ledger shard's key also stays set aside while governance is down, or if C is never marked stalled though its slices do not arrive.
+**Fix** (X5, `chain/execution.rs`, `validator/relay/attesting.rs`). The order that sets a key aside names its standby, which has caught up by then. The key counts if the standby has attested the same header.
+A sender that finds no five without the key in 250 ms asks the standby.
+
+Such a slice has five attestations of the committee before the change, and five of the one after it. Until the key has left, the first five are proof. From then on the second five are:
+at most two of that committee lie, and at most two have missed the change, the standby included. The standby is never one of the first five, so a lying one adds nothing before it sits.
+
+Governance's and a shard's sound validators can now be replaced at once, beside two faults in each. So the rule of money-x12 that made one wait for the other is gone.
+
+**Tests.** In `attesting.rs`, `a_shard_that_drops_out_as_a_sound_key_of_governance_…` was the expected failure. It and `credits_flow_beside_two_faults_…` wait in vain without the standby's attestation.
+In `setting_aside.rs`, `a_key_that_is_set_aside_counts_only_beside_…` fails if any other standby will do.
+
+**Cost.** A slice has one more byte, or 97 with a standby's attestation. The order names one more key. Beside two faults, slices leave 250 ms late, and wait for the standby to have their block.
+A standby that dies meanwhile is one of its committee's faults.

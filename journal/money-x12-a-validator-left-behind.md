@@ -29,7 +29,7 @@ Two faults in each shard must stop neither credits nor healing. If the key is on
 An independent review found two ways in which the first version waited for good. Both are fixed.
 
 - Governance and a shard each replaced a sound validator, with two silent liars in each. The shard had set governance's key aside, and its confirmation was still on its way when its own seat
-  was ordered. From then on each refused the other's slices. Now that order waits for the confirmation.
+  was ordered. From then on each refused the other's slices. That order was made to wait for the confirmation. Now [the standbys attest](meet-x3-a-key-that-stays-set-aside.md#the-standby-attests-too) instead.
 - A dead validator beside two silent liars was no longer replaced, since its shard could not confirm anything. Now a shard need not confirm for a dead key of its own.
 
 Their tests are `sound_validators_of_governance_and_a_shard_…` and `a_validator_that_dies_beside_two_liars_is_replaced` in `attesting.rs`. Each waited in vain without its fix.
@@ -41,7 +41,7 @@ Stories that replace a validator while a shard is down now say `go-on-without` f
 **Cost.** While one shard is stalled, cut off or switched off, no validator is replaced anywhere, where each committee could replace two. A dead one or a liar keeps its seat until that shard is back,
 rescued or retired, or the operators go on without it. `status` names the shard. Each replacement takes two more exchanges with governance, one of them for every shard.
 
-If a shard drops out just as a sound key is set aside, two faults among the other six hold their shard's slices back for a while ([meet-x3](meet-x3-a-key-that-stays-set-aside.md)), and a standby that dies while the key is set aside is seated
-all the same, as one of the shard's faults. A dead seat of governance beside two silent liars now waits for an operator ([meet-x2](meet-x2-governances-seat-waits-for-itself.md)). There is a new order, a new confirmation, and new state roots.
+A standby that dies while the key is set aside is seated all the same, as one of the shard's faults. The rule also brought two stalls, which are fixed:
+[meet-x2](meet-x2-governances-seat-waits-for-itself.md) and [meet-x3](meet-x3-a-key-that-stays-set-aside.md). There is a new order, a new confirmation, and new state roots.
 
 **What remains.** A third honest validator can forget the change: [money-x32](money-x32-an-emptied-validator-attests-a-false-branch.md). `admin go-on-without` takes the old risk. The validators that were left behind are still misled, as is any node that has not heard ([guarantees.md](../docs/guarantees.md)).

@@ -252,7 +252,7 @@ impl Governance {
         told.into_iter().for_each(|it| self.order(it, Order::SetAside { shard, keys, decision, attempt }));
     }
 
-    /// X5: a shard that stays stalled would keep a sound key set aside, and its shard one fault short. So the seating
+    /// X5: a shard that stays stalled would keep a sound key set aside, and its shard one fault short if the standby fails. So the seating
     /// goes back to waiting for that shard. Not for a key of governance, without which the order might not be attested.
     fn count_again_if_held_up(&mut self, index: usize) {
         let seating @ Seating { shard, aware: Some(aware), ordered: false, .. } = &self.seatings[index] else { return };

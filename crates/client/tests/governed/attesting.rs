@@ -200,8 +200,8 @@ fn so_is_one_that_falls_empty_during_another_replacement() {
     }
 }
 
-/// B has heard that governance's key is set aside, and its answer is slow. Its own seat must not be ordered meanwhile:
-/// governance would take no more of B's slices, nor B of governance's.
+/// B has heard that governance's key is set aside, and its answer is slow. Its own seat is ordered meanwhile, so
+/// each takes the other's slices only with a standby's attestation.
 #[test]
 fn sound_validators_of_governance_and_a_shard_are_replaced_at_once_though_two_of_each_relay_nothing() {
     let mut network = Network::start(Setting::paused(2, 2));
@@ -257,6 +257,14 @@ fn a_shard_that_drops_out_as_a_sound_key_is_set_aside_holds_back_no_credit_betwe
     assert!(a_credit_lands(&mut network), "the credit waits for a third shard");
 }
 
+/// The key must then be counted again.
+#[test]
+fn nor_if_the_standby_has_died_too() {
+    let (mut network, _) = a_shard_drops_out_as_a_sound_key_is_set_aside(B);
+    network.kill([network.state().seatings()[0].incoming.key]);
+    assert!(a_credit_lands(&mut network));
+}
+
 /// B has no fault. A goes on refusing the key, so B's slices must go on doing without it.
 #[test]
 fn credits_flow_though_governance_goes_down_before_all_have_heard_that_a_key_counts_again() {
@@ -309,7 +317,7 @@ fn credits_flow_beside_two_faults_while_a_sound_key_is_set_aside_and_governance_
     assert!(a_credit_lands(&mut network), "the credit waits for governance");
 }
 
-/// The runbook's way out of meet-x3 if the shard cannot be rescued.
+/// The runbook's way on if the shard cannot be rescued.
 #[test]
 fn that_key_leaves_once_the_operators_go_on_without_the_shard() {
     for shard in [B, GOV] {
@@ -322,11 +330,18 @@ fn that_key_leaves_once_the_operators_go_on_without_the_shard() {
     }
 }
 
-/// If the key is governance's, the others cannot hear of the halt until it has left. So the seat must not wait for the rescue.
+/// The standby attests nothing before it sits. If the key is governance's, the others then cannot hear of the halt until it has
+/// left. So the seat must not wait for the rescue.
 #[test]
 fn that_key_leaves_once_the_shard_is_rescued() {
     for shard in [B, GOV] {
         let (mut network, seating) = a_shard_drops_out_as_a_sound_key_is_set_aside(shard);
+        let (keys, incoming) = (network.committee(shard).keys(), network.state().seatings()[0].incoming.key);
+        network.meddle(move |from, _, it| match it {
+            PeerMessage::Relay(Relay::Attested(of, _)) if from == incoming => of.reached.0 > Epoch(0),
+            PeerMessage::Relay(_) => !keys[5..].contains(&from),
+            _ => true,
+        });
         network.until("it is marked", |it| it.state().directory().is_stalled(C));
         let survivors = network.committee(C).keys()[3..].to_vec();
         let rescue = network.order(Action::Rescue { shard: C, survivors });
