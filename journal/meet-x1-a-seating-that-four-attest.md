@@ -1,7 +1,7 @@
 # A seating that only four attest kept a dead validator's seat empty (meet-x1)
 
 **How it showed.** Two liars of a ledger shard vote, but attest and relay nothing. An honest validator dies for good while another is being replaced.
-The shard still confirmed fares, but none of its credits left, and the dead seat was never filled. Two honest validators that died together beside one such liar
+The shard still confirmed fares, but none of its credits left, and the dead seat was never filled. Two honest validators that died together beside those liars
 had the same effect: the policy replaced the first, and never the second. An independent review found it. It takes one more fault than progress is promised for.
 
 **Cause.** A slice needs five attestations ([money-x9](money-x9-three-keys-and-a-dropped-block.md)), and only four gave one. Governance learned of a seating only from slices,

@@ -160,11 +160,11 @@ fn so_is_one_that_dies_before_its_shard_has_confirmed_anything() {
 }
 
 #[test]
-fn two_validators_that_die_together_beside_a_liar_are_both_replaced() {
+fn two_validators_that_die_together_beside_two_liars_are_both_replaced() {
     let mut network = Network::start(Setting::unpaused(2, 2));
     network.is_quiet = true;
     let first = network.committee(B).keys();
-    let_two_relay_nothing(&mut network, [first[0]; 2]);
+    let_two_relay_nothing(&mut network, [first[0], first[1]]);
     network.kill([first[2], first[3]]);
     network.until("both are replaced", |it| it.state().totals().seats_replaced == 2);
     assert!(a_credit_lands(&mut network));
