@@ -58,7 +58,7 @@ number!(
 impl Height {
     const APART: u64 = 1 << 63;
 
-    /// N3: what a log files a record under that comes long after its time. Only a read of just this finds it.
+    /// N3: what a log files a record under that comes long after its time. Only a read from such a height finds it.
     pub fn apart(self) -> Self {
         Self(self.0 | Self::APART)
     }

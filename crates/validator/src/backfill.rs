@@ -42,8 +42,6 @@ pub struct Backfill {
     lost: BTreeSet<Height>,
     /// How many have ended.
     pub passes: u64,
-    /// Whether a run has come since the last write.
-    pub must_sync: bool,
 }
 
 #[derive(Default)]
@@ -207,10 +205,8 @@ impl Backfill {
             (peer.run_length, peer.short, peer.misses) = (Some(length), 0, 0);
             *(if is_ours.is_some() { &mut kept } else { &mut peer.offer }) = Some(run);
         }
-        let kept = kept.or_else(|| self.take_backed_offer());
         self.due = now + pause;
-        self.must_sync |= kept.is_some();
-        kept
+        kept.or_else(|| self.take_backed_offer())
     }
 
     /// Its last run does not fit the budget, so it is asked no more in this pass.

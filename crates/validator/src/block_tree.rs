@@ -3,6 +3,7 @@
 
 use crate::budget::Expense;
 use crate::intake::Intake;
+use crate::pieces::Piece;
 use crate::replay::Stored;
 use chain::{Chain, Executed, Finalized};
 use consensus::Blocks;
@@ -127,8 +128,8 @@ impl BlockTree {
     }
 
     /// N3.
-    pub fn backfill(&mut self, run: FinalRun) {
-        self.unwritten.push(Stored::Backfilled(Box::new(run)));
+    pub fn backfill(&mut self, piece: Piece) {
+        self.unwritten.push(Stored::Backfilled(Box::new(piece)));
     }
 
     /// N3.

@@ -89,6 +89,7 @@ pub enum Output {
     /// retention setting allows.
     Prune(Height),
     /// Read about `max_bytes` of the records of height `from` and above, in the order in which they were written.
+    /// From a height [apart](Height::apart), it reads only such records, lowest first, and at least those of that height.
     ReadLog {
         id: ReadId,
         from: Height,

@@ -2,13 +2,14 @@
 
 use crate::block_tree::BlockTree;
 use crate::budget::{Budget, Expense};
+use crate::pieces::Piece;
 use crate::retention::Retention;
 use crate::server::Holdings;
 use crate::{Config, Core, Input, LogRecord, Validator};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Chain;
 use consensus::{Blocks, Replica, VotingState};
-use protocol::wire::{Archived, FinalRun};
+use protocol::wire::Archived;
 use protocol::{AlreadyChecked, Block, Certificate, Height, Now, SecretKey, Verifier, codec};
 use protocol::{Committees, Genesis, Moment, ShardId, WINDOW, Warrant};
 use std::collections::{BTreeSet, VecDeque};
@@ -29,7 +30,7 @@ pub enum Stored {
     /// Of the committee that signs the blocks after it: a new shard's first, or a rescue's.
     Warrant(Box<Warrant>),
     /// N3: final blocks from below the tip, which are kept for the archives and never executed.
-    Backfilled(Box<FinalRun>),
+    Backfilled(Box<Piece>),
     /// R6: this disk is lost, and an operator has vouched that a muster may clear it. The next voting state says so itself.
     Admitted,
     /// N3: the latest word of each archive, and the height of the tip at the time.
@@ -44,7 +45,7 @@ impl Stored {
             Self::Block(block) => block.header.height,
             Self::Final(certificate) => certificate.block().height,
             Self::Warrant(warrant) => warrant.charter.start.map_or(Height(0), |start| start.height).next(),
-            Self::Backfilled(run) => run.certificate.block().height.apart(),
+            Self::Backfilled(piece) => piece.last().apart(),
             Self::Archived(_, tip) | Self::Spent(_, tip) => tip.next(),
             Self::Born | Self::Voting(_) | Self::Admitted => Height(0),
         };

@@ -875,7 +875,7 @@ fn two_liars_cannot_fill_a_disk_that_has_room_for_an_honest_backfill() {
         assert_newcomer_holds(&network, height);
     };
     replace(0);
-    fixtures::expected_failure("archive-x26", "it refuses transfers", || replace(2));
+    replace(2);
 }
 
 /// The holder has backfilled, so it passes its runs on whole. The liar is quicker, and gives all but the first block of each.

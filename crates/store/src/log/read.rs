@@ -5,6 +5,7 @@ use crate::error::Doing;
 use crate::page::Scan;
 use crate::{Disk, Error};
 use protocol::Height;
+use protocol::wire::MAX_RUN_BLOCKS;
 use std::ops::Range;
 
 /// A read that can run on any thread while the log goes on. A segment that is recycled meanwhile makes it fail or come
@@ -12,26 +13,36 @@ use std::ops::Range;
 #[must_use]
 pub struct LogRead<D> {
     disk: D,
-    places: Vec<(u64, Range<u64>)>,
-    from: Height,
+    /// The height that is wanted of each, its segment and its pages.
+    places: Vec<(Height, u64, Range<u64>)>,
     max_bytes: usize,
 }
 
 impl<D: Disk> Log<D> {
     /// The records of height `from` and above that are still kept, in the order in which they were written, up to the
-    /// one with which they reach `max_bytes`. A record that is filed [apart](Height::apart) is found by that height alone.
+    /// one with which they reach `max_bytes`. Records that are filed [apart](Height::apart) are found only from such
+    /// a height, lowest first, and no further up than a run reaches.
     pub fn read(&self, from: Height, max_bytes: usize) -> LogRead<D> {
-        let places = self.segments.iter().filter_map(|segment| Some((segment.number, segment.pages_from(from)?)));
-        LogRead { disk: self.disk.clone(), places: places.collect(), from, max_bytes }
+        let mut places = Vec::new();
+        for segment in &self.segments {
+            if from.is_apart() {
+                let near = segment.apart_among(from..=Height(from.0.saturating_add(MAX_RUN_BLOCKS as u64)));
+                places.extend(near.map(|(height, pages)| (*height, segment.number, pages.clone())));
+            } else {
+                places.extend(segment.pages_from(from).map(|pages| (from, segment.number, pages)));
+            }
+        }
+        places.sort_by_key(|&(height, ..)| height);
+        LogRead { disk: self.disk.clone(), places, max_bytes }
     }
 }
 
 impl<D: Disk> LogRead<D> {
     pub fn run(self) -> Result<Vec<Vec<u8>>, Error> {
         let (mut records, mut bytes) = (Vec::new(), 0);
-        let from = self.from;
-        let is_wanted = |height: Height| if height.is_apart() { height == from } else { height >= from };
-        for (number, pages) in self.places {
+        for (from, number, pages) in self.places {
+            let is_wanted =
+                |height: Height| if from.is_apart() { height == from } else { height >= from && !height.is_apart() };
             let name = segment::name(number);
             let file = self.disk.open(&name).doing("open", &name)?;
             let mut scan = Scan::new(file, name, segment::home(number), pages);

@@ -4,7 +4,7 @@ use crate::PAGE_BYTES;
 use crate::disk::numbered;
 use crate::page::Home;
 use protocol::Height;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 pub(crate) const PREFIX: &str = "log";
 /// The index has an entry for about this many pages.
@@ -61,12 +61,13 @@ impl Segment {
         self.length = self.length.max(pages.end);
     }
 
-    /// The pages that hold all of its records that a read from this height finds.
+    /// The batches of the records that are filed apart among these heights.
+    pub fn apart_among(&self, heights: RangeInclusive<Height>) -> impl Iterator<Item = &(Height, Range<u64>)> {
+        self.apart.iter().filter(move |(filed, _)| heights.contains(filed))
+    }
+
+    /// The pages that hold all of its other records from this height on.
     pub fn pages_from(&self, height: Height) -> Option<Range<u64>> {
-        if height.is_apart() {
-            let batches = self.apart.iter().filter(|(filed, _)| *filed == height).map(|(_, pages)| pages.clone());
-            return batches.reduce(|first, last| first.start..last.end);
-        }
         self.spans.iter().find(|(_, highest)| *highest >= Some(height)).map(|&(start, _)| start..self.used)
     }
 }

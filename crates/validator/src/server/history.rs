@@ -1,5 +1,6 @@
 //! Final blocks for those who ask: the latest from memory, and older ones from the log on disk.
 
+use crate::pieces::Piece;
 use crate::replay::Stored;
 use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
 use protocol::{Block, BlockId, Certificate, Height, codec};
@@ -85,6 +86,56 @@ fn cut_run<'a>(blocks: impl Iterator<Item = (&'a Arc<Block>, usize, Option<&'a C
     Some(FinalRun { blocks: run, certificate: certificate.clone() })
 }
 
+/// N3: a run that is put together from the log. A backfilled piece may end below its certificate, and the blocks
+/// between are then in later pieces, or among those that we executed.
+pub struct Splice {
+    /// The height to read next.
+    pub next: Height,
+    blocks: Vec<Arc<Block>>,
+    /// Of each part. The run ends at the first, so it is no longer than the one that we were given.
+    certificates: Vec<Certificate>,
+}
+
+impl Splice {
+    pub fn new(from: Height) -> Self {
+        Self { next: from, blocks: Vec::new(), certificates: Vec::new() }
+    }
+
+    pub fn add_run(&mut self, FinalRun { blocks, certificate }: FinalRun) {
+        self.add(Piece { blocks, certificate });
+    }
+
+    pub fn add_pieces(&mut self, records: &[Vec<u8>]) {
+        for record in records {
+            if let Ok(Stored::Backfilled(piece)) = codec::decode(record) {
+                self.add(*piece);
+            }
+        }
+    }
+
+    fn add(&mut self, Piece { mut blocks, certificate }: Piece) {
+        blocks.retain(|block| block.header.height >= self.next);
+        if !self.is_whole() && blocks.first().is_some_and(|first| first.header.height == self.next) {
+            self.next.0 += blocks.len() as u64;
+            self.blocks.extend(blocks);
+            self.certificates.push(certificate);
+        }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.certificates.first().is_some_and(|first| first.block().height < self.next)
+    }
+
+    /// If the rest is lost, it ends at the last certificate before that.
+    pub fn finish(mut self) -> Option<FinalRun> {
+        let end = self.certificates.first()?.block().height.next().min(self.next);
+        let reached = self.certificates.into_iter().filter(|certificate| certificate.block().height < end);
+        let certificate = reached.max_by_key(|certificate| certificate.block().height)?;
+        self.blocks.retain(|block| block.header.height <= certificate.block().height);
+        Some(FinalRun { blocks: self.blocks, certificate })
+    }
+}
+
 /// Why some records of the log make up no run.
 pub enum NoRun {
     /// They end before the first final certificate.
@@ -100,14 +151,8 @@ pub fn run_in_records(records: &[Vec<u8>], from: Height) -> Result<FinalRun, NoR
         match stored {
             Stored::Block(block) => drop(blocks.insert(block.header.id(), block)),
             Stored::Final(certificate) => certificates.push(certificate),
-            Stored::Backfilled(mut run) => {
-                run.blocks.retain(|block| block.header.height >= from);
-                if run.blocks.first().is_some_and(|first| first.header.height == from) {
-                    return Ok(*run);
-                }
-            }
             Stored::Born | Stored::Voting(_) | Stored::Warrant(_) | Stored::Admitted => {}
-            Stored::Archived(..) | Stored::Spent(..) => {}
+            Stored::Backfilled(_) | Stored::Archived(..) | Stored::Spent(..) => {}
         }
     }
     let (mut final_blocks, mut next) = (Vec::new(), from);

@@ -1,7 +1,8 @@
 //! N3: which final blocks the log holds. A snapshot that was fetched leaves a hole below it, and so does damage.
 
+use crate::pieces::Piece;
 use crate::replay::Stored;
-use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
+use protocol::wire::MAX_RUN_BLOCKS;
 use protocol::{BlockId, Hash, Height};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -11,12 +12,18 @@ use std::ops::RangeInclusive;
 pub struct Holdings {
     /// The first and the last height of each stretch. No two touch.
     stretches: BTreeMap<Height, Height>,
-    /// The last and the first height of each run that was backfilled.
-    backfilled: BTreeMap<Height, Height>,
+    /// Those in the log, by the last height of each.
+    pieces: BTreeMap<Height, Span>,
     /// The hashes of the last block of each hole, and of as many above it as a run can reach.
     edges: BTreeMap<Height, Hash>,
     /// While the log is replayed: the parents of the blocks that are not final yet.
     parents: BTreeMap<BlockId, BlockId>,
+}
+
+struct Span {
+    first: Height,
+    /// The height of its certificate.
+    certified: Height,
 }
 
 impl Holdings {
@@ -29,7 +36,10 @@ impl Holdings {
                 self.add(&Vec::from_iter(ancestry));
                 self.parents.retain(|block, _| block.height > last.height);
             }
-            Stored::Backfilled(run) => self.add_backfilled(run),
+            Stored::Backfilled(piece) => {
+                self.add_backfilled(piece);
+                self.file(piece);
+            }
             _ => {}
         }
     }
@@ -65,12 +75,18 @@ impl Holdings {
         tops.take_while(move |&top| top >= start)
     }
 
-    pub fn add_backfilled(&mut self, run: &FinalRun) {
-        let Some(oldest) = run.blocks.first().map(|block| &block.header) else { return };
-        let (first, last) = (oldest.height, run.certificate.block().height);
-        let parents = run.blocks.iter().rev().map(|block| block.header.parent_id());
-        self.add(&Vec::from_iter([run.certificate.block()].into_iter().chain(parents)));
-        self.backfilled.entry(last).and_modify(|known| *known = first.min(*known)).or_insert(first);
+    pub fn add_backfilled(&mut self, piece: &Piece) {
+        let parents = piece.blocks.iter().rev().map(|block| block.header.parent_id());
+        self.add(&Vec::from_iter(piece.blocks.last().map(|newest| newest.header.id()).into_iter().chain(parents)));
+    }
+
+    /// It is being written, so a read will find it.
+    pub fn file(&mut self, piece: &Piece) {
+        self.pieces.insert(piece.last(), Span { first: piece.first(), certified: piece.certificate.block().height });
+    }
+
+    pub fn has(&self, height: Height) -> bool {
+        self.next_missing(height) > height
     }
 
     /// The first height from this one on that is not held.
@@ -81,17 +97,25 @@ impl Holdings {
     /// The first height from this one on that is held.
     pub fn next_held(&self, from: Height) -> Height {
         let later = || self.stretches.range(from..).next().map_or(Height(u64::MAX), |(&first, _)| first);
-        if self.next_missing(from) > from { from } else { later() }
+        if self.has(from) { from } else { later() }
     }
 
     /// Where a read of the log finds the block of this height.
     pub fn filed_under(&self, height: Height) -> Height {
-        self.backfilled_with(height).map_or(height, |(_, last)| last.apart())
+        self.piece_with(height).map_or(height, Height::apart)
     }
 
-    /// The first and the last height of a backfilled run that has this block. Runs may overlap, and it is the highest.
-    pub fn backfilled_with(&self, height: Height) -> Option<(Height, Height)> {
-        let near = self.backfilled.range(height..=Height(height.0.saturating_add(MAX_RUN_BLOCKS as u64)));
-        near.map(|(&last, &first)| (first, last)).rfind(|&(first, _)| first <= height)
+    /// If this block was backfilled, the lowest height above `released` whose run leads up to it.
+    pub fn start_of_run_with(&self, height: Height, released: Height) -> Option<Height> {
+        let lowest = Height(height.0.saturating_sub(MAX_RUN_BLOCKS as u64));
+        let near = self.pieces.range(lowest..=self.piece_with(height)?).filter(|&(&last, _)| last > released);
+        let leads_there = |span: &&Span| span.certified >= height && self.next_missing(span.first) > height;
+        near.map(|(_, span)| span).find(leads_there).map(|span| span.first)
+    }
+
+    /// The last height of the piece that has this block.
+    fn piece_with(&self, height: Height) -> Option<Height> {
+        let (&last, span) = self.pieces.range(height..).next()?;
+        (span.first <= height).then_some(last)
     }
 }

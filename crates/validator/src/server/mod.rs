@@ -5,6 +5,7 @@ mod history;
 mod holdings;
 mod shelf;
 
+pub use history::RUN_BYTES;
 pub use holdings::Holdings;
 
 use crate::block_tree::BlockTree;
@@ -12,7 +13,7 @@ use crate::outbox::Outbox;
 use crate::{ClientId, Output, ReadId};
 use chain::{Chain, Finalized};
 use consensus::Blocks;
-use history::{NoRun, RUN_BYTES, Recent};
+use history::{NoRun, Recent, Splice};
 use protocol::wire::{
     Agreement, CatchUp, FinalRun, MAX_FRAME_BYTES, PartId, PeerMessage, Refusal, Reply, SnapshotPart,
 };
@@ -80,7 +81,7 @@ pub struct Server {
 /// A read of the log that is under way.
 struct Reading {
     asker: Asker,
-    from: Height,
+    splice: Splice,
     max_bytes: usize,
 }
 
@@ -115,7 +116,7 @@ impl Server {
         out: &mut Outbox,
     ) {
         // A run that we backfilled ourselves is passed on whole, so that copies of copies are cut no finer.
-        let start = top.and_then(|top| self.holdings.backfilled_with(top)).map_or(from, |(first, _)| first);
+        let start = top.and_then(|top| self.holdings.start_of_run_with(top, released)).unwrap_or(from);
         match self.holdings.next_held(start) {
             next if next > start || from.is_apart() => Asker::Backfiller { key, from, next }.refuse(Refusal::Gone, out),
             _ => self.ask(Asker::Backfiller { key, from, next: from.max(released).next() }, Want::Final(start), out),
@@ -183,7 +184,7 @@ impl Server {
         } else if readers.clone().count() >= MOST_LOG_READS || readers.any(|other| other.is(asker)) {
             asker.refuse(Refusal::Busy, out);
         } else {
-            self.read_log(Reading { asker, from, max_bytes: RUN_BYTES }, out);
+            self.read_log(Reading { asker, splice: Splice::new(from), max_bytes: RUN_BYTES }, out);
             return RUN_BYTES;
         }
         0
@@ -192,29 +193,52 @@ impl Server {
     fn read_log(&mut self, reading: Reading, out: &mut Outbox) {
         self.reads_issued += 1;
         let id = ReadId(self.reads_issued);
-        out.push(Output::ReadLog { id, from: self.holdings.filed_under(reading.from), max_bytes: reading.max_bytes });
+        out.push(Output::ReadLog {
+            id,
+            from: self.holdings.filed_under(reading.splice.next),
+            max_bytes: reading.max_bytes,
+        });
         self.reading.insert(id, reading);
     }
 
     /// `newest` is the certificate of our newest final block.
     pub fn on_log_read(&mut self, id: ReadId, records: &[Vec<u8>], newest: Option<&Certificate>, out: &mut Outbox) {
-        let Some(reading @ Reading { asker, from, max_bytes }) = self.reading.remove(&id) else { return };
-        let was_cut_short = records.iter().map(Vec::len).sum::<usize>() >= max_bytes;
-        match history::run_in_records(records, from) {
-            Ok(run) => drop(asker.give_run(run, out)),
-            Err(NoRun::EndsTooSoon) if was_cut_short && max_bytes < LONGEST_READ_BYTES => {
-                self.rested_at += PAUSE_PER_BYTE * (4 * max_bytes) as u32;
-                self.read_log(Reading { max_bytes: 4 * max_bytes, ..reading }, out);
-            }
-            Err(_) => {
-                // L4: we may have it from a snapshot, and be the only honest validator who does. Those who committed to
-                // its block still hold that block, and lack only the certificate.
-                if let (Asker::Peer { key, is_member: true }, Some(certificate)) = (asker, newest) {
-                    out.send(key, PeerMessage::Agreement(Agreement::Certificate(certificate.clone())));
+        let Some(Reading { asker, mut splice, max_bytes }) = self.reading.remove(&id) else { return };
+        let (from, was_cut_short) = (splice.next, records.iter().map(Vec::len).sum::<usize>() >= max_bytes);
+        if self.holdings.filed_under(from).is_apart() {
+            splice.add_pieces(records);
+        } else {
+            match history::run_in_records(records, from) {
+                Ok(run) => splice.add_run(run),
+                Err(NoRun::EndsTooSoon) if was_cut_short && max_bytes < LONGEST_READ_BYTES => {
+                    return self.read_on(Reading { asker, splice, max_bytes: 4 * max_bytes }, out);
                 }
-                asker.refuse(Refusal::Gone, out);
+                Err(_) => {}
             }
         }
+        // The newest blocks may not be in the log yet.
+        while !splice.is_whole()
+            && let Some(run) = self.recent.run(splice.next)
+        {
+            splice.add_run(run);
+        }
+        if !splice.is_whole() && splice.next > from {
+            self.read_on(Reading { asker, splice, max_bytes: RUN_BYTES }, out);
+        } else if let Some(run) = splice.finish() {
+            asker.give_run(run, out);
+        } else {
+            // L4: we may have it from a snapshot, and be the only honest validator who does. Those who committed to
+            // its block still hold that block, and lack only the certificate.
+            if let (Asker::Peer { key, is_member: true }, Some(certificate)) = (asker, newest) {
+                out.send(key, PeerMessage::Agreement(Agreement::Certificate(certificate.clone())));
+            }
+            asker.refuse(Refusal::Gone, out);
+        }
+    }
+
+    fn read_on(&mut self, reading: Reading, out: &mut Outbox) {
+        self.rested_at += PAUSE_PER_BYTE * reading.max_bytes as u32;
+        self.read_log(reading, out);
     }
 
     fn serve_branch(&self, asker: Asker, tip: BlockId, above: Height, blocks: &BlockTree, out: &mut Outbox) -> usize {
@@ -330,7 +354,7 @@ mod tests {
     fn a_read_that_ends_before_any_certificate_is_repeated_with_more_but_not_for_ever() {
         let (mut server, mut out, mut sizes) = (Server::default(), Outbox::default(), Vec::new());
         let asker = Asker::Client(ClientId(0), 0);
-        server.read_log(Reading { asker, from: Height(1), max_bytes: RUN_BYTES }, &mut out);
+        server.read_log(Reading { asker, splice: Splice::new(Height(1)), max_bytes: RUN_BYTES }, &mut out);
         let answer = loop {
             match out.take().pop() {
                 Some(Output::ReadLog { id, max_bytes, .. }) => {

@@ -18,6 +18,7 @@ use crate::durability::Durability;
 use crate::forwarder::Forwarder;
 use crate::outbox::Outbox;
 use crate::oversight::{Bulletins, Lookout, Reporter};
+use crate::pieces::Unwritten;
 use crate::proposer::{Proposer, Sources};
 use crate::rations::Rations;
 use crate::relay::Relay;
@@ -55,6 +56,7 @@ pub struct Validator {
     relay: Relay,
     catch_up: CatchUp,
     backfill: Backfill,
+    pieces: Unwritten,
     base: Base,
     budget: Budget,
     server: Server,
@@ -154,6 +156,7 @@ impl Core for Validator {
             desk.reads.deadline(),
             self.catch_up.deadline(),
             self.backfill.deadline(),
+            self.pieces.deadline(),
             self.base.deadline(),
             self.server.deadline(),
             self.durability.deadline(),
@@ -207,6 +210,7 @@ impl Validator {
             relay: Relay::new(millis(config.slice_interval_ms)),
             catch_up: CatchUp::default(),
             backfill: Backfill::default(),
+            pieces: Unwritten::default(),
             base: Base::default(),
             budget: Budget::default(),
             server: Server::new(config.recent_blocks_bytes),
@@ -407,11 +411,17 @@ impl Validator {
             self.out.event(Event::Agreement(note));
         }
         self.retention.take_unwritten().into_iter().for_each(|words| self.blocks.note_archived(words));
+        let pieces = self.pieces.take_due(now);
+        let must_sync = ready.must_sync || !pieces.is_empty();
+        for piece in pieces {
+            self.server.holdings.file(&piece);
+            self.blocks.backfill(piece);
+        }
         self.durability.write(
             &mut self.blocks,
             self.replica.voting(),
             ready.send_after_sync,
-            ready.must_sync | std::mem::take(&mut self.backfill.must_sync),
+            must_sync,
             now,
             &mut self.out,
         );
