@@ -237,6 +237,20 @@ fn a_read_finds_records_by_height_in_the_order_written() {
 }
 
 #[test]
+fn records_that_are_filed_apart_are_read_lowest_first_and_never_among_others() {
+    let disk = MemoryDisk::default();
+    let (mut written, apart) = (open(&disk).0, |height| Height(height).apart().0);
+    append(&mut written, (1..=20).rev().flat_map(|height| [apart(2 * height), 100 - height]));
+
+    for log in [written, open(&disk).0] {
+        let read = |from, count| log.read(Height(from), count * record(0).len()).run().unwrap();
+        assert!(read(apart(7), 3) == [8, 10, 12].map(apart).map(record));
+        assert!(read(apart(38), 9) == [38, 40].map(apart).map(record));
+        assert!(read(0, 3) == [80, 81, 82].map(record));
+    }
+}
+
+#[test]
 fn low_space_is_noticed() {
     let disk = MemoryDisk::default();
     let (mut log, ..) = open(&disk);

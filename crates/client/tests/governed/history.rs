@@ -878,6 +878,36 @@ fn two_liars_cannot_fill_a_disk_that_has_room_for_an_honest_backfill() {
     replace(2);
 }
 
+/// Nobody has the first block, so the backfill ends with a hole, just after the last run has come.
+#[test]
+fn a_standby_is_not_ready_while_backfilled_blocks_wait_for_their_write() {
+    let (mut network, height) = unarchived(Setting::paused(1, 1));
+    let (newcomer, is_ready) = (standby(0).1.key, Rc::new(Cell::new(false)));
+    let (reported, mut asked) = (is_ready.clone(), (Height(0), None));
+    network.meddle(move |from, _, message| {
+        match message {
+            PeerMessage::CatchUp(CatchUp::WantPast { from, top }) => asked = (*from, *top),
+            PeerMessage::CatchUp(CatchUp::Past(run)) if asked.1 > Some(Height(1)) => {
+                run.blocks.retain(|block| block.header.height > Height(1));
+            }
+            PeerMessage::CatchUp(answer @ CatchUp::Past(_)) => {
+                *answer = CatchUp::NoPast { from: asked.0, next: Height(2) };
+            }
+            PeerMessage::Oversight(Oversight::Health(report)) if from == newcomer => {
+                reported.set(reported.get() || report.health.condition == Condition::Following { caught_up: true });
+            }
+            _ => {}
+        }
+        true
+    });
+    network.order(Action::Replace { validator: network.committee(A).keys()[0], standby: None });
+    network.until("it says that it is ready", |_| is_ready.get());
+    network.wait(millis(1));
+    network.kill([newcomer]);
+    let disk = &network.machines[&newcomer].disk;
+    assert!((1..=height.0).all(|it| disk.holds(Height(it)) == (it > 1)), "unarchived blocks are missing");
+}
+
 /// The holder has backfilled, so it passes its runs on whole. The liar is quicker, and gives all but the first block of each.
 #[test]
 fn a_liar_cannot_keep_the_last_holders_blocks_out_by_making_its_runs_repeat() {

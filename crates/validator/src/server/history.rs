@@ -168,3 +168,39 @@ pub fn run_in_records(records: &[Vec<u8>], from: Height) -> Result<FinalRun, NoR
     }
     cut_run(final_blocks.into_iter()).ok_or(if certificates.is_empty() { NoRun::EndsTooSoon } else { NoRun::Gone })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::server::Holdings;
+    use protocol::{Header, fixtures};
+
+    fn piece(first: u64, last: u64, certified: u64) -> Piece {
+        let blank: Block = borsh::BorshDeserialize::deserialize(&mut &[0; 1000][..]).unwrap();
+        let header = |height| Header { height: Height(height), ..blank.header.clone() };
+        let blocks = (first..=last).map(|height| Arc::new(Block { header: header(height), ..blank.clone() }));
+        Piece { blocks: blocks.collect(), certificate: fixtures::finalize(&header(certified)).certificate }
+    }
+
+    #[test]
+    fn a_run_whose_rest_is_lost_ends_at_the_last_certificate_before_that() {
+        let spliced = |pieces: &[Piece]| {
+            let mut splice = Splice::new(Height(2));
+            pieces.iter().for_each(|piece| splice.add(piece.clone()));
+            splice.finish().map(|run| (run.blocks.len(), run.certificate.block().height.0))
+        };
+        assert_eq!(spliced(&[piece(1, 3, 8), piece(4, 4, 5), piece(5, 6, 9), piece(7, 9, 9)]), Some((7, 8)));
+        assert_eq!(spliced(&[piece(1, 3, 8), piece(4, 4, 5), piece(5, 6, 9), piece(8, 9, 9)]), Some((4, 5)));
+        assert_eq!(spliced(&[piece(1, 3, 8), piece(5, 9, 9)]), None);
+    }
+
+    #[test]
+    fn a_run_for_a_backfill_begins_neither_below_a_hole_nor_where_the_log_may_be_pruned() {
+        let mut holdings = Holdings::default();
+        for piece in [piece(1, 1, 9), piece(3, 4, 9), piece(5, 6, 9), piece(7, 9, 9)] {
+            holdings.replay(&Stored::Backfilled(Box::new(piece)));
+        }
+        assert_eq!(holdings.start_of_run(Height(8), Height(8), Height(0)), Height(3));
+        assert_eq!(holdings.start_of_run(Height(8), Height(8), Height(4)), Height(5));
+    }
+}

@@ -1,9 +1,11 @@
 //! N3: the blocks that an archive lacks outlast every disk that first held them.
 
 use crate::stage::{Disk, SHARD, Shard, own_transfer};
-use protocol::wire::{Archived, CatchUp, PartId, PeerMessage, Reply, Request, Standing};
-use protocol::{Block, Height, SEATS, SecretKey, fixtures};
-use ridgeline_validator::{ClientId, Config, Input};
+use protocol::wire::{Archived, CatchUp, FinalRun, PartId, PeerMessage, Reply, Request, Standing};
+use protocol::{Block, Height, SEATS, SecretKey, Zip215, codec, fixtures};
+use ridgeline_validator::{ClientId, Config, Input, Piece, Stored};
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,15 +44,21 @@ fn lose_disk(shard: &mut Shard, seat: usize, mut tamper: impl FnMut(usize, &mut 
     shard.wait(Duration::from_secs(5));
 }
 
+fn run_from(shard: &mut Shard, seat: usize, from: Height) -> Option<FinalRun> {
+    shard.meddling.replies.clear();
+    shard.flood(seat, [Input::Request(ClientId(0), Request::Blocks { ticket: 0, from })]);
+    let is_answer = |(_, reply): &(_, Reply)| matches!(reply, Reply::Blocks { .. } | Reply::Refused { .. });
+    shard.wait_until("it answers", |shard| shard.meddling.replies.iter().any(is_answer));
+    let Some((_, Reply::Blocks { run, .. })) = shard.meddling.replies.drain(..).find(is_answer) else { return None };
+    Some(run)
+}
+
 /// What a validator gives an archive that asks for the blocks from a height on, until it refuses or `until` is reached.
 fn served(shard: &mut Shard, seat: usize, mut from: Height, until: Height) -> Vec<Arc<Block>> {
     let mut blocks = Vec::new();
-    while from <= until {
-        shard.meddling.replies.clear();
-        shard.flood(seat, [Input::Request(ClientId(0), Request::Blocks { ticket: 0, from })]);
-        let is_answer = |(_, reply): &(_, Reply)| matches!(reply, Reply::Blocks { .. } | Reply::Refused { .. });
-        shard.wait_until("it answers", |shard| shard.meddling.replies.iter().any(is_answer));
-        let Some((_, Reply::Blocks { run, .. })) = shard.meddling.replies.drain(..).find(is_answer) else { break };
+    while from <= until
+        && let Some(run) = run_from(shard, seat, from)
+    {
         from = run.certificate.block().height.next();
         blocks.extend(run.blocks.into_iter().filter(|block| block.header.height <= until));
     }
@@ -115,6 +123,89 @@ fn what_the_archives_have_signed_for_is_not_fetched_though_only_peers_have_heard
     assert_eq!(served(&mut shard, 6, signed.next(), tip).len() as u64, tip.0 - signed.0);
     let asks_for_archived = |message: &PeerMessage| matches!(message, PeerMessage::CatchUp(CatchUp::WantPast { from, .. }) if *from <= signed);
     assert_eq!(shard.meddling.sent.iter().filter(|(.., message)| asks_for_archived(message)).count(), 1);
+}
+
+/// Seat 6 loses its disk, and hears of the past only from two liars. Each of their runs has one block that it lacks, and
+/// `repeated` more. It is restarted at any moment. Returns the true blocks.
+fn backfill_from_repeaters(shard: &mut Shard, repeated: fn(usize) -> usize) -> Vec<Arc<Block>> {
+    lose_disk(shard, 6, |_, message| !matches!(message, CatchUp::Past(_)));
+    let tip = shard.status(0).final_height;
+    let blocks = served(shard, 0, Height(1), tip);
+    let (true_blocks, mut top) = (blocks.clone(), None);
+    shard.tamper(move |from, _, message| {
+        match message {
+            PeerMessage::CatchUp(CatchUp::WantPast { top: asked, .. }) => top = *asked,
+            PeerMessage::CatchUp(CatchUp::Past(run)) => {
+                let rest = &blocks[top.filter(|_| from < 2)?.0 as usize - 1..];
+                let of_epoch = rest.iter().take_while(|block| block.header.epoch == rest[0].header.epoch);
+                run.blocks = of_epoch.take(1 + repeated(blocks.len() - rest.len())).cloned().collect();
+                run.certificate = fixtures::finalize(&run.blocks.last().unwrap().header).certificate;
+                return Some(Duration::from_millis(100));
+            }
+            _ => {}
+        }
+        Some(Duration::ZERO)
+    });
+    for life in 0..8 {
+        shard.wait(Duration::from_millis(4000 + 370 * life));
+        shard.restart(6, shard.disk(6));
+    }
+    shard.wait(Duration::from_secs(25));
+    shard.restart(6, shard.disk(6));
+    true_blocks
+}
+
+fn pieces(shard: &Shard, seat: usize) -> Vec<Piece> {
+    let mut pieces = Vec::new();
+    let note = |_, bytes: &[u8]| {
+        if let Ok(Stored::Backfilled(piece)) = codec::decode(bytes) {
+            pieces.push(*piece);
+        }
+    };
+    store::Log::open(shard.disk(seat).copy(), store::Config::default(), note).unwrap();
+    pieces
+}
+
+#[test]
+fn blocks_that_come_in_overlapping_runs_are_stored_once_and_each_is_served_with_a_certificate() {
+    for repeated in [|_| 0, |_| 1, |_| 30, |_| 1000, |at| at * at % 23] {
+        let mut shard = busy_shard();
+        let true_blocks = backfill_from_repeaters(&mut shard, repeated);
+        let mut stored = Vec::from_iter(pieces(&shard, 6).into_iter().flat_map(|piece| piece.blocks));
+        stored.sort_by_key(|block| block.header.height);
+        assert!(stored.len() >= 80 && true_blocks.starts_with(&stored), "a block is missing, or is stored twice");
+
+        for at in 0..stored.len() {
+            let FinalRun { blocks, certificate } = run_from(&mut shard, 6, Height(at as u64 + 1)).expect("it is gone");
+            assert!(true_blocks[at..].starts_with(&blocks));
+            assert_eq!(certificate.block(), blocks.last().unwrap().header.id());
+            certificate.verify(&fixtures::committee(SHARD), &Zip215).unwrap();
+        }
+    }
+}
+
+#[test]
+fn the_last_holder_passes_on_what_it_got_in_overlapping_runs_and_sends_no_block_often() {
+    for repeated in [|_| 30, |at| at * at % 23] {
+        let mut shard = busy_shard();
+        let true_blocks = backfill_from_repeaters(&mut shard, repeated);
+        let sent = Rc::new(Cell::new(0));
+        let count = sent.clone();
+        lose_disk(&mut shard, 5, move |from, message| {
+            match message {
+                CatchUp::Past(run) if from == 6 => count.set(count.get() + run.blocks.len()),
+                CatchUp::Past(run) => {
+                    *message = CatchUp::NoPast { from: run.blocks[0].header.height, next: Height(u64::MAX) };
+                }
+                _ => {}
+            }
+            true
+        });
+        shard.wait(Duration::from_secs(20));
+        assert!(served(&mut shard, 5, Height(1), Height(true_blocks.len() as u64)) == true_blocks, "it lacks blocks");
+        let tip = shard.status(0).final_height.0 as usize;
+        assert!(sent.get() <= 2 * tip, "{} blocks were sent for {tip}", sent.get());
+    }
 }
 
 /// The height of the oldest snapshot that a validator gives an archive which has lost its state.
