@@ -1,23 +1,25 @@
 # Runs that repeated each other filled a newcomer's disk (archive-x26)
 
-**Open** in part: liars can still waste room.
-
 **How it showed.** In a test that was written with the fix for [archive-x21](archive-x21-a-liar-who-alone-has-a-base.md). Two liars answered each question of a backfill with one block that the standby lacked,
 and many that it had. It stored every run. Its disk had room for three times the shard's whole log, and it refused transfers.
 
-**The cause.** A run is stored whole, since only its last block has a certificate. It may reach up to 1,023 blocks above the hole.
+**The cause.** A run was stored whole, since only its last block has a certificate. It may reach up to 1,023 blocks above the hole.
 
-**The fix.** Unless half of a run's bytes are unarchived blocks that the validator lacks, the run is charged to its peer. Each peer's share for such runs is a fifth of the room on the disk,
-apart from its share for a base. A run that does not fit is still kept, but its peer is asked no more until the others have nothing left to give, and ten seconds have passed.
+**The fix** (N3, `validator/pieces.rs`). A validator stores only a *piece* of a run: the blocks that it lacks, and the run's certificate. The rest is in its log already, or goes there in the same write.
+To serve a piece, it reads on to the certificate's block (`Splice`, in `validator/server/history.rs`). So what it serves is part of a run that it has checked, and is never too long. The log now reads
+backfilled records in order of height, so many small pieces take one read. A peer that backfills gets the lowest piece whose run reaches the block that it asks for.
 
-**What failed first.** Such a run was not kept. An independent review showed that one liar could then use up an honest peer's share, by giving all but the first block of each of that peer's runs.
-If that peer was the last honest holder, the standby never got the rest, and the replacement waited for good. The standby cannot tell whether the earlier or the later of two runs that overlap is the liar's.
+That alone was not enough. Each new block of 450 bytes still cost a certificate and a write, 1,100 bytes more, and the test's disk filled as before. So pieces wait for up to a second, or 256 KB, to share a write.
+One that lies within the run of the next shares its certificate too. While unarchived blocks wait, the validator reports neither that it is ready nor that it holds them.
 
-**Tests**, in `governed/history.rs`. `two_liars_whose_runs_repeat_each_other_neither_fill_a_newcomers_disk_nor_keep_blocks_from_it` fails without the shares.
-`a_liar_cannot_keep_the_last_holders_blocks_out_by_making_its_runs_repeat` fails if a run that does not fit is dropped.
+**What failed first.** Runs that mostly repeated were charged to a share of the disk for each peer, and dropped if they did not fit. An independent review showed that one liar could then use up an honest peer's share,
+by giving all but the first block of each of that peer's runs. So such runs were kept, and their peer was only made to wait. That left each liar a fifth of the room, and more over time. Those shares are gone.
 
-**What it cost.** Once an honest peer's share is used up, each of its runs that mostly repeats holds it up for ten seconds or more.
+**Tests.** `two_liars_cannot_fill_a_disk_that_has_room_for_an_honest_backfill`, in `governed/history.rs`, was the expected failure. The liars' runs now take 461 KB there, and honest ones 453 KB.
+`a_standby_is_not_ready_while_backfilled_blocks_wait_for_their_write` kills a standby as soon as it says that it is ready.
+In `stories/backfilling.rs`, on the real log, `blocks_that_come_in_overlapping_runs_…` restarts a validator while liars feed it, and then asks for a run from every height.
+In `the_last_holder_passes_on_…` another validator backfills from that one alone.
 
-**What is left.** Each liar can waste its fifth, and send runs that repeat just under half of their bytes. While no honest peer gives the missing blocks, each can also add one run of up to 15 MiB every ten seconds.
-That room comes back when the archives pass the validator's next snapshot. A full fix would store only the new blocks of a run, and serve them with the rest of it. That was not tried.
-`two_liars_cannot_fill_a_disk_that_has_room_for_an_honest_backfill` is expected to fail.
+**What it cost.** A backfilled record may end below its certificate, and the record of what a base has cost has lost a field. A run may take several reads to serve.
+A crash loses up to a second of fetched blocks, which are fetched again. If a record is damaged, the pieces whose runs pass through it can be served only up to a nearer certificate, until its blocks
+have been fetched again. An ordinary log has the same weakness. Liars can still have one certificate stored for each block, about 500 bytes, as a validator that was there may have, and cause one write a second.

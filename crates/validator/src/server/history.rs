@@ -200,7 +200,7 @@ mod tests {
         for piece in [piece(1, 1, 9), piece(3, 4, 9), piece(5, 6, 9), piece(7, 9, 9)] {
             holdings.replay(&Stored::Backfilled(Box::new(piece)));
         }
-        assert_eq!(holdings.start_of_run(Height(8), Height(8), Height(0)), Height(3));
-        assert_eq!(holdings.start_of_run(Height(8), Height(8), Height(4)), Height(5));
+        assert_eq!(holdings.start_of_run_with(Height(8), Height(0)), Some(Height(3)));
+        assert_eq!(holdings.start_of_run_with(Height(8), Height(4)), Some(Height(5)));
     }
 }

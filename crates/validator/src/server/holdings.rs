@@ -105,16 +105,12 @@ impl Holdings {
         self.piece_with(height).map_or(height, Height::apart)
     }
 
-    /// Where to begin a run that must reach `top`. If that block was backfilled, it is the lowest piece above `released` whose
-    /// run does. Otherwise it is above all pieces, whose runs may end too soon.
-    pub fn start_of_run(&self, from: Height, top: Height, released: Height) -> Height {
-        let Some(highest) = self.piece_with(top) else {
-            return self.pieces.range(..top).next_back().map_or(from, |(last, _)| from.max(last.next()));
-        };
+    /// If this block was backfilled: the start of the lowest piece above `released` whose run reaches it.
+    pub fn start_of_run_with(&self, top: Height, released: Height) -> Option<Height> {
         let lowest = Height(top.0.saturating_sub(MAX_RUN_BLOCKS as u64));
-        let near = self.pieces.range(lowest..=highest).filter(|&(&last, _)| last > released);
+        let near = self.pieces.range(lowest..=self.piece_with(top)?).filter(|&(&last, _)| last > released);
         let leads_there = |span: &&Span| span.certified >= top && self.next_missing(span.first) > top;
-        near.map(|(_, span)| span).find(leads_there).map_or(from, |span| span.first)
+        near.map(|(_, span)| span).find(leads_there).map(|span| span.first)
     }
 
     /// The last height of the piece that has this block.

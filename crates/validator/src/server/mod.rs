@@ -116,7 +116,7 @@ impl Server {
         out: &mut Outbox,
     ) {
         // A run that we backfilled ourselves is passed on whole, so that copies of copies are cut no finer.
-        let start = top.map_or(from, |top| self.holdings.start_of_run(from, top, released));
+        let start = top.and_then(|top| self.holdings.start_of_run_with(top, released)).unwrap_or(from);
         match self.holdings.next_held(start) {
             next if next > start || from.is_apart() => Asker::Backfiller { key, from, next }.refuse(Refusal::Gone, out),
             _ => self.ask(Asker::Backfiller { key, from, next: from.max(released).next() }, Want::Final(start), out),

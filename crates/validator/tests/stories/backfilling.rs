@@ -189,11 +189,16 @@ fn the_last_holder_passes_on_what_it_got_in_overlapping_runs_and_sends_no_block_
     for repeated in [|_| 30, |at| at * at % 23] {
         let mut shard = busy_shard();
         let true_blocks = backfill_from_repeaters(&mut shard, repeated);
-        let sent = Rc::new(Cell::new(0));
+        let backfilled = pieces(&shard, 6).iter().map(Piece::last).max().unwrap();
+        // Counted from when the newcomer has the blocks above those.
+        let sent = Rc::new(Cell::new(None));
         let count = sent.clone();
         lose_disk(&mut shard, 5, move |from, message| {
             match message {
-                CatchUp::Past(run) if from == 6 => count.set(count.get() + run.blocks.len()),
+                CatchUp::Past(run) if from == 6 => {
+                    let ends_search = run.blocks.iter().any(|block| block.header.height == backfilled.next());
+                    count.set(count.get().map(|count| count + run.blocks.len() as u64).or(ends_search.then_some(0)));
+                }
                 CatchUp::Past(run) => {
                     *message = CatchUp::NoPast { from: run.blocks[0].header.height, next: Height(u64::MAX) };
                 }
@@ -203,8 +208,8 @@ fn the_last_holder_passes_on_what_it_got_in_overlapping_runs_and_sends_no_block_
         });
         shard.wait(Duration::from_secs(20));
         assert!(served(&mut shard, 5, Height(1), Height(true_blocks.len() as u64)) == true_blocks, "it lacks blocks");
-        let tip = shard.status(0).final_height.0 as usize;
-        assert!(sent.get() <= 2 * tip, "{} blocks were sent for {tip}", sent.get());
+        let sent = sent.get().unwrap();
+        assert!(sent <= 2 * backfilled.0, "{sent} blocks were sent for {backfilled}");
     }
 }
 
