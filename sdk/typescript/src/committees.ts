@@ -76,6 +76,16 @@ export class Committees {
     return latest !== undefined && latest.committee.epoch >= known.epoch && !this.reaches(known);
   }
 
+  /** Whether the shard's lineage has a warrant that `directory` does not list, and that cannot be later than it. */
+  hasFalseWarrant(shard: number, directory: Directory): boolean {
+    const governance = directory.committees[slotOf(GOVERNANCE)];
+    return (this.#lineages.get(shard) ?? []).some(({ introduction }) => {
+      if (introduction?.kind !== "warrant" || lists(directory, introduction.charter)) return false;
+      const isByOldKeys = governance !== undefined && !this.#isSignedSince(introduction.at.header, governance);
+      return isByOldKeys || introduction.charter.number <= directory.version;
+    });
+  }
+
   /** Goes back to what the genesis says of a shard. */
   forget(shard: number): void {
     const first = this.#lineages.get(shard)?.[0];
@@ -151,10 +161,7 @@ export class Committees {
     // A committee that ended before the charter was made cannot have listed it.
     const ending = this.#lineages.get(GOVERNANCE)?.find((term) => term.committee.epoch > at.header.epoch)?.introduction;
     ensure(ending?.kind !== "succession" || ending.end.header.directoryVersion >= charter.number, "RetiredKeys");
-    if (known !== undefined && this.isSuperseded(at.header, known)) {
-      const isListed = known.charters.some((listed) => hashOf("charter", Charter, listed) === leaf);
-      ensure(isListed, "RetiredKeys");
-    }
+    if (known !== undefined && this.isSuperseded(at.header, known)) ensure(lists(known, charter), "RetiredKeys");
 
     const term: Term = { committee, introduction: { ...warrant, kind: "warrant" } };
     if (latest === undefined) {
@@ -193,4 +200,9 @@ export class Committees {
     }
     terms.push(next);
   }
+}
+
+function lists({ charters }: Directory, charter: Warrant["charter"]): boolean {
+  const hash = hashOf("charter", Charter, charter);
+  return charters.some((listed) => hashOf("charter", Charter, listed) === hash);
 }

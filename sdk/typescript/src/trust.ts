@@ -220,7 +220,10 @@ export class Trust {
 
   /** Says whether there were any. */
   #forgetFalseLineages(among = this.#vouched.directory.committees): boolean {
-    const contradicted = among.filter((listed) => this.#committees.contradicts(listed));
+    const [committees, { directory }] = [this.#committees, this.#vouched];
+    const contradicted = among.filter(
+      (listed) => committees.contradicts(listed) || committees.hasFalseWarrant(listed.scope.shard, directory),
+    );
     for (const { scope } of contradicted) this.#committees.forget(scope.shard);
     return contradicted.length > 0;
   }

@@ -95,6 +95,29 @@ test("old keys of governance rescue a shard only if the directory lists that res
   assert.deepEqual([await outcome([]), await outcome([charter])], ["unknown", "paid"]);
 });
 
+test("a false rescue that was believed is dropped once governance is heard", async () => {
+  const charter = { number: 9n, committee: later(0, "bb", 2n), start: { height: 4n, hash: "cc".repeat(32) } };
+  const halves: [string, string] = ["dd".repeat(32), hashOf("charter", Charter, charter)];
+  const old = reading({ shard: GOVERNANCE });
+  const roots = { ...old.roots, directory: node(...halves) };
+  const at = finalize({ ...old.at.header, state: hashOf("state", StateRoots, roots) });
+  const proof = { len: 1n, start: 0n, outside: [] };
+  const warrant: Introduction = { kind: "warrant", charter, successions: [], at, roots, directory: halves, proof };
+  const outcomeAfter = async (directory: Directory) => {
+    const { client } = stage(({ path }) => {
+      if (path === "/v1/directory") return listed(directory);
+      if (path.endsWith("/committees")) return { introductions: [json(Introduction, warrant)] };
+      return settled(under(charter.committee, FORGED));
+    });
+    assert.equal((await client.pay(FARE, ONCE)).outcome, "paid", "it cannot know better yet");
+    await client.directory(ONCE);
+    return (await client.pay(FARE, ONCE)).outcome;
+  };
+  assert.equal(await outcomeAfter(naming(later(GOVERNANCE, "aa"))), "unknown", "its signers have left");
+  assert.equal(await outcomeAfter({ ...GENESIS.directory, version: 9n }), "unknown", "it would be listed by now");
+  assert.equal(await outcomeAfter({ ...GENESIS.directory, version: 8n }), "paid", "it may be later");
+});
+
 test("a committee of governance that ended before a charter was made cannot warrant it", () => {
   const start = { height: 4n, hash: "cc".repeat(32) };
   const charter = { number: 5n, committee: later(0, "bb", 2n), start, author: later(GOVERNANCE, "aa") };

@@ -113,6 +113,13 @@ impl<'a> Follower<'a> {
     fn step(&mut self, scribe: &mut Option<Scribe>) -> Result<(), Error> {
         let Shared { database, settings, .. } = self.shared;
         scribe.as_mut().map_or(Ok(()), Scribe::write)?;
+        if !self.source.hears_governance() {
+            self.complain(
+                &"no recent header of governance shows which keys sit. Check governance, and this machine's clock",
+            );
+            self.stop.sleep(RETRY_PAUSE);
+            return Ok(());
+        }
         // Rows that the database has lost show at the next write. But a shard that has retired may give nothing more to write.
         if let Some(ours) = scribe
             && self.source.is_exhausted()
@@ -211,7 +218,7 @@ impl<'a> Follower<'a> {
 
     fn advance(&mut self, scribe: &mut Scribe) -> Result<(), Error> {
         let asked_at = Instant::now();
-        match self.source.blocks(scribe.height().next()).map(|run| self.take(scribe, run)) {
+        match self.source.blocks(scribe.height().next()).map(|run| self.take(scribe, run, self.source.search_time())) {
             Err(unknown) => self.miss(&unknown),
             Ok(Err(forged @ Error::Forged(_))) => {
                 tracing::warn!("shard {}: {forged}; asking another validator", self.shard);
@@ -230,7 +237,7 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
-    fn take(&mut self, scribe: &mut Scribe, run: FinalRun) -> Result<(), Error> {
+    fn take(&mut self, scribe: &mut Scribe, run: FinalRun, search_time: Duration) -> Result<(), Error> {
         let (epoch, bytes) = (run.certificate.statement.epoch, codec::encoded_len(&run) as u64);
         let mut committee = scribe.chain().committee().clone();
         // G5: only a rescue's committee is not introduced by the blocks themselves.
@@ -248,7 +255,11 @@ impl<'a> Follower<'a> {
         // Only a run that follows our tip is looked into, or a liar could lead us through the whole past at its own pace.
         if let Some(last) = run.blocks.last()
             && let Some(keys) = self.source.keys_after(&last.header)
-            && !self.is_vouched_for(scribe.certified(&run, &committee).map_err(Error::Forged)?.header.id(), keys)
+            && !self.is_vouched_for(
+                scribe.certified(&run, &committee).map_err(Error::Forged)?.header.id(),
+                keys,
+                search_time,
+            )
         {
             return Err(Error::Forged(Invalid::RetiredKeys(self.shard)));
         }
@@ -257,13 +268,17 @@ impl<'a> Follower<'a> {
 
     /// M5: keys that have left can certify a block that was dropped, or any. So their block counts only if three seats give
     /// it, or it is an ancestor of one that the newest keys have signed.
-    fn is_vouched_for(&mut self, block: BlockId, keys: Hash) -> bool {
-        let seat = self.source.seat();
-        self.source.is_backed(block)
-            || self
-                .source
-                .committees()
-                .is_ok_and(|all| self.salvage.follow_to_keys(seat, block, keys, &all, is_silence).is_ok())
+    /// A liar could draw that search out along a false branch, so it has a limit.
+    fn is_vouched_for(&mut self, block: BlockId, keys: Hash, search_time: Duration) -> bool {
+        if self.source.is_backed(block) {
+            return true;
+        }
+        let Ok(all) = self.source.committees() else { return false };
+        let found = self.salvage.follow_to_keys(self.source.seat(), block, keys, &all, is_silence, search_time);
+        if found == Ok(false) {
+            self.source.cut_search_short();
+        }
+        found == Ok(true)
     }
 
     /// The charter of the rescue that has seated the committee of this epoch.
@@ -360,7 +375,7 @@ impl<'a> Follower<'a> {
         let (height, mut misses, mut said_gone) = (chain.tip().id().height, 0, BTreeSet::new());
         while is_unfit(&chain) && misses < 3 * SEATS && !self.stop.is_asked() {
             let mut ahead = Scribe::new(self.shared.database.clone(), chain.clone());
-            match self.source.blocks(ahead.height().next()).map(|run| self.take(&mut ahead, run)) {
+            match self.source.blocks(ahead.height().next()).map(|run| self.take(&mut ahead, run, Duration::MAX)) {
                 Ok(Ok(())) => (chain, misses, said_gone) = (ahead.chain().clone(), 0, BTreeSet::new()),
                 missed @ (Err(_) | Ok(Err(Error::Forged(_)))) => {
                     if matches!(missed, Err(Unknown::Refused(Refusal::Gone))) {

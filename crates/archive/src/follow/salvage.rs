@@ -9,7 +9,7 @@ use protocol::{
     BACKING, BlockId, Committees, FAULTS, FinalHeader, Genesis, Hash, Height, SEATS, Seat, ShardId, Zip215,
 };
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -101,7 +101,7 @@ impl Salvage {
             restore.require_present_keys(&known).map_err(text)?;
         } else {
             let committees = committees().map_err(text)?;
-            self.follow_to_keys(seat, header.id(), committee.signers(), &committees, is_silent)?;
+            self.follow_to_keys(seat, header.id(), committee.signers(), &committees, is_silent, Duration::MAX)?;
             // Old keys could go on with pages for ever.
             for _ in 0..committees.most_pages(self.shard) {
                 if restore.is_paging() {
@@ -126,7 +126,7 @@ impl Salvage {
     }
 
     /// M5: keys that have left can sign any state. So such a snapshot counts only if its block is an ancestor of one that
-    /// the shard's newest keys have signed.
+    /// the shard's newest keys have signed. Says whether it got there in time.
     pub fn follow_to_keys(
         &mut self,
         first: Seat,
@@ -134,8 +134,10 @@ impl Salvage {
         keys: Hash,
         committees: &Committees,
         is_silent: fn(Option<&Unknown>) -> bool,
-    ) -> Result<(), String> {
-        loop {
+        time: Duration,
+    ) -> Result<bool, String> {
+        let began = Instant::now();
+        while began.elapsed() < time {
             let mut seats = [first].into_iter().chain(Seat::all());
             let next = seats.find_map(|seat| {
                 let answer = self.runtime.block_on(self.client.blocks(self.shard, seat, at.height.next(), PATIENCE));
@@ -150,10 +152,11 @@ impl Salvage {
             });
             let header = &next.as_ref().ok_or("no blocks lead from a snapshot by old keys to the present ones")?.header;
             if header.signers == keys {
-                return Ok(());
+                return Ok(true);
             }
             at = header.id();
         }
+        Ok(false)
     }
 
     /// Says whether there was another.

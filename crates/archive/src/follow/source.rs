@@ -25,6 +25,7 @@ pub(super) struct Source {
     /// Since the last success.
     failures: usize,
     said_gone: [bool; SEATS],
+    searches_cut_short: [u32; SEATS],
     /// In its latest answer.
     said_busy: [bool; SEATS],
     /// The order in which seats are asked to back a block. One that does not goes last.
@@ -33,9 +34,21 @@ pub(super) struct Source {
 
 impl Source {
     pub fn new(client: Client, runtime: Handle, shard: ShardId) -> Self {
-        let (turns, failed_at, failures, said_gone, said_busy) = Default::default();
+        let (turns, failed_at, failures, said_gone, said_busy, searches_cut_short) = Default::default();
         let (turn_began, backers) = (Instant::now(), Seat::all().collect());
-        Self { client, runtime, shard, turns, turn_began, failed_at, failures, said_gone, said_busy, backers }
+        Self {
+            client,
+            runtime,
+            shard,
+            turns,
+            turn_began,
+            failed_at,
+            failures,
+            said_gone,
+            searches_cut_short,
+            said_busy,
+            backers,
+        }
     }
 
     pub fn blocks(&mut self, from: Height) -> Result<FinalRun, Unknown> {
@@ -95,6 +108,12 @@ impl Source {
         })
     }
 
+    /// G1: until then, any keys of the genesis may have left, and the client takes their warrants. A read makes it ask.
+    pub fn hears_governance(&self) -> bool {
+        let has_heard = || self.runtime.block_on(self.client.has_heard_governance());
+        has_heard() || (self.committees().is_ok() && has_heard())
+    }
+
     /// N3: tells every validator, and waits for none.
     pub fn tell(&self, word: Archived) {
         for seat in Seat::all() {
@@ -126,7 +145,19 @@ impl Source {
         self.turns.seat
     }
 
+    /// How long the blocks of the seat that was asked last may take to lead to the present keys.
+    pub fn search_time(&self) -> Duration {
+        PATIENCE.saturating_mul(2u32.saturating_pow(self.searches_cut_short[self.turns.seat.index()]))
+    }
+
+    /// It may be honest. So it gets twice as long next time, and no block is given up meanwhile.
+    pub fn cut_search_short(&mut self) {
+        self.searches_cut_short[self.turns.seat.index()] += 1;
+        self.failures = 0;
+    }
+
     pub fn succeeded(&mut self) {
+        self.searches_cut_short = [0; SEATS];
         (self.failed_at[self.turns.seat.index()], self.failures, self.said_gone) = (None, 0, [false; SEATS]);
     }
 

@@ -435,6 +435,8 @@ struct Thief {
     first: Block,
     /// The heights that the archive has asked a liar for.
     asked: Mutex<Vec<Height>>,
+    /// Before each answer.
+    delay: Duration,
 }
 
 impl Thief {
@@ -454,7 +456,7 @@ impl Thief {
         });
         rig.wait_until_all_are_current(SHARD);
         rig.block_on(rig.network.connector().unwrap().save(&rig.client)).unwrap();
-        Self { keys, first, asked: Mutex::default() }
+        Self { keys, first, asked: Mutex::default(), delay: Duration::ZERO }
     }
 
     fn run_at(&self, rig: &Rig, height: Height, epoch: Epoch) -> FinalRun {
@@ -489,6 +491,7 @@ impl Thief {
                 });
                 for (archive, ticket, from) in questions {
                     self.asked.lock().unwrap().push(from);
+                    tokio::time::sleep(self.delay).await;
                     let reply = Reply::Blocks { ticket, run: self.run_at(rig, from.min(top), epoch) };
                     links.send(archive, &codec::encode(&reply));
                 }
@@ -548,4 +551,41 @@ fn an_archive_that_has_caught_up_is_not_led_back_by_a_run_that_does_not_follow_i
     });
     let asked = thief.asked.into_inner().unwrap();
     assert!(asked.iter().all(|&from| from > height), "above {height}, it asked for {asked:?}");
+}
+
+/// Each block of the false branch comes just in time, and the branch could go on up to the height at which those keys left.
+#[test]
+fn a_slow_liar_cannot_lead_an_archive_all_along_a_false_branch() {
+    let (rig, length) = (admin::start(1, 3), 20);
+    let payments = Vec::from_iter(rig.fares(2 * length).chunks(2).flat_map(|fares| rig.pay(fares)));
+    eventually("there are many blocks", || rig.status(seat(5)).final_height > Height(length));
+    let thief = Thief { delay: Duration::from_secs(2), ..Thief::rob(&rig) };
+    thief.lie_during(&rig, (Height(u64::MAX), Epoch(0)), || {
+        // So a liar is the first to answer.
+        let honest = || NEWCOMERS.into_iter().chain([5, 6].map(seat));
+        rig.kill(honest());
+        let _archive = Service::start(&rig, "archive");
+        eventually("it follows the branch", || thief.asked.lock().unwrap().contains(&Height(2)));
+        rig.restart(honest());
+        assert_archived(&rig, "network/archive.sqlite", &payments);
+    });
+    let asked = thief.asked.into_inner().unwrap();
+    assert!(!(1..=length).all(|height| asked.contains(&Height(height))), "it asked for {asked:?}");
+}
+
+/// The archive has only the genesis, by which the thief's keys still sit. Nobody but the liars answers it at first.
+#[test]
+fn a_new_archive_takes_nothing_before_it_has_heard_governance() {
+    let rig = admin::start(1, 3);
+    let (payments, thief) = (rig.pay(&rig.fares(40)), Thief::rob(&rig));
+    thief.lie_during(&rig, (Height(1), Epoch(0)), || {
+        let honest = || seats_of(ShardId::GOVERNANCE).chain(NEWCOMERS).chain([5, 6].map(seat));
+        rig.kill(honest());
+        std::fs::remove_file(rig.network.checkpoint_file()).unwrap();
+        let _archive = Service::start(&rig, "archive");
+        // Time enough to be misled.
+        thread::sleep(Duration::from_secs(5));
+        rig.restart(honest());
+        assert_archived(&rig, "network/archive.sqlite", &payments);
+    });
 }

@@ -107,9 +107,6 @@ impl Session {
         let (shard, directory) = (from.shard, self.vouched.directory.clone());
         let reaches = |lineage: &Lineage| directory.committee(shard).is_none_or(|listed| lineage.reaches(listed));
         let epoch = |all: &Committees| all.lineage(shard).map(|lineage| lineage.latest().epoch);
-        let is_false = |all: &Committees, shard| {
-            all.lineage(shard).zip(directory.committee(shard)).is_some_and(|(it, listed)| it.contradicts(listed))
-        };
         let is_behind = !self.committees.lineage(shard).is_some_and(reaches);
         let trial = self.shards[shard.slot()].peer_mut(from.seat).trial.take().filter(|_| is_behind);
         let (mut committees, was_on_trial) = (self.committees.clone(), trial.is_some());
@@ -123,7 +120,8 @@ impl Session {
             self.admit(&mut committees, introduction)
         });
         // A warrant brings governance's successions with it.
-        if let Some(robbed) = [shard, ShardId::GOVERNANCE].into_iter().find(|&it| is_false(&committees, it)) {
+        if let Some(robbed) = [shard, ShardId::GOVERNANCE].into_iter().find(|&it| self.vouched.refutes(&committees, it))
+        {
             return (false, verdict.and(Err(Invalid::RetiredKeys(robbed))));
         }
         let has_grown = epoch(&committees) > before;

@@ -9,8 +9,8 @@ use super::{Output, Sender, Session};
 use crate::{OpId, Unknown};
 use protocol::wire::{Reply, Request};
 use protocol::{
-    Address, Bucket, Directory, Floor, Genesis, Header, Moment, Now, QUORUM, Reading, Seat, ShardId, StreamCounts,
-    Time, Verified,
+    Address, Bucket, Committees, Directory, Floor, Genesis, Header, Moment, Now, QUORUM, Reading, Seat, ShardId,
+    StreamCounts, Time, Verified,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -91,6 +91,13 @@ impl Vouched {
         Floor { counts: counts.into_iter().collect(), ..Floor::default() }
     }
 
+    /// Whether that shard's lineage has passed the listed keys with others, or has a warrant that is known to be false.
+    pub fn refutes(&self, committees: &Committees, shard: ShardId) -> bool {
+        committees.lineage(shard).zip(self.directory.committee(shard)).is_some_and(|(lineage, listed)| {
+            lineage.contradicts(listed) || lineage.require_true_warrants(&self.directory).is_err()
+        })
+    }
+
     /// Why an operation that has met with this silence has no answer.
     pub fn explain(&self, silence: Unknown) -> Unknown {
         self.lacking.filter(|_| silence == Unknown::TimedOut).unwrap_or(silence)
@@ -102,6 +109,11 @@ impl Session {
     pub fn prepare(&mut self, now: Moment) {
         self.vouched.is_eager = true;
         self.ask_governance(now);
+    }
+
+    /// Whether it has a directory from governance, itself or through a checkpoint.
+    pub fn has_heard_governance(&self) -> bool {
+        self.vouched.proof.is_some()
     }
 
     /// Before an operation.
@@ -261,7 +273,7 @@ impl Session {
 
     pub(super) fn forget_false_lineages(&mut self) {
         for listed in &self.vouched.directory.committees {
-            if self.committees.lineage(listed.shard()).is_some_and(|lineage| lineage.contradicts(listed)) {
+            if self.vouched.refutes(&self.committees, listed.shard()) {
                 self.committees.forget(listed.shard());
             }
         }

@@ -210,6 +210,11 @@ impl Client {
         self.visit(|driver| driver.session.directory().clone()).await
     }
 
+    /// Whether it has a directory from governance, itself or through a checkpoint.
+    pub async fn has_heard_governance(&self) -> bool {
+        self.visit(|driver| driver.session.has_heard_governance()).await.unwrap_or(false)
+    }
+
     /// The key that a question to that seat goes to.
     pub async fn key_asked(&self, shard: ShardId, seat: Seat) -> Option<PublicKey> {
         self.visit(move |driver| driver.session.key_asked(shard, seat)).await.ok()?

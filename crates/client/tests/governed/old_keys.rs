@@ -3,6 +3,7 @@
 
 use crate::gate::{MERCHANTS, RIDERS, address, patient};
 use crate::network::{A, B, C, GATE, GOV, Network, Setting, millis, secs, standby};
+use crate::stolen_keys::{false_rescue, replace_three, sign_as};
 use protocol::merkle::Proof;
 use protocol::wire::{Agreement, Leadership, PeerMessage, Reply, Request};
 use protocol::*;
@@ -257,6 +258,39 @@ fn a_client_that_has_believed_a_false_succession_recovers_once_it_hears_governan
         assert_eq!(pay(&mut network, fare).word(), "paid");
         let saved = network.gate.session.checkpoint().committees(&network.genesis);
         assert_eq!(saved.lineage(A).unwrap().since(Epoch(0)).len(), 3);
+    }
+}
+
+/// Governance's old keys warrant a rescue of shard A, and its liar shows that before the client has heard governance.
+#[test]
+fn a_client_that_has_believed_a_false_rescue_drops_it_once_it_hears_governance() {
+    for is_restarted in [false, true] {
+        let mut network = Network::start(Setting::paused(2, 3));
+        network.is_quiet = true;
+        replace_three(&mut network, GOV);
+        network.replace_session(patient());
+        let warrant = false_rescue(&network, A);
+        let thieves = warrant.charter.committee.clone();
+        say(&mut network, Reply::Leadership(Leadership { epoch: thieves.epoch, view: View(0), leader: Seat::new(0) }));
+        say(
+            &mut network,
+            Reply::Successions { ticket: 0, successions: vec![Introduction::Warrant(Box::new(warrant))] },
+        );
+        assert_eq!(
+            network.gate.session.committees().lineage(A).unwrap().latest(),
+            &thieves,
+            "it cannot know better yet"
+        );
+        if is_restarted {
+            let checkpoint = network.gate.session.checkpoint();
+            restart_from(&mut network, checkpoint);
+        }
+        assert!(matches!(network.perform(Operation::Govern(None)), Done::Govern(Ok(_))));
+
+        let forged = sign_as(GOV, Header { height: Height(1 << 40), ..header(&network, thieves.epoch) });
+        assert!(network.gate.session.committees().verify(forged, &Zip215).is_err(), "it believes the thieves");
+        let fare = fare(&network, A, 1);
+        assert_eq!(pay(&mut network, fare).word(), "paid");
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::mpsc;
 use validator::Input;
 
 /// Three keys leave. With the two liars that a committee may hold, that makes five.
-fn replace_three(network: &mut Network, shard: ShardId) {
+pub fn replace_three(network: &mut Network, shard: ShardId) {
     for validator in network.committee(shard).keys().into_iter().take(3) {
         network.carry_out(Action::Replace { validator, standby: None });
     }
@@ -18,7 +18,7 @@ fn replace_three(network: &mut Network, shard: ShardId) {
 }
 
 /// A header of any shard, under the keys that `robbed` had in the genesis.
-fn sign_as(robbed: ShardId, header: Header) -> FinalHeader {
+pub fn sign_as(robbed: ShardId, header: Header) -> FinalHeader {
     let header = Header { signers: fixtures::committee(robbed).signers(), ..header };
     let statement = Statement { kind: Kind::Vote, epoch: header.epoch, view: View(0), block: header.id() };
     let digest = statement.digest(&Scope { network: fixtures::NETWORK, shard: header.shard });
@@ -45,7 +45,7 @@ fn false_bulletin(network: &Network, committee: &Committee, directory: Directory
 }
 
 /// A rescue that hands a shard to governance's first keys.
-fn false_rescue(network: &Network, shard: ShardId) -> Warrant {
+pub fn false_rescue(network: &Network, shard: ShardId) -> Warrant {
     let (chain, members) = (network.foremost(shard).chain(), fixtures::committee(GOV).members);
     let committee = Committee { epoch: chain.committee().epoch.next().next(), members, ..chain.committee().clone() };
     let charter = Charter { number: 1_001, committee, start: Some(chain.tip().id()), author: fixtures::committee(GOV) };
