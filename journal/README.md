@@ -119,6 +119,8 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A database that failed for a while put kept blocks in the gap (archive-x27)](archive-x27-a-failing-database-widens-a-gap.md)
 - [A retired shard's busy validators were taken for gone (archive-x28)](archive-x28-a-retired-shards-busy-validators.md)
 - [A base was given up for a date that would soon have come (archive-x29)](archive-x29-a-date-that-soon-comes.md)
+- [A new archive did not wait for governance (archive-x30)](archive-x30-a-new-archive-did-not-wait-for-governance.md)
+- [A slow liar led an archive all along a false branch (archive-x31)](archive-x31-a-slow-false-branch.md)
 - [One ride was charged twice, or opened by another fare (clients-1, clients-2, clients-8)](clients-1-one-ride-two-charges.md)
 - [A gateway's false 404 made a gate charge again (clients-2)](clients-2-a-false-404.md)
 - [Operators read one command, and signed another (clients-3)](clients-3-text-that-steers-a-terminal.md)
@@ -139,6 +141,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [The console's gate charged twice if its browser was killed (clients-x1)](clients-x1-a-killed-browser.md)
 - [A quick tap wiped out the console gate's "Open" before it was drawn (clients-x2)](clients-x2-a-tap-before-the-frame.md)
 - [A paused gateway called a good fare malformed (clients-x3)](clients-x3-a-paused-gateway.md)
+- [A client went on believing a false rescue after it had heard governance (clients-x15)](clients-x15-a-false-rescue-that-stayed.md)
 - [After a late body, a gateway closed the connection unannounced (clients-x4)](clients-x4-closed-unannounced.md)
 - [A gateway showed no directory while governance was down (clients-x5)](clients-x5-a-directory-newer-than-every-copy.md)
 - [A gateway called a body that was cut short "too large" (clients-x6)](clients-x6-a-body-cut-short.md)
@@ -224,6 +227,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A validator that had lost its disk attested a branch of the old committee (money-x32)](money-x32-an-emptied-validator-attests-a-false-branch.md)
 - [A word to go on without a shard lasted until its next outage (money-x33)](money-x33-a-word-that-did-not-lapse.md)
 - [A padded warrant made an archive's checkpoint unreadable (money-x34)](money-x34-a-padded-warrant-stopped-an-archive.md)
+- [The last keys of a retired shard can give an archive a false past (money-x28)](money-x28-a-false-past-of-a-retired-shard.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
 - [A copy of a disk repeated its operator's word (muster-x1)](muster-x1-a-copied-word.md)

@@ -426,12 +426,10 @@ async fn follow<'a, 'b>(
     let highest_asked = Cell::new(Height(0));
     let (genesis, access_key) = (world.genesis.clone(), fixtures::access_key());
     let (governance, folder) = (world.chain(ShardId::GOVERNANCE), tempfile::tempdir().unwrap());
-    let checkpoint_file = world.directory().is_retired(A).then(|| folder.path().join("checkpoint"));
-    if let Some(path) = &checkpoint_file {
-        let directory = Some((world.directory().clone(), governance.read(None).unwrap()));
-        std::fs::write(path, codec::encode(&Checkpoint { introductions: Vec::new(), directory, copy: None })).unwrap();
-    }
-    let connector = Connector { genesis, access_key, checkpoint_file, contacts: Vec::new() };
+    let path = folder.path().join("checkpoint");
+    let directory = Some((world.directory().clone(), governance.read(None).unwrap()));
+    std::fs::write(&path, codec::encode(&Checkpoint { introductions: Vec::new(), directory, copy: None })).unwrap();
+    let connector = Connector { genesis, access_key, checkpoint_file: Some(path), contacts: Vec::new() };
     let settings = Settings {
         database: books.location.clone(),
         share: "1/3".parse().unwrap(),

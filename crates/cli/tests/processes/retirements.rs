@@ -440,23 +440,29 @@ struct Thief {
 }
 
 impl Thief {
-    /// The archive will know that those keys have left. Seats 0 and 1 are the liars.
-    fn rob(rig: &Rig) -> Self {
+    /// Seats 0 and 1 are the liars.
+    fn copy_keys(rig: &Rig) -> Self {
         let read_key = |at| node::key_file::read(&rig.network.folder(seat(at)).join(node::KEY_FILE)).unwrap();
         let keys = [0, 1, 2, 3, 4].map(read_key);
         let Ok(Reply::Blocks { run, .. }) = rig.ask(seat(1), Question::Blocks(Height(1))) else { panic!("no blocks") };
         let mut first = Block::clone(&run.blocks[0]);
         first.body.proposer = first.body.proposer.after(1);
         first.header.body = first.body.hash();
+        Self { keys, first, asked: Mutex::default(), delay: Duration::ZERO }
+    }
+
+    /// The archive will know that those keys have left.
+    fn rob(rig: &Rig) -> Self {
+        let thief = Self::copy_keys(rig);
         (2..5).for_each(|at| _ = admin(rig, &format!("replace 0/{at}")));
         eventually("the client knows", || {
             rig.block_on(rig.client.governance(DEADLINE)).unwrap();
             let directory = rig.block_on(rig.client.directory()).unwrap();
-            keys[2..].iter().all(|key| directory.seat_of(&key.public()).is_none())
+            thief.keys[2..].iter().all(|key| directory.seat_of(&key.public()).is_none())
         });
         rig.wait_until_all_are_current(SHARD);
         rig.block_on(rig.network.connector().unwrap().save(&rig.client)).unwrap();
-        Self { keys, first, asked: Mutex::default(), delay: Duration::ZERO }
+        thief
     }
 
     fn run_at(&self, rig: &Rig, height: Height, epoch: Epoch) -> FinalRun {
@@ -472,7 +478,12 @@ impl Thief {
 
     /// In place of their validators, the liars give the false branch while `story` lasts. Above `top` they repeat that block.
     /// Their certificates name `epoch`.
-    fn lie_during(&self, rig: &Rig, (top, epoch): (Height, Epoch), story: impl FnOnce() + Send) {
+    fn lie_during(&self, rig: &Rig, branch: (Height, Epoch), story: impl FnOnce() + Send) {
+        rig.kill([0, 1].map(seat));
+        self.answer_during(rig, branch, story);
+    }
+
+    fn answer_during(&self, rig: &Rig, (top, epoch): (Height, Epoch), story: impl FnOnce() + Send) {
         let lie = async |at: usize| {
             let listener = TcpListener::bind(&rig.network.member(seat(at)).endpoint).unwrap();
             listener.set_nonblocking(true).unwrap();
@@ -497,7 +508,6 @@ impl Thief {
                 }
             }
         };
-        rig.kill([0, 1].map(seat));
         thread::scope(|scope| {
             let story = scope.spawn(story);
             let ended = async {
@@ -588,4 +598,35 @@ fn a_new_archive_takes_nothing_before_it_has_heard_governance() {
         rig.restart(honest());
         assert_archived(&rig, "network/archive.sqlite", &payments);
     });
+}
+
+/// No archive was listed, so the shard has retired without one. Only the thief still answers at its addresses.
+#[test]
+fn an_archive_takes_no_false_block_by_the_last_keys_of_a_shard_that_it_knows_to_have_retired() {
+    let rig = admin::start(2, 0);
+    pay_in_the_shard(&rig);
+    let thief = Thief::copy_keys(&rig);
+    admin(&rig, "drain 0");
+    retire_and_see_off(&rig);
+    eventually("its ports are free", || {
+        [0, 1].iter().all(|&at| TcpListener::bind(&rig.network.member(seat(at)).endpoint).is_ok())
+    });
+    eventually("the client knows", || {
+        rig.block_on(rig.client.governance(DEADLINE)).unwrap();
+        rig.block_on(rig.client.directory()).unwrap().is_retired(SHARD)
+    });
+    rig.block_on(rig.network.connector().unwrap().save(&rig.client)).unwrap();
+    let reader =
+        Archive::new(Location::Sqlite(rig.shell.path("network/archive.sqlite")), rig.network.genesis().clone());
+    let has_taken =
+        || reader.progress().is_ok_and(|all| all.iter().any(|it| it.shard == SHARD && it.height > Height(0)));
+    let mut is_misled = false;
+    thief.answer_during(&rig, (Height(1), Epoch(0)), || {
+        let _archive = Service::start(&rig, "archive");
+        eventually("it has taken the block, or keeps asking", || {
+            is_misled = has_taken();
+            is_misled || thief.asked.lock().unwrap().len() > 40
+        });
+    });
+    fixtures::expected_failure("money-x28", "it holds a false block", || assert!(!is_misled, "it holds a false block"));
 }
