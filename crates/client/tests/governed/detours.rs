@@ -79,7 +79,7 @@ fn assert_no_money_is_made(network: &mut Network, shard: ShardId, thieves: &Comm
     let links: Log = [link.hash()].into_iter().collect();
     let (epoch, signers) = (thieves.epoch, thieves.signers());
     let header = Header { epoch, signers, links: links.root(), successor: None, ..model.source.header };
-    let mut source = AttestedHeader { header, view: View(0), signatures: Vec::new() };
+    let mut source = AttestedHeader { header, view: View(0), signatures: Vec::new(), standby: None };
     let digest = source.attestation().digest(&thieves.scope);
     source.signatures = Seat::all().map(|seat| (seat, key_of_thief(seat).0.sign(&digest))).collect();
     let (link_proof, entries_proof) = (links.prove(0..1, 1), stream.prove(cursor..cursor + 1, cursor + 1));
