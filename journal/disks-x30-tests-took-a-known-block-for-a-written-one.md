@@ -20,6 +20,9 @@ with "the backup reaches 33, and the validator had reached 36". Now it also wait
 backup must reach the same height as before. With each wake-up of seat 3 delayed by up to 1.5 s, for 6 s in every 8, it failed
 in 6 of 20 runs before, and in none of 20 after.
 
+**A third,** `a_backup_that_is_damaged_or_unfinished_…`, made the same assumption, and a backup of no block has nothing to damage.
+It has not been seen to fail. It now waits for all seven too.
+
 **As strict.** An independent review put bugs back. Without the check of disks-6 the first test fails, and the second fails if `backup` leaves
 out the log. [The guide](../docs/deploying.md#backups) now says that a backup may end below the height that `status` has shown.
 

@@ -114,6 +114,8 @@ fn a_backup_that_is_damaged_or_unfinished_is_not_restored() {
     let rig = Rig::start(1);
     let height = Books::open().pay(&rig, &rig.fares(1))[0].receipt().unwrap().settlement.position.height;
     eventually("it has the fare", || rig.status(seat(3)).final_height.0 > height.0 + 1);
+    // It may only have fetched those blocks. They are on its disk once it has voted (S7).
+    Books::open().pay_until_all_seven_sign(&rig);
     rig.kill([seat(3)]);
     back_up(&rig, "backup");
     fs::remove_dir_all(rig.network.data(seat(3))).unwrap();
