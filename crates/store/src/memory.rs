@@ -20,6 +20,7 @@ struct State {
     files: BTreeMap<FileId, Contents>,
     files_made: FileId,
     changes: u64,
+    pages_read: u64,
     changes_left: Option<u64>,
     free_bytes: Option<u64>,
     capacity_pages: Option<usize>,
@@ -97,6 +98,10 @@ impl MemoryDisk {
     /// Another disk with the same contents: a backup.
     pub fn copy(&self) -> Self {
         Self(Arc::new(Mutex::new(self.state().clone())))
+    }
+
+    pub fn pages_read(&self) -> u64 {
+        self.state().pages_read
     }
 
     /// How many writes, syncs and changes of names it has been asked for.
@@ -288,6 +293,7 @@ impl DiskFile for MemoryFile {
 
     fn read(&self, at: u64, pages: &mut [Page]) -> io::Result<()> {
         let mut state = self.disk.state();
+        state.pages_read += pages.len() as u64;
         let stored = state.contents(self.id)?.pages.get(at as usize..at as usize + pages.len());
         for (page, stored) in pages.iter_mut().zip(stored.ok_or(io::ErrorKind::UnexpectedEof)?) {
             page.0 = bytes_of(stored);

@@ -250,6 +250,21 @@ fn records_that_are_filed_apart_are_read_lowest_first_and_never_among_others() {
     }
 }
 
+/// As a validator writes them that is given one block at a time, from the top down.
+#[test]
+fn small_records_that_are_filed_apart_in_one_batch_cost_one_read_of_it() {
+    let disk = MemoryDisk::default();
+    let (mut log, small) = (open(&disk).0, |height: u64| height.to_le_bytes().repeat(120));
+    let records = Vec::from_iter((1..=500).rev().map(|height| (Height(height).apart(), small(height))));
+    log.append(records.iter().map(|(height, bytes)| (*height, &bytes[..]))).unwrap();
+
+    let before = disk.pages_read();
+    let found = log.read(Height(101).apart(), 270 * small(0).len()).run().unwrap();
+    assert!(found == Vec::from_iter((101..=370).map(small)));
+    let (read, written) = ((disk.pages_read() - before) as usize * PAGE_BYTES, 500 * small(0).len());
+    assert!(read < 2 * written, "it read {read} bytes of a batch of {written}");
+}
+
 #[test]
 fn low_space_is_noticed() {
     let disk = MemoryDisk::default();
