@@ -171,6 +171,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A drained shard counted as archived by an archive that was listed later (history-x4)](history-x4-archived-before-the-archive-was-listed.md)
 - [A dead seat stayed empty after a restart of all while an archive was down (history-x5)](history-x5-an-empty-seat-after-a-restart-of-all.md)
 - [One silent peer kept the blocks below a gap from being copied (history-x6)](history-x6-a-silent-peer-above-a-gap.md)
+- [A standby was ready with blocks that it had only in memory (history-x7)](history-x7-ready-before-the-sync.md)
 - [A leader that serves only its followers stops the shard (known-1, known-2, known-3, agreement-8, known-11)](known-1-a-leader-that-serves-only-its-followers.md)
 - [An honest leader that gates could not reach was kept (known-2)](known-2-a-leader-out-of-reach.md)
 - [A leader that served a few of the fares was kept (known-3, agreement-8)](known-3-a-leader-teaches-patience.md)

@@ -10,7 +10,10 @@ To serve a piece, it reads on to the certificate's block (`Splice`, in `validato
 backfilled records in order of height, so many small pieces take one read. A peer that backfills gets the lowest piece whose run reaches the block that it asks for.
 
 That alone was not enough. Each new block of 450 bytes still cost a certificate and a write, 1,100 bytes more, and the test's disk filled as before. So pieces wait for up to a second, or 256 KB, to share a write.
-One that lies within the run of the next shares its certificate too. While unarchived blocks wait, the validator reports neither that it is ready nor that it holds them.
+One that lies within the run of the next shares its certificate too. While unarchived blocks wait, the validator reports neither that it is ready nor that it holds them ([history-x7](history-x7-ready-before-the-sync.md)).
+
+An independent review found that the log then read a shared write once for each piece in it: 133 MB for one request, from a write of 480 KB. A liar who gives one block at a time can bring that about.
+Neighbouring pieces of one write now take one read of it (`small_records_that_are_filed_apart_…`, in `store/tests/log.rs`).
 
 **What failed first.** Runs that mostly repeated were charged to a share of the disk for each peer, and dropped if they did not fit. An independent review showed that one liar could then use up an honest peer's share,
 by giving all but the first block of each of that peer's runs. So such runs were kept, and their peer was only made to wait. That left each liar a fifth of the room, and more over time. Those shares are gone.

@@ -37,6 +37,8 @@ struct Unsynced {
     bytes: usize,
     /// The newest block that was final when it was issued.
     tip: Height,
+    /// The highest backfilled block in it.
+    backfilled: Option<Height>,
 }
 
 struct Snapshots {
@@ -96,7 +98,9 @@ impl Durability {
             self.unwritten.push(state);
             self.issued.0 += 1;
             self.timed.get_or_insert((self.issued, now));
-            self.unsynced.push_back(Unsynced { write: self.issued, bytes, tip: blocks.chain().tip().id().height });
+            let apart = self.unwritten.iter().map(|record| record.height).filter(|height| height.is_apart());
+            let (tip, backfilled) = (blocks.chain().tip().id().height, apart.map(Height::plain).max());
+            self.unsynced.push_back(Unsynced { write: self.issued, bytes, tip, backfilled });
             self.snapshots.bytes_left = self.snapshots.bytes_left.saturating_sub(bytes as u64);
             (self.written, self.write_due) = (Some(voting.clone()), Moment::NEVER);
             out.push(Output::Write(self.issued, std::mem::take(&mut self.unwritten)));
@@ -141,6 +145,11 @@ impl Durability {
     /// N3: false for as long as a start on a full disk waits for room. All that it has fetched is then in memory only.
     pub fn has_synced(&self) -> bool {
         self.synced > WriteId(0)
+    }
+
+    /// N3: whether a write that is not synced yet holds a backfilled block above this height.
+    pub fn is_syncing_past_above(&self, height: Height) -> bool {
+        self.unsynced.iter().any(|unsynced| unsynced.backfilled > Some(height))
     }
 
     /// The last one written, if it is on disk.

@@ -902,10 +902,31 @@ fn a_standby_is_not_ready_while_backfilled_blocks_wait_for_their_write() {
     });
     network.order(Action::Replace { validator: network.committee(A).keys()[0], standby: None });
     network.until("it says that it is ready", |_| is_ready.get());
-    network.wait(millis(1));
     network.kill([newcomer]);
     let disk = &network.machines[&newcomer].disk;
     assert!((1..=height.0).all(|it| disk.holds(Height(it)) == (it > 1)), "unarchived blocks are missing");
+}
+
+/// Its disk hangs while it backfills, so all that it fetches from then on is in memory only.
+#[test]
+fn the_last_holder_keeps_its_seat_until_its_successor_has_synced_the_blocks() {
+    let (mut network, height) = unarchived(Setting::paused(1, 1));
+    let (keys, newcomer) = (network.committee(A).keys(), standby(0).1.key);
+    hold_up_backfills(&mut network);
+    let decision = network.order(Action::Replace { validator: keys[0], standby: None });
+    network.wait(secs(3));
+    network.machine(newcomer).is_full = true;
+    network
+        .meddle(move |from, _, message| from == keys[0] || !matches!(message, PeerMessage::CatchUp(CatchUp::Past(_))));
+    network.wait(secs(60));
+    assert!(!network.machines[&newcomer].disk.holds(Height(1)));
+    assert!(network.committee(A).keys() == keys && !network.machines[&keys[0]].retired, "the last holder has left");
+
+    network.kill([newcomer]);
+    network.machine(newcomer).is_full = false;
+    network.boot([newcomer]);
+    network.see_through(decision);
+    assert_held_by_all(&mut network, height);
 }
 
 /// The holder has backfilled, so it passes its runs on whole. The liar is quicker, and gives all but the first block of each.
