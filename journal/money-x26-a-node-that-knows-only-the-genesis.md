@@ -6,6 +6,7 @@
 
 **Why no rule can mend that.** It gets the same bytes as if those keys still sat, had dismissed it, and nobody else could be reached. It could refuse them only by never believing a governance of which it has heard just five.
 The same goes for an archive without a checkpoint, which believes the first governance that it hears ([archive-x30](archive-x30-a-new-archive-did-not-wait-for-governance.md)), and for any node that was out of touch while the keys left. Three keys are enough to show what a dropped block held.
+A whole shard that was down can lose all seven keys this way. The thief needs one key that the shard knows, and [a fix that took that need away](rescue-x1-only-strangers-are-left.md#the-fix-that-was-undone) was undone.
 
 **A part that is mended** (G1, `validator/oversight/bulletins.rs`). A spare at its start, or a validator on an empty disk, went by a ledger shard's bulletin until it had heard governance
 ([money-x20](money-x20-a-bulletin-by-a-retired-shard.md)). So five old keys of any shard could leave it deaf until it restarted, or have it follow a shard to which it was not assigned. A false snapshot could then have it erase its key.
