@@ -215,6 +215,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [Governance's dead seat waited for slices that only that seat could attest (meet-x2)](meet-x2-governances-seat-waits-for-itself.md)
 - [A sound key stayed set aside while a third shard was down (meet-x3)](meet-x3-a-key-that-stays-set-aside.md)
 - [Two shards with three faults each wait for each other (meet-x4)](meet-x4-two-shards-with-three-faults.md)
+- [A key that was set aside could still sign a succession (meet-x5)](meet-x5-a-succession-by-a-key-set-aside.md)
 - [A retired shard's keys had another shard erase its own (money-x20)](money-x20-a-bulletin-by-a-retired-shard.md)
 - [A ledger shard's stream could carry governance's orders (money-x21)](money-x21-orders-from-a-ledger-shard.md)
 - [A standby forgot at each start that keys had left governance (money-x22)](money-x22-a-restart-forgot-governances-keys.md)

@@ -15,9 +15,11 @@ If governance finds only four attestations in 250 ms, it sends the slice as a **
 - A confirmation now names the key and its standby. So one for a false preview lets no other key leave.
 - A shard heeds no preview by a committee of which it has set a key aside. That key may have left, and with two liars it could mislead two more.
 - Nor does it heed one that would put it three keys behind. Those and two liars could sign a succession. Two are needed if a validator dies during another's replacement.
+- Two keys behind, a shard was easier to show a false succession. An independent review found that: see [meet-x5](meet-x5-a-succession-by-a-key-set-aside.md).
 
 **Tests.** In `client/tests/governed/attesting.rs`, `a_dead_seat_of_governance_beside_two_liars_…` was the expected failure. It and `so_is_one_that_falls_empty_…` wait in vain without previews.
 In `setting_aside.rs`, `a_preview_sets_its_key_aside_…`, `a_confirmation_for_other_keys_…` and `no_preview_counts_…` show false previews to a shard. Each fails without its rule above.
 
-**Cost.** There is a new entry and a new message, a confirmation is longer, and a shard has new state roots. After `admin go-on-without`, four old keys can make that shard set a sound key of governance aside,
-for as long as it sits. For that shard it is then one of governance's two faults.
+**Cost.** There is a new entry and a new message, a confirmation is longer, and a shard has new state roots. Four keys can make a shard set a sound key of governance aside, for as long as it sits.
+After `admin go-on-without`, two liars and two keys that have left are four. So are two liars and two validators that five old keys have misled (money-x24).
+For that shard the key is then one of governance's two faults, and no preview counts there until it has left.

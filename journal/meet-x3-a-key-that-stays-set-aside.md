@@ -56,7 +56,7 @@ at most two of that committee lie, and at most two have missed the change, the s
 Governance's and a shard's sound validators can now be replaced at once, beside two faults in each. So the rule of money-x12 that made one wait for the other is gone.
 
 **Tests.** In `attesting.rs`, `a_shard_that_drops_out_as_a_sound_key_of_governance_…` was the expected failure. It and `credits_flow_beside_two_faults_…` wait in vain without the standby's attestation.
-In `setting_aside.rs`, `a_key_that_is_set_aside_counts_only_beside_…` fails if any other standby will do.
+In `setting_aside.rs`, `a_key_that_is_set_aside_counts_only_beside_…` fails if any other standby will do. `a_standby_that_has_left_in_its_turn_…` fails if one will do that is set aside itself.
 
 **Cost.** A slice has one more byte, or 97 with a standby's attestation. The order names one more key. Beside two faults, slices leave 250 ms late, and wait for the standby to have their block.
 A standby that dies meanwhile is one of its committee's faults.

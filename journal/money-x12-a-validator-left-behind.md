@@ -17,7 +17,7 @@ So a key must not leave while A is out of touch, or else not while two of B are.
 that is to leave. A slice then needs five attestations without it. The seat is given away only when all have confirmed that.
 
 So every key that A counts still sits, and at most two of them lie. Five of the new committee have attested the change, so at most two honest ones have missed it. That makes four.
-This replaces the rule of money-9 that no shard may fall three keys behind.
+This replaces the rule of money-9 that no shard may fall three keys behind. The key must not help to seat a thief either: see [meet-x5](meet-x5-a-succession-by-a-key-set-aside.md).
 
 Two faults in each shard must stop neither credits nor healing. If the key is one of the two, five others are left. If it is a sound one, only four may be:
 

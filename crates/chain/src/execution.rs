@@ -13,7 +13,7 @@ use ledger::Version;
 use protocol::{
     AlreadyChecked, BlockId, Body, Check, Committee, Confirmation, Entry, FAULTS, Hash, Header, Health, Height,
     Invalid, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Member, Position, Previewed, QUORUM, Record, Rejoin, Seat, ShardId,
-    SignedCommand, Slice, StateRoots, Time, Transfer, TransferId,
+    SignedCommand, Slice, StateRoots, Succession, Swap, Time, Transfer, TransferId,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,8 +25,8 @@ pub(crate) enum Checked<'e, T> {
     Rejoin(&'e Rejoin),
     Command(&'e SignedCommand),
     Health(&'e Health),
-    /// The last that a page of successions introduces.
-    Committee(&'e Committee),
+    /// The last that a page of successions introduces, and that page.
+    Committee(&'e Committee, &'e [Succession]),
     /// The order that a preview shows, and who has attested it.
     Preview(Box<(Previewed, Committee)>),
 }
@@ -91,7 +91,7 @@ impl<'e> Signatures<'e> {
                 }
                 self.checks.extend(checks);
                 self.introduced.push(next);
-                Ok(Checked::Committee(next))
+                Ok(Checked::Committee(next, &page.successions))
             }
             Entry::Preview(slice) => {
                 let known = self.latest_committee(ShardId::GOVERNANCE, state).ok_or(Invalid::WrongSubject)?;
@@ -224,6 +224,9 @@ impl<'a> Execution<'a> {
             }
             Checked::Slice(slice) if self.doubts_committee_of(slice.sender()) => Err(Rejected::Gap),
             Checked::Slice(slice) if self.needs_key_set_aside(slice) => Err(Rejected::AwaitsGovernance),
+            Checked::Slice(slice) if self.is_unforeseen(slice.sender(), &slice.successions) => {
+                Err(Rejected::AwaitsGovernance)
+            }
             Checked::Slice(slice) => {
                 self.state.streams.admit(slice)?;
                 self.state.is_ready_for(slice).map(|()| Checked::Slice(slice))
@@ -239,11 +242,12 @@ impl<'a> Execution<'a> {
                 Ok(Checked::Health(health))
             }
             Checked::Health(_) => Err(Rejected::Stale),
-            Checked::Committee(next) if self.waits_for_governance_to_vouch_for(next.shard()) => {
+            Checked::Committee(next, _) if self.waits_for_governance_to_vouch_for(next.shard()) => {
                 Err(Rejected::AwaitsGovernance)
             }
-            Checked::Committee(next) if self.doubts_committee_of(next.shard()) => Err(Rejected::Gap),
-            Checked::Committee(next) => Ok(Checked::Committee(next)),
+            Checked::Committee(next, _) if self.doubts_committee_of(next.shard()) => Err(Rejected::Gap),
+            Checked::Committee(next, page) if self.is_unforeseen(next.shard(), page) => Err(Rejected::AwaitsGovernance),
+            Checked::Committee(next, page) => Ok(Checked::Committee(next, page)),
             Checked::Preview(_) if self.doubts_committee_of(ShardId::GOVERNANCE) => Err(Rejected::Gap),
             Checked::Preview(it) if !self.heeds(it.0, &it.1) => Err(Rejected::Stale),
             Checked::Preview(it) => Ok(Checked::Preview(it)),
@@ -257,16 +261,34 @@ impl<'a> Execution<'a> {
         self.reintroduced.contains(&peer) || (lacks_directory && peer != ShardId::GOVERNANCE)
     }
 
+    /// X5: the keys of `peer` that are set aside, in the order in which they leave.
+    fn swaps(&self, peer: ShardId) -> impl Iterator<Item = Swap> + Clone {
+        let previewed = if peer == ShardId::GOVERNANCE { &self.state.duties.previewed[..] } else { &[] };
+        self.state.set_aside(peer).into_iter().chain(previewed.iter().copied())
+    }
+
+    /// X5: a key that is set aside still counts in a certificate. So its committee must change no other key first, and this
+    /// one only for its standby. Otherwise it could help to seat a thief, who would attest in its place.
+    fn is_unforeseen(&self, peer: ShardId, successions: &[Succession]) -> bool {
+        let Some(known) = self.state.streams.peer(peer).map(|it| &it.committee) else { return false };
+        let mut sitting = known.keys();
+        successions.iter().filter(|it| it.next.epoch > known.epoch).any(|succession| {
+            let before = std::mem::replace(&mut sitting, succession.next.keys());
+            self.swaps(peer).find(|it| before.contains(&it.leaving)).is_some_and(|due| {
+                sitting != before && sitting != before.map(|key| if key == due.leaving { due.standby } else { key })
+            })
+        })
+    }
+
     /// X5: whether a vetted slice has its five attestations only with a key that may have left. With that key's standby,
     /// five have attested both of the committee before the change and of the one after it. One of the two sits.
     fn needs_key_set_aside(&self, slice: &Slice) -> bool {
         let Some(peer) = self.state.streams.peer(slice.sender()) else { return false };
-        let ordered = self.state.set_aside(slice.sender());
-        let previewed = if slice.sender() == ShardId::GOVERNANCE { &self.state.duties.previewed[..] } else { &[] };
-        if ordered.is_none() && previewed.is_empty() {
+        let swaps = self.swaps(slice.sender());
+        if swaps.clone().next().is_none() {
             return false;
         }
-        let swaps_of = |key| ordered.iter().chain(previewed).filter(move |it| it.leaving == key);
+        let swaps_of = |key| swaps.clone().filter(move |it| it.leaving == key);
         let standby = slice.source.standby.map(|(key, _)| key).filter(|&key| swaps_of(key).next().is_none());
         let attesters = introduced(&slice.successions, &peer.committee).unwrap_or(&peer.committee);
         let counts = |seat| swaps_of(attesters.key(seat)).all(|it| Some(it.standby) == standby);
@@ -275,12 +297,15 @@ impl<'a> Execution<'a> {
 
     /// X5: whether a vetted preview is news, and can be believed. It cannot if a key of its `attesters` may have left, since that
     /// key and two liars can mislead two more. And no shard may fall three keys behind, which with two liars could sign a succession.
+    /// Nor may it skip a change of keys, or the true succession would be unforeseen.
     fn heeds(&self, Previewed { position, keys, .. }: Previewed, attesters: &Committee) -> bool {
         let Some(governance) = self.state.streams.peer(ShardId::GOVERNANCE) else { return false };
         let ordered = self.state.set_aside(ShardId::GOVERNANCE);
         let ordered = ordered.filter(|it| governance.committee.seat_of(&it.leaving).is_some());
         let unheard = || ordered.iter().chain(&self.state.duties.previewed);
+        let is_known = |key| governance.committee.seat_of(key).is_some() || unheard().any(|it| it.standby == *key);
         position >= governance.link.counts.received
+            && attesters.members.iter().all(|it| is_known(&it.key))
             && attesters.seat_of(&keys.leaving).is_some()
             && unheard().all(|it| attesters.seat_of(&it.leaving).is_none())
             && unheard().count() < FAULTS
@@ -326,7 +351,7 @@ impl<'a> Execution<'a> {
             }
             Checked::Command(signed) => self.state.machine.governance_mut().obey(signed),
             Checked::Health(health) => self.state.machine.governance_mut().hear(health),
-            Checked::Committee(next) => self.state.streams.introduce(next),
+            Checked::Committee(next, _) => self.state.streams.introduce(next),
             Checked::Preview(it) => {
                 let Previewed { keys, decision, attempt, .. } = it.0;
                 Arc::make_mut(&mut self.state.duties).previewed.push(keys);

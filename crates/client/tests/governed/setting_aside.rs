@@ -189,3 +189,107 @@ fn a_seating_ends_on_reports_only_if_three_agree_and_five_have_signed() {
         assert_eq!(network.state().totals().seats_replaced == 1, ends, "{reporters} report, and {signers} sign");
     }
 }
+
+/// A hears only previews while a key leaves governance, and then the standby that took its seat. So the thief has both keys.
+#[test]
+fn a_standby_that_has_left_in_its_turn_vouches_for_no_key() {
+    let mut network = quiet(3);
+    let (deaf, first) = (network.committee(A).keys(), network.committee(GOV).keys());
+    let of_b = network.committee(B).keys();
+    network.meddle(move |from, to, message| {
+        if let PeerMessage::Relay(relay) = message
+            && let Relay::Slice(slice) = relay
+            && deaf.contains(&to)
+            && !of_b.contains(&from)
+        {
+            *relay = Relay::Preview(slice.clone());
+        }
+        true
+    });
+    let replace = |validator, number| Action::Replace { validator, standby: Some(standby(number).1.key) };
+    network.carry_out(replace(first[0], 0));
+    network.carry_out(replace(standby(0).1.key, 1));
+    let third = network.order(replace(first[1], 2));
+    network.wait(secs(10));
+    assert_eq!(network.state().seating_awaits(&network.state().seatings()[0]), Some(A));
+
+    let live = network.foremost(A).chain();
+    assert_eq!(live.tip().peer_committee(GOV).unwrap().keys(), first);
+    let slice = invented(&network, GOV, live.tip().counts(GOV).received, vec![credit()], &[]);
+    for chain in [live, &network.restore(&live.snapshot().unwrap())] {
+        let mut draft = chain.draft(chain.tip(), chain.tip().time(), Seat::new(0));
+        let forged = Entry::Slice(attested(slice.clone(), &[0, 1, 2, 3, 4], Some(0)));
+        assert_eq!(draft.add(forged, &Zip215), Err(Rejected::AwaitsGovernance));
+    }
+    network.meddle(|_, _, _| true);
+    network.see_through(third);
+    network.audit();
+}
+
+/// A false credit. The committee to which those swaps lead attests it: its last four seats, and that standby in its new seat.
+fn credit_after(network: &Network, sender: ShardId, cursor: u64, swaps: &[Swap], number: u64) -> Entry {
+    let mut slice = attested(invented(network, sender, cursor, vec![credit()], swaps), &[3, 4, 5, 6], None);
+    let (attesters, (key, member)) = (&slice.successions.last().unwrap().next, standby(number));
+    let signature = key.sign(&slice.source.attestation().digest(&attesters.scope));
+    slice.source.signatures.insert(0, (attesters.seat_of(&member.key).unwrap(), signature));
+    Entry::Slice(slice)
+}
+
+/// The key has left. It signs a succession with two liars and two validators that were left behind, and seats a thief.
+#[test]
+fn a_key_that_is_set_aside_signs_no_succession_but_to_its_standby() {
+    let network = quiet(2);
+    with_draft(&network, |draft| {
+        let order = invented(&network, GOV, draft.counts(GOV).received, vec![set_aside(B, swap(B, 2, 0))], &[]);
+        draft.add(Entry::Slice(Box::new(order)), &Zip215).unwrap();
+        let cursor = draft.counts(B).received;
+        let mut add = |entry| draft.add(entry, &Zip215);
+        for seat in [0, 2] {
+            assert_eq!(add(credit_after(&network, B, cursor, &[swap(B, seat, 9)], 9)), Err(Rejected::AwaitsGovernance));
+        }
+        let again = Swap { leaving: standby(8).1.key, standby: standby(7).1.key };
+        let successions = invented(&network, B, cursor, vec![], &[swap(B, 0, 9), swap(B, 1, 8), again]).successions;
+        assert_eq!(add(Entry::Successions(SuccessionPage { sender: B, successions })), Err(Rejected::AwaitsGovernance));
+        assert_eq!(add(credit_after(&network, B, cursor, &[swap(B, 2, 0)], 0)), Ok(()));
+    });
+}
+
+/// The first key has left, and the second not yet. So the second standby may be misled besides two that sit.
+#[test]
+fn two_keys_that_were_previewed_leave_only_in_that_order() {
+    let network = quiet(2);
+    with_draft(&network, |draft| {
+        let (cursor, swaps) = (draft.counts(GOV).received, [0, 1].map(|it| swap(GOV, it, it as u64)));
+        let mut add = |entry| draft.add(entry, &Zip215);
+        let preview = |number: usize| {
+            let slice = invented(&network, GOV, cursor, vec![set_aside(GOV, swaps[number])], &swaps[..number]);
+            Entry::Preview(attested(slice, &[3, 4, 5, 6], None))
+        };
+        // A shard that has missed the first would refuse the true successions for good.
+        assert_eq!(add(preview(1)), Err(Rejected::Stale));
+        assert_eq!([0, 1].map(|number| add(preview(number))), [Ok(()), Ok(())]);
+        assert_eq!(add(credit_after(&network, GOV, cursor, &swaps[1..], 1)), Err(Rejected::AwaitsGovernance));
+        assert_eq!(add(credit_after(&network, GOV, cursor, &swaps, 1)), Ok(()));
+    });
+}
+
+/// A has set one key aside. That key leaves, and two more of which A has heard nothing.
+#[test]
+fn a_shard_that_was_left_out_after_it_set_a_key_aside_follows_the_true_successions() {
+    for shard in [B, GOV] {
+        let mut network = quiet(3);
+        let (deaf, first) = (network.committee(A).keys(), network.committee(shard).keys());
+        let replace = |seat: usize| Action::Replace { validator: first[seat], standby: None };
+        let decision = network.order(replace(2));
+        network.until("A has heard", |it| it.state().seatings()[0].aware.as_ref().is_some_and(|it| it.contains(&A)));
+        network.meddle(move |from, to, _| deaf.contains(&from) == deaf.contains(&to));
+        network.see_through(decision);
+        assert_eq!(network.foremost(A).chain().tip().peer_committee(shard).unwrap().keys(), first);
+        network.order(Action::GoOnWithout { shard: A });
+        [0, 1].into_iter().for_each(|seat| _ = network.carry_out(replace(seat)));
+        network.meddle(|_, _, _| true);
+        let last = network.committee(shard).keys();
+        network.until("A follows", |it| it.foremost(A).chain().tip().peer_committee(shard).unwrap().keys() == last);
+        network.audit();
+    }
+}
