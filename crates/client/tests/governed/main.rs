@@ -21,6 +21,7 @@ mod rescue;
 mod seats;
 mod setting_aside;
 mod shards;
+mod sleepers;
 mod standstills;
 mod stolen_keys;
 mod top_ups;

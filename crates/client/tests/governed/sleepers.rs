@@ -1,0 +1,146 @@
+//! M5: a whole shard is down while keys leave governance. A thief has five that sat together, which the shard has never
+//! known, and one that it knows, with which to connect. The thief is the first to speak to it.
+
+use crate::network::{A, B, GOV, Network, Setting, millis, secs, standby};
+use protocol::merkle::Log;
+use protocol::wire::{Oversight, PeerMessage, Relay};
+use protocol::*;
+use validator::Input;
+
+struct Thief {
+    keys: Vec<(Seat, SecretKey)>,
+    /// A true one, from the time when those keys sat.
+    bulletin: Bulletin,
+    successions: Vec<Succession>,
+    /// The shard's place in governance's stream.
+    cursor: u64,
+}
+
+impl Thief {
+    fn sign(&self, digest: Hash) -> Vec<(Seat, Signature)> {
+        self.keys.iter().map(|(seat, key)| (*seat, key.sign(&digest))).collect()
+    }
+
+    /// It says that the shard has retired.
+    fn false_bulletin(&self) -> PeerMessage {
+        let mut bulletin = self.bulletin.clone();
+        bulletin.directory.version = 1_000;
+        bulletin.directory.apply(&Change::Retire(A, HistoryRoot::default()));
+        bulletin.roots.directory = bulletin.directory.hash();
+        let FinalHeader { header, certificate } = &mut bulletin.at;
+        header.state = bulletin.roots.hash();
+        certificate.statement = Statement { kind: Kind::Commit, block: header.id(), ..certificate.statement };
+        certificate.signatures = self.sign(certificate.statement.digest(&fixtures::committee(GOV).scope));
+        PeerMessage::Oversight(Oversight::Bulletin(Box::new(bulletin)))
+    }
+
+    /// It founds a shard of the thief's, and orders all buckets handed over to that.
+    fn false_slice(&self) -> PeerMessage {
+        let members = std::array::from_fn(|seat| standby(100 + seat as u64).1);
+        let (run, route) = (Run::covering(Bucket::all())[0], Route { shard: B, generation: Generation(1) });
+        let entries = vec![
+            StreamEntry::Change(Box::new(Change::Committee(Committee { members, ..fixtures::committee(B) }))),
+            StreamEntry::Order(Box::new(Order::HandOver { run, to: B })),
+            StreamEntry::Change(Box::new(Change::Routes(vec![(run, route)]))),
+        ];
+        let log: Log = (0..self.cursor).map(|_| Hash::ZERO).chain(entries.iter().map(StreamEntry::hash)).collect();
+        let sent = self.cursor + entries.len() as u64;
+        let (counts, stream) = (StreamCounts { sent, received: 0 }, log.root());
+        let link = Link { peer: A, counts, stream, sent_value: 0, received_value: 0, peer_epoch: Epoch(0) };
+        let links: Log = [link.hash()].into_iter().collect();
+        let mut source = fixtures::attest(&Header { links: links.root(), ..self.bulletin.at.header.clone() });
+        source.signatures = self.sign(source.attestation().digest(&fixtures::committee(GOV).scope));
+        let (link_proof, entries_proof) = (links.prove(0..1, 1), log.prove(self.cursor..sent, sent));
+        let slice = Slice { successions: self.successions.clone(), source, link, link_proof, entries, entries_proof };
+        PeerMessage::Relay(Relay::Slice(Box::new(slice)))
+    }
+}
+
+fn replace_five_of_governance(network: &mut Network, first_standby: u64) {
+    for (number, &validator) in (first_standby..).zip(&network.committee(GOV).keys()[..QUORUM]) {
+        let (key, member) = standby(number);
+        network.order(Action::AddStandby { member, site: None });
+        network.install(key, None);
+        network.until("it is spare", |network| !network.state().spares().is_empty());
+        network.carry_out(Action::Replace { validator, standby: None });
+    }
+    network.wait(secs(2));
+}
+
+/// The shard holds all the accounts.
+fn sleep_while_keys_leave() -> (Network, Thief) {
+    let mut network = Network::start(Setting::paused(1, 0));
+    network.is_quiet = true;
+    network.wait(secs(2));
+    let cursor = network.foremost(A).chain().tip().counts(GOV).received;
+    network.kill(fixtures::committee(A).keys());
+    network.order(Action::GoOnWithout { shard: A });
+    replace_five_of_governance(&mut network, 0);
+    let chain = network.foremost(GOV).chain();
+    let seats = Seat::all().zip(chain.committee().keys()).take(QUORUM);
+    let thief = Thief {
+        keys: seats.map(|(seat, key)| (seat, network.machines[&key].key.clone())).collect(),
+        bulletin: chain.bulletin().unwrap(),
+        successions: chain.slice(A, cursor, Epoch(0)).unwrap().successions,
+        cursor,
+    };
+    replace_five_of_governance(&mut network, 5);
+    (network, thief)
+}
+
+/// For half a minute the validators hear the thief, and at most each other. Then they have a minute with the true governance.
+fn wake(network: &mut Network, thief: &Thief, hear_each_other: bool, lies: &[PeerMessage]) {
+    let (sleepers, known) = (fixtures::committee(A).keys(), fixtures::committee(GOV).keys()[0]);
+    let speakers = Vec::from_iter(thief.keys.iter().map(|(_, key)| key.public()).chain([known]));
+    network.meddle(move |from, to, _| match (sleepers.contains(&from), sleepers.contains(&to)) {
+        (true, true) => hear_each_other,
+        (one, other) => one == other,
+    });
+    network.boot(sleepers);
+    for _ in 0..120 {
+        for (to, lie) in sleepers.into_iter().flat_map(|to| lies.iter().map(move |lie| (to, lie))) {
+            for &from in &speakers {
+                if network.machines[&to].admits(from) {
+                    network.give(to, Input::Message(from, lie.clone()), millis(1));
+                }
+            }
+        }
+        network.wait(millis(250));
+    }
+    network.meddle(|_, _, _| true);
+    network.wait(secs(60));
+}
+
+fn assert_keys_are_kept(network: &Network) {
+    let erased = fixtures::committee(A).keys().iter().filter(|key| network.machines[key].retired).count();
+    assert!(erased == 0, "{erased} have erased their keys");
+}
+
+#[test]
+fn a_shard_that_slept_keeps_its_keys_whatever_bulletin_old_keys_sign() {
+    let (mut network, thief) = sleep_while_keys_leave();
+    wake(&mut network, &thief, false, &[thief.false_bulletin()]);
+    fixtures::expected_failure("money-x26", "7 have erased their keys", || assert_keys_are_kept(&network));
+}
+
+/// No key is erased here, so no rule on erasing can mend it.
+#[test]
+fn a_shard_that_slept_keeps_its_accounts_whatever_orders_old_keys_give() {
+    let (mut network, thief) = sleep_while_keys_leave();
+    wake(&mut network, &thief, true, &[thief.false_slice()]);
+    assert_keys_are_kept(&network);
+    let links = network.foremost(A).chain().links();
+    let given: u128 = links.filter(|link| link.peer == B).map(|link| link.sent_value).sum();
+    let all: u128 = crate::gate::funding().map(|(_, amount)| u128::from(amount.0)).sum();
+    fixtures::expected_failure("money-x26", "100% of the money", || {
+        assert!(given == 0, "its final blocks have given the thief {}% of the money", given * 100 / all);
+    });
+}
+
+/// Its own final blocks show that it is empty by the time that it is told that it has retired.
+#[test]
+fn a_shard_that_slept_keeps_its_keys_though_old_keys_empty_it_first() {
+    let (mut network, thief) = sleep_while_keys_leave();
+    wake(&mut network, &thief, true, &[thief.false_slice(), thief.false_bulletin()]);
+    fixtures::expected_failure("money-x26", "7 have erased their keys", || assert_keys_are_kept(&network));
+}
