@@ -1,7 +1,7 @@
 # Reports of an outage can be heard later, if governance's clocks are behind (clocks-x2)
 
 Fixed where governance's time jumps, and [where its clocks stood still](#clocks-that-stood-still), by [a challenge for each decision](#a-challenge-for-each-decision).
-One case [has no fix](#no-fix-is-possible), and one is [still open](#still-open).
+One case [has no fix](#no-fix-is-possible), and two are [still open](#still-open).
 
 **How it showed.** Governance has an outage, and then three honest validators' clocks, and two more, go back to a time within it that is not closed yet. A liar sends the reports of that time,
 which it has kept. The policy replaces a validator, or drains a shard, that was in trouble then. No money is touched.
@@ -80,6 +80,7 @@ A proven liar waits for the answers about deaths in its shard only until the old
 **Tests.** The three expected failures in `client/tests/misled/challenges.rs` are ordinary tests now. That file also has liars who keep a standby's reports back, and liars who would keep a mark on.
 `governance/tests/governance/challenges.rs` has each rule. Two tests in `policy.rs` had a standby dismissed by a governance that heard nobody at all, which is the second case above.
 The shard now reports in them, and the standby must go in the same second as before. Two tests on real processes now wait for the mark to come off, which they took for granted.
+So does the start of the operators' tests. After a late start, one of them took the old mark for that of the stall which it had caused, and hung.
 
 **Cost.** A version of the directory for each decision, unless several come up together, and up to 49 bytes of governance's state for each open question. Seven probes a second to each validator of a marked shard, as before, until the mark is off.
 Leaders that hold the stream back can delay a standby's dismissal by about 20 s, if its shard reports no trouble. While every ledger shard is down, only operators can dismiss a standby for governance.
@@ -114,3 +115,7 @@ The liar sends those of the shard, and not those of its standby, which is dismis
 
 No other rule acts on silence in the log. Taking only prompt answers would let leaders that delay them keep a dead standby in line for ever, with no wrong clock, which is worse.
 Governance's validators could instead report that they still hear the standby, whatever its reports' dates. That needs a new field in reports, and a rule for a standby whose own clock is wrong. It was not tried.
+
+An independent review found a second case under such clocks. Nothing need be due before the outage. A validator dies in it, and is still dead when governance asks. It comes back, and the liar sends the true answers
+up to 35 s later, so it is replaced all the same. Any other decision can come as late. The log is that of leaders who kept the challenge from the shard for as long, so here too only a shorter life for challenges
+would help. (`liars_get_no_validator_replaced_late_by_a_governance_that_is_30_s_behind`)

@@ -28,7 +28,9 @@ pub fn start_planned(shards: usize, standbys: usize, change: impl FnOnce(&mut Pl
     rig.wait_ready();
     eventually("governance has heard from everyone", || {
         let state = rig.block_on(rig.client.governance(DEADLINE)).unwrap().state;
-        state.spares().len() == standbys && state.directory().shards().all(|shard| state.is_beating(shard))
+        // A shard that started late has been marked, and its mark comes off only after a challenge.
+        let runs = |shard| state.is_beating(shard) && !state.directory().is_stalled(shard);
+        state.spares().len() == standbys && state.directory().shards().all(runs)
     });
     rig
 }

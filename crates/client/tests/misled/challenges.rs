@@ -16,7 +16,7 @@ fn suspend_governance_and_replay(
     network: &mut Network,
     is_kept: fn(&Health) -> bool,
     outage: impl FnOnce(&mut Network),
-    mut watch: impl FnMut(&Network),
+    mut watch: impl FnMut(&mut Network),
 ) {
     let (governors, (overhear, overheard)) = (network.committee(GOV).keys(), mpsc::channel());
     let suspended: Vec<_> = governors[2..].iter().map(|&key| (key, network.machine(key).validator.take())).collect();
@@ -188,6 +188,40 @@ fn liars_get_no_standby_dismissed_by_a_governance_that_is_a_minute_behind() {
 fn liars_get_no_standby_dismissed_by_a_governance_that_is_20_s_behind() {
     fixtures::expected_failure("clocks-x2", "a standby that is well is dismissed", || {
         assert!(!is_standby_dismissed_after(secs(20)), "a standby that is well is dismissed");
+    });
+}
+
+/// Nothing is due before the outage. The validator dies in it, and comes back 3 s after governance has asked.
+/// Returns whether it is replaced, by answers that are as old as the outage was long.
+fn is_replaced_after_it_came_back(outage: Duration) -> bool {
+    let mut network = settled_network(1);
+    let (victim, mut is_back) = (network.committee(A).key(Seat::new(4)), false);
+    let outage = |network: &mut Network| {
+        network.kill([victim]);
+        network.wait(outage);
+    };
+    let come_back = |network: &mut Network| {
+        if !is_back && network.state().directory().version > 0 {
+            network.wait(secs(3));
+            assert_eq!(network.causes(), []);
+            network.boot([victim]);
+            is_back = true;
+        }
+    };
+    suspend_governance_and_replay(&mut network, |_| true, outage, come_back);
+    assert!(is_back, "governance did not ask, so this shows nothing");
+    network.causes().iter().any(|cause| matches!(cause, Cause::Dead { .. }))
+}
+
+#[test]
+fn liars_get_no_validator_replaced_late_by_a_governance_that_is_a_minute_behind() {
+    assert!(!is_replaced_after_it_came_back(secs(60)));
+}
+
+#[test]
+fn liars_get_no_validator_replaced_late_by_a_governance_that_is_30_s_behind() {
+    fixtures::expected_failure("clocks-x2", "a validator that is well is replaced", || {
+        assert!(!is_replaced_after_it_came_back(secs(30)), "a validator that is well is replaced");
     });
 }
 
