@@ -39,7 +39,7 @@ pub struct Progress {
 }
 
 impl Progress {
-    fn none(shard: ShardId) -> Self {
+    pub(crate) fn none(shard: ShardId) -> Self {
         let (height, time, epoch, directory_version, counts, flushed, closed) = Default::default();
         Self {
             shard,

@@ -1,5 +1,6 @@
 //! The thread that keeps one shard written.
 
+use super::notice::{Finding, Notice};
 use super::salvage::{Salvage, is_silence};
 use super::signing::Signing;
 use super::source::Source;
@@ -9,10 +10,10 @@ use chain::Chain;
 use client::Unknown;
 use protocol::wire::{Archived, FinalRun, Refusal};
 use protocol::{
-    BACKING, BlockId, Charter, Committees, Epoch, Hash, Height, Introduction, Invalid, SEATS, ShardId, Verified,
-    Warrant, Zip215, codec,
+    BACKING, BlockId, Charter, Committees, Epoch, Hash, Height, HistoryRoot, Introduction, Invalid, SEATS,
+    Seat, ShardId, Verified, Warrant, Zip215, codec,
 };
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
@@ -35,6 +36,7 @@ pub(super) struct Follower<'a> {
     source: Source,
     governance: Source,
     salvage: Salvage,
+    notice: Notice,
     checkpoint: Checkpoint,
     signing: Signing,
     is_retired: bool,
@@ -65,6 +67,7 @@ impl<'a> Follower<'a> {
             source,
             governance: Source::new(shared.client.clone(), shared.runtime.clone(), ShardId::GOVERNANCE),
             salvage: Salvage::new(shared.client.clone(), shared.runtime.clone(), shared.genesis.clone(), shard),
+            notice: Notice::new(shared.client.clone(), shared.runtime.clone(), shard),
             checkpoint: Checkpoint::at(Height(0)),
             signing: Signing::default(),
             is_retired: false,
@@ -218,7 +221,9 @@ impl<'a> Follower<'a> {
 
     fn advance(&mut self, scribe: &mut Scribe) -> Result<(), Error> {
         let asked_at = Instant::now();
-        match self.source.blocks(scribe.height().next()).map(|run| self.take(scribe, run, self.source.search_time())) {
+        let from = scribe.height().next();
+        let given = self.notice.kept_run(from).map_or_else(|| self.source.blocks(from), Ok);
+        match given.map(|run| self.take(scribe, run, self.source.search_time())) {
             Err(unknown) => self.miss(&unknown),
             Ok(Err(forged @ Error::Forged(_))) => {
                 tracing::warn!("shard {}: {forged}; asking another validator", self.shard);
@@ -253,7 +258,12 @@ impl<'a> Follower<'a> {
             committee = charter.committee;
         }
         // Only a run that follows our tip is looked into, or a liar could lead us through the whole past at its own pace.
-        if let Some(last) = run.blocks.last()
+        if let Some(end) = self.end() {
+            scribe.certified(&run, &committee).map_err(Error::Forged)?;
+            if !self.is_run_in_notice(scribe.chain(), &run, end) {
+                return Err(Error::Forged(Invalid::RetiredKeys(self.shard)));
+            }
+        } else if let Some(last) = run.blocks.last()
             && let Some(keys) = self.source.keys_after(&last.header)
             && !self.is_vouched_for(
                 scribe.certified(&run, &committee).map_err(Error::Forged)?.header.id(),
@@ -264,6 +274,41 @@ impl<'a> Follower<'a> {
             return Err(Error::Forged(Invalid::RetiredKeys(self.shard)));
         }
         scribe.take(run, &committee).inspect(|()| self.checkpoint.bytes_since += bytes)
+    }
+
+    /// The history in the shard's notice, if it has retired.
+    fn end(&self) -> Option<HistoryRoot> {
+        Some(self.source.retirement()?.retirement(self.shard)?.history)
+    }
+
+    /// G2: the run must follow the tip. Blocks above the notice's height follow from a state that holds no money.
+    fn is_run_in_notice(&mut self, chain: &Chain, run: &FinalRun, end: HistoryRoot) -> bool {
+        let (mut history, mut last) = (chain.history().clone(), None);
+        for id in run.blocks.iter().map(|block| block.header.id()).take_while(|id| id.height <= end.height) {
+            history.push(id.hash);
+            last = Some(id);
+        }
+        let finding = last.map_or(Finding::Proven, |last| self.notice.prove(self.source.seat(), last, history, end));
+        if finding == Finding::Unfinished {
+            self.source.cut_search_short();
+        }
+        finding == Finding::Proven
+    }
+
+    /// G2: the seats take turns to lead from this state to the root, until one has or all have failed.
+    fn is_state_in_notice(&mut self, chain: &Chain, end: HistoryRoot) -> bool {
+        let mut seats = VecDeque::from_iter(Seat::all());
+        while let Some(seat) = seats.pop_front().filter(|_| !self.stop.is_asked()) {
+            match self.notice.prove(seat, chain.tip().id(), chain.history().clone(), end) {
+                Finding::Proven => return true,
+                Finding::Unproven => {}
+                Finding::Unfinished => {
+                    seats.push_back(seat);
+                    self.stop.sleep(PACE);
+                }
+            }
+        }
+        false
     }
 
     /// M5: keys that have left can certify a block that was dropped, or any. So their block counts only if three seats give
@@ -328,9 +373,12 @@ impl<'a> Follower<'a> {
     /// will try again.
     fn salvages(&mut self, scribe: &mut Scribe) -> Result<bool, Error> {
         // G2: a state after the last block in its notice has nothing to be checked against.
-        let end = self.source.retirement().and_then(|it| Some(it.retirement(self.shard)?.history.height));
+        let end = self.end();
         match self.salvage.oldest_state(scribe.height(), || self.source.committees()) {
-            Ok(Some(chain)) if end.is_some_and(|end| chain.tip().id().height >= end) => return Ok(false),
+            Ok(Some(chain)) if end.is_some_and(|end| chain.tip().id().height >= end.height) => return Ok(false),
+            Ok(Some(chain)) if end.is_some_and(|end| !self.is_state_in_notice(&chain, end)) => {
+                self.complain(&"no blocks lead from a snapshot to the history in its retirement notice");
+            }
             Ok(Some(chain)) if Scribe::is_in_future(&chain, calendar::now()) => self.wait_or_pass(chain)?,
             Ok(Some(chain)) if Scribe::is_mid_move(&chain) => self.pass(chain, Scribe::is_mid_move)?,
             // The database's failure must cost no seat a try.
@@ -412,7 +460,8 @@ impl<'a> Follower<'a> {
         if !self.outlasts_other_writers(chain.tip().id().height)? {
             return Ok(());
         }
-        *scribe = match Scribe::skip_to(self.shared.database.clone(), chain) {
+        let skip_to = if self.end().is_some() { Scribe::skip_in_retired } else { Scribe::skip_to };
+        *scribe = match skip_to(self.shared.database.clone(), chain) {
             Err(Error::Behind { .. }) => {
                 self.miss(&"a validator's state is in the middle of a move");
                 return Ok(());

@@ -1,6 +1,7 @@
 //! The archive's process: one thread for each shard that it follows, and one client that they share.
 
 mod follower;
+mod notice;
 mod salvage;
 mod signing;
 mod source;

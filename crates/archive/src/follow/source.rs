@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
 /// Longer than an idle shard takes to make a block.
-const PATIENCE: Duration = Duration::from_secs(3);
+pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 /// A seat that has failed us is left alone for this long, unless all have.
 const SHUNNED_FOR: Duration = Duration::from_secs(30);
 const ROUNDS_BEFORE_GIVING_UP: usize = 3;

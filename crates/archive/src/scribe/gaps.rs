@@ -22,6 +22,15 @@ impl Scribe {
     /// It fails as behind if the state is in the middle of a move, and one from a moment later will do. So it does if
     /// the state is dated in the future, or the gap would last until then.
     pub fn skip_to(database: Arc<Database>, chain: Chain) -> Result<Self, Error> {
+        Self::skip(database, chain, false)
+    }
+
+    /// G2: the same in a shard that has retired. The gap parts what is written from the notice, so it takes that in.
+    pub(crate) fn skip_in_retired(database: Arc<Database>, chain: Chain) -> Result<Self, Error> {
+        Self::skip(database, chain, true)
+    }
+
+    fn skip(database: Arc<Database>, chain: Chain, is_retired: bool) -> Result<Self, Error> {
         let (shard, time) = (chain.shard(), date_of(chain.tip()));
         if Self::is_in_future(&chain, calendar::now()) || Self::is_mid_move(&chain) {
             return Err(Error::Behind { shard, time });
@@ -30,7 +39,8 @@ impl Scribe {
         database.transaction(Durability::Synced, |sql| {
             let written = lock(sql, shard)?;
             if written.height < chain.tip().id().height {
-                record_gap(sql, &written, time, &used, chain.directory().version, |bucket| chain.route(bucket))?;
+                let (from, until) = if is_retired { disown(&written, time) } else { (written.clone(), time) };
+                record_gap(sql, &from, until, &used, chain.directory().version, |bucket| chain.route(bucket))?;
                 subtrees::write_peaks(sql, shard, chain.history())?;
                 advance(sql, &written, &chain, passed_after(written.passed, steady_time_of(chain.tip())))?;
             }
@@ -75,7 +85,8 @@ impl Scribe {
                 // Its last state is lost too, so nothing bounds the expiries that it has used.
                 let mut used = ClosedExpiries::default();
                 used.close(Time(0)..=Time(u64::MAX), Time(0));
-                record_gap(sql, &written, calendar::now(), &used, directory.version, route)?;
+                let (from, until) = disown(&written, calendar::now());
+                record_gap(sql, &from, until, &used, directory.version, route)?;
                 // Readers learn from these counts which shards exist, and it may have filled a new one during the gap.
                 let counts: Vec<_> = directory.committees.iter().map(|peer| written.counts(peer.shard())).collect();
                 sql.query("UPDATE shards SET counts = $2 WHERE shard = $1", &values![shard, codec::encode(&counts)])?;
@@ -90,6 +101,12 @@ impl Scribe {
             sql.query("UPDATE shards SET retired = 1 WHERE shard = $1", &values![shard]).map(|_| true)
         })
     }
+}
+
+/// G2: blocks that cannot be tied to the notice may be a thief's, taken before we heard of the retirement. So a gap
+/// after them begins where the shard did, and lasts at least as long as they do. Their rows stay.
+fn disown(written: &Progress, until: Time) -> (Progress, Time) {
+    (Progress::none(written.shard), until.max(written.steady_time).max(written.passed))
 }
 
 /// Any bucket may have left the shard during the gap, so the owners as of its end are written down.

@@ -141,6 +141,27 @@ fn a_history_that_the_retired_keys_signed_instead_of_the_true_one_is_not_taken_f
     assert!(matches!(look_up(&books, &paid), Err(Error::Behind { shard: RETIRING, .. })));
 }
 
+/// The archive took them before it heard of the retirement. They stop short of the notice, and close the fare's expiry.
+#[test]
+fn false_blocks_before_the_gap_of_a_retired_shard_deny_no_fare_and_close_no_day() {
+    let [mut world, mut forged] = [World::new(), World::new()];
+    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(RETIRING));
+    let paid = world.pay(rider, WALLETS, 250, "");
+    forged.pass(2 * DAY);
+    while world.chain(RETIRING).tip().id().height < forged.chain(RETIRING).tip().id().height {
+        world.block(RETIRING, []);
+    }
+    retire(&mut world);
+    world.pass(DAY);
+    books.catch_up(&forged, [RETIRING]);
+    books.catch_up(&world, OTHERS);
+
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
+    assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));
+    assert!(matches!(books.money(rider, FIRST_DAY), Err(Error::Gap { shard: RETIRING, .. })));
+    assert!(matches!(look_up(&books, &paid), Err(Error::Gap { shard: RETIRING, .. })));
+}
+
 fn proves_old_receipts(books: impl FnOnce(&World) -> Books) {
     let mut world = World::new();
     let (mut books, rider) = (books(&world), world.wallet_in(RETIRING));

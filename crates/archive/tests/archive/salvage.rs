@@ -16,7 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(180);
 
 /// How many requests of each kind a validator refuses at first.
 #[derive(Clone, Copy, Default)]
-struct Busy {
+struct Busy<'a> {
     saved: usize,
     blocks: usize,
     /// So many requests for blocks are answered before those.
@@ -25,9 +25,13 @@ struct Busy {
     later_parts: usize,
     /// It does not refuse them, but answers nothing, as if it were frozen or cut off.
     is_mute: bool,
+    /// It gives the blocks of this world instead.
+    branch: Option<&'a World>,
+    /// It gives one block at a time, each after so long.
+    drip: Option<Duration>,
 }
 
-fn all_busy_for(requests: usize) -> impl Fn(Seat) -> Busy {
+fn all_busy_for(requests: usize) -> impl Fn(Seat) -> Busy<'static> {
     move |_| Busy { saved: requests, blocks: requests, ..Busy::default() }
 }
 
@@ -35,7 +39,7 @@ fn all_busy_for(requests: usize) -> impl Fn(Seat) -> Busy {
 async fn serve(
     world: &World,
     saved: &[Snapshot],
-    mut busy: Busy,
+    mut busy: Busy<'_>,
     (shard, seat): (ShardId, Seat),
     listener: TcpListener,
     highest_asked: &Cell<Height>,
@@ -47,6 +51,7 @@ async fn serve(
         let (id, bytes) = (PartId { height: snapshot?.height(), index }, snapshot?.part(index)?);
         Some(Reply::Snapshot { ticket, part: SnapshotPart { id, bytes } })
     };
+    let (world, most) = (busy.branch.unwrap_or(world), busy.drip.map_or(MAX_RUN_BLOCKS, |_| 1));
     loop {
         links.ready().await;
         let mut questions = Vec::new();
@@ -59,6 +64,9 @@ async fn serve(
         for (asker, request) in questions {
             if let Request::Blocks { from, .. } = request {
                 highest_asked.set(highest_asked.get().max(from));
+                if let Some(delay) = busy.drip {
+                    tokio::time::sleep(delay).await;
+                }
             }
             let is_spared = matches!(request, Request::Blocks { .. }) && busy.first_blocks > 0;
             busy.first_blocks -= usize::from(is_spared);
@@ -80,7 +88,7 @@ async fn serve(
                     part_of(saved.iter().find(|it| it.height() >= part.height), ticket, part.index)
                 }
                 Request::Blocks { ticket, from } if from > saved[0].height() => {
-                    world.run_after(shard, Height(from.0 - 1), MAX_RUN_BLOCKS).map(|run| Reply::Blocks { ticket, run })
+                    world.run_after(shard, Height(from.0 - 1), most).map(|run| Reply::Blocks { ticket, run })
                 }
                 Request::Blocks { ticket, .. } => Some(Reply::Refused { ticket, why: Refusal::Gone }),
                 _ => None,
@@ -205,7 +213,7 @@ fn a_base_that_only_two_silent_validators_hold_is_waited_for() {
 }
 
 /// Only so many seats have the base, and only they are busy.
-async fn assert_base_is_used(holders: usize, busy: Busy) {
+async fn assert_base_is_used(holders: usize, busy: Busy<'_>) {
     let (mut world, listeners) = found(day(FIRST_DAY).start);
     world.deliver();
     let base = world.chain(A).snapshot().unwrap();
@@ -301,7 +309,7 @@ async fn a_retired_shards_validators_are_waited_for_while_they_refuse_the_blocks
     assert_retired_base_is_used(true, busy_once_the_base_is_proven).await;
 }
 
-fn busy_once_the_base_is_proven(seat: Seat) -> Busy {
+fn busy_once_the_base_is_proven(seat: Seat) -> Busy<'static> {
     Busy { blocks: 6, first_blocks: usize::from(seat.index() == 0), ..Busy::default() }
 }
 
@@ -324,7 +332,7 @@ fn a_retired_shards_validators_are_waited_for_while_they_answer_nothing() {
     });
 }
 
-async fn assert_retired_base_is_used(is_in_future: bool, busy: impl Fn(Seat) -> Busy) {
+async fn assert_retired_base_is_used(is_in_future: bool, busy: impl Fn(Seat) -> Busy<'static>) {
     let (world, listeners, books, paid, saved) = retire_after_a_fare(is_in_future);
     assert_found(&world, listeners, &books, |_| &saved, busy, &paid).await;
 }
@@ -341,6 +349,91 @@ fn retire_after_a_fare(is_in_future: bool) -> (World, Vec<TcpListener>, Books, V
     let (mut books, paid, _) = pay(&mut world);
     retire(&mut world, &mut books);
     (world, listeners, books, paid, [base])
+}
+
+/// A shard that has retired after a fare, and a thief's branch of it, which is as long and has the older base.
+struct Robbed {
+    world: World,
+    forged: World,
+    books: Books,
+    paid: Verified<Receipt>,
+    base: [Snapshot; 1],
+    false_base: [Snapshot; 1],
+}
+
+/// The fare is so many blocks after the true base.
+fn rob(blocks_between: usize) -> (Robbed, Vec<TcpListener>) {
+    let (mut world, listeners) = found_with(day(FIRST_DAY).start, &[A, ShardId::GOVERNANCE]);
+    let mut forged = world.clone();
+    forged.pay(forged.wallet_in(A), WALLETS, 99, "");
+    let false_base = [forged.chain(A).snapshot().unwrap()];
+    (0..2).for_each(|_| world.deliver());
+    let base = [world.chain(A).snapshot().unwrap()];
+    (0..blocks_between).for_each(|_| world.block(A, []));
+    let (mut books, paid, _) = pay(&mut world);
+    retire(&mut world, &mut books);
+    while forged.chain(A).tip().id().height < world.chain(A).tip().id().height {
+        forged.block(A, []);
+    }
+    (Robbed { world, forged, books, paid, base, false_base }, listeners)
+}
+
+/// The thief answers at three seats, so a count of seats would not help.
+#[tokio::test]
+async fn a_false_base_by_the_last_keys_of_a_retired_shard_is_not_used() {
+    let ((Robbed { world, forged, books, paid, base, false_base }, listeners), lies) =
+        (rob(0), |it: Seat| it.index() < 3);
+    let busy = |seat| Busy { branch: lies(seat).then_some(&forged), ..Busy::default() };
+    assert_found(&world, listeners, &books, |seat| if lies(seat) { &false_base } else { &base }, busy, &paid).await;
+}
+
+/// The thief's blocks follow from the true base. Only two seats give the true ones.
+#[tokio::test]
+async fn false_blocks_by_the_last_keys_of_a_retired_shard_do_not_displace_the_true_ones() {
+    let (mut world, listeners) = found_with(day(FIRST_DAY).start, &[A, ShardId::GOVERNANCE]);
+    world.deliver();
+    let (base, mut forged) = ([world.chain(A).snapshot().unwrap()], world.clone());
+    (0..3 * MAX_RUN_BLOCKS).for_each(|_| forged.block(A, []));
+    let (mut books, paid, _) = pay(&mut world);
+    (0..MAX_RUN_BLOCKS).for_each(|_| world.block(A, []));
+    retire(&mut world, &mut books);
+    let busy = |seat: Seat| Busy { branch: (![3, 4].contains(&seat.index())).then_some(&forged), ..Busy::default() };
+    assert_found(&world, listeners, &books, |_| &base, busy, &paid).await;
+}
+
+/// The archive took a false block before it heard of the retirement, and then goes on from a true base.
+#[tokio::test]
+async fn a_true_base_of_a_retired_shard_does_not_vouch_for_the_blocks_before_its_gap() {
+    let (mut world, listeners) = found_with(day(FIRST_DAY).start, &[A, ShardId::GOVERNANCE]);
+    let (mut forged, rider) = (world.clone(), world.wallet_in(A));
+    world.pay(rider, WALLETS, 250, "");
+    forged.pass(2 * DAY);
+    world.pass(2 * DAY);
+    // The false blocks are then too few to make up a subtree that the root needs.
+    while world.chain(A).history().len() < (forged.chain(A).history().len() + 1).next_power_of_two() {
+        world.block(A, []);
+    }
+    let base = [world.chain(A).snapshot().unwrap()];
+    let (mut books, paid, _) = pay(&mut world);
+    retire(&mut world, &mut books);
+    books.catch_up(&forged, [A]);
+    assert_found(&world, listeners, &books, |_| &base, all_busy_for(0), &paid).await;
+    let statement = books.money(rider, FIRST_DAY);
+    assert!(matches!(statement, Err(Error::Gap { shard: A, .. })), "{statement:?}");
+}
+
+#[test]
+fn a_slow_liar_with_a_false_base_does_not_hold_the_archive_up() {
+    let ((Robbed { world, forged, books, base, false_base, .. }, listeners), lies) =
+        (rob(200), |it: Seat| it.index() == 0);
+    let liar = Busy { branch: Some(&forged), drip: Some(Duration::from_secs(1)), ..Busy::default() };
+    let busy = |seat| if lies(seat) { liar } else { Busy::default() };
+    let governed = [world.chain(ShardId::GOVERNANCE).snapshot().unwrap()];
+    let saved_by = |seat| if lies(seat) { &false_base[..] } else { &base };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let patience = Duration::from_secs(40);
+    let (went_on, _) = runtime.block_on(follow(&world, listeners, &books, (saved_by, |_| &governed), busy, patience));
+    fixtures::expected_failure("archive-x32", "it does not go on", || assert!(went_on, "it does not go on"));
 }
 
 /// One seat has the base. The database refuses the gap more often than that seat has tries.
@@ -399,12 +492,12 @@ fn pay(world: &mut World) -> (Books, Verified<Receipt>, Snapshot) {
     (books, paid, world.chain(A).snapshot().unwrap())
 }
 
-async fn assert_found<'a>(
+async fn assert_found<'a, 'c>(
     world: &World,
     listeners: Vec<TcpListener>,
     books: &Books,
     saved_by: impl Fn(Seat) -> &'a [Snapshot],
-    busy: impl Fn(Seat) -> Busy,
+    busy: impl Fn(Seat) -> Busy<'c>,
     paid: &Verified<Receipt>,
 ) {
     let governed = [world.chain(ShardId::GOVERNANCE).snapshot().unwrap()];
@@ -415,12 +508,12 @@ async fn assert_found<'a>(
 }
 
 /// Says whether the archive has caught up in that time, and the highest height from which it has asked for blocks.
-async fn follow<'a, 'b>(
+async fn follow<'a, 'b, 'c>(
     world: &World,
     listeners: Vec<TcpListener>,
     books: &Books,
     (saved_by, governed_by): (impl Fn(Seat) -> &'a [Snapshot], impl Fn(Seat) -> &'b [Snapshot]),
-    busy: impl Fn(Seat) -> Busy,
+    busy: impl Fn(Seat) -> Busy<'c>,
     patience: Duration,
 ) -> (bool, Height) {
     let highest_asked = Cell::new(Height(0));

@@ -22,6 +22,7 @@ pub fn day(date: &str) -> Range<Time> {
     calendar::day(date, "UTC").unwrap()
 }
 
+#[derive(Clone)]
 pub struct World {
     pub genesis: Arc<Genesis>,
     openings: Vec<Vec<u8>>,

@@ -625,8 +625,9 @@ fn an_archive_takes_no_false_block_by_the_last_keys_of_a_shard_that_it_knows_to_
         let _archive = Service::start(&rig, "archive");
         eventually("it has taken the block, or keeps asking", || {
             is_misled = has_taken();
-            is_misled || thief.asked.lock().unwrap().len() > 40
+            // It asks for the first block again only if it has refused it.
+            is_misled || thief.asked.lock().unwrap().iter().filter(|&&from| from == Height(1)).count() > 2
         });
     });
-    fixtures::expected_failure("money-x28", "it holds a false block", || assert!(!is_misled, "it holds a false block"));
+    assert!(!is_misled && !has_taken(), "it holds a false block");
 }

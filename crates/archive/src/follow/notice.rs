@@ -1,0 +1,142 @@
+//! G2: nobody guards a retired shard's keys, so its blocks count only under the root in its retirement notice. No
+//! validator proves an old block in that history. So the archive reads on to the notice's height, and compares the root.
+
+use super::source::{PATIENCE, is_busy};
+use client::{Client, Unknown};
+use protocol::merkle::Frontier;
+use protocol::wire::FinalRun;
+use protocol::{BACKING, BlockId, Hash, Height, HistoryRoot, SEATS, Seat, ShardId, codec};
+use std::collections::BTreeMap;
+use std::time::Instant;
+use tokio::runtime::Handle;
+
+/// Of one search. The blocks beyond these need another.
+const MOST_HASHES: usize = 1 << 19;
+/// Of the runs that one search keeps, since the validators may leave before they are asked again.
+const MOST_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Finding {
+    Proven,
+    /// The blocks lead to another root, or nobody gives the next.
+    Unproven,
+    /// The seat's time is up, or honest validators are busy. Its next search from that block goes on from there.
+    Unfinished,
+}
+
+pub(super) struct Notice {
+    client: Client,
+    runtime: Handle,
+    shard: ShardId,
+    /// Each seat has its own, so that a liar can spoil no other's.
+    searches: [Option<Search>; SEATS],
+    /// The last search that came to the root.
+    proven: Option<Search>,
+    /// How many failed searches each seat has given blocks to.
+    failures: [u32; SEATS],
+}
+
+struct Search {
+    from: BlockId,
+    at: BlockId,
+    history: Frontier,
+    /// Of the blocks from `from` on.
+    hashes: Vec<Hash>,
+    /// By their first heights.
+    runs: BTreeMap<Height, FinalRun>,
+    bytes: usize,
+    /// The last one is asked first.
+    givers: Vec<Seat>,
+}
+
+impl Search {
+    fn is_continued_by(&self, run: &FinalRun) -> bool {
+        let mut headers = run.blocks.iter().map(|block| &block.header);
+        let last = headers.try_fold(self.at, |parent, header| (header.parent_id() == parent).then(|| header.id()));
+        last.is_some_and(|last| last.height > self.at.height)
+    }
+
+    fn add(&mut self, run: FinalRun, end: Height) {
+        let first = self.at.height.next();
+        for block in run.blocks.iter().take_while(|block| block.header.height <= end) {
+            self.at = block.header.id();
+            self.history.push(self.at.hash);
+            if self.hashes.len() < MOST_HASHES {
+                self.hashes.push(self.at.hash);
+            }
+        }
+        self.bytes = self.bytes.saturating_add(codec::encoded_len(&run));
+        if self.bytes <= MOST_BYTES {
+            self.runs.insert(first, run);
+        }
+    }
+
+    fn hash_at(&self, height: Height) -> Option<Hash> {
+        self.hashes.get(usize::try_from(height.0.checked_sub(self.from.height.0)?).ok()?).copied()
+    }
+}
+
+impl Notice {
+    pub fn new(client: Client, runtime: Handle, shard: ShardId) -> Self {
+        Self { client, runtime, shard, searches: Default::default(), proven: None, failures: [0; SEATS] }
+    }
+
+    /// A run that a search has read. The caller must verify it like any other.
+    pub fn kept_run(&mut self, from: Height) -> Option<FinalRun> {
+        self.proven.as_mut()?.runs.remove(&from)
+    }
+
+    /// Whether `block`, with which `history` ends, is under the root. It must not be above the root's height.
+    pub fn prove(&mut self, seat: Seat, block: BlockId, history: Frontier, end: HistoryRoot) -> Finding {
+        if let Some(hash) = self.proven.as_ref().and_then(|proven| proven.hash_at(block.height)) {
+            return if hash == block.hash { Finding::Proven } else { Finding::Unproven };
+        }
+        let begun = self.searches[seat.index()].take().filter(|search| search.from == block);
+        let mut search = begun.unwrap_or_else(|| {
+            let (hashes, runs, givers) = (vec![block.hash], BTreeMap::new(), vec![seat]);
+            Search { from: block, at: block, history, hashes, runs, bytes: 0, givers }
+        });
+        let finding = self.read_on(&mut search, end);
+        match finding {
+            Finding::Proven => (self.proven, self.searches) = (Some(search), Default::default()),
+            Finding::Unproven => search.givers.iter().for_each(|giver| self.failures[giver.index()] += 1),
+            Finding::Unfinished => self.searches[seat.index()] = Some(search),
+        }
+        finding
+    }
+
+    fn read_on(&self, search: &mut Search, end: HistoryRoot) -> Finding {
+        let began = Instant::now();
+        while search.at.height < end.height {
+            if began.elapsed() > PATIENCE {
+                return Finding::Unfinished;
+            }
+            let is_good = |answer: &Result<_, _>| answer.as_ref().is_ok_and(|run| search.is_continued_by(run));
+            let mut answers = self.ask(search.givers.last().copied(), search.at.height.next());
+            if !answers.iter().any(|(_, answer)| is_good(answer)) {
+                answers = self.ask(Seat::all(), search.at.height.next());
+            }
+            let busy = answers.iter().filter(|(_, answer)| is_busy(answer.as_ref().err())).count();
+            answers.retain(|(_, answer)| is_good(answer));
+            let best = answers.into_iter().min_by_key(|(seat, _)| self.failures[seat.index()]);
+            let Some((giver, Ok(run))) = best else {
+                return if busy >= BACKING { Finding::Unfinished } else { Finding::Unproven };
+            };
+            search.givers.retain(|&other| other != giver);
+            search.givers.push(giver);
+            search.add(run, end.height);
+        }
+        let is_root = search.history.len() == end.height.0 + 1 && search.history.root() == end.root;
+        if is_root { Finding::Proven } else { Finding::Unproven }
+    }
+
+    /// All at once.
+    fn ask(&self, seats: impl IntoIterator<Item = Seat>, from: Height) -> Vec<(Seat, Result<FinalRun, Unknown>)> {
+        let ask = |seat| {
+            let (client, shard) = (self.client.clone(), self.shard);
+            self.runtime.spawn(async move { (seat, client.blocks(shard, seat, from, PATIENCE).await) })
+        };
+        let asked: Vec<_> = seats.into_iter().map(ask).collect();
+        asked.into_iter().filter_map(|answer| self.runtime.block_on(answer).ok()).collect()
+    }
+}
