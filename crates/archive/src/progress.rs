@@ -1,6 +1,6 @@
 //! How far the archive has each shard, and so what it may say that it has not found.
 
-use crate::sql::{Connection, Row};
+use crate::sql::{Connection, Row, values};
 use crate::{Error, calendar};
 use client::ReadToken;
 use protocol::{CLOCK_TOLERANCE, ClosedExpiries, Epoch, GRACE, Genesis, Height, ShardId, StreamCounts, Time, codec};
@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 pub(crate) const COLUMNS: &str = "shard, height, time, steady_time, passed, epoch, directory_version, counts, flushed, dependencies, \
-     closed, is_empty, retired";
+     closed, is_empty, retired, is_in_doubt";
 
 /// If our own clock goes back by no more than this, we go on, and date all movements after the days that are closed.
 const LONGEST_SETBACK: Duration = Duration::from_secs(86_400);
@@ -27,6 +27,8 @@ pub struct Progress {
     pub(crate) passed: Time,
     /// G2: all its blocks that touched money are written or in a recorded gap, and nothing more will come of it.
     pub retired: bool,
+    /// G2: it has retired, and its notice does not prove what is written yet.
+    is_in_doubt: bool,
     pub(crate) epoch: Epoch,
     pub(crate) directory_version: u64,
     pub(crate) counts: Vec<StreamCounts>,
@@ -39,7 +41,7 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub(crate) fn none(shard: ShardId) -> Self {
+    fn none(shard: ShardId) -> Self {
         let (height, time, epoch, directory_version, counts, flushed, closed) = Default::default();
         Self {
             shard,
@@ -48,6 +50,7 @@ impl Progress {
             steady_time: time,
             passed: time,
             retired: false,
+            is_in_doubt: false,
             epoch,
             directory_version,
             counts,
@@ -84,7 +87,19 @@ impl Progress {
             closed: codec::decode(&row.bytes()?)?,
             is_empty: row.number()? != 0,
             retired: row.number()? != 0,
+            is_in_doubt: row.number()? != 0,
         })
+    }
+
+    /// G2: as it was at some moment when the shard is known to have still served.
+    pub(crate) fn confirmed(sql: &mut dyn Connection, shard: ShardId) -> Result<Self, Error> {
+        let query = format!("SELECT {COLUMNS} FROM marks WHERE shard = $1 AND is_confirmed = 1");
+        sql.query(&query, &values![shard])?.pop().map_or(Ok(Self::none(shard)), Self::from_row)
+    }
+
+    /// No later movement is dated before this, however far behind the clocks were.
+    pub(crate) fn start_of_gap(&self) -> Time {
+        self.steady_time.max(self.passed)
     }
 
     pub(crate) fn counts(&self, peer: ShardId) -> StreamCounts {
@@ -120,7 +135,10 @@ impl Gap {
 
 /// Of all ledger shards. Rows are only ever added, so a query made after loading this finds all that it accounts for.
 pub(crate) struct Coverage {
+    /// As far as answers may rest on them.
     pub shards: Vec<Progress>,
+    /// With the blocks that are in doubt.
+    pub written: Vec<Progress>,
     gaps: Vec<Gap>,
 }
 
@@ -134,8 +152,12 @@ impl Coverage {
         for progress in written {
             shards.get_mut(usize::from(progress.shard.0)).into_iter().for_each(|place| place.clone_from(&progress));
         }
+        let written = shards.clone();
+        for progress in shards.iter_mut().filter(|progress| progress.is_in_doubt) {
+            *progress = Progress::confirmed(sql, progress.shard)?;
+        }
         let gaps = sql.query("SELECT shard, from_time, until_time, closed_before, used_after FROM gaps", &[])?;
-        Ok(Self { shards, gaps: gaps.into_iter().map(Gap::from_row).collect::<Result<_, Error>>()? })
+        Ok(Self { shards, written, gaps: gaps.into_iter().map(Gap::from_row).collect::<Result<_, Error>>()? })
     }
 
     pub fn of(&self, shard: ShardId) -> Progress {

@@ -11,7 +11,7 @@ use client::Unknown;
 use protocol::wire::{Archived, FinalRun, Refusal};
 use protocol::{
     BACKING, BlockId, Charter, Committees, Epoch, Hash, Height, HistoryRoot, Introduction, Invalid, SEATS,
-    Seat, ShardId, Verified, Warrant, Zip215, codec,
+    Seat, ShardId, Time, Verified, Warrant, Zip215, codec,
 };
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Display;
@@ -27,6 +27,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const WRITER_PATIENCE: Duration = Duration::from_secs(5);
 /// To execute past a snapshot puts blocks in the gap. So one that is dated no further ahead is always waited for.
 const LONGEST_WAIT_FOR_DATE: Duration = Duration::from_secs(3600);
+const MARK_INTERVAL: Duration = Duration::from_secs(5);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(super) struct Follower<'a> {
@@ -42,6 +43,8 @@ pub(super) struct Follower<'a> {
     is_retired: bool,
     /// Whether the database has all of the retired shard.
     has_ended: bool,
+    /// What the last mark was told.
+    served_at: Time,
     complained_at: Option<Instant>,
 }
 
@@ -72,6 +75,7 @@ impl<'a> Follower<'a> {
             signing: Signing::default(),
             is_retired: false,
             has_ended: false,
+            served_at: Time(0),
             complained_at: None,
         }
     }
@@ -91,7 +95,7 @@ impl<'a> Follower<'a> {
     fn follow(&mut self) -> Result<(), Error> {
         let mut scribe = self.resume()?;
         while !self.stop.is_asked() {
-            match self.step(&mut scribe).and_then(|()| self.remind()) {
+            match self.step(&mut scribe).and_then(|()| self.remind()).and_then(|()| self.mark()) {
                 Ok(()) => {}
                 // The state in memory is kept, since the validators may no longer have the blocks since the checkpoint.
                 Err(error @ Error::Database(_)) => {
@@ -353,6 +357,18 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
+    fn mark(&mut self) -> Result<(), Error> {
+        let (database, last) = (&self.shared.database, self.served_at);
+        if let Some(time) = self.source.served_at().filter(|time| time.distance(last) >= MARK_INTERVAL) {
+            if Scribe::written_height(database, self.shard)? == Height(0) {
+                return Ok(());
+            }
+            Scribe::mark(database, self.shard, time)?;
+            self.served_at = time;
+        }
+        Ok(())
+    }
+
     fn remind(&mut self) -> Result<(), Error> {
         let Shared { settings, database, genesis, .. } = self.shared;
         let Some(key) = &settings.key else { return Ok(()) };
@@ -460,8 +476,7 @@ impl<'a> Follower<'a> {
         if !self.outlasts_other_writers(chain.tip().id().height)? {
             return Ok(());
         }
-        let skip_to = if self.end().is_some() { Scribe::skip_in_retired } else { Scribe::skip_to };
-        *scribe = match skip_to(self.shared.database.clone(), chain) {
+        *scribe = match Scribe::skip_to(self.shared.database.clone(), chain) {
             Err(Error::Behind { .. }) => {
                 self.miss(&"a validator's state is in the middle of a move");
                 return Ok(());

@@ -4,7 +4,10 @@ use super::turns::Turns;
 use chain::{Chain, Restore};
 use client::{Client, Question, ReadToken, Subject, Unknown};
 use protocol::wire::{Archived, FinalRun, PartId, Refusal};
-use protocol::{BACKING, BlockId, Committees, Directory, Genesis, Hash, Header, Height, SEATS, Seat, ShardId, Zip215};
+use protocol::{
+    BACKING, BlockId, CLOCK_TOLERANCE, Committees, Directory, Genesis, Hash, Header, Height, SEATS, Seat, ShardId,
+    Time, Zip215,
+};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
@@ -138,6 +141,14 @@ impl Source {
     /// The directory, if it lists the shard as retired.
     pub fn retirement(&self) -> Option<Arc<Directory>> {
         self.runtime.block_on(self.client.directory()).ok().filter(|directory| directory.is_retired(self.shard))
+    }
+
+    /// G2: a time of our clock by which the shard had not retired, unless we know that it has since.
+    pub fn served_at(&self) -> Option<Time> {
+        // The directory is read second, so it is no older than that header.
+        let heard = self.runtime.block_on(self.client.governance_time()).ok()?;
+        let directory = self.runtime.block_on(self.client.directory()).ok()?;
+        (!directory.is_retired(self.shard)).then(|| heard - 2 * CLOCK_TOLERANCE)
     }
 
     /// The one that was asked last.

@@ -63,7 +63,7 @@ impl Archive {
 
     /// Of each ledger shard.
     pub fn progress(&self) -> Result<Vec<Progress>, Error> {
-        self.ask(|_, coverage| Ok(coverage.shards.clone()))
+        self.ask(|_, coverage| Ok(coverage.written.clone()))
     }
 
     /// M5: a shard's committees after `known`, oldest first. They are there even when its validators no longer are.

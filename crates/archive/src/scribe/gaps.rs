@@ -22,15 +22,6 @@ impl Scribe {
     /// It fails as behind if the state is in the middle of a move, and one from a moment later will do. So it does if
     /// the state is dated in the future, or the gap would last until then.
     pub fn skip_to(database: Arc<Database>, chain: Chain) -> Result<Self, Error> {
-        Self::skip(database, chain, false)
-    }
-
-    /// G2: the same in a shard that has retired. The gap parts what is written from the notice, so it takes that in.
-    pub(crate) fn skip_in_retired(database: Arc<Database>, chain: Chain) -> Result<Self, Error> {
-        Self::skip(database, chain, true)
-    }
-
-    fn skip(database: Arc<Database>, chain: Chain, is_retired: bool) -> Result<Self, Error> {
         let (shard, time) = (chain.shard(), date_of(chain.tip()));
         if Self::is_in_future(&chain, calendar::now()) || Self::is_mid_move(&chain) {
             return Err(Error::Behind { shard, time });
@@ -39,8 +30,7 @@ impl Scribe {
         database.transaction(Durability::Synced, |sql| {
             let written = lock(sql, shard)?;
             if written.height < chain.tip().id().height {
-                let (from, until) = if is_retired { disown(&written, time) } else { (written.clone(), time) };
-                record_gap(sql, &from, until, &used, chain.directory().version, |bucket| chain.route(bucket))?;
+                record_gap(sql, &written, time, &used, chain.directory().version, |bucket| chain.route(bucket))?;
                 subtrees::write_peaks(sql, shard, chain.history())?;
                 advance(sql, &written, &chain, passed_after(written.passed, steady_time_of(chain.tip())))?;
             }
@@ -64,7 +54,8 @@ impl Scribe {
     /// G2: records that a shard has no more blocks to give, and says whether it did.
     ///
     /// That takes a verified directory which lists the shard as retired, and every block up to the height in its
-    /// notice. Readers then stop waiting for the shard, so whatever is missing must be recorded as a gap.
+    /// notice. Readers then stop waiting for the shard, so whatever is missing must be recorded as a gap. Blocks before
+    /// a gap cannot be tied to the notice, so the gap takes in those that came after the last confirmed mark.
     pub fn retire(
         database: &Database,
         directory: &Directory,
@@ -72,41 +63,47 @@ impl Scribe {
         if_missing: IfMissing,
     ) -> Result<bool, Error> {
         let Some(&Retirement { history, .. }) = directory.retirement(shard) else { return Ok(false) };
+        // The inner error is for after the commit.
         database.transaction(Durability::Synced, |sql| {
             let written = lock(sql, shard)?;
             if written.retired {
-                return Ok(true);
+                return Ok(Ok(true));
             }
-            if written.height < history.height {
-                if if_missing == IfMissing::Wait {
-                    return Ok(false);
-                }
+            let is_short = written.height < history.height;
+            if is_short && if_missing == IfMissing::Wait {
+                sql.query("UPDATE shards SET is_in_doubt = 1 WHERE shard = $1", &values![shard])?;
+                return Ok(Ok(false));
+            }
+            let confirmed = Progress::confirmed(sql, shard)?;
+            let has_root = !is_short && history.height > Height(0);
+            let root = if has_root { subtrees::root(sql, shard, history.height)? } else { None };
+            if root.is_some_and(|root| root != history.root) {
+                sql.query("UPDATE shards SET is_in_doubt = 1 WHERE shard = $1", &values![shard])?;
+                return Ok(Err(Error::Damaged(format!(
+                    "its blocks of shard {shard} are not those that governance recorded when the shard retired, so \
+                     someone has signed others with the retired keys"
+                ))));
+            }
+            // If a gap hides the root, the state after that gap may be false too.
+            if root.is_none() && confirmed.height < history.height {
                 let route = |bucket| directory.placement.route(bucket);
                 // Its last state is lost too, so nothing bounds the expiries that it has used.
                 let mut used = ClosedExpiries::default();
                 used.close(Time(0)..=Time(u64::MAX), Time(0));
-                let (from, until) = disown(&written, calendar::now());
-                record_gap(sql, &from, until, &used, directory.version, route)?;
+                record_gap(sql, &written, calendar::now(), &used, directory.version, route)?;
                 // Readers learn from these counts which shards exist, and it may have filled a new one during the gap.
                 let counts: Vec<_> = directory.committees.iter().map(|peer| written.counts(peer.shard())).collect();
                 sql.query("UPDATE shards SET counts = $2 WHERE shard = $1", &values![shard, codec::encode(&counts)])?;
-            } else if history.height > Height(0)
-                && subtrees::root(sql, shard, history.height)?.is_some_and(|root| root != history.root)
-            {
-                return Err(Error::Damaged(format!(
-                    "its blocks of shard {shard} are not those that governance recorded when the shard retired, so \
-                     someone has signed others with the retired keys"
-                )));
             }
-            sql.query("UPDATE shards SET retired = 1 WHERE shard = $1", &values![shard]).map(|_| true)
-        })
+            let query = "UPDATE gaps SET from_time = $3, closed_before = $4,
+                         until_time = CASE WHEN from_time > until_time THEN from_time ELSE until_time END
+                         WHERE shard = $1 AND from_height > $2";
+            let closed = codec::encode(&confirmed.closed);
+            sql.query(query, &values![shard, confirmed.height, confirmed.start_of_gap(), closed])?;
+            sql.query("UPDATE shards SET retired = 1, is_in_doubt = 0 WHERE shard = $1", &values![shard])?;
+            Ok(Ok(true))
+        })?
     }
-}
-
-/// G2: blocks that cannot be tied to the notice may be a thief's, taken before we heard of the retirement. So a gap
-/// after them begins where the shard did, and lasts at least as long as they do. Their rows stay.
-fn disown(written: &Progress, until: Time) -> (Progress, Time) {
-    (Progress::none(written.shard), until.max(written.steady_time).max(written.passed))
 }
 
 /// Any bucket may have left the shard during the gap, so the owners as of its end are written down.
@@ -119,10 +116,9 @@ fn record_gap(
     route: impl Fn(Bucket) -> Route,
 ) -> Result<(), Error> {
     let (closed_before, used_after) = (codec::encode(&from.closed), codec::encode(used));
-    // No movement in the gap is dated before this, however far behind the clocks were.
     let passed = from.passed;
-    let (since, until) = (from.steady_time.max(passed), until.max(passed));
-    sql.insert("gaps", &[&values![from.shard, since, until, closed_before, used_after]])?;
+    let (since, until) = (from.start_of_gap(), until.max(passed));
+    sql.insert("gaps", &[&values![from.shard, from.height, since, until, closed_before, used_after]])?;
     for (bucket, route) in Bucket::all().map(|bucket| (bucket, route(bucket))) {
         if route.generation > Generation(1) {
             let query = "INSERT INTO owners_after_gaps VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING";

@@ -21,7 +21,8 @@ CREATE TABLE shards (
     dependencies BYTEA NOT NULL,    -- encoded: those of its header (Q5)
     closed BYTEA NOT NULL,          -- encoded: its closed expiries (M3)
     is_empty BIGINT NOT NULL,       -- it holds no bucket
-    retired BIGINT NOT NULL         -- and all its blocks that touched money are written, or are in a gap
+    retired BIGINT NOT NULL,        -- and all its blocks that touched money are written, or are in a gap
+    is_in_doubt BIGINT NOT NULL     -- it has retired, and its notice does not prove what is written yet (G2)
 );
 
 -- Every transfer that was executed, at its position in the payer's shard.
@@ -132,6 +133,7 @@ CREATE TABLE committees (
 -- Blocks that no validator had any more.
 CREATE TABLE gaps (
     shard BIGINT NOT NULL,
+    from_height BIGINT NOT NULL,    -- of the last block that was written before it
     from_time BIGINT NOT NULL,
     until_time BIGINT NOT NULL,
     closed_before BYTEA NOT NULL,   -- encoded: the expiries that were closed at its start, so none of its transfers has one
@@ -145,4 +147,25 @@ CREATE TABLE checkpoints (
     height BIGINT NOT NULL,
     bytes BYTEA NOT NULL,
     PRIMARY KEY (shard, part)
+);
+
+-- Copies of a shard's row in `shards`. One is confirmed once governance shows that the shard still served after it was set.
+CREATE TABLE marks (
+    shard BIGINT NOT NULL,
+    height BIGINT NOT NULL,
+    time BIGINT NOT NULL,
+    steady_time BIGINT NOT NULL,
+    passed BIGINT NOT NULL,
+    epoch BIGINT NOT NULL,
+    directory_version BIGINT NOT NULL,
+    counts BYTEA NOT NULL,
+    flushed BYTEA NOT NULL,
+    dependencies BYTEA NOT NULL,
+    closed BYTEA NOT NULL,
+    is_empty BIGINT NOT NULL,
+    retired BIGINT NOT NULL,
+    is_in_doubt BIGINT NOT NULL,
+    is_confirmed BIGINT NOT NULL,
+    set_at BIGINT NOT NULL,         -- by the archive's clock
+    PRIMARY KEY (shard, is_confirmed)
 );

@@ -4,7 +4,7 @@ use crate::world::*;
 use client::ReadToken;
 use protocol::{Action, Committees, GRACE, Invalid, Receipt, ShardId, Verified, Zip215, fixtures};
 use ridgeline_archive::fixtures::Postgres;
-use ridgeline_archive::{Absence, ArchivedTransfer, Cursor, Error, IfMissing, Movement, Origin, Scribe};
+use ridgeline_archive::{Absence, ArchivedTransfer, Cursor, Error, IfMissing, Movement, Origin, Scribe, calendar};
 
 const RETIRING: ShardId = SHARDS[0];
 const OTHERS: [ShardId; 2] = [SHARDS[1], SHARDS[2]];
@@ -141,24 +141,93 @@ fn a_history_that_the_retired_keys_signed_instead_of_the_true_one_is_not_taken_f
     assert!(matches!(look_up(&books, &paid), Err(Error::Behind { shard: RETIRING, .. })));
 }
 
-/// The archive took them before it heard of the retirement. They stop short of the notice, and close the fare's expiry.
-#[test]
-fn false_blocks_before_the_gap_of_a_retired_shard_deny_no_fare_and_close_no_day() {
-    let [mut world, mut forged] = [World::new(), World::new()];
-    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(RETIRING));
+/// Governance shows that the shard still served after all that is written.
+fn confirm(books: &Books) {
+    (0..2).for_each(|_| Scribe::mark(&books.database, RETIRING, calendar::now() + DAY).unwrap());
+}
+
+/// The archive has a true first day. The thief's branch lacks a fare of the third, and goes on for two days.
+/// The archive takes it before it hears of the retirement.
+fn assert_only_the_first_day_counts(
+    books: impl FnOnce(&World) -> Books,
+    is_longer: bool,
+    judge: impl FnOnce(&Books, &World, &dyn Fn(&Books) -> [Option<Error>; 2]),
+) {
+    let mut world = World::new();
+    let (mut books, rider) = (books(&world), world.wallet_in(RETIRING));
+    world.pay(rider, rider, 1, "");
+    world.pass(2 * DAY);
+    books.catch_up(&world, SHARDS);
+    confirm(&books);
+    let (first_day, mut forged) = (books.money(rider, FIRST_DAY).unwrap(), world.clone());
     let paid = world.pay(rider, WALLETS, 250, "");
     forged.pass(2 * DAY);
-    while world.chain(RETIRING).tip().id().height < forged.chain(RETIRING).tip().id().height {
+    let height = |world: &World| world.chain(RETIRING).tip().id().height;
+    while height(&world) < height(&forged) {
         world.block(RETIRING, []);
     }
     retire(&mut world);
     world.pass(DAY);
+    while is_longer && height(&forged) < height(&world) {
+        forged.block(RETIRING, []);
+    }
+    let misled_at = calendar::now();
     books.catch_up(&forged, [RETIRING]);
+    // The first of these confirms the mark that was waiting. The next was set after governance's word.
+    (0..3).for_each(|_| Scribe::mark(&books.database, RETIRING, misled_at).unwrap());
     books.catch_up(&world, OTHERS);
 
-    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
-    assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));
-    assert!(matches!(books.money(rider, FIRST_DAY), Err(Error::Gap { shard: RETIRING, .. })));
+    judge(&books, &world, &|books| {
+        assert_eq!(books.money(rider, FIRST_DAY).as_ref(), Ok(&first_day));
+        [books.money(rider, "2020-03-03").err(), look_up(books, &paid).err()]
+    });
+}
+
+fn are_behind(refusals: [Option<Error>; 2]) -> bool {
+    refusals.iter().all(|it| matches!(it, Some(Error::Behind { shard: RETIRING, .. })))
+}
+
+fn are_gaps(refusals: [Option<Error>; 2]) -> bool {
+    refusals.iter().all(|it| matches!(it, Some(Error::Gap { shard: RETIRING, .. })))
+}
+
+#[test]
+fn false_blocks_that_stop_short_of_the_notice_deny_no_fare_and_close_no_day() {
+    let server = Postgres::start();
+    let judge = |books: &Books, world: &World, ask: &dyn Fn(&Books) -> [Option<Error>; 2]| {
+        assert_eq!(close(books, world, IfMissing::Wait), Ok(false));
+        assert!(are_behind(ask(books)), "{:?}", ask(books));
+        assert_eq!(close(books, world, IfMissing::RecordGap), Ok(true));
+        assert!(are_gaps(ask(books)), "{:?}", ask(books));
+    };
+    assert_only_the_first_day_counts(Books::in_sqlite, false, judge);
+    assert_only_the_first_day_counts(|world| Books::at(server.location(), world), false, judge);
+}
+
+#[test]
+fn false_blocks_that_contradict_the_notice_deny_no_fare_and_close_no_day() {
+    assert_only_the_first_day_counts(Books::in_sqlite, true, |books, world, ask| {
+        assert!(matches!(close(books, world, IfMissing::RecordGap), Err(Error::Damaged(_))));
+        assert!(are_behind(ask(books)), "{:?}", ask(books));
+    });
+}
+
+/// The thief's state is dated before the fare, so the gap that leads to it would not seem to hold that.
+#[test]
+fn a_false_state_above_the_notice_denies_no_fare() {
+    let [mut world, mut forged] = [World::new(), World::new()];
+    let mut books = Books::in_sqlite(&world);
+    world.pass(DAY);
+    let paid = world.pay(world.wallet_in(RETIRING), WALLETS, 250, "");
+    retire(&mut world);
+    let length = 2 * world.chain(RETIRING).history().len();
+    while forged.chain(RETIRING).history().len() < length.next_power_of_two() {
+        forged.block(RETIRING, []);
+    }
+    books.skip(&forged, RETIRING).unwrap();
+    books.catch_up(&world, OTHERS);
+
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
     assert!(matches!(look_up(&books, &paid), Err(Error::Gap { shard: RETIRING, .. })));
 }
 

@@ -600,6 +600,17 @@ fn a_new_archive_takes_nothing_before_it_has_heard_governance() {
     });
 }
 
+/// G2: without that, a gap at the shard's retirement would take in its whole past.
+#[test]
+fn an_archive_notes_how_far_it_had_come_while_the_shard_still_served() {
+    let rig = admin::start(1, 0);
+    let _archive = Service::start(&rig, "archive");
+    await_archived(&rig, Height(1));
+    let database = rusqlite::Connection::open(rig.shell.path("network/archive.sqlite")).unwrap();
+    let query = "SELECT height FROM marks WHERE shard = 0 AND is_confirmed = 1";
+    eventually("a mark is confirmed", || database.query_row(query, [], |row| row.get(0)).is_ok_and(|it: i64| it > 0));
+}
+
 /// No archive was listed, so the shard has retired without one. Only the thief still answers at its addresses.
 #[test]
 fn an_archive_takes_no_false_block_by_the_last_keys_of_a_shard_that_it_knows_to_have_retired() {

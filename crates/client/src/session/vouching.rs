@@ -116,6 +116,11 @@ impl Session {
         self.vouched.proof.is_some()
     }
 
+    /// No later than the header by which governance last proved its directory.
+    pub fn governance_time(&self) -> Time {
+        self.vouched.time
+    }
+
     /// Before an operation.
     pub(super) fn consult_governance(&mut self, now: Now) {
         // A header that wrong clocks have dated ahead must not stay recent until then.

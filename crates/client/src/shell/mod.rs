@@ -18,7 +18,7 @@ use governance::Decision;
 use protocol::wire::{FinalRun, PartId, Reply, Status};
 use protocol::{
     Address, Committees, Directory, Epoch, Genesis, Height, Introduction, Lineage, PublicKey, Receipt, Seat, SecretKey,
-    ShardId, SignedCommand, SignedTransfer, Verified, Zip215,
+    ShardId, SignedCommand, SignedTransfer, Time, Verified, Zip215,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -213,6 +213,11 @@ impl Client {
     /// Whether it has a directory from governance, itself or through a checkpoint.
     pub async fn has_heard_governance(&self) -> bool {
         self.visit(|driver| driver.session.has_heard_governance()).await.unwrap_or(false)
+    }
+
+    /// No later than the header by which governance last proved its directory.
+    pub async fn governance_time(&self) -> Result<Time, Unknown> {
+        self.visit(|driver| driver.session.governance_time()).await
     }
 
     /// The key that a question to that seat goes to.
