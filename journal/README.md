@@ -121,6 +121,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A base was given up for a date that would soon have come (archive-x29)](archive-x29-a-date-that-soon-comes.md)
 - [A new archive did not wait for governance (archive-x30)](archive-x30-a-new-archive-did-not-wait-for-governance.md)
 - [A slow liar led an archive all along a false branch (archive-x31)](archive-x31-a-slow-false-branch.md)
+- [A slow liar's snapshot holds up an archive that accepts a gap (archive-x32)](archive-x32-a-slow-liars-snapshot.md)
 - [One ride was charged twice, or opened by another fare (clients-1, clients-2, clients-8)](clients-1-one-ride-two-charges.md)
 - [A gateway's false 404 made a gate charge again (clients-2)](clients-2-a-false-404.md)
 - [Operators read one command, and signed another (clients-3)](clients-3-text-that-steers-a-terminal.md)
@@ -230,6 +231,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A word to go on without a shard lasted until its next outage (money-x33)](money-x33-a-word-that-did-not-lapse.md)
 - [A padded warrant made an archive's checkpoint unreadable (money-x34)](money-x34-a-padded-warrant-stopped-an-archive.md)
 - [The last keys of a retired shard can give an archive a false past (money-x28)](money-x28-a-false-past-of-a-retired-shard.md)
+- [The last keys of a retired shard could give an archive a false past (money-x28)](money-x28-a-false-past-of-a-retired-shard.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
 - [A copy of a disk repeated its operator's word (muster-x1)](muster-x1-a-copied-word.md)

@@ -12,4 +12,4 @@ The count of failures after which `--accept-gaps` gives blocks up begins anew.
 
 **Cost.** Where fewer than three seats hold a run, a search that takes over 3 s is begun several times for each run. That was not measured.
 
-**What remains.** With `--accept-gaps`, the searches that prove a saved snapshot, and the blocks after it, have no such limit. To cut them short could widen the gap. They are made only once blocks are lost.
+**What remains.** With `--accept-gaps`, the searches that prove a saved snapshot, and the blocks after it, have no such limit. To cut them short could widen the gap. They are made only once blocks are lost: [archive-x32](archive-x32-a-slow-liars-snapshot.md).

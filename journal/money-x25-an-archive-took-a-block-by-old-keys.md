@@ -16,4 +16,4 @@ At first it looked into a run before it had checked that the run follows its tip
 If no blocks lead there either, it waits: see [history-x6](history-x6-a-silent-peer-above-a-gap.md). With `--accept-gaps` it may then leave out blocks that one or two validators still hold.
 None of this was measured. A liar could draw the search out: [archive-x31](archive-x31-a-slow-false-branch.md).
 
-**What remains.** An archive that has not heard of the change believes the old keys: [money-x26](money-x26-a-node-that-knows-only-the-genesis.md). The last keys of a retired shard have no successors, so this rule does not cover them: [money-x28](money-x28-a-false-past-of-a-retired-shard.md).
+**What remains.** An archive that has not heard of the change believes the old keys: [money-x26](money-x26-a-node-that-knows-only-the-genesis.md). The last keys of a retired shard have no successors, so they have a rule of their own: [money-x28](money-x28-a-false-past-of-a-retired-shard.md).

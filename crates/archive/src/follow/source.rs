@@ -1,6 +1,7 @@
 //! One shard's validators, asked in turn. What they say is for the caller to verify.
 
 use super::turns::Turns;
+use crate::calendar;
 use chain::{Chain, Restore};
 use client::{Client, Question, ReadToken, Subject, Unknown};
 use protocol::wire::{Archived, FinalRun, PartId, Refusal};
@@ -146,7 +147,7 @@ impl Source {
     /// G2: a time of our clock by which the shard had not retired, unless we know that it has since.
     pub fn served_at(&self) -> Option<Time> {
         // The directory is read second, so it is no older than that header.
-        let heard = self.runtime.block_on(self.client.governance_time()).ok()?;
+        let heard = self.runtime.block_on(self.client.governance_time()).ok()?.min(calendar::now());
         let directory = self.runtime.block_on(self.client.directory()).ok()?;
         (!directory.is_retired(self.shard)).then(|| heard - 2 * CLOCK_TOLERANCE)
     }
