@@ -20,6 +20,7 @@ use tokio::task::JoinSet;
 
 /// How often it looks for new shards.
 const DIRECTORY_INTERVAL: Duration = Duration::from_secs(1);
+const TURNS_PER_MARK: usize = 5;
 /// On stopping, for the next shard to finish its checkpoint.
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
 const OPEN_PAUSE: Duration = Duration::from_secs(2);
@@ -149,6 +150,10 @@ async fn keep_following(shared: &Arc<Shared>, stop: &Arc<Stop>, followers: &mut 
             if let Err(error) = joined.expect("a follower does not panic") {
                 return error;
             }
+        }
+        // G2: governance's word confirms the followers' marks. By itself the client would ask once a minute.
+        if turn % TURNS_PER_MARK == 0 {
+            client.connect(ShardId::GOVERNANCE);
         }
         // Any shard's header tells the client of a newer directory.
         let askable: Vec<_> =

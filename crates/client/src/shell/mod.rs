@@ -74,7 +74,7 @@ impl Client {
         let _ = self.commands.try_send(Command::Visit(Box::new(connect)));
     }
 
-    /// Dials the validators of `shard` ahead of need.
+    /// Dials the validators of `shard` ahead of need, and asks governance for its directory.
     pub fn connect(&self, shard: ShardId) {
         let connect = move |driver: &mut Driver| {
             driver.session.connect(shard);
