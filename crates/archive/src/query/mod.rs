@@ -126,7 +126,7 @@ mod tests {
         let archive = Archive::new(location, Arc::new(genesis));
 
         let none = protocol::codec::encode(&protocol::ClosedExpiries::default());
-        let gap = values![ShardId(0), Time(1), Time(2), none.clone(), none];
+        let gap = values![ShardId(0), Height(0), Time(1), Time(2), none.clone(), none];
         let overtaken = archive.ask(|_, _| writer.transaction(Durability::Lazy, |sql| sql.insert("gaps", &[&gap])));
         assert!(matches!(overtaken, Err(Error::Behind { .. })), "{overtaken:?}");
         assert_eq!(archive.ask(|_, coverage| Ok(coverage.whole_since(|_| true))), Ok(Some(Time(2))));
