@@ -10,8 +10,8 @@ use chain::Chain;
 use client::Unknown;
 use protocol::wire::{Archived, FinalRun, Refusal};
 use protocol::{
-    BACKING, BlockId, Charter, Committees, Epoch, Hash, Height, HistoryRoot, Introduction, Invalid, SEATS,
-    Seat, ShardId, Time, Verified, Warrant, Zip215, codec,
+    BACKING, BlockId, Charter, Committees, Epoch, Hash, Height, HistoryRoot, Introduction, Invalid, SEATS, Seat,
+    ShardId, Time, Verified, Warrant, Zip215, codec,
 };
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Display;
