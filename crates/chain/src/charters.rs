@@ -20,6 +20,12 @@ impl Chain {
         }
     }
 
+    /// M5: no root covers the warrants in a stranger's snapshot, and a snapshot cannot be read if two of its warrants disagree
+    /// on governance's successions. So they give way to those of `ours`, or else of `other`. None if one is lacking.
+    pub fn with_warrants(self, ours: &Self, other: impl FnMut(&Warrant) -> Option<Verified<Warrant>>) -> Option<Self> {
+        Some(Self { lineage: self.lineage.with_warrants(&ours.lineage, other)?, ..self })
+    }
+
     /// The next charter to come into force, if all that it waits for is its start.
     pub fn awaited_charter(&self) -> Option<&Charter> {
         let next = &self.warrants.get(self.charters_in_force().count())?.charter;

@@ -49,7 +49,7 @@ pub(crate) fn read_contacts(genesis: &Path) -> Vec<Member> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use protocol::{ShardId, fixtures};
+    use protocol::{Hash, ShardId, fixtures};
 
     #[test]
     fn a_file_with_one_wrong_bit_names_nobody() {
@@ -59,6 +59,11 @@ mod tests {
             directory_version: 4,
             validators: validators.into(),
             committee: Some(fixtures::committee(ShardId(0))),
+            handover: Some(validator::Handover {
+                shard: ShardId(0),
+                block: Hash([0x12; 32]),
+                signers: Hash([0x34; 32]),
+            }),
         };
         write(folder.path(), &kept).unwrap();
         assert_eq!(read(folder.path()), kept);

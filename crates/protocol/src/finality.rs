@@ -229,6 +229,31 @@ impl Lineage {
         Ok(())
     }
 
+    /// M5: the same, with another warrant for each charter: one of `known`, or else from `other`. None if one is lacking.
+    pub fn with_warrants(
+        &self,
+        known: &Self,
+        mut other: impl FnMut(&Warrant) -> Option<Verified<Warrant>>,
+    ) -> Option<Self> {
+        let renew = |introduction: &Introduction| {
+            let Introduction::Warrant(shown) = introduction else { return Some(introduction.clone()) };
+            let own = known.warrants().find(|it| it.charter == shown.charter).cloned();
+            let warrant = own.or_else(|| other(shown).map(Verified::into_inner))?;
+            (warrant.charter == shown.charter).then(|| Introduction::Warrant(Box::new(warrant)))
+        };
+        Some(Self {
+            first: self.first.clone(),
+            introductions: self.introductions.iter().map(renew).collect::<Option<_>>()?,
+        })
+    }
+
+    pub fn warrants(&self) -> impl Iterator<Item = &Warrant> {
+        self.introductions.iter().filter_map(|introduction| match introduction {
+            Introduction::Warrant(warrant) => Some(&**warrant),
+            Introduction::Succession(_) => None,
+        })
+    }
+
     /// The headers of superseded keys count only up to their last block.
     pub fn verify(&self, claim: FinalHeader, verifier: &dyn Verifier) -> Result<Verified<FinalHeader>, Invalid> {
         let header = &claim.header;

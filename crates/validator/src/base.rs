@@ -3,6 +3,7 @@
 //! asks all its peers for theirs, and tries the newest first, since a liar may have kept the shard's whole past.
 //!
 //! The blocks are [backfilled](crate::backfill) first, and their hashes vouch for the snapshot, whatever keys signed it.
+//! They do not vouch for its warrants, so we put our own in.
 
 use crate::catch_up::Contacts;
 use crate::outbox::Outbox;
@@ -159,7 +160,7 @@ impl Base {
                 offer.restore.add_with(&part.bytes, verifier).ok()?;
                 self.due = now + PAUSE_PER_BYTE * bytes;
                 match offer.restore.next_part() {
-                    None => offer.restore.finish().ok()?.snapshot().map(Stage::Fetched),
+                    None => offer.restore.finish().ok()?.with_warrants(chain, |_| None)?.snapshot().map(Stage::Fetched),
                     _ if offer.restore.has_outgrown(chain.lineage()) => None,
                     _ => Some(Stage::Fetching(offer, limit + LONGEST_PER_BYTE * bytes, false)),
                 }

@@ -118,6 +118,19 @@ pub struct Acquaintances {
     /// M5: that directory's committee of its own shard, so that a restart brings no old keys back into credit.
     #[serde(default)]
     pub committee: Option<protocol::Committee>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub handover: Option<Handover>,
+}
+
+/// X5: the last change of a seat that a validator has seen in its own final log. Old keys can lead a false branch to the same
+/// keys in the same epoch, so only the block tells the two apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Handover {
+    pub shard: protocol::ShardId,
+    /// The last of the keys before.
+    pub block: protocol::Hash,
+    /// The hash of the keys after it.
+    pub signers: protocol::Hash,
 }
 
 impl Acquaintances {

@@ -36,7 +36,7 @@ mod validator;
 pub use config::Config;
 pub use crowding::{Crowding, Restraint};
 pub use event::Event;
-pub use io::{Acquaintances, ClientId, Core, Input, LogRecord, Output, ReadId, Roster, WriteId};
+pub use io::{Acquaintances, ClientId, Core, Handover, Input, LogRecord, Output, ReadId, Roster, WriteId};
 pub use pieces::Piece;
 pub use replay::{Replay, Setup, Stored, first_record};
 pub use validator::Validator;

@@ -10,8 +10,8 @@ use chain::Chain;
 use client::Unknown;
 use protocol::wire::{Archived, FinalRun, Refusal};
 use protocol::{
-    BACKING, BlockId, Charter, Committees, Epoch, Hash, Height, HistoryRoot, Introduction, Invalid, SEATS, Seat,
-    ShardId, Time, Verified, Warrant, Zip215, codec,
+    BACKING, BlockId, Charter, Committees, Directory, Epoch, Hash, Height, HistoryRoot, Introduction, Invalid, SEATS,
+    Seat, ShardId, Time, Verified, Warrant, Zip215, codec,
 };
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Display;
@@ -473,6 +473,7 @@ impl<'a> Follower<'a> {
     }
 
     fn skip_to(&mut self, scribe: &mut Scribe, chain: Chain) -> Result<(), Error> {
+        let Some(chain) = self.renew_warrants(chain, scribe.chain()) else { return Ok(()) };
         if !self.outlasts_other_writers(chain.tip().id().height)? {
             return Ok(());
         }
@@ -487,6 +488,23 @@ impl<'a> Follower<'a> {
         self.checkpoint = Checkpoint::at(scribe.height());
         tracing::warn!("shard {} has a gap: the archive goes on from height {}", self.shard, scribe.height());
         Ok(())
+    }
+
+    /// M5: a stranger's state, with our own warrants or new ones from governance. A state that waits for those is kept.
+    fn renew_warrants(&mut self, offered: Chain, ours: &Chain) -> Option<Chain> {
+        let renewed = offered.clone().with_warrants(ours, |shown| self.warrants(|it| *it == shown.charter).pop());
+        if renewed.is_none() {
+            let Shared { client, runtime, .. } = self.shared;
+            let are_listed = |known: &Directory| {
+                offered.lineage().warrants().all(|shown| known.notices.charters.contains(&shown.charter))
+            };
+            if runtime.block_on(client.directory()).is_ok_and(|known| are_listed(&known)) {
+                self.salvage.keep(offered);
+            }
+            self.miss(&"no validator of governance has shown a warrant of the state to go on from");
+            self.stop.sleep(RETRY_PAUSE);
+        }
+        renewed
     }
 
     /// Blocks that another archive is about to write are no gap. It waits until that height is written, or nobody writes.

@@ -371,6 +371,98 @@ fn old_keys_of_governance_that_pad_their_succession_do_not_spoil_an_archives_che
     }
 }
 
+/// The blocks are gone, and only a liar gives a state. It is true, but the old keys have signed their succession anew. The
+/// warrant of a later rescue would not follow from such successions, and the checkpoint could then not be read.
+#[test]
+fn an_archive_that_accepts_a_gap_keeps_no_false_succession_of_governance() {
+    let (rig, governance, added) = (admin::start(1, 8), ShardId::GOVERNANCE, ShardId(1));
+    let genesis = rig.network.genesis().clone();
+    let read_key = |id| node::key_file::read(&rig.network.folder(id).join(node::KEY_FILE)).unwrap();
+    let keys = Vec::from_iter(seats_of(governance).map(read_key));
+    admin(&rig, "replace gov/3");
+    admin(&rig, "add-shard");
+    let mut state = None;
+    eventually("a validator of the added shard gives a state at which a gap can end", || {
+        state = rig.block_on(audit::pull(&rig.client, &genesis, added, DEADLINE)).ok();
+        state.as_ref().is_some_and(|it| {
+            let ledger = it.ledger().unwrap();
+            let is_settled = |bucket| ledger.generation(bucket) <= Some(it.route(bucket).generation);
+            it.final_header().is_some() && Bucket::all().all(is_settled)
+        })
+    });
+    let state = state.unwrap();
+    let (snapshot, held) = (state.snapshot().unwrap(), Vec::from_iter(state.lineage().unfold(Epoch(0), Epoch(0))));
+    let (mut forged, mut head) = (held.clone(), snapshot.part(0).unwrap());
+    let Introduction::Succession(succession) = &mut forged[0] else { panic!("governance's succession comes first") };
+    let FinalHeader { header, certificate } = &mut succession.end;
+    header.body = Hash::ZERO;
+    certificate.statement = Statement { kind: Kind::Vote, block: header.id(), ..certificate.statement };
+    let digest = certificate.statement.digest(&genesis.scope(governance));
+    certificate.signatures = Seat::all().zip(keys).map(|(seat, key)| (seat, key.sign(&digest))).collect();
+    // The version and the number of parts come before them.
+    head.splice(6..6 + codec::encoded_len(&held), codec::encode(&forged));
+
+    let seat_of = |id| state.committee().seat_of(&rig.network.member(id).key);
+    let founders = Vec::from_iter((0..8).map(ValidatorId::Standby).filter(|&id| seat_of(id).is_some()));
+    rig.kill(founders.clone());
+    let (access_key, is_over) = (rig.network.access_key().unwrap().public(), AtomicBool::new(false));
+    let serve = async |key: SecretKey, listener: TcpListener, is_liar: bool| {
+        let mut links = Links::validator(&key, genesis.network, listener).unwrap();
+        links.set_roster([], &[access_key]);
+        while !is_over.load(Ordering::Relaxed) {
+            let _ = tokio::time::timeout(Duration::from_millis(100), links.ready()).await;
+            let mut questions = Vec::new();
+            links.receive(|event| {
+                if let Event::Frame(from, bytes) = event {
+                    questions.push((from, codec::decode(bytes)?));
+                }
+                Ok(())
+            });
+            for (archive, question) in questions {
+                let reply = match question {
+                    Request::Snapshot { ticket, part: PartId { index, .. } } if is_liar => {
+                        let bytes = if index == 0 { head.clone() } else { snapshot.part(index).unwrap() };
+                        let id = PartId { height: snapshot.height(), index };
+                        Reply::Snapshot { ticket, part: SnapshotPart { id, bytes } }
+                    }
+                    Request::Snapshot { ticket, .. }
+                    | Request::SavedSnapshot { ticket, .. }
+                    | Request::Blocks { ticket, .. } => Reply::Refused { ticket, why: Refusal::Gone },
+                    _ => continue,
+                };
+                links.send(archive, &codec::encode(&reply));
+            }
+        }
+    };
+    let location = Location::Sqlite(rig.shell.path("network/archive.sqlite"));
+    let reader = Archive::new(location.clone(), genesis.clone());
+    thread::scope(|scope| {
+        for &id in &founders {
+            let (key, listener) = (read_key(id), TcpListener::bind(&rig.network.member(id).endpoint).unwrap());
+            listener.set_nonblocking(true).unwrap();
+            let (rig, serve, is_liar) = (&rig, &serve, id == founders[0]);
+            scope.spawn(move || rig.block_on(serve(key, listener, is_liar)));
+        }
+        let followed = scope.spawn(|| {
+            let archive = Service::start(&rig, "archive --accept-gaps");
+            eventually("the archive has gone on from that state", || {
+                reader
+                    .progress()
+                    .is_ok_and(|all| all.iter().any(|it| (it.shard, it.height) == (added, snapshot.height())))
+            });
+            archive.stop();
+        });
+        let followed = followed.join();
+        is_over.store(true, Ordering::Relaxed);
+        followed.unwrap();
+    });
+
+    let database = archive::Database::for_writing(location, genesis.network).unwrap();
+    let resumed = archive::Scribe::resume(database.into(), genesis.clone(), added).unwrap().unwrap();
+    let kept = resumed.chain().lineage().unfold(Epoch(0), Epoch(0)).next().unwrap();
+    assert_eq!(kept.origin(), held[0].origin(), "governance's succession");
+}
+
 /// Three keys leave, and the archive knows it. They and two liars sign another first block, and a liar answers first.
 #[test]
 fn an_archive_that_is_behind_takes_no_false_block_by_keys_that_it_knows_to_have_left() {

@@ -133,6 +133,7 @@ fn the_acquaintances_of_another_network_erase_no_key() {
         directory_version: 1,
         validators: vec![member],
         committee: None,
+        handover: None,
     };
     network.meddle(move |_, to, message| {
         if let (true, PeerMessage::Oversight(Oversight::Bulletin(bulletin))) = (to == key, message) {

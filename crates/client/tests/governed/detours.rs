@@ -2,10 +2,10 @@
 //! in all else may hold those. They must neither decide whom an added or rescued shard obeys, nor spoil its snapshots.
 
 use crate::gate::address;
-use crate::network::{A, B, C, GOV, Network, Setting, millis, secs, standby};
+use crate::network::{A, B, C, GATE, GOV, Network, Setting, millis, secs, standby};
 use chain::{Chain, Restore};
 use protocol::merkle::Log;
-use protocol::wire::{CatchUp, Oversight, PeerMessage, Relay};
+use protocol::wire::{Archived, CatchUp, Oversight, PeerMessage, Relay, Request};
 use protocol::*;
 use validator::Input;
 
@@ -180,8 +180,7 @@ fn a_detour_in_a_snapshot_does_not_spoil_those_after_a_rescue() {
     network.meddle(move |from, to, message| match message {
         PeerMessage::CatchUp(CatchUp::Part(part)) if to == joiner => {
             if (from, part.id.index) == (liar, 0) {
-                // The version and the number of parts come before them.
-                part.bytes.splice(6..6 + codec::encoded_len(&held), codec::encode(&forged));
+                reintroduce(&mut part.bytes, &held, &forged);
                 shown.send(()).unwrap();
             }
             from == liar
@@ -199,4 +198,113 @@ fn a_detour_in_a_snapshot_does_not_spoil_those_after_a_rescue() {
     network.carry_out(Action::Rescue { shard: C, survivors: [&founders[3..6], &[joiner]].concat() });
     network.wait(secs(3));
     assert_can_restore(&network, joiner);
+}
+
+/// Puts other introductions into the first part of a snapshot. The version and the number of parts come before them.
+fn reintroduce(head: &mut Vec<u8>, held: &[Introduction], forged: &[Introduction]) {
+    head.splice(6..6 + codec::encoded_len(held), codec::encode(forged));
+}
+
+/// The victim's own warrant is from before the keys left, and it hears no bulletin. So it knows of no succession. By the liar's
+/// warrant, the first keys handed over to the thief's seven, who then listed the charter.
+#[test]
+fn nor_do_successions_of_which_a_validator_has_not_heard() {
+    let mut network = Network::start(Setting::paused(2, 13));
+    network.is_quiet = true;
+    network.carry_out(Action::AddShard { standbys: Vec::new() });
+    for validator in network.committee(GOV).keys().into_iter().take(3) {
+        network.carry_out(Action::Replace { validator, standby: None });
+    }
+    network.wait(secs(3));
+    let founders = network.committee(C).keys();
+    let (liar, victim) = (founders[0], founders[6]);
+    network.kill([victim]);
+    let (missed, others) = (network.foremost(C).status().final_height.next(), &founders[..6]);
+    network.open_gates();
+    network.until("the blocks are gone", |network| {
+        let is_gone = |key| network.machines[key].disk.oldest_snapshot().is_some_and(|it| it.0 > missed.0 + 100);
+        others.iter().all(is_gone)
+    });
+
+    let held = Vec::from_iter(network.validator(liar).unwrap().chain().lineage().unfold(Epoch(0), Epoch(0)));
+    let ([Introduction::Warrant(warrant)], [to_thieves, _]) = (&held[..], detour(&network, Epoch(2), 0)) else {
+        panic!("a warrant is all that it holds")
+    };
+    let Committee { epoch, scope, .. } = to_thieves.next;
+    let header = Header { epoch, signers: to_thieves.next.signers(), ..warrant.at.header.clone() };
+    let statement = Statement { kind: Kind::Commit, epoch, view: View(0), block: header.id() };
+    let signatures = Seat::all().map(|it| (it, statement.sign(&scope, &key_of_thief(it).0).signature)).collect();
+    let at = FinalHeader { header, certificate: Certificate { statement, signatures } };
+    let forged = [to_thieves.into(), Introduction::Warrant(Box::new(Warrant { at, ..warrant.bare() }))];
+    let (shown, seen) = std::sync::mpsc::channel();
+    network.meddle(move |from, to, message| match message {
+        PeerMessage::Oversight(Oversight::Bulletin(_)) => to != victim,
+        // As if they had left the peers' memory too.
+        PeerMessage::CatchUp(answer @ CatchUp::Final(_)) if to == victim => {
+            *answer = CatchUp::Gone;
+            true
+        }
+        PeerMessage::CatchUp(CatchUp::Part(part)) if to == victim => {
+            if (from, part.id.index) == (liar, 0) {
+                reintroduce(&mut part.bytes, &held, &forged);
+                shown.send(()).unwrap();
+            }
+            from == liar
+        }
+        _ => true,
+    });
+    network.boot([victim]);
+    network.until("the liar has been asked", |_| seen.try_recv().is_ok());
+    network.wait(secs(3));
+    network.close_gates();
+    network.meddle(|_, _, _| true);
+    network.until("it has caught up", |network| network.is_active(victim));
+
+    network.kill(founders[..3].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(C));
+    network.carry_out(Action::Rescue { shard: C, survivors: founders[3..].to_vec() });
+    network.wait(secs(3));
+    assert_can_restore(&network, victim);
+}
+
+/// N3: a standby saves the base, and gives it to archives and to later standbys.
+#[test]
+fn a_detour_in_a_base_is_not_kept() {
+    let mut network = after_three_keys_have_left_governance(8);
+    let archive = SecretKey::derived("archive", 0);
+    network.order(Action::AddArchive { key: archive.public() });
+    network.carry_out(Action::AddShard { standbys: Vec::new() });
+    let (committee, joiner) = (network.committee(C), network.state().spares()[0].key);
+    let (founders, liar) = (committee.keys(), committee.keys()[0]);
+    network.open_gates();
+    network.until("they have snapshots", |network| {
+        founders.iter().all(|key| network.machines[key].disk.snapshots().count() > 1)
+    });
+    let signed = network.foremost(C).status().final_height;
+    let word = Archived::sign(&committee.scope, signed, &archive);
+    for key in founders {
+        network.give(key, Input::Request(GATE, Request::Archived { ticket: 0, word }), secs(1));
+    }
+    network.wait(secs(3));
+    network.close_gates();
+
+    let held = Vec::from_iter(network.validator(liar).unwrap().chain().lineage().unfold(Epoch(0), Epoch(0)));
+    let detour = detour(&network, Epoch(2), 0).map(Introduction::from);
+    let forged = [&detour, &held[held.len() - 1..]].concat();
+    let true_ones = held[..held.len() - 1].to_vec();
+    network.meddle(move |from, _, message| {
+        match message {
+            PeerMessage::CatchUp(CatchUp::Base(part)) if from != liar => *part = None,
+            PeerMessage::CatchUp(CatchUp::Base(Some(part))) if part.id.index == 0 => {
+                reintroduce(&mut part.bytes, &held, &forged);
+            }
+            _ => {}
+        }
+        true
+    });
+    network.carry_out(Action::Replace { validator: founders[6], standby: Some(joiner) });
+    let base = network.machines[&joiner].disk.snapshots().next().filter(|it| it.height() <= signed);
+    let kept = Vec::from_iter(network.restore(base.expect("it has a base")).lineage().unfold(Epoch(0), Epoch(0)));
+    let ends = |all: &[Introduction]| Vec::from_iter(all.iter().filter_map(Introduction::origin));
+    assert_eq!(ends(&kept), ends(&true_ones), "governance's successions");
 }

@@ -10,7 +10,7 @@ use ridgeline_client::{Done, Operation};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
-use validator::Input;
+use validator::{Acquaintances, Input};
 
 /// A credit that `robbed` never sent, for an account of C. The keys that have left sign it, and two liars.
 fn forged_slice(network: &Network, robbed: ShardId, cursor: u64, amount: u64) -> Slice {
@@ -693,30 +693,62 @@ fn nor_if_two_have_and_the_shard_has_heard_only_that_a_key_is_set_aside() {
 
 #[test]
 fn a_validator_that_has_heard_of_a_replacement_and_lost_its_state_attests_no_branch_of_the_old_committee() {
-    lead_an_emptied_validator_astray(true);
+    lead_an_emptied_validator_astray(|kept| Acquaintances { handover: None, ..kept });
+}
+
+/// All that it remembers then is the block of its own log.
+#[test]
+fn nor_does_one_that_lost_it_before_governance_had_listed_the_change() {
+    lead_an_emptied_validator_astray(|kept| Acquaintances {
+        committee: None,
+        directory_version: 0,
+        validators: Vec::new(),
+        ..kept
+    });
+}
+
+#[test]
+fn control_an_emptied_validator_attests_again_once_its_log_has_the_change() {
+    let mut network = Network::start(Setting::paused(2, 2));
+    let first = network.committee(B).keys();
+    network.carry_out(Action::Replace { validator: first[0], standby: None });
+    network.kill([first[4]]);
+    network.machine(first[4]).disk = Default::default();
+    network.carry_out(Action::Replace { validator: first[1], standby: None });
+    network.boot([first[4]]);
+    network.until("it has rejoined", |network| network.is_active(first[4]));
+    network.kill([first[5], first[6]]);
+    network.open_gates();
+    network.wait(secs(2));
+    network.audit();
 }
 
 #[test]
 fn nor_does_one_that_has_lost_its_acquaintances_too() {
-    fixtures::expected_failure("money-x32", "balances, and the supply", || lead_an_emptied_validator_astray(false));
+    fixtures::expected_failure("money-x32", "balances, and the supply", || {
+        lead_an_emptied_validator_astray(|_| Acquaintances::default())
+    });
+}
+
+/// Every shard has set seat 0 of B aside, and the order to replace it is on its way.
+fn until_the_order() -> (Network, u64) {
+    let mut network = Network::start(Setting::paused(3, 1));
+    network.is_quiet = true;
+    network.meddle(|_, _, message| !orders_a_seat(message));
+    let decision = network.order(Action::Replace { validator: network.committee(B).keys()[0], standby: None });
+    network.until("every shard has set the key aside", |network| network.state().seatings()[0].ordered);
+    (network, decision)
+}
+
+fn orders_a_seat(message: &PeerMessage) -> bool {
+    let is_order = |it: &StreamEntry| matches!(it, StreamEntry::Order(it) if matches!(**it, Order::Seat { .. }));
+    matches!(message, PeerMessage::Relay(Relay::Slice(slice)) if slice.entries.iter().any(is_order))
 }
 
 /// A sets seat 0 of B aside, and is then cut off. Seats 2 and 3 miss the change. Seat 4 attests it, and then loses its disk.
 /// The key that has left and two liars go on with those three as if the order had never come. A second network plays that.
-fn lead_an_emptied_validator_astray(has_acquaintances: bool) {
+fn lead_an_emptied_validator_astray(recall: fn(Acquaintances) -> Acquaintances) {
     let [first, sleepers] = [B, A].map(|shard| fixtures::committee(shard).keys());
-    let until_the_order = || {
-        let mut network = Network::start(Setting::paused(3, 1));
-        network.is_quiet = true;
-        network.meddle(|_, _, message| {
-            let is_order =
-                |it: &StreamEntry| matches!(it, StreamEntry::Order(it) if matches!(**it, Order::Seat { .. }));
-            !matches!(message, PeerMessage::Relay(Relay::Slice(slice)) if slice.entries.iter().any(is_order))
-        });
-        let decision = network.order(Action::Replace { validator: first[0], standby: None });
-        network.until("every shard has set the key aside", |network| network.state().seatings()[0].ordered);
-        (network, decision)
-    };
     let ((mut network, decision), (mut branch, _)) = (until_the_order(), until_the_order());
     let (behind, emptied) = ([first[2], first[3]], first[4]);
     network.meddle(move |from, to, _| {
@@ -730,7 +762,7 @@ fn lead_an_emptied_validator_astray(has_acquaintances: bool) {
     branch.kill([emptied]);
     branch.machine(emptied).disk = Default::default();
     let remembered = network.machines[&emptied].acquaintances.clone();
-    branch.machine(emptied).acquaintances = if has_acquaintances { remembered } else { Default::default() };
+    branch.machine(emptied).acquaintances = recall(remembered);
     let (kept, slices) = std::sync::mpsc::channel();
     branch.meddle(move |from, to, message| {
         if let PeerMessage::Relay(Relay::Slice(slice)) = message
@@ -752,6 +784,88 @@ fn lead_an_emptied_validator_astray(has_acquaintances: bool) {
     let best = slices.try_iter().min_by_key(|it| it.source.signatures[0].0 == Seat::new(0));
     show_to_a(&mut network, best.expect("the branch has sent its credit"), first[6]);
     assert_no_money_is_made(&network);
+}
+
+#[test]
+fn a_validator_that_has_seen_a_seat_change_hands_attests_no_branch_that_seats_the_same_key() {
+    replay_the_order_on_a_false_branch(true);
+}
+
+#[test]
+fn nor_does_one_that_has_forgotten_it() {
+    fixtures::expected_failure("money-x32", "balances, and the supply", || replay_the_order_on_a_false_branch(false));
+}
+
+/// As above, but the false branch carries out the order too, and so reaches the true keys in the true epoch. Five who sit
+/// can then attest it. So A hears everything, and knows of the change.
+fn replay_the_order_on_a_false_branch(has_acquaintances: bool) {
+    let first = fixtures::committee(B).keys();
+    let ((mut network, decision), (mut branch, _)) = (until_the_order(), until_the_order());
+    let (behind, emptied, liar) = ([first[2], first[3]], first[4], Seat::new(6));
+    let is_heard = move |from, to| !behind.contains(&from) && !behind.contains(&to);
+    let (kept, orders) = std::sync::mpsc::channel();
+    network.meddle(move |from, to, message| {
+        let is_order = orders_a_seat(message);
+        is_order.then(|| kept.send(message.clone()));
+        is_heard(from, to) && !is_order
+    });
+    // The false branch will need an epoch for the rejoin of seat 4. So a liar ends one in the true branch.
+    let rejoin = Rejoin::sign(&network.committee(B), liar, [7; 16], &fixtures::validator_key(B, liar));
+    for to in [first[0], first[1], first[4], first[5]] {
+        network.give(
+            to,
+            Input::Message(first[6], PeerMessage::Forward(vec![Entry::Rejoin(rejoin.clone())])),
+            millis(1),
+        );
+    }
+    network.until("the epoch has ended", |network| network.committee(B).epoch == Epoch(1));
+    network.wait(secs(1));
+    let order = orders.try_recv().unwrap();
+    network.meddle(move |from, to, _| is_heard(from, to));
+    network.see_through(decision);
+    network.until("the key has left", |network| network.machines[&first[0]].retired);
+    network.wait(secs(3));
+    network.kill([emptied]);
+    assert_eq!(network.foremost(A).chain().tip().peer_committee(B), Some(&network.committee(B)));
+
+    branch.kill([emptied]);
+    branch.machine(emptied).disk = Default::default();
+    let remembered = network.machines[&emptied].acquaintances.clone();
+    branch.machine(emptied).acquaintances = if has_acquaintances { remembered } else { Default::default() };
+    let (kept, slices) = std::sync::mpsc::channel();
+    branch.meddle(move |from, to, message| {
+        if let PeerMessage::Relay(Relay::Slice(slice)) = message
+            && (slice.sender(), slice.link.peer, slice.entries.len()) == (B, A, 1)
+        {
+            kept.send(Slice::clone(slice)).unwrap();
+        }
+        [from, to].iter().all(|key| first.contains(key) && *key != first[1])
+    });
+    branch.boot([emptied]);
+    branch.until("it has rejoined", |branch| branch.is_active(emptied));
+    for to in first {
+        branch.give(to, Input::Message(branch.committee(GOV).keys()[6], order.clone()), millis(1));
+    }
+    let seated = network.committee(B);
+    if let Err(why) = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| branch.wait(secs(3)))) {
+        assert!(why.downcast_ref::<String>().is_some_and(|why| why.contains("have both seated the same keys")));
+        branch.kill([emptied]);
+        branch.wait(secs(3));
+    }
+    assert_eq!(branch.committee(B).keys(), seated.keys());
+    assert_eq!(branch.committee(B).epoch, seated.epoch);
+    let directory = branch.genesis.directory.clone();
+    let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
+    let (fare, leader) = (branch.sign(of(B, RIDERS), of(A, MERCHANTS)), branch.leader(B));
+    branch.give(leader, Input::Connected(GATE), millis(1));
+    branch.give(leader, Input::Request(GATE, Request::Pay(fare)), millis(2));
+    branch.wait(secs(3));
+
+    if let Ok(slice) = slices.try_recv() {
+        show_to_a(&mut network, Slice { successions: Vec::new(), ..slice }, first[6]);
+    }
+    assert_no_money_is_made(&network);
+    assert_eq!(branch.foremost(B).chain().tip().counts(A).sent, 0, "five who sit have made a false fare final");
 }
 
 /// What A misses of B's replacements.

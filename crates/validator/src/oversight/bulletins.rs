@@ -91,24 +91,17 @@ impl Bulletins {
         self.committees.as_mut()?.verify_warrant(warrant, verifier).ok()
     }
 
-    /// M5: whether the warrants in a stranger's snapshot hold the successions of governance that we know, by a bulletin or
-    /// else by our own warrants. No root covers them, and a snapshot cannot be read if two of its warrants disagree.
-    pub fn bears_out(&self, offered: &Chain, ours: &Chain) -> bool {
-        let warrants = |chain: &Chain| {
-            Vec::from_iter(chain.lineage().since(Epoch(0)).iter().filter_map(|it| match it {
-                Introduction::Warrant(warrant) => Some(Warrant::clone(warrant)),
-                Introduction::Succession(_) => None,
-            }))
-        };
+    /// M5: a stranger's snapshot, with our own warrants or those of governance's bulletin. Any other counts only if it needs no
+    /// succession that we do not know from those.
+    pub fn vet_warrants(&self, offered: Chain, ours: &Chain) -> Option<Chain> {
         let mut known = self.committees.clone().unwrap_or_else(|| {
             let mut known = Committees::new(ours.genesis());
-            warrants(ours).into_iter().for_each(|warrant| drop(known.verify_warrant(warrant, &AlreadyChecked)));
+            ours.lineage().warrants().for_each(|own| drop(known.verify_warrant(own.clone(), &AlreadyChecked)));
             known
         });
-        let ends = |warrant: &Warrant| Vec::from_iter(warrant.successions.iter().map(|it| it.end.header.id()));
-        warrants(offered).into_iter().all(|warrant| {
-            let shown = ends(&warrant);
-            known.verify_warrant(warrant, &AlreadyChecked).is_ok_and(|verified| ends(&verified) == shown)
+        offered.with_warrants(ours, |shown| {
+            let listed = self.latest.as_ref().and_then(|latest| latest.warrant(|it| *it == shown.charter));
+            known.verify_warrant(listed.unwrap_or_else(|| shown.bare()), &AlreadyChecked).ok()
         })
     }
 

@@ -2,9 +2,10 @@
 
 use super::Validator;
 use crate::catch_up::{self, Doubted};
+use crate::{Handover, Output};
 use consensus::Blocks;
 use protocol::wire::{CatchUp, PeerMessage, Word};
-use protocol::{BlockId, Certificate, Directory, Moment, Now, PublicKey};
+use protocol::{BlockId, Certificate, Directory, Epoch, Introduction, Moment, Now, PublicKey};
 
 impl Validator {
     /// By the newest directory that we have known, also before a restart.
@@ -18,6 +19,34 @@ impl Validator {
     /// rejoins can take that to any epoch.
     pub(super) fn is_behind_its_keys(&self) -> bool {
         self.blocks.successors.as_ref().is_some_and(|later| !self.chain().lineage().reaches(later))
+            || self.lacks_handover()
+    }
+
+    /// Whether it remembers a change of a seat that its log does not have.
+    fn lacks_handover(&self) -> bool {
+        let (chain, kept) = (self.chain(), self.setup.config.acquaintances.handover);
+        let mut ends = chain.lineage().since(Epoch(0)).iter().rev().filter_map(Introduction::origin);
+        kept.is_some_and(|kept| kept.shard == chain.shard() && !ends.any(|end| end.hash == kept.block))
+    }
+
+    /// X5: before anything is attested for the new keys. Panics if another block has seated the keys that it remembers: it
+    /// would be the fifth of them to sign for a false branch.
+    pub(super) fn remember_handover(&mut self) {
+        let (chain, kept) = (self.chain(), self.setup.config.acquaintances.handover);
+        let successions = chain.lineage().since(Epoch(0)).iter().filter_map(Introduction::succession);
+        let mut handovers = successions.filter(|it| it.changes_keys()).map(|it| Handover {
+            shard: chain.shard(),
+            block: it.end.certificate.block().hash,
+            signers: it.next.signers(),
+        });
+        if let Some(kept) = kept.filter(|_| self.lacks_handover()) {
+            if let Some(Handover { block, .. }) = handovers.find(|it| it.signers == kept.signers) {
+                panic!("the shard has forked: {} and {block} have both seated the same keys", kept.block);
+            }
+        } else if let Some(last) = handovers.next_back().filter(|&last| Some(last) != kept) {
+            self.setup.config.acquaintances.handover = Some(last);
+            self.out.push(Output::Remember(self.setup.config.acquaintances.clone()));
+        }
     }
 
     /// G5: in a rescue too few may be left to confirm a block. The word of one survivor is enough.
