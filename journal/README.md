@@ -232,6 +232,9 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A padded warrant made an archive's checkpoint unreadable (money-x34)](money-x34-a-padded-warrant-stopped-an-archive.md)
 - [The last keys of a retired shard can give an archive a false past (money-x28)](money-x28-a-false-past-of-a-retired-shard.md)
 - [The last keys of a retired shard could give an archive a false past (money-x28)](money-x28-a-false-past-of-a-retired-shard.md)
+- [A false branch seated the true keys, and made money through a shard that heard everything (money-x35)](money-x35-a-false-branch-that-seats-the-true-keys.md)
+- [A validator took false successions that went beyond those it knew (money-x36)](money-x36-successions-that-nobody-had-heard-of.md)
+- [False warrants were kept from a base, and from the state after a gap (money-x37)](money-x37-false-warrants-in-a-base.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
 - [A copy of a disk repeated its operator's word (muster-x1)](muster-x1-a-copied-word.md)

@@ -15,5 +15,5 @@ hold the successions that the validator knows, from a bulletin or else from its 
 
 **Cost.** New state roots, and 32 bytes more in a bulletin. A snapshot with a false warrant is refused only once all of it has come.
 
-**What remains.** A validator that has neither a bulletin nor a warrant has nothing to compare: [money-x26](money-x26-a-node-that-knows-only-the-genesis.md). A base that is fetched for an archive (N3) is not compared.
-Archives had the same fault: [money-x34](money-x34-a-padded-warrant-stopped-an-archive.md).
+**Since then.** The comparison believed successions beyond those that the validator knew, and [money-x36](money-x36-successions-that-nobody-had-heard-of.md) has taken its place.
+Archives and bases had the same fault: [money-x34](money-x34-a-padded-warrant-stopped-an-archive.md) and [money-x37](money-x37-false-warrants-in-a-base.md).

@@ -11,14 +11,31 @@ since two liars and one who is misled are three holders of the later keys ([mone
 
 **Fix** (X5, `validator/validator/succession.rs`). A validator attests nothing while its log does not lead to the newest keys of its shard that it has heard of. It compares keys, since a rejoin gives the false branch the true one's epoch.
 
-**Tests.** In `client/tests/governed/standstills.rs`, `a_validator_that_has_heard_of_a_replacement_and_lost_its_state_…` makes money without the fix. The test after it is an expected failure.
+**Tests.** In `client/tests/governed/standstills.rs`, `a_validator_that_has_heard_of_a_replacement_and_lost_its_state_…` makes money without the fix. That fix was not enough: see [money-x35](money-x35-a-false-branch-that-seats-the-true-keys.md).
 
 **Cost.** None that we know of. Such a validator could only have attested for a committee that has been succeeded.
 
 ## What remains
 
-The validator may have lost `acquaintances.json` too, or its disk before governance had listed the change. It and A then get the same bytes as if the order had never come, governance were down, and one validator of B were dead.
-There B's credits must flow ([money-9](money-9-money-from-old-keys.md#why-it-has-a-price)).
+The validator may have lost `acquaintances.json` too, or have an old copy of its whole folder. It then cannot tell that it ever saw the change. Two expected failures in `standstills.rs` make money that way.
 
-A rule could give that up: a validator that has rejoined would attest nothing until governance had answered it. After a reboot no validator knows whether its disk is old (R5), so a shard's credits would then wait for governance after every power cut.
-That was not built.
+- `nor_does_one_that_has_lost_its_acquaintances_too`: A is cut off, and the false branch keeps the old keys.
+- `nor_does_one_that_has_forgotten_it`: A hears everything, and the false branch seats the true keys, as in money-x35. Its fares then have certificates by five keys that sit, like true ones.
+
+**For a shard that is cut off, every fix has a price.** No rule gives all three of these:
+
+1. A takes no false credit, though one honest validator of B has gone back to an old folder.
+2. B's credits reach A while governance and the other shards are down.
+3. A validator of B can be replaced while two others are silent.
+
+By 3, two honest validators may miss the change. With the one that forgets it and two liars they are five. They can play any world in which the seat has not changed hands yet, and the other two of B are down.
+So by 1, every shard must refuse those five before the seat changes. One shard, say A, is the first to do so. Let governance and the other shards fail just then. The seat cannot change, since the others have not heard.
+And nothing that those five say can make A take their credits again, since the thief could say it too. That is against 2.
+
+**An attempt that failed.** We gave up 2: a ledger shard that had set a key aside took no slice at all from a committee with that key. The first expected failure then made no money.
+But the second still did, since the false branch has the new keys. And `credits_flow_though_governance_goes_down_…` in `attesting.rs` stalled. So the rule cost credits and kept no thief out, and we took it out again.
+
+**Left to try.** Let a committee name the block that seated it, so that what it signs on one branch is worth nothing on another. That should protect every shard and client that has heard of the change.
+It changes the format of committees, and so the directory, the SDK and both checkers. Together with the rule above, it might protect a ledger shard that is cut off too.
+
+A rule that a validator attests nothing after a rejoin until governance has answered would not do. A validator with an old folder need not rejoin, if only those four answer its roll call (R1).

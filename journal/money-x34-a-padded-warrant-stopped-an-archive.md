@@ -11,4 +11,4 @@ The archive followed the added shard, and at its next start it stopped, since it
 
 **Cost.** An archive fetches governance's state for each added shard and each rescue, and waits there while no validator of governance answers.
 
-**What remains.** With `--accept-gaps` an archive goes on from a validator's snapshot, and keeps the warrants in it as they are.
+**Since then.** The same is done for the snapshot after a gap: [money-x37](money-x37-false-warrants-in-a-base.md).

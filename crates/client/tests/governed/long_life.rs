@@ -28,7 +28,7 @@ const LIARS: [Seat; 2] = [Seat::new(4), Seat::new(5)];
 // In bytes, with the fixtures' endpoints.
 const SUCCESSION: usize = 1320;
 /// Its committee, its charter with governance's committee, and the notice of its retirement.
-const SHARD_IN_DIRECTORY: usize = 1050 + 500;
+const SHARD_IN_DIRECTORY: usize = 1050 + 482;
 /// What another shard keeps of it: its committee, and the state of the streams.
 const PEER: usize = 1000;
 const COUNTS: usize = 16;
