@@ -99,6 +99,10 @@ impl Bulletins {
             ours.lineage().warrants().for_each(|own| drop(known.verify_warrant(own.clone(), &AlreadyChecked)));
             known
         });
+        // Whoever shows a warrant that contradicts those is lying, and the next peer is asked.
+        for shown in offered.lineage().warrants() {
+            known.clone().verify_warrant(shown.clone(), &AlreadyChecked).ok()?;
+        }
         offered.with_warrants(ours, |shown| {
             let listed = self.latest.as_ref().and_then(|latest| latest.warrant(|it| *it == shown.charter));
             known.verify_warrant(listed.unwrap_or_else(|| shown.bare()), &AlreadyChecked).ok()

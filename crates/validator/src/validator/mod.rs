@@ -361,7 +361,7 @@ impl Validator {
         if is_new || (has_other_keys && directory.version >= kept.directory_version) {
             kept.committee = committee.cloned();
             (kept.directory_version, kept.validators) = (directory.version, directory.validators().cloned().collect());
-            self.out.push(Output::Remember(kept.clone()));
+            self.out.push(Output::Remember(Box::new(kept.clone())));
         }
     }
 

@@ -45,7 +45,7 @@ impl Validator {
             }
         } else if let Some(last) = handovers.next_back().filter(|&last| Some(last) != kept) {
             self.setup.config.acquaintances.handover = Some(last);
-            self.out.push(Output::Remember(self.setup.config.acquaintances.clone()));
+            self.out.push(Output::Remember(Box::new(self.setup.config.acquaintances.clone())));
         }
     }
 
