@@ -806,7 +806,9 @@ fn replay_the_order_on_a_false_branch(has_acquaintances: bool) {
     let (kept, orders) = std::sync::mpsc::channel();
     network.meddle(move |from, to, message| {
         let is_order = orders_a_seat(message);
-        is_order.then(|| kept.send(message.clone()));
+        if is_order {
+            kept.send(message.clone()).unwrap();
+        }
         is_heard(from, to) && !is_order
     });
     // The false branch will need an epoch for the rejoin of seat 4. So a liar ends one in the true branch.
