@@ -323,6 +323,10 @@ impl VotingState {
     /// than a block that was final there (S5). The head stands for earlier epochs, and for what a muster has adopted.
     /// The marks that a muster has raised name no block, and one of them may stay for the rest of the epoch.
     pub fn signed_height(&self) -> Height {
+        // R6: we may have signed in a later epoch, at any height.
+        if self.doubt.end.is_some() {
+            return Height(u64::MAX);
+        }
         let marks = [self.marks.vote, self.marks.open, self.marks.commit].into_iter().flatten();
         let heights = marks.filter(|mark| mark.0 == self.epoch).map(|mark| mark.2);
         heights.filter(|&height| height != Height(u64::MAX)).fold(self.head().height, Height::max)
@@ -351,6 +355,11 @@ impl VotingState {
     /// R4: whether it covers all that its key may have signed, in this epoch and in any later one.
     pub fn is_cleared(&self) -> bool {
         !self.recovering && self.doubt == Doubt::default()
+    }
+
+    /// G5: whether this disk was lost, and is not cleared for every epoch. An operator cannot call it intact.
+    pub fn has_forgotten(&self) -> bool {
+        self.recovering || self.doubt.end.is_some() && self.doubt.loss != Loss::Unspoken
     }
 
     pub fn is_recovering(&self) -> bool {

@@ -5,7 +5,7 @@ use crate::network::{A, B, Disk, Network, Setting, millis, secs, standby};
 use governance::Refused;
 use protocol::wire::{Agreement, CatchUp, PeerMessage, Proposal, Standing};
 use protocol::{Action, AlreadyChecked, Ballot, Certificate, Entry, Epoch, Kind, PublicKey, Seat, Statement};
-use protocol::{Strength, Transfer, View, codec, fixtures};
+use protocol::{Header, Strength, Transfer, View, codec, fixtures};
 use ridgeline_client::SavedReceipt;
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
@@ -440,4 +440,63 @@ fn a_rescue_ends_though_every_survivor_is_12_mib_behind_its_start() {
 #[test]
 fn a_rescue_ends_though_every_survivor_is_over_13_mib_behind_its_start() {
     assert_rescued_from_behind(13 << 20);
+}
+
+/// Seats 0 to 3 give seat 6 to a newcomer and pay a fare with it, unheard by the other three. Then they lose their disks,
+/// and the newcomer is down. So their muster clears the old epoch, and no more. Returns the header of the fare's block.
+fn forget_an_epoch(network: &mut Network) -> Header {
+    let (keys, newcomer) = (network.committee(A).keys(), standby(0).1.key);
+    network.gate.reads_after_paying = false;
+    let (emptied, mut ended) = (keys[..4].to_vec(), None);
+    let insiders = [&emptied[..], &[newcomer]].concat();
+    network.meddle(move |from, to, message| {
+        if let PeerMessage::Agreement(Agreement::Proposal(Proposal { block, .. })) = message
+            && block.header.successor.is_some()
+            && insiders.contains(&from)
+        {
+            return *ended.get_or_insert(block.header.epoch) == block.header.epoch || insiders.contains(&to);
+        }
+        ended.is_none() || !insiders.contains(&from) || insiders.contains(&to)
+    });
+    network.order(Action::Replace { validator: keys[6], standby: Some(newcomer) });
+    network.until("the new epoch has a block", |network| {
+        network.foremost(A).chain().final_header().is_some_and(|tip| tip.header.epoch == Epoch(1))
+    });
+    let fare = network.tap(rider_of_a(network), MERCHANTS.start);
+    network.until("it is paid", |network| network.gate.fares[fare].answer.is_some());
+
+    network.kill(emptied.iter().copied().chain([newcomer]));
+    network.meddle(move |from, _, message| {
+        !(keys.contains(&from) && matches!(message, PeerMessage::Agreement(Agreement::NewView(_))))
+    });
+    emptied.iter().for_each(|&key| network.machine(key).disk = Disk::admitted());
+    network.boot(emptied.clone());
+    network.until("they are cleared", |network| emptied.iter().all(|&key| network.is_active(key)));
+    assert_eq!(network.committee(A).epoch, Epoch(0));
+    network.gate.fares[fare].answer.as_ref().unwrap().0.anchor.header().clone()
+}
+
+#[test]
+fn a_lost_disk_that_is_cleared_only_up_to_an_epochs_end_does_not_testify() {
+    let mut network = Network::start(Setting::paused(2, 5));
+    let (keys, paid) = (network.committee(A).keys(), forget_an_epoch(&mut network));
+    let decision = rescue(&mut network, &keys[3..]);
+    network.meddle(|_, _, _| true);
+    network.wait(secs(20));
+    let there = network.foremost(A).chain().final_hash(paid.height);
+    assert!(there.is_none_or(|hash| hash == paid.hash()), "another block is final in place of the fare's");
+    assert!(!network.state().is_done(decision));
+    assert_eq!(Vec::from_iter(network.state().rescues()[0].awaited()), [keys[3]]);
+}
+
+/// An archive says "not found" once five who take part have signed nothing as high as its last block. Here that is the
+/// block before the fare's.
+#[test]
+fn a_disk_that_is_cleared_only_up_to_an_epochs_end_does_not_say_how_high_it_has_signed() {
+    let mut network = Network::start(Setting::paused(2, 5));
+    let (keys, paid) = (network.committee(A).keys(), forget_an_epoch(&mut network));
+    let denies = |key: &&PublicKey| {
+        network.is_active(**key) && network.validator(**key).unwrap().status().signed_height.0 < paid.height.0 - 1
+    };
+    assert_eq!(Vec::from_iter(keys[..6].iter().filter(denies)), [&keys[4], &keys[5]]);
 }
