@@ -217,6 +217,8 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A sound key stayed set aside while a third shard was down (meet-x3)](meet-x3-a-key-that-stays-set-aside.md)
 - [Two shards with three faults each wait for each other (meet-x4)](meet-x4-two-shards-with-three-faults.md)
 - [A key that was set aside could still sign a succession (meet-x5)](meet-x5-a-succession-by-a-key-set-aside.md)
+- [A dead standby kept governance's dead seat empty (meet-x6)](meet-x6-a-challenge-that-no-slice-brings.md)
+- [A shard that has missed a change of governance's keys heeds no preview (meet-x7)](meet-x7-a-preview-after-a-missed-change.md)
 - [A retired shard's keys had another shard erase its own (money-x20)](money-x20-a-bulletin-by-a-retired-shard.md)
 - [A ledger shard's stream could carry governance's orders (money-x21)](money-x21-orders-from-a-ledger-shard.md)
 - [A standby forgot at each start that keys had left governance (money-x22)](money-x22-a-restart-forgot-governances-keys.md)

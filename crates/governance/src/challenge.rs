@@ -91,6 +91,12 @@ impl Governance {
         self.challenge(question).is_some_and(|it| self.has_passed(self.time_to_answer_ms(), it.at))
     }
 
+    /// Whether the ledger shards are late with the answers about a standby for governance. No slice may be reaching them.
+    pub fn lacks_answers_for_own_seat(&self) -> bool {
+        let mut own = self.seatings.iter().filter(|it| it.shard == ShardId::GOVERNANCE);
+        own.any(|it| self.are_answers_overdue(Question::Dismiss(it.incoming.key)))
+    }
+
     fn time_to_answer_ms(&self) -> u32 {
         self.policy.report_life_ms.saturating_add(LONGEST_FORCED_LAPSE_MS)
     }

@@ -386,3 +386,60 @@ fn they_are_once_one_dead_key_runs_again_or_the_operators_go_on_without_one_shar
         network.audit();
     }
 }
+
+/// To dismiss that standby takes the answers of a ledger shard, and no slice can bring it the challenge.
+#[test]
+fn a_dead_seat_of_governance_beside_two_liars_is_filled_though_its_first_standby_dies() {
+    let mut network = Network::start(Setting::unpaused(2, 2));
+    network.is_quiet = true;
+    let first = network.committee(GOV).keys();
+    let_two_relay_nothing(&mut network, [first[5], first[6]]);
+    network.kill([first[2]]);
+    network.until("a standby is chosen", |it| !it.state().seatings().is_empty());
+    network.kill([network.state().seatings()[0].incoming.key]);
+    network.until("the seat is filled", |it| it.state().totals().seats_replaced == 1);
+    assert!(a_credit_lands(&mut network));
+}
+
+/// One key leaves governance without waiting for A, whose answer to that word is late. Then another dies, beside two liars.
+fn a_dead_seat_of_governance_after_a_change_that_a_shard_has_missed() -> Network {
+    let mut network = Network::start(Setting::paused(2, 2));
+    network.is_quiet = true;
+    let [late, first] = [A, GOV].map(|shard| network.committee(shard).keys());
+    let is_slice = |it: &PeerMessage| matches!(it, PeerMessage::Relay(Relay::Slice(_)));
+    network.meddle(move |from, _, it| !(is_slice(it) && late.contains(&from)));
+    network.order(Action::GoOnWithout { shard: A });
+    let version = network.state().directory().version;
+    network.until("A has heard", |it| it.foremost(A).chain().directory().version == version);
+    network.meddle(move |from, to, it| !(is_slice(it) && (late.contains(&from) || late.contains(&to))));
+    network.carry_out(Action::Replace { validator: first[0], standby: None });
+    network.kill([first[2]]);
+    let is_mute = move |from, it: &PeerMessage| first[5..].contains(&from) && matches!(it, PeerMessage::Relay(_));
+    network.meddle(move |from, to, it| !(is_mute(from, it) || is_slice(it) && late.contains(&to)));
+    // A stands still, and so has something to send.
+    network.leap(secs(21));
+    network.wait(secs(15));
+    let_two_relay_nothing(&mut network, [first[5], first[6]]);
+    network.order(Action::Replace { validator: first[2], standby: None });
+    network.wait(secs(60));
+    network
+}
+
+#[test]
+fn a_dead_seat_of_governance_beside_two_liars_is_filled_though_a_shard_has_missed_the_change_before() {
+    let network = a_dead_seat_of_governance_after_a_change_that_a_shard_has_missed();
+    fixtures::expected_failure("meet-x7", "the shard heeds no preview", || {
+        assert!(network.state().seatings().is_empty(), "the shard heeds no preview");
+    });
+}
+
+/// The way out of meet-x7.
+#[test]
+fn it_is_once_the_operators_go_on_without_that_shard_again() {
+    let mut network = a_dead_seat_of_governance_after_a_change_that_a_shard_has_missed();
+    assert_eq!(network.state().seating_awaits(&network.state().seatings()[0]), Some(A));
+    network.order(Action::GoOnWithout { shard: A });
+    assert!(a_credit_lands(&mut network));
+    assert_eq!(network.state().totals().seats_replaced, 2);
+    network.audit();
+}

@@ -1,6 +1,7 @@
 //! G4: what a validator of governance observes for itself. A shard whose reports are missing from governance's log may
 //! be dead, or a lying leader may be leaving them out; so it asks that shard's validators directly. It goes on
-//! asking for as long as the shard is marked stalled.
+//! asking for as long as the shard is marked stalled. A validator that is asked fetches the directory, so this also brings a
+//! challenge to shards that governance's slices do not reach.
 
 use super::millis_since;
 use crate::Output;
@@ -45,7 +46,8 @@ impl Lookout {
         let (mut before, mut silent) = (std::mem::take(&mut self.missed), Vec::new());
         for committee in directory.sitting() {
             let shard = committee.shard();
-            let is_well = state.is_beating(shard) && !directory.is_stalled(shard);
+            let is_well =
+                state.is_beating(shard) && !directory.is_stalled(shard) && !state.lacks_answers_for_own_seat();
             if shard == ShardId::GOVERNANCE || state.role(shard) == Some(Role::Founding) || is_well {
                 continue;
             }
