@@ -122,6 +122,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A new archive did not wait for governance (archive-x30)](archive-x30-a-new-archive-did-not-wait-for-governance.md)
 - [A slow liar led an archive all along a false branch (archive-x31)](archive-x31-a-slow-false-branch.md)
 - [A slow liar's snapshot holds up an archive that accepts a gap (archive-x32)](archive-x32-a-slow-liars-snapshot.md)
+- [A search for a retired shard's root was begun again whenever it stalled (archive-x33)](archive-x33-a-search-that-was-begun-again.md)
 - [One ride was charged twice, or opened by another fare (clients-1, clients-2, clients-8)](clients-1-one-ride-two-charges.md)
 - [A gateway's false 404 made a gate charge again (clients-2)](clients-2-a-false-404.md)
 - [Operators read one command, and signed another (clients-3)](clients-3-text-that-steers-a-terminal.md)
@@ -232,7 +233,6 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A validator that had lost its disk attested a branch of the old committee (money-x32)](money-x32-an-emptied-validator-attests-a-false-branch.md)
 - [A word to go on without a shard lasted until its next outage (money-x33)](money-x33-a-word-that-did-not-lapse.md)
 - [A padded warrant made an archive's checkpoint unreadable (money-x34)](money-x34-a-padded-warrant-stopped-an-archive.md)
-- [The last keys of a retired shard can give an archive a false past (money-x28)](money-x28-a-false-past-of-a-retired-shard.md)
 - [The last keys of a retired shard could give an archive a false past (money-x28)](money-x28-a-false-past-of-a-retired-shard.md)
 - [A false branch seated the true keys, and made money through a shard that heard everything (money-x35)](money-x35-a-false-branch-that-seats-the-true-keys.md)
 - [A validator took false successions that went beyond those it knew (money-x36)](money-x36-successions-that-nobody-had-heard-of.md)

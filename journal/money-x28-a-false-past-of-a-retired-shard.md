@@ -24,7 +24,7 @@ A later header holds the root of the earlier ones, but to tie a block to that ta
 **Cost.** None of it was measured.
 
 - True blocks of a retired shard are not taken if a later one, up to the notice's height, cannot be had. They cannot be told from a thief's. That is so too if the validators leave during the search.
-- Beyond the first 16 MB, blocks are fetched again after the search. If the validators leave just then, the rest is lost, though it was proven. A long search is made by up to seven seats side by side, and again after every 524,288 blocks.
+- Beyond the first 16 MB, blocks are fetched again after the search. If the validators leave just then, the rest is lost, though it was proven. A long search is made by up to seven seats side by side, and again after every 524,288 blocks, so beyond that the reading grows with the square of the lag.
   So give an archive a key: validators then stay until it has everything.
 - A gap at a retirement also takes in the true blocks since the confirmed mark. Their rows stay, and their transfers are still found.
   That is about the last half minute before the archive stopped following, or more if governance was silent. For the marks, an archive asks governance for its directory every 5 s.

@@ -20,7 +20,7 @@ pub(super) enum Finding {
     Proven,
     /// The blocks lead to another root, or nobody gives the next.
     Unproven,
-    /// The seat's time is up, or honest validators are busy. Its next search from that block goes on from there.
+    /// The seat's time is up, it has just broken off, or honest validators are busy. Its next search goes on from there.
     Unfinished,
 }
 
@@ -96,13 +96,26 @@ impl Notice {
             let (hashes, runs, givers) = (vec![block.hash], BTreeMap::new(), vec![seat]);
             Search { from: block, at: block, history, hashes, runs, bytes: 0, givers }
         });
-        let finding = self.read_on(&mut search, end);
+        let (before, finding) = (search.at, self.read_on(&mut search, end));
+        // To begin again would need holders who never falter, or read up to the same dead end for ever.
+        if finding == Finding::Unproven && search.at.height < end.height && !self.may_be_astray(seat, &search) {
+            let finding = if search.at == before { Finding::Unproven } else { Finding::Unfinished };
+            self.searches[seat.index()] = Some(search);
+            return finding;
+        }
         match finding {
             Finding::Proven => (self.proven, self.searches) = (Some(search), Default::default()),
             Finding::Unproven => search.givers.iter().for_each(|giver| self.failures[giver.index()] += 1),
             Finding::Unfinished => self.searches[seat.index()] = Some(search),
         }
         finding
+    }
+
+    /// Whether another seat has added to it, and somebody gives another block in place of its last.
+    fn may_be_astray(&self, seat: Seat, search: &Search) -> bool {
+        let disputes = |run: FinalRun| run.blocks.first().is_some_and(|block| block.header.id() != search.at);
+        search.givers != [seat]
+            && self.ask(Seat::all(), search.at.height).into_iter().any(|(_, answer)| answer.is_ok_and(disputes))
     }
 
     fn read_on(&self, search: &mut Search, end: HistoryRoot) -> Finding {

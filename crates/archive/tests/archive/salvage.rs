@@ -29,6 +29,8 @@ struct Busy<'a> {
     branch: Option<&'a World>,
     /// It gives one block at a time, each after so long.
     drip: Option<Duration>,
+    /// After every so many answers, it refuses two requests for blocks.
+    hiccup_after: Option<usize>,
 }
 
 fn all_busy_for(requests: usize) -> impl Fn(Seat) -> Busy<'static> {
@@ -52,6 +54,7 @@ async fn serve(
         Some(Reply::Snapshot { ticket, part: SnapshotPart { id, bytes } })
     };
     let (world, most) = (busy.branch.unwrap_or(world), busy.drip.map_or(MAX_RUN_BLOCKS, |_| 1));
+    let mut given = 0;
     loop {
         links.ready().await;
         let mut questions = Vec::new();
@@ -88,6 +91,8 @@ async fn serve(
                     part_of(saved.iter().find(|it| it.height() >= part.height), ticket, part.index)
                 }
                 Request::Blocks { ticket, from } if from > saved[0].height() => {
+                    given += 1;
+                    busy.blocks += 2 * usize::from(busy.hiccup_after.is_some_and(|most| given % most == 0));
                     world.run_after(shard, Height(from.0 - 1), most).map(|run| Reply::Blocks { ticket, run })
                 }
                 Request::Blocks { ticket, .. } => Some(Reply::Refused { ticket, why: Refusal::Gone }),
@@ -420,6 +425,56 @@ async fn a_true_base_of_a_retired_shard_does_not_vouch_for_the_blocks_before_its
     assert_found(&world, listeners, &books, |_| &base, all_busy_for(0), &paid).await;
     let statement = books.money(rider, FIRST_DAY);
     assert!(matches!(statement, Err(Error::Gap { shard: A, .. })), "{statement:?}");
+}
+
+/// The archive has the shard up to just before a fare, and forty blocks later it retires. Returns the world as it was
+/// half way, too. The snapshots are from the archive's height, and from after the retirement.
+fn retire_ahead_of_the_archive() -> ([World; 2], Vec<TcpListener>, Books, Verified<Receipt>, [Snapshot; 2]) {
+    let (mut world, listeners) = found_with(day(FIRST_DAY).start, &[A, ShardId::GOVERNANCE]);
+    world.deliver();
+    let (base, mut books) = (world.chain(A).snapshot().unwrap(), Books::in_sqlite(&world));
+    books.catch_up(&world, [A]);
+    books.scribe(A).checkpoint().unwrap();
+    let paid = world.pay(world.wallet_in(A), WALLETS, 7, "");
+    (0..20).for_each(|_| world.block(A, []));
+    let half_way = world.clone();
+    (0..20).for_each(|_| world.block(A, []));
+    retire(&mut world, &mut books);
+    let saved = [base, world.chain(A).snapshot().unwrap()];
+    world.block(A, []);
+    ([half_way, world], listeners, books, paid, saved)
+}
+
+/// Nobody lies. It never gives all the blocks up to the notice's height without a refusal.
+#[tokio::test]
+async fn the_last_holder_of_a_retired_shards_blocks_may_be_busy_now_and_then() {
+    let ([_, world], listeners, books, paid, saved) = retire_ahead_of_the_archive();
+    let busy = |_| Busy { drip: Some(Duration::ZERO), hiccup_after: Some(15), ..Busy::default() };
+    assert_found(&world, listeners, &books, |seat| &saved[seat.index().min(1)..], busy, &paid).await;
+}
+
+/// While the last holder is busy, a liar adds blocks to its search, and they stop short of the notice's height.
+#[tokio::test]
+async fn a_search_that_a_liar_has_led_to_a_dead_end_is_begun_again() {
+    let ([mut forged, world], listeners, books, paid, saved) = retire_ahead_of_the_archive();
+    forged.pay(forged.wallet_in(A), WALLETS, 99, "");
+    let holder = Busy { drip: Some(Duration::ZERO), first_blocks: 10, blocks: 2, ..Busy::default() };
+    let liar = Busy { branch: Some(&forged), ..Busy::default() };
+    let busy = |seat: Seat| [holder, liar].get(seat.index()).copied().unwrap_or_default();
+    assert_found(&world, listeners, &books, |seat| &saved[usize::from(seat.index() > 1)..], busy, &paid).await;
+}
+
+/// Nobody lies. Their blocks end at two heights before the notice's, and they say nothing when asked for more.
+#[tokio::test]
+async fn validators_that_slept_through_the_retirement_do_not_put_off_an_accepted_gap_for_good() {
+    let ([half_way, world], listeners, books, _, saved) = retire_ahead_of_the_archive();
+    let mut further = half_way.clone();
+    (0..5).for_each(|_| further.block(A, []));
+    let busy = |seat: Seat| Busy { branch: [&half_way, &further].get(seat.index()).copied(), ..Busy::default() };
+    let governed = [world.chain(ShardId::GOVERNANCE).snapshot().unwrap()];
+    let saved_by = |seat: Seat| &saved[usize::from(seat.index() > 1)..];
+    let (went_on, _) = follow(&world, listeners, &books, (saved_by, |_| &governed), busy, PATIENCE).await;
+    assert!(went_on, "the archive does not go on");
 }
 
 #[test]

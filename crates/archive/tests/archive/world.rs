@@ -241,7 +241,7 @@ impl World {
     }
 
     pub fn run_after(&self, shard: ShardId, height: Height, most: usize) -> Option<FinalRun> {
-        let later = &self.logs[shard.slot()][height.0 as usize..];
+        let later = self.logs[shard.slot()].get(height.0 as usize..)?;
         let epoch = later.first()?.header.epoch;
         let blocks: Vec<_> = later.iter().take(most).take_while(|block| block.header.epoch == epoch).cloned().collect();
         Some(FinalRun { certificate: fixtures::finalize(&blocks.last()?.header).certificate, blocks })
