@@ -96,7 +96,8 @@ test("old keys of governance rescue a shard only if the directory lists that res
 });
 
 test("a false rescue that was believed is dropped once governance is heard", async () => {
-  const charter = { number: 9n, committee: later(0, "bb", 2n), start: { height: 4n, hash: "cc".repeat(32) } };
+  const [start, author] = [{ height: 4n, hash: "cc".repeat(32) }, later(GOVERNANCE, "aa", 0n)];
+  const charter = { number: 9n, committee: later(0, "bb", 2n), start, author };
   const halves: [string, string] = ["dd".repeat(32), hashOf("charter", Charter, charter)];
   const old = reading({ shard: GOVERNANCE });
   const roots = { ...old.roots, directory: node(...halves) };
