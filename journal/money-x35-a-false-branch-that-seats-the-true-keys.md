@@ -13,7 +13,8 @@ It attests nothing while its log lacks that block. If another block seats the sa
 It does not wait for governance to list the change. So this also mends money-x32 for a disk that is lost before then.
 
 **Tests.** In `client/tests/governed/standstills.rs`, `a_validator_that_has_seen_a_seat_change_hands_…` made money before. `nor_does_one_that_lost_it_before_…` is about the early loss,
-and `control_an_emptied_validator_attests_again_…` shows that the wait ends.
+and `control_an_emptied_validator_attests_again_…` shows that the wait ends. So does `a_survivor_that_remembers_the_start_of_a_rescue_…`, in `rescue.rs` there, for a block that has no certificate in the log.
+From seed 5,810,000 on, the simulator keeps the file across restarts.
 
 **Cost.** One more synced write of that file for each change of a seat. A validator that was itself misled into a false change remembers that one. An empty `data/` does not mend it: it stops, or attests nothing. Replace it.
 

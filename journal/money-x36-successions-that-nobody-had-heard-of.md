@@ -8,6 +8,6 @@ A liar gives it a true snapshot with another warrant of the true charter: the fi
 **Fix** (M5, `validator/oversight/bulletins.rs`). It keeps no succession from a stranger's warrant. For each charter it puts in its own warrant, or one that it makes from governance's bulletin.
 Failing both, it takes the warrant only if keys that it already knows have signed it.
 
-**Test.** `nor_do_successions_of_which_a_validator_has_not_heard`, in `client/tests/governed/detours.rs`.
+**Test.** `nor_do_successions_of_which_a_validator_has_not_heard`, in `client/tests/governed/detours.rs`. `a_survivor_that_loses_its_disk_takes_a_snapshot_…`, in `rescue.rs` there, shows that the wait below ends.
 
 **Cost.** A validator may have no warrant of its shard's founding or rescue, as when its disk is empty. If governance's keys had changed by then, it takes no snapshot until governance has answered it.

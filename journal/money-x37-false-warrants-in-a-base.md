@@ -8,6 +8,6 @@ A standby saved that as its base (N3), to give to archives. An archive with `--a
 **Fix** (M5, `validator/base.rs`, `archive/follow/follower.rs`). Both put their own warrants in, as in [money-x36](money-x36-successions-that-nobody-had-heard-of.md). An archive makes those that it lacks from governance's state.
 
 **Tests.** `a_detour_in_a_base_is_not_kept`, in `client/tests/governed/detours.rs`, and `an_archive_that_accepts_a_gap_keeps_no_false_succession_…`, in `cli/tests/processes/retirements.rs`. Both are about a founding.
-No test has a rescue inside an archive's gap.
+`an_archive_goes_on_from_a_gap_that_holds_a_rescue`, in `archives.rs` there, shows that an archive gets the warrant of a rescue from governance. It has no liar.
 
 **Cost.** An archive whose gap holds a rescue waits until a validator of governance answers.

@@ -294,6 +294,35 @@ fn a_gap_leaves_out_no_kept_block_after_a_change_of_keys_and_a_restart_of_all() 
     assert!(is_found_after_a_gap(&rig, kept), "the fare is in the gap");
 }
 
+/// The archive has no warrant of that rescue, and governance's first keys did not sign it.
+#[test]
+fn an_archive_goes_on_from_a_gap_that_holds_a_rescue() {
+    let rig = admin::start_tuned(1, 5, short_log);
+    admin(&rig, "replace gov/3");
+    let missed = rig.pay(&rig.fares(20))[0].receipt().unwrap().settlement.id;
+    rig.kill([0, 2, 4, 6].map(seat));
+    admin(&rig, "rescue 0 --survivors 1,3,5 --vouch");
+    let after = rig.pay(&rig.fares(20))[0].receipt().unwrap().settlement;
+    eventually("the blocks around the rescue are gone", || {
+        drop(rig.pay(&rig.fares(200)));
+        let ask = |id| rig.ask(id, Question::Blocks(after.position.height));
+        seats_of(SHARD).all(|id| matches!(ask(id), Err(Unknown::Refused(Refusal::Gone))))
+    });
+
+    // The second run reads the checkpoint of the first.
+    for _ in 0..2 {
+        let archive = Service::start(&rig, "archive --accept-gaps");
+        eventually("the archive has a gap", || {
+            let answer = rig.shell.command(&format!("lookup {missed} --timeout 100 --json")).output().unwrap();
+            serde_json::from_slice::<Value>(&answer.stdout).is_ok_and(|it| it["problem"] == "gap")
+        });
+        let later = rig.pay(&rig.fares(1))[0].receipt().unwrap().settlement.id;
+        rig.shell.json(&format!("lookup {later} --receipt {later}.json --timeout 100"), 0);
+        rig.shell.json(&format!("verify {later}.json"), 0);
+        archive.stop();
+    }
+}
+
 #[test]
 fn a_gap_leaves_out_no_block_that_a_retired_shard_still_keeps() {
     let (rig, kept) = lose_the_database(2, 0);

@@ -146,6 +146,70 @@ fn a_newcomer_that_comes_late_crosses_the_rescue_by_blocks() {
     network.audit();
 }
 
+/// It holds its seat in the genesis, and governance hears its reports. It has no warrant of the rescue, and the keys that
+/// signed the one in its peers' snapshots are new to it.
+#[test]
+fn a_survivor_that_loses_its_disk_takes_a_snapshot_though_governance_changed_its_keys_before_the_rescue() {
+    for has_acquaintances in [true, false] {
+        let mut network = Network::start(Setting::paused(2, 5));
+        network.is_quiet = true;
+        let validator = network.committee(crate::network::GOV).keys()[3];
+        network.carry_out(Action::Replace { validator, standby: None });
+        let survivors = network.committee(A).keys()[4..].to_vec();
+        let decision = rescue(&mut network, &survivors);
+        network.see_through(decision);
+        network.wait(secs(3));
+
+        let emptied = survivors[0];
+        network.kill([emptied]);
+        network.machine(emptied).disk = Disk::default();
+        if !has_acquaintances {
+            network.machine(emptied).acquaintances = Default::default();
+        }
+        // Its peers no longer have the first blocks.
+        let gone = network.foremost(A).chain().tip().id().height;
+        network.meddle(move |_, to, message| {
+            if let PeerMessage::CatchUp(answer) = message
+                && matches!(answer, CatchUp::Final(run) if run.blocks.first().is_some_and(|it| it.header.height <= gone))
+                && to == emptied
+            {
+                *answer = CatchUp::Gone;
+            }
+            true
+        });
+        network.boot([emptied]);
+        network.until("it has rejoined", |network| network.is_active(emptied));
+        assert!(network.machines[&emptied].disk.newest_snapshot() >= Some(gone));
+    }
+}
+
+/// The start of the rescue seats a standby. Only the leader has that block's certificate, and only its file outlives its disk.
+#[test]
+fn a_survivor_that_remembers_the_start_of_a_rescue_as_a_change_of_keys_attests_again() {
+    let mut network = Network::start(Setting::paused(2, 5));
+    let (first, leader) = (network.committee(A).keys(), network.leader(A));
+    let others = Vec::from_iter(first.into_iter().filter(|&key| key != leader));
+    network.order(Action::Replace { validator: others[0], standby: None });
+    network.until("the seating is ordered", |network| network.state().seatings()[0].ordered);
+    hide_certificates(&mut network);
+    network.until("the epoch ends", |network| network.committee(A).epoch == Epoch(1));
+    network.kill([leader]);
+    let remembered = network.machines[&leader].acquaintances.handover;
+    assert!(remembered.is_some());
+    let decision = rescue(&mut network, &others[3..]);
+    network.see_through(decision);
+    network.meddle(|_, _, _| true);
+    let emptied = others[3];
+    network.kill([emptied]);
+    network.machine(emptied).disk = Disk::default();
+    network.machine(emptied).acquaintances.handover = remembered;
+    network.boot([emptied]);
+    network.until("it has rejoined", |network| network.is_active(emptied));
+    network.kill(others[4..].to_vec());
+    network.open_gates();
+    network.audit();
+}
+
 /// The block that seats a standby is final, but only at the leader, who is then destroyed.
 #[test]
 fn a_rescue_may_start_from_the_end_of_an_epoch() {

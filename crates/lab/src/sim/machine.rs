@@ -16,7 +16,7 @@ use protocol::wire::Standing;
 use protocol::{Genesis, Moment, Now, PublicKey, Seat, SecretKey, ShardId, Time, fixtures};
 use std::time::Duration;
 use store::MemoryDisk;
-use validator::{Core, Crowding, Event, Input, Output, Setup, Validator};
+use validator::{Acquaintances, Config, Core, Crowding, Event, Input, Output, Setup, Validator};
 
 /// As in the node's loop.
 const SHORTEST_REST: Duration = ms(1);
@@ -62,7 +62,9 @@ pub struct Machine {
     pub bookmark: Bookmark,
     /// Whether it has the file of opening balances. Without it, a validator can start only from a snapshot.
     pub has_opening: bool,
-    pub backup: Option<MemoryDisk>,
+    /// The file beside its key.
+    pub acquaintances: Acquaintances,
+    pub backup: Option<(MemoryDisk, Acquaintances)>,
     pub taint: Taint,
     pub fate: Fate,
     /// How many microseconds its calendar is ahead.
@@ -130,6 +132,7 @@ impl Machine {
             disk,
             bookmark,
             has_opening: true,
+            acquaintances: Acquaintances::default(),
             backup,
             taint,
             fate,
@@ -139,6 +142,15 @@ impl Machine {
             process,
             alarm,
         }
+    }
+
+    pub fn back_up(&mut self) {
+        self.backup = Some((self.disk.copy(), self.acquaintances.clone()));
+    }
+
+    /// Whether what befalls its disk now befalls the file beside its key too. It takes no draw.
+    pub fn is_whole_folder_hit(&self) -> bool {
+        (self.who.machine + self.life as usize).is_multiple_of(3)
     }
 
     pub fn validator(&self) -> Option<&Validator> {
@@ -166,8 +178,8 @@ impl World {
         let mut entropy = [0; 32];
         self.rng.fill(&mut entropy);
         let (key, who) = (machine.key.clone(), machine.who);
-        let setup =
-            Setup { key: key.clone(), config: self.mix.validator.clone(), verifier: self.verifier.clone(), entropy };
+        let config = Config { acquaintances: machine.acquaintances.clone(), ..self.mix.validator.clone() };
+        let setup = Setup { key: key.clone(), config, verifier: self.verifier.clone(), entropy };
         let clocks = self.clocks(index, now);
         let opened = Storage::recover(machine, &self.mix, &self.cast, setup, clocks);
         let (validator, storage) = match opened {
@@ -317,7 +329,7 @@ impl World {
                 machine.fate = Fate::Retired;
                 self.stop(index, true);
             }
-            // A simulated validator begins every life with the genesis and its disk alone.
+            Output::Remember(kept) if self.mix.keeps_acquaintances() => machine.acquaintances = *kept,
             Output::Remember(_) => {}
             Output::Roster(roster) => self.set_roster(index, &roster),
             Output::Write(..)

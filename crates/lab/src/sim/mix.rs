@@ -83,6 +83,11 @@ impl Mix {
         }
     }
 
+    /// G3, X5: whether `acquaintances.json` outlives a process. Lower seeds play as they did when bugs were found by them.
+    pub fn keeps_acquaintances(&self) -> bool {
+        self.seed >= 5_810_000
+    }
+
     pub fn without_reboots(self) -> Self {
         Self { has_reboots: false, ..self }
     }

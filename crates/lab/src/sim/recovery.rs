@@ -8,7 +8,7 @@ use super::mix::ms;
 use super::service::Service;
 use super::world::World;
 use protocol::wire::Standing;
-use protocol::{Height, Moment, ShardId};
+use protocol::{Epoch, Height, Introduction, Moment, ShardId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use validator::Input;
@@ -151,6 +151,12 @@ impl World {
             let status = validator.status();
             if status.standing != Standing::Active || status.final_height <= outset || status.backlog > 0 {
                 return Some(format!("waits for {}: {status:?}", self.trace.names(&[machine.who.machine])));
+            }
+            // X5: it would attest nothing, which goes unseen while five others do.
+            let mut ends = validator.chain().lineage().since(Epoch(0)).iter().filter_map(Introduction::origin);
+            if machine.acquaintances.handover.is_some_and(|kept| !ends.any(|end| end.hash == kept.block)) {
+                let name = self.trace.names(&[machine.who.machine]).to_string();
+                return Some(format!("waits for {name}, whose log lacks a change of a seat that it remembers"));
             }
         }
         (calm && truth.last_fast(shard) <= outset).then(|| "has made no certificate of all seven".into())

@@ -32,15 +32,19 @@ fn take_out_within(world: &mut World, victim: usize, what: &str, most: usize) ->
 
 pub fn lose(world: &mut World, victim: usize) {
     if take_out(world, victim, "loses its disk") {
-        world.machines[victim].disk = MemoryDisk::default();
-        world.machines[victim].has_opening &= world.rng.bool();
+        let machine = &mut world.machines[victim];
+        machine.disk = MemoryDisk::default();
+        machine.has_opening &= world.rng.bool();
+        if machine.is_whole_folder_hit() {
+            machine.acquaintances = Default::default();
+        }
     }
 }
 
 /// Keeps a copy now, and again from time to time.
 pub fn back_up(world: &mut World, victim: usize) {
     if world.mix.faults.iter().any(|fault| fault.name == "roll_back") {
-        world.machines[victim].backup = Some(world.machines[victim].disk.copy());
+        world.machines[victim].back_up();
         let pause = span(&mut world.rng, world.mix.storm / 20, world.mix.storm);
         world.later_in_storm(pause, move |world| back_up(world, victim));
     }
@@ -57,7 +61,7 @@ pub fn roll_back(world: &mut World, victim: usize) {
     let aware = members.split_off(world.rng.usize(1..=members.len().min(QUORUM - 1)));
     let (first, second) = (world.a_while(), world.a_while() * 3);
     cut_off(world, unaware, first);
-    members.iter().for_each(|&it| world.machines[it].backup = Some(world.machines[it].disk.copy()));
+    members.iter().for_each(|&it| world.machines[it].back_up());
     world.later_in_storm(first, move |world| {
         members.into_iter().for_each(|victim| roll_back_within(world, victim, QUORUM - 1));
         let honest = aware.into_iter().filter(|&it| world.machines[it].who.role == Role::Honest).collect();
@@ -76,7 +80,11 @@ fn cut_off(world: &mut World, victims: Vec<usize>, length: Duration) {
 fn roll_back_within(world: &mut World, victim: usize, most: usize) {
     if world.machines[victim].is_in_service() && take_out_within(world, victim, "gets an old disk", most) {
         let machine = &mut world.machines[victim];
-        machine.disk = machine.backup.as_ref().expect("backups begin with the storm").copy();
+        let (disk, acquaintances) = machine.backup.as_ref().expect("backups begin with the storm");
+        machine.disk = disk.copy();
+        if machine.is_whole_folder_hit() {
+            machine.acquaintances = acquaintances.clone();
+        }
         machine.disk.revive();
         world.checks.observe(Seen::DiskRolledBack(&machine.who));
     }
