@@ -136,6 +136,15 @@ impl Governance {
         self.rescues.push(Rescue { shard, decision, halt, survivors: awaited, members, chartered: false });
     }
 
+    /// A change of the mark ends a halt that has its charter. But the mark may have come off for what the old committee
+    /// finalized, and until the new one has a block, its newcomers must know whose word to take.
+    pub(crate) fn list_halt_again(&mut self, shard: ShardId) {
+        if let Some(rescue) = self.rescues.iter().find(|it| it.shard == shard && it.chartered) {
+            let survivors = rescue.survivors.iter().map(|&(key, _)| key).collect();
+            self.change(Change::Halt(Halt { number: rescue.halt, shard, survivors }));
+        }
+    }
+
     pub(crate) fn advance_rescues(&mut self) {
         for index in 0..self.rescues.len() {
             let mut rescue = self.rescues[index].clone();

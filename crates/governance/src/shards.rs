@@ -168,6 +168,9 @@ impl Governance {
 
     pub(crate) fn mark_stalled(&mut self, shard: ShardId, stalled: bool) {
         self.change(Change::Stalled(shard, stalled));
+        if stalled {
+            self.list_halt_again(shard);
+        }
         let recent =
             self.shard(shard).stalls.iter().copied().filter(|&at| !self.has_passed(self.policy.refill_after_ms, at));
         let mut stalls: Vec<_> = recent.chain(stalled.then_some(self.time)).collect();

@@ -3,7 +3,7 @@
 use crate::gate::{MERCHANTS, RIDERS, address, patient};
 use crate::network::{A, B, Disk, Network, Setting, millis, secs, standby};
 use governance::Refused;
-use protocol::wire::{Agreement, CatchUp, PeerMessage, Proposal, Standing};
+use protocol::wire::{Agreement, CatchUp, Oversight, PeerMessage, Proposal, Standing};
 use protocol::{Action, AlreadyChecked, Ballot, Certificate, Entry, Epoch, Kind, PublicKey, Seat, Statement};
 use protocol::{Header, Strength, Transfer, View, codec, fixtures};
 use ridgeline_client::SavedReceipt;
@@ -563,4 +563,39 @@ fn a_disk_that_is_cleared_only_up_to_an_epochs_end_does_not_say_how_high_it_has_
         network.is_active(**key) && network.validator(**key).unwrap().status().signed_height.0 < paid.height.0 - 1
     };
     assert_eq!(Vec::from_iter(keys[..6].iter().filter(denies)), [&keys[4], &keys[5]]);
+}
+
+/// The mark comes off in the rescue, since four that are taken for lost still run. It goes on again after the charter.
+#[test]
+fn newcomers_take_a_survivors_snapshot_though_the_shard_was_marked_again_after_its_charter() {
+    let mut network = Network::start(Setting::paused(2, 4));
+    let keys = network.committee(A).keys();
+    let (lost, survivors) = keys.split_at(4);
+    let newcomers = Vec::from_iter((0..4).map(|number| standby(number).1.key));
+    network.kill(lost.to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(A));
+    network.kill(newcomers.clone());
+    network.meddle(move |_, to, message| match message {
+        PeerMessage::Oversight(Oversight::Bulletin(_)) => !keys[4..].contains(&to),
+        PeerMessage::Relay(_) => !keys.contains(&to),
+        _ => true,
+    });
+    let decision = network.order(Action::Rescue { shard: A, survivors: survivors.to_vec() });
+    network.boot(lost.to_vec());
+    network.until("the mark is off", |network| !network.state().directory().is_stalled(A));
+    network.kill(lost.to_vec());
+    network.meddle(|_, _, _| true);
+    network.until("it is chartered", |network| network.state().rescues()[0].chartered);
+    assert!(!network.state().directory().is_stalled(A));
+    network.until("it is marked again", |network| network.state().directory().is_stalled(A));
+
+    // So no three can offer the same snapshot.
+    network.kill([survivors[0]]);
+    network.boot(newcomers);
+    network.see_through(decision);
+    network.boot([survivors[0]]);
+    network.until("the mark is off", |network| !network.state().directory().is_stalled(A));
+    assert!(network.state().directory().notices.halts.is_empty());
+    network.open_gates();
+    network.audit();
 }

@@ -3,12 +3,12 @@
 use crate::gate::patient;
 use crate::network::{A, B, Disk, GOV, Network, Setting, millis, secs, standby};
 use governance::{Cause, Refused};
-use protocol::wire::{PeerMessage, Relay, Standing};
+use protocol::wire::{Agreement, PeerMessage, Relay, Standing};
 use protocol::{
     Action, Committees, Epoch, Header, Introduction, Invalid, MAX_SUCCESSIONS, PublicKey, SEATS, Seat, Zip215, codec,
     fixtures,
 };
-use ridgeline_client::{BadReceipt, SavedReceipt};
+use ridgeline_client::{BadReceipt, Operation, SavedReceipt};
 
 fn replace(validator: PublicKey) -> Action {
     Action::Replace { validator, standby: None }
@@ -262,4 +262,50 @@ fn a_lone_shard_finds_a_governance_of_strangers_by_itself() {
     protocol::fixtures::expected_failure("rescue-x1", "has not heard of the shard", || {
         wake_and_find_governance(network)
     });
+}
+
+/// Governance seats a newcomer. Only that one and seats 0 to 2 see the next block become final, and then they lose their disks.
+fn stop_governance_on_a_handover() -> (Network, [PublicKey; SEATS]) {
+    let mut network = Network::start(Setting::paused(2, 1));
+    let (mut keys, newcomer) = (network.committee(GOV).keys(), standby(0).1.key);
+    let leaving = std::mem::replace(&mut keys[6], newcomer);
+    let emptied = [keys[0], keys[1], keys[2], newcomer];
+    network.meddle(move |from, to, message| match message {
+        _ if !emptied.contains(&from) || emptied.contains(&to) => true,
+        PeerMessage::Agreement(Agreement::Certificate(it)) => it.statement.epoch == Epoch(0),
+        _ => true,
+    });
+    let (command, now) = (network.endorse(replace(leaving)), network.now());
+    network.gate.session.start(Operation::Govern(Some(Box::new(command))), secs(3), now);
+    network.until("the newcomer remembers the new keys", |network| {
+        network.machines[&newcomer].acquaintances.validators.get(6).is_some_and(|it| it.key == newcomer)
+    });
+    network.kill(emptied.into_iter().chain([leaving]));
+    emptied.iter().for_each(|&key| network.machine(key).disk = Disk::admitted());
+    network.wait(secs(1));
+    network.meddle(|_, _, _| true);
+    assert_eq!(network.foremost(GOV).chain().final_header().unwrap().header.epoch, Epoch(0));
+    (network, keys)
+}
+
+#[test]
+fn a_newcomer_without_a_disk_finds_a_governance_that_stopped_on_the_block_that_seated_it() {
+    let (mut network, keys) = stop_governance_on_a_handover();
+    network.boot(keys);
+    network.wait(secs(120));
+    let standing = network.validator(keys[6]).unwrap().status().standing;
+    fixtures::expected_failure("muster-x22", "it is still a standby", || {
+        assert!(standing != Standing::Standby, "it is still a standby");
+    });
+}
+
+/// The way out that the known issue names.
+#[test]
+fn that_newcomer_finds_governance_once_its_acquaintances_are_deleted() {
+    let (mut network, keys) = stop_governance_on_a_handover();
+    network.machine(keys[6]).acquaintances = Default::default();
+    network.boot(keys);
+    network.until("all seven sign", |network| keys.iter().all(|&key| network.is_active(key)));
+    network.open_gates();
+    network.audit();
 }
