@@ -155,6 +155,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - ["Never executed" comes late for a fare that expired in an outage (clocks-x5)](clocks-x5-denials-after-an-outage.md)
 - [A leap of block time left governance without a spare standby (clocks-x6)](clocks-x6-a-leap-left-no-spare-standby.md)
 - [Leaps of the clocks gave governance's liars the longest timeout (clocks-x7)](clocks-x7-leaps-lengthened-the-timeout.md)
+- [Wrong clocks in governance can keep a dead seat empty (clocks-x8)](clocks-x8-answers-that-seem-early.md)
 - [Harm to old log records cost a validator its vote (disks-1)](disks-1-damage-under-a-snapshot.md)
 - [Host names that were slow to look up stopped a shard (disks-2)](disks-2-names-that-are-slow.md)
 - [A restart forgot that there is a snapshot (disks-3)](disks-3-a-restart-forgot-its-snapshot.md)

@@ -1,7 +1,7 @@
 # Reports of an outage can be heard later, if governance's clocks are behind (clocks-x2)
 
 Fixed where governance's time jumps, and [where its clocks stood still](#clocks-that-stood-still), by [a challenge for each decision](#a-challenge-for-each-decision).
-One case [has no fix](#no-fix-is-possible), and two are [still open](#still-open).
+[Answers that a liar has kept](#answers-that-were-kept) count for nothing. Two cases [have no fix](#no-fix-is-possible).
 
 **How it showed.** Governance has an outage, and then three honest validators' clocks, and two more, go back to a time within it that is not closed yet. A liar sends the reports of that time,
 which it has kept. The policy replaces a validator, or drains a shard, that was in trouble then. No money is touched.
@@ -99,6 +99,33 @@ These are the means of eight runs in simulated time:
 | the six start again | the mark is off | 0.3 s | 0.9 s |
 | a standby dies as it is chosen | its dismissal | 20.2 s | 20.7 s |
 
+## Answers that were kept
+
+**How it showed.** Governance's clocks are 10 to 45 s behind, so it hears only the reports that a liar has kept for it, and the kept answers come while their challenge is open.
+
+- The liar sends the reports of a shard, and not those of its standby, which is dismissed as silent. At 5 to 10 s behind, a leader does the same by leaving the standby's reports out, since its followers cannot hold it to them (L3).
+- A validator is dead when governance asks, and then comes back. The liar sends the true answers up to 35 s later, and it is replaced.
+
+**Cause.** The log does not show that those answers are old. Governance's validators knew, since the same reports had reached them long before their dates. But they dropped those without a word.
+
+**Fix** (G4, `governance/src/challenge.rs` and `validator/src/oversight/lookout.rs`). Each of governance's validators reports whose last report reached it early, and by how many seconds.
+An answer does not count while three of them say that its author is over 10 s ahead. For a dismissal the limit is 5 s.
+
+- A well shard reports to the leader alone. So governance's validators probe a shard while a question about it is open, and while its standby is silent. They begin after a second, so most decisions are made first.
+- It goes by validator, not by shard. Otherwise two liars and one wrong clock in a shard could stop every decision about it.
+- The standby's own dates play no part. One whose clock is wrong is dismissed as before.
+- Their word counts for 15 s, since a leader can make reports lapse for 10 s. A timely report from that validator ends it.
+
+A shorter life for challenges would only have narrowed both cases, and would let leaders stop the policy.
+
+**Tests.** The two expected failures in `client/tests/misled/challenges.rs` are ordinary tests now. That file also has a well shard, and a leader at 7 s behind. Both fail without the probes.
+`governance/tests/governance/challenges.rs` has the limits, two liars, and a leader that holds their word back.
+
+**Cost.** Four bytes in each report of a seated validator, and nine in those of governance for each shard that has a validator ahead. Those reports then go to all seven.
+Seven probes a second to each validator of a shard that is asked, and to those of every shard while a standby for governance is silent.
+Wrong clocks can now hold up a decision that is due, until they are put right ([clocks-x8](clocks-x8-answers-that-seem-early.md)).
+A report has room for 128 shards that are ahead, and for fewer while others are silent. The rest go without this rule.
+
 ## No fix is possible
 
 Governance asks whether a validator is dead, and four answer truly that it is. Take two runs from there. In one, governance reads the answers at once, and must replace the validator.
@@ -108,14 +135,6 @@ reports may be slow to come. It cannot tell the runs apart, so it replaces the v
 The bound is that the same decision was already due in the 35 s before the outage, and that it is made once. A shorter life for challenges would narrow that, and let leaders that hold the answers back stop the policy.
 (`a_validator_that_came_back_while_governance_was_suspended_keeps_its_seat`)
 
-## Still open
-
-Governance's clocks are over 10 s behind, so it hears only the reports that a liar has kept for it. They are less than 45 s behind, so the kept answers come while their challenge is open.
-The liar sends those of the shard, and not those of its standby, which is dismissed as silent. (`liars_get_no_standby_dismissed_by_a_governance_that_is_20_s_behind`)
-
-No other rule acts on silence in the log. Taking only prompt answers would let leaders that delay them keep a dead standby in line for ever, with no wrong clock, which is worse.
-Governance's validators could instead report that they still hear the standby, whatever its reports' dates. That needs a new field in reports, and a rule for a standby whose own clock is wrong. It was not tried.
-
-An independent review found a second case under such clocks. Nothing need be due before the outage. A validator dies in it, and is still dead when governance asks. It comes back, and the liar sends the true answers
-up to 35 s later, so it is replaced all the same. Any other decision can come as late. The log is that of leaders who kept the challenge from the shard for as long, so here too only a shorter life for challenges
-would help. (`liars_get_no_validator_replaced_late_by_a_governance_that_is_30_s_behind`)
+The second case needs no suspension at that moment. Governance's clocks are 30 s behind, and the network holds every report back for 30 s. Each then reaches each of governance's validators on its date.
+They see what they would if their clocks were right, and the challenge had taken 30 s to reach the shard. So a decision can come as late as a challenge is open.
+A standby whose reports do not arrive at all is likewise dismissed, as under any clocks. (`a_validator_that_came_back_while_all_reports_took_30_s_keeps_its_seat`)

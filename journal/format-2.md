@@ -29,7 +29,7 @@ Its saved receipts need the old build too.
 - Governance's state notes which directory each shard holds and when its keys left, and there is a command `GoOnWithout` ([money-9](money-9-money-from-old-keys.md)).
 - Validators ask each other for those snapshots too (archive-x9).
 - Validators have two more messages, `ClockCall` and `ClockAnswer` ([clocks-x1](clocks-x1-expired-and-run-once.md#fixed-one-machine-that-stood-still)).
-- A health report names a directory's version, governance's state holds one and its open challenges, and there is a `Change::Challenge` ([clocks-x2](clocks-x2-old-reports.md)).
+- A health report names a directory's version, governance's state holds one and its open challenges, there is a `Change::Challenge`, and governance's validators report who is ahead of their clocks ([clocks-x2](clocks-x2-old-reports.md)).
 - A shard's state holds, for each peer, the height that its last entries came from ([archive-13](archive-13-the-audit-and-wrong-clocks.md)).
 - `acquaintances.json` names its network ([rescue-x5](rescue-x5-acquaintances-of-another-network.md)), and has a checksum ([money-x22](money-x22-a-restart-forgot-governances-keys.md)).
 - A validator's status has a `signed_height` ([archive-1](archive-1-not-found-too-soon.md)).

@@ -7,8 +7,9 @@ It takes one more fault than progress is promised for.
 **Cause.** Two fixes were written apart. A dismissal waits until three of a ledger shard have answered a challenge ([clocks-x2](clocks-x2-old-reports.md)).
 A shard that is well hears of that only by a slice, and no slice had five attestations.
 
-**Fix** (G4, `validator/oversight/lookout.rs`). When those answers are 15 s late, governance's validators probe every ledger shard. A validator that three probe asks for bulletins, and so hears the challenge.
+**Fix** (G4, `validator/oversight/lookout.rs`). While that standby is silent, or its dismissal waits for answers, governance's validators probe every ledger shard.
+The same probes show whether [answers were kept](clocks-x2-old-reports.md#answers-that-were-kept). A validator that three probe asks for bulletins, and so hears the challenge.
 
 **Test.** In `client/tests/governed/attesting.rs`, `a_dead_seat_of_governance_beside_two_liars_is_filled_though_its_first_standby_dies` waits in vain without the fix.
 
-**Cost.** Seven probes a second to each validator of a ledger shard, while those answers are late. No format changes.
+**Cost.** Seven probes a second to each validator of a ledger shard, for as long as that lasts. No format changes.

@@ -145,6 +145,7 @@ impl Land<'_> {
                         transfers_per_s,
                         hot: vec![(Bucket::new(1), hot), (Bucket::new(Bucket::COUNT - 1), hot)],
                         silent_ms: Vec::new(),
+                        ahead_s: Vec::new(),
                         archived: Default::default(),
                         holds_unarchived: true,
                         set_aside: None,

@@ -2,11 +2,13 @@
 //!
 //! If governance's clocks have stood still, the reports of its outage look timely, and its log shows nothing amiss. So when
 //! a decision is due, governance makes a new version of the directory. No honest validator can have named that before.
+//! Liars could keep the answers too. But governance's validators get those directly, and say so if they come before their dates.
 
-use crate::health::LONGEST_FORCED_LAPSE_MS;
+use crate::health::{self, LONGEST_FORCED_LAPSE_MS};
 use crate::{Cause, Governance, Verdict, Witnesses, policy};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Change, PublicKey, ShardId, Time};
+use std::time::Duration;
 
 /// X3: leaders that let slices trickle can keep a new directory from a shard for about this long.
 const LONGEST_TRICKLE_MS: u32 = 20_000;
@@ -45,6 +47,15 @@ impl Question {
             Cause::Command { .. } | Cause::Testified { .. } | Cause::Settled { .. } => None,
         }
     }
+
+    /// How far ahead of governance a witness may be. Beyond that, only a liar can bring its reports into the log.
+    fn greatest_lead(self) -> Duration {
+        match self {
+            // L3: silence shows nothing unless the followers could hold their leader to the standby's reports.
+            Self::Dismiss(_) => protocol::CLOCK_TOLERANCE,
+            Self::Mark(_) | Self::Unmark(_) | Self::Replace(_) | Self::Move(..) => health::CLOCK_TOLERANCE,
+        }
+    }
 }
 
 /// Whose word a rule takes that something must be done. What speaks against doing it counts from any report.
@@ -53,7 +64,7 @@ pub enum Basis {
     AllReports,
     /// All reports, but on no question that is open. Enough for a challenge.
     Unasked,
-    /// Only the reports that name the question's challenge, or a later directory. Enough for a decision.
+    /// Only the reports that name the question's challenge, or a later directory, and cannot have been kept. Enough for a decision.
     Answers,
 }
 
@@ -91,14 +102,23 @@ impl Governance {
         self.challenge(question).is_some_and(|it| self.has_passed(self.time_to_answer_ms(), it.at))
     }
 
-    /// Whether the ledger shards are late with the answers about a standby for governance. No slice may be reaching them.
-    pub fn lacks_answers_for_own_seat(&self) -> bool {
-        let mut own = self.seatings.iter().filter(|it| it.shard == ShardId::GOVERNANCE);
-        own.any(|it| self.are_answers_overdue(Question::Dismiss(it.incoming.key)))
+    pub(crate) fn time_to_answer_ms(&self) -> u32 {
+        self.policy.report_life_ms.saturating_add(LONGEST_FORCED_LAPSE_MS)
     }
 
-    fn time_to_answer_ms(&self) -> u32 {
-        self.policy.report_life_ms.saturating_add(LONGEST_FORCED_LAPSE_MS)
+    /// Whether the policy waits for that shard's answers, or soon will, since it misses a standby.
+    pub fn is_questioned(&self, shard: ShardId) -> bool {
+        let is_asked = |it: &Challenge| match it.question {
+            Question::Mark(of) | Question::Unmark(of) | Question::Move(of, _) => of == shard,
+            Question::Replace(validator) => self.directory.seat_of(&validator).is_some_and(|(of, _)| of == shard),
+            Question::Dismiss(_) => false,
+        };
+        let is_in_doubt = |key| self.report(&key).is_none() || self.challenge(Question::Dismiss(key)).is_some();
+        let doubted = self.seatings.iter().filter(|it| {
+            it.aware.is_none() && self.directory.standby(&it.incoming.key).is_some() && is_in_doubt(it.incoming.key)
+        });
+        self.challenges.iter().any(is_asked)
+            || doubted.flat_map(|it| self.shards_to_hear_for(it.shard)).any(|it| it == shard)
     }
 
     fn challenge(&self, question: Question) -> Option<&Challenge> {
@@ -110,7 +130,9 @@ impl Governance {
         match basis {
             Basis::AllReports => true,
             Basis::Unasked => self.challenge(question).is_none(),
-            Basis::Answers => self.challenge(question).is_some_and(answers),
+            Basis::Answers => {
+                self.challenge(question).is_some_and(answers) && !self.is_ahead(witness, question.greatest_lead())
+            }
         }
     }
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// A report that is further than this from the block's time was held back, or comes from a broken clock.
-const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
+pub(crate) const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 /// An idle leader makes a block a second (L1).
 const LONGEST_USUAL_STEP: Duration = Duration::from_millis(1_250);
 /// A longer step of block time is an outage, or a jump of the clocks.
@@ -149,6 +149,17 @@ impl Governance {
         let reported =
             members.filter_map(move |it| Some((it.key, self.report_within(life_ms, &it.key)?.observations()?)));
         reported.filter(move |(_, observations)| observations.shard == shard)
+    }
+
+    /// Whether three of governance have had that validator's report more than `limit` before its date. What the log
+    /// has from it may then have been kept since. A leader must not undo their word by making it lapse.
+    pub(crate) fn is_ahead(&self, validator: &PublicKey, limit: Duration) -> bool {
+        let Some((shard, seat)) = self.directory.seat_of(validator) else { return false };
+        let says_so = |observed: &Observations| {
+            observed.ahead_s.iter().any(|it| it.0 == shard && u64::from(it.1[seat.index()]) > limit.as_secs())
+        };
+        let observed = self.observations_within(self.time_to_answer_ms(), ShardId::GOVERNANCE);
+        observed.filter(|(_, observed)| says_so(observed)).count() >= BACKING
     }
 
     /// Those of a shard's committee who report a figure.

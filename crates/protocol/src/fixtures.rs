@@ -125,6 +125,7 @@ pub fn all_well(shard: ShardId) -> Observations {
         transfers_per_s: 0,
         hot: Vec::new(),
         silent_ms: Vec::new(),
+        ahead_s: Vec::new(),
         archived: Default::default(),
         holds_unarchived: true,
         set_aside: None,

@@ -59,6 +59,9 @@ pub struct Observations {
     pub hot: Vec<(Bucket, u32)>,
     /// From governance's own validators: the shards that they have asked in vain for a sign of life, and for how long.
     pub silent_ms: Vec<(ShardId, u32)>,
+    /// From those too, by seat: how many seconds ahead of their clocks a validator's last report was dated when it
+    /// reached them. Zero if it was within what clocks may differ by (L6).
+    pub ahead_s: Vec<(ShardId, [u8; SEATS])>,
     /// N3: up to here, every archive has signed for the shard's blocks.
     pub archived: Height,
     /// N3: whether it votes, and its log has every final block above that height that is still to be had.

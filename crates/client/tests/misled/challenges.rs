@@ -186,9 +186,149 @@ fn liars_get_no_standby_dismissed_by_a_governance_that_is_a_minute_behind() {
 /// The answers that they have kept come while the challenge is open.
 #[test]
 fn liars_get_no_standby_dismissed_by_a_governance_that_is_20_s_behind() {
-    fixtures::expected_failure("clocks-x2", "a standby that is well is dismissed", || {
-        assert!(!is_standby_dismissed_after(secs(20)), "a standby that is well is dismissed");
+    assert!(!is_standby_dismissed_after(secs(20)), "a standby that is well is dismissed");
+}
+
+/// Nothing is wrong with A, so its reports go to governance's leader alone. The standby's never reach the log.
+#[test]
+fn liars_get_no_standby_of_a_well_shard_dismissed_however_far_governance_is_behind() {
+    let is_dismissed = |&behind_s: &u64| {
+        let mut network = settled_network(1);
+        let validator = network.committee(A).key(Seat::new(4));
+        network.order(Action::Replace { validator, standby: None });
+        network.until("a standby is chosen", |network| !network.state().seatings().is_empty());
+        let outage = |network: &mut Network| network.wait(secs(behind_s));
+        suspend_governance_and_replay(&mut network, |it| it.observations().is_some(), outage, |_| ());
+        network.causes().iter().any(|cause| matches!(cause, Cause::NeverCaughtUp { .. }))
+    };
+    assert_eq!(Vec::from_iter([12, 20, 33].into_iter().filter(is_dismissed)), []);
+}
+
+/// Governance hears the shard unaided. But its followers cannot hold their leader to reports that are 7 s ahead (L3).
+#[test]
+fn a_leader_gets_no_standby_dismissed_by_a_governance_that_is_7_s_behind() {
+    let mut network = settled_network(1);
+    let (governors, validator) = (network.committee(GOV).keys(), network.committee(A).key(Seat::new(4)));
+    governors.into_iter().for_each(|key| network.set_clock(key, -7_000));
+    network.wait(secs(20));
+    let liar = network.leader(GOV);
+    network.meddle(move |_, to, message| {
+        let PeerMessage::Oversight(Oversight::Health(report)) = message else { return true };
+        to != liar || !matches!(report.health.condition, Condition::Following { .. })
     });
+    network.order(Action::Replace { validator, standby: None });
+    network.wait(secs(150));
+    assert_eq!(network.erased_keys(), 0, "the standby has erased its key");
+
+    governors.into_iter().for_each(|key| network.set_clock(key, 0));
+    network.until("it is seated", |network| network.state().totals().seats_replaced == 1);
+}
+
+/// Two of A have clocks that are a minute ahead, and one of governance has one that is 9 s behind.
+#[test]
+fn a_few_wrong_clocks_put_no_replacement_off() {
+    let mut network = settled_network(1);
+    let members = network.committee(A).keys();
+    members[4..6].iter().for_each(|&key| network.set_clock(key, 60_000));
+    network.set_clock(network.committee(GOV).key(Seat::new(6)), -9_000);
+    network.wait(secs(10));
+    network.kill([members[6]]);
+    network.until("it asks", |network| network.state().directory().version > 0);
+    let waited = network.until("it decides", |network| !network.causes().is_empty());
+    assert!(waited < secs(3), "{waited:?}");
+}
+
+/// Two of governance say that every validator is ahead. Neither of them leads.
+fn let_two_say_all_are_ahead(network: &mut Network) {
+    let liars = [1, 2].map(|seat| network.committee(GOV).key(Seat::new(seat)));
+    let (keys, id) = (liars.map(|it| network.machine(it).key.clone()), network.committee(GOV).scope.network);
+    network.meddle(move |_, _, message| {
+        if let PeerMessage::Oversight(Oversight::Health(report)) = message
+            && let Some(liar) = liars.iter().position(|&it| it == report.health.validator)
+            && let Condition::Seated(observed) = &mut report.health.condition
+        {
+            observed.ahead_s = vec![(GOV, [u8::MAX; SEATS]), (A, [u8::MAX; SEATS])];
+            **report = report.health.clone().sign(id, &keys[liar]);
+        }
+        true
+    });
+}
+
+/// Five of governance stand still for 12 s, and then read new reports under the time from before.
+#[test]
+fn two_liars_and_machines_that_stood_still_put_no_replacement_off() {
+    let mut network = settled_network(1);
+    let_two_say_all_are_ahead(&mut network);
+    network.kill([network.committee(A).key(Seat::new(4))]);
+    network.wait(secs(3));
+    let still = [0, 3, 4, 5, 6].map(|seat| network.committee(GOV).key(Seat::new(seat)));
+    let suspended = still.map(|key| (key, network.machine(key).validator.take()));
+    network.wait(secs(12));
+    for (key, validator) in suspended {
+        network.machine(key).validator = validator;
+        network.set_clock(key, -12_000);
+    }
+    network.wait(millis(2_500));
+    let misjudges =
+        |key| network.state().report(key).and_then(Health::observations).unwrap().ahead_s.iter().any(|it| it.0 == A);
+    assert!(still.iter().all(misjudges), "they found nobody ahead, so this shows nothing");
+    still.into_iter().for_each(|key| network.set_clock(key, 0));
+    let waited = network.until("it is replaced", |network| network.state().totals().seats_replaced == 1);
+    assert!(waited < secs(5), "{waited:?}");
+}
+
+/// A validator of A dies, and so does the first standby, while those seats of governance have wrong clocks. Says whether
+/// the seat is filled in 100 s. It must be once the clocks are right.
+fn is_seat_filled_under(mut network: Network, offsets_ms: &[(usize, i64)]) -> bool {
+    let governors = network.committee(GOV);
+    offsets_ms.iter().for_each(|&(seat, ms)| network.set_clock(governors.key(Seat::new(seat)), ms));
+    network.wait(secs(20));
+    network.kill([network.committee(A).key(Seat::new(4))]);
+    let mut first = None;
+    for _ in 0..5_000 {
+        network.wait(millis(20));
+        if let (None, Some(seating)) = (first, network.state().seatings().first()) {
+            first = Some(seating.incoming.key);
+            network.kill(first);
+        }
+    }
+    let is_filled = network.state().totals().seats_replaced == 1;
+    governors.keys().into_iter().for_each(|key| network.set_clock(key, 0));
+    let waited = network.until("it is filled", |network| network.state().totals().seats_replaced == 1);
+    assert!(waited < secs(30), "{waited:?}");
+    is_filled
+}
+
+fn network_with_two_liars() -> Network {
+    let mut network = settled_network(2);
+    let_two_say_all_are_ahead(&mut network);
+    network
+}
+
+#[test]
+fn a_dead_standby_is_passed_over_beside_two_liars_or_two_wrong_clocks() {
+    assert!(is_seat_filled_under(network_with_two_liars(), &[(0, -4_000), (6, -4_000)]));
+    assert!(is_seat_filled_under(settled_network(2), &[(5, -7_000), (6, -7_000)]));
+}
+
+/// Nobody lies.
+#[test]
+fn a_dead_standby_is_passed_over_by_a_governance_that_is_7_s_behind() {
+    let is_filled = is_seat_filled_under(settled_network(2), &Vec::from_iter((0..7).map(|seat| (seat, -7_000))));
+    fixtures::expected_failure("clocks-x8", "the seat stays empty", || assert!(is_filled, "the seat stays empty"));
+}
+
+#[test]
+fn a_dead_standby_is_passed_over_beside_two_liars_and_a_clock_that_is_7_s_behind() {
+    let is_filled = is_seat_filled_under(network_with_two_liars(), &[(6, -7_000)]);
+    fixtures::expected_failure("clocks-x8", "the seat stays empty", || assert!(is_filled, "the seat stays empty"));
+}
+
+/// The leader is honest. Its clock is 4 s behind, so it hears the one that is 12 s behind.
+#[test]
+fn a_dead_validator_is_replaced_beside_two_liars_and_a_clock_that_is_12_s_behind() {
+    let is_filled = is_seat_filled_under(network_with_two_liars(), &[(0, -4_000), (6, -12_000)]);
+    fixtures::expected_failure("clocks-x8", "the seat stays empty", || assert!(is_filled, "the seat stays empty"));
 }
 
 /// Nothing is due before the outage. The validator dies in it, and comes back 3 s after governance has asked.
@@ -220,8 +360,49 @@ fn liars_get_no_validator_replaced_late_by_a_governance_that_is_a_minute_behind(
 
 #[test]
 fn liars_get_no_validator_replaced_late_by_a_governance_that_is_30_s_behind() {
+    assert!(!is_replaced_after_it_came_back(secs(30)), "a validator that is well is replaced");
+}
+
+/// Every report takes as long to reach governance as its clocks are behind, so none comes before its date.
+#[test]
+fn a_validator_that_came_back_while_all_reports_took_30_s_keeps_its_seat() {
     fixtures::expected_failure("clocks-x2", "a validator that is well is replaced", || {
-        assert!(!is_replaced_after_it_came_back(secs(30)), "a validator that is well is replaced");
+        let mut network = settled_network(1);
+        let (governors, victim) = (network.committee(GOV).keys(), network.committee(A).key(Seat::new(4)));
+        let (delay, delayed) = mpsc::channel();
+        network.meddle(move |from, to, message| match message {
+            PeerMessage::Oversight(Oversight::Health(report)) if !governors.contains(&from) => {
+                delay.send((to, report.clone())).unwrap();
+                false
+            }
+            _ => true,
+        });
+        let suspended: Vec<_> =
+            governors[2..].iter().map(|&key| (key, network.machine(key).validator.take())).collect();
+        network.kill([victim]);
+        network.wait(secs(30));
+        governors.into_iter().for_each(|key| network.set_clock(key, -30_000));
+        for (key, validator) in suspended {
+            let machine = network.machine(key);
+            (machine.validator, machine.frozen_for) = (validator, secs(30));
+        }
+        let (mut on_the_way, mut asked_in) = (Vec::new(), None);
+        for step in 0..500 {
+            network.wait(millis(200));
+            on_the_way.extend(delayed.try_iter());
+            let then = shifted(network.now().time, -30_000);
+            for (to, report) in on_the_way.extract_if(.., |(_, it)| it.health.time <= then) {
+                let from = report.health.validator;
+                network.give(to, Input::Message(from, PeerMessage::Oversight(Oversight::Health(report))), millis(0));
+            }
+            if network.state().directory().version > 0 && step == *asked_in.get_or_insert(step) + 15 {
+                assert_eq!(network.causes(), []);
+                network.boot([victim]);
+            }
+        }
+        assert!(asked_in.is_some(), "governance did not ask, so this shows nothing");
+        let is_replaced = network.causes().iter().any(|cause| matches!(cause, Cause::Dead { .. }));
+        assert!(!is_replaced, "a validator that is well is replaced");
     });
 }
 

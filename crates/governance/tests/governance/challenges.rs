@@ -250,3 +250,47 @@ fn a_shard_is_not_drained_while_its_mark_waits_to_come_off() {
     });
     assert_eq!(words(&bench), ["stalled"]);
 }
+
+/// So many of governance say that the first `seats` of A are that far ahead.
+fn with_ahead(sayers: usize, seats: usize, lead_s: u8) -> impl Fn(&Directory, Seat, &mut Observations) {
+    move |_, seat, observed| match observed.shard {
+        A => DEAD(observed),
+        ShardId::GOVERNANCE if seat.index() < sayers => {
+            observed.ahead_s = vec![(A, std::array::from_fn(|it| if it < seats { lead_s } else { 0 }))]
+        }
+        _ => (),
+    }
+}
+
+#[test]
+fn an_answer_counts_unless_three_of_governance_find_its_author_over_10_s_ahead() {
+    for (sayers, seats, lead_s, is_replaced) in
+        [(3, 7, 11, false), (2, 7, 255, true), (7, 7, 10, true), (7, 2, 255, true)]
+    {
+        let mut bench = bench();
+        bench.run(2, with_ahead(sayers, seats, lead_s));
+        assert_eq!(words(&bench) == ["dead"], is_replaced, "{sayers} say that {seats} are {lead_s} s ahead");
+        bench.run(1, in_a(DEAD));
+        assert_eq!(words(&bench), ["dead"]);
+    }
+}
+
+#[test]
+fn a_leader_that_holds_back_the_word_of_governances_validators_frees_no_kept_answer() {
+    let mut bench = bench();
+    bench.run(1, with_ahead(7, 7, 30));
+    let seconds = (1..60).find(|_| {
+        bench.state.begin_block(bench.state.time() + Duration::from_secs(1));
+        let (time, directory_version) = (bench.state.time(), bench.state.directory().version);
+        let mut observed = fixtures::all_well(A);
+        DEAD(&mut observed);
+        let (process, condition) = (fixtures::PROCESS, Condition::Seated(observed));
+        let health = Health { validator: key(A, 0), process, time, directory_version, condition, testimony: None };
+        (0..6).for_each(|seat| bench.state.hear(&Health { validator: key(A, seat), ..health.clone() }));
+        let standby = Health { validator: standby(0, "x").key, condition: Condition::Spare, ..health };
+        bench.state.hear(&standby);
+        bench.state.end_block();
+        !words(&bench).is_empty()
+    });
+    assert_eq!(seconds, Some(15));
+}

@@ -3,7 +3,7 @@
 
 use super::{Stage, Tactic};
 use protocol::wire::{Oversight, PeerMessage};
-use protocol::{Condition, HOT_BUCKETS};
+use protocol::{Condition, HOT_BUCKETS, SEATS};
 use validator::Output;
 
 pub struct Slander;
@@ -19,6 +19,7 @@ impl Tactic for Slander {
             observed.hot =
                 directory.placement.buckets_of(observed.shard).take(HOT_BUCKETS).map(|it| (it, u32::MAX)).collect();
             observed.silent_ms = directory.shards().map(|shard| (shard, u32::MAX)).collect();
+            observed.ahead_s = directory.shards().map(|shard| (shard, [u8::MAX; SEATS])).collect();
             **signed = signed.health.clone().sign(stage.committee().scope.network, &stage.key);
         }
         Some(output)

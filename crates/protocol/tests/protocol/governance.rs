@@ -53,6 +53,7 @@ pub fn health() -> SignedHealth {
         transfers_per_s: 5,
         hot: vec![(Bucket::new(6), 7)],
         silent_ms: vec![(NEW, 8)],
+        ahead_s: vec![(NEW, [11; SEATS])],
         archived: Height(9),
         holds_unarchived: true,
         set_aside: None,

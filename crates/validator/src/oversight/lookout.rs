@@ -1,24 +1,29 @@
 //! G4: what a validator of governance observes for itself. A shard whose reports are missing from governance's log may
 //! be dead, or a lying leader may be leaving them out; so it asks that shard's validators directly. It goes on
-//! asking for as long as the shard is marked stalled. A validator that is asked fetches the directory, so this also brings a
-//! challenge to shards that governance's slices do not reach.
+//! asking for as long as the shard is marked stalled. It also asks a shard that the policy waits for, to see whether
+//! its reports come before their dates. A validator that is asked fetches the directory, so this also brings a challenge
+//! to shards that governance's slices do not reach.
 
 use super::millis_since;
 use crate::Output;
 use crate::outbox::Outbox;
 use governance::{Governance, Role};
 use protocol::wire::{Oversight, PeerMessage};
-use protocol::{BACKING, Moment, SEATS, Seat, ShardId};
+use protocol::{BACKING, CLOCK_TOLERANCE, Directory, Health, Moment, Now, PublicKey, SEATS, Seat, ShardId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// So that a report stays within its size.
 const MOST_NAMED: usize = 256;
+/// Longer than a challenge is open, so a kept answer counts for nothing by then.
+const AHEAD_FOR: Duration = Duration::from_secs(45);
 
 pub struct Lookout {
     started: Moment,
     missed: BTreeMap<ShardId, Missed>,
+    /// Whose last report came before its date, by how many seconds, and when.
+    ahead: BTreeMap<PublicKey, (u8, Moment)>,
 }
 
 struct Missed {
@@ -29,7 +34,26 @@ struct Missed {
 
 impl Lookout {
     pub fn new(now: Moment) -> Self {
-        Self { started: now, missed: BTreeMap::new() }
+        Self { started: now, missed: BTreeMap::new(), ahead: BTreeMap::new() }
+    }
+
+    /// Only for one that came from its author, who sits in a shard.
+    pub fn on_report(&mut self, health: &Health, now: Now) {
+        let lead = health.time.since(now.time);
+        if lead > CLOCK_TOLERANCE {
+            let seconds = lead.as_millis().div_ceil(1000).try_into().unwrap_or(u8::MAX);
+            self.ahead.insert(health.validator, (seconds, now.moment));
+        } else {
+            self.ahead.remove(&health.validator);
+        }
+    }
+
+    /// They have the room that the `silent` shards leave, and each takes that of two.
+    pub fn ahead_s(&mut self, directory: &Directory, silent: usize, now: Moment) -> Vec<(ShardId, [u8; SEATS])> {
+        self.ahead.retain(|_, &mut (_, at)| now.since(at) < AHEAD_FOR);
+        let lead = |key| self.ahead.get(&key).map_or(0, |&(seconds, _)| seconds);
+        let shards = directory.sitting().map(|committee| (committee.shard(), committee.keys().map(lead)));
+        shards.filter(|(_, leads)| *leads != [0; SEATS]).take((MOST_NAMED - silent) / 2).collect()
     }
 
     pub fn on_beating(&mut self, shard: ShardId, seat: Seat, now: Moment) {
@@ -46,9 +70,11 @@ impl Lookout {
         let (mut before, mut silent) = (std::mem::take(&mut self.missed), Vec::new());
         for committee in directory.sitting() {
             let shard = committee.shard();
-            let is_well =
-                state.is_beating(shard) && !directory.is_stalled(shard) && !state.lacks_answers_for_own_seat();
-            if shard == ShardId::GOVERNANCE || state.role(shard) == Some(Role::Founding) || is_well {
+            let is_well = state.is_beating(shard) && !directory.is_stalled(shard);
+            if shard == ShardId::GOVERNANCE || state.role(shard) == Some(Role::Founding) {
+                continue;
+            }
+            if is_well && !state.is_questioned(shard) {
                 continue;
             }
             let fresh = Missed { probe_due: now + PROBE_INTERVAL, beating_at: [now; SEATS] };
@@ -56,6 +82,10 @@ impl Lookout {
             if now >= missed.probe_due {
                 missed.probe_due = now + PROBE_INTERVAL;
                 out.push(Output::Send(committee.keys().into(), PeerMessage::Oversight(Oversight::Probe)));
+            }
+            if is_well {
+                missed.beating_at = [now; SEATS];
+                continue;
             }
             let mut beating_at = missed.beating_at;
             beating_at.sort_unstable();
