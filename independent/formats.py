@@ -48,7 +48,7 @@ Header = namedtuple(
 )
 Certificate = namedtuple("Certificate", "kind epoch view height hash statement signatures")
 FinalHeader = namedtuple("FinalHeader", "header certificate")
-Committee = namedtuple("Committee", "network shard epoch keys raw")
+Committee = namedtuple("Committee", "network shard epoch keys seated_by raw")
 Proof = namedtuple("Proof", "len start outside")
 Route = namedtuple("Route", "shard position generation")
 Settlement = namedtuple("Settlement", "id expiry shard height index outcome route balance bucket generation raw")
@@ -132,7 +132,7 @@ class Decoder:
         fixed = self.fields("16sHQ")
         keys = tuple(self.member() for _ in range(7))
         self.number(1, 7)
-        return Committee(*fixed, keys, self.since(start))
+        return Committee(*fixed, keys, self.option(self.hash), self.since(start))
 
     def proof(self):
         return Proof(*self.fields("QQ"), self.list(self.hash))

@@ -47,7 +47,8 @@ def root_of(leaves):
 
 @functools.cache
 def signers_of(committee):
-    return digest(17, b"".join(committee.keys))
+    seated_by = b"\1" + committee.seated_by if committee.seated_by else b"\0"
+    return digest(17, b"".join(committee.keys) + seated_by)
 
 
 def signed_by_validators(network, shard, statement):
@@ -84,7 +85,7 @@ class Verifier:
         for listed in genesis["directory"]["committees"]:
             shard = shard_number(listed["scope"]["shard"])
             keys = tuple(bytes.fromhex(member["key"]) for member in listed["members"])
-            self.lineages[shard] = [Committee(self.network, shard, 0, keys, ZERO)]
+            self.lineages[shard] = [Committee(self.network, shard, 0, keys, None, ZERO)]
 
     def transfer(self, transfer, signature):
         require(transfer.network == self.network, "WrongNetwork")
@@ -135,7 +136,7 @@ class Verifier:
         require(new[:3] == (latest.network, latest.shard, end.header.epoch + 1), "WrongCommittee")
         require(end.header.successor == digest(6, new.raw), "WrongSubject")
         self.certified_by(end, latest)
-        if new.keys != latest.keys:
+        if signers_of(new) != signers_of(latest):
             self._end(shard, end.header.height)
         self.version_before[shard, new.epoch] = end.header.directory_version
         self.lineages[shard].append(new)

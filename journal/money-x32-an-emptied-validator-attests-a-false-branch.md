@@ -1,6 +1,6 @@
 # A validator that had lost its disk attested a branch of the old committee (money-x32)
 
-**Fixed for a validator that remembers the change. Open for one that does not.**
+**Fixed if the validator remembers the change, or if the victim has heard of it. Open if neither holds.**
 
 **How it showed.** In an independent review of [money-x12](money-x12-a-validator-left-behind.md). Shard A sets a key of B aside, and is then cut off. Two honest validators of B miss the change. A third attests it, and then loses its disk.
 The key that has left and two liars go on with the first two, as if the order had never come. The third catches up from them, and rejoins.
@@ -15,12 +15,24 @@ since two liars and one who is misled are three holders of the later keys ([mone
 
 **Cost.** None that we know of. Such a validator could only have attested for a committee that has been succeeded.
 
+## A validator that has forgotten the change
+
+The validator may have lost `acquaintances.json` too, or have an old copy of its whole folder. It then cannot tell that it ever saw the change, so no rule of its own can help.
+The false branch replayed governance's order, as in money-x35. Two liars and three honest validators were then five of the true keys, in the true epoch. A heard everything, and still took their credit.
+
+**Fix** (X5, `chain/epoch.rs`, `protocol/committee.rs`). A committee has a new field, `seated_by`. A block that gives a seat to another key sets it to the hash of its own parent, time and body, from which the rest of that block follows.
+The `signers` of every header cover it. An honest validator signs only a header that it has worked out itself, so on a false branch it names other signers. Shards and clients already refuse those, so they needed no new check.
+
+**Tests.** `if_it_has_forgotten_that_the_branch_deceives_nobody_who_knows_of_the_change` was an expected failure, and makes money without the fix. It also holds the branch's header to the two rules by which a client judges a receipt.
+The case "the same keys, seated by another block" in `verdicts.json` holds the SDK and the independent verifier to the same.
+
+**Cost.** The formats of committees and of health reports change, and so does every header's `signers`. A committee takes 1 byte more, or 33 once a seat has changed hands. So a succession takes up to 1,273 bytes, where it took 1,240.
+Whoever believes a dropped block that seated the true keys now holds a false committee, and refuses true headers as after any other false succession.
+
 ## What remains
 
-The validator may have lost `acquaintances.json` too, or have an old copy of its whole folder. It then cannot tell that it ever saw the change. Two expected failures in `standstills.rs` make money that way.
-
-- `nor_does_one_that_has_lost_its_acquaintances_too`: A is cut off, and the false branch keeps the old keys.
-- `nor_does_one_that_has_forgotten_it`: A hears everything, and the false branch seats the true keys, as in money-x35. Its fares then have certificates by five keys that sit, like true ones.
+A shard or client that has not heard of the true change cannot tell the branches apart. The expected failure `nor_does_one_that_has_lost_its_acquaintances_too` makes money that way: A is cut off, and the false branch keeps the old keys.
+By our reading, governance is no exception. If the false branch reaches it first, it lists that branch's committee. No test plays that.
 
 **For a shard that is cut off, every fix has a price.** No rule gives all three of these:
 
@@ -32,10 +44,10 @@ By 3, two honest validators may miss the change. With the one that forgets it an
 So by 1, every shard must refuse those five before the seat changes. One shard, say A, is the first to do so. Let governance and the other shards fail just then. The seat cannot change, since the others have not heard.
 And nothing that those five say can make A take their credits again, since the thief could say it too. That is against 2.
 
-**An attempt that failed.** We gave up 2: a ledger shard that had set a key aside took no slice at all from a committee with that key. The first expected failure then made no money.
-But the second still did, since the false branch has the new keys. And `credits_flow_though_governance_goes_down_…` in `attesting.rs` stalled. So the rule cost credits and kept no thief out, and we took it out again.
+**An attempt that failed.** We gave up 2: a ledger shard that had set a key aside took no slice at all from a committee with that key. The expected failure then made no money.
+But a false branch that seated the new keys still did. And `credits_flow_though_governance_goes_down_…` in `attesting.rs` stalled. So the rule cost credits and kept no thief out, and we took it out again.
 
-**Left to try.** Let a committee name the block that seated it, so that what it signs on one branch is worth nothing on another. That should protect every shard and client that has heard of the change.
-It changes the format of committees, and so the directory, the SDK and both checkers. Together with the rule above, it might protect a ledger shard that is cut off too.
+**Left to try.** That rule once more, if a shard also took the next committee only from governance. Without that, the false branch just shows its own succession.
+It would still give up 2, and it would not protect governance itself.
 
 A rule that a validator attests nothing after a rejoin until governance has answered would not do. A validator with an old folder need not rejoin, if only those four answer its roll call (R1).

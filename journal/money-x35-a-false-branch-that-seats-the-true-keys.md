@@ -5,7 +5,7 @@ It keeps `acquaintances.json`. The key that has left and two liars lead those th
 
 The two liars and those three are then five of the committee that sits. They made a fare final, and attested its credit. Shard A, which was never cut off, took it. The shards held 64,000,001 of a supply of 64,000,000.
 
-**Cause.** The third validator remembered the keys, but not the block that had seated them. A committee is the same on both branches.
+**Cause.** The third validator remembered the keys, but not the block that had seated them. A committee was the same on both branches.
 
 **Fix** (X5, `validator/validator/succession.rs`). A validator notes in `acquaintances.json` the last block of its own final log that changed a seat, before it attests anything for the new keys.
 It attests nothing while its log lacks that block. If another block seats the same keys, it stops with "the shard has forked", so it gives that branch no vote either.
@@ -18,4 +18,4 @@ From seed 5,810,000 on, the simulator keeps the file across restarts.
 
 **Cost.** One more synced write of that file for each change of a seat. A validator that was itself misled into a false change remembers that one. An empty `data/` does not mend it: it stops, or attests nothing. Replace it.
 
-**What remains.** A validator that has lost the file too, or has an older copy of it: see money-x32.
+**What remains.** A validator that has lost the file too, or has an older copy of it, still signs for the false branch. That now deceives only those who have not heard of the change: see money-x32.

@@ -106,9 +106,20 @@ impl KeyChanges {
 }
 
 /// One epoch on, perhaps with one seat changed (G3). L1: whoever proposed the end goes on leading, unless it leaves.
-pub(crate) fn renewed(committee: &Committee, proposer: Seat, seating: Option<(Seat, Member)>) -> Committee {
+///
+/// X5: new keys name the block that seats them. A block cannot hold its own hash, but all else in it follows from
+/// `block`: its parent, its time and its body.
+pub(crate) fn renewed(
+    committee: &Committee,
+    proposer: Seat,
+    seating: Option<(Seat, Member)>,
+    block: (Hash, Time, Hash),
+) -> Committee {
     let mut next = Committee { epoch: committee.epoch.next(), first_leader: proposer, ..committee.clone() };
     if let Some((seat, member)) = seating {
+        if member.key != committee.key(seat) {
+            next.seated_by = Some(Hash::of(Domain::Seating, &block));
+        }
         next.members[seat.index()] = member;
         next.first_leader = proposer.after((seat == proposer).into());
     }

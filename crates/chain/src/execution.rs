@@ -370,7 +370,8 @@ impl<'a> Execution<'a> {
         let (epoch, signers) = (state.committee.epoch, state.committee.signers());
         let ends_epoch = self.ends_epoch || self.seating.is_some();
         if ends_epoch {
-            state.seat(epoch::renewed(&state.committee, proposer, self.seating.take()));
+            let block = (self.parent.hash, self.time, body);
+            state.seat(epoch::renewed(&state.committee, proposer, self.seating.take(), block));
         }
         let roots = state.seal();
         let minutes = Minutes::new(std::mem::take(&mut self.records), |records| Header {

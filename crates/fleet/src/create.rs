@@ -223,6 +223,7 @@ fn genesis(accounts: &Accounts, openings: Vec<Opening>, founding: Founding) -> R
         epoch: Epoch(0),
         members: members.clone(),
         first_leader: Seat::new(0),
+        seated_by: None,
     };
     let directory = Directory {
         version: 0,

@@ -177,12 +177,13 @@ impl Governance {
         let reports: Vec<_> = observed.filter_map(|(_, it)| it.seated.as_deref()).collect();
         let mut next = self.directory.committees[seating.shard.slot()].clone();
         next.members[seating.seat.index()] = seating.incoming.clone();
-        let epochs = reports.iter().map(|it| it.proof.header.epoch).filter(|&it| it > next.epoch);
-        let mut candidates = epochs.flat_map(|epoch| Seat::all().map(move |first_leader| (epoch, first_leader)));
-        candidates.find_map(|(epoch, first_leader)| {
-            let next = Committee { epoch, first_leader, ..next.clone() };
-            let claim = (next.hash(), next.keys(), epoch);
-            let backers = reports.iter().filter(|it| (it.committee, it.members, it.proof.header.epoch) == claim);
+        let epochs = reports.iter().map(|it| (it.proof.header.epoch, it.seated_by)).filter(|it| it.0 > next.epoch);
+        let mut candidates = epochs.flat_map(|it| Seat::all().map(move |first_leader| (it, first_leader)));
+        candidates.find_map(|((epoch, seated_by), first_leader)| {
+            let next = Committee { epoch, first_leader, seated_by, ..next.clone() };
+            let claim = (next.hash(), next.signers(), epoch);
+            let backers =
+                reports.iter().filter(|it| (it.committee, it.proof.header.signers, it.proof.header.epoch) == claim);
             (backers.count() >= BACKING).then_some(next)
         })
     }

@@ -180,7 +180,13 @@ impl Governance {
 
     pub(crate) fn found(&mut self, shard: ShardId, members: [Member; SEATS], decision: u64) {
         let scope = Scope { network: self.network(), shard };
-        let committee = Committee { scope, epoch: Charter::FOUNDING_EPOCH, members, first_leader: Seat::default() };
+        let committee = Committee {
+            scope,
+            epoch: Charter::FOUNDING_EPOCH,
+            members,
+            first_leader: Seat::default(),
+            seated_by: None,
+        };
         // The first that it will hold.
         let holds_version = self.directory.version + 1;
         self.shards.push(Shard { decision, holds_version, ..Shard::new(Role::Founding, self.time) });

@@ -59,11 +59,7 @@ mod tests {
             directory_version: 4,
             validators: validators.into(),
             committee: Some(fixtures::committee(ShardId(0))),
-            handover: Some(validator::Handover {
-                shard: ShardId(0),
-                block: Hash([0x12; 32]),
-                signers: Hash([0x34; 32]),
-            }),
+            handover: Some(validator::Handover { shard: ShardId(0), block: Hash([0x12; 32]), keys: Hash([0x34; 32]) }),
         };
         write(folder.path(), &kept).unwrap();
         assert_eq!(read(folder.path()), kept);

@@ -25,7 +25,7 @@ pub struct BlockId {
 pub struct Header {
     pub shard: ShardId,
     pub epoch: Epoch,
-    /// M5: the hash of the keys of that epoch's committee. A verifier that knows those keys need not know the epoch.
+    /// M5: [`Committee::signers`] of that epoch. A verifier that knows those need not know the epoch.
     pub signers: Hash,
     pub height: Height,
     pub parent: Hash,

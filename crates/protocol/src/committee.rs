@@ -40,6 +40,10 @@ pub struct Committee {
     pub members: [Member; SEATS],
     /// L1: who leads view 0.
     pub first_leader: Seat,
+    /// X5: names the block that last gave a seat to another key, if any has. A false branch can seat the true keys, but not
+    /// by the true block.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seated_by: Option<Hash>,
 }
 
 impl Committee {
@@ -49,7 +53,7 @@ impl Committee {
 
     /// What its headers name it by. A rejoin (R3) leaves this as it was.
     pub fn signers(&self) -> Hash {
-        Hash::of(Domain::Signers, &self.keys())
+        Hash::of(Domain::Signers, &(self.keys(), self.seated_by))
     }
 
     pub fn shard(&self) -> ShardId {

@@ -46,7 +46,13 @@ pub fn committee(shard: ShardId) -> Committee {
         endpoint: format!("shard-{shard}-seat-{index}.invalid:7000"),
     };
     let scope = Scope { network: NETWORK, shard };
-    Committee { scope, epoch: Epoch(0), members: std::array::from_fn(member), first_leader: Seat::new(0) }
+    Committee {
+        scope,
+        epoch: Epoch(0),
+        members: std::array::from_fn(member),
+        first_leader: Seat::new(0),
+        seated_by: None,
+    }
 }
 
 /// A network with one ledger shard for each opening, placed evenly.

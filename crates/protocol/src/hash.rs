@@ -34,6 +34,7 @@ pub enum Domain {
     Charter = 16,
     Signers = 17,
     KeyChanges = 18,
+    Seating = 19,
     // Digests that get signed.
     Transfer = 32,
     Statement = 33,

@@ -78,6 +78,7 @@ pub struct Seated {
     /// Its hash, since a report has no room for seven endpoints.
     pub committee: Hash,
     pub members: [PublicKey; SEATS],
+    pub seated_by: Option<Hash>,
     /// X5: a block that five of them have signed. So at most two have missed the change.
     pub proof: FinalHeader,
 }
@@ -85,7 +86,7 @@ pub struct Seated {
 /// As much of a committee as it takes to check its signatures.
 fn signers(scope: Scope, epoch: Epoch, keys: [PublicKey; SEATS]) -> Committee {
     let members = keys.map(|key| Member { key, endpoint: String::new() });
-    Committee { scope, epoch, members, first_leader: Seat::new(0) }
+    Committee { scope, epoch, members, first_leader: Seat::new(0), seated_by: None }
 }
 
 /// An [`Equivocation`](crate::Equivocation) that names its author by key, so that it outlasts the epoch.
@@ -157,12 +158,9 @@ impl SignedHealth {
                 require(ballots[0].statement.contradicts(&ballots[1].statement), Invalid::NoConflict)?;
                 checks.extend(ballots.map(|ballot| ballot.check(&Scope { network, shard: *shard }, *liar)));
             }
-            if let Some(Seated { members, proof, .. }) = seated.as_deref() {
-                checks.extend(proof.checks(&signers(
-                    Scope { network, shard: *shard },
-                    proof.header.epoch,
-                    *members,
-                ))?);
+            if let Some(Seated { members, seated_by, proof, .. }) = seated.as_deref() {
+                let keys = signers(Scope { network, shard: *shard }, proof.header.epoch, *members);
+                checks.extend(proof.checks(&Committee { seated_by: *seated_by, ..keys })?);
             }
         }
         if let Some(testimony) = &health.testimony {

@@ -123,14 +123,14 @@ pub struct Acquaintances {
 }
 
 /// X5: the last change of a seat that a validator has seen in its own final log. Old keys can lead a false branch to the same
-/// keys in the same epoch, so only the block tells the two apart.
+/// keys in the same epoch, so it is the block that tells the two apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Handover {
     pub shard: protocol::ShardId,
     /// The last of the keys before.
     pub block: protocol::Hash,
     /// The hash of the keys after it.
-    pub signers: protocol::Hash,
+    pub keys: protocol::Hash,
 }
 
 impl Acquaintances {

@@ -21,7 +21,14 @@ export const shardAt = (slot: number) => (slot - 1) & 0xffff;
 const Seat = limited(u8, (seat) => seat < SEATS, "seats run from 0 to 6");
 export const Scope = struct({ network: Network, shard: Shard });
 export const Member = struct({ key: Key, endpoint: string });
-export const Committee = struct({ scope: Scope, epoch: u64, members: array(Member, SEATS), firstLeader: Seat });
+export const Committee = struct({
+  scope: Scope,
+  epoch: u64,
+  members: array(Member, SEATS),
+  firstLeader: Seat,
+  /** X5: names the block that last gave a seat to another key, if any has. */
+  seatedBy: option(Hash),
+});
 export type Committee = Value<typeof Committee>;
 
 export const Header = struct({
@@ -55,9 +62,9 @@ export type FinalHeader = Value<typeof FinalHeader>;
 export const headerHash = (header: Header) => hashOf("header", Header, header);
 
 /** What a header names its committee by. A rejoin ends an epoch, and leaves this as it was. */
-export function signersOf({ members }: Committee): string {
+export function signersOf({ members, seatedBy }: Committee): string {
   const keys = members.map(({ key }) => key);
-  return hashOf("signers", array(Key, SEATS), keys);
+  return hashOf("signers", pair(array(Key, SEATS), option(Hash)), [keys, seatedBy]);
 }
 
 /** All 7 votes are a fast certificate, and 5 commits or more a commit certificate. Nothing else is final. */

@@ -91,6 +91,7 @@ function directoryOf({ directory }: GenesisFile): Directory {
       epoch: BigInt(epoch),
       members,
       firstLeader: first_leader,
+      seatedBy: null,
     })),
     standbys: directory.standbys,
     accessKeys: directory.access_keys,

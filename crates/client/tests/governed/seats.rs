@@ -196,7 +196,7 @@ fn a_shard_carries_its_own_changes_of_keys_and_with_its_warrant_all_of_governanc
     for succession in founding.successions.iter().chain(own.iter().filter_map(Introduction::succession)) {
         let addresses: usize = succession.next.members.iter().map(|member| member.endpoint.len()).sum();
         let dependencies = 10 * succession.end.header.dependencies.len();
-        assert!(codec::encoded_len(succession) - addresses - dependencies <= 1_240 - 21 * SEATS);
+        assert!(codec::encoded_len(succession) - addresses - dependencies <= 1_273 - 21 * SEATS);
     }
 }
 

@@ -168,7 +168,7 @@ fn a_seating_ends_on_reports_only_if_three_agree_and_five_have_signed() {
         next.members[0] = standby(0).1;
         let model = network.foremost(B).chain().final_header().unwrap().header.clone();
         let proof = commit(Header { epoch: next.epoch, signers: next.signers(), ..model }, 1..=signers);
-        let seated = Seated { committee: next.hash(), members: next.keys(), proof };
+        let seated = Seated { committee: next.hash(), members: next.keys(), seated_by: next.seated_by, proof };
         network.meddle(move |from, _, message| match message {
             PeerMessage::Relay(Relay::Slice(it)) => !(governance.contains(&from) && it.entries.iter().any(is_seat)),
             PeerMessage::Oversight(Oversight::Health(signed)) => {

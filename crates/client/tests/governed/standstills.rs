@@ -791,9 +791,10 @@ fn a_validator_that_has_seen_a_seat_change_hands_attests_no_branch_that_seats_th
     replay_the_order_on_a_false_branch(true);
 }
 
+/// It does attest that branch. But its headers name other signers than the true ones.
 #[test]
-fn nor_does_one_that_has_forgotten_it() {
-    fixtures::expected_failure("money-x32", "balances, and the supply", || replay_the_order_on_a_false_branch(false));
+fn if_it_has_forgotten_that_the_branch_deceives_nobody_who_knows_of_the_change() {
+    replay_the_order_on_a_false_branch(false);
 }
 
 /// As above, but the false branch carries out the order too, and so reaches the true keys in the true epoch. Five who sit
@@ -863,11 +864,24 @@ fn replay_the_order_on_a_false_branch(has_acquaintances: bool) {
     branch.give(leader, Input::Request(GATE, Request::Pay(fare)), millis(2));
     branch.wait(secs(3));
 
-    if let Ok(slice) = slices.try_recv() {
-        show_to_a(&mut network, Slice { successions: Vec::new(), ..slice }, first[6]);
+    let false_chain = branch.foremost(B).chain();
+    if has_acquaintances {
+        assert_eq!(false_chain.tip().counts(A).sent, 0, "five who sit have made a false fare final");
+        return assert!(slices.try_recv().is_err());
     }
-    assert_no_money_is_made(&network);
-    assert_eq!(branch.foremost(B).chain().tip().counts(A).sent, 0, "five who sit have made a false fare final");
+    let slice = slices.try_recv().expect("the branch has sent its credit");
+    let page = false_chain.lineage().since(Epoch(0)).iter().filter_map(Introduction::succession).cloned().collect();
+    for successions in [Vec::new(), page] {
+        show_to_a(&mut network, Slice { successions, ..slice.clone() }, first[6]);
+        assert_no_money_is_made(&network);
+    }
+
+    // M5: a receipt rests on such a header. A client may hold the true successions, or the false ones and a true directory.
+    let signed = false_chain.final_header().unwrap();
+    let verdict = network.foremost(B).chain().lineage().verify(signed.clone(), &Zip215);
+    assert_eq!(verdict.err(), Some(Invalid::UnknownCommittee(B, seated.epoch)));
+    let verdict = false_chain.lineage().require_present_keys(&signed.header, network.state().directory());
+    assert_eq!(verdict, Err(Invalid::RetiredKeys(B)));
 }
 
 /// What A misses of B's replacements.

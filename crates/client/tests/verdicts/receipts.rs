@@ -64,6 +64,11 @@ fn after_rejoins(next: Committee) -> Succession {
     Succession { end: by_keys_of(0, next.epoch.0 - 1, end), next }
 }
 
+/// X5: the keys of epoch 1, as one branch has seated them.
+fn seated_by(block: u8) -> Committee {
+    Committee { seated_by: Some(Hash([block; 32])), ..committee(SHARD, 1) }
+}
+
 pub fn charter(shard: ShardId, epoch: u64, start: Option<u64>) -> Charter {
     let start = start.map(|height| BlockId { height: Height(height), hash: Hash([0xee; 32]) });
     Charter { number: 3, committee: committee(shard, epoch), start, author: committee(ShardId::GOVERNANCE, 0) }
@@ -87,6 +92,7 @@ pub fn introductions() -> Value {
         ("epoch 2", succession(SHARD, 2)),
         ("the same keys in epoch 5", after_rejoins(Committee { epoch: Epoch(5), ..committee(SHARD, 0) })),
         ("new keys in epoch 9", after_rejoins(committee(SHARD, 9))),
+        ("seated by a block", after_rejoins(seated_by(1))),
         ("another member", with(&first, |it| it.next.members[3].key = fixtures::wallet(9).public())),
         ("no successor", with(&first, |it| it.end = finalize(&header(SHARD, 0, 10)))),
         ("a mere lock", with(&first, |it| it.end = certify(end, Kind::Vote, &ALL[1..]))),
@@ -214,7 +220,15 @@ fn later_committees() -> Vec<Value> {
     let naming_others = with(&receipt(SHARD, 1, 11), |it| {
         it.anchor.certified = certify_by(&committee(SHARD, 0), &it.anchor.certified.header, Kind::Commit, &ALL[2..]);
     });
+    let on_branch = |block| {
+        let mut receipt = receipt(SHARD, 1, 11);
+        let header = Header { signers: seated_by(block).signers(), ..receipt.anchor.certified.header };
+        receipt.anchor.certified = finalize(&header);
+        hex(&receipt)
+    };
     let mut cases = vec![
+        case("keys that name the block which seated them", "ok", &["seated by a block"], on_branch(1)),
+        case("the same keys, seated by another block", "UnknownCommittee", &["seated by a block"], on_branch(2)),
         case("the same keys in a later epoch", "ok", &[], by_keys(0, 7, 71)),
         case("the known keys, on a header that names others", "UnknownCommittee", &[], hex(&naming_others)),
         case("the same keys before the latest rejoin", "ok", &[same_keys], by_keys(0, 3, 31)),

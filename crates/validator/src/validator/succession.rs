@@ -5,7 +5,7 @@ use crate::catch_up::{self, Doubted};
 use crate::{Handover, Output};
 use consensus::Blocks;
 use protocol::wire::{CatchUp, PeerMessage, Word};
-use protocol::{BlockId, Certificate, Directory, Epoch, Introduction, Moment, Now, PublicKey};
+use protocol::{BlockId, Certificate, Directory, Domain, Epoch, Hash, Introduction, Moment, Now, PublicKey};
 
 impl Validator {
     /// By the newest directory that we have known, also before a restart.
@@ -37,10 +37,10 @@ impl Validator {
         let mut handovers = successions.filter(|it| it.changes_keys()).map(|it| Handover {
             shard: chain.shard(),
             block: it.end.certificate.block().hash,
-            signers: it.next.signers(),
+            keys: Hash::of(Domain::Signers, &it.next.keys()),
         });
         if let Some(kept) = kept.filter(|_| self.lacks_handover()) {
-            if let Some(Handover { block, .. }) = handovers.find(|it| it.signers == kept.signers) {
+            if let Some(Handover { block, .. }) = handovers.find(|it| it.keys == kept.keys) {
                 panic!("the shard has forked: {} and {block} have both seated the same keys", kept.block);
             }
         } else if let Some(last) = handovers.next_back().filter(|&last| Some(last) != kept) {
