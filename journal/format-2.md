@@ -40,3 +40,7 @@ Its saved receipts need the old build too.
 - A slice may carry a standby's attestation, and `SetAside` names that standby ([meet-x3](meet-x3-a-key-that-stays-set-aside.md#the-standby-attests-too)). A report may name a key that is set aside, and a new committee ([meet-x1](meet-x1-a-seating-that-four-attest.md)).
   There are an entry and a message `Preview`, and a shard's state holds the keys that it has set aside on one ([meet-x2](meet-x2-governances-seat-waits-for-itself.md)).
 - There are an order and a confirmation `SetAside`. A shard's state holds the keys that are set aside, and a seating who has confirmed that. Governance no longer notes when keys left ([money-x12](money-x12-a-validator-left-behind.md)).
+- A charter names governance's committee ([money-x30](money-x30-a-detour-in-governances-successions.md)), and the state root covers the changes of keys in a bulletin ([money-x31](money-x31-a-detour-spoilt-every-snapshot.md)).
+- A committee names the block that seated it ([money-x32](money-x32-an-emptied-validator-attests-a-false-branch.md)), and so does `acquaintances.json` ([money-x35](money-x35-a-false-branch-that-seats-the-true-keys.md)).
+- The log's records of backfilled blocks hold only the blocks that were new ([archive-x26](archive-x26-runs-that-repeat-each-other.md)).
+- The archive has a table `marks`, and one more column each in `shards` and `gaps` ([money-x28](money-x28-a-false-past-of-a-retired-shard.md)).
