@@ -15,3 +15,4 @@ A liar may have added to the search while its own seat was busy. So it is droppe
 
 **Cost.** A stalled search that several seats have added to takes one more question to each seat, and so up to 3 s more a turn.
 A liar who disputes a true block has such a search begun again, and so can put off an accepted gap, as in [archive-x32](archive-x32-a-slow-liars-snapshot.md).
+Since [archive-x34](archive-x34-a-liar-undid-the-last-holders-search.md), what its own seat gave first is kept.

@@ -47,6 +47,10 @@ struct Search {
     bytes: usize,
     /// The last one is asked first.
     givers: Vec<Seat>,
+    /// `at`, `history` and `bytes` as they were before another seat added to it.
+    own: (BlockId, Frontier, usize),
+    /// Where it was begun, or last taken back to.
+    resumed_at: BlockId,
 }
 
 impl Search {
@@ -69,6 +73,18 @@ impl Search {
         if self.bytes <= MOST_BYTES {
             self.runs.insert(first, run);
         }
+        if self.givers.len() == 1 {
+            self.own = (self.at, self.history.clone(), self.bytes);
+        }
+    }
+
+    /// Drops all but what its own seat gave first, and says whether that has grown since the last time.
+    fn take_back(&mut self, seat: Seat) -> bool {
+        (self.at, self.history, self.bytes) = self.own.clone();
+        self.hashes.truncate((self.at.height.0 - self.from.height.0) as usize + 1);
+        self.runs.retain(|&first, _| first <= self.at.height);
+        self.givers = vec![seat];
+        std::mem::replace(&mut self.resumed_at, self.at) != self.at
     }
 
     fn hash_at(&self, height: Height) -> Option<Hash> {
@@ -94,7 +110,8 @@ impl Notice {
         let begun = self.searches[seat.index()].take().filter(|search| search.from == block);
         let mut search = begun.unwrap_or_else(|| {
             let (hashes, runs, givers) = (vec![block.hash], BTreeMap::new(), vec![seat]);
-            Search { from: block, at: block, history, hashes, runs, bytes: 0, givers }
+            let own = (block, history.clone(), 0);
+            Search { from: block, at: block, history, hashes, runs, bytes: 0, givers, own, resumed_at: block }
         });
         let (before, finding) = (search.at, self.read_on(&mut search, end));
         // To begin again would need holders who never falter, or read up to the same dead end for ever.
@@ -105,7 +122,15 @@ impl Notice {
         }
         match finding {
             Finding::Proven => (self.proven, self.searches) = (Some(search), Default::default()),
-            Finding::Unproven => search.givers.iter().for_each(|giver| self.failures[giver.index()] += 1),
+            Finding::Unproven => {
+                search.givers.iter().for_each(|giver| self.failures[giver.index()] += 1);
+                // The other seat may be the liar, and must not undo what this one has given.
+                if search.givers != [seat] {
+                    let has_grown = search.take_back(seat);
+                    self.searches[seat.index()] = Some(search);
+                    return if has_grown { Finding::Unfinished } else { Finding::Unproven };
+                }
+            }
             Finding::Unfinished => self.searches[seat.index()] = Some(search),
         }
         finding

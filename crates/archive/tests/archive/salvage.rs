@@ -464,6 +464,17 @@ async fn a_search_that_a_liar_has_led_to_a_dead_end_is_begun_again() {
     assert_found(&world, listeners, &books, |seat| &saved[usize::from(seat.index() > 1)..], busy, &paid).await;
 }
 
+/// The liar does so whenever the last holder is busy, which it is more than once on the way to the notice's height.
+#[tokio::test]
+async fn a_liar_cannot_undo_what_the_last_holder_has_given_to_a_search() {
+    let ([mut forged, world], listeners, books, paid, saved) = retire_ahead_of_the_archive();
+    forged.pay(forged.wallet_in(A), WALLETS, 99, "");
+    let holder = Busy { drip: Some(Duration::ZERO), hiccup_after: Some(15), ..Busy::default() };
+    let liar = Busy { branch: Some(&forged), ..Busy::default() };
+    let busy = |seat: Seat| [holder, liar].get(seat.index()).copied().unwrap_or_default();
+    assert_found(&world, listeners, &books, |seat| &saved[usize::from(seat.index() > 1)..], busy, &paid).await;
+}
+
 /// Nobody lies. Their blocks end at two heights before the notice's, and they say nothing when asked for more.
 #[tokio::test]
 async fn validators_that_slept_through_the_retirement_do_not_put_off_an_accepted_gap_for_good() {
