@@ -239,6 +239,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A false branch seated the true keys, and made money through a shard that heard everything (money-x35)](money-x35-a-false-branch-that-seats-the-true-keys.md)
 - [A validator took false successions that went beyond those it knew (money-x36)](money-x36-successions-that-nobody-had-heard-of.md)
 - [False warrants were kept from a base, and from the state after a gap (money-x37)](money-x37-false-warrants-in-a-base.md)
+- [A rejoin on a false branch let a validator sign twice on the true one (money-x38)](money-x38-a-rejoin-on-another-branch.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
 - [A copy of a disk repeated its operator's word (muster-x1)](muster-x1-a-copied-word.md)

@@ -1,6 +1,6 @@
 # A validator that had lost its disk attested a branch of the old committee (money-x32)
 
-**Fixed if the validator remembers the change, or if the victim has heard of it. Open if neither holds.**
+**Fixed if the validator remembers the change, or if both the victim and governance have heard of it. Open otherwise, and in one case of [money-x38](money-x38-a-rejoin-on-another-branch.md).**
 
 **How it showed.** In an independent review of [money-x12](money-x12-a-validator-left-behind.md). Shard A sets a key of B aside, and is then cut off. Two honest validators of B miss the change. A third attests it, and then loses its disk.
 The key that has left and two liars go on with the first two, as if the order had never come. The third catches up from them, and rejoins.
@@ -32,7 +32,8 @@ Whoever believes a dropped block that seated the true keys now holds a false com
 ## What remains
 
 A shard or client that has not heard of the true change cannot tell the branches apart. The expected failure `nor_does_one_that_has_lost_its_acquaintances_too` makes money that way: A is cut off, and the false branch keeps the old keys.
-By our reading, governance is no exception. If the false branch reaches it first, it lists that branch's committee. No test plays that.
+Governance is no exception. If the false branch reaches it first, it lists that branch's committee. A shard that knew the true one then takes the false one from the directory, if its epoch is later.
+The expected failure `governance_that_has_not_heard_…` makes money that way.
 
 **For a shard that is cut off, every fix has a price.** No rule gives all three of these:
 

@@ -158,24 +158,31 @@ fn a_confirmation_for_other_keys_lets_no_key_leave() {
 }
 
 /// B is kept from the order. Some of it report that the seat has changed hands, and some sign a block to show it.
+/// Rivals report the same keys, seated by another block.
 #[test]
 fn a_seating_ends_on_reports_only_if_three_agree_and_five_have_signed() {
-    for (reporters, signers, ends) in [(4, 4, false), (2, 5, false), (3, 5, true)] {
+    for (reporters, rivals, signers, ends) in
+        [(4, 0, 4, false), (2, 0, 5, false), (3, 0, 5, true), (4, 2, 5, false), (5, 2, 5, true)]
+    {
         let mut network = quiet(1);
         let [first, governance] = [B, GOV].map(|shard| network.committee(shard).keys());
         let is_seat = |it: &StreamEntry| matches!(it, StreamEntry::Order(it) if matches!(**it, Order::Seat { .. }));
-        let mut next = Committee { epoch: Epoch(1), ..fixtures::committee(B) };
-        next.members[0] = standby(0).1;
         let model = network.foremost(B).chain().final_header().unwrap().header.clone();
-        let proof = commit(Header { epoch: next.epoch, signers: next.signers(), ..model }, 1..=signers);
-        let seated = Seated { committee: next.hash(), members: next.keys(), seated_by: next.seated_by, proof };
+        let seated_by = |block| {
+            let mut next = Committee { epoch: Epoch(1), seated_by: Some(Hash([block; 32])), ..fixtures::committee(B) };
+            next.members[0] = standby(0).1;
+            let proof = commit(Header { epoch: next.epoch, signers: next.signers(), ..model.clone() }, 1..=signers);
+            Seated { committee: next.hash(), members: next.keys(), seated_by: next.seated_by, proof }
+        };
+        let (seated, rival) = (seated_by(1), seated_by(2));
+        let agreed = seated.committee;
         network.meddle(move |from, _, message| match message {
             PeerMessage::Relay(Relay::Slice(it)) => !(governance.contains(&from) && it.entries.iter().any(is_seat)),
             PeerMessage::Oversight(Oversight::Health(signed)) => {
                 if let Some(seat) = (1..=reporters).find(|&seat| first[seat] == from)
                     && let Condition::Seated(observed) = &mut signed.health.condition
                 {
-                    observed.seated = Some(Box::new(seated.clone()));
+                    observed.seated = Some(Box::new(if seat <= rivals { &rival } else { &seated }.clone()));
                     **signed =
                         signed.health.clone().sign(fixtures::NETWORK, &fixtures::validator_key(B, Seat::new(seat)));
                 }
@@ -187,6 +194,7 @@ fn a_seating_ends_on_reports_only_if_three_agree_and_five_have_signed() {
         network.until("the seat is to change", |it| it.state().seatings().first().is_none_or(|it| it.ordered));
         network.wait(secs(10));
         assert_eq!(network.state().totals().seats_replaced == 1, ends, "{reporters} report, and {signers} sign");
+        assert_eq!(network.state().directory().committees[B.slot()].hash() == agreed, ends);
     }
 }
 

@@ -884,6 +884,143 @@ fn replay_the_order_on_a_false_branch(has_acquaintances: bool) {
     assert_eq!(verdict, Err(Invalid::RetiredKeys(B)));
 }
 
+/// B replaces seat 0, and A hears of that. Governance hears first from a false branch, which has carried out the same order
+/// one epoch later. Once it has listed that committee, A believes the directory.
+#[test]
+fn governance_that_has_not_heard_of_a_change_misleads_no_shard_that_has() {
+    let [first, governance] = [B, GOV].map(|shard| fixtures::committee(shard).keys());
+    let ((mut network, _), (mut branch, _)) = (until_the_order(), until_the_order());
+    let (behind, emptied) = ([first[2], first[3]], first[4]);
+    let (kept, orders) = std::sync::mpsc::channel();
+    network.meddle(move |from, to, message| {
+        if orders_a_seat(message) {
+            kept.send(message.clone()).unwrap();
+        }
+        let is_of_b = first.contains(&from) || from == standby(0).1.key;
+        !(behind.contains(&from) || behind.contains(&to) || (is_of_b && governance.contains(&to)))
+    });
+    network.until("the seat has changed hands", |network| network.committee(B).keys() != first);
+    let directory = branch.genesis.directory.clone();
+    let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
+    let pay = |network: &mut Network| {
+        let (fare, leader) = (network.sign(of(B, RIDERS), of(A, MERCHANTS)), network.leader(B));
+        network.give(leader, Input::Connected(GATE), millis(1));
+        network.give(leader, Input::Request(GATE, Request::Pay(fare)), millis(2));
+        network.wait(secs(1));
+    };
+    network.wait(secs(1));
+    pay(&mut network);
+    let known_to_a = |network: &Network| network.foremost(A).chain().tip().peer_committee(B).unwrap().clone();
+    assert_eq!(known_to_a(&network), network.committee(B));
+
+    branch.kill([emptied]);
+    (branch.machine(emptied).disk, branch.machine(emptied).acquaintances) = Default::default();
+    let (kept, slices) = std::sync::mpsc::channel();
+    branch.meddle(move |from, to, message| {
+        if let PeerMessage::Relay(Relay::Slice(slice)) = message
+            && slice.sender() == B
+        {
+            kept.send(Slice::clone(slice)).unwrap();
+        }
+        [from, to].iter().all(|key| first.contains(key) && *key != first[1])
+    });
+    branch.boot([emptied]);
+    branch.until("it has rejoined", |branch| branch.is_active(emptied));
+    let order = orders.try_recv().unwrap();
+    for to in first {
+        branch.give(to, Input::Message(governance[6], order.clone()), millis(1));
+    }
+    branch.wait(secs(3));
+    (0..2).for_each(|_| pay(&mut branch));
+    branch.wait(secs(3));
+    assert_eq!(branch.committee(B).keys(), network.committee(B).keys());
+
+    let slices = Vec::from_iter(slices.try_iter());
+    let longest = |peer| slices.iter().filter(|it| it.link.peer == peer).max_by_key(|it| it.entries.len()).unwrap();
+    for to in governance {
+        let message = PeerMessage::Relay(Relay::Slice(Box::new(longest(GOV).clone())));
+        network.give(to, Input::Message(first[6], message), millis(1));
+    }
+    network.wait(secs(3));
+    show_to_a(&mut network, Slice { successions: Vec::new(), ..longest(A).clone() }, first[6]);
+    fixtures::expected_failure("money-x32", "balances, and the supply", || assert_no_money_is_made(&network));
+}
+
+#[test]
+fn a_validator_that_has_rejoined_on_a_false_branch_takes_no_snapshot_of_the_true_one() {
+    rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(6));
+}
+
+/// Seat 4 had rejoined on the true branch before it lost its disk, as it does when it has stopped voting (S2).
+#[test]
+fn nor_if_the_true_one_has_a_rejoin_of_its_own_in_a_later_epoch() {
+    fixtures::expected_failure("money-x32", "balances, and the supply", || {
+        rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(4))
+    });
+}
+
+/// The false branch only serves to let seat 4 rejoin. The liars then show a true snapshot to it and to the two that missed the
+/// change. Those five go on from there under the true signers, though the true log has gone on too. Everyone else knows of the change.
+fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat) {
+    let first = fixtures::committee(B).keys();
+    let ((mut network, decision), (mut branch, _)) = (until_the_order(), until_the_order());
+    let (behind, emptied, liars) = ([first[2], first[3]], first[4], [first[5], first[6]]);
+    network.meddle(move |from, to, _| !behind.contains(&from) && !behind.contains(&to));
+    network.see_through(decision);
+    // The true branch must be in a later epoch than the false one.
+    let key = fixtures::validator_key(B, truly_rejoins);
+    let rejoin = Entry::Rejoin(Rejoin::sign(&network.committee(B), truly_rejoins, [7; 16], &key));
+    for to in network.committee(B).keys() {
+        network.give(to, Input::Message(key.public(), PeerMessage::Forward(vec![rejoin.clone()])), millis(1));
+    }
+    network.until("the epoch has ended", |network| network.committee(B).epoch == Epoch(2));
+    network.open_gates();
+    network.until("the liars have only snapshots to give", |network| {
+        let disks = liars.map(|it| &network.machines[&it].disk);
+        disks.iter().all(|it| it.oldest_snapshot().is_some() && !it.holds(Height(150)))
+    });
+    network.audit();
+    network.wait(secs(2));
+
+    branch.kill([emptied]);
+    (branch.machine(emptied).disk, branch.machine(emptied).acquaintances) = Default::default();
+    let (kept, slices) = std::sync::mpsc::channel();
+    branch.meddle(move |from, to, message| {
+        if let PeerMessage::Relay(Relay::Slice(slice)) = message
+            && (slice.sender(), slice.link.peer, slice.entries.len()) == (B, A, 1)
+        {
+            kept.send(Slice::clone(slice)).unwrap();
+        }
+        [from, to].iter().all(|key| first.contains(key) && *key != first[1])
+    });
+    branch.boot([emptied]);
+    branch.until("it has rejoined", |branch| branch.is_active(emptied));
+    branch.kill([first[0], first[5], first[6]]);
+    branch.wait(network.now().time.since(branch.now().time));
+    for liar in liars {
+        branch.machine(liar).disk = network.machines[&liar].disk.clone();
+        branch.machine(liar).acquaintances = network.machines[&liar].acquaintances.clone();
+    }
+    network.wait(secs(3));
+    assert_eq!(network.foremost(A).chain().tip().peer_committee(B), Some(&network.committee(B)));
+
+    branch.boot(liars);
+    branch.wait(secs(30));
+    let signers = |key| branch.validator(key).unwrap().chain().committee().signers();
+    assert_eq!(behind.map(signers), [network.committee(B).signers(); 2]);
+    let directory = branch.genesis.directory.clone();
+    let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
+    let (fare, leader) = (branch.sign(of(B, RIDERS), of(A, MERCHANTS)), branch.leader(B));
+    branch.give(leader, Input::Connected(GATE), millis(1));
+    branch.give(leader, Input::Request(GATE, Request::Pay(fare)), millis(2));
+    branch.wait(secs(3));
+    if let Some(slice) = slices.try_iter().last() {
+        show_to_a(&mut network, slice, first[6]);
+    }
+    assert_no_money_is_made(&network);
+    assert_eq!(branch.validator(emptied).unwrap().chain().committee().keys(), first);
+}
+
 /// What A misses of B's replacements.
 #[derive(Clone, Copy, PartialEq)]
 enum Unaware {
