@@ -44,3 +44,16 @@ shards and the same load on each. The checker passed all six runs, every fare wa
 | Validators' CPU, µs a fare | 575; 564; 530 | 634; 618; 607 |
 
 Validators use about 10% more CPU, and riders wait no longer.
+
+The same again with `5a4269d`, which has the later fixes against old keys too. The checker passed all six runs.
+
+| Half of rush hour, 20 ms apart | Before | After |
+|---|---|---|
+| Median wait, ms | 70; 71; 70 | 95; 70; 68 |
+| p99, ms | 92; 95; 92 | 182; 98; 91 |
+| Credits' p99, ms | 605; 608; 606 | 702; 611; 614 |
+| Validators' CPU, µs a fare | 540; 551; 532 | 666; 642; 650 |
+| View changes | 0; 0; 0 | 48; 0; 0 |
+| Time that the machine's cores waited for their host, s | 56; 37; 8 | 164; 7; 5 |
+
+Validators now use about 20% more CPU than before the fixes. We have not looked for which fix added the rest. In the one slow run the host held the cores back, which is the likely cause of its view changes.
