@@ -3,8 +3,8 @@
 use crate::network::{A, Disk, GOV, Network, Setting, millis, secs};
 use chain::{MAX_OPTIONAL_REJOINS, TOO_MANY_REJOINS};
 use governance::Cause;
-use protocol::wire::{Agreement, PeerMessage};
-use protocol::{Entry, PublicKey, Rejoin, Seat, ShardId, Statement, fixtures};
+use protocol::wire::{Agreement, CatchUp, PeerMessage};
+use protocol::{Action, Entry, Height, PublicKey, Rejoin, Seat, ShardId, Statement, fixtures};
 use std::cell::RefCell;
 use std::rc::Rc;
 use validator::Input;
@@ -87,4 +87,77 @@ fn a_lying_leader_and_a_few_lost_disks_get_no_honest_validator_replaced() {
     assert_eq!((unforgiven(&network), network.state().totals().decisions), (MAX_OPTIONAL_REJOINS + 5, 0));
     network.open_gates();
     network.audit();
+}
+
+#[derive(Clone, Copy)]
+enum Meanwhile {
+    Nothing,
+    AnotherSeatChanges,
+    ItRejoinsUnawares,
+    ItsEndpointChanges,
+    Rescue,
+}
+
+/// Every seat has rejoined. One validator sleeps until only snapshots are left, and nobody lies (money-x38).
+#[test]
+fn a_validator_that_has_rejoined_takes_a_true_snapshot_whatever_it_slept_through() {
+    use Meanwhile::*;
+    for meanwhile in [Nothing, AnotherSeatChanges, ItRejoinsUnawares, ItsEndpointChanges, Rescue] {
+        for is_newcomer in [false, true] {
+            let mut network = Network::start(Setting::paused(2, 5));
+            let first = network.committee(A).keys();
+            first.into_iter().for_each(|key| network.lose_disk(key));
+            let replace = |validator| Action::Replace { validator, standby: None };
+            let mut sleeper = first[SEAT.index()];
+            if is_newcomer {
+                network.carry_out(replace(sleeper));
+                network.wait(secs(1));
+                sleeper = network.committee(A).key(SEAT);
+            }
+            let tip = network.validator(sleeper).unwrap().chain().tip().clone();
+            assert_eq!(tip.last_rejoin(SEAT).is_none(), is_newcomer);
+            network.wait(secs(3));
+            network.kill([sleeper]);
+            match meanwhile {
+                Nothing => {}
+                AnotherSeatChanges => _ = network.carry_out(replace(first[1])),
+                ItRejoinsUnawares => network.rejoin_needlessly(A, sleeper),
+                ItsEndpointChanges => {
+                    let endpoint = "elsewhere.invalid:7000".into();
+                    network.carry_out(Action::SetEndpoint { validator: sleeper, endpoint });
+                }
+                Rescue => {
+                    network.kill(first[..3].to_vec());
+                    network.until("it is marked", |network| network.state().directory().is_stalled(A));
+                    network.boot([sleeper]);
+                    let survivors = vec![first[3], first[4], first[6], sleeper];
+                    let decision = network.order(Action::Rescue { shard: A, survivors });
+                    network.until("it is chartered", |network| network.state().rescues()[0].chartered);
+                    network.kill([sleeper]);
+                    network.see_through(decision);
+                }
+            }
+            network.open_gates();
+            let gone = Height(network.foremost(A).chain().tip().id().height.0 + 50);
+            network.until("only snapshots are left", |network| {
+                let peers = network.committee(A).keys().into_iter().filter(|&key| key != sleeper);
+                peers
+                    .map(|key| &network.machines[&key].disk)
+                    .all(|it| it.oldest_snapshot() > Some(gone) && !it.holds(gone))
+            });
+            network.audit();
+            network.meddle(move |_, to, message| {
+                if let PeerMessage::CatchUp(answer) = message
+                    && matches!(answer, CatchUp::Final(run) if run.blocks.first().is_some_and(|it| it.header.height <= gone))
+                    && to == sleeper
+                {
+                    *answer = CatchUp::Gone;
+                }
+                true
+            });
+            network.boot([sleeper]);
+            network.until("it has a snapshot", |it| it.machines[&sleeper].disk.newest_snapshot() > Some(gone));
+            network.until("it signs", |network| network.is_active(sleeper));
+        }
+    }
 }
