@@ -13,7 +13,8 @@ That alone was not enough. Each new block of 450 bytes still cost a certificate 
 One that lies within the run of the next shares its certificate too. While unarchived blocks wait, the validator reports neither that it is ready nor that it holds them ([history-x7](history-x7-ready-before-the-sync.md)).
 
 An independent review found that the log then read a shared write once for each piece in it: 133 MB for one request, from a write of 480 KB. A liar who gives one block at a time can bring that about.
-Neighbouring pieces of one write now take one read of it (`small_records_that_are_filed_apart_…`, in `store/tests/log.rs`).
+The first mend joined only neighbouring pieces. A second review let the pieces of two writes alternate, as they do when one run fills many small holes, and one request still read 66 MB.
+Now a request reads each write once, and holds the pieces that it may need meanwhile. The tests are `small_records_that_…` and `a_read_gives_what_a_search_of_all_records_would`, in `store/tests/log.rs`.
 
 **What failed first.** Runs that mostly repeated were charged to a share of the disk for each peer, and dropped if they did not fit. An independent review showed that one liar could then use up an honest peer's share,
 by giving all but the first block of each of that peer's runs. So such runs were kept, and their peer was only made to wait. That left each liar a fifth of the room, and more over time. Those shares are gone.

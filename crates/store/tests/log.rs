@@ -1,6 +1,7 @@
 //! Damage, reading, retention and the format.
 
 use protocol::Height;
+use protocol::wire::MAX_RUN_BLOCKS;
 use ridgeline_store::{
     Config, Disk, DiskFile, Error, Folder, Log, MemoryDisk, PAGE_BYTES, Page, SnapshotReader, SnapshotWriter,
     prune_snapshots, snapshot_part, snapshots,
@@ -263,6 +264,58 @@ fn small_records_that_are_filed_apart_in_one_batch_cost_one_read_of_it() {
     assert!(found == Vec::from_iter((101..=370).map(small)));
     let (read, written) = ((disk.pages_read() - before) as usize * PAGE_BYTES, 500 * small(0).len());
     assert!(read < 2 * written, "it read {read} bytes of a batch of {written}");
+}
+
+/// As a validator writes them that is left many small holes, and then given one run that fills them.
+#[test]
+fn small_records_that_alternate_between_batches_cost_one_read_of_each() {
+    let disk = MemoryDisk::default();
+    let (mut log, small) = (open(&disk).0, |height: u64| height.to_le_bytes().repeat(120));
+    for first in [1, 2] {
+        let records = Vec::from_iter((first..=500).step_by(2).map(|height| (Height(height).apart(), small(height))));
+        log.append(records.iter().map(|(height, bytes)| (*height, &bytes[..]))).unwrap();
+    }
+
+    let before = disk.pages_read();
+    let found = log.read(Height(101).apart(), 270 * small(0).len()).run().unwrap();
+    assert!(found == Vec::from_iter((101..=370).map(small)));
+    let (read, written) = ((disk.pages_read() - before) as usize * PAGE_BYTES, 500 * small(0).len());
+    assert!(read < 2 * written, "it read {read} bytes of batches of {written}");
+}
+
+/// Heights repeat, and both kinds of record share batches.
+#[test]
+fn a_read_gives_what_a_search_of_all_records_would() {
+    let mut state = 1u64;
+    let mut below = |bound: u64| {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (state >> 33) % bound
+    };
+    let filed = |height, kind| if kind > 0 { Height(height).apart() } else { Height(height) };
+    for heights in [10, 100, 3000].repeat(50) {
+        let disk = MemoryDisk::default();
+        let (mut written, mut all) = (open(&disk).0, Vec::new());
+        for _ in 0..below(20) {
+            let first = all.len();
+            for number in first..=first + below(30) as usize {
+                all.push((filed(below(heights), below(3)), number.to_le_bytes().repeat(1 + below(90) as usize)));
+            }
+            written.append(all[first..].iter().map(|(height, bytes)| (*height, &bytes[..]))).unwrap();
+            written.do_chore().unwrap();
+        }
+        all.sort_by_key(|(height, _)| height.is_apart().then_some(*height));
+        let reopened = Log::open(disk, config(), |_, _| {}).unwrap().0;
+        for log in [&written, &reopened].repeat(20) {
+            let (from, max_bytes, mut bytes) = (filed(below(heights), below(3)), 1 + below(40_000) as usize, 0);
+            let last = if from.is_apart() { Height(from.0 + MAX_RUN_BLOCKS as u64) } else { Height(heights) };
+            let expected = all.iter().filter(|(height, _)| (from..=last).contains(height)).map(|(_, record)| record);
+            let expected = expected.take_while(|record| {
+                bytes += record.len();
+                bytes - record.len() < max_bytes
+            });
+            assert!(log.read(from, max_bytes).run().unwrap().iter().eq(expected), "from {from}");
+        }
+    }
 }
 
 #[test]

@@ -6,21 +6,19 @@ use crate::page::Scan;
 use crate::{Disk, Error};
 use protocol::Height;
 use protocol::wire::MAX_RUN_BLOCKS;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::ops::{Range, RangeInclusive};
+use std::vec;
 
 /// A read that can run on any thread while the log goes on. A segment that is recycled meanwhile makes it fail or come
 /// up short, and never gives a wrong record.
 #[must_use]
 pub struct LogRead<D> {
     disk: D,
-    places: Vec<Place>,
-    max_bytes: usize,
-}
-
-struct Place {
     wanted: RangeInclusive<Height>,
-    segment: u64,
-    pages: Range<u64>,
+    /// Segments and their pages. Records that are filed apart have one each, lowest first.
+    places: Vec<(u64, Range<u64>)>,
+    max_bytes: usize,
 }
 
 impl<D: Disk> Log<D> {
@@ -28,49 +26,75 @@ impl<D: Disk> Log<D> {
     /// one with which they reach `max_bytes`. Records that are filed [apart](Height::apart) are found only from such
     /// a height, lowest first, and no further up than a run reaches.
     pub fn read(&self, from: Height, max_bytes: usize) -> LogRead<D> {
-        let mut places = Vec::new();
-        for segment in &self.segments {
-            let place = |wanted, pages| Place { wanted, segment: segment.number, pages };
-            if from.is_apart() {
-                let near = segment.apart_among(from..=Height(from.0.saturating_add(MAX_RUN_BLOCKS as u64)));
-                places.extend(near.map(|(height, pages)| place(*height..=*height, pages.clone())));
-            } else {
-                places.extend(segment.pages_from(from).map(|pages| place(from..=Height(u64::MAX).plain(), pages)));
-            }
+        let disk = self.disk.clone();
+        if !from.is_apart() {
+            let places = self.segments.iter().filter_map(|it| Some((it.number, it.pages_from(from)?))).collect();
+            return LogRead { disk, wanted: from..=Height(u64::MAX).plain(), places, max_bytes };
         }
-        places.sort_by_key(|place| *place.wanted.start());
-        // A batch may hold hundreds of them, and is not read again for each.
-        places.dedup_by(|next, place| {
-            let is_same = (next.segment, &next.pages) == (place.segment, &place.pages);
-            if is_same {
-                place.wanted = *place.wanted.start()..=*next.wanted.end();
-            }
-            is_same
-        });
-        LogRead { disk: self.disk.clone(), places, max_bytes }
+        let (wanted, mut near) = (from..=Height(from.0.saturating_add(MAX_RUN_BLOCKS as u64)), Vec::new());
+        for segment in &self.segments {
+            near.extend(segment.apart_among(wanted.clone()).map(|(height, pages)| (height, segment.number, pages)));
+        }
+        near.sort_by_key(|&(height, ..)| height);
+        let places = near.into_iter().map(|(_, number, pages)| (number, pages.clone())).collect();
+        LogRead { disk, wanted, places, max_bytes }
     }
 }
 
 impl<D: Disk> LogRead<D> {
     pub fn run(self) -> Result<Vec<Vec<u8>>, Error> {
         let (mut records, mut bytes) = (Vec::new(), 0);
-        for Place { wanted, segment: number, pages } in self.places {
-            let name = segment::name(number);
-            let file = self.disk.open(&name).doing("open", &name)?;
-            let mut scan = Scan::new(file, name, segment::home(number), pages);
-            while let Some(found) = scan.next()? {
-                let Some(batch) = found.whole else { continue };
-                let mut found = Vec::from_iter(segment::split_records(&batch).filter(|(it, _)| wanted.contains(it)));
-                found.sort_by_key(|&(height, _)| height.is_apart().then_some(height));
-                for (_, record) in found {
-                    records.push(record.to_vec());
-                    bytes += record.len();
-                    if bytes >= self.max_bytes {
-                        return Ok(records);
-                    }
-                }
+        let mut fills = |record: Vec<u8>| {
+            bytes += record.len();
+            records.push(record);
+            bytes >= self.max_bytes
+        };
+        // A batch may hold hundreds of records that are filed apart, and is not read again for each.
+        let mut unused = BTreeMap::new();
+        for (number, pages) in &self.places {
+            let is_full = if self.wanted.start().is_apart() {
+                let batch = match unused.entry((number, pages.start)) {
+                    Entry::Occupied(batch) => batch.into_mut(),
+                    Entry::Vacant(place) => place.insert(self.lowest_first(*number, pages)?),
+                };
+                batch.next().is_some_and(|(_, record)| fills(record))
+            } else {
+                self.scan_until(*number, pages, |_, record| fills(record))?
+            };
+            if is_full {
+                break;
             }
         }
         Ok(records)
+    }
+
+    fn lowest_first(&self, number: u64, pages: &Range<u64>) -> Result<vec::IntoIter<(Height, Vec<u8>)>, Error> {
+        let mut found = Vec::new();
+        self.scan_until(number, pages, |height, record| {
+            found.push((height, record));
+            false
+        })?;
+        found.sort_by_key(|&(height, _)| height);
+        Ok(found.into_iter())
+    }
+
+    /// Gives the wanted records of these pages to `is_last`, and says whether one was.
+    fn scan_until(
+        &self,
+        number: u64,
+        pages: &Range<u64>,
+        mut is_last: impl FnMut(Height, Vec<u8>) -> bool,
+    ) -> Result<bool, Error> {
+        let name = segment::name(number);
+        let file = self.disk.open(&name).doing("open", &name)?;
+        let mut scan = Scan::new(file, name, segment::home(number), pages.clone());
+        while let Some(found) = scan.next()? {
+            let Some(batch) = found.whole else { continue };
+            let mut wanted = segment::split_records(&batch).filter(|(height, _)| self.wanted.contains(height));
+            if wanted.any(|(height, record)| is_last(height, record.to_vec())) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
