@@ -12,3 +12,6 @@ Three that offer a base and then break off get their tries back, as in any other
 `two_liars_who_are_busy_for_ever_do_not_hold_up_a_retired_shard` fails if the archive waits for those that do not answer too.
 
 **What it cost.** A thief with three of a retired shard's keys, who answers at their addresses, can keep such an archive behind. Block those addresses, and it goes on.
+
+No fix is possible for that. The archive gets the same bytes as from three honest validators that are busy, one of which alone has an older base. If it ever went on, it would lose that one's blocks whenever they were busy for a moment longer.
+`a_thief_who_is_busy_for_ever_at_three_seats_…` is an expected failure. With two such seats it passes.

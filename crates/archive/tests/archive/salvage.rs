@@ -328,6 +328,16 @@ async fn two_liars_who_are_busy_for_ever_do_not_hold_up_a_retired_shard() {
     assert!(went_on, "the archive does not go on");
 }
 
+/// The other four give the base and its blocks. But the archive sees just what it would if three honest validators were busy,
+/// and one of them had an older base.
+#[test]
+fn a_thief_who_is_busy_for_ever_at_three_seats_does_not_hold_up_a_retired_shard() {
+    let busy = |seat: Seat| if seat.index() < 3 { all_busy_for(usize::MAX)(seat) } else { Busy::default() };
+    let (world, listeners, books, _, saved) = retire_after_a_fare(false);
+    let went_on = goes_on_soon(&world, listeners, &books, |_| &saved, busy);
+    fixtures::expected_failure("archive-x28", "it does not go on", || assert!(went_on, "it does not go on"));
+}
+
 /// Until it goes on, the archive sees just what it would if they had all left.
 #[test]
 fn a_retired_shards_validators_are_waited_for_while_they_answer_nothing() {
@@ -494,12 +504,56 @@ fn a_slow_liar_with_a_false_base_does_not_hold_the_archive_up() {
         (rob(200), |it: Seat| it.index() == 0);
     let liar = Busy { branch: Some(&forged), drip: Some(Duration::from_secs(1)), ..Busy::default() };
     let busy = |seat| if lies(seat) { liar } else { Busy::default() };
-    let governed = [world.chain(ShardId::GOVERNANCE).snapshot().unwrap()];
-    let saved_by = |seat| if lies(seat) { &false_base[..] } else { &base };
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let patience = Duration::from_secs(40);
-    let (went_on, _) = runtime.block_on(follow(&world, listeners, &books, (saved_by, |_| &governed), busy, patience));
+    let went_on = goes_on_soon(&world, listeners, &books, |seat| if lies(seat) { &false_base } else { &base }, busy);
     fixtures::expected_failure("archive-x32", "it does not go on", || assert!(went_on, "it does not go on"));
+}
+
+/// Only the first seat has the older base, and it gives one block a second. A fare follows that base, and the other seats
+/// have a base from sixty blocks later. Also returns the world as it was just short of their base.
+fn retire_with_a_slow_holder() -> ([World; 2], Vec<TcpListener>, Books, [Snapshot; 2]) {
+    let (mut world, listeners) = found_with(day(FIRST_DAY).start, &[A, ShardId::GOVERNANCE]);
+    world.deliver();
+    let older = world.chain(A).snapshot().unwrap();
+    let (mut books, ..) = pay(&mut world);
+    (0..59).for_each(|_| world.block(A, []));
+    let just_short = world.clone();
+    world.block(A, []);
+    let saved = [older, world.chain(A).snapshot().unwrap()];
+    retire(&mut world, &mut books);
+    ([just_short, world], listeners, books, saved)
+}
+
+/// It needs no keys. For the first minute it sends just what the honest holder of the next test does.
+#[test]
+fn a_slow_liar_who_keeps_back_its_last_block_does_not_hold_the_archive_up() {
+    let ([just_short, world], listeners, books, saved) = retire_with_a_slow_holder();
+    let liar = Busy { branch: Some(&just_short), drip: Some(Duration::from_secs(1)), ..Busy::default() };
+    let busy = |seat: Seat| if seat.index() == 0 { liar } else { Busy::default() };
+    let went_on = goes_on_soon(&world, listeners, &books, |seat| &saved[seat.index().min(1)..], busy);
+    fixtures::expected_failure("archive-x32", "it does not go on", || assert!(went_on, "it does not go on"));
+}
+
+#[test]
+fn a_slow_last_holder_is_not_given_up() {
+    let ([_, world], listeners, books, saved) = retire_with_a_slow_holder();
+    let holder = Busy { drip: Some(Duration::from_secs(1)), ..Busy::default() };
+    let busy = |seat: Seat| if seat.index() == 0 { holder } else { Busy::default() };
+    assert!(
+        !goes_on_soon(&world, listeners, &books, |seat| &saved[seat.index().min(1)..], busy),
+        "its blocks are lost"
+    );
+}
+
+fn goes_on_soon<'a, 'c>(
+    world: &World,
+    listeners: Vec<TcpListener>,
+    books: &Books,
+    saved_by: impl Fn(Seat) -> &'a [Snapshot],
+    busy: impl Fn(Seat) -> Busy<'c>,
+) -> bool {
+    let governed = [world.chain(ShardId::GOVERNANCE).snapshot().unwrap()];
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(follow(world, listeners, books, (saved_by, |_| &governed), busy, Duration::from_secs(40))).0
 }
 
 /// One seat has the base. The database refuses the gap more often than that seat has tries.
