@@ -24,3 +24,7 @@ version than before, as it always could by another gateway.
   The last assertion of the first test shows it.
 - That test expected one exact version. Governance also makes a new one when it has stood still for 20 s, as it may on a busy machine.
   The test now looks for the key that was granted.
+
+**A second review** found no fault in those mends. With governance dead and three shards, a copy was shown after 1.1 s, and after at most 2.2 s with any of five pairs of seats paused in every shard.
+A request for an unknown shard ended within 20 ms of its `wait_ms`, and got 404 again once governance was back.
+A dead shard costs each such request up to a second: with two of the three dead, and two seats of the last paused, it took 4.3 s. So in a wider outage, give a `wait_ms` above the default.
