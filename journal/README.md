@@ -242,6 +242,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A rejoin on a false branch let a validator sign twice on the true one (money-x38)](money-x38-a-rejoin-on-another-branch.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
+- [A bookmark that a move leaves behind vouches for an old folder (muster-3)](muster-3-a-bookmark-left-behind.md)
 - [A copy of a disk repeated its operator's word (muster-x1)](muster-x1-a-copied-word.md)
 - [A bookmark that could not be kept vouched for an old folder (muster-x2)](muster-x2-a-bookmark-that-stood-still.md)
 - [After a power cut that cost three disks, `status` advised the wrong word (muster-x3)](muster-x3-the-wrong-word.md)

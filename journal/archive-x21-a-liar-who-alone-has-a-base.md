@@ -24,3 +24,6 @@ last copy by then. The log also drops only its oldest segments, and these blocks
 **What it cost.** A new record in the log. A base is not copied while its blocks do not fit those shares, and it keeps no seat for its holder meanwhile. A usual one has up to 256 MiB of blocks.
 From a single holder that takes about 1.3 GiB of room. Blocks that fit stay until the archives pass one of the validator's own snapshots. So while an archive stays down, which fills the disks
 anyway, they bring that day forward: by up to a fifth of the time if one peer gives them, and by up to half if several do. The base's snapshot is not counted.
+
+**What remains.** So the last base may go uncopied although the disk could hold it. Any share that is less than the whole room turns some honest holder down, and the whole room is what the liar filled.
+`a_very_old_base_that_is_the_last_is_copied_though_it_does_not_fit_its_share` is an expected failure.

@@ -12,3 +12,6 @@ and exits with 6: "Check it with --online".
 
 **Cost.** True receipts by keys that have left say so too. With only the genesis nothing can be done: see
 [clients-12](clients-12-three-keys-forge-a-receipt.md).
+
+**What remains.** Nor can anything be done with a checkpoint from before the change: the verifier has the same bytes as if those keys still sat.
+`three_keys_forge_no_receipt_for_an_offline_verifier_whose_checkpoint_…`, in `old_keys.rs`, is an expected failure.

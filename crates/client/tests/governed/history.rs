@@ -794,6 +794,15 @@ fn a_very_old_base_that_is_the_last_is_copied_once_there_is_room() {
     assert_has_base(&network, newcomer, Height(1500));
 }
 
+/// The disk has room for the holder's whole log, but one peer's share of that is too small for the blocks.
+#[test]
+fn a_very_old_base_that_is_the_last_is_copied_though_it_does_not_fit_its_share() {
+    let ((mut network, holder, past), newcomer) = (replace_beside_the_only_base(), standby(0).1.key);
+    wait_with_capacity(&mut network, past, 110);
+    let [base, oldest] = [holder, newcomer].map(|key| network.machines[&key].disk.oldest_snapshot());
+    fixtures::expected_failure("archive-x21", "not copied", || assert_eq!(oldest, base, "the base is not copied"));
+}
+
 /// Its peers could pass such blocks on, and use up the budget of every later newcomer.
 #[test]
 fn old_blocks_that_do_not_lead_up_to_the_unarchived_ones_are_not_kept() {

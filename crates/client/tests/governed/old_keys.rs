@@ -645,6 +645,11 @@ fn while_governance_is_down_a_checkpoint_pays_and_a_new_client_charges_nobody() 
 /// block in the view change, so it is dropped. Later the leader is replaced, and the validator that never saw the block
 /// turns. Its key gives the seventh vote.
 fn forged_with_three_keys() -> (Network, SignedTransfer, Receipt) {
+    forged_with_three_keys_after(|_| ())
+}
+
+/// `look` is shown the network just before the leader is replaced.
+fn forged_with_three_keys_after(look: impl FnOnce(&Network)) -> (Network, SignedTransfer, Receipt) {
     let mut network = Network::start(Setting::paused(2, 1));
     network.is_quiet = true;
     let (leader, accomplice, unaware) = (0, 1, 6);
@@ -698,6 +703,7 @@ fn forged_with_three_keys() -> (Network, SignedTransfer, Receipt) {
     network.meddle(|_, _, _| true);
     assert_eq!(pay(&mut network, signed.clone()).word(), "expired");
 
+    look(&network);
     network.carry_out(Action::Replace { validator: key_of(leader), standby: None });
     network.wait(secs(1));
     assert_eq!(network.balance(rider), 1_000_000);
@@ -725,6 +731,18 @@ fn three_keys_forge_no_receipt_for_an_offline_verifier_that_knows_of_the_change(
         matches!(verdict, Err(BadReceipt::RetiredKeys(_))),
         "a transfer that expired verifies as {outcome}, under a {certificate} certificate"
     );
+}
+
+#[test]
+fn three_keys_forge_no_receipt_for_an_offline_verifier_whose_checkpoint_is_from_just_before_the_change() {
+    let mut checkpoint = None;
+    let (network, _, forged) = forged_with_three_keys_after(|it| checkpoint = Some(it.gate.session.checkpoint()));
+    let first = Committees::new(&network.genesis);
+    let saved = SavedReceipt::new(&forged.verify(&first, &Zip215).unwrap(), &first);
+    let verdict = saved.verify_knowing(network.genesis.network, &mut checkpoint.unwrap().committees(&network.genesis));
+    fixtures::expected_failure("clients-14", "verifies as paid", || {
+        assert!(verdict.is_err(), "it verifies as {}", saved.summary.outcome);
+    });
 }
 
 #[test]

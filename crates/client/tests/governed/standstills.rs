@@ -954,7 +954,7 @@ fn a_validator_that_has_rejoined_on_a_false_branch_takes_no_snapshot_of_the_true
 /// Seat 4 had rejoined on the true branch before it lost its disk, as it does when it has stopped voting (S2).
 #[test]
 fn nor_if_the_true_one_has_a_rejoin_of_its_own_in_a_later_epoch() {
-    fixtures::expected_failure("money-x32", "balances, and the supply", || {
+    fixtures::expected_failure("money-x38", "balances, and the supply", || {
         rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(4))
     });
 }
