@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use client::{Checkpoint, ReadToken, SavedReceipt};
 use governance::Governance;
 use protocol::wire::{PeerMessage, Reply, Request};
-use protocol::{Address, ClosedExpiries, GRACE, Genesis, Parcel, Reference, codec, fixtures};
+use protocol::{Address, ClosedExpiries, Entry, GRACE, Genesis, Parcel, Reference, StreamEntry, codec, fixtures};
 use std::fmt::{Debug, Display};
 use std::str::FromStr;
 use validator::Stored;
@@ -27,6 +27,8 @@ pub fn wire(input: &[u8]) {
         [5, bytes @ ..] => canonical::<Governance>(bytes),
         [6, bytes @ ..] => canonical::<Checkpoint>(bytes),
         [7, bytes @ ..] => canonical::<Parcel>(bytes),
+        [8, bytes @ ..] => canonical::<Entry>(bytes),
+        [9, bytes @ ..] => canonical::<StreamEntry>(bytes),
         _ => {}
     }
 }
@@ -43,6 +45,7 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         tagged(1, &SAMPLES.requests),
         tagged(2, &SAMPLES.replies),
         records,
+        crate::kinds::wire_seeds(),
         genesis,
         tagged(6, [&crate::proofs::true_checkpoint()]),
         tagged(7, [&Parcel::Title { closed, steady_time: fixtures::START, buckets: Vec::new() }]),

@@ -1,17 +1,22 @@
 //! Five real validators, and an input that plays the network and two liars with their real keys. The liars hear
 //! everything. Whatever they do, nobody may panic or spin, all that is final must be one chain without a forged
 //! signature, no honest leader may be taken for a forger, and once they fall silent the five must go on.
+//! That is asked only while none of the five has an empty disk, and after operators have vouched for those in doubt (R6).
 
 use crate::dice::Dice;
+use crate::kinds::{UNSIGNED, archived};
 use crate::samples::SAMPLES;
-use crate::shard::{GATE, NEIGHBOUR, Remembering, Shard, key, secret};
-use protocol::wire::{Agreement, CatchUp, FinalRun, Heartbeat, MusterAnswer, PeerMessage, Proposal, RollAnswer};
+use crate::shard::{Disk, GATE, NEIGHBOUR, Remembering, Shard, archive_key, key, secret};
+use protocol::wire::{
+    Agreement, CatchUp, FinalRun, Heartbeat, MusterAnswer, Oversight, PartId, PeerMessage, Proposal, Relay, Request,
+    RollAnswer, SnapshotPart, Standing, Word,
+};
 use protocol::*;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use validator::Input;
+use validator::{Config, Input, Stored};
 
 const LIARS: Range<usize> = 0..FAULTS;
 const HONEST: Range<usize> = FAULTS..SEATS;
@@ -34,13 +39,29 @@ struct Plot<'a> {
     /// The honest validator by whose state the present move is made, and the liar that makes it.
     witness: usize,
     liar: usize,
+    /// One honest validator may lose its disk.
+    wiped: Option<usize>,
 }
 
 pub fn play(input: &[u8]) {
     let (blocks, ballots, statements, suspects, reports) = Default::default();
-    let (dice, shard) = (Dice(input), Shard::of(HONEST));
-    let mut plot =
-        Plot { dice, shard, overheard: 0, blocks, ballots, statements, suspects, reports, witness: 0, liar: 0 };
+    let mut dice = Dice(input);
+    let archives = vec![archive_key().public()];
+    let forgetful = Config { snapshot_every_bytes: 2 << 10, recent_blocks_bytes: 1, archives, ..Config::default() };
+    let shard = Shard::of(HONEST, if dice.one_in(2) { forgetful } else { Config::default() });
+    let mut plot = Plot {
+        dice,
+        shard,
+        overheard: 0,
+        blocks,
+        ballots,
+        statements,
+        suspects,
+        reports,
+        witness: 0,
+        liar: 0,
+        wiped: None,
+    };
     for _ in 0..MOST_MOVES {
         if !plot.dice.is_spent() {
             plot.make_move();
@@ -58,7 +79,7 @@ impl Plot<'_> {
         self.witness = HONEST.start + self.dice.below(HONEST.len());
         let leader = self.shard.at(self.witness).status().leadership.leader.index();
         self.liar = if LIARS.contains(&leader) { leader } else { self.dice.below(FAULTS) };
-        let message = match self.dice.below(25) {
+        let message = match self.dice.below(32) {
             0..4 => Agreement::Proposal(self.proposal()?),
             4..8 => Agreement::Certificate(self.certificate()?),
             8 | 9 => return self.vote(),
@@ -71,16 +92,25 @@ impl Plot<'_> {
             17 => return self.say(PeerMessage::Forward(self.entries())),
             18 | 19 => return self.garble(),
             20 => Agreement::Forgery(self.accusation()?),
+            21 => self.clock(),
+            22 => return self.attest(),
+            23 | 24 => return self.answer(),
+            25 => return self.behave(),
             _ => return self.upset(),
         };
         self.say(PeerMessage::Agreement(message))
     }
 
     fn say(&mut self, message: PeerMessage) -> Option<()> {
-        let from = match message {
-            PeerMessage::Relay(_) => fixtures::validator_key(NEIGHBOUR, Seat::new(self.liar)).public(),
-            _ => key(self.liar),
+        let sender = match &message {
+            PeerMessage::Relay(Relay::WantAttested(_) | Relay::Attested(..)) => self.committee().shard(),
+            PeerMessage::Relay(Relay::Slice(slice)) if slice.sender() == ShardId::GOVERNANCE => slice.sender(),
+            PeerMessage::Oversight(Oversight::Health(_)) => self.committee().shard(),
+            PeerMessage::Relay(Relay::Preview(_)) | PeerMessage::Oversight(_) => ShardId::GOVERNANCE,
+            PeerMessage::Relay(_) => NEIGHBOUR,
+            _ => self.committee().shard(),
         };
+        let from = fixtures::validator_key(sender, Seat::new(self.liar)).public();
         let left_out = if self.dice.one_in(2) { self.dice.byte() } else { 0 };
         for seat in HONEST.filter(|seat| left_out >> seat & 1 == 0) {
             self.shard.give(seat, Input::Message(from, message.clone()));
@@ -108,6 +138,8 @@ impl Plot<'_> {
             .chain([
                 Entry::Slice(Box::new(SAMPLES.slice.clone())),
                 Entry::Successions(SAMPLES.page.clone()),
+                Entry::Preview(Box::new(SAMPLES.preview.clone())),
+                Entry::Slice(Box::new(SAMPLES.orders.clone())),
                 Entry::Rejoin(rejoin),
             ])
             .collect()
@@ -235,8 +267,8 @@ impl Plot<'_> {
                 (self.certificate(), Vec::from_iter(self.dice.recent(&self.statements).map(|it| it.block.hash)));
             return Agreement::MusterAnswer(MusterAnswer {
                 nonce,
-                process: [0; 16],
-                is_lost: false,
+                process: [self.dice.below(2) as u8; 16],
+                is_lost: self.dice.one_in(4),
                 epoch,
                 view,
                 lock,
@@ -265,28 +297,101 @@ impl Plot<'_> {
         })
     }
 
-    fn offer_blocks(&mut self) -> Option<()> {
-        let certificate = self.certificate()?;
-        let count = 1 + self.dice.below(8);
-        let mut blocks: Vec<_> = self.ancestry(certificate.block()).take(count).cloned().collect();
-        if self.dice.one_in(2) {
-            return self.say(PeerMessage::CatchUp(CatchUp::Branch(blocks)));
+    fn clock(&mut self) -> Agreement {
+        let call = self.shard.sent.iter().rev().find_map(|(_, message)| match message {
+            PeerMessage::Agreement(Agreement::ClockCall { asked }) => Some(asked.0),
+            _ => None,
+        });
+        let asked = Moment(self.dice.near(call.unwrap_or(0)));
+        let time = self.shard.now().time + Duration::from_secs([0, 4, 6, 3600][self.dice.below(4)]);
+        let time = Time(self.dice.near(time.0));
+        match self.dice.below(3) {
+            0 => Agreement::Clock(time),
+            1 => Agreement::ClockCall { asked },
+            _ => Agreement::ClockAnswer { asked, time },
         }
+    }
+
+    fn attest(&mut self) -> Option<()> {
+        let asked = self.shard.sent.iter().rev().find_map(|(_, message)| match message {
+            PeerMessage::Relay(Relay::WantAttested(attestation)) => Some(*attestation),
+            _ => None,
+        });
+        let reached = (Epoch(self.dice.near(self.committee().epoch.0)), View(self.dice.near(self.view().0)));
+        let own = self.dice.recent(&self.statements).map(|it| Attestation { block: it.block, reached });
+        let attestation = asked.filter(|_| self.dice.one_in(2)).or(own)?;
+        let signature = secret(self.liar).sign(&attestation.digest(&self.committee().scope));
+        let choices = [Relay::WantAttested(attestation), Relay::Attested(attestation, signature)];
+        let message = choices[self.dice.below(2)].clone();
+        self.say(PeerMessage::Relay(message))
+    }
+
+    /// To the last question of a validator that lacks blocks or a snapshot, from what the witness has on its disk.
+    fn answer(&mut self) -> Option<()> {
+        use CatchUp::*;
+        let question = self.shard.sent.iter().rev().find_map(|(_, message)| match message {
+            PeerMessage::CatchUp(it @ (WantFinal { .. } | WantPart(_) | WantBase(_) | WantPast { .. })) => Some(it),
+            _ => None,
+        });
+        let disk = &self.shard.disks[self.witness];
+        let mut part = |id: PartId| {
+            let saved = Vec::from_iter(disk.snapshots.keys().copied());
+            let id = PartId { height: if id.index == 0 { self.dice.recent(&saved)? } else { id.height }, ..id };
+            let mut bytes = disk.part(id)?;
+            self.dice.spoil(&mut bytes);
+            Some(SnapshotPart { id, bytes })
+        };
+        let answer = match *question? {
+            WantPart(id) => part(id).map_or(Gone, Part),
+            WantBase(id) => Base(part(id)),
+            WantPast { from, top } => match self.dice.below(4) {
+                0 => NoPast { from, next: Height(self.dice.near(top.unwrap_or(from).0.saturating_add(1))) },
+                1 => Archived(vec![archived(Height(0))]),
+                _ => Past(self.run()?),
+            },
+            _ if self.dice.one_in(4) => {
+                let word = if self.dice.one_in(2) { self::Word::Final } else { self::Word::Forgotten };
+                Word { block: self.dice.recent(&self.statements)?.block, word }
+            }
+            _ => Gone,
+        };
+        self.say(PeerMessage::CatchUp(answer))
+    }
+
+    /// For a while the liars run the real code, so that rejoins and musters can end.
+    fn behave(&mut self) -> Option<()> {
+        for liar in LIARS {
+            if self.shard.disks[liar].log.is_empty() {
+                self.shard.disks[liar] = Disk::born();
+            }
+            self.shard.boot(liar);
+        }
+        self.shard.settle();
+        self.shard.wait(Duration::from_millis(12 * u64::from(self.dice.byte())));
+        LIARS.for_each(|liar| self.shard.validators[liar] = None);
+        Some(())
+    }
+
+    fn run(&mut self) -> Option<FinalRun> {
+        let (certificate, count) = (self.certificate()?, 1 + self.dice.below(8));
+        let mut blocks: Vec<_> = self.ancestry(certificate.block()).take(count).cloned().collect();
         blocks.reverse();
-        self.say(PeerMessage::CatchUp(CatchUp::Final(FinalRun { blocks, certificate })))
+        Some(FinalRun { blocks, certificate })
+    }
+
+    fn offer_blocks(&mut self) -> Option<()> {
+        let run = self.run()?;
+        if self.dice.one_in(2) {
+            return self.say(PeerMessage::CatchUp(CatchUp::Branch(run.blocks.into_iter().rev().collect())));
+        }
+        self.say(PeerMessage::CatchUp(CatchUp::Final(run)))
     }
 
     /// Any message or request, a little changed. The samples were signed in another life, so only those without
     /// honest signatures may be used.
     fn garble(&mut self) -> Option<()> {
-        let is_unsigned = |it: &&PeerMessage| {
-            use CatchUp::*;
-            matches!(
-                it,
-                PeerMessage::Relay(_) | PeerMessage::CatchUp(WantFinal { .. } | WantBranch { .. } | WantPart(_) | Gone)
-            )
-        };
-        let unsigned: Vec<_> = SAMPLES.messages.iter().filter(is_unsigned).collect();
+        let is_unsigned = |it: &&PeerMessage| matches!(it, PeerMessage::Relay(Relay::Slice(_)));
+        let unsigned: Vec<_> = SAMPLES.messages.iter().filter(is_unsigned).take(2).chain(&*UNSIGNED).collect();
         let source = self.dice.below(3);
         let mut bytes = match source {
             0 => codec::encode(&SAMPLES.requests[self.dice.below(SAMPLES.requests.len())]),
@@ -303,16 +408,42 @@ impl Plot<'_> {
 
     /// What the network and the machines do.
     fn upset(&mut self) -> Option<()> {
-        match self.dice.below(8) {
+        match self.dice.below(12) {
             0 => self.shard.boot(self.witness),
             1 | 2 => {
                 let deaf = self.dice.byte();
                 self.shard.deaf = std::array::from_fn(|seat| deaf >> seat & 1 == 1);
             }
             3 => self.shard.give(self.witness, Input::LinkDown(key(self.liar))),
+            4 => {
+                let mut replay = self.shard.disks[self.witness].replay();
+                replay.doubt();
+                self.shard.boot_from(self.witness, replay);
+            }
+            5 if *self.wiped.get_or_insert(self.witness) == self.witness => self.wipe(),
+            6 => self.archive(),
+            7 => self.shard.give(self.witness, Input::DiskRoom(self.dice.near(1 << 30))),
             _ => self.shard.wait(Duration::from_millis(4 * u64::from(self.dice.byte()))),
         }
         Some(())
+    }
+
+    /// Often once the others have dropped blocks, so that it must take a snapshot, and backfill.
+    fn wipe(&mut self) {
+        for _ in 0..self.dice.below(3) {
+            self.archive();
+            self.shard.wait(Duration::from_secs(4));
+        }
+        let log = Vec::from_iter(self.dice.one_in(4).then(|| Stored::Admitted.to_record()));
+        self.shard.disks[self.witness] = Disk { log, ..Disk::default() };
+        self.shard.boot(self.witness);
+    }
+
+    fn archive(&mut self) {
+        let reached = HONEST.map(|seat| self.shard.at(seat).status().final_height.0).fold(0, u64::max);
+        let word = archived(Height(reached.saturating_sub(self.dice.below(4) as u64)));
+        HONEST.for_each(|seat| self.shard.give(seat, Input::Request(GATE, Request::Archived { ticket: 1, word })));
+        self.shard.settle();
     }
 
     fn overhear(&mut self) {
@@ -350,6 +481,16 @@ impl Plot<'_> {
 
     fn assert_recovery(&mut self) {
         self.shard.deaf = Default::default();
+        if self.wiped.is_some_and(|seat| self.shard.disks[seat].replay().is_lost()) {
+            return;
+        }
+        for seat in HONEST {
+            if self.shard.at(seat).status().standing == Standing::InDoubt {
+                let trusted = self.shard.disks[seat].replay().trusted();
+                self.shard.disks[seat].log.push(trusted.to_record());
+                self.shard.boot(seat);
+            }
+        }
         let heights = |shard: &Shard| HONEST.map(|seat| shard.at(seat).status().final_height).collect::<Vec<_>>();
         let reached = heights(&self.shard).into_iter().max();
         let recovered = (0..4 * RECOVERY_SECONDS).any(|_| {

@@ -5,6 +5,7 @@ mod decoders;
 mod dice;
 mod disks;
 mod government;
+mod kinds;
 mod liars;
 mod proofs;
 mod samples;

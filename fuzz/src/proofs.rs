@@ -7,8 +7,8 @@ use client::{Checkpoint, Done, Operation, Options, Output, ReadToken, Session, S
 use protocol::merkle::{Frontier, Log, Proof};
 use protocol::wire::Reply;
 use protocol::{
-    AlreadyChecked, Bulletin, Committees, Epoch, Hash, Moment, Now, Reading, Receipt, SEATS, Slice, SuccessionPage,
-    Verifier, codec, fixtures,
+    AlreadyChecked, Bulletin, Committees, Epoch, Hash, Moment, Now, Reading, Receipt, SEATS, ShardId, Slice,
+    SuccessionPage, Verifier, codec, fixtures,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,7 +57,7 @@ pub fn proofs(input: &[u8]) {
         }
         4 if let Ok(bulletin) = codec::decode::<Bulletin>(bytes) => {
             if let Ok(bulletin) = bulletin.clone().verify(&mut Committees::new(genesis()), &Remembering) {
-                assert_eq!(bulletin.directory, genesis().directory);
+                assert!([&genesis().directory, &SAMPLES.bulletin.directory].contains(&&bulletin.directory));
             }
             let _ = bulletin.verify(&mut Committees::new(genesis()), &AlreadyChecked);
         }
@@ -78,6 +78,15 @@ pub fn proofs(input: &[u8]) {
             let committee = session.committees().lineage(SHARD).unwrap().latest();
             assert!([&fixtures::committee(SHARD), SAMPLES.chain.committee()].contains(&committee), "a false committee");
             restored(Arc::new(AlreadyChecked));
+        }
+        7 if let Ok(slice) = codec::decode::<Slice>(bytes) => {
+            let sender = fixtures::committee(ShardId::GOVERNANCE);
+            let holds = |(checks, _): (Vec<_>, _)| Remembering.all_valid(&checks);
+            if slice.checks_as_preview(SHARD, &sender).is_ok_and(holds) {
+                let span = slice.span().start as usize..slice.span().end as usize;
+                assert_eq!((&slice.link, &slice.entries[..]), (&SAMPLES.orders.link, &SAMPLES.orders.entries[span]));
+            }
+            assert!(!slice.checks(SHARD, &sender).is_ok_and(holds), "a preview is taken for a slice");
         }
         _ => {}
     }
@@ -101,9 +110,10 @@ pub fn proof_seeds() -> Vec<Vec<u8>> {
         tagged(1, &SAMPLES.readings),
         tagged(2, [&SAMPLES.slice]),
         tagged(3, &runs),
-        tagged(4, &SAMPLES.chain.bulletin()),
+        tagged(4, [&SAMPLES.chain.bulletin().unwrap(), &SAMPLES.bulletin]),
         tagged(5, [&SAMPLES.page]),
         tagged(6, [&true_checkpoint()]),
+        tagged(7, [&SAMPLES.preview]),
     ]
     .concat()
 }

@@ -1,16 +1,16 @@
 //! One short life of an honest shard, with fares, credits both ways, a dead leader, a lost disk and a new epoch. It
 //! gives the seeds, and the truth against which whatever verifies is held.
 
-use crate::shard::{GATE, NEIGHBOUR, OPENED, Remembering, SHARD, Shard, WALLETS, genesis};
+use crate::shard::{GATE, NEIGHBOUR, OPENED, Remembering, SHARD, Shard, WALLETS, genesis, standby_key};
 use chain::Chain;
-use protocol::wire::{Agreement, CatchUp, PartId, PeerMessage, Relay, Reply, Request, Standing};
+use protocol::wire::{Agreement, PartId, PeerMessage, Relay, Reply, Request, Standing};
 use protocol::{
-    Committees, Entry, Epoch, Floor, Height, Reading, Receipt, Rejoin, SEATS, Seat, ShardId, SignedTransfer, Slice,
-    SuccessionPage, fixtures,
+    Action, Bulletin, Committees, Condition, Entry, Epoch, Floor, Health, Height, PREVIEW_QUORUM, Reading, Receipt,
+    Rejoin, SEATS, Seat, ShardId, SignedTransfer, Slice, SuccessionPage, Time, fixtures,
 };
 use std::sync::LazyLock;
 use std::time::Duration;
-use validator::Input;
+use validator::{Config, Input};
 
 pub struct Samples {
     pub messages: Vec<PeerMessage>,
@@ -24,6 +24,11 @@ pub struct Samples {
     pub slice: Slice,
     /// From the neighbour, which ended its first epoch after that slice.
     pub page: SuccessionPage,
+    /// From governance, which is about to change a key of its own: under five attestations, and under four.
+    pub orders: Slice,
+    pub preview: Slice,
+    /// Governance's, as of that slice.
+    pub bulletin: Bulletin,
     pub chain: Chain,
     pub committees: Committees,
 }
@@ -36,7 +41,7 @@ fn fares_of(shard: ShardId) -> Vec<SignedTransfer> {
 }
 
 fn commit(chain: &mut Chain, entries: impl IntoIterator<Item = Entry>) {
-    let mut draft = chain.draft(chain.tip(), fixtures::START, Seat::new(0));
+    let mut draft = chain.draft(chain.tip(), chain.tip().time() + Duration::from_millis(200), Seat::new(0));
     entries.into_iter().for_each(|entry| draft.add(entry, &Remembering).unwrap());
     let executed = draft.finish();
     let certificate = fixtures::finalize(&chain.insert(executed).block().unwrap().header).certificate;
@@ -54,8 +59,30 @@ fn neighbours_news() -> (Slice, SuccessionPage) {
     (slice, page)
 }
 
+fn governances_news() -> (Slice, Bulletin) {
+    let mut chain = Chain::from_genesis(genesis().clone(), ShardId::GOVERNANCE, &[]).unwrap();
+    let (standby, validator) = (standby_key(0), chain.committee().key(Seat::new(6)));
+    let report = |condition, time| {
+        let (process, directory_version) = (fixtures::PROCESS, fixtures::LATEST_VERSION);
+        let health =
+            Health { validator: standby.public(), process, time, directory_version, condition, testimony: None };
+        Entry::Health(Box::new(health.sign(fixtures::NETWORK, &standby)))
+    };
+    commit(&mut chain, [report(Condition::Spare, fixtures::START)]);
+    let command = chain.governance().unwrap().draft(Action::Replace { validator, standby: None }, Time::NEVER);
+    commit(&mut chain, [Entry::Command(Box::new(fixtures::endorse(command)))]);
+    commit(
+        &mut chain,
+        [report(Condition::Following { caught_up: true }, fixtures::START + Duration::from_millis(600))],
+    );
+    let slice = chain.slice(SHARD, 0, Epoch(0)).map(fixtures::attested).unwrap();
+    assert!(slice.previewed().is_some());
+    (slice, chain.bulletin().unwrap())
+}
+
 fn live() -> Samples {
-    let (mut shard, fares, (slice, page)) = (Shard::of(0..SEATS), fares_of(SHARD), neighbours_news());
+    let (mut shard, fares, (slice, page)) =
+        (Shard::of(0..SEATS, Config::default()), fares_of(SHARD), neighbours_news());
     let bringer = fixtures::validator_key(NEIGHBOUR, Seat::new(0)).public();
     shard.give(3, Input::Message(bringer, PeerMessage::Relay(Relay::Slice(Box::new(slice.clone())))));
     for (number, some) in fares.chunks(fares.len().div_ceil(3)).enumerate() {
@@ -63,7 +90,7 @@ fn live() -> Samples {
         match number {
             1 => shard.validators[0] = None,
             2 => {
-                shard.disks[0].clear();
+                shard.disks[0] = Default::default();
                 shard.boot(0);
             }
             _ => {}
@@ -109,18 +136,27 @@ fn live() -> Samples {
         PeerMessage::Agreement(Agreement::Proposal(proposal)) => Some(Agreement::Forgery(proposal.clone())),
         _ => None,
     });
-    messages.extend([
-        PeerMessage::Agreement(accusation.unwrap()),
-        PeerMessage::Forward(vec![Entry::Successions(page.clone())]),
-        PeerMessage::Relay(Relay::Successions(page.clone())),
-        PeerMessage::Relay(Relay::Slice(Box::new(slice.clone()))),
-        PeerMessage::Relay(Relay::WantSlice { from: 0, known: Epoch(0) }),
-        PeerMessage::CatchUp(CatchUp::WantPart(part)),
-        PeerMessage::CatchUp(CatchUp::WantBranch { tip: chain.tip().id(), above: from }),
-        PeerMessage::CatchUp(CatchUp::Gone),
-    ]);
-    let (records, replies) = (shard.disks[2].clone(), shard.replies);
-    Samples { messages, requests, replies, records, fares, receipts, readings, slice, page, chain, committees }
+    messages.push(PeerMessage::Agreement(accusation.unwrap()));
+    let (records, replies) = (shard.disks[2].log.iter().map(|record| record.bytes.clone()).collect(), shard.replies);
+    let (orders, bulletin) = governances_news();
+    let mut preview = orders.clone();
+    preview.source.signatures.truncate(PREVIEW_QUORUM);
+    Samples {
+        messages,
+        requests,
+        replies,
+        records,
+        fares,
+        receipts,
+        readings,
+        slice,
+        page,
+        orders,
+        preview,
+        bulletin,
+        chain,
+        committees,
+    }
 }
 
 /// Each encoded after a first byte that tells a target what it is.

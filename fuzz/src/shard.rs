@@ -1,21 +1,22 @@
 //! Real validators of shard 0 in memory, and all that they have ever sent.
 
-use chain::Chain;
+use chain::{Chain, Restore};
 use consensus::Note;
-use protocol::wire::{PeerMessage, Reply};
+use protocol::wire::{PartId, PeerMessage, Reply};
 use protocol::{
-    Amount, Check, Genesis, Moment, Now, Placement, PublicKey, SEATS, Seat, SecretKey, ShardId, Verifier, Zip215,
-    fixtures,
+    Amount, Check, Genesis, Height, Member, Moment, Now, Placement, PublicKey, SEATS, Seat, SecretKey, ShardId,
+    Verifier, Zip215, fixtures,
 };
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
-use validator::{ClientId, Config, Core, Event, Input, Output, Replay, Setup, Validator, first_record};
+use validator::{ClientId, Config, Core, Event, Input, LogRecord, Output, Replay, Setup, Validator, first_record};
 
 pub const SHARD: ShardId = ShardId(0);
 pub const NEIGHBOUR: ShardId = ShardId(1);
 pub const WALLETS: u64 = 16;
+const STANDBYS: u64 = 16;
 pub const GATE: ClientId = ClientId(0);
 /// A shard that is still talking after this many rounds, with no time passing, will never stop.
 const MOST_ROUNDS: usize = 2000;
@@ -28,7 +29,11 @@ pub static OPENED: LazyLock<[(Chain, Vec<u8>); 2]> = LazyLock::new(|| {
         let balances: Vec<_> = held.map(|address| (address, Amount(1000))).collect();
         ledger::opening::write(&placement, shard, &balances).unwrap()
     });
-    let genesis = Arc::new(fixtures::genesis(vec![a, b]));
+    let mut genesis = fixtures::genesis(vec![a, b]);
+    let standby =
+        |number| Member { key: standby_key(number).public(), endpoint: format!("standby-{number}.invalid:1") };
+    genesis.directory.standbys = (0..STANDBYS).map(standby).collect();
+    let genesis = Arc::new(genesis);
     [(SHARD, first), (NEIGHBOUR, second)]
         .map(|(id, file)| (Chain::from_genesis(genesis.clone(), id, &file).unwrap(), file))
 });
@@ -47,6 +52,14 @@ pub fn key(seat: usize) -> PublicKey {
     secret(seat).public()
 }
 
+pub fn standby_key(number: u64) -> SecretKey {
+    SecretKey::derived("standby", number)
+}
+
+pub fn archive_key() -> SecretKey {
+    SecretKey::derived("archive", 0)
+}
+
 /// The real rule, with its verdicts remembered: most runs check the same signatures as the run before.
 pub struct Remembering;
 
@@ -62,9 +75,53 @@ impl Verifier for Remembering {
 }
 
 #[derive(Default)]
+pub struct Disk {
+    pub log: Vec<LogRecord>,
+    /// The parts of each.
+    pub snapshots: BTreeMap<Height, Vec<Vec<u8>>>,
+}
+
+impl Disk {
+    pub fn born() -> Self {
+        Self { log: vec![first_record()], ..Self::default() }
+    }
+
+    pub fn replay(&self) -> Replay {
+        let restore = |parts: &Vec<Vec<u8>>| {
+            let mut restore = Restore::begin(genesis().clone(), SHARD, &parts[0], &Remembering).unwrap();
+            parts[1..].iter().for_each(|part| restore.add(part).unwrap());
+            restore.finish().unwrap()
+        };
+        let mut replay = Replay::new(self.snapshots.values().last().map_or_else(|| OPENED[0].0.clone(), restore));
+        replay.snapshots(self.snapshots.keys().copied());
+        self.log.iter().for_each(|record| replay.record(&record.bytes));
+        replay
+    }
+
+    fn read(&self, from: Height) -> Vec<Vec<u8>> {
+        let is_wanted = |record: &&LogRecord| record.height >= from && record.height.is_apart() == from.is_apart();
+        let mut records: Vec<_> = self.log.iter().filter(is_wanted).collect();
+        if from.is_apart() {
+            records.sort_by_key(|record| record.height);
+        }
+        records.into_iter().map(|record| record.bytes.clone()).collect()
+    }
+
+    pub fn part(&self, PartId { height, index }: PartId) -> Option<Vec<u8>> {
+        self.snapshots.get(&height)?.get(index as usize).cloned()
+    }
+
+    fn prune(&mut self, height: Height) {
+        self.snapshots.retain(|&saved, _| saved >= height);
+        self.log.retain(|record| record.height == Height(0) || record.height > height);
+    }
+}
+
+#[derive(Default)]
 pub struct Shard {
+    config: Config,
     pub validators: [Option<Validator>; SEATS],
-    pub disks: [Vec<Vec<u8>>; SEATS],
+    pub disks: [Disk; SEATS],
     /// Whether each seat hears the other real validators.
     pub deaf: [bool; SEATS],
     pub sent: Vec<(usize, PeerMessage)>,
@@ -77,10 +134,10 @@ pub struct Shard {
 }
 
 impl Shard {
-    pub fn of(seats: Range<usize>) -> Self {
-        let mut shard = Self::default();
+    pub fn of(seats: Range<usize>, config: Config) -> Self {
+        let mut shard = Self { config, ..Self::default() };
         for seat in seats {
-            shard.disks[seat].push(first_record().bytes);
+            shard.disks[seat] = Disk::born();
             shard.boot(seat);
         }
         shard.settle();
@@ -88,11 +145,13 @@ impl Shard {
     }
 
     pub fn boot(&mut self, seat: usize) {
-        let mut replay = Replay::new(OPENED[0].0.clone());
-        self.disks[seat].iter().for_each(|record| replay.record(record));
+        self.boot_from(seat, self.disks[seat].replay());
+    }
+
+    pub fn boot_from(&mut self, seat: usize, replay: Replay) {
         self.starts = self.starts.wrapping_add(1);
         let (key, verifier) = (secret(seat).clone(), Arc::new(Remembering));
-        let setup = Setup { key, config: Config::default(), verifier, entropy: [self.starts; 32] };
+        let setup = Setup { key, config: self.config.clone(), verifier, entropy: [self.starts; 32] };
         self.validators[seat] = Some(replay.finish(setup, self.now()));
         self.give(seat, Input::Connected(GATE));
     }
@@ -150,11 +209,17 @@ impl Shard {
                 self.sent.push((seat, message));
             }
             Output::Write(write, records) => {
-                self.disks[seat].extend(records.into_iter().map(|record| record.bytes));
+                self.disks[seat].log.extend(records);
                 self.give(seat, Input::Synced(write));
             }
-            Output::ReadLog { id, .. } => self.give(seat, Input::LogRead(id, self.disks[seat].clone())),
-            Output::SaveSnapshot(snapshot) => self.give(seat, Input::SnapshotSaved(snapshot.height())),
+            Output::ReadLog { id, from, .. } => self.give(seat, Input::LogRead(id, self.disks[seat].read(from))),
+            Output::SaveSnapshot(snapshot) => {
+                let parts = (0..snapshot.parts()).map(|index| snapshot.part(index).unwrap());
+                self.disks[seat].snapshots.insert(snapshot.height(), parts.collect());
+                self.give(seat, Input::SnapshotSaved(snapshot.height()));
+            }
+            Output::ReadSnapshot(id, part) => self.give(seat, Input::SnapshotRead(id, self.disks[seat].part(part))),
+            Output::Prune(height) => self.disks[seat].prune(height),
             Output::Reply(_, reply) => self.replies.push(reply),
             Output::Event(Event::Agreement(Note::CaughtForging(seat, _))) => self.forgers.push(seat),
             _ => {}

@@ -1,0 +1,235 @@
+//! One of each kind of message, entry and record that the short life in [`samples`](crate::samples) may lack. The test
+//! asks the decoders which kinds there are, so a new one cannot go without a seed.
+
+use crate::samples::{SAMPLES, tagged};
+use crate::shard::{NEIGHBOUR, SHARD, archive_key, genesis, key, secret};
+use protocol::wire::{
+    self, Agreement, Archived, CatchUp, FinalRun, MusterAnswer, Oversight, PartId, PeerMessage, Relay, Reply, Request,
+    SnapshotPart, Word,
+};
+use protocol::*;
+use std::sync::LazyLock;
+use validator::{Piece, Stored};
+
+/// They hold no signature of an honest validator of the shard, so the liars of any life may send them.
+pub static UNSIGNED: LazyLock<Vec<PeerMessage>> = LazyLock::new(|| {
+    let (tip, from, part) = (SAMPLES.chain.tip().id(), Height(1), PartId { height: Height(0), index: 0 });
+    let (slice, page) = (Box::new(SAMPLES.slice.clone()), SAMPLES.page.clone());
+    let attestation = Attestation { block: tip, reached: (Epoch(1), View(0)) };
+    let leadership = wire::Leadership { epoch: Epoch(0), view: View(1), leader: Seat::new(1) };
+    let introductions = page.successions.iter().cloned().map(Introduction::from).collect();
+    let (nonce, asked, time) = ([0; 16], Moment(1), fixtures::START);
+    let (epoch, view) = (Epoch(0), View(0));
+    let agreement = [
+        Agreement::Clock(time),
+        Agreement::ClockCall { asked },
+        Agreement::ClockAnswer { asked, time },
+        Agreement::MusterCall { nonce },
+        Agreement::MusterAnswer(MusterAnswer {
+            nonce,
+            process: nonce,
+            is_lost: false,
+            epoch,
+            view,
+            lock: None,
+            tail: vec![tip.hash],
+        }),
+        Agreement::Equivocation(Equivocation { seat: Seat::new(0), ballots: rival_ballots() }),
+    ];
+    let catch_up = [
+        CatchUp::WantFinal { from },
+        CatchUp::Gone,
+        CatchUp::WantBranch { tip, above: from },
+        CatchUp::Branch(Vec::new()),
+        CatchUp::WantPart(part),
+        CatchUp::WantPast { from, top: Some(tip.height) },
+        CatchUp::Archived(vec![archived(Height(0))]),
+        CatchUp::NoPast { from, next: tip.height },
+        CatchUp::WantBase(part),
+        CatchUp::Base(None),
+        CatchUp::WantWord(tip),
+        CatchUp::Word { block: tip, word: Word::Forgotten },
+    ];
+    let relay = [
+        Relay::Slice(slice.clone()),
+        Relay::WantSlice { from: 0, known: epoch },
+        Relay::Leadership(leadership),
+        Relay::Successions(page),
+        Relay::WantAttested(attestation),
+        Relay::Attested(attestation, secret(0).sign(&attestation.digest(&SAMPLES.chain.committee().scope))),
+        Relay::Preview(Box::new(SAMPLES.preview.clone())),
+    ];
+    let oversight = [
+        Oversight::Health(health()),
+        Oversight::Heard(leadership),
+        Oversight::Probe,
+        Oversight::WantBulletin { version: 0, known: [epoch; 2] },
+        Oversight::Bulletin(Box::new(SAMPLES.bulletin.clone())),
+        Oversight::Page(NEIGHBOUR, introductions),
+    ];
+    (agreement.map(PeerMessage::Agreement).into_iter())
+        .chain(catch_up.map(PeerMessage::CatchUp))
+        .chain(relay.map(PeerMessage::Relay))
+        .chain(oversight.map(PeerMessage::Oversight))
+        .chain(entries().into_iter().map(|entry| PeerMessage::Forward(vec![entry])))
+        .collect()
+});
+
+pub fn archived(height: Height) -> Archived {
+    Archived::sign(&fixtures::committee(SHARD).scope, height, &archive_key())
+}
+
+fn rival_ballots() -> [Ballot; 2] {
+    [1, 2].map(|byte| {
+        let block = BlockId { height: Height(1), hash: Hash([byte; 32]) };
+        Statement { kind: Kind::Propose, epoch: Epoch(0), view: View(0), block }
+            .sign(&fixtures::committee(SHARD).scope, secret(0))
+    })
+}
+
+fn swap() -> Swap {
+    Swap { leaving: key(6), standby: archive_key().public() }
+}
+
+fn health() -> Box<SignedHealth> {
+    let (caught, set_aside) = (vec![Caught { liar: key(0), ballots: rival_ballots() }], Some(Box::new(swap())));
+    let ahead_s = vec![(NEIGHBOUR, [7; SEATS])];
+    let condition = Condition::Seated(Observations { caught, set_aside, ahead_s, ..fixtures::all_well(SHARD) });
+    let (validator, process, time) = (key(0), fixtures::PROCESS, fixtures::START);
+    let health = Health { validator, process, time, directory_version: 0, condition, testimony: None };
+    Box::new(health.sign(fixtures::NETWORK, secret(0)))
+}
+
+fn command() -> Box<SignedCommand> {
+    let governance = governance::Governance::from_genesis(genesis());
+    Box::new(fixtures::endorse(governance.draft(Action::GoOnWithout { shard: NEIGHBOUR }, Time::NEVER)))
+}
+
+fn entries() -> Vec<Entry> {
+    vec![
+        Entry::Transfer(SAMPLES.fares[0].clone()),
+        Entry::Slice(Box::new(SAMPLES.slice.clone())),
+        Entry::Rejoin(Rejoin::sign(&fixtures::committee(SHARD), Seat::new(0), [0; 16], secret(0))),
+        Entry::Command(command()),
+        Entry::Health(health()),
+        Entry::Successions(SAMPLES.page.clone()),
+        Entry::Preview(Box::new(SAMPLES.preview.clone())),
+    ]
+}
+
+fn run() -> FinalRun {
+    let (block, end) = (SAMPLES.chain.tip().block().unwrap(), SAMPLES.chain.final_header().unwrap());
+    FinalRun { blocks: vec![block.clone()], certificate: end.certificate.clone() }
+}
+
+fn part() -> SnapshotPart {
+    let snapshot = SAMPLES.chain.snapshot().unwrap();
+    SnapshotPart { id: PartId { height: snapshot.height(), index: 0 }, bytes: snapshot.part(0).unwrap() }
+}
+
+fn charter() -> Charter {
+    let (committee, author) = (fixtures::committee(SHARD), fixtures::committee(ShardId::GOVERNANCE));
+    Charter { number: 1, committee, start: Some(SAMPLES.chain.tip().id()), author }
+}
+
+fn records() -> Vec<Stored> {
+    let (FinalRun { blocks, certificate }, tip) = (run(), SAMPLES.chain.tip().id().height);
+    let mut bulletin = SAMPLES.bulletin.clone();
+    bulletin.directory.notices.charters.push(charter());
+    vec![
+        Stored::Warrant(Box::new(bulletin.warrant(|_| true).unwrap())),
+        Stored::Backfilled(Box::new(Piece { blocks, certificate })),
+        Stored::Admitted,
+        Stored::Archived(vec![archived(tip)], tip),
+        Stored::Spent(codec::decode(&codec::encode(&(key(0), 1000u64))).unwrap(), tip),
+    ]
+}
+
+fn stream_entries() -> Vec<StreamEntry> {
+    let (committee, shard, keys) = (fixtures::committee(SHARD), SHARD, swap());
+    let (member, bucket) = (committee.members[0].clone(), Bucket::new(1));
+    let (run, history) = (Run { first: bucket, len: 2 }, HistoryRoot::default());
+    let changes = [
+        Change::Whole(genesis().directory.clone()),
+        Change::Routes(vec![(run, genesis().directory.placement.route(bucket))]),
+        Change::Committee(committee.clone()),
+        Change::Charter(Box::new(charter())),
+        Change::Standby(member.clone()),
+        Change::Assign(member.key, shard),
+        Change::Dismiss(member.key),
+        Change::Forget(member.key),
+        Change::AccessKeys(vec![member.key]),
+        Change::Stalled(shard, true),
+        Change::Halt(Halt { number: 1, shard, survivors: vec![member.key] }),
+        Change::Retire(shard, history),
+        Change::Flushed { heights: vec![Height(1)], settled: vec![run] },
+        Change::Archives(vec![member.key]),
+        Change::Challenge,
+        Change::Close(shard),
+    ];
+    let orders = [
+        Order::HandOver { run, to: shard },
+        Order::Seat { sitting: Box::new(committee.keys()), seat: Seat::new(1), member },
+        Order::Flush { round: 1 },
+        Order::SetAside { shard, keys, decision: 1, attempt: 1 },
+        Order::CountAgain { shard },
+    ];
+    let confirmations = [
+        Confirmation::Holds(vec![(bucket, Generation::default())]),
+        Confirmation::Sits(Box::new(committee)),
+        Confirmation::Flushed { round: 1, height: Height(1), history },
+        Confirmation::KeepsRejoining { validator: key(0), rejoins: 32 },
+        Confirmation::Resumed,
+        Confirmation::SetAside { keys, decision: 1, attempt: 1 },
+    ];
+    (changes.map(|it| StreamEntry::Change(Box::new(it))).into_iter())
+        .chain(orders.map(|it| StreamEntry::Order(Box::new(it))))
+        .chain(confirmations.map(|it| StreamEntry::Confirmation(Box::new(it))))
+        .chain([SAMPLES.slice.entries[0].clone(), StreamEntry::Parcel(Box::new(Parcel::Accounts(Vec::new())))])
+        .collect()
+}
+
+pub fn wire_seeds() -> Vec<Vec<u8>> {
+    let signed = [CatchUp::Final(run()), CatchUp::Past(run()), CatchUp::Part(part()), CatchUp::Base(Some(part()))]
+        .map(PeerMessage::CatchUp);
+    let (ticket, reading) = (1, Box::new(SAMPLES.readings[0].clone()));
+    let requests = [
+        Request::Governance { ticket, command: Some(command()) },
+        Request::Archived { ticket, word: archived(Height(1)) },
+    ];
+    let replies = [
+        Reply::NotTaken { id: SAMPLES.fares[0].transfer.id(), why: wire::Refusal::Moved(NEIGHBOUR) },
+        Reply::Governance { ticket, reading, state: vec![1] },
+        Reply::Archived { ticket },
+    ];
+    [
+        tagged(0, UNSIGNED.iter().chain(&signed)),
+        tagged(1, &requests),
+        tagged(2, &replies),
+        tagged(3, &records()),
+        tagged(8, &entries()),
+        tagged(9, &stream_entries()),
+    ]
+    .concat()
+}
+
+#[test]
+fn every_kind_has_a_seed() {
+    fn check<T: borsh::BorshDeserialize>(tag: u8, paths: &[&[u8]], seeds: &[Vec<u8>]) -> Vec<Vec<u8>> {
+        let is_no_kind = |error: std::io::Error| error.to_string().contains("Unexpected variant tag");
+        let kinds = paths.iter().flat_map(|path| (0..=u8::MAX).map(|kind| [*path, &[kind]].concat()));
+        let kinds = kinds.filter(|kind| !borsh::from_slice::<T>(kind).err().is_some_and(is_no_kind));
+        let starts = kinds.map(|kind| [&[tag], &kind[..]].concat());
+        starts.filter(|start| !seeds.iter().any(|seed| seed.starts_with(start))).collect()
+    }
+    let seeds = crate::decoders::wire_seeds();
+    let lacking = [
+        check::<PeerMessage>(0, &[&[], &[0], &[2], &[3], &[4]], &seeds),
+        check::<Request>(1, &[&[]], &seeds),
+        check::<Reply>(2, &[&[]], &seeds),
+        check::<Stored>(3, &[&[]], &seeds),
+        check::<Entry>(8, &[&[]], &seeds),
+        check::<StreamEntry>(9, &[&[], &[2], &[3], &[4]], &seeds),
+    ];
+    assert_eq!(lacking.concat(), Vec::<Vec<u8>>::new(), "no seed of `wire` begins with these bytes");
+}
