@@ -614,7 +614,7 @@ then heard old ones again, from a time when that validator had been down. A repo
 **Those mends left two limits unstated.** A young shard could not tell clocks that go back from a first block that was ahead, so the
 archive believed such clocks. And one first block from the future made governance refuse reports for 50 s. The second went with
 the first block's exception (`a_first_block_from_the_future_makes_governance…`). The first remains only as it does after any
-stall, and is in the guarantees (`clocks_that_go_back_after_a_late_start…`). *Missed because* the tests' shards began at the genesis, and only ledger shards had a wrong first block.
+stall, and is in the guarantees (`clocks_that_go_back_soon_after_a_late_start…`). *Missed because* the tests' shards began at the genesis, and only ledger shards had a wrong first block.
 
 **A leader that refused clients drew up to 12 copies of each fare in a full shard.** Every receipt paid for two more hedges and two
 more resends, although the shard had no room for them. And each new refusal sent the same fare to the followers again: nine times in

@@ -65,8 +65,8 @@ One run each, in a debug build on a machine that was otherwise nearly full. Ever
 No validator took more than 84 MB under the floods.
 
 **What is still open to abuse.** Allowances are by connection and by key, so their sum grows with the attackers: each
-validator of any shard can have two frames of 16 MB half-sent to us, and an access key can open thousands of connections,
-each with its own share of reads. The remedy is to revoke the key.
+validator of any shard can have two frames of 16 MB half-sent to us, and an access key can open 64 connections,
+each with its own share of reads. It was thousands when this was measured (security-4). The remedy is to revoke the key.
 
 ## Dependencies (`make licences`)
 
