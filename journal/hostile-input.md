@@ -33,6 +33,43 @@ After the review's changes of format, each ran for another 120 s, and found noth
 
 On `6f2605d`, with format 2, each ran for 300 s and found nothing. That was 14,118 runs of `liars` and 2,349 of `government`. The gateway passed all of its 2,474 cases.
 
+### The messages of format 2
+
+The targets had fallen behind again. Many of the [new kinds](format-2.md) of message, order and record had no seed, and no move made them.
+
+- `wire` now has a seed of every kind of message, request, reply, log record, entry, change, order and confirmation.
+  `every_kind_has_a_seed` asks the decoders which kinds there are, so it fails when one is added without a seed.
+- `proofs` holds previews to the truth, and checks that none passes for a slice.
+- In `liars`, the liars also play with clocks, attestations, snapshots and backfills, and speak as two of governance.
+  Validators save snapshots, drop what an archive has signed for, and reboot in doubt. One may lose its disk.
+  Progress is asked as before, but only if that one has rejoined, and after operators have vouched for the disks in doubt (R6).
+- `government` also plays stalled shards, leaps of time, rescues, `go-on-without`, previews and a standby's attestations.
+
+We counted what the inputs reached. Validators in `liars` held musters, installed snapshots, asked for bases and backfilled.
+Blocks in `government` held every kind of order, previews, closings and the first blocks after rescues.
+
+These runs were on the code of `346ba74`, on 2027-01-02. Each had at most one core of an overloaded machine. None found a fault.
+
+| Target | Runs | Seconds |
+|---|---|---|
+| `wire` | 5,271,327 | 240 |
+| `text` | 2,349,326 | 240 |
+| `opening` | 150,445 | 240 |
+| `log` | 476,594 | 240 |
+| `snapshot` | 665,595 | 240 |
+| `proofs` | 5,079,981 | 240 |
+| `session` | 6,009,457 | 240 |
+| `signatures` | 18,868 | 240 |
+| `liars` | 2,414 | 900 |
+| `government` | 4,821 | 900 |
+| the gateway, with `FUZZ="-n 200"` | 4,276 | 66 |
+
+On `8f2a091`, which reads the log in another way, `log` had 438,605 more runs and `snapshot` 584,652, in 150 s each. `liars` and `government`
+played the inputs that they had kept. None found a fault.
+
+The samples of `liars` and `government` are small, and both were still reaching new code. No key leaves the shard in `liars`, so nobody there asks
+for a word about old keys, or logs a warrant. No target runs governance's own validators, or the archive's follower. `snapshot` and `session` know no rescue and no change of keys.
+
 ## The model of epochs and restarts
 
 [A proof](proof.md) has since replaced this bounded model.
