@@ -298,10 +298,12 @@ impl<'a> Execution<'a> {
     /// X5: whether a vetted preview is news, and can be believed. It cannot if a key of its `attesters` may have left, since that
     /// key and two liars can mislead two more. And no shard may fall three keys behind, which with two liars could sign a succession.
     /// Nor may it skip a change of keys, or the true succession would be unforeseen.
+    ///
+    /// A change counts until the directory shows it, even if a slice has. Bulletins and warrants are judged by the directory.
     fn heeds(&self, Previewed { position, keys, .. }: Previewed, attesters: &Committee) -> bool {
         let Some(governance) = self.state.streams.peer(ShardId::GOVERNANCE) else { return false };
-        let ordered = self.state.set_aside(ShardId::GOVERNANCE);
-        let ordered = ordered.filter(|it| governance.committee.seat_of(&it.leaving).is_some());
+        let listed = &self.state.directory.committees[ShardId::GOVERNANCE.slot()];
+        let ordered = self.state.set_aside(ShardId::GOVERNANCE).filter(|it| listed.seat_of(&it.standby).is_none());
         let unheard = || ordered.iter().chain(&self.state.duties.previewed);
         let is_known = |key| governance.committee.seat_of(key).is_some() || unheard().any(|it| it.standby == *key);
         position >= governance.link.counts.received

@@ -158,7 +158,8 @@ impl Governance {
     pub fn confirm(&mut self, shard: ShardId, confirmation: &Confirmation) {
         match confirmation {
             Confirmation::Holds(buckets) => self.on_holds(shard, buckets),
-            Confirmation::Sits(committee) => self.on_sits(committee),
+            Confirmation::Sits(committee) if self.may_sit(shard, committee) => self.on_sits(committee),
+            Confirmation::Sits(_) => {}
             Confirmation::KeepsRejoining { validator, rejoins } => self.on_rejoins(shard, *validator, *rejoins),
             &Confirmation::Flushed { round, height, history } => {
                 self.settling.on_flushed(shard, Flush { round, height, history })

@@ -330,6 +330,17 @@ impl Governance {
         shard.excused_in.take_if(|excused_in| *excused_in < version);
     }
 
+    /// X5: a shard speaks only for its own seats, and only as it was ordered. Keys that have left can hand a shard to a thief,
+    /// who must not get to retire the keys of the others.
+    pub(crate) fn may_sit(&self, shard: ShardId, committee: &Committee) -> bool {
+        let listed = &self.directory.committees[shard.slot()];
+        let mut ordered = listed.members.clone();
+        if let Some(seating) = self.seatings.iter().find(|it| it.shard == shard && it.ordered) {
+            ordered[seating.seat.index()] = seating.incoming.clone();
+        }
+        committee.scope == listed.scope && [&listed.members, &ordered].contains(&&committee.members)
+    }
+
     pub(crate) fn on_sits(&mut self, committee: &Committee) {
         let (shard, time) = (committee.shard(), self.time);
         let listed = &self.directory.committees[shard.slot()];

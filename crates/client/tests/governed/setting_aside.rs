@@ -36,7 +36,17 @@ fn credit() -> StreamEntry {
 
 /// Entries that the sender never sent to A, from `start` on. Its first committee has made those `swaps`. Nobody has attested it yet.
 fn invented(network: &Network, sender: ShardId, start: u64, entries: Vec<StreamEntry>, swaps: &[Swap]) -> Slice {
-    let model = network.foremost(sender).chain().slice(A, 0, Epoch(0)).unwrap();
+    invented_for(network, (sender, A), start, entries, swaps)
+}
+
+fn invented_for(
+    network: &Network,
+    (sender, to): (ShardId, ShardId),
+    start: u64,
+    entries: Vec<StreamEntry>,
+    swaps: &[Swap],
+) -> Slice {
+    let model = network.foremost(sender).chain().slice(to, 0, Epoch(0)).unwrap();
     let stream: Log = (0..start).map(|_| Hash::ZERO).chain(entries.iter().map(StreamEntry::hash)).collect();
     let end = start + entries.len() as u64;
     let link = Link { counts: StreamCounts { sent: end, received: 0 }, stream: stream.root(), ..model.link };
@@ -299,5 +309,31 @@ fn a_shard_that_was_left_out_after_it_set_a_key_aside_follows_the_true_successio
         let last = network.committee(shard).keys();
         network.until("A follows", |it| it.foremost(A).chain().tip().peer_committee(shard).unwrap().keys() == last);
         network.audit();
+    }
+}
+
+/// A thief holds five of B's seats, as it can after old keys of governance have given B orders (money-x26). It tells
+/// governance who sits in A, in a shard that does not exist, or in B itself. A key that is seated and unseated is retired.
+#[test]
+fn a_shard_that_a_thief_has_taken_retires_no_key_of_another() {
+    let ([of_a, of_b], thieves) =
+        ([A, B].map(fixtures::committee), std::array::from_fn(|seat| standby(100 + seat as u64).1));
+    let sits = |like: &Committee, epoch, members| Committee { epoch: Epoch(epoch), members, ..like.clone() };
+    let nowhere = fixtures::committee(ShardId(9));
+    for claims in [
+        vec![sits(&of_b, 1, of_a.members.clone()), sits(&of_b, 2, of_b.members.clone())],
+        vec![sits(&of_a, 1, thieves.clone())],
+        vec![sits(&nowhere, 1, thieves.clone())],
+    ] {
+        let mut network = quiet(0);
+        let cursor = network.foremost(GOV).chain().tip().counts(B).received;
+        let confirm = |it| StreamEntry::Confirmation(Box::new(Confirmation::Sits(Box::new(it))));
+        let slice = invented_for(&network, (B, GOV), cursor, claims.into_iter().map(confirm).collect(), &[]);
+        let message = PeerMessage::Relay(Relay::Slice(attested(slice, &[2, 3, 4, 5, 6], None)));
+        network.give(network.leader(GOV), Input::Message(of_b.keys()[6], message), millis(1));
+        network.until("governance has taken it", |it| it.foremost(GOV).chain().tip().counts(B).received > cursor);
+        network.wait(secs(10));
+        assert_eq!(of_a.keys().map(|key| network.machines[&key].retired), [false; SEATS], "erased keys");
+        assert!(network.state().directory().committees == network.genesis.directory.committees, "false seats");
     }
 }

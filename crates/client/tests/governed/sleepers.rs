@@ -2,9 +2,10 @@
 //! known, and one that it knows, with which to connect. The thief is the first to speak to it.
 
 use crate::network::{A, B, GOV, Network, Setting, millis, secs, standby};
-use protocol::merkle::Log;
+use protocol::merkle::{Log, Proof};
 use protocol::wire::{Oversight, PeerMessage, Relay};
 use protocol::*;
+use std::sync::mpsc;
 use validator::Input;
 
 struct Thief {
@@ -143,4 +144,51 @@ fn a_shard_that_slept_keeps_its_keys_though_old_keys_empty_it_first() {
     let (mut network, thief) = sleep_while_keys_leave();
     wake(&mut network, &thief, true, &[thief.false_slice(), thief.false_bulletin()]);
     fixtures::expected_failure("money-x26", "7 have erased their keys", || assert_keys_are_kept(&network));
+}
+
+/// Nobody goes on without A. Once it has set one key aside, it hears of governance only through a liar there. That one
+/// passes on previews and true successions, but no entry, so A's directory goes on listing the first keys.
+#[test]
+fn a_shard_that_runs_lets_no_three_keys_leave_the_governance_in_its_directory() {
+    let mut network = Network::start(Setting::paused(1, 3));
+    network.is_quiet = true;
+    network.wait(secs(2));
+    let ([of_a, first], bulletin) =
+        ([A, GOV].map(|shard| network.committee(shard).keys()), network.foremost(GOV).chain().bulletin().unwrap());
+    let replace = |seat: usize| Action::Replace { validator: first[seat], standby: Some(standby(seat as u64).1.key) };
+    let mut last = network.order(replace(0));
+    network.until("A has heard", |it| it.foremost(A).chain().tip().counts(GOV).sent > 0);
+    let (overheard, slices) = mpsc::channel();
+    network.meddle(move |from, to, message| {
+        let is_cut = of_a.contains(&to) && !of_a.contains(&from);
+        if is_cut && let PeerMessage::Relay(Relay::Slice(slice)) = message {
+            overheard.send(slice.clone()).unwrap();
+        }
+        !is_cut
+    });
+    for seat in [1, 2, 3] {
+        for _ in 0..200 {
+            network.wait(millis(100));
+            for slice in slices.try_iter() {
+                let entries_proof = Proof { len: slice.link.counts.sent, start: 0, outside: vec![slice.link.stream] };
+                let empty = Box::new(Slice { entries: Vec::new(), entries_proof, ..Slice::clone(&slice) });
+                let lie =
+                    if slice.previewed().is_some() && seat > 1 { Relay::Preview(slice) } else { Relay::Slice(empty) };
+                network.give(network.leader(A), Input::Message(first[6], PeerMessage::Relay(lie)), millis(1));
+            }
+        }
+        if seat < 3 {
+            assert!(network.state().is_done(last), "replacement {seat} waits");
+            last = network.order(replace(seat));
+        }
+    }
+    assert_eq!(network.foremost(A).chain().directory().committee(GOV).unwrap().keys(), first);
+
+    let is_stolen = |(seat, key): &(Seat, PublicKey)| seat.index() >= 5 || network.machines[key].retired;
+    let keys = Seat::all().zip(first).filter(is_stolen).map(|(seat, key)| (seat, network.machines[&key].key.clone()));
+    let thief = Thief { keys: keys.collect(), bulletin, successions: Vec::new(), cursor: 0 };
+    wake(&mut network, &thief, false, &[thief.false_bulletin()]);
+    assert_keys_are_kept(&network);
+    network.see_through(last);
+    network.audit();
 }

@@ -226,6 +226,63 @@ fn a_snapshot_after_a_false_rescue_is_refused_even_while_the_shard_is_stalled() 
     }
 }
 
+/// As if the blocks that it lacks had been pruned. It hears no governance, and is offered only the liar's snapshot, if there is one.
+fn empty_a_disk(network: &mut Network, victim: PublicKey, lie: Option<(PublicKey, Snapshot)>) {
+    network.kill([victim]);
+    network.machine(victim).disk = Default::default();
+    let ((overheard, questions), liar) = (mpsc::channel(), lie.as_ref().map(|(liar, _)| *liar));
+    network.meddle(move |from, to, message| match message {
+        PeerMessage::Oversight(_) => to != victim,
+        PeerMessage::CatchUp(answer @ (CatchUp::Final(_) | CatchUp::Branch(_))) if to == victim => {
+            *answer = CatchUp::Gone;
+            true
+        }
+        PeerMessage::CatchUp(CatchUp::WantPart(_)) if from == victim && liar.is_some() => {
+            if Some(to) == liar {
+                overheard.send(message.clone()).unwrap();
+            }
+            false
+        }
+        _ => true,
+    });
+    network.boot([victim]);
+    let Some((liar, snapshot)) = lie else { return network.wait(secs(30)) };
+    let (answer, mut has_asked) = (serving(snapshot), false);
+    for _ in 0..3_000 {
+        network.wait(millis(10));
+        for part in questions.try_iter().filter_map(|question| answer(&question)) {
+            network.give(victim, Input::Message(liar, part), millis(1));
+            has_asked = true;
+        }
+    }
+    assert!(has_asked, "it must have asked the liar");
+}
+
+/// Only its acquaintances show that those keys have left governance. It has heard of a true rescue too, by the same keys.
+#[test]
+fn nor_does_a_validator_take_it_that_has_lost_its_disk() {
+    for was_rescued in [false, true] {
+        let mut network = Network::start(Setting::paused(2, 6));
+        network.is_quiet = true;
+        let first = network.committee(A).keys();
+        if was_rescued {
+            network.kill(first[..3].to_vec());
+            network.until("it is marked", |network| network.state().directory().is_stalled(A));
+            network.carry_out(Action::Rescue { shard: A, survivors: first[3..].to_vec() });
+        }
+        replace_three(&mut network, GOV);
+        let mut chain = network.restore(&network.foremost(A).chain().snapshot().unwrap());
+        chain.expect(Committees::new(&network.genesis).verify_warrant(false_rescue(&network, A), &Zip215).unwrap());
+        let (victim, liar) = (first[5], first[6]);
+        empty_a_disk(&mut network, victim, Some((liar, false_snapshot(chain, GOV))));
+        let believed = network.validator(victim).unwrap().chain().committee().keys();
+        assert_ne!(believed, fixtures::committee(GOV).keys(), "it has taken the thief's state");
+
+        empty_a_disk(&mut network, victim, None);
+        assert!(network.is_active(victim), "a true snapshot needs no word of governance");
+    }
+}
+
 #[test]
 fn a_snapshot_by_old_keys_of_the_shard_is_refused() {
     let mut network = Network::start(Setting::paused(2, 4));
@@ -250,6 +307,69 @@ fn a_standby_in_a_rescue_takes_a_snapshot_by_old_keys_only_from_a_survivor() {
     lie(&mut network, spares[3], &spares[..3], serving(snapshot));
     assert!(spares[..3].iter().all(|&victim| !network.validator(victim).unwrap().chain().has_state()));
     network.see_through(rescue);
+}
+
+/// A validator goes down in the moment after a rescue, so its log ends with a directory that lists the survivors. It hears that
+/// three of them have been replaced, and restarts. Their keys and two liars sign a block, and one of those keys vouches for it.
+#[test]
+fn a_restart_gives_no_credit_to_a_survivor_that_has_left_since() {
+    let mut network = Network::start(Setting::paused(2, 6));
+    network.is_quiet = true;
+    let first = network.committee(A).keys();
+    let (victim, survivor) = (first[6], first[3]);
+    network.kill(first[..3].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(A));
+    let rescue = network.order(Action::Rescue { shard: A, survivors: first[3..].to_vec() });
+    // The mark stays until governance hears that the shard runs.
+    network.until("it is chartered", |network| !network.state().directory().notices.charters.is_empty());
+    network.meddle(|_, _, it| !matches!(it, PeerMessage::Oversight(Oversight::Health(_))));
+    network.until("its log has the halt", |it| {
+        !it.validator(victim).unwrap().chain().directory().notices.halts.is_empty()
+    });
+    network.wait(secs(2));
+    network.meddle(|_, _, _| true);
+    network.kill([victim]);
+    network.see_through(rescue);
+    let rescued = network.committee(A);
+    first[3..6].iter().for_each(|&validator| _ = network.carry_out(Action::Replace { validator, standby: None }));
+
+    network.meddle(move |_, to, it| to != victim || matches!(it, PeerMessage::Oversight(_)));
+    network.boot([victim]);
+    let present = network.committee(A).keys();
+    network
+        .until("it has heard", |it| it.machines[&victim].acquaintances.committee.as_ref().unwrap().keys() == present);
+    network.kill([victim]);
+    let (liar, (overheard, questions)) = (rescued.keys()[0], mpsc::channel());
+    network.meddle(move |from, to, it| {
+        if (from, to) == (victim, liar) && matches!(it, PeerMessage::CatchUp(CatchUp::WantFinal { .. })) {
+            overheard.send(()).unwrap();
+        }
+        to != victim
+    });
+    network.boot([victim]);
+    assert!(network.machines[&victim].admits(survivor));
+
+    let chain = network.validator(victim).unwrap().chain();
+    assert!(chain.directory().is_stalled(A) && !chain.directory().notices.halts.is_empty());
+    let block = chain.draft(chain.tip(), network.now().time, Seat::new(0)).finish().block().unwrap().clone();
+    let statement = Statement { kind: Kind::Commit, epoch: rescued.epoch, view: View(0), block: block.header.id() };
+    let sign = |seat| (seat, network.machines[&rescued.key(seat)].key.sign(&statement.digest(&rescued.scope)));
+    let certificate = Certificate { statement, signatures: [0, 1, 3, 4, 5].map(Seat::new).map(sign).to_vec() };
+    let run = PeerMessage::CatchUp(CatchUp::Final(FinalRun { blocks: vec![block], certificate }));
+    let mut has_asked = false;
+    for _ in 0..1_500 {
+        network.wait(millis(10));
+        for () in questions.try_iter() {
+            [survivor, liar]
+                .into_iter()
+                .for_each(|from| network.give(victim, Input::Message(from, run.clone()), millis(1)));
+            has_asked = true;
+        }
+    }
+    assert!(has_asked, "it must have asked the liar");
+    assert_ne!(network.validator(victim).unwrap().chain().tip().id(), statement.block, "it has forked");
+    network.meddle(|_, _, _| true);
+    network.until("it has caught up", |network| network.is_active(victim));
 }
 
 /// The state of height 0 is true, and has no signers. But the first keys can sign any block after it.

@@ -93,7 +93,10 @@ impl Bulletins {
 
     /// M5: a stranger's snapshot, with our own warrants or those of governance's bulletin. Any other counts only if it needs no
     /// succession that we do not know from those.
-    pub fn vet_warrants(&self, offered: Chain, ours: &Chain) -> Option<Chain> {
+    pub fn vet_warrants(&self, offered: Chain, ours: &Chain, kept: &Acquaintances) -> Option<Chain> {
+        if offered.lineage().warrants().any(|shown| self.is_by_keys_that_had_left(shown, ours, kept)) {
+            return None;
+        }
         let mut known = self.committees.clone().unwrap_or_else(|| {
             let mut known = Committees::new(ours.genesis());
             ours.lineage().warrants().for_each(|own| drop(known.verify_warrant(own.clone(), &AlreadyChecked)));
@@ -107,6 +110,18 @@ impl Bulletins {
             let listed = self.latest.as_ref().and_then(|latest| latest.warrant(|it| *it == shown.charter));
             known.verify_warrant(listed.unwrap_or_else(|| shown.bare()), &AlreadyChecked).ok()
         })
+    }
+
+    /// M5: its disk may know no more than the genesis. But a charter that is later than the directory which it remembers
+    /// must be by that directory's governance, or by a later one.
+    fn is_by_keys_that_had_left(&self, shown: &Warrant, ours: &Chain, kept: &Acquaintances) -> bool {
+        let directory = self.directory(ours);
+        let Some(remembered) = kept.beyond(directory).first_chunk::<SEATS>() else { return false };
+        let known = kept.committee(ours, directory).into_iter().chain([ours.lineage().latest()]);
+        let is_later = known.map(|it| it.epoch).max() < Some(shown.charter.committee.epoch);
+        let first = ours.genesis().directory.committee(ShardId::GOVERNANCE);
+        let mut signers = shown.successions.iter().map(|it| &it.next).chain(first);
+        is_later && !signers.any(|it| it.keys() == remembered.each_ref().map(|member| member.key))
     }
 
     /// Nobody, unless a charter is wanted.

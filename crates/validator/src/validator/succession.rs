@@ -49,10 +49,13 @@ impl Validator {
         }
     }
 
-    /// G5: in a rescue too few may be left to confirm a block. The word of one survivor is enough.
+    /// G5: in a rescue too few may be left to confirm a block. The word of one survivor is enough, unless we remember a
+    /// newer directory than the one that names it. It may have left since.
     pub(super) fn trust_survivor(&mut self, from: &PublicKey, certificate: &Certificate) {
+        let (chain, directory) = (self.chain(), self.bulletins.directory(self.chain()));
         if certificate.is_final()
-            && catch_up::is_survivor(from, self.chain().shard(), self.bulletins.directory(self.chain()))
+            && catch_up::is_survivor(from, chain.shard(), directory)
+            && self.setup.config.acquaintances.committee(chain, directory).is_none()
         {
             self.blocks.confirm(certificate.block());
         }
@@ -64,6 +67,7 @@ impl Validator {
         let remembered = self.setup.config.acquaintances.committee(chain, directory)?;
         let mut directory = directory.clone();
         *directory.committees.get_mut(chain.shard().slot())? = remembered.clone();
+        directory.notices.halts.clear();
         Some(directory)
     }
 
