@@ -240,6 +240,12 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A validator took false successions that went beyond those it knew (money-x36)](money-x36-successions-that-nobody-had-heard-of.md)
 - [False warrants were kept from a base, and from the state after a gap (money-x37)](money-x37-false-warrants-in-a-base.md)
 - [A rejoin on a false branch let a validator sign twice on the true one (money-x38)](money-x38-a-rejoin-on-another-branch.md)
+- [A shard that ran let three keys leave the governance in its directory (money-x40)](money-x40-three-keys-behind-the-directory.md)
+- [A validator that had lost its disk took a false rescue by keys that it knew to have left (money-x41)](money-x41-a-false-rescue-after-a-lost-disk.md)
+- [A shard that a thief had taken could retire every other shard's keys (money-x42)](money-x42-a-shard-that-spoke-for-others.md)
+- [After a restart, a validator believed a survivor that it knew to have left (money-x43)](money-x43-a-survivor-that-had-left.md)
+- [An archive ended a living shard on another shard's copy of the directory (money-x44)](money-x44-an-archive-believed-a-copy.md)
+- [A false copy of the directory made a read token forget a living shard (money-x45)](money-x45-a-token-forgot-a-living-shard.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
 - [A bookmark that a move leaves behind vouches for an old folder (muster-3)](muster-3-a-bookmark-left-behind.md)

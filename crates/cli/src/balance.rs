@@ -31,7 +31,9 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let address = args.account.address(gate.genesis())?;
     let mut token = gate.token()?;
     let answer = gate.connected(async |client| match client.balance(address, &mut token, gate.patience).await {
-        Ok(read) => client.directory().await.map(|directory| (read, directory)).map_err(|why| why.to_string()),
+        Ok(read) => {
+            client.governances_directory().await.map(|directory| (read, directory)).map_err(|why| why.to_string())
+        }
         Err(why) => Err(explain(why, &client).await),
     })?;
     let (read, directory) = match answer {

@@ -75,6 +75,7 @@ impl ReadToken {
 
     /// Q5: drops all that it says of retired shards, so that it grows only with the shards that sit. A shard retires
     /// after two rounds of flushes, so the directory that retired it implies every bound that is dropped.
+    /// It must be governance's own: a ledger shard's copy may be false (G1).
     ///
     /// A read does this to the token that it returns. Merging an older token brings the bounds back, which is harmless.
     pub fn forget_retired(&mut self, directory: &Directory) {

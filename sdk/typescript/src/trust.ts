@@ -57,6 +57,11 @@ export class Trust {
     return (this.#copy ?? this.#vouched).directory;
   }
 
+  /** A ledger shard's copy may be false, so what cannot be taken back goes by this one. */
+  get governancesDirectory(): Directory {
+    return this.#vouched.directory;
+  }
+
   /** Whether governance should be asked, in the background. */
   get wantsNews(): boolean {
     if (this.#heardAt === undefined) return false;

@@ -135,3 +135,17 @@ test("a read drops a retired shard from the token, which still demands the direc
   await client.balance(PAYEE);
   assert.equal(readToken.toString(), afterReading({ shard: 0, directory: retired }).toString());
 });
+
+test("a retirement that only a ledger shard's copy lists takes nothing out of the token", async () => {
+  const history = { height: 70n, root: "b0".repeat(32) };
+  const copy = { ...GENESIS.directory, version: 9n, retired: [{ shard: 1, version: 1n, history }] };
+  const gateway = (call: Call) =>
+    call.path === "/v1/directory"
+      ? { ...listed(copy), ...shown({ shard: 0, directory: copy }) }
+      : shown({ shard: 0, account: holding(1n, 0) });
+  const readToken = afterReading({ shard: 1, height: 100n });
+  const { client } = stage(gateway, { readToken });
+  assert.equal((await client.directory()).version, 9n);
+  await client.balance(PAYEE);
+  assert.ok(!readToken.isCoveredBy(reading({ shard: 1, height: 99n })));
+});

@@ -27,6 +27,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const WRITER_PATIENCE: Duration = Duration::from_secs(5);
 /// To execute past a snapshot puts blocks in the gap. So one that is dated no further ahead is always waited for.
 const LONGEST_WAIT_FOR_DATE: Duration = Duration::from_secs(3600);
+/// Governance is asked a second after a ledger shard's news.
+const CONFIRMED_WITHIN: Duration = Duration::from_secs(10);
 const MARK_INTERVAL: Duration = Duration::from_secs(5);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -45,6 +47,7 @@ pub(super) struct Follower<'a> {
     has_ended: bool,
     /// What the last mark was told.
     served_at: Time,
+    disputed_since: Option<Instant>,
     complained_at: Option<Instant>,
 }
 
@@ -76,6 +79,7 @@ impl<'a> Follower<'a> {
             is_retired: false,
             has_ended: false,
             served_at: Time(0),
+            disputed_since: None,
             complained_at: None,
         }
     }
@@ -127,6 +131,14 @@ impl<'a> Follower<'a> {
             self.stop.sleep(RETRY_PAUSE);
             return Ok(());
         }
+        if self.source.is_disputed() {
+            if self.disputed_since.get_or_insert_with(Instant::now).elapsed() > CONFIRMED_WITHIN {
+                self.complain(&"governance has not confirmed what a shard says of its validators. Check governance");
+            }
+            self.stop.sleep(PACE);
+            return Ok(());
+        }
+        self.disputed_since = None;
         // Rows that the database has lost show at the next write. But a shard that has retired may give nothing more to write.
         if let Some(ours) = scribe
             && self.source.is_exhausted()

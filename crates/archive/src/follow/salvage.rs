@@ -65,7 +65,7 @@ impl Salvage {
         self.reached.take_if(|reached| height_of(reached) <= above);
         let above = above.max(self.passed_over);
         let (mut offers, mut failure) = (Vec::new(), None);
-        let known = self.runtime.block_on(self.client.directory()).map_err(text)?;
+        let known = self.runtime.block_on(self.client.governances_directory()).map_err(text)?;
         self.forgive_silence();
         // A retired shard's validators may have gone for good, unless they say that they are busy.
         let is_silent = if known.is_retired(self.shard) { is_busy } else { is_silence };

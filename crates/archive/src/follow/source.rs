@@ -63,7 +63,7 @@ impl Source {
 
     /// The hash of the shard's keys, if the directory shows that some of those who signed this header have left.
     pub fn keys_after(&self, header: &Header) -> Option<Hash> {
-        let directory = self.runtime.block_on(self.client.directory()).ok()?;
+        let directory = self.runtime.block_on(self.client.governances_directory()).ok()?;
         let listed = directory.committee(self.shard)?;
         (listed.epoch > header.epoch && listed.signers() != header.signers).then(|| listed.signers())
     }
@@ -73,7 +73,8 @@ impl Source {
         let mut count = 0;
         for seat in self.backers.clone() {
             let answer = self.runtime.block_on(self.client.blocks(self.shard, seat, block.height, PATIENCE));
-            if answer.is_ok_and(|run| run.blocks.iter().any(|given| given.header.id() == block)) {
+            if answer.is_ok_and(|run| run.blocks.iter().any(|given| given.header.id() == block)) && !self.is_disputed()
+            {
                 count += 1;
                 if count == BACKING {
                     return true;
@@ -89,7 +90,7 @@ impl Source {
     pub fn state(&mut self, genesis: &Arc<Genesis>) -> Result<Chain, String> {
         self.next_seat();
         let shard = self.shard;
-        let known = self.runtime.block_on(self.client.directory()).map_err(|why| why.to_string())?;
+        let known = self.runtime.block_on(self.client.governances_directory()).map_err(|why| why.to_string())?;
         let mut part = |height, index| {
             let asked = self.client.snapshot_part(shard, self.turns.seat, PartId { height, index }, PATIENCE);
             let answer = self.runtime.block_on(asked);
@@ -118,6 +119,11 @@ impl Source {
         has_heard() || (self.committees().is_ok() && has_heard())
     }
 
+    /// G1: until governance has settled that, whoever answers for a seat may be a thief.
+    pub fn is_disputed(&self) -> bool {
+        self.runtime.block_on(self.client.is_disputed(self.shard))
+    }
+
     /// N3: tells every validator, and waits for none.
     pub fn tell(&self, word: Archived) {
         for seat in Seat::all() {
@@ -139,16 +145,19 @@ impl Source {
         }
     }
 
-    /// The directory, if it lists the shard as retired.
+    /// Governance's own directory, if it lists the shard as retired.
     pub fn retirement(&self) -> Option<Arc<Directory>> {
-        self.runtime.block_on(self.client.directory()).ok().filter(|directory| directory.is_retired(self.shard))
+        self.runtime
+            .block_on(self.client.governances_directory())
+            .ok()
+            .filter(|directory| directory.is_retired(self.shard))
     }
 
     /// G2: a time of our clock by which the shard had not retired, unless we know that it has since.
     pub fn served_at(&self) -> Option<Time> {
         // The directory is read second, so it is no older than that header.
         let heard = self.runtime.block_on(self.client.governance_time()).ok()?.min(calendar::now());
-        let directory = self.runtime.block_on(self.client.directory()).ok()?;
+        let directory = self.runtime.block_on(self.client.governances_directory()).ok()?;
         (!directory.is_retired(self.shard)).then(|| heard - 2 * CLOCK_TOLERANCE)
     }
 
@@ -209,7 +218,8 @@ impl Source {
     }
 
     fn note<T>(&mut self, answer: Result<T, Unknown>) -> Result<T, Unknown> {
-        self.said_gone[self.turns.seat.index()] |= matches!(answer, Err(Unknown::Refused(Refusal::Gone)));
+        let is_gone = matches!(answer, Err(Unknown::Refused(Refusal::Gone))) && !self.is_disputed();
+        self.said_gone[self.turns.seat.index()] |= is_gone;
         self.said_busy[self.turns.seat.index()] = is_busy(answer.as_ref().err());
         answer
     }

@@ -5,7 +5,10 @@ use chain::Snapshot;
 use client::{Checkpoint, Connector};
 use net::{Event, Links};
 use protocol::wire::{MAX_RUN_BLOCKS, PartId, Refusal, Reply, Request, SnapshotPart};
-use protocol::{Action, Height, Receipt, SEATS, Seat, ShardId, Time, Verified, codec, fixtures};
+use protocol::{
+    Action, Change, Committee, Directory, Epoch, Header, Height, HistoryRoot, Receipt, SEATS, Seat, SecretKey, ShardId,
+    Time, Verified, codec, fixtures,
+};
 use ridgeline_archive::{Absence, Error, Progress, Settings, calendar};
 use std::cell::Cell;
 use std::net::TcpListener;
@@ -13,6 +16,8 @@ use std::time::{Duration, Instant};
 
 const A: ShardId = SHARDS[0];
 const PATIENCE: Duration = Duration::from_secs(180);
+/// How long an archive is given to make a mistake that it would make at once.
+const MOMENT: Duration = Duration::from_secs(5);
 
 /// How many requests of each kind a validator refuses at first.
 #[derive(Clone, Copy, Default)]
@@ -128,7 +133,7 @@ async fn a_liars_base_from_the_middle_of_a_move_does_not_widen_the_gap() {
 async fn assert_later_fare_is_found(mid_move: usize, blocks_between: usize, busy_for: usize) {
     let (mut world, listeners) = found(day(FIRST_DAY).start);
     let rider = world.wallet_in(A);
-    let route = |directory: &protocol::Directory| directory.placement.route(fixtures::address(rider).bucket());
+    let route = |directory: &Directory| directory.placement.route(fixtures::address(rider).bucket());
     world.deliver();
     assert!(world.order_move(rider, SHARDS[1]));
     world.deliver();
@@ -572,6 +577,49 @@ async fn a_database_that_fails_for_a_while_does_not_widen_the_gap() {
     assert_found(&world, listeners, &books, |seat| &saved[seat.index().min(1)..], all_busy_for(0), &paid).await;
 }
 
+/// Five keys have left the second shard, and the archive has not heard of that. They sign a copy of the directory in which the
+/// first has retired. Governance is out of reach for a while, and then the copy is dropped.
+#[tokio::test]
+async fn no_shard_is_ended_by_a_ledger_shards_copy_of_the_directory() {
+    let (world, listeners, books, paid, saved) = pay_ahead_of_the_archive();
+    let mut copy = world.directory().clone();
+    copy.apply(&Change::Retire(A, HistoryRoot::default()));
+    let (known, shown) = ((world.directory().clone(), Some(copy)), (|_| &saved[..], |_| &saved[..]));
+    let unused = vec![TcpListener::bind("127.0.0.1:0").unwrap()];
+    let (has_ended, _) = follow_knowing(&world, known, unused, &books, shown, all_busy_for(0), MOMENT).await;
+    assert!(!has_ended, "it has ended the shard");
+    assert_found(&world, listeners, &books, |_| &saved, all_busy_for(0), &paid).await;
+}
+
+/// Governance has said that five keys have left the first shard too. The copy lists them again, and they answer at its addresses.
+#[tokio::test]
+async fn nor_does_such_a_copy_bring_back_keys_that_are_known_to_have_left() {
+    let (forged, listeners, books, _, saved) = pay_ahead_of_the_archive();
+    let (mut listed, first) = (forged.directory().clone(), forged.chain(A).committee().clone());
+    let mut present = Committee { epoch: Epoch(5), ..first.clone() };
+    (0..5).for_each(|seat| present.members[seat].key = SecretKey::derived("standby", seat as u64).public());
+    listed.apply(&Change::Committee(present));
+    let mut copy = listed.clone();
+    copy.apply(&Change::Committee(Committee { epoch: Epoch(6), ..first }));
+    let (known, shown) = ((listed, Some(copy)), (|_| &saved[..], |_| &saved[..]));
+    let (is_misled, _) = follow_knowing(&forged, known, listeners, &books, shown, all_busy_for(0), MOMENT).await;
+    assert!(!is_misled, "it has taken the blocks of keys that have left");
+}
+
+/// The snapshots are from the archive's height, and from after the fare.
+fn pay_ahead_of_the_archive() -> (World, Vec<TcpListener>, Books, Verified<Receipt>, [Snapshot; 2]) {
+    let (mut world, listeners) = found(day(FIRST_DAY).start);
+    world.deliver();
+    let (base, mut books) = (world.chain(A).snapshot().unwrap(), Books::in_sqlite(&world));
+    books.catch_up(&world, [A]);
+    books.scribe(A).checkpoint().unwrap();
+    let paid = world.pay(world.wallet_in(A), WALLETS, 7, "");
+    world.deliver();
+    books.catch_up(&world, [SHARDS[1], SHARDS[2]]);
+    let saved = [base, world.chain(A).snapshot().unwrap()];
+    (world, listeners, books, paid, saved)
+}
+
 fn retire(world: &mut World, books: &mut Books) {
     assert!(world.order(Action::Drain { shard: A }));
     world.deliver_until(|_, _| true, |directory| directory.placement.count_of(A) == 0);
@@ -636,12 +684,33 @@ async fn follow<'a, 'b, 'c>(
     busy: impl Fn(Seat) -> Busy<'c>,
     patience: Duration,
 ) -> (bool, Height) {
+    let known = (world.directory().clone(), None);
+    follow_knowing(world, known, listeners, books, (saved_by, governed_by), busy, patience).await
+}
+
+/// Its client has this directory from governance, and perhaps a newer copy from the second shard.
+async fn follow_knowing<'a, 'b, 'c>(
+    world: &World,
+    (directory, copy): (Directory, Option<Directory>),
+    listeners: Vec<TcpListener>,
+    books: &Books,
+    (saved_by, governed_by): (impl Fn(Seat) -> &'a [Snapshot], impl Fn(Seat) -> &'b [Snapshot]),
+    busy: impl Fn(Seat) -> Busy<'c>,
+    patience: Duration,
+) -> (bool, Height) {
+    let prove = |shard, directory: Directory| {
+        let mut reading = world.chain(shard).read(None).unwrap();
+        reading.roots.directory = directory.hash();
+        let (state, directory_version) = (reading.roots.hash(), directory.version);
+        reading.at = fixtures::finalize(&Header { state, directory_version, ..reading.at.header });
+        (directory, reading)
+    };
     let highest_asked = Cell::new(Height(0));
     let (genesis, access_key) = (world.genesis.clone(), fixtures::access_key());
-    let (governance, folder) = (world.chain(ShardId::GOVERNANCE), tempfile::tempdir().unwrap());
+    let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("checkpoint");
-    let directory = Some((world.directory().clone(), governance.read(None).unwrap()));
-    std::fs::write(&path, codec::encode(&Checkpoint { introductions: Vec::new(), directory, copy: None })).unwrap();
+    let (directory, copy) = (Some(prove(ShardId::GOVERNANCE, directory)), copy.map(|it| prove(SHARDS[1], it)));
+    std::fs::write(&path, codec::encode(&Checkpoint { introductions: Vec::new(), directory, copy })).unwrap();
     let connector = Connector { genesis, access_key, checkpoint_file: Some(path), contacts: Vec::new() };
     let settings = Settings {
         database: books.location.clone(),

@@ -113,7 +113,7 @@ impl Session {
             _ => {
                 let mut token = std::mem::take(&mut self.reader(op).token);
                 token.observe_reading(&reading);
-                token.forget_retired(&self.directory);
+                token.forget_retired(&self.vouched.directory);
                 self.end_query(op);
                 self.finish(op, Done::Read(Ok(Box::new(Read { reading, token }))));
             }

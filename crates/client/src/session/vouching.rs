@@ -116,6 +116,18 @@ impl Session {
         self.vouched.proof.is_some()
     }
 
+    /// The newest that governance itself has proved, or else that of the genesis.
+    pub fn governances_directory(&self) -> &Arc<Directory> {
+        &self.vouched.directory
+    }
+
+    /// Whether a ledger shard's copy, which may be false, gives that shard other members or another end than governance has.
+    pub fn is_disputed(&self, shard: ShardId) -> bool {
+        let [ours, copy] =
+            [&self.vouched.directory, &self.directory].map(|it| (it.committee(shard), it.retirement(shard)));
+        ours != copy
+    }
+
     /// No later than the header by which governance last proved its directory.
     pub fn governance_time(&self) -> Time {
         self.vouched.time

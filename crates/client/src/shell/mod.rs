@@ -210,6 +210,16 @@ impl Client {
         self.visit(|driver| driver.session.directory().clone()).await
     }
 
+    /// G1: [`Self::directory`] may be a ledger shard's copy, and so false. What cannot be taken back must go by this one.
+    pub async fn governances_directory(&self) -> Result<Arc<Directory>, Unknown> {
+        self.visit(|driver| driver.session.governances_directory().clone()).await
+    }
+
+    /// See [`Session::is_disputed`].
+    pub async fn is_disputed(&self, shard: ShardId) -> bool {
+        self.visit(move |driver| driver.session.is_disputed(shard)).await.unwrap_or(true)
+    }
+
     /// Whether it has a directory from governance, itself or through a checkpoint.
     pub async fn has_heard_governance(&self) -> bool {
         self.visit(|driver| driver.session.has_heard_governance()).await.unwrap_or(false)

@@ -334,6 +334,20 @@ fn one_shards_old_keys_do_not_cut_a_client_off_from_the_whole_network_for_good()
     }
 }
 
+/// Q2: the copy is dropped once governance is heard, but the token would stay as it was left.
+#[test]
+fn a_false_retirement_in_a_copy_takes_nothing_out_of_a_read_token() {
+    let (checkpoint, mut network) = checkpoint_and_three_replacements();
+    let token = network.read(account_in(&network, B, RIDERS)).token;
+    restart_from(&mut network, checkpoint);
+    show_false_directory(&mut network, |it| {
+        it.notices.retired.push(Retirement { shard: B, version: 1, history: HistoryRoot::default() })
+    });
+    let Done::Read(Ok(read)) = network.perform(Operation::Read(Subject::Counts(A), token.clone())) else { panic!() };
+    assert_ne!(token.floor(B).height, Height(0));
+    assert_eq!(read.token.floor(B).height, token.floor(B).height);
+}
+
 /// Release builds abort on a panic, so this would end a gateway.
 #[test]
 fn a_false_directory_does_not_crash_a_client() {
