@@ -246,6 +246,9 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [After a restart, a validator believed a survivor that it knew to have left (money-x43)](money-x43-a-survivor-that-had-left.md)
 - [An archive ended a living shard on another shard's copy of the directory (money-x44)](money-x44-an-archive-believed-a-copy.md)
 - [A false copy of the directory made a read token forget a living shard (money-x45)](money-x45-a-token-forgot-a-living-shard.md)
+- [A false copy of the directory let a read go back to an account's old owner (money-x50)](money-x50-a-copy-stood-in-for-a-version.md)
+- [An audit believed keys that governance had said were gone (money-x51)](money-x51-an-audit-believed-a-copy.md)
+- [An archive followed shards that a copy had invented (money-x52)](money-x52-followers-of-invented-shards.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
 - [A bookmark that a move leaves behind vouches for an old folder (muster-3)](muster-3-a-bookmark-left-behind.md)

@@ -7,6 +7,6 @@ The client's next read dropped all that its token said of B. Governance's word r
 
 **Fix** (Q5, `client/session/read.rs`, `cli/balance.rs` and the SDK's `balance.ts`). A token forgets a shard only when governance's own directory lists it as retired.
 
-**Tests.** `a_false_retirement_in_a_copy_…` in `client/tests/governed/old_keys.rs`, and "a retirement that only a ledger shard's copy lists…" in the SDK's `balance.test.ts`. No test shows the copy to `ridgeline balance`.
+**Tests.** `a_false_retirement_in_a_copy_…` in `client/tests/governed/old_keys.rs`, and "a retirement that only a ledger shard's copy lists…" in the SDK's `balance.test.ts`. `cli/tests/processes/read_tokens.rs` shows the copy to `ridgeline balance`.
 
 **Cost.** A token keeps a retired shard until its client next hears governance.

@@ -17,7 +17,7 @@ pub trait Source: Clone + Send + Sync + 'static {
 
     fn part(&self, shard: ShardId, seat: Seat, id: PartId) -> impl Future<Output = Result<Vec<u8>, Unknown>> + Send;
 
-    /// The newest that is verified already.
+    /// The newest that governance itself has proved.
     fn known_directory(&self) -> impl Future<Output = Result<Arc<Directory>, Unknown>> + Send;
 
     fn now(&self) -> Time;
@@ -38,11 +38,18 @@ impl Source for Client {
     }
 
     async fn part(&self, shard: ShardId, seat: Seat, id: PartId) -> Result<Vec<u8>, Unknown> {
+        // G1: a ledger shard's copy names whom to dial, and may be false. If it is true, keys have left since governance's word.
+        if id.index == 0 && self.is_disputed(shard).await {
+            let _ = self.governance(LINK_PATIENCE).await;
+            if self.is_disputed(shard).await {
+                return Err(Unknown::Unreachable(ShardId::GOVERNANCE));
+            }
+        }
         self.snapshot_part(shard, seat, id, ANSWER_PATIENCE).await
     }
 
     async fn known_directory(&self) -> Result<Arc<Directory>, Unknown> {
-        self.directory().await
+        self.governances_directory().await
     }
 
     fn now(&self) -> Time {
@@ -52,7 +59,7 @@ impl Source for Client {
 
 /// An audit takes its list of shards from a snapshot of governance, which may be newer than the client's directory.
 async fn learn_of(shard: ShardId, client: &Client) {
-    while client.directory().await.is_ok_and(|directory| directory.committees.len() <= shard.slot()) {
+    while client.governances_directory().await.is_ok_and(|directory| directory.committees.len() <= shard.slot()) {
         let _ = client.governance(LINK_PATIENCE).await;
         sleep(ASK_AGAIN_AFTER).await;
     }

@@ -39,7 +39,8 @@ export class BalanceRead {
       const { account: proof, at } = reading;
       ensure(proof?.account === this.account, "WrongSubject");
       await this.#checkAgainstDirectory(at.header, gateway);
-      if (proof.owners.generation < routeOf(this.trust.directory, bucketOf(this.account)).generation) {
+      const bucket = bucketOf(this.account);
+      if (this.trust.directories.some((it) => proof.owners.generation < routeOf(it, bucket).generation)) {
         throw new Unknown("stale", "the account has moved since that shard held it");
       }
       this.#token.observeCauses(at.header);
@@ -66,12 +67,13 @@ export class BalanceRead {
   /**
    * Q5: what the token has seen of moves that have settled, it holds only as a version of the directory. So either the
    * header is from after that version, or we hold as new a one, and the header is from after the flush that it lists.
+   * A ledger shard's copy can claim any version (G1). So it can refuse a reading, but never make up for governance's own.
    */
   async #checkAgainstDirectory({ shard, height, directoryVersion }: Header, gateway: Gateway): Promise<void> {
     const isInformed = () =>
-      [directoryVersion, this.trust.directory.version].some((it) => it >= this.#token.directoryVersion);
+      [directoryVersion, this.trust.governancesDirectory.version].some((it) => it >= this.#token.directoryVersion);
     if (!isInformed()) await this.trust.fetchDirectory(gateway);
-    if (!isInformed() || height < (this.trust.directory.flushed[slotOf(shard)] ?? 0n)) {
+    if (!isInformed() || this.trust.directories.some((it) => height < (it.flushed[slotOf(shard)] ?? 0n))) {
       throw new Unknown("stale", "the reading may be from before a move that the read token has seen");
     }
   }

@@ -338,17 +338,17 @@ export class Trust {
     ensure(!this.#hasRetiredKeys(reading.at.header), "RetiredKeys");
   }
 
-  #directories(): Directory[] {
+  get directories(): Directory[] {
     return [this.#vouched.directory, this.directory];
   }
 
   #isSuperseded(header: Header): boolean {
-    return this.#directories().some((directory) => this.#committees.isSuperseded(header, directory));
+    return this.directories.some((directory) => this.#committees.isSuperseded(header, directory));
   }
 
   #hasRetiredKeys(header: Header): boolean {
     // A copy must not cut us off from governance. What a true one says of its keys, its own successions have shown.
-    const directories = header.shard === GOVERNANCE ? [this.#vouched.directory] : this.#directories();
+    const directories = header.shard === GOVERNANCE ? [this.#vouched.directory] : this.directories;
     return directories.some((directory) => this.#hasLeft(header, directory));
   }
 

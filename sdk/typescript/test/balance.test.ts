@@ -149,3 +149,26 @@ test("a retirement that only a ledger shard's copy lists takes nothing out of th
   await client.balance(PAYEE);
   assert.ok(!readToken.isCoveredBy(reading({ shard: 1, height: 99n })));
 });
+
+test("a ledger shard's copy does not stand in for the directory that the token has seen", async () => {
+  const copy = { ...GENESIS.directory, version: 99n };
+  const gateway = (call: Call) =>
+    call.path === "/v1/directory"
+      ? { ...listed(copy), ...shown({ shard: 1, directory: copy }) }
+      : shown({ shard: 0, account: holding(1n, 0) });
+  assert.equal(await read(afterReading({ shard: 1, directory: movedTo(1) }), gateway), "stale");
+});
+
+test("nor does it hide a flush or a move that governance's directory lists", async () => {
+  const copy = { ...GENESIS.directory, version: 99n };
+  for (const governed of [{ ...GENESIS.directory, version: 5n, flushed: [0n, 20n, 0n] }, movedTo(0)]) {
+    let directory: unknown = listed(governed);
+    const gateway = (call: Call) =>
+      call.path === "/v1/directory" ? directory : shown({ shard: 0, height: 19n, account: holding(1n, 0) });
+    const { client } = stage(gateway);
+    await client.directory();
+    directory = { ...listed(copy), ...shown({ shard: 1, directory: copy }) };
+    assert.equal((await client.directory()).version, 99n);
+    await assert.rejects(client.balance(PAYEE, { patienceMs: 0 }), { reason: "stale" });
+  }
+});

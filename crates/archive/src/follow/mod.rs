@@ -139,7 +139,8 @@ async fn open(location: &Location, network: NetworkId) -> Result<Database, Error
 async fn keep_following(shared: &Arc<Shared>, stop: &Arc<Stop>, followers: &mut JoinSet<Result<(), Error>>) -> Error {
     let (client, mut started) = (&shared.client, BTreeSet::new());
     for turn in 0.. {
-        let directory = client.directory().await.expect("a client runs as long as it has a handle");
+        // G1: a follower is never stopped, and a ledger shard's copy can invent any number of shards.
+        let directory = client.governances_directory().await.expect("a client runs as long as it has a handle");
         for shard in (0..directory.committees.len()).map(ShardId::from_slot) {
             if shared.settings.share.has(shard) && started.insert(shard) {
                 let (shared, stop) = (shared.clone(), stop.clone());

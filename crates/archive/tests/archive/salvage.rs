@@ -6,12 +6,14 @@ use client::{Checkpoint, Connector};
 use net::{Event, Links};
 use protocol::wire::{MAX_RUN_BLOCKS, PartId, Refusal, Reply, Request, SnapshotPart};
 use protocol::{
-    Action, Change, Committee, Directory, Epoch, Header, Height, HistoryRoot, Receipt, SEATS, Seat, SecretKey, ShardId,
-    Time, Verified, codec, fixtures,
+    Action, Change, Committee, Directory, Epoch, Header, Height, HistoryRoot, Receipt, SEATS, Scope, Seat, SecretKey,
+    ShardId, Time, Verified, codec, fixtures,
 };
 use ridgeline_archive::{Absence, Error, Progress, Settings, calendar};
 use std::cell::Cell;
 use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 const A: ShardId = SHARDS[0];
@@ -604,6 +606,28 @@ async fn nor_does_such_a_copy_bring_back_keys_that_are_known_to_have_left() {
     let (known, shown) = ((listed, Some(copy)), (|_| &saved[..], |_| &saved[..]));
     let (is_misled, _) = follow_knowing(&forged, known, listeners, &books, shown, all_busy_for(0), MOMENT).await;
     assert!(!is_misled, "it has taken the blocks of keys that have left");
+}
+
+/// A follower runs until the archive stops, and one whose shard has no warrant fetches governance's state every second.
+#[test]
+fn nor_does_it_start_a_follower_for_each_shard_that_it_invents() {
+    let threads = Arc::new(AtomicUsize::new(0));
+    let (mut runtime, count) = (tokio::runtime::Builder::new_current_thread(), threads.clone());
+    let runtime = runtime.enable_all().on_thread_start(move || _ = count.fetch_add(1, Ordering::Relaxed));
+    runtime.build().unwrap().block_on(async {
+        let (world, _, books, _, saved) = pay_ahead_of_the_archive();
+        let mut copy = Directory { version: u64::MAX, ..world.directory().clone() };
+        let like = world.chain(A).committee().clone();
+        for slot in copy.committees.len()..900 {
+            let scope = Scope { shard: ShardId::from_slot(slot), ..like.scope };
+            copy.committees.push(Committee { scope, ..like.clone() });
+        }
+        let (known, shown) = ((world.directory().clone(), Some(copy)), (|_| &saved[..], |_| &saved[..]));
+        let unused = vec![TcpListener::bind("127.0.0.1:0").unwrap()];
+        follow_knowing(&world, known, unused, &books, shown, all_busy_for(0), MOMENT).await;
+    });
+    // A third of them are in its share.
+    assert!(threads.load(Ordering::Relaxed) < 150, "{threads:?} threads");
 }
 
 /// The snapshots are from the archive's height, and from after the fare.

@@ -1,10 +1,11 @@
 //! Q2: a read includes every transfer that its client was shown as final, in whichever way.
 
-use crate::rig::{Rig, SHARD, eventually, seats_of};
+use crate::rig::{DEADLINE, Rig, SHARD, eventually, seats_of};
 use crate::service::{Service, gateway};
 use crate::shell::BINARY;
+use client::{Checkpoint, ReadToken, Subject};
 use fleet::Derived::{Merchant, Wallet};
-use protocol::Time;
+use protocol::{Certificate, Change, FinalHeader, Header, HistoryRoot, Kind, Seat, ShardId, Statement, Time, codec};
 use std::os::unix::fs::DirBuilderExt;
 use std::{fs, process::Command};
 
@@ -83,6 +84,37 @@ fn a_balance_includes_a_fare_that_any_command_or_list_has_shown() {
     pages
         .iter()
         .for_each(|(page, _)| assert_eq!(api.having_seen(page).get_patiently(&balance).json["balance"], "10005"));
+}
+
+/// G1: the first shard's keys sign a copy of the directory in which the second has retired.
+#[test]
+fn a_false_retirement_in_a_copy_takes_nothing_out_of_the_token_file() {
+    let (rig, other) = (Rig::start(2), ShardId(1));
+    let genesis = rig.network.genesis();
+    let balance_in = |shard| {
+        let wallet = (0..).map(Wallet).find(|&wallet| rig.shard_of(wallet) == shard).unwrap();
+        rig.shell.json(&format!("balance {wallet} --timeout 100"), 0);
+    };
+    balance_in(other);
+
+    let read = rig.block_on(rig.client.read(Subject::Counts(SHARD), &mut ReadToken::default(), DEADLINE));
+    let (mut reading, mut copy) = (read.unwrap().reading.into_inner(), genesis.directory.clone());
+    copy.apply(&Change::Retire(other, HistoryRoot::default()));
+    copy.version = u64::MAX;
+    reading.roots.directory = copy.hash();
+    let header = Header { state: reading.roots.hash(), ..reading.at.header };
+    let statement = Statement { kind: Kind::Vote, block: header.id(), ..reading.at.certificate.statement };
+    let digest = statement.digest(&genesis.scope(SHARD));
+    let sign = |id| node::key_file::read(&rig.network.folder(id).join(node::KEY_FILE)).unwrap().sign(&digest);
+    let signatures = Seat::all().zip(seats_of(SHARD).map(sign)).collect();
+    reading.at = FinalHeader { header, certificate: Certificate { statement, signatures } };
+    let checkpoint = Checkpoint { introductions: Vec::new(), directory: None, copy: Some((copy, reading)) };
+    fs::write(rig.network.checkpoint_file(), codec::encode(&checkpoint)).unwrap();
+
+    balance_in(SHARD);
+    let file = fs::read_to_string(rig.shell.path(&format!("network/client/read-token-{:.8}", genesis.network)));
+    let token: ReadToken = file.unwrap().lines().next().unwrap().parse().unwrap();
+    assert!(token.shards().any(|shard| shard == other), "it has forgotten a shard that sits");
 }
 
 /// The fault may pass, and the next balance would then go by the old token.

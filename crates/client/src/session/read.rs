@@ -123,20 +123,24 @@ impl Session {
 
     /// Q5: what the token has seen of moves that have settled, it holds only as a version of the directory. So either the
     /// header is from after that version, or we hold as new a one, and the header is from after the flush that it lists.
+    /// A ledger shard's copy can claim any version (G1). So it can refuse a reading, but never make up for governance's own.
     fn check_against_directory(&mut self, op: OpId, reading: &Reading, now: Moment) -> Result<(), Unknown> {
-        let (header, directory, slots) = (&reading.at.header, self.directory.clone(), self.directory.committees.len());
-        let is_from_owner = reading.account.as_ref().is_none_or(|proof| {
-            proof.generation() >= self.routed(&proof.account).generation
-                && proof.owners.shards.iter().all(|owner| owner.slot() < slots)
-        });
+        let (header, slots) = (&reading.at.header, self.directory.committees.len());
+        let allows = |directory: &Directory| {
+            header.height >= directory.flushed_height(header.shard)
+                && reading.account.as_ref().is_none_or(|proof| {
+                    proof.generation() >= directory.placement.route(proof.account.bucket()).generation
+                        && proof.owners.shards.iter().all(|owner| owner.slot() < slots)
+                })
+        };
+        let is_allowed = allows(&self.vouched.directory) && allows(&self.directory);
+        let version = header.directory_version.max(self.vouched.directory.version);
         let token = &self.reader(op).token;
-        if header.directory_version.max(directory.version) >= token.directory_version()
-            && header.height >= directory.flushed_height(header.shard)
-            && is_from_owner
-        {
+        let is_informed = version >= token.directory_version();
+        if is_informed && is_allowed {
             return Ok(());
         }
-        let sources: Vec<_> = token.shards().chain([ShardId::GOVERNANCE]).collect();
+        let sources: Vec<_> = token.shards().filter(|_| is_informed).chain([ShardId::GOVERNANCE]).collect();
         self.fetch_directory(sources[self.queries[&op].asked as usize % sources.len()], now);
         Err(Unknown::Stale)
     }

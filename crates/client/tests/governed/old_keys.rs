@@ -348,6 +348,47 @@ fn a_false_retirement_in_a_copy_takes_nothing_out_of_a_read_token() {
     assert_eq!(read.token.floor(B).height, token.floor(B).height);
 }
 
+/// Q5: a rider moves from B to C, and pays a merchant in A. The token of whoever has read the merchant's balance tells of that
+/// move only by a version of the directory. A's old keys claim that version, and a liar of B shows a true reading from before.
+#[test]
+fn a_false_copy_does_not_stand_in_for_the_directory_that_a_token_has_seen() {
+    let mut network = Network::start(Setting::paused(3, 3));
+    network.is_quiet = true;
+    network.perform(Operation::Govern(None));
+    let checkpoint = network.gate.session.checkpoint();
+    (2..5).for_each(|seat| _ = network.carry_out(Action::Replace { validator: key_of(seat), standby: None }));
+    let (rider, merchant) = (account_in(&network, B, RIDERS), account_in(&network, A, MERCHANTS));
+    let old = Box::new(network.foremost(B).chain().read(Some(&address(rider))).unwrap());
+    network.carry_out(Action::MoveRun { run: Run::of(address(rider).bucket()), to: C });
+    let fare = network.sign(rider, merchant);
+    assert_eq!(pay(&mut network, fare).word(), "paid");
+    network.wait_until_settled();
+    network.until("no header lists the move", |it| {
+        it.foremost(A).chain().read(None).is_ok_and(|it| it.at.header.dependencies.is_empty())
+    });
+    network.wait(millis(200));
+    let seen = network.perform(Operation::Read(Subject::Account(address(merchant)), ReadToken::default()));
+    let Done::Read(Ok(seen)) = seen else { panic!() };
+    let token = seen.token;
+    assert!(old.meets(&token.floor(B)) && network.now().time.since(old.at.header.time) < secs(10));
+
+    restart_from(&mut network, checkpoint);
+    show_false_directory(&mut network, |_| ());
+    assert_eq!(network.gate.session.directory().version, u64::MAX);
+    let (now, read) = (network.now(), Operation::Read(Subject::Account(address(rider)), token));
+    let op = network.gate.session.start(read.clone(), secs(10), now);
+    network.drive_gate();
+    for liar in &network.committee(B).keys()[..2] {
+        network.gate.session.handle_reply(*liar, Reply::Reading { ticket: op.0, reading: old.clone() }, now);
+    }
+    let early = network.gate.session.poll(now).into_iter().find_map(|output| match output {
+        Output::Done(done, answer) if done == op => Some(answer),
+        _ => None,
+    });
+    let Done::Read(Ok(read)) = early.unwrap_or_else(|| network.perform(read)) else { panic!() };
+    assert_eq!(read.balance(), Amount(999_999));
+}
+
 /// Release builds abort on a panic, so this would end a gateway.
 #[test]
 fn a_false_directory_does_not_crash_a_client() {

@@ -138,7 +138,7 @@ impl World {
         match (done, errand.wish) {
             (Done::Read(Ok(read)), Wish::Read(account)) => {
                 token.merge(&read.token);
-                token.forget_retired(self.gates[gate].session.directory());
+                token.forget_retired(self.gates[gate].session.governances_directory());
                 self.read_the_other_half(number, errand.rider, account);
             }
             (Done::Pay(Payment::Invalid(_)), _) => {}

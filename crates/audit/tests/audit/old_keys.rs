@@ -1,0 +1,106 @@
+//! An audit through a real client, to which a thief has shown a copy of the directory.
+
+use crate::{A, B, World, cut};
+use chain::Snapshot;
+use client::{Checkpoint, Client, Connector, Options, Unknown};
+use net::{Event, Links};
+use protocol::wire::{Reply, Request, SnapshotPart};
+use protocol::*;
+use ridgeline_audit::{Patience, Source, pull};
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The client, with the chains' clock and no search for the leader.
+#[derive(Clone)]
+struct Asking(Client);
+
+impl Source for Asking {
+    async fn seats(&self, _: ShardId) -> [Seat; SEATS] {
+        [Seat::new(0); SEATS]
+    }
+
+    async fn part(&self, shard: ShardId, seat: Seat, id: wire::PartId) -> Result<Vec<u8>, Unknown> {
+        self.0.part(shard, seat, id).await
+    }
+
+    async fn known_directory(&self) -> Result<Arc<Directory>, Unknown> {
+        self.0.known_directory().await
+    }
+
+    fn now(&self) -> Time {
+        fixtures::START
+    }
+}
+
+/// The first key of A serves this snapshot. Returns its endpoint.
+fn serve(snapshot: Snapshot) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let endpoint = listener.local_addr().unwrap().to_string();
+    let mut links = Links::validator(&fixtures::validator_key(A, Seat::new(0)), fixtures::NETWORK, listener).unwrap();
+    links.set_roster([], &[fixtures::access_key().public()]);
+    tokio::spawn(async move {
+        loop {
+            links.ready().await;
+            let mut replies = Vec::new();
+            links.receive(|event| {
+                if let Event::Frame(from, bytes) = event
+                    && let Request::Snapshot { ticket, part: id } = codec::decode(bytes)?
+                {
+                    let part = SnapshotPart { id, bytes: snapshot.part(id.index).unwrap() };
+                    replies.push((from, Reply::Snapshot { ticket, part }));
+                }
+                Ok(())
+            });
+            replies.into_iter().for_each(|(to, reply)| _ = links.send(to, &codec::encode(&reply)));
+        }
+    });
+    endpoint
+}
+
+/// Whether it takes a snapshot of A by its first keys. Governance lists `listed` for A, and is out of reach. B's copy lists `copied`.
+async fn is_believed(listed: fn(Committee) -> Committee, copied: fn(Committee) -> Committee, seconds: u64) -> bool {
+    let (world, mut first) = (World::new(), fixtures::committee(A));
+    first.members[0].endpoint = serve(cut(&world.shard(A)));
+    let mut directory = world.genesis.directory.clone();
+    directory.apply(&Change::Committee(listed(first.clone())));
+    let mut copy = directory.clone();
+    copy.apply(&Change::Committee(copied(first)));
+    let prove = |shard, directory: Directory| {
+        let mut reading = world.shard(shard).read(None).unwrap();
+        reading.roots.directory = directory.hash();
+        let (state, directory_version) = (reading.roots.hash(), directory.version);
+        reading.at = fixtures::finalize(&Header { state, directory_version, ..reading.at.header });
+        Some((directory, reading))
+    };
+    let (directory, copy) = (prove(ShardId::GOVERNANCE, directory), prove(B, copy));
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("checkpoint");
+    std::fs::write(&path, codec::encode(&Checkpoint { introductions: Vec::new(), directory, copy })).unwrap();
+    let (genesis, access_key) = (world.genesis.clone(), fixtures::access_key());
+    let connector = Connector { genesis, access_key, checkpoint_file: Some(path), contacts: Vec::new() };
+    let source = Asking(connector.connect(Options::default()));
+    pull(&source, &world.genesis, A, Patience::in_all(Duration::from_secs(seconds))).await.is_ok()
+}
+
+fn after_five_have_left(first: Committee) -> Committee {
+    let mut present = Committee { epoch: Epoch(5), ..first };
+    (1..6).for_each(|seat| present.members[seat].key = SecretKey::derived("standby", seat as u64).public());
+    present
+}
+
+#[tokio::test]
+async fn control_a_snapshot_by_the_keys_that_both_directories_list_is_taken() {
+    assert!(is_believed(|it| it, |it| it, 300).await);
+}
+
+#[tokio::test]
+async fn a_ledger_shards_copy_does_not_bring_back_keys_that_are_known_to_have_left() {
+    assert!(!is_believed(after_five_have_left, |first| Committee { epoch: Epoch(6), ..first }, 5).await);
+}
+
+#[tokio::test]
+async fn nor_are_keys_believed_that_only_a_copy_shows_to_have_left() {
+    assert!(!is_believed(|it| it, after_five_have_left, 5).await);
+}
