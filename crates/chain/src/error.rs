@@ -94,8 +94,6 @@ pub enum BadSnapshot {
     OutOfOrder,
     #[error("the snapshot ends before its state is whole")]
     Incomplete,
-    #[error("the snapshot lacks this validator's last rejoin, so one of the two is on a false branch")]
-    OtherBranch,
 }
 
 pub(crate) fn certified(holds: bool, what: &'static str) -> Result<(), BadSnapshot> {

@@ -24,10 +24,15 @@ pub struct VotingState {
     marks: Marks,
     /// R3: we may have signed things that this state does not show.
     recovering: bool,
+    /// R3: of the process that a rejoin last cleared. Every rejoin that is asked for with this state repeats it.
+    cleared_by: Option<Token>,
     /// G5: the number of the halt since which we sign nothing.
     halted: Option<u64>,
     doubt: Doubt,
 }
+
+/// R3: drawn by one process. A rejoin's nonce is two of these: the one that has cleared the disk, and its own process's.
+pub type Token = [u8; 8];
 
 /// R6.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -85,6 +90,7 @@ impl VotingState {
             stopped: false,
             marks: Marks::default(),
             recovering: false,
+            cleared_by: None,
             halted: None,
             doubt: Doubt::default(),
         }
@@ -178,17 +184,17 @@ impl VotingState {
     /// S8: the block that ended the last epoch is the lock of view 0, whatever view it was certified in.
     pub fn begin_epoch(&mut self, epoch: Epoch, origin: BlockId) {
         assert!(epoch > self.epoch, "epochs only go forward");
-        let Self { marks, mut recovering, halted, mut doubt, .. } = *self;
+        let Self { marks, mut recovering, cleared_by, halted, mut doubt, .. } = *self;
         if doubt.end.take().is_some() {
             recovering |= doubt.loss != Loss::Unspoken;
             doubt.is_open = true;
         }
-        *self = Self { marks, recovering, halted, doubt, ..Self::new(epoch, origin) };
+        *self = Self { marks, recovering, cleared_by, halted, doubt, ..Self::new(epoch, origin) };
     }
 
     /// R3: signs nothing from now until [`Self::rejoined`]. What an operator has said of an earlier loss holds no more.
     pub fn distrust(&mut self) {
-        (self.recovering, self.doubt.loss) = (true, Loss::Unspoken);
+        (self.recovering, self.doubt.loss, self.cleared_by) = (true, Loss::Unspoken, None);
     }
 
     /// R6: signs nothing from now until [`Self::rejoined`] or [`Self::mustered`]. No operator's word outlasts this.
@@ -206,7 +212,7 @@ impl VotingState {
 
     /// R6: an operator's word that this lost disk may be cleared by a muster.
     pub fn admit_loss(&mut self) {
-        (self.recovering, self.doubt.loss) = (true, Loss::Admitted);
+        (self.recovering, self.doubt.loss, self.cleared_by) = (true, Loss::Admitted, None);
     }
 
     /// R6: everyone has left `fence`, the last view in which we can have voted. What we adopt covers all that can ever be
@@ -231,13 +237,13 @@ impl VotingState {
 
     /// R3: our own rejoin has ended `epoch`. The marks rise above all that we may have signed and forgotten, or our
     /// peers' memory of it would condemn this disk again at the next start.
-    pub fn rejoined(&mut self, epoch: Epoch) {
+    pub fn rejoined(&mut self, epoch: Epoch, token: Token) {
         assert!(epoch < self.epoch, "a rejoin counts only once its epoch is over");
         let Marks { vote, open, commit, report } = &mut self.marks;
         for mark in [vote, open, commit, report] {
             *mark = (*mark).max(Some(Mark(epoch, View(u64::MAX), Height(u64::MAX))));
         }
-        (self.recovering, self.doubt) = (false, Doubt::default());
+        (self.recovering, self.doubt, self.cleared_by) = (false, Doubt::default(), Some(token));
     }
 
     /// G5: signs nothing from now until [`Self::chartered`], in this epoch or any that its own shard may go on to.
@@ -309,6 +315,14 @@ impl VotingState {
 
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    pub fn origin(&self) -> BlockId {
+        self.origin
+    }
+
+    pub fn cleared_by(&self) -> Option<Token> {
+        self.cleared_by
     }
 
     pub fn view(&self) -> View {

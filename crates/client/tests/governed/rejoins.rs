@@ -89,11 +89,16 @@ fn a_lying_leader_and_a_few_lost_disks_get_no_honest_validator_replaced() {
     network.audit();
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Meanwhile {
     Nothing,
     AnotherSeatChanges,
+    /// As if from a folder that was put in its own one's place for a while. Only this costs it another rejoin.
+    ItRejoinsFromElsewhere,
+    /// S2.
     ItRejoinsUnawares,
+    /// R6.
+    ItRejoinsInDoubt,
     ItsEndpointChanges,
     Rescue,
 }
@@ -102,7 +107,8 @@ enum Meanwhile {
 #[test]
 fn a_validator_that_has_rejoined_takes_a_true_snapshot_whatever_it_slept_through() {
     use Meanwhile::*;
-    for meanwhile in [Nothing, AnotherSeatChanges, ItRejoinsUnawares, ItsEndpointChanges, Rescue] {
+    let rejoins = [ItRejoinsFromElsewhere, ItRejoinsUnawares, ItRejoinsInDoubt];
+    for meanwhile in [Nothing, AnotherSeatChanges, ItsEndpointChanges, Rescue].into_iter().chain(rejoins) {
         for is_newcomer in [false, true] {
             let mut network = Network::start(Setting::paused(2, 5));
             let first = network.committee(A).keys();
@@ -117,11 +123,22 @@ fn a_validator_that_has_rejoined_takes_a_true_snapshot_whatever_it_slept_through
             let tip = network.validator(sleeper).unwrap().chain().tip().clone();
             assert_eq!(tip.last_rejoin(SEAT).is_none(), is_newcomer);
             network.wait(secs(3));
+            if rejoins.contains(&meanwhile) {
+                network.crash([sleeper], meanwhile == ItRejoinsInDoubt);
+                network.boot([sleeper]);
+            }
+            let rejoin = network.validator(sleeper).unwrap().replica().rejoin().unwrap();
             network.kill([sleeper]);
             match meanwhile {
                 Nothing => {}
                 AnotherSeatChanges => _ = network.carry_out(replace(first[1])),
-                ItRejoinsUnawares => network.rejoin_needlessly(A, sleeper),
+                ItRejoinsFromElsewhere => network.rejoin_needlessly(A, sleeper),
+                ItRejoinsUnawares | ItRejoinsInDoubt => {
+                    let (epoch, forward) = (rejoin.epoch, PeerMessage::Forward(vec![Entry::Rejoin(rejoin)]));
+                    network.wait(secs(1));
+                    network.give(network.leader(A), Input::Message(sleeper, forward), millis(1));
+                    network.until("the epoch has ended", |network| network.committee(A).epoch > epoch);
+                }
                 ItsEndpointChanges => {
                     let endpoint = "elsewhere.invalid:7000".into();
                     network.carry_out(Action::SetEndpoint { validator: sleeper, endpoint });
@@ -157,6 +174,8 @@ fn a_validator_that_has_rejoined_takes_a_true_snapshot_whatever_it_slept_through
             });
             network.boot([sleeper]);
             network.until("it has a snapshot", |it| it.machines[&sleeper].disk.newest_snapshot() > Some(gone));
+            let is_recovering = network.validator(sleeper).unwrap().replica().voting().is_recovering();
+            assert_eq!(is_recovering, meanwhile == ItRejoinsFromElsewhere && !is_newcomer);
             network.until("it signs", |network| network.is_active(sleeper));
         }
     }

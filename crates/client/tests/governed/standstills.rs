@@ -947,21 +947,51 @@ fn governance_that_has_not_heard_of_a_change_misleads_no_shard_that_has() {
 }
 
 #[test]
-fn a_validator_that_has_rejoined_on_a_false_branch_takes_no_snapshot_of_the_true_one() {
-    rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(6));
+fn a_rejoin_on_a_false_branch_clears_no_validator_for_the_true_one() {
+    rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(6), Twist::None);
 }
 
 /// Seat 4 had rejoined on the true branch before it lost its disk, as it does when it has stopped voting (S2).
 #[test]
 fn nor_if_the_true_one_has_a_rejoin_of_its_own_in_a_later_epoch() {
-    fixtures::expected_failure("money-x38", "balances, and the supply", || {
-        rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(4))
-    });
+    rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(4), Twist::None);
+}
+
+#[test]
+fn nor_if_the_liars_repeat_that_rejoin_on_the_false_branch() {
+    rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(4), Twist::Repeated);
+}
+
+#[test]
+fn nor_if_it_has_lost_its_state_since_the_false_rejoin() {
+    rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(6), Twist::StateLost);
+}
+
+#[test]
+fn nor_if_it_crashes_with_only_the_true_snapshot_saved() {
+    rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(4), Twist::OnlySnapshotSaved);
+}
+
+#[test]
+fn nor_if_it_crashes_with_only_its_log_saved() {
+    rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(4), Twist::OnlyLogSaved);
+}
+
+/// What else befalls the validator that has rejoined on the false branch.
+#[derive(Clone, Copy, PartialEq)]
+enum Twist {
+    None,
+    /// Both branches then have the same last rejoin of its seat.
+    Repeated,
+    /// It keeps its voting state.
+    StateLost,
+    OnlySnapshotSaved,
+    OnlyLogSaved,
 }
 
 /// The false branch only serves to let seat 4 rejoin. The liars then show a true snapshot to it and to the two that missed the
 /// change. Those five go on from there under the true signers, though the true log has gone on too. Everyone else knows of the change.
-fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat) {
+fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat, twist: Twist) {
     let first = fixtures::committee(B).keys();
     let ((mut network, decision), (mut branch, _)) = (until_the_order(), until_the_order());
     let (behind, emptied, liars) = ([first[2], first[3]], first[4], [first[5], first[6]]);
@@ -991,11 +1021,42 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat) {
         {
             kept.send(Slice::clone(slice)).unwrap();
         }
+        if let PeerMessage::Agreement(Agreement::RollAnswer(answer)) = message
+            && liars.contains(&from)
+        {
+            (answer.ballots, answer.report) = Default::default();
+        }
         [from, to].iter().all(|key| first.contains(key) && *key != first[1])
     });
     branch.boot([emptied]);
     branch.until("it has rejoined", |branch| branch.is_active(emptied));
+    if twist == Twist::Repeated {
+        branch.wait(chain::REJOIN_INTERVAL);
+        let forward = PeerMessage::Forward(vec![rejoin]);
+        branch.give(branch.leader(B), Input::Message(liars[0], forward), millis(1));
+        branch.until("it is repeated", |it| it.validator(emptied).unwrap().chain().committee().epoch == Epoch(2));
+        // So that the false branch has left no lock in the true one's epoch.
+        network.rejoin_needlessly(B, liars[0]);
+        network.until("the epoch has ended", |network| network.committee(B).epoch == Epoch(3));
+        let height = network.foremost(B).chain().tip().id().height;
+        network.open_gates();
+        network.until("the liars have later snapshots", |network| {
+            liars.iter().all(|it| network.machines[it].disk.oldest_snapshot() > Some(height))
+        });
+        network.audit();
+        network.wait(secs(2));
+    }
     branch.kill([first[0], first[5], first[6]]);
+    if twist == Twist::StateLost {
+        branch.wait(secs(1));
+        branch.kill([emptied]);
+        branch.machine(emptied).disk.lose_state_up_to(Height(u64::MAX));
+    }
+    // Those two would give it the false branch again, and once they have the true snapshot they expose it (R1).
+    let restarts = !matches!(twist, Twist::None | Twist::Repeated);
+    if restarts {
+        branch.kill(behind);
+    }
     branch.wait(network.now().time.since(branch.now().time));
     for liar in liars {
         branch.machine(liar).disk = network.machines[&liar].disk.clone();
@@ -1005,9 +1066,25 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat) {
     assert_eq!(network.foremost(A).chain().tip().peer_committee(B), Some(&network.committee(B)));
 
     branch.boot(liars);
+    let signers = network.committee(B).signers();
+    let has_jumped = |branch: &Network, key| branch.validator(key).unwrap().chain().committee().signers() == signers;
+    let before = branch.machines[&emptied].disk.clone();
+    if restarts {
+        branch.boot([emptied]);
+        branch.until("it has the true snapshot", |branch| has_jumped(branch, emptied));
+    }
+    if twist == Twist::OnlySnapshotSaved {
+        branch.kill([emptied]);
+        assert!(branch.machines[&emptied].disk.newest_snapshot() > before.newest_snapshot());
+        assert_eq!(branch.machines[&emptied].disk.log_bytes(), before.log_bytes());
+    } else if twist == Twist::OnlyLogSaved {
+        branch.wait(millis(1));
+        branch.kill([emptied]);
+        branch.machine(emptied).disk.take_snapshots_of(&before);
+    }
+    branch.boot([emptied, behind[0], behind[1]]);
     branch.wait(secs(30));
-    let signers = |key| branch.validator(key).unwrap().chain().committee().signers();
-    assert_eq!(behind.map(signers), [network.committee(B).signers(); 2]);
+    assert!(behind.iter().all(|&key| has_jumped(&branch, key)));
     let directory = branch.genesis.directory.clone();
     let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
     let (fare, leader) = (branch.sign(of(B, RIDERS), of(A, MERCHANTS)), branch.leader(B));
@@ -1018,7 +1095,15 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat) {
         show_to_a(&mut network, slice, first[6]);
     }
     assert_no_money_is_made(&network);
-    assert_eq!(branch.validator(emptied).unwrap().chain().committee().keys(), first);
+    assert!(has_jumped(&branch, emptied));
+    assert_eq!(branch.validator(emptied).unwrap().status().standing, wire::Standing::Recovering);
+
+    // Beside the true shard it mends itself.
+    network.meddle(|_, _, _| true);
+    network.kill([emptied]);
+    network.machine(emptied).disk = branch.machines[&emptied].disk.clone();
+    network.boot([emptied]);
+    network.until("it has rejoined", |network| network.is_active(emptied));
 }
 
 /// What A misses of B's replacements.

@@ -3,6 +3,7 @@
 use super::Replica;
 use crate::peers::GOSSIP_INTERVAL;
 use crate::restart::RollCall;
+use crate::voting::Token;
 use crate::{Blocks, Note, VotingState};
 use protocol::wire::{Agreement, Heartbeat, RollAnswer, Standing};
 use protocol::{Height, Moment, PublicKey, Rejoin, Seat};
@@ -16,8 +17,8 @@ pub(super) struct Presence {
     phase: Phase,
     /// R6: tells this process from all others of its key.
     pub process: [u8; 16],
-    /// R3: never stored.
-    rejoin_nonce: [u8; 16],
+    /// R3: the second is new in this process. The first is the one that the disk held, if any.
+    rejoin_nonce: [Token; 2],
     stopped_since: Option<Moment>,
     noted: Option<Standing>,
     /// Since when we have been taking part, and running without a stall of our own.
@@ -39,10 +40,11 @@ enum Phase {
 impl Presence {
     pub fn new(voting: &VotingState, entropy: [u8; 32], now: Moment) -> Self {
         let nonces = entropy.as_chunks::<16>().0;
+        let tokens = nonces[1].as_chunks().0;
         Self {
             phase: Phase::Asking(RollCall::new(nonces[0], voting.marks())),
             process: nonces[0],
-            rejoin_nonce: nonces[1],
+            rejoin_nonce: [voting.cleared_by().unwrap_or(tokens[0]), tokens[1]],
             stopped_since: None,
             noted: None,
             active_since: now,
@@ -170,11 +172,23 @@ impl Replica {
     /// R3: we take part again only in the epochs after a final rejoin with this process's nonce.
     fn look_for_rejoin(&mut self, blocks: &impl Blocks) {
         if let Some((epoch, nonce)) = self.seat.and_then(|seat| blocks.last_rejoin(seat))
-            && nonce == self.presence.rejoin_nonce
+            && nonce == self.presence.rejoin_nonce.as_flattened()
             && self.is_in_step()
         {
-            self.voting.rejoined(epoch);
+            self.voting.rejoined(epoch, self.presence.rejoin_nonce[1]);
             self.presence.phase = Phase::Done;
+            self.ready.must_sync = true;
+        }
+    }
+
+    /// R3: a rejoin clears us only on the branch that holds it. Keys that have left can make one final on a false branch,
+    /// and on the true one we may have signed in any epoch. A snapshot has only our last rejoin, so that must show the token.
+    pub(super) fn require_clearing_rejoin(&mut self, blocks: &impl Blocks) {
+        let last = self.seat.and_then(|seat| blocks.last_rejoin(seat));
+        if let Some(token) = self.voting.cleared_by()
+            && last.is_none_or(|(_, nonce)| !nonce.as_chunks().0.contains(&token))
+        {
+            self.voting.distrust();
             self.ready.must_sync = true;
         }
     }
@@ -186,7 +200,8 @@ impl Replica {
     }
 
     pub fn rejoin(&self) -> Option<Rejoin> {
-        Some(Rejoin::sign(&self.committee, self.seat?, self.presence.rejoin_nonce, &self.key))
+        let nonce = self.presence.rejoin_nonce.as_flattened().try_into().expect("two tokens make a nonce");
+        Some(Rejoin::sign(&self.committee, self.seat?, nonce, &self.key))
     }
 
     pub(super) fn send_heartbeats(&mut self, blocks: &impl Blocks, now: Moment) {

@@ -353,7 +353,7 @@ impl CatchUp {
         &mut self,
         from: PublicKey,
         part: SnapshotPart,
-        known: (PublicKey, &Chain, &Directory),
+        known: (&Chain, &Directory),
         verifier: &dyn Verifier,
         now: Moment,
         out: &mut Outbox,
@@ -372,7 +372,7 @@ impl CatchUp {
         &mut self,
         from: PublicKey,
         part: SnapshotPart,
-        (us, ours, directory): (PublicKey, &Chain, &Directory),
+        (ours, directory): (&Chain, &Directory),
         verifier: &dyn Verifier,
         now: Moment,
         out: &mut Outbox,
@@ -407,9 +407,6 @@ impl CatchUp {
             };
             if chain.final_header().is_none() && warranted(&chain) != warranted(ours) {
                 return Err(BadSnapshot::Mismatch("warrant"));
-            }
-            if lacks_our_rejoin(&chain, ours, &us) {
-                return Err(BadSnapshot::OtherBranch);
             }
             self.straggling.jumped();
             // The next snapshot comes from the next peer: this one may have been too old to go on from.
@@ -450,15 +447,6 @@ fn directory_for_snapshots(ours: &Chain, newest: &Directory, is_backed: bool) ->
         directory.committees[ours.shard().slot()] = ours.lineage().latest().clone();
     }
     directory
-}
-
-/// R3: a rejoin clears us only on the branch that holds it. Keys that have left can make one final on a false branch, and on
-/// the true one we may have signed in any epoch. A rescue can clear a seat's rejoins, so across one nothing shows.
-fn lacks_our_rejoin(offered: &Chain, ours: &Chain, us: &PublicKey) -> bool {
-    let place = |chain: &Chain| (chain.lineage().latest().seat_of(us), chain.lineage().warrants().count());
-    let Some(seat) = place(ours).0.filter(|_| place(offered) == place(ours)) else { return false };
-    let Some(own) = ours.tip().last_rejoin(seat) else { return false };
-    offered.tip().last_rejoin(seat).is_none_or(|last| last != own && last.epoch <= own.epoch)
 }
 
 /// G5: whether the operators vouch for that validator, in a rescue that is under way.
