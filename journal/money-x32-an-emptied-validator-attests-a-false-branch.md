@@ -1,6 +1,6 @@
 # A validator that had lost its disk attested a branch of the old committee (money-x32)
 
-**Fixed if the validator remembers the change, or if both the victim and governance have heard of it. Open otherwise, and in one case of [money-x38](money-x38-a-rejoin-on-another-branch.md).**
+**Fixed if the validator remembers the change, or if both the victim and governance have heard of it. Open otherwise.**
 
 **How it showed.** In an independent review of [money-x12](money-x12-a-validator-left-behind.md). Shard A sets a key of B aside, and is then cut off. Two honest validators of B miss the change. A third attests it, and then loses its disk.
 The key that has left and two liars go on with the first two, as if the order had never come. The third catches up from them, and rejoins.

@@ -3,7 +3,7 @@
 
 use protocol::Member;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 use validator::Acquaintances;
 
@@ -29,12 +29,50 @@ pub(crate) fn read(folder: &Path) -> Acquaintances {
     found.filter(|it| it.checksum == checksum(&it.acquaintances)).map(|it| it.acquaintances).unwrap_or_default()
 }
 
-pub(crate) fn write(folder: &Path, acquaintances: &Acquaintances) -> io::Result<()> {
+/// X5: a failed write stops the validator, as one of its log does. On a full disk it waits instead, since only a validator
+/// that runs can be told by an archive what it may drop (N3).
+pub(crate) struct Keeper<'a> {
+    folder: &'a Path,
+    unwritten: Option<Acquaintances>,
+}
+
+impl<'a> Keeper<'a> {
+    pub fn new(folder: &'a Path) -> Self {
+        Self { folder, unwritten: None }
+    }
+
+    /// While it does, no attestation or vote may leave.
+    pub fn waits(&self) -> bool {
+        self.unwritten.is_some()
+    }
+
+    pub fn keep(&mut self, acquaintances: Acquaintances) -> Result<(), store::Error> {
+        let has_waited = self.unwritten.replace(acquaintances).is_some();
+        self.try_again()?;
+        if self.waits() && !has_waited {
+            tracing::warn!("there is no room for {FILE}, so this validator signs nothing until there is");
+        }
+        Ok(())
+    }
+
+    pub fn try_again(&mut self) -> Result<(), store::Error> {
+        match self.unwritten.as_ref().map(|it| write(self.folder, it)) {
+            Some(Err(cause)) if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {}
+            // The message goes on to name the data folder.
+            Some(Err(cause)) => return Err(store::Error::Io { action: "write", file: format!("../{FILE}"), cause }),
+            Some(Ok(())) | None => self.unwritten = None,
+        }
+        Ok(())
+    }
+}
+
+fn write(folder: &Path, acquaintances: &Acquaintances) -> io::Result<()> {
     let mut file = File::create(folder.join(UNFINISHED_FILE))?;
     let checked = Checked { checksum: checksum(acquaintances), acquaintances: acquaintances.clone() };
     file.write_all(&serde_json::to_vec(&checked)?)?;
     file.sync_all()?;
-    fs::rename(folder.join(UNFINISHED_FILE), folder.join(FILE))
+    fs::rename(folder.join(UNFINISHED_FILE), folder.join(FILE))?;
+    File::open(folder)?.sync_all()
 }
 
 /// From the file that `ridgeline contacts` prints, beside the genesis. A line that makes no sense is passed over.

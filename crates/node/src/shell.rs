@@ -1,9 +1,11 @@
 //! The loop: wait, hand the core all that has arrived, poll it once, and carry out what it says.
 
+use crate::acquaintances::Keeper;
 use crate::clock::{Alarm, Clock};
 use crate::crowding::CrowdingMeter;
 use crate::writer::{Job, Writer};
 use net::{Event, LinkError, Links, Remote};
+use protocol::wire::PeerMessage;
 use protocol::{Now, PublicKey, codec};
 use std::collections::HashSet;
 use std::io;
@@ -12,7 +14,7 @@ use std::time::Duration;
 use store::Folder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
-use validator::{ClientId, Core, Input, Output};
+use validator::{ClientId, Core, Input, Output, WriteId};
 
 const MOST_NEWS: usize = 64;
 const SHORTEST_REST: Duration = Duration::from_millis(1);
@@ -76,7 +78,9 @@ impl Waker {
 
 pub(crate) struct Shell<'a, C> {
     core: C,
-    folder: &'a Path,
+    acquaintances: Keeper<'a>,
+    /// X5: the last sync, until the core is told. It lets votes go, so it waits for the acquaintances.
+    synced: Option<WriteId>,
     links: Links,
     writer: &'a mut Writer<Folder>,
     news: mpsc::Receiver<News>,
@@ -98,18 +102,39 @@ impl<'a, C: Core> Shell<'a, C> {
         clock: Clock,
     ) -> io::Result<Self> {
         let (alarm, crowding) = (Alarm::new()?, CrowdingMeter::start(clock.moment()));
-        Ok(Self { core, folder, links, writer, news, clock, alarm, crowding, refusing: HashSet::new(), retired: false })
+        let (acquaintances, refusing) = (Keeper::new(folder), HashSet::new());
+        Ok(Self {
+            core,
+            acquaintances,
+            synced: None,
+            links,
+            writer,
+            news,
+            clock,
+            alarm,
+            crowding,
+            refusing,
+            retired: false,
+        })
     }
 
     pub async fn run(mut self) -> Result<Ending, store::Error> {
         loop {
-            self.poll_core();
+            self.acquaintances.try_again()?;
+            self.report_sync();
+            self.poll_core()?;
             if !self.writer.is_idle() {
                 let news = self.writer.work()?;
                 let now = self.clock.now();
-                let room = self.writer.room.take().map(Input::DiskRoom);
-                news.chain(room).for_each(|input| self.core.handle(input, now));
-                self.poll_core();
+                for input in news.chain(self.writer.room.take().map(Input::DiskRoom)) {
+                    if let Input::Synced(write) = input {
+                        self.synced = Some(write);
+                        self.report_sync();
+                    } else {
+                        self.core.handle(input, now);
+                    }
+                }
+                self.poll_core()?;
             }
             if self.retired {
                 return Ok(Ending::Retired);
@@ -133,11 +158,18 @@ impl<'a, C: Core> Shell<'a, C> {
         }
     }
 
-    fn poll_core(&mut self) {
+    fn report_sync(&mut self) {
+        if let Some(write) = self.synced.take_if(|_| !self.acquaintances.waits()) {
+            self.core.handle(Input::Synced(write), self.clock.now());
+        }
+    }
+
+    fn poll_core(&mut self) -> Result<(), store::Error> {
         for output in self.core.poll(self.clock.now()) {
-            self.carry_out(output);
+            self.carry_out(output)?;
         }
         self.links.flush();
+        Ok(())
     }
 
     async fn wait(&mut self) -> Option<News> {
@@ -196,8 +228,10 @@ impl<'a, C: Core> Shell<'a, C> {
     }
 
     /// L4: a frame that the links drop is sent again by whoever still needs it.
-    fn carry_out(&mut self, output: Output) {
+    fn carry_out(&mut self, output: Output) -> Result<(), store::Error> {
         match output {
+            // X5: attestations wait for no sync.
+            Output::Send(_, PeerMessage::Relay(_)) if self.acquaintances.waits() => {}
             Output::Send(validators, message) => {
                 let frame = codec::encode(&message);
                 for key in validators {
@@ -214,13 +248,10 @@ impl<'a, C: Core> Shell<'a, C> {
                 self.links.set_roster(&roster.validators, &roster.access_keys);
                 self.links.set_departed(&roster.departed);
             }
-            Output::Remember(acquaintances) => {
-                if let Err(why) = crate::acquaintances::write(self.folder, &acquaintances) {
-                    tracing::warn!("cannot note who the validators are, so the next start may need contacts: {why}");
-                }
-            }
+            Output::Remember(acquaintances) => self.acquaintances.keep(*acquaintances)?,
             Output::Retire => self.retired = true,
             Output::Event(event) => crate::events::log(&event),
         }
+        Ok(())
     }
 }

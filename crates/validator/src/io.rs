@@ -100,6 +100,7 @@ pub enum Output {
     /// Among the first outputs, and again whenever it changes.
     Roster(Roster),
     /// G3: keep this beside the key, in place of the last, and hand it to the next process in its [`Config`](crate::Config).
+    /// X5: until it is on disk, send no later [`PeerMessage::Relay`], and report no write as synced.
     Remember(Box<Acquaintances>),
     /// G3, M5: governance has retired this validator's key. Erase it, and stop.
     Retire,
