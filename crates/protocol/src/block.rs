@@ -131,7 +131,7 @@ pub struct Rejoin {
     /// The epoch to end.
     pub epoch: Epoch,
     pub seat: Seat,
-    /// Drawn by the running process and never stored, so that no earlier rejoin can pass for this one.
+    /// Its second half is drawn by the running process, so that no earlier rejoin can pass for this one.
     pub nonce: [u8; 16],
     pub signature: Signature,
 }

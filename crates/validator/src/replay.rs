@@ -62,7 +62,7 @@ pub struct Setup {
     pub key: SecretKey,
     pub config: Config,
     pub verifier: Arc<dyn Verifier>,
-    /// Drawn afresh by every process, and never stored.
+    /// Drawn afresh by every process.
     pub entropy: [u8; 32],
 }
 
