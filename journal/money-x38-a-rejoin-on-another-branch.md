@@ -24,7 +24,7 @@ After a snapshot, or a restart, the log's epoch may have begun with another bloc
 **Tests.** In `client/tests/governed/standstills.rs`, `a_rejoin_on_a_false_branch_clears_no_validator_for_the_true_one` and the five after it. Four of those made money under the first fix: a later true rejoin, a lost state, and a crash after either write.
 Each ends with the misled validator rejoining the true shard by itself. In `rejoins.rs`, `a_validator_that_has_rejoined_takes_a_true_snapshot_…` shows that a rescue, or a rejoin that it asked for and never saw, costs it no other.
 
-The [model](../model/README.md) has one committee's keys and so no false branch, and takes a nonce to be fresh. It needed no change, and does not cover this rule.
+The [model](../model/README.md) gives each epoch one committee, so it has no false branch, and it takes a nonce to be fresh. It needed no change, and does not cover this rule.
 
 **Cost.** The voting state takes 1 byte more, or 9 once a rejoin has cleared it, so the log's format changes. No message changes. A nonce has 64 new bits, where it had 128.
 
