@@ -205,6 +205,7 @@ impl Land<'_> {
                 directory_version: directory.version,
                 condition,
                 testimony: chain.and_then(|chain| self.testimony(chain)),
+                rejoin: None,
             };
             Some(Entry::Health(Box::new(SignedHealth { health, signature: UNSIGNED })))
         };

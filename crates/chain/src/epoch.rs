@@ -67,6 +67,11 @@ impl Rejoins {
         Seat::all().filter(|&seat| last.key(seat) != next.key(seat)).for_each(|seat| self.0[seat.index()] = None);
     }
 
+    /// R6: beside two faults, no block after the seating could hold the newcomer's rejoin. This one needs no forgiving.
+    pub fn record_seating(&mut self, seat: Seat, epoch: Epoch, nonce: [u8; 16], time: Time) {
+        self.0[seat.index()] = Some(Rejoined { epoch, nonce, time, forgiven_at: time });
+    }
+
     pub fn record(&mut self, rejoin: &Rejoin, time: Time) {
         let unforgiven = self.last(rejoin.seat).map(|last| last.forgiven_at.since(time.max(last.time)));
         let forgiven_at = time + unforgiven.unwrap_or_default() + FORGIVEN_AFTER;

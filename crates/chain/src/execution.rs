@@ -129,6 +129,8 @@ pub(crate) struct Execution<'a> {
     ends_epoch: bool,
     /// G3: the seat that changes hands with this block, which ends the epoch too.
     pub seating: Option<(Seat, Member)>,
+    /// R6: the nonce with which that counts as a rejoin.
+    pub newcomers_rejoin: Option<(Seat, [u8; 16])>,
     /// The peers that this block's directory has changed. Their slices wait for the next, since a whole block is
     /// vetted against the state before it.
     pub reintroduced: Vec<ShardId>,
@@ -161,6 +163,7 @@ impl<'a> Execution<'a> {
             follows_start: charter.is_some(),
             ends_epoch: false,
             seating: None,
+            newcomers_rejoin: None,
             reintroduced: Vec::new(),
         };
         execution.advance_horizon(parent.time);
@@ -374,6 +377,9 @@ impl<'a> Execution<'a> {
         if ends_epoch {
             let block = (self.parent.hash, self.time, body);
             state.seat(epoch::renewed(&state.committee, proposer, self.seating.take(), block));
+        }
+        if let Some((seat, nonce)) = self.newcomers_rejoin {
+            state.rejoins.record_seating(seat, epoch, nonce, self.time);
         }
         let roots = state.seal();
         let minutes = Minutes::new(std::mem::take(&mut self.records), |records| Header {

@@ -107,8 +107,9 @@ impl Execution<'_> {
     fn obey(&mut self, order: &Order) {
         match order {
             Order::HandOver { run, to } => self.hand_over(*run, *to),
-            Order::Seat { sitting, seat, member } if **sitting == self.state.committee.keys() => {
+            Order::Seat { sitting, seat, member, rejoin } if **sitting == self.state.committee.keys() => {
                 self.seating = Some((*seat, member.clone()));
+                self.newcomers_rejoin = rejoin.filter(|_| !sitting.contains(&member.key)).map(|nonce| (*seat, nonce));
                 Arc::make_mut(&mut self.state.duties).confirm_committee = true;
             }
             Order::Seat { .. } => {}

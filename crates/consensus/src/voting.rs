@@ -42,6 +42,8 @@ struct Doubt {
     loss: Loss,
     /// A muster has cleared this epoch, but this block may have ended it. Then we may have signed in any later one.
     end: Option<BlockId>,
+    /// Drawn since the bookmark was last missing, and we have signed nothing since. A seating that names it is our rejoin.
+    nonce: Option<[u8; 16]>,
 }
 
 /// R6: an operator's word that a muster may clear a lost disk. After such a muster it is kept only beside an `end`.
@@ -194,20 +196,32 @@ impl VotingState {
 
     /// R3: signs nothing from now until [`Self::rejoined`]. What an operator has said of an earlier loss holds no more.
     pub fn distrust(&mut self) {
-        (self.recovering, self.doubt.loss, self.cleared_by) = (true, Loss::Unspoken, None);
+        (self.recovering, self.cleared_by) = (true, None);
+        (self.doubt.loss, self.doubt.nonce) = (Loss::Unspoken, None);
     }
 
     /// R6: signs nothing from now until [`Self::rejoined`] or [`Self::mustered`]. No operator's word outlasts this.
     pub fn doubt(&mut self) {
-        self.doubt.is_open = true;
+        (self.doubt.is_open, self.doubt.nonce) = (true, None);
         if self.doubt.loss == Loss::Admitted {
             self.doubt.loss = Loss::Lapsed;
         }
     }
 
+    /// R6: for a newcomer in doubt. It keeps the first nonce for as long as the bookmark vouches for its disk.
+    pub fn await_seating(&mut self, nonce: [u8; 16]) {
+        if self.doubt.is_open && !self.recovering {
+            self.doubt.nonce.get_or_insert(nonce);
+        }
+    }
+
+    pub fn seating_nonce(&self) -> Option<[u8; 16]> {
+        self.doubt.nonce.filter(|_| !self.recovering)
+    }
+
     /// R6: an operator's word that this state is the newest. It does nothing for one that is recovering.
     pub fn trust(&mut self) {
-        self.doubt.is_open = false;
+        (self.doubt.is_open, self.doubt.nonce) = (false, None);
     }
 
     /// R6: an operator's word that this lost disk may be cleared by a muster.
@@ -232,7 +246,7 @@ impl VotingState {
         }
         *report = (*report).max(above(fence.next()));
         let loss = if ends_epoch { self.doubt.loss } else { Loss::Unspoken };
-        (self.recovering, self.doubt) = (false, Doubt { is_open: false, loss, end: ends_epoch.then_some(backed) });
+        (self.recovering, self.doubt) = (false, Doubt { loss, end: ends_epoch.then_some(backed), ..Doubt::default() });
     }
 
     /// R3: our own rejoin has ended `epoch`. The marks rise above all that we may have signed and forgotten, or our

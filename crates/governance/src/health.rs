@@ -140,6 +140,10 @@ impl Governance {
         self.reports.get(validator).map(|heard| heard.health.directory_version)
     }
 
+    pub(crate) fn last_named_rejoin(&self, standby: &PublicKey) -> Option<[u8; 16]> {
+        self.reports.get(standby)?.health.rejoin
+    }
+
     pub(crate) fn observations(&self, shard: ShardId) -> impl Iterator<Item = (PublicKey, &Observations)> {
         self.observations_within(self.policy.report_life_ms, shard)
     }

@@ -230,7 +230,8 @@ impl Governance {
             }
             let seating = &self.seatings[index];
             if !ordered && seating.aware.is_some() && self.seating_awaits(seating).is_none() {
-                self.order(shard, Order::Seat { sitting: Box::new(sitting), seat, member: incoming });
+                let rejoin = self.last_named_rejoin(&incoming.key);
+                self.order(shard, Order::Seat { sitting: Box::new(sitting), seat, member: incoming, rejoin });
                 self.seatings[index].ordered = true;
             }
         }

@@ -22,6 +22,8 @@ pub struct Health {
     pub condition: Condition,
     /// G5: once it has halted for a rescue.
     pub testimony: Option<Testimony>,
+    /// R6: from a standby that follows its shard and is in doubt. Its seating is to count as a rejoin with this nonce.
+    pub rejoin: Option<[u8; 16]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -13,7 +13,8 @@ pub enum Order {
     /// G2: stop serving these buckets, and send them to their new owner, all in one block.
     HandOver { run: Run, to: ShardId },
     /// G3: end the epoch, with `member` in `seat`. It lapses if a rescue has changed who is `sitting`.
-    Seat { sitting: Box<[PublicKey; SEATS]>, seat: Seat, member: Member },
+    /// R6: with a nonce, it is the newcomer's `rejoin` too.
+    Seat { sitting: Box<[PublicKey; SEATS]>, seat: Seat, member: Member, rejoin: Option<[u8; 16]> },
     /// G2: confirm once all that you have sent so far is acknowledged.
     Flush { round: u64 },
     /// X5: a key of `shard` is about to leave. Count its attestations only beside its standby's, and confirm that.

@@ -139,6 +139,7 @@ impl World {
                 directory_version: fixtures::LATEST_VERSION,
                 condition: Condition::Seated(seen),
                 testimony: None,
+                rejoin: None,
             };
             Entry::Health(Box::new(SignedHealth { health, signature: Signature([0; 64]) }))
         };

@@ -58,6 +58,7 @@ fn report(shard: ShardId, seat: Seat, time: Time, condition: Condition) -> Entry
         directory_version: fixtures::LATEST_VERSION,
         condition,
         testimony: None,
+        rejoin: None,
     };
     Entry::Health(Box::new(health.sign(fixtures::NETWORK, &key)))
 }

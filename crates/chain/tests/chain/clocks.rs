@@ -303,7 +303,15 @@ fn complaint(time: Time, directory_version: u64) -> Entry {
     let (key, missed) = (fixtures::validator_key(A, Seat::new(0)), fixtures::validator_key(A, Seat::new(6)));
     let seen = Observations { absent_ms: vec![(missed.public(), u32::MAX)], ..fixtures::all_well(A) };
     let (validator, condition) = (key.public(), Condition::Seated(seen));
-    let health = Health { validator, process: fixtures::PROCESS, time, directory_version, condition, testimony: None };
+    let health = Health {
+        validator,
+        process: fixtures::PROCESS,
+        time,
+        directory_version,
+        condition,
+        testimony: None,
+        rejoin: None,
+    };
     Entry::Health(Box::new(health.sign(fixtures::NETWORK, &key)))
 }
 
@@ -344,7 +352,8 @@ fn clocks_that_stood_still_through_an_outage_do_not_revive_its_reports() {
             Seat::all().take(6).map(|it| (fixtures::validator_key(A, it), Condition::Seated(seen.clone())));
         let reports = complaints.chain([(spare.clone(), Condition::Spare)]).map(|(key, condition)| {
             let (validator, process) = (key.public(), fixtures::PROCESS);
-            let health = Health { validator, process, time, directory_version, condition, testimony: None };
+            let health =
+                Health { validator, process, time, directory_version, condition, testimony: None, rejoin: None };
             Entry::Health(Box::new(health.sign(fixtures::NETWORK, &key)))
         });
         governance.commit_at(time, reports);
@@ -393,6 +402,7 @@ fn clocks_that_go_back_do_not_revive_the_reports_that_once_missed_a_validator() 
             directory_version: fixtures::LATEST_VERSION,
             condition,
             testimony: None,
+            rejoin: None,
         };
         Entry::Health(Box::new(health.sign(fixtures::NETWORK, key)))
     };
@@ -492,6 +502,7 @@ fn hears(governance: &Chain, date: Time, block: Time) -> bool {
         directory_version: fixtures::LATEST_VERSION,
         condition,
         testimony: None,
+        rejoin: None,
     };
     let report = Entry::Health(Box::new(health.sign(fixtures::NETWORK, &key)));
     governance.draft(governance.tip(), block, Seat::new(0)).add(report, &Zip215).is_ok()

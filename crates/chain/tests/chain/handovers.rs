@@ -25,6 +25,7 @@ fn good_news(time: Time) -> impl Iterator<Item = Entry> {
             directory_version: fixtures::LATEST_VERSION,
             condition: Condition::Seated(observed),
             testimony: None,
+            rejoin: None,
         };
         Entry::Health(Box::new(health.sign(fixtures::NETWORK, &key)))
     };

@@ -199,6 +199,7 @@ fn a_snapshot_can_be_sent_after_thousands_of_changes_of_keys() {
                 directory_version: fixtures::LATEST_VERSION,
                 condition,
                 testimony: None,
+                rejoin: None,
             };
             Entry::Health(Box::new(SignedHealth { health, signature: *BLANK }))
         });

@@ -13,6 +13,7 @@ mod long_life;
 mod many_keys;
 mod moves;
 mod network;
+mod newcomers;
 mod old_keys;
 mod policy;
 mod reads;

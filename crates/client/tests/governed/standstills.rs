@@ -529,7 +529,8 @@ fn a_closed_shard_that_cannot_retire_yet_takes_no_order_by_the_keys_of_another()
         network.wait(secs(3));
         let [sleepers, first, others] = [A, B, C].map(|shard| network.committee(shard).keys());
         let thief = standby(99).1;
-        let order = Order::Seat { sitting: Box::new(sleepers), seat: Seat::new(6), member: thief.clone() };
+        let order =
+            Order::Seat { sitting: Box::new(sleepers), seat: Seat::new(6), member: thief.clone(), rejoin: None };
         let cursor = network.foremost(A).chain().tip().counts(B).received;
         let mut slice = forged_slice_of(&network, B, cursor, StreamEntry::Order(Box::new(order)));
         slice.source = attested_by(0..5, slice.source.header);

@@ -169,13 +169,14 @@ impl Replica {
         }
     }
 
-    /// R3: we take part again only in the epochs after a final rejoin with this process's nonce.
+    /// R3: we take part again only in the epochs after a final rejoin with this process's nonce. R6: or after a seating
+    /// with the nonce of this doubt.
     fn look_for_rejoin(&mut self, blocks: &impl Blocks) {
         if let Some((epoch, nonce)) = self.seat.and_then(|seat| blocks.last_rejoin(seat))
-            && nonce == self.presence.rejoin_nonce.as_flattened()
+            && (nonce == self.presence.rejoin_nonce.as_flattened() || Some(nonce) == self.voting.seating_nonce())
             && self.is_in_step()
         {
-            self.voting.rejoined(epoch, self.presence.rejoin_nonce[1]);
+            self.voting.rejoined(epoch, nonce.as_chunks().0[1]);
             self.presence.phase = Phase::Done;
             self.ready.must_sync = true;
         }

@@ -121,6 +121,7 @@ fn backfill_while(bench: &mut Bench, seconds: u32, amend: impl Fn(&mut Observati
                 directory_version: fixtures::LATEST_VERSION,
                 condition,
                 testimony: None,
+                rejoin: None,
             });
         }
         while bench.end_block() {}
@@ -152,6 +153,7 @@ fn a_standby_that_has_backfilled_for_long_is_seated_when_it_is_through() {
         directory_version: fixtures::LATEST_VERSION,
         condition,
         testimony: None,
+        rejoin: None,
     });
     while bench.end_block() {}
     assert!(bench.state.seatings().iter().any(|seating| seating.ordered));
@@ -204,6 +206,7 @@ fn a_second_dead_seat_waits_for_the_backfill_but_no_longer_than_half_an_hour_and
                     directory_version: fixtures::LATEST_VERSION,
                     condition,
                     testimony: None,
+                    rejoin: None,
                 });
             }
             while bench.end_block() {}

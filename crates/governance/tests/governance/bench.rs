@@ -53,6 +53,7 @@ impl Bench {
                     directory_version,
                     condition,
                     testimony: None,
+                    rejoin: None,
                 })
             };
             for (committee, seat) in directory.sitting().flat_map(|it| Seat::all().map(move |seat| (it, seat))) {
@@ -77,6 +78,7 @@ impl Bench {
                 directory_version: (self.names)(&directory, seat),
                 condition: Condition::Seated(fixtures::all_well(shard)),
                 testimony: None,
+                rejoin: None,
             });
         }
     }

@@ -285,7 +285,8 @@ fn a_leader_that_holds_back_the_word_of_governances_validators_frees_no_kept_ans
         let mut observed = fixtures::all_well(A);
         DEAD(&mut observed);
         let (process, condition) = (fixtures::PROCESS, Condition::Seated(observed));
-        let health = Health { validator: key(A, 0), process, time, directory_version, condition, testimony: None };
+        let health =
+            Health { validator: key(A, 0), process, time, directory_version, condition, testimony: None, rejoin: None };
         (0..6).for_each(|seat| bench.state.hear(&Health { validator: key(A, seat), ..health.clone() }));
         let standby = Health { validator: standby(0, "x").key, condition: Condition::Spare, ..health };
         bench.state.hear(&standby);

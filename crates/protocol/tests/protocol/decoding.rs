@@ -142,6 +142,7 @@ fn no_entry_takes_over_ten_times_its_bytes_in_memory() {
         directory_version: fixtures::LATEST_VERSION,
         condition: Condition::Spare,
         testimony: None,
+        rejoin: None,
     };
     let signature = samples::transfer().signature;
     check(Entry::Transfer(samples::transfer()), 0);

@@ -66,6 +66,7 @@ pub fn health() -> SignedHealth {
         directory_version: 10,
         condition: Condition::Seated(observed),
         testimony: None,
+        rejoin: None,
     }
     .sign(NETWORK, &key)
 }

@@ -196,6 +196,7 @@ impl Story {
                 directory_version: fixtures::LATEST_VERSION,
                 condition: Condition::Seated(observed),
                 testimony: None,
+                rejoin: None,
             };
             Entry::Health(Box::new(health.sign(network, &key)))
         };

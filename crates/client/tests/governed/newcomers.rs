@@ -1,0 +1,106 @@
+//! R6: a standby whose machine has ever rebooted is in doubt. Seating it must not cost its shard the quorum.
+
+use crate::network::{A, GOV, Network, Setting, millis, secs, standby};
+use protocol::wire::{PeerMessage, Relay, Standing};
+use protocol::{Action, PublicKey, ShardId, StreamEntry, fixtures};
+
+fn with_rebooted_standbys(count: u64) -> Network {
+    let mut network = Network::start(Setting::paused(1, count));
+    network.is_quiet = true;
+    let keys = Vec::from_iter((0..count).map(|number| standby(number).1.key));
+    network.crash(keys.clone(), true);
+    network.boot(keys);
+    network.wait(secs(5));
+    network
+}
+
+fn standing(network: &Network, key: PublicKey) -> Standing {
+    network.validator(key).unwrap().status().standing
+}
+
+fn runs(network: &mut Network, shard: ShardId) -> bool {
+    network.wait(secs(30));
+    network.now().time.since(network.foremost(shard).chain().tip().time()) < secs(3)
+}
+
+#[test]
+fn a_standby_that_has_rebooted_takes_a_sound_seat_beside_two_faults() {
+    for shard in [A, GOV] {
+        let mut network = with_rebooted_standbys(1);
+        let first = network.committee(shard).keys();
+        network.order(Action::Replace { validator: first[2], standby: None });
+        network.kill([first[5], first[6]]);
+        assert!(runs(&mut network, shard), "the newcomer waits for a rejoin that needs its own vote");
+        assert_eq!(network.state().totals().seats_replaced, 1);
+        network.open_gates();
+        network.audit();
+    }
+}
+
+/// Two of A are dead, and the order to seat the standby is made and held up. Returns the standby.
+fn hold_up_the_seating(network: &mut Network) -> PublicKey {
+    let first = network.committee(A).keys();
+    let is_seat =
+        |it: &StreamEntry| matches!(it, StreamEntry::Order(it) if matches!(**it, protocol::Order::Seat { .. }));
+    network
+        .meddle(move |_, _, it| !matches!(it, PeerMessage::Relay(Relay::Slice(it)) if it.entries.iter().any(is_seat)));
+    network.order(Action::Replace { validator: first[2], standby: None });
+    network.kill([first[5], first[6]]);
+    network.until("the seat is to change", |it| it.state().seatings()[0].ordered);
+    network.wait(millis(100));
+    standby(0).1.key
+}
+
+#[test]
+fn so_does_one_that_is_killed_after_its_seating_was_ordered() {
+    let mut network = with_rebooted_standbys(1);
+    let newcomer = hold_up_the_seating(&mut network);
+    network.kill([newcomer]);
+    network.boot([newcomer]);
+    network.meddle(|_, _, _| true);
+    assert!(runs(&mut network, A));
+    assert_eq!(standing(&network, newcomer), Standing::Active);
+}
+
+/// The copy holds the very nonce that the seating names, and none of the votes.
+#[test]
+fn a_seating_clears_no_copy_of_the_newcomers_disk_after_a_reboot() {
+    let mut network = with_rebooted_standbys(1);
+    let newcomer = hold_up_the_seating(&mut network);
+    let copy = network.machine(newcomer).disk.clone();
+    network.meddle(|_, _, _| true);
+    assert!(runs(&mut network, A) && network.is_active(newcomer));
+    // No peer gives it away.
+    network.meddle(|_, _, it| !matches!(it, PeerMessage::Agreement(protocol::wire::Agreement::RollAnswer(_))));
+    network.crash([newcomer], true);
+    network.machine(newcomer).disk = copy;
+    network.boot([newcomer]);
+    assert!(!runs(&mut network, A));
+    assert_eq!(standing(&network, newcomer), Standing::InDoubt);
+}
+
+/// One of the seven dies as it is chosen.
+fn a_shard_is_added_with(mut network: Network) -> (Network, u64) {
+    let decision = network.order(Action::AddShard { standbys: Vec::new() });
+    network.kill([standby(6).1.key]);
+    network.wait(secs(60));
+    (network, decision)
+}
+
+#[test]
+fn a_shard_is_added_from_standbys_that_have_rebooted_though_one_dies() {
+    let (network, decision) = a_shard_is_added_with(with_rebooted_standbys(7));
+    fixtures::expected_failure("stops-x2", "the six wait for the seventh", || {
+        assert!(network.state().is_done(decision), "the six wait for the seventh");
+    });
+}
+
+/// The control, and a way out of stops-x2.
+#[test]
+fn it_is_if_none_has_rebooted_or_once_the_seventh_is_back() {
+    let (network, decision) = a_shard_is_added_with(Network::start(Setting::paused(1, 7)));
+    assert!(network.state().is_done(decision));
+    let (mut network, decision) = a_shard_is_added_with(with_rebooted_standbys(7));
+    network.boot([standby(6).1.key]);
+    network.see_through(decision);
+}
