@@ -6,7 +6,7 @@ shards then held 1,064,000,000 of a supply of 64,000,000.
 
 **Cause.** A shard judged slices by the committees in its own log, however old.
 
-**Fix** (X5, `chain/standstill.rs`). A step of block time of over 20 s, or any step back, makes a ledger shard append `Resumed` to its
+**Fix** (X5, `chain/standstill.rs`). A step of block time of over 20 s (15 since [stops-x3](stops-x3-a-leader-hid-a-standstill.md)), or any step back, makes a ledger shard append `Resumed` to its
 stream to governance. It takes no slice or page of a ledger shard until a slice of governance acknowledges that entry, and it has applied
 all that governance had sent by then. The acknowledgement cannot be older than the standstill, so the rule trusts no date.
 

@@ -27,8 +27,8 @@ pub(crate) enum Checked<'e, T> {
     Health(&'e Health),
     /// The last that a page of successions introduces, and that page.
     Committee(&'e Committee, &'e [Succession]),
-    /// The order that a preview shows, and who has attested it.
-    Preview(Box<(Previewed, Committee)>),
+    /// The order that a preview shows, who has attested it, and the successions that lead to them.
+    Preview(Box<(Previewed, Committee)>, &'e [Succession]),
 }
 
 impl<T> Checked<'_, T> {
@@ -98,7 +98,7 @@ impl<'e> Signatures<'e> {
                 let order = slice.previewed().ok_or(Invalid::WrongSubject)?;
                 let (checks, attesters) = slice.checks_as_preview(state.committee.shard(), known)?;
                 self.checks.extend(checks);
-                Ok(Checked::Preview(Box::new((order, attesters.clone()))))
+                Ok(Checked::Preview(Box::new((order, attesters.clone())), &slice.successions))
             }
         }
     }
@@ -251,9 +251,9 @@ impl<'a> Execution<'a> {
             Checked::Committee(next, _) if self.doubts_committee_of(next.shard()) => Err(Rejected::Gap),
             Checked::Committee(next, page) if self.is_unforeseen(next.shard(), page) => Err(Rejected::AwaitsGovernance),
             Checked::Committee(next, page) => Ok(Checked::Committee(next, page)),
-            Checked::Preview(_) if self.doubts_committee_of(ShardId::GOVERNANCE) => Err(Rejected::Gap),
-            Checked::Preview(it) if !self.heeds(it.0, &it.1) => Err(Rejected::Stale),
-            Checked::Preview(it) => Ok(Checked::Preview(it)),
+            Checked::Preview(..) if self.doubts_committee_of(ShardId::GOVERNANCE) => Err(Rejected::Gap),
+            Checked::Preview(it, path) if !self.heeds(it.0, &it.1, self.missed_swap(path)) => Err(Rejected::Stale),
+            Checked::Preview(it, path) => Ok(Checked::Preview(it, path)),
         }
     }
 
@@ -300,20 +300,31 @@ impl<'a> Execution<'a> {
 
     /// X5: whether a vetted preview is news, and can be believed. It cannot if a key of its `attesters` may have left, since that
     /// key and two liars can mislead two more. And no shard may fall three keys behind, which with two liars could sign a succession.
-    /// Nor may it skip a change of keys, or the true succession would be unforeseen.
+    /// Nor may it skip a change of keys, or the true succession would be unforeseen. So one that was `missed` is set aside first.
     ///
     /// A change counts until the directory shows it, even if a slice has. Bulletins and warrants are judged by the directory.
-    fn heeds(&self, Previewed { position, keys, .. }: Previewed, attesters: &Committee) -> bool {
+    fn heeds(&self, Previewed { position, keys, .. }: Previewed, attesters: &Committee, missed: Option<Swap>) -> bool {
         let Some(governance) = self.state.streams.peer(ShardId::GOVERNANCE) else { return false };
         let listed = &self.state.directory.committees[ShardId::GOVERNANCE.slot()];
         let ordered = self.state.set_aside(ShardId::GOVERNANCE).filter(|it| listed.seat_of(&it.standby).is_none());
-        let unheard = || ordered.iter().chain(&self.state.duties.previewed);
+        let unheard = || ordered.iter().chain(&self.state.duties.previewed).chain(&missed);
         let is_known = |key| governance.committee.seat_of(key).is_some() || unheard().any(|it| it.standby == *key);
         position >= governance.link.counts.received
             && attesters.members.iter().all(|it| is_known(&it.key))
             && attesters.seat_of(&keys.leaving).is_some()
             && unheard().all(|it| attesters.seat_of(&it.leaving).is_none())
             && unheard().count() < FAULTS
+    }
+
+    /// X5: the change of keys that governance's `successions` show, if it is the only one and its key is not set aside.
+    fn missed_swap(&self, successions: &[Succession]) -> Option<Swap> {
+        let known = &self.state.streams.peer(ShardId::GOVERNANCE)?.committee;
+        let mut sitting = known.keys();
+        let mut swaps = successions.iter().filter(|it| it.next.epoch > known.epoch).flat_map(|succession| {
+            let seats = std::mem::replace(&mut sitting, succession.next.keys()).into_iter().zip(succession.next.keys());
+            seats.filter(|(before, after)| before != after).map(|(leaving, standby)| Swap { leaving, standby })
+        });
+        swaps.next().filter(|only| swaps.next().is_none() && self.swaps(ShardId::GOVERNANCE).all(|it| it != *only))
     }
 
     fn governance(&self) -> Result<&Governance, Invalid> {
@@ -357,9 +368,9 @@ impl<'a> Execution<'a> {
             Checked::Command(signed) => self.state.machine.governance_mut().obey(signed),
             Checked::Health(health) => self.state.machine.governance_mut().hear(health),
             Checked::Committee(next, _) => self.state.streams.introduce(next),
-            Checked::Preview(it) => {
-                let Previewed { keys, decision, attempt, .. } = it.0;
-                Arc::make_mut(&mut self.state.duties).previewed.push(keys);
+            Checked::Preview(it, path) => {
+                let (Previewed { keys, decision, attempt, .. }, missed) = (it.0, self.missed_swap(path));
+                Arc::make_mut(&mut self.state.duties).previewed.extend(missed.into_iter().chain([keys]));
                 self.confirm(Confirmation::SetAside { keys, decision, attempt });
             }
         }

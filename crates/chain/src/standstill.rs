@@ -2,7 +2,6 @@
 //! governance, and takes nothing from a ledger shard until it has applied all that governance had sent when it heard.
 //! Nor does any shard take anything from one that is halted, since a rescue is about to let its keys leave.
 
-use crate::MAX_STEP;
 use crate::execution::Execution;
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Confirmation, ShardId, Slice, Time};
@@ -24,7 +23,7 @@ impl Execution<'_> {
     /// A rescue counts too, however short, since other rescues do not wait for a shard that has halted. They do once
     /// governance has its new committee's confirmation, so that must be in the stream already.
     pub(crate) fn notice_standstill(&mut self, parent: Time, was_rescued: bool) {
-        let has_stood_still = was_rescued || !(parent..=parent + MAX_STEP).contains(&self.time);
+        let has_stood_still = was_rescued || self.time < parent || self.time.is_long_after(parent);
         if has_stood_still && self.chain.shard() != ShardId::GOVERNANCE {
             self.confirm(Confirmation::Resumed);
             let entries = self.state.streams.counts(ShardId::GOVERNANCE).sent;

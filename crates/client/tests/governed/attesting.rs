@@ -427,18 +427,8 @@ fn a_dead_seat_of_governance_after_a_change_that_a_shard_has_missed() -> Network
 
 #[test]
 fn a_dead_seat_of_governance_beside_two_liars_is_filled_though_a_shard_has_missed_the_change_before() {
-    let network = a_dead_seat_of_governance_after_a_change_that_a_shard_has_missed();
-    fixtures::expected_failure("meet-x7", "the shard heeds no preview", || {
-        assert!(network.state().seatings().is_empty(), "the shard heeds no preview");
-    });
-}
-
-/// The way out of meet-x7.
-#[test]
-fn it_is_once_the_operators_go_on_without_that_shard_again() {
     let mut network = a_dead_seat_of_governance_after_a_change_that_a_shard_has_missed();
-    assert_eq!(network.state().seating_awaits(&network.state().seatings()[0]), Some(A));
-    network.order(Action::GoOnWithout { shard: A });
+    assert!(network.state().seatings().is_empty(), "the shard heeds no preview");
     assert!(a_credit_lands(&mut network));
     assert_eq!(network.state().totals().seats_replaced, 2);
     network.audit();

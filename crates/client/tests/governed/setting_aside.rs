@@ -273,21 +273,39 @@ fn a_key_that_is_set_aside_signs_no_succession_but_to_its_standby() {
 }
 
 /// The first key has left, and the second not yet. So the second standby may be misled besides two that sit.
+/// A shard that has missed the first preview takes both from the second.
 #[test]
 fn two_keys_that_were_previewed_leave_only_in_that_order() {
     let network = quiet(2);
+    for shown in [&[0, 1][..], &[1]] {
+        with_draft(&network, |draft| {
+            let (cursor, swaps) = (draft.counts(GOV).received, [0, 1].map(|it| swap(GOV, it, it as u64)));
+            let mut add = |entry| draft.add(entry, &Zip215);
+            for &number in shown {
+                let slice = invented(&network, GOV, cursor, vec![set_aside(GOV, swaps[number])], &swaps[..number]);
+                assert_eq!(add(Entry::Preview(attested(slice, &[3, 4, 5, 6], None))), Ok(()));
+            }
+            assert_eq!(add(credit_after(&network, GOV, cursor, &swaps[1..], 1)), Err(Rejected::AwaitsGovernance));
+            assert_eq!(add(credit_after(&network, GOV, cursor, &swaps, 1)), Ok(()));
+        });
+    }
+}
+
+/// It would be three keys behind, or refuse the true successions for good.
+#[test]
+fn no_preview_counts_after_two_changes_that_were_missed_or_after_one_beside_another_key_that_is_set_aside() {
+    let network = quiet(2);
     with_draft(&network, |draft| {
-        let (cursor, swaps) = (draft.counts(GOV).received, [0, 1].map(|it| swap(GOV, it, it as u64)));
-        let mut add = |entry| draft.add(entry, &Zip215);
-        let preview = |number: usize| {
-            let slice = invented(&network, GOV, cursor, vec![set_aside(GOV, swaps[number])], &swaps[..number]);
-            Entry::Preview(attested(slice, &[3, 4, 5, 6], None))
+        let (cursor, first) = (draft.counts(GOV).received, swap(GOV, 0, 0));
+        let mut preview = |keys, made: &[Swap]| {
+            let slice = invented(&network, GOV, cursor, vec![set_aside(GOV, keys)], made);
+            draft.add(Entry::Preview(attested(slice, &[3, 4, 5, 6], None)), &Zip215)
         };
-        // A shard that has missed the first would refuse the true successions for good.
-        assert_eq!(add(preview(1)), Err(Rejected::Stale));
-        assert_eq!([0, 1].map(|number| add(preview(number))), [Ok(()), Ok(())]);
-        assert_eq!(add(credit_after(&network, GOV, cursor, &swaps[1..], 1)), Err(Rejected::AwaitsGovernance));
-        assert_eq!(add(credit_after(&network, GOV, cursor, &swaps, 1)), Ok(()));
+        for second in [swap(GOV, 1, 1), Swap { leaving: first.standby, standby: standby(1).1.key }] {
+            assert_eq!(preview(swap(GOV, 2, 2), &[first, second]), Err(Rejected::Stale));
+        }
+        assert_eq!(preview(first, &[]), Ok(()));
+        assert_eq!(preview(swap(GOV, 2, 2), &[swap(GOV, 0, 9)]), Err(Rejected::Stale));
     });
 }
 

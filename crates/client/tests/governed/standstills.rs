@@ -154,6 +154,61 @@ fn nor_by_keys_that_have_left_in_a_rescue() {
     no_money_is_made_by_old_keys(B, Meanwhile::IsSwitchedOff, By::RescueThatGoesOnWithoutA);
 }
 
+/// L6: one liar of A dates the last block before its standstill as late as voters accept, and the other dates the next as early.
+#[test]
+fn nor_if_its_two_liars_make_a_standstill_of_over_20_s_look_shorter() {
+    for (standstill, skews_ms) in [(21, [0, 0]), (29, [4_900, 4_900]), (21, [4_900, 4_900]), (21, [4_900, 0])] {
+        let mut network = Network::start(Setting::paused(3, 3));
+        network.is_quiet = true;
+        network.carry_out(Action::Drain { shard: A });
+        let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
+        assert_eq!(network.leader(A), sleepers[0]);
+        network.machine(sleepers[0]).clock = Box::new(move |time| time + millis(skews_ms[0]));
+        network.wait(secs(3));
+        let height = network.foremost(A).status().final_height;
+        network.until("a block is final", |it| it.foremost(A).status().final_height > height);
+        let (cursor, began) = (network.foremost(A).chain().tip().counts(B).received, network.now().moment);
+        network.kill(sleepers);
+        let rescue = lose_three_and_order_the_rescue(&mut network, B);
+        network.order(Action::GoOnWithout { shard: A });
+        network.see_through(rescue);
+        network.wait(secs(standstill) - network.now().moment.since(began));
+
+        for liar in &sleepers[..2] {
+            network.machine(*liar).clock = Box::new(move |time| time - millis(skews_ms[1]));
+        }
+        let slice = forged_slice(&network, B, cursor, 1_000_000_000);
+        (0..4).for_each(|_| show_to_a(&mut network, slice.clone(), first[6]));
+        network.meddle(|_, _, _| true);
+        network.wait(secs(20));
+        assert!(network.now().time.distance(network.foremost(A).chain().tip().time()) < secs(7), "A runs");
+        assert_no_money_is_made(&network);
+    }
+}
+
+/// Three of A are cut off, so nothing becomes final. The other four go on voting, and those blocks are carried over.
+#[test]
+fn nor_if_four_of_it_went_on_voting_without_a_quorum() {
+    let mut network = Network::start(Setting::paused(3, 3));
+    network.is_quiet = true;
+    network.carry_out(Action::Drain { shard: A });
+    let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
+    let (cursor, began) = (network.foremost(A).chain().tip().counts(B).received, network.now().moment);
+    network.meddle(move |from, to, _| sleepers[..4].contains(&from) == sleepers[..4].contains(&to));
+    network.kill(sleepers[4..].to_vec());
+    let rescue = lose_three_and_order_the_rescue(&mut network, B);
+    network.order(Action::GoOnWithout { shard: A });
+    network.see_through(rescue);
+    network.wait(secs(21) - network.now().moment.since(began));
+    // Two stay down.
+    sleepers[5..].iter().for_each(|&key| network.machine(key).retired = true);
+    let slice = forged_slice(&network, B, cursor, 1_000_000_000);
+    (0..4).for_each(|_| show_to_a(&mut network, slice.clone(), first[6]));
+    network.meddle(|_, _, _| true);
+    network.wait(secs(20));
+    fixtures::expected_failure("stops-x4", "balances, and the supply", || assert_no_money_is_made(&network));
+}
+
 #[test]
 fn control_a_drained_shard_that_kept_running_refuses_those_keys() {
     no_money_is_made_by_old_keys(B, Meanwhile::Runs, By::Replacements);

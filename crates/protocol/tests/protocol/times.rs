@@ -11,13 +11,26 @@ fn at(seconds: i64) -> Time {
     Time(START.0.saturating_add_signed(seconds * 1_000_000))
 }
 
+/// X5: but for the few seconds in which only one of them takes the shard to have stood still.
 #[test]
 fn a_voter_accepts_what_any_leader_within_five_seconds_of_it_proposes() {
     for parent in (-30..30).chain([-365 * DAY, 365 * DAY]).map(at) {
         for leader in (-5..=5).map(at) {
             let block = leader.for_child_of(parent);
-            assert!(block.may_follow(parent) && block.is_timely(parent, START), "{leader:?} after {parent:?}");
+            let agree = (leader > parent + Duration::from_secs(15)) == (START > parent + Duration::from_secs(15));
+            assert!(block.may_follow(parent), "{leader:?} after {parent:?}");
+            assert_eq!(block.is_timely(parent, START), agree, "{leader:?} after {parent:?}");
         }
+    }
+}
+
+/// X5: the parent was dated up to 5 s off, and the leader may choose any time.
+#[test]
+fn no_leader_can_hide_a_standstill_of_over_20_s_or_make_one_of_a_pause_of_10() {
+    for (pause, skew) in (0..=10).chain(21..40).flat_map(|pause| (-5..=5).map(move |skew| (pause, skew))) {
+        let parent = at(skew - pause);
+        let mut accepted = (-20..20).map(at).filter(|block| block.is_timely(parent, START)).peekable();
+        assert!(accepted.peek().is_some() && accepted.all(|block| block.is_long_after(parent) == (pause > 20)));
     }
 }
 
