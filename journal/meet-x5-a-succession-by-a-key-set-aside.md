@@ -19,6 +19,6 @@ A shard also heeds no preview by keys of which it has not heard. After `admin go
 **Tests.** In `client/tests/governed/setting_aside.rs`, `a_key_that_is_set_aside_signs_no_succession_…` and `two_keys_that_were_previewed_…` see the false credit taken without the fix.
 They sign for the misled validators. No test misleads running ones that far. `a_shard_that_was_left_out_…` is about stalling.
 
-**Cost.** No format changes. A dead seat of governance could wait for a shard that had missed a change ([meet-x7](meet-x7-a-preview-after-a-missed-change.md)).
+**Cost.** No format changes. A dead seat of governance can wait for a shard that has missed two changes ([meet-x7](meet-x7-a-preview-after-a-missed-change.md)).
 If a replacement is called off and the operators go on without a shard that has not heard, it takes B's next keys from governance's stream, and not from B.
 After `admin go-on-without`, a false preview can make that shard refuse governance's true successions until it is rescued. That takes four keys, and five could give it any order.

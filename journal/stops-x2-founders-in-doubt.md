@@ -9,6 +9,6 @@ By our reading, a rescue's new committee waits in the same way.
 
 **A possible fix.** The charter could name each standby's nonce, as an order to seat does. Charters are in the directory and in warrants, so every client and verifier would have to follow.
 
-**What it costs.** Time, and no money. An operator has just ordered that shard, and `status` names whom it waits for. Bring that one back, or [vouch for the others' disks](../docs/runbooks.md#a-shard-waits-after-a-reboot).
+**What it costs.** Time, and no money. Bring the seventh back, or [vouch for the others' disks](../docs/runbooks.md#a-shard-waits-after-a-reboot).
 
 **Tests.** In `client/tests/governed/newcomers.rs`, `a_shard_is_added_from_standbys_that_have_rebooted_…` is expected to fail. The test after it is the control, and brings the seventh back.

@@ -144,7 +144,7 @@ impl World {
         let (us, time, mut model) = (step.shard, self.time, self.model.clone());
         let entries: Vec<_> = step.offers.iter().filter_map(|offer| self.entry(us, offer)).collect();
         let chain = &mut self.chains[us];
-        let stood_still = time.since(chain.tip().time()) > ridgeline_chain::MAX_STEP;
+        let stood_still = time.since(chain.tip().time()) > std::time::Duration::from_secs(15);
         let mut draft = chain.draft(chain.tip(), time, Seat::new(us));
         for entry in entries {
             match (draft.add(entry.clone(), &Zip215), entry) {

@@ -401,9 +401,9 @@ fn a_dead_seat_of_governance_beside_two_liars_is_filled_though_its_first_standby
     assert!(a_credit_lands(&mut network));
 }
 
-/// One key leaves governance without waiting for A, whose answer to that word is late. Then another dies, beside two liars.
-fn a_dead_seat_of_governance_after_a_change_that_a_shard_has_missed() -> Network {
-    let mut network = Network::start(Setting::paused(2, 2));
+/// Keys leave governance without waiting for A, whose answer to that word is late. Then another dies, beside two liars.
+fn a_dead_seat_of_governance_after_changes_that_a_shard_has_missed(missed: usize) -> Network {
+    let mut network = Network::start(Setting::paused(2, missed as u64 + 1));
     network.is_quiet = true;
     let [late, first] = [A, GOV].map(|shard| network.committee(shard).keys());
     let is_slice = |it: &PeerMessage| matches!(it, PeerMessage::Relay(Relay::Slice(_)));
@@ -412,7 +412,7 @@ fn a_dead_seat_of_governance_after_a_change_that_a_shard_has_missed() -> Network
     let version = network.state().directory().version;
     network.until("A has heard", |it| it.foremost(A).chain().directory().version == version);
     network.meddle(move |from, to, it| !(is_slice(it) && (late.contains(&from) || late.contains(&to))));
-    network.carry_out(Action::Replace { validator: first[0], standby: None });
+    first[..missed].iter().for_each(|&validator| _ = network.carry_out(Action::Replace { validator, standby: None }));
     network.kill([first[2]]);
     let is_mute = move |from, it: &PeerMessage| first[5..].contains(&from) && matches!(it, PeerMessage::Relay(_));
     network.meddle(move |from, to, it| !(is_mute(from, it) || is_slice(it) && late.contains(&to)));
@@ -427,9 +427,28 @@ fn a_dead_seat_of_governance_after_a_change_that_a_shard_has_missed() -> Network
 
 #[test]
 fn a_dead_seat_of_governance_beside_two_liars_is_filled_though_a_shard_has_missed_the_change_before() {
-    let mut network = a_dead_seat_of_governance_after_a_change_that_a_shard_has_missed();
+    let mut network = a_dead_seat_of_governance_after_changes_that_a_shard_has_missed(1);
     assert!(network.state().seatings().is_empty(), "the shard heeds no preview");
     assert!(a_credit_lands(&mut network));
     assert_eq!(network.state().totals().seats_replaced, 2);
+    network.audit();
+}
+
+#[test]
+fn or_the_two_changes_before() {
+    let network = a_dead_seat_of_governance_after_changes_that_a_shard_has_missed(2);
+    fixtures::expected_failure("meet-x7", "the shard heeds no preview", || {
+        assert!(network.state().seatings().is_empty(), "the shard heeds no preview");
+    });
+}
+
+/// The way out of meet-x7.
+#[test]
+fn it_is_once_the_operators_go_on_without_that_shard_again() {
+    let mut network = a_dead_seat_of_governance_after_changes_that_a_shard_has_missed(2);
+    assert_eq!(network.state().seating_awaits(&network.state().seatings()[0]), Some(A));
+    network.order(Action::GoOnWithout { shard: A });
+    assert!(a_credit_lands(&mut network));
+    assert_eq!(network.state().totals().seats_replaced, 3);
     network.audit();
 }
