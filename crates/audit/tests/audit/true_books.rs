@@ -148,6 +148,8 @@ async fn true_books_are_not_unbalanced_when_two_shards_clocks_differ() {
         let fare = Entry::Transfer(fare.sign(&fixtures::wallet(payer)));
         let of_a = vec![grow(&mut a, now + skew, []), grow(&mut a, now + skew, [fare])];
         let credit = slice(&a, &b).unwrap();
+        // X5: after a longer step, B would take no credit.
+        grow(&mut b, (now - skew).min(fixtures::START + Duration::from_secs(8)), []);
         let of_b = vec![grow(&mut b, now - skew, [credit])];
         let snapshots = [(A, of_a), (B, of_b), (ShardId::GOVERNANCE, vec![grow(&mut governance, now, [])])].into();
         let directory = genesis.directory.clone().into();
@@ -200,6 +202,7 @@ impl FarAhead {
         let [.., first, second] = [0, 13, 26, 39, 54].map(|seconds| grow(&mut a, at(seconds), []));
         grow(&mut a, at(55), [Entry::Transfer(fare.sign(&fixtures::wallet(payer)))]);
         let credit = slice(&a, &b).unwrap();
+        grow(&mut b, at(10), []);
         let snapshots =
             [(B, vec![grow(&mut b, now, [credit])]), (ShardId::GOVERNANCE, vec![grow(&mut governance, now, [])])]
                 .into();

@@ -318,7 +318,7 @@ fn two_rescues_do_not_wait_for_each_other_and_neither_shard_takes_the_others_los
     network.until("both are chartered", |it| it.state().rescues().iter().all(|rescue| rescue.chartered));
     network.until("A runs", |network| network.foremost(A).chain().lineage().latest().epoch == Epoch(2));
     network.until("B runs", |network| network.foremost(B).chain().lineage().latest().epoch == Epoch(2));
-    assert!(network.now().time < began.time + secs(19));
+    assert!(network.now().time < began.time + secs(14));
     let slice = forged_slice(&network, B, 0, 1_000_000_000);
     for to in network.committee(A).keys() {
         network.give(to, Input::Message(of_b[6], PeerMessage::Relay(Relay::Slice(Box::new(slice.clone())))), millis(1));
@@ -355,7 +355,7 @@ fn a_rescue_and_a_retirement_do_not_wait_for_each_other_and_the_retired_keys_pro
 
     network.carry_out(Action::Retire { shard: B });
     network.until("A runs", |network| network.foremost(A).chain().lineage().latest().epoch == Epoch(2));
-    assert!(network.now().time < began.time + secs(19));
+    assert!(network.now().time < began.time + secs(14));
     let chain = network.foremost(A).chain();
     let mut draft = chain.draft(chain.tip(), chain.tip().time(), Seat::new(0));
     assert_eq!(draft.add(Entry::Slice(Box::new(slice)), &Zip215), Err(chain::Rejected::AwaitsGovernance));
@@ -392,7 +392,7 @@ fn rescue_a_shard_that_a_seating_awaits(robbed: ShardId, is_chartered_at_once: b
         hold_up(&mut network, false);
     }
     network.until("A runs", |network| network.foremost(A).chain().lineage().latest().epoch == Epoch(2));
-    assert!(network.now().time < began.time + secs(19));
+    assert!(network.now().time < began.time + secs(14));
     (network, [seating, rescue])
 }
 
