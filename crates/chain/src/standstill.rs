@@ -1,6 +1,7 @@
 //! X5: a shard that has stood still knows only the committees of before, whose keys may have left meanwhile. So it tells
 //! governance, and takes nothing from a ledger shard until it has applied all that governance had sent when it heard.
-//! Nor does any shard take anything from one that is halted, since a rescue is about to let its keys leave.
+//! Nor does any shard take anything from one that is halted, since a rescue is about to let its keys leave. Nor does a
+//! ledger shard take anything from another between setting its key aside and hearing from governance who sits.
 
 use crate::execution::Execution;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -43,6 +44,14 @@ impl Execution<'_> {
     }
 
     pub(crate) fn waits_for_governance_to_vouch_for(&self, peer: ShardId) -> bool {
-        self.state.duties.resuming.is_some() && peer != ShardId::GOVERNANCE || self.state.directory.is_halted(peer)
+        let is_in_doubt = self.state.duties.resuming.is_some() || self.is_changing_a_key(peer);
+        is_in_doubt && peer != ShardId::GOVERNANCE || self.state.directory.is_halted(peer)
+    }
+
+    /// Whether the committee that we know still has a key that we have set aside. No count of its attestations is proof then:
+    /// two who lie, two who have missed the change and one who has forgotten it are five.
+    fn is_changing_a_key(&self, peer: ShardId) -> bool {
+        let (swap, known) = (self.state.duties.set_aside.get(&peer), self.state.streams.peer(peer));
+        swap.zip(known).is_some_and(|(swap, known)| known.committee.seat_of(&swap.leaving).is_some())
     }
 }

@@ -254,18 +254,17 @@ impl Governance {
         told.into_iter().for_each(|it| self.order(it, Order::SetAside { shard, keys, decision, attempt }));
     }
 
-    /// X5: a shard that stays stalled would keep a sound key set aside, and its shard one fault short if the standby fails. So the seating
+    /// X5: a shard that stays stalled would keep the key set aside, and so hold back all credits from the key's shard. So the seating
     /// goes back to waiting for that shard. Not for a key of governance, without which the order might not be attested.
     fn count_again_if_held_up(&mut self, index: usize) {
         let seating @ Seating { shard, aware: Some(aware), ordered: false, .. } = &self.seatings[index] else { return };
         let (shard, limit_ms) = (*shard, self.policy.dead_after_ms);
-        let is_sound = self.leaving_key(seating).is_some_and(|key| !self.is_dead(shard, &key));
         let holds_up = |it: ShardId| {
             let (state, is_awaited) = (self.shard(it), it != shard && !aware.contains(&it) && !self.awaits_charter(it));
             let has_lasted = state.stalls.last().is_none_or(|&at| self.has_passed(limit_ms, at));
             is_awaited && state.excused_in.is_none() && self.directory.is_stalled(it) && has_lasted
         };
-        if shard != ShardId::GOVERNANCE && is_sound && self.ledger_shards().any(holds_up) {
+        if shard != ShardId::GOVERNANCE && self.leaving_key(seating).is_some() && self.ledger_shards().any(holds_up) {
             self.seatings[index].aware = None;
             self.seatings[index].attempt += 1;
             // Its own shard goes on doing without the key where it can, or those who have not heard would refuse its slices.
