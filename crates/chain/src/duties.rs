@@ -23,7 +23,7 @@ pub(crate) struct Duties {
     pub resuming: Option<Resuming>,
     /// X5: the shards that are about to retire. Nothing more is taken from them.
     pub closed: BTreeSet<ShardId>,
-    /// X5: the key that is about to leave each shard, or has left it. Its attestations count only beside its standby's.
+    /// X5: the key that is about to leave each shard, or has left it.
     pub set_aside: BTreeMap<ShardId, Swap>,
     /// X5: the keys of governance that are set aside on a preview, each until the stream brings that very order.
     pub previewed: Vec<Swap>,

@@ -25,7 +25,7 @@ pub enum Rejected {
         "the slice starts above the cursor, follows from blocks that this branch lacks, or its sender has just changed"
     )]
     Gap,
-    /// X5: a slice or a page, if this shard has stood still, its sender is halted, or it needs a key that is set aside.
+    /// X5: a slice or a page, if this shard has stood still, its sender is halted, or a key of its sender is set aside.
     #[error("its keys may have left, and governance has yet to say whose keys sit")]
     AwaitsGovernance,
     /// A rejoin of a seat that has just rejoined.

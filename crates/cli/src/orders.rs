@@ -44,6 +44,16 @@ pub fn pending(state: &Governance) -> Vec<Order> {
             state.seating_awaits(it).map(|shard| format!("shard {shard} to hear that a key is about to leave"));
         order(Some(it.decision), vec![it.shard], what, unaware.unwrap_or(waits_for.into()))
     });
+    let departures = state.departures().iter().filter_map(|it| {
+        let waits_for =
+            format!("shard {} to hear who sits now. Keep that key safe until then", state.departure_awaits(it)?);
+        Some(order(
+            Some(it.decision),
+            vec![ShardId::GOVERNANCE],
+            format!("retire {:?} from governance", it.key),
+            waits_for,
+        ))
+    });
     let rescues = state.rescues().iter().map(|it| {
         let unaware = state.rescue_awaits(it).map(|shard| {
             format!("shard {shard} to hear of the halt. Bring it back, rescue it too, or see `ridgeline admin go-on-without --help`")
@@ -84,7 +94,7 @@ pub fn pending(state: &Governance) -> Vec<Order> {
         };
         Some(order(None, vec![shard], format!("{verb} shard {shard}"), waits_for))
     });
-    rescues.chain(seatings).chain(moves).chain(roles).collect()
+    rescues.chain(seatings).chain(departures).chain(moves).chain(roles).collect()
 }
 
 /// G2: for a command that is held up by a shard which holds no bucket.

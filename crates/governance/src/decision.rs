@@ -97,6 +97,7 @@ impl Governance {
     pub fn is_done(&self, decision: u64) -> bool {
         self.moves.iter().all(|it| it.decision != decision)
             && self.seatings.iter().all(|it| it.decision != decision)
+            && self.departures.iter().all(|it| it.decision != decision)
             && self.rescues.iter().all(|it| it.decision != decision)
             && self.ledger_shards().all(|shard| self.shard(shard).decision != decision || self.is_at_rest(shard))
     }

@@ -28,7 +28,7 @@ pub use moves::Move;
 pub use plan::Plan;
 pub use refusal::{Refused, Warning};
 pub use rescue::Rescue;
-pub use seats::Seating;
+pub use seats::{Departure, Seating};
 pub use shards::Role;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -74,6 +74,7 @@ pub struct Governance {
     shards: Vec<Shard>,
     moves: Vec<Move>,
     seatings: Vec<Seating>,
+    departures: Vec<Departure>,
     rescues: Vec<Rescue>,
     settling: Settling,
     /// Each with when it was retired. None is ever taken again, so no key sits in two shards, or twice in one.
@@ -117,6 +118,7 @@ impl Governance {
             shards: vec![Shard::new(Role::Serving, genesis.time); genesis.directory.committees.len()],
             moves: Vec::new(),
             seatings: Vec::new(),
+            departures: Vec::new(),
             rescues: Vec::new(),
             settling: Settling::default(),
             retired_keys: BTreeMap::new(),

@@ -30,6 +30,16 @@ pub struct Seating {
     pub has_backfilled: bool,
 }
 
+/// X5: a key of governance whose seat has changed hands. Nobody can vouch to a shard for governance's new committee, so that
+/// key could help to show it a false one. Its replacement is done only when every shard knows the true one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Departure {
+    pub key: PublicKey,
+    pub decision: u64,
+    /// Of the first directory that lists the new committee.
+    version: u64,
+}
+
 /// How badly a validator would fit beside others. The less, the better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Crowding {
@@ -51,6 +61,10 @@ fn host(member: &Member) -> &str {
 impl Governance {
     pub fn seatings(&self) -> &[Seating] {
         &self.seatings
+    }
+
+    pub fn departures(&self) -> &[Departure] {
+        &self.departures
     }
 
     /// The standbys that are free, and say that they are ready.
@@ -162,7 +176,7 @@ impl Governance {
         let heard = self
             .observations(seating.shard)
             .filter(|(_, it)| swap.is_some() && it.set_aside.as_deref() == swap.as_ref());
-        // X5: that a shard has heard of its own key only keeps its slices flowing. No money rests on it.
+        // X5: that a shard has heard of its own key only shows that it is in touch. No money rests on it.
         if heard.count() >= BACKING {
             self.on_set_aside(seating.shard, seating.decision, seating.attempt);
         }
@@ -189,6 +203,7 @@ impl Governance {
     }
 
     pub(crate) fn advance_seatings(&mut self) {
+        self.departures = self.departures.iter().filter(|it| self.departure_awaits(it).is_some()).cloned().collect();
         self.seatings.clone().iter().for_each(|it| self.confirm_by_reports(it));
         for index in 0..self.seatings.len() {
             self.count_again_if_held_up(index);
@@ -212,10 +227,11 @@ impl Governance {
                     self.seatings[index].has_backfilled = true;
                     // The wait ends well before this standby would be given up.
                     let is_rested = |at| self.has_passed(backfill_limit_ms(&self.policy) / 2, at);
+                    // One whose key was counted again has had its turn already.
                     let hurries = aware.is_none()
                         && has_failed(self, shard, sitting[seat.index()])
                         && self.has_other_holders(shard, &sitting[seat.index()])
-                        && self.shard(shard).hurried_at.is_none_or(is_rested);
+                        && (attempt > 0 || self.shard(shard).hurried_at.is_none_or(is_rested));
                     if hurries {
                         self.shard_mut(shard).hurried_at = Some(self.time);
                     }
@@ -267,13 +283,12 @@ impl Governance {
         if shard != ShardId::GOVERNANCE && self.leaving_key(seating).is_some() && self.ledger_shards().any(holds_up) {
             self.seatings[index].aware = None;
             self.seatings[index].attempt += 1;
-            // Its own shard goes on doing without the key where it can, or those who have not heard would refuse its slices.
-            let told: Vec<_> = self.ledger_shards().filter(|&it| it != shard).collect();
+            let told: Vec<_> = self.ledger_shards().collect();
             told.into_iter().for_each(|it| self.order(it, Order::CountAgain { shard }));
         }
     }
 
-    /// X5: the key's own shard hears first, so that its slices do without that key before any other refuses it.
+    /// X5: the key's own shard hears first, so that no other refuses its slices while it is not even in touch with governance.
     fn on_set_aside(&mut self, by: ShardId, decision: u64, attempt: u64) {
         let Some(index) = self.seatings.iter().position(|it| (it.decision, it.attempt) == (decision, attempt)) else {
             return;
@@ -323,6 +338,14 @@ impl Governance {
         }
     }
 
+    /// X5: a shard that has not shown that it knows the new committee, if any. One that awaits its charter learns it from that.
+    pub fn departure_awaits(&self, departure: &Departure) -> Option<ShardId> {
+        self.ledger_shards().find(|&it| {
+            let state = self.shard(it);
+            state.holds_version < departure.version && state.excused_in.is_none() && !self.awaits_charter(it)
+        })
+    }
+
     /// A final header of that shard has this version of the directory.
     pub fn note_version(&mut self, shard: ShardId, version: u64) {
         let shard = self.shard_mut(shard);
@@ -350,8 +373,12 @@ impl Governance {
             return;
         }
         if committee.members != listed.members {
+            let own = self.seatings.iter().find(|it| it.shard == shard && shard == ShardId::GOVERNANCE);
+            let leaving = own.and_then(|it| Some((self.leaving_key(it)?, it.decision)));
             self.totals.seats_replaced += u64::from(committee.keys() != listed.keys());
             self.change(Change::Committee(committee.clone()));
+            let version = self.directory.version;
+            self.departures.extend(leaving.map(|(key, decision)| Departure { key, decision, version }));
         }
         self.seatings.retain(|seating| seating.shard != shard || *committee.member(seating.seat) != seating.incoming);
         self.rescues.retain(|rescue| rescue.shard != shard);

@@ -17,7 +17,8 @@ pub enum Order {
     Seat { sitting: Box<[PublicKey; SEATS]>, seat: Seat, member: Member, rejoin: Option<[u8; 16]> },
     /// G2: confirm once all that you have sent so far is acknowledged.
     Flush { round: u64 },
-    /// X5: a key of `shard` is about to leave. Count its attestations only beside its standby's, and confirm that.
+    /// X5: a key of `shard` is about to leave. Take nothing from a ledger shard's committee with that key, and count one of
+    /// governance only beside its standby. Confirm that.
     SetAside { shard: ShardId, keys: Swap, decision: u64, attempt: u64 },
     /// X5: the key of `shard` that was last set aside stays for now. Count its attestations again.
     CountAgain { shard: ShardId },

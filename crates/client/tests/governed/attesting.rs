@@ -265,9 +265,27 @@ fn nor_if_the_standby_has_died_too() {
     assert!(a_credit_lands(&mut network));
 }
 
-/// B has no fault. A goes on refusing the key, so B's slices must go on doing without it.
+/// A takes nothing from B while the key is set aside, so a dead one is counted again too.
 #[test]
-fn credits_flow_though_governance_goes_down_before_all_have_heard_that_a_key_counts_again() {
+fn nor_if_the_key_is_dead() {
+    let (mut network, seating) = a_shard_drops_out_as_a_sound_key_is_set_aside(B);
+    network.meddle(|_, _, _| true);
+    network.kill([network.committee(B).keys()[1]]);
+    assert!(a_credit_lands(&mut network), "the credit waits for a third shard");
+    network.boot(fixtures::committee(C).keys()[..3].to_vec());
+    network.see_through(seating);
+    network.audit();
+}
+
+/// The fare is paid, and its credit waits for governance and no longer.
+fn a_credit_waits_until_governance_is_back(mut network: Network, governance: [PublicKey; SEATS]) {
+    assert!(!a_credit_lands(&mut network));
+    network.boot(governance);
+    assert!(a_credit_lands(&mut network));
+}
+
+#[test]
+fn credits_wait_if_governance_goes_down_before_all_have_heard_that_a_key_counts_again() {
     let (mut network, _) = a_shard_drops_out_as_a_sound_key_is_set_aside(B);
     let [late, governance] = [A, GOV].map(|shard| network.committee(shard).keys());
     network.meddle(move |from, to, it| {
@@ -276,7 +294,8 @@ fn credits_flow_though_governance_goes_down_before_all_have_heard_that_a_key_cou
     network.until("it counts again", |it| it.state().seatings()[0].aware.is_none());
     network.wait(secs(1));
     network.kill(governance);
-    assert!(a_credit_lands(&mut network));
+    network.meddle(|_, _, _| true);
+    a_credit_waits_until_governance_is_back(network, governance);
 }
 
 /// C has confirmed, but that arrives only after the key has been counted again, and set aside anew. C may be counting it.
@@ -311,10 +330,11 @@ fn a_shard_that_drops_out_as_a_sound_key_of_governance_is_set_aside_holds_back_n
 
 /// Nobody is left to tell A that the key counts again.
 #[test]
-fn credits_flow_beside_two_faults_while_a_sound_key_is_set_aside_and_governance_is_down() {
+fn credits_wait_beside_two_faults_while_a_sound_key_is_set_aside_and_governance_is_down() {
     let (mut network, _) = a_shard_drops_out_as_a_sound_key_is_set_aside(B);
-    network.kill(network.committee(GOV).keys());
-    assert!(a_credit_lands(&mut network), "the credit waits for governance");
+    let governance = network.committee(GOV).keys();
+    network.kill(governance);
+    a_credit_waits_until_governance_is_back(network, governance);
 }
 
 /// The runbook's way on if the shard cannot be rescued.

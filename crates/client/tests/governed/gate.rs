@@ -176,6 +176,14 @@ impl Network {
         })
     }
 
+    /// For a replacement in governance, which is not done until every shard has heard of it.
+    #[track_caller]
+    pub fn see_seated(&mut self, decision: u64) {
+        self.until("the seat has changed hands", |it| {
+            it.state().totals().decisions >= decision && it.state().seatings().iter().all(|it| it.decision != decision)
+        });
+    }
+
     #[track_caller]
     pub fn carry_out(&mut self, action: Action) -> Duration {
         let decision = self.order(action);

@@ -94,9 +94,9 @@ fn attested(mut slice: Slice, seats: &[usize], by_standby: Option<u64>) -> Box<S
 fn a_key_that_is_set_aside_counts_only_beside_its_own_standby_and_four_others() {
     let network = quiet(2);
     with_draft(&network, |draft| {
-        let order = invented(&network, GOV, draft.counts(GOV).received, vec![set_aside(B, swap(B, 0, 0))], &[]);
+        let order = invented(&network, GOV, draft.counts(GOV).received, vec![set_aside(GOV, swap(GOV, 0, 0))], &[]);
         draft.add(Entry::Slice(Box::new(order)), &Zip215).unwrap();
-        let slice = invented(&network, B, draft.counts(B).received, vec![credit()], &[]);
+        let slice = invented(&network, GOV, draft.counts(GOV).received, vec![credit()], &[]);
         let by = |seats: &[usize], standby| attested(slice.clone(), seats, standby);
         let mut forged = by(&[0, 1, 2, 3, 4], Some(1));
         forged.source.standby.as_mut().unwrap().0 = standby(0).1.key;
@@ -106,6 +106,30 @@ fn a_key_that_is_set_aside_counts_only_beside_its_own_standby_and_four_others() 
         assert_eq!(add(forged), Err(Invalid::BadSignature.into()));
         assert_eq!(add(by(&[1, 2, 3, 4], Some(0))), Err(Invalid::NoQuorum.into()));
         assert_eq!(add(by(&[0, 1, 2, 3, 4], Some(0))), Ok(()));
+    });
+}
+
+/// Not by six others, not beside the standby, and not after the very succession that is due.
+#[test]
+fn a_shard_takes_nothing_from_a_ledger_shard_whose_key_it_has_set_aside() {
+    let network = quiet(2);
+    with_draft(&network, |draft| {
+        let (start, cursor, due) = (draft.counts(GOV).received, draft.counts(B).received, swap(B, 2, 0));
+        let mut add = |entry| draft.add(entry, &Zip215);
+        let order = |start, entry| Entry::Slice(Box::new(invented(&network, GOV, start, vec![entry], &[])));
+        add(order(start, set_aside(B, due))).unwrap();
+        let slice = invented(&network, B, cursor, vec![credit()], &[]);
+        let by = |seats: &[usize], standby| Entry::Slice(attested(slice.clone(), seats, standby));
+        let successions = invented(&network, B, cursor, vec![], &[due, swap(B, 0, 9), swap(B, 1, 8)]).successions;
+        let refused = [
+            by(&[0, 1, 3, 4, 5, 6], None),
+            by(&[0, 1, 2, 3, 4], Some(0)),
+            credit_after(&network, B, cursor, &[due], 0),
+            Entry::Successions(SuccessionPage { sender: B, successions }),
+        ];
+        refused.into_iter().for_each(|entry| assert_eq!(add(entry), Err(Rejected::AwaitsGovernance)));
+        add(order(start + 1, StreamEntry::Order(Box::new(Order::CountAgain { shard: B })))).unwrap();
+        assert_eq!(add(by(&[0, 1, 2, 3, 4], None)), Ok(()));
     });
 }
 
@@ -225,8 +249,10 @@ fn a_standby_that_has_left_in_its_turn_vouches_for_no_key() {
         true
     });
     let replace = |validator, number| Action::Replace { validator, standby: Some(standby(number).1.key) };
-    network.carry_out(replace(first[0], 0));
-    network.carry_out(replace(standby(0).1.key, 1));
+    for action in [replace(first[0], 0), replace(standby(0).1.key, 1)] {
+        let decision = network.order(action);
+        network.see_seated(decision);
+    }
     let third = network.order(replace(first[1], 2));
     network.wait(secs(10));
     assert_eq!(network.state().seating_awaits(&network.state().seatings()[0]), Some(A));
@@ -258,17 +284,24 @@ fn credit_after(network: &Network, sender: ShardId, cursor: u64, swaps: &[Swap],
 fn a_key_that_is_set_aside_signs_no_succession_but_to_its_standby() {
     let network = quiet(2);
     with_draft(&network, |draft| {
-        let order = invented(&network, GOV, draft.counts(GOV).received, vec![set_aside(B, swap(B, 2, 0))], &[]);
+        let order = invented(&network, GOV, draft.counts(GOV).received, vec![set_aside(GOV, swap(GOV, 2, 0))], &[]);
         draft.add(Entry::Slice(Box::new(order)), &Zip215).unwrap();
-        let cursor = draft.counts(B).received;
+        let cursor = draft.counts(GOV).received;
         let mut add = |entry| draft.add(entry, &Zip215);
         for seat in [0, 2] {
-            assert_eq!(add(credit_after(&network, B, cursor, &[swap(B, seat, 9)], 9)), Err(Rejected::AwaitsGovernance));
+            assert_eq!(
+                add(credit_after(&network, GOV, cursor, &[swap(GOV, seat, 9)], 9)),
+                Err(Rejected::AwaitsGovernance)
+            );
         }
         let again = Swap { leaving: standby(8).1.key, standby: standby(7).1.key };
-        let successions = invented(&network, B, cursor, vec![], &[swap(B, 0, 9), swap(B, 1, 8), again]).successions;
-        assert_eq!(add(Entry::Successions(SuccessionPage { sender: B, successions })), Err(Rejected::AwaitsGovernance));
-        assert_eq!(add(credit_after(&network, B, cursor, &[swap(B, 2, 0)], 0)), Ok(()));
+        let successions =
+            invented(&network, GOV, cursor, vec![], &[swap(GOV, 0, 9), swap(GOV, 1, 8), again]).successions;
+        assert_eq!(
+            add(Entry::Successions(SuccessionPage { sender: GOV, successions })),
+            Err(Rejected::AwaitsGovernance)
+        );
+        assert_eq!(add(credit_after(&network, GOV, cursor, &[swap(GOV, 2, 0)], 0)), Ok(()));
     });
 }
 
@@ -319,7 +352,7 @@ fn a_shard_that_was_left_out_after_it_set_a_key_aside_follows_the_true_successio
         let decision = network.order(replace(2));
         network.until("A has heard", |it| it.state().seatings()[0].aware.as_ref().is_some_and(|it| it.contains(&A)));
         network.meddle(move |from, to, _| deaf.contains(&from) == deaf.contains(&to));
-        network.see_through(decision);
+        network.see_seated(decision);
         assert_eq!(network.foremost(A).chain().tip().peer_committee(shard).unwrap().keys(), first);
         network.order(Action::GoOnWithout { shard: A });
         [0, 1].into_iter().for_each(|seat| _ = network.carry_out(replace(seat)));

@@ -388,7 +388,7 @@ fn rescue_a_shard_that_a_seating_awaits(robbed: ShardId, is_chartered_at_once: b
     assert_eq!(network.state().seating_awaits(&network.state().seatings()[0]), Some(A));
     network.boot([of_a[3]]);
     if !is_chartered_at_once {
-        network.see_through(seating);
+        network.see_seated(seating);
         hold_up(&mut network, false);
     }
     network.until("A runs", |network| network.foremost(A).chain().lineage().latest().epoch == Epoch(2));
@@ -779,11 +779,10 @@ fn control_an_emptied_validator_attests_again_once_its_log_has_the_change() {
     network.audit();
 }
 
+/// It does attest that branch. But A takes nothing from the committee whose key it has set aside.
 #[test]
 fn nor_does_one_that_has_lost_its_acquaintances_too() {
-    fixtures::expected_failure("money-x32", "balances, and the supply", || {
-        lead_an_emptied_validator_astray(|_| Acquaintances::default())
-    });
+    lead_an_emptied_validator_astray(|_| Acquaintances::default());
 }
 
 /// Every shard has set seat 0 of B aside, and the order to replace it is on its way.
@@ -940,12 +939,24 @@ fn replay_the_order_on_a_false_branch(has_acquaintances: bool) {
     assert_eq!(verdict, Err(Invalid::RetiredKeys(B)));
 }
 
-/// B replaces seat 0, and A hears of that. Governance hears first from a false branch, which has carried out the same order
-/// one epoch later. Once it has listed that committee, A believes the directory.
+/// The false branch shows A its own succession, to the true keys.
 #[test]
-fn governance_that_has_not_heard_of_a_change_misleads_no_shard_that_has() {
-    let [first, governance] = [B, GOV].map(|shard| fixtures::committee(shard).keys());
-    let ((mut network, _), (mut branch, _)) = (until_the_order(), until_the_order());
+fn a_shard_that_has_not_heard_of_a_change_takes_the_new_committee_only_from_governance() {
+    assert_no_money_is_made(&show_a_false_succession(true));
+}
+
+/// The thief has the key before the replacement is done. Governance lists the false committee, and A believes the directory.
+#[test]
+fn governance_that_has_not_heard_of_a_change_lists_no_false_committee() {
+    let network = show_a_false_succession(false);
+    fixtures::expected_failure("money-x32", "balances, and the supply", || assert_no_money_is_made(&network));
+}
+
+/// B replaces seat 0, and either governance or A is kept from hearing of that. A false branch carries out the same order one
+/// epoch later, and speaks to both.
+fn show_a_false_succession(has_governance_heard: bool) -> Network {
+    let [first, sleepers, governance] = [B, A, GOV].map(|shard| fixtures::committee(shard).keys());
+    let ((mut network, decision), (mut branch, _)) = (until_the_order(), until_the_order());
     let (behind, emptied) = ([first[2], first[3]], first[4]);
     let (kept, orders) = std::sync::mpsc::channel();
     network.meddle(move |from, to, message| {
@@ -953,21 +964,16 @@ fn governance_that_has_not_heard_of_a_change_misleads_no_shard_that_has() {
             kept.send(message.clone()).unwrap();
         }
         let is_of_b = first.contains(&from) || from == standby(0).1.key;
-        !(behind.contains(&from) || behind.contains(&to) || (is_of_b && governance.contains(&to)))
+        let is_lost = if has_governance_heard {
+            sleepers.contains(&from) != sleepers.contains(&to)
+        } else {
+            is_of_b && governance.contains(&to)
+        };
+        !(behind.contains(&from) || behind.contains(&to) || is_lost)
     });
     network.until("the seat has changed hands", |network| network.committee(B).keys() != first);
-    let directory = branch.genesis.directory.clone();
-    let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
-    let pay = |network: &mut Network| {
-        let (fare, leader) = (network.sign(of(B, RIDERS), of(A, MERCHANTS)), network.leader(B));
-        network.give(leader, Input::Connected(GATE), millis(1));
-        network.give(leader, Input::Request(GATE, Request::Pay(fare)), millis(2));
-        network.wait(secs(1));
-    };
-    network.wait(secs(1));
-    pay(&mut network);
-    let known_to_a = |network: &Network| network.foremost(A).chain().tip().peer_committee(B).unwrap().clone();
-    assert_eq!(known_to_a(&network), network.committee(B));
+    network.wait(secs(2));
+    assert_eq!([network.state().is_done(decision), network.machines[&first[0]].retired], [has_governance_heard; 2]);
 
     branch.kill([emptied]);
     (branch.machine(emptied).disk, branch.machine(emptied).acquaintances) = Default::default();
@@ -987,7 +993,11 @@ fn governance_that_has_not_heard_of_a_change_misleads_no_shard_that_has() {
         branch.give(to, Input::Message(governance[6], order.clone()), millis(1));
     }
     branch.wait(secs(3));
-    (0..2).for_each(|_| pay(&mut branch));
+    let directory = branch.genesis.directory.clone();
+    let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
+    let (fare, leader) = (branch.sign(of(B, RIDERS), of(A, MERCHANTS)), branch.leader(B));
+    branch.give(leader, Input::Connected(GATE), millis(1));
+    branch.give(leader, Input::Request(GATE, Request::Pay(fare)), millis(2));
     branch.wait(secs(3));
     assert_eq!(branch.committee(B).keys(), network.committee(B).keys());
 
@@ -998,8 +1008,71 @@ fn governance_that_has_not_heard_of_a_change_misleads_no_shard_that_has() {
         network.give(to, Input::Message(first[6], message), millis(1));
     }
     network.wait(secs(3));
-    show_to_a(&mut network, Slice { successions: Vec::new(), ..longest(A).clone() }, first[6]);
-    fixtures::expected_failure("money-x32", "balances, and the supply", || assert_no_money_is_made(&network));
+    show_to_a(&mut network, longest(A).clone(), first[6]);
+    network
+}
+
+#[test]
+fn a_replacement_in_governance_is_done_only_once_its_key_can_mislead_no_shard() {
+    let network = show_a_false_order(true);
+    assert_eq!(network.foremost(A).chain().tip().counts(B).sent, 0, "A has obeyed a false order");
+}
+
+#[test]
+fn nor_does_that_key_mislead_a_shard_before_then() {
+    let network = show_a_false_order(false);
+    fixtures::expected_failure("money-x32", "A has obeyed a false order", || {
+        assert_eq!(network.foremost(A).chain().tip().counts(B).sent, 0, "A has obeyed a false order");
+    });
+}
+
+/// The same five, in governance. A has set seat 0 aside, and is cut off for a while. On the false branch the seat never changes
+/// hands, and A is ordered to hand a bucket to B.
+fn show_a_false_order(thief_waits_until_done: bool) -> Network {
+    let [first, sleepers, late] = [GOV, A, C].map(|shard| fixtures::committee(shard).keys());
+    let is_late = move |from, it: &PeerMessage| late.contains(&from) && matches!(it, PeerMessage::Relay(_));
+    let until_it_waits_for_c = || {
+        let mut network = Network::start(Setting::paused(3, 1));
+        network.is_quiet = true;
+        network.meddle(move |from, _, it| !is_late(from, it));
+        let decision = network.order(Action::Replace { validator: first[0], standby: None });
+        network
+            .until("A and B have heard", |it| it.state().seatings()[0].aware.as_ref().is_some_and(|it| it.len() == 3));
+        (network, decision)
+    };
+    let ((mut network, decision), (mut branch, _)) = (until_it_waits_for_c(), until_it_waits_for_c());
+    let (behind, emptied) = ([first[2], first[3]], first[4]);
+    let is_in_touch = move |from, to| !behind.contains(&from) && !behind.contains(&to);
+    network.meddle(move |from, to, _| is_in_touch(from, to) && sleepers.contains(&from) == sleepers.contains(&to));
+    network.see_seated(decision);
+    network.wait(secs(10));
+    if thief_waits_until_done && !network.state().is_done(decision) {
+        assert_eq!(network.state().departure_awaits(&network.state().departures()[0]), Some(A));
+        network.meddle(move |from, to, _| is_in_touch(from, to));
+        network.see_through(decision);
+    }
+
+    branch.kill([first[1], emptied, standby(0).1.key]);
+    (branch.machine(emptied).disk, branch.machine(emptied).acquaintances) = Default::default();
+    let (kept, slices) = std::sync::mpsc::channel();
+    branch.meddle(move |from, _, message| {
+        if let PeerMessage::Relay(Relay::Slice(slice)) = message
+            && (slice.sender(), slice.link.peer) == (GOV, A)
+        {
+            kept.send(Slice::clone(slice)).unwrap();
+            return false;
+        }
+        !is_late(from, message)
+    });
+    branch.boot([emptied]);
+    branch.until("it has rejoined", |branch| branch.is_active(emptied));
+    branch.order(Action::Move { from: A, to: Some(B), buckets: 1 });
+    branch.wait(secs(3));
+    let slice = slices.try_iter().max_by_key(|it| it.entries.len()).unwrap();
+    let hands_over = |it: &StreamEntry| matches!(it, StreamEntry::Order(it) if matches!(**it, Order::HandOver { .. }));
+    assert!(slice.entries.iter().any(hands_over));
+    show_to_a(&mut network, slice, first[6]);
+    network
 }
 
 #[test]
@@ -1792,23 +1865,38 @@ fn a_shard_that_is_added_while_a_key_is_set_aside_is_told_and_awaited_too() {
     network.audit();
 }
 
-/// X5: B's slices do without the key before C refuses it, so they need no governance.
+/// X5: only governance can tell C who sits in B. A has set nothing aside.
 #[test]
-fn credits_flow_while_a_key_is_set_aside_and_governance_is_down() {
+fn while_a_key_is_set_aside_its_shards_credits_wait_for_governance_and_fares_do_not() {
     let mut network = Network::start(Setting::paused(3, 1));
     network.is_quiet = true;
     let [late, keys, governance] = [A, B, GOV].map(|shard| network.committee(shard).keys());
+    network.gate.reads_after_paying = false;
     network.open_gates();
     network.meddle(move |from, to, it| {
         !(governance.contains(&from) && late.contains(&to) && matches!(it, PeerMessage::Relay(_)))
     });
-    network.order(Action::Replace { validator: keys[0], standby: None });
+    let decision = network.order(Action::Replace { validator: keys[0], standby: None });
     network.until("C has heard", |it| it.state().seatings()[0].aware.as_ref().is_some_and(|it| it.contains(&C)));
     network.kill(governance);
+    let received = |it: &Network, from, to| it.foremost(to).chain().tip().counts(from).received;
+    let sent = |it: &Network, from, to| it.foremost(from).chain().tip().counts(to).sent;
+    let before = received(&network, B, C);
     network.wait(secs(1));
-    let sent = network.foremost(B).chain().tip().counts(C).sent;
-    let waited = network.until("they land", |it| it.foremost(C).chain().tip().counts(B).received >= sent);
-    assert!(waited < secs(1), "{waited:?}");
+    for (from, to) in [(B, A), (A, B), (C, B), (A, C), (C, A)] {
+        let due = sent(&network, from, to);
+        let waited = network.until("the others land", |it| received(it, from, to) >= due);
+        assert!(waited < secs(1), "{waited:?}");
+    }
+    assert!(received(&network, B, C) == before && sent(&network, B, C) > before);
+
+    network.meddle(|_, _, _| true);
+    network.boot(governance);
+    network.see_through(decision);
+    let due = sent(&network, B, C);
+    let waited = network.until("they land", |it| received(it, B, C) >= due);
+    assert!(waited < secs(3), "{waited:?}");
+    network.audit();
 }
 
 /// X2: they vote, so their shard goes on and keeps its leader. One of them spoils its attestations, the other gives none.

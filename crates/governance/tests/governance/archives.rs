@@ -223,3 +223,32 @@ fn a_second_dead_seat_waits_for_the_backfill_but_no_longer_than_half_an_hour_and
     assert!(!run(&mut bench, 1, 1700));
     assert!(run(&mut bench, 1, 101));
 }
+
+/// X5: its key was counted again because a shard stalled. It has had its turn to go before the backfill.
+#[test]
+fn a_dead_seat_that_a_stalled_shard_held_up_does_not_wait_for_the_backfill_afterwards() {
+    let mut bench = Bench::new(2, |genesis| genesis.directory.standbys = vec![standby(0, "spare")]);
+    bench.command(Action::Replace { validator: key(A, 3), standby: None });
+    let run = |bench: &mut Bench, seconds, stalled_ms| {
+        for _ in 0..seconds {
+            let time = bench.state.time() + Duration::from_secs(1);
+            bench.state.begin_block(time);
+            let of_a = Observations { absent_ms: vec![(key(A, 3), 60_000)], ..fixtures::all_well(A) };
+            let of_b = Observations { stalled_ms, ..fixtures::all_well(B) };
+            let seated = [of_a, of_b].into_iter().flat_map(|seen| {
+                [0, 1, 2, 4, 5, 6].map(|seat| (key(seen.shard, seat), Condition::Seated(seen.clone())))
+            });
+            for (validator, condition) in seated.chain([(standby(0, "").key, Condition::Backfilling)]) {
+                let (process, directory_version) = (fixtures::PROCESS, fixtures::LATEST_VERSION);
+                bench.state.hear(&Health { validator, process, time, directory_version, condition, testimony: None });
+            }
+            // No shard confirms anything.
+            bench.state.end_block();
+        }
+        let seating = &bench.state.seatings()[0];
+        (seating.attempt, seating.aware.is_some())
+    };
+    assert_eq!(run(&mut bench, 2, None), (0, true));
+    assert_eq!(run(&mut bench, 30, Some(60_000)), (1, false));
+    assert_eq!(run(&mut bench, 60, None), (1, true));
+}
