@@ -42,5 +42,6 @@ Its saved receipts need the old build too.
 - There are an order and a confirmation `SetAside`. A shard's state holds the keys that are set aside, and a seating who has confirmed that. Governance no longer notes when keys left ([money-x12](money-x12-a-validator-left-behind.md)).
 - A charter names governance's committee ([money-x30](money-x30-a-detour-in-governances-successions.md)), and the state root covers the changes of keys in a bulletin ([money-x31](money-x31-a-detour-spoilt-every-snapshot.md)).
 - A committee names the block that seated it ([money-x32](money-x32-an-emptied-validator-attests-a-false-branch.md)), and so does `acquaintances.json` ([money-x35](money-x35-a-false-branch-that-seats-the-true-keys.md)).
+- No slice or page of a ledger shard enters a ledger's block while its key is set aside, and governance's state lists its own keys of whose leaving a shard has yet to hear ([money-x32](money-x32-an-emptied-validator-attests-a-false-branch.md)).
 - The log's records of backfilled blocks hold only the blocks that were new ([archive-x26](archive-x26-runs-that-repeat-each-other.md)).
 - The archive has a table `marks`, and one more column each in `shards` and `gaps` ([money-x28](money-x28-a-false-past-of-a-retired-shard.md)).

@@ -29,18 +29,16 @@ show the rescued shard a false slice by the key that left, two liars and two oth
 ## A ledger shard's key is counted again
 
 **Fix** (X5, `governance/seats.rs`). If an awaited shard has been marked stalled for as long as it takes to call a validator dead (10 s by default), governance tells the other shards to count the key again.
-The key still sits, so that is safe. The seating then waits as one that has not begun, and sets the key aside anew once the shard is back. A dead key stays set aside.
+The key still sits, so that is safe. The seating then waits as one that has not begun, and sets the key aside anew once the shard is back.
 
-The key's own shard is not told. It goes on leaving the key out, and uses it only if it finds no five without it in 250 ms. An independent review found why:
-the first version told that shard too. If governance went down before A had heard, A refused B's slices, though B had no fault.
+At first a dead key stayed set aside, and the key's own shard was not told. Since [money-x32](money-x32-an-emptied-validator-attests-a-false-branch.md#a-shard-that-has-not-heard-of-the-change) A takes nothing from B while the key is set aside.
+So every key of a ledger shard is counted again, and every shard is told.
 
 Each order and confirmation names its attempt. Otherwise a late confirmation from the first would let the key leave while a shard counts it.
 
-**Tests.** In `attesting.rs`, `a_shard_that_drops_out_as_a_sound_key_is_set_aside_…` was the expected failure. Since the next fix, this one matters only if the standby has died too, as in `nor_if_the_standby_has_died_too`. `a_confirmation_from_before_…` sees the key leave if attempts are not told apart.
-`credits_flow_though_governance_goes_down_…` fails if the key's own shard is told.
+**Tests.** In `attesting.rs`, `a_shard_that_drops_out_as_a_sound_key_is_set_aside_…` was the expected failure. `a_confirmation_from_before_…` sees the key leave if attempts are not told apart.
 
 **Cost.** There is an order `CountAgain`. The order and the confirmation `SetAside`, and each seating in governance's state, have one more number. Such a seating repeats its two exchanges.
-Beside two faults, B's slices leave 250 ms late. If the seating is then called off, that holds until B's next replacement or rescue.
 
 ## The standby attests too
 
@@ -55,8 +53,9 @@ at most two of that committee lie, and at most two have missed the change, the s
 
 Governance's and a shard's sound validators can now be replaced at once, beside two faults in each. So the rule of money-x12 that made one wait for the other is gone.
 
-**Tests.** In `attesting.rs`, `a_shard_that_drops_out_as_a_sound_key_of_governance_…` was the expected failure. It and `credits_flow_beside_two_faults_…` wait in vain without the standby's attestation.
+**Tests.** In `attesting.rs`, `a_shard_that_drops_out_as_a_sound_key_of_governance_…` was the expected failure. It waits in vain without the standby's attestation.
 In `setting_aside.rs`, `a_key_that_is_set_aside_counts_only_beside_…` fails if any other standby will do. `a_standby_that_has_left_in_its_turn_…` fails if one will do that is set aside itself.
 
 **Cost.** A slice has one more byte, or 97 with a standby's attestation. The order names one more key. Beside two faults, slices leave 250 ms late, and wait for the standby to have their block.
 A standby that dies meanwhile is one of its committee's faults.
+Since money-x32 this serves only slices to and from governance. Credits between ledger shards wait for governance instead.

@@ -21,7 +21,7 @@ This replaces the rule of money-9 that no shard may fall three keys behind. The 
 
 Two faults in each shard must stop neither credits nor healing. If the key is one of the two, five others are left. If it is a sound one, only four may be:
 
-- The key's own shard hears first, and leaves the key out of its slices. So none is refused if governance goes down halfway.
+- The key's own shard hears first, and leaves the key out of its slices.
 - Governance counts the key until it orders the seat to change, since the shard's own confirmation may need it.
 - A sender that has no five without the key after 250 ms also sends its slices with it. So governance can still tell those who have not heard, even of one of its own keys.
 - A key that is set aside is sure to leave: the seating can no longer be called off, but by a rescue or a retirement ([meet-x3](meet-x3-a-key-that-stays-set-aside.md) has since added a way back). Nothing is set aside while another shard is marked stalled.
@@ -35,7 +35,7 @@ An independent review found two ways in which the first version waited for good.
 Their tests are `sound_validators_of_governance_and_a_shard_…` and `a_validator_that_dies_beside_two_liars_is_replaced` in `attesting.rs`. Each waited in vain without its fix.
 
 **Tests.** In `client/tests/governed/standstills.rs`, `nor_if_a_validator_that_voted_for_that_block_…` was the expected failure, and makes money without the wait. `nor_if_two_have_…`
-makes money if a shard counts the key. `a_sound_validator_is_replaced_though_two_others_attest_nothing_…` stalls without the second sending, and `credits_flow_while_a_key_is_set_aside_…` if the sender does not leave the key out.
+makes money if a shard counts the key. `a_sound_validator_is_replaced_though_two_others_attest_nothing_…` stalls without the second sending.
 Stories that replace a validator while a shard is down now say `go-on-without` first.
 
 **Cost.** While one shard is stalled, cut off or switched off, no validator is replaced anywhere, where each committee could replace two. A dead one or a liar keeps its seat until that shard is back,
@@ -44,4 +44,4 @@ rescued or retired, or the operators go on without it. `status` names the shard.
 A standby that dies while the key is set aside is seated all the same, as one of the shard's faults. The rule also brought two stalls, which are fixed:
 [meet-x2](meet-x2-governances-seat-waits-for-itself.md) and [meet-x3](meet-x3-a-key-that-stays-set-aside.md). There is a new order, a new confirmation, and new state roots.
 
-**What remains.** A third honest validator can forget the change: [money-x32](money-x32-an-emptied-validator-attests-a-false-branch.md). `admin go-on-without` takes the old risk. The validators that were left behind are still misled, as is any node that has not heard ([guarantees.md](../docs/guarantees.md)).
+**What remains.** A third honest validator can forget the change. So a ledger shard now takes nothing at all from one whose key it has set aside, and the count above serves only slices to and from governance: [money-x32](money-x32-an-emptied-validator-attests-a-false-branch.md). `admin go-on-without` takes the old risk. The validators that were left behind are still misled, as is any node that has not heard ([guarantees.md](../docs/guarantees.md)).
