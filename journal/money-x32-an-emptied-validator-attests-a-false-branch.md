@@ -60,7 +60,7 @@ The seat changes, and the old validator erases its key, as early as before. The 
 
 **Test.** `a_replacement_in_governance_is_done_only_once_…`, in `standstills.rs`, gives the thief the key as soon as the replacement is done. A obeys the false order without the fix.
 
-**Cost.** Such a replacement is done about a second later. While a shard is out of touch it stays pending, and `status` names that shard. Governance's state has one more list.
+**Cost.** Such a replacement is done one exchange with every shard later. While a shard is out of touch it stays pending, and `status` names that shard. Governance's state has one more list.
 
 ## What remains
 
