@@ -626,7 +626,9 @@ fn while_governance_is_down_a_checkpoint_pays_in_a_shard_that_was_added_since() 
     let checkpoint = network.gate.session.checkpoint();
     network.carry_out(Action::AddShard { standbys: Vec::new() });
     network.wait_until_settled();
-    network.carry_out(Action::Replace { validator: network.committee(GOV).key(Seat::new(3)), standby: None });
+    let validator = network.committee(GOV).key(Seat::new(3));
+    let decision = network.order(Action::Replace { validator, standby: None });
+    network.see_seated(decision);
     network.wait(secs(130));
     let directory = network.state().directory().clone();
     let rider = RIDERS.into_iter().find(|&it| directory.shard_of(&address(it)) == ShardId(2)).unwrap();
