@@ -376,12 +376,12 @@ fn the_formats_are_pinned() {
     for (name, expected) in [
         (
             "log-000000000000",
-            "5670392c 524c 0200 0000000000000000 0000000000000000 0000000000000000 \
+            "59f96ca2 524c 0300 0000000000000000 0000000000000000 0000000000000000 \
              10000000 00000000 0500000000000000 04000000 766f7465",
         ),
         (
             "snapshot-000000000007",
-            "e8b9c987 5253 0200 0700000000000000 0000000000000000 0200000000000000 \
+            "e7309c09 5253 0300 0700000000000000 0000000000000000 0200000000000000 \
              04000000 00000000 70617274",
         ),
     ] {
@@ -403,7 +403,7 @@ fn another_version_is_refused_and_left_alone() {
 
     let error = Log::open(disk.clone(), config(), |_, _| {}).err().unwrap();
 
-    assert!(error.to_string().starts_with("log-000000000000 has format version 1, and this build reads version 2"));
+    assert!(error.to_string().starts_with("log-000000000000 has format version 1, and this build reads version 3"));
     assert_eq!(disk.changes(), changes);
 }
 

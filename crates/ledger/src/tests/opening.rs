@@ -6,7 +6,7 @@ const FIRST_ACCOUNT: usize = MAGIC.len() + 2;
 #[test]
 fn the_format_is_pinned() {
     let (file, summary) = write(&PLACEMENT, SHARD, &[(HELD[0], Amount(0x0102))]).unwrap();
-    assert_eq!(file, [&b"ridgeline-opens\n\x02\0"[..], &HELD[0].0.0, &[2, 1, 0, 0, 0, 0, 0, 0]].concat());
+    assert_eq!(file, [&b"ridgeline-opens\n\x03\0"[..], &HELD[0].0.0, &[2, 1, 0, 0, 0, 0, 0, 0]].concat());
     assert_eq!((summary.accounts, summary.total), (1, Amount(0x0102)));
 }
 
