@@ -96,7 +96,8 @@ fn health() -> Box<SignedHealth> {
     let ahead_s = vec![(NEIGHBOUR, [7; SEATS])];
     let condition = Condition::Seated(Observations { caught, set_aside, ahead_s, ..fixtures::all_well(SHARD) });
     let (validator, process, time) = (key(0), fixtures::PROCESS, fixtures::START);
-    let health = Health { validator, process, time, directory_version: 0, condition, testimony: None };
+    let health =
+        Health { validator, process, time, directory_version: 0, condition, testimony: None, rejoin: Some([7; 16]) };
     Box::new(health.sign(fixtures::NETWORK, secret(0)))
 }
 
@@ -169,7 +170,7 @@ fn stream_entries() -> Vec<StreamEntry> {
     ];
     let orders = [
         Order::HandOver { run, to: shard },
-        Order::Seat { sitting: Box::new(committee.keys()), seat: Seat::new(1), member },
+        Order::Seat { sitting: Box::new(committee.keys()), seat: Seat::new(1), member, rejoin: Some([7; 16]) },
         Order::Flush { round: 1 },
         Order::SetAside { shard, keys, decision: 1, attempt: 1 },
         Order::CountAgain { shard },

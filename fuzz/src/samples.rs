@@ -64,8 +64,15 @@ fn governances_news() -> (Slice, Bulletin) {
     let (standby, validator) = (standby_key(0), chain.committee().key(Seat::new(6)));
     let report = |condition, time| {
         let (process, directory_version) = (fixtures::PROCESS, fixtures::LATEST_VERSION);
-        let health =
-            Health { validator: standby.public(), process, time, directory_version, condition, testimony: None };
+        let health = Health {
+            validator: standby.public(),
+            process,
+            time,
+            directory_version,
+            condition,
+            testimony: None,
+            rejoin: None,
+        };
         Entry::Health(Box::new(health.sign(fixtures::NETWORK, &standby)))
     };
     commit(&mut chain, [report(Condition::Spare, fixtures::START)]);

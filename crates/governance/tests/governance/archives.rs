@@ -240,7 +240,15 @@ fn a_dead_seat_that_a_stalled_shard_held_up_does_not_wait_for_the_backfill_after
             });
             for (validator, condition) in seated.chain([(standby(0, "").key, Condition::Backfilling)]) {
                 let (process, directory_version) = (fixtures::PROCESS, fixtures::LATEST_VERSION);
-                bench.state.hear(&Health { validator, process, time, directory_version, condition, testimony: None });
+                bench.state.hear(&Health {
+                    validator,
+                    process,
+                    time,
+                    directory_version,
+                    condition,
+                    testimony: None,
+                    rejoin: None,
+                });
             }
             // No shard confirms anything.
             bench.state.end_block();
