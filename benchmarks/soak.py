@@ -2,7 +2,8 @@
 """The full network under a seeded random mix of faults, for long enough to see whether anything grows.
 
     cargo build --release
-    benchmarks/soak.py --out DIR [--minutes 30] [--seed 1] [--shards 48] [options of `ridgeline-lab run`]
+    benchmarks/soak.py --out DIR [--minutes 30] [--seed 1] [--shards 48] [--default-policy] [--reboots]
+        [options of `ridgeline-lab run`]
 
 Every 30 s it notes each validator's memory, disk and file descriptors in DIR/samples.csv. The figures are in
 journal/soak.md.
@@ -39,9 +40,13 @@ SAMPLE_SECONDS = 30
 SETTINGS = [
     "--wallets=1000000", "--rate=1500", "--set=shortest_block_interval_ms=100", "--set=snapshot_every_bytes=4000000",
     "--set=store.retain_bytes=6000000", "--set=store.segment_bytes=1048576",
-    # The policy stays on, but must not spend the standbys on those who will be back, nor mind a busy machine.
-    "--policy=dead_after_ms=40000", "--policy=slow_ms=2000",
 ]
+# The policy stays on, but must not spend the standbys on those who will be back, nor mind a busy machine.
+MILD_POLICY = ["--policy=dead_after_ms=40000", "--policy=slow_ms=2000"]
+# The default policy replaces whoever is missed for 10 s. Allow a second for the return.
+ABSENCES, LONG_ABSENCE_MS = {"kill", "pause", "isolate", "split", "gag"}, 9_000
+# With `--reboots`, the share of the bouts in which three or more of a shard's machines lose power together.
+POWER_CUTS = 1 / 6
 Sample = collections.namedtuple("Sample", "name pid rss disk descriptors")
 
 
@@ -77,15 +82,38 @@ def bout(shard, traitors, rng):
     return [row for begin, _ in both for row in begin], list(dict.fromkeys(row for _, end in both for row in end))
 
 
-def schedule(shards, seconds, seed):
-    rng, rows = random.Random(seed), []
+def rebooted(rows):
+    """The same rows, but every restart is without a bookmark. A row has one `arg`, so a harmed disk takes a second row."""
+    for action, who, arg in rows:
+        if action == "restart":
+            yield action, who, "reboot"
+        if action != "restart" or arg:
+            yield action, who, arg
+
+
+def power_cut(rng):
+    """All come back, since a muster waits for all seven (R6). Either they are off for the bout, or the cut ends it, and
+    one or two disks go back to its beginning."""
+    seats = rng.sample(SEATS, rng.choice([3, 4, 5, 6, 7, 7, 7, 7]))
+    olds = rng.choice([0, 0, 1, 2])
+    old, rest = "+".join(seats[:olds]), "+".join(seats[olds:])
+    cut, back = ("kill", "+".join(seats), ""), ("restart", rest, "")
+    return ([("save-disk", old, "")], [cut, ("restart", old, "old-disk"), back]) if old else ([cut], [back])
+
+
+def schedule(shards, seconds, seed, reboots):
+    """The rows, and how many validators they keep away for long enough that the default policy may replace them."""
+    rng, rows, long_absences = random.Random(seed), [], 0
     for shard in [*range(shards), "gov"]:
         at, traitors = 5_000 + rng.randrange(REST_MS[0] * 2), rng.sample(SEATS, 2)
         while (until := at + rng.randint(*BOUT_MS)) < 1000 * seconds:
-            for when, some in zip((at, until), bout(shard, traitors, rng)):
+            begin, end = power_cut(rng) if reboots and rng.random() < POWER_CUTS else bout(shard, traitors, rng)
+            if until - at >= LONG_ABSENCE_MS:
+                long_absences += sum(action in ABSENCES for action, _, _ in begin)
+            for when, some in ((at, begin), (until, rebooted(end) if reboots else end)):
                 rows += [(when, action, shard, who, arg) for action, who, arg in some]
             at = until + rng.randint(*REST_MS)
-    return sorted(rows, key=lambda row: row[0])
+    return sorted(rows, key=lambda row: row[0]), long_absences
 
 
 def sample(lab):
@@ -132,18 +160,21 @@ def main():
     parser.add_argument("--minutes", type=int, default=30)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--shards", type=int, default=48)
+    parser.add_argument("--default-policy", action="store_true", help="leave governance's policy as it is by default")
+    parser.add_argument("--reboots", action="store_true", help="every restart erases the bookmark, and shards lose power")
     parser.add_argument("--lab", default="target/release/ridgeline-lab")
     options, rest = parser.parse_known_args()
 
     out, seconds = options.out.resolve(), 60 * options.minutes
     out.mkdir(parents=True, exist_ok=True)
-    rows = schedule(options.shards, seconds, options.seed)
+    rows, long_absences = schedule(options.shards, seconds, options.seed, options.reboots)
     with open(out / "faults.csv", "w", newline="") as file:
         csv.writer(file, lineterminator="\n").writerows([("at_ms", "action", "shard", "validators", "arg"), *rows])
-    standbys = 4 + round(sum(STANDBYS.get(row[4], 0) for row in rows))
+    standbys = 4 + round(sum(STANDBYS.get(row[4], 0) for row in rows)) + (long_absences if options.default_policy else 0)
+    policy = [] if options.default_policy else MILD_POLICY
     lab = subprocess.Popen([
         options.lab, "run", f"--out={out / 'run'}", f"--faults={out / 'faults.csv'}", f"--shards={options.shards}",
-        f"--seconds={seconds}", f"--seed={options.seed}", f"--standbys={standbys}", *SETTINGS, *rest,
+        f"--seconds={seconds}", f"--seed={options.seed}", f"--standbys={standbys}", *SETTINGS, *policy, *rest,
     ])
     began = time.monotonic()
     with open(out / "samples.csv", "w", newline="", buffering=1) as file:
