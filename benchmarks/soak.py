@@ -91,11 +91,15 @@ def rebooted(rows):
             yield action, who, arg
 
 
-def power_cut(rng):
+def power_cut(traitors, rng):
     """All come back, since a muster waits for all seven (R6). Either they are off for the bout, or the cut ends it, and
     one or two disks go back to its beginning."""
     seats = rng.sample(SEATS, rng.choice([3, 4, 5, 6, 7, 7, 7, 7]))
     olds = rng.choice([0, 0, 1, 2])
+    if olds:
+        # One that has lied may have signed more than its disk shows, and then counts as an old disk itself (R2). Three
+        # of those stop a shard by design (R4), so the traitors that lose power are the first to get the old disks.
+        seats.sort(key=lambda seat: seat not in traitors)
     old, rest = "+".join(seats[:olds]), "+".join(seats[olds:])
     cut, back = ("kill", "+".join(seats), ""), ("restart", rest, "")
     return ([("save-disk", old, "")], [cut, ("restart", old, "old-disk"), back]) if old else ([cut], [back])
@@ -107,7 +111,8 @@ def schedule(shards, seconds, seed, reboots):
     for shard in [*range(shards), "gov"]:
         at, traitors = 5_000 + rng.randrange(REST_MS[0] * 2), rng.sample(SEATS, 2)
         while (until := at + rng.randint(*BOUT_MS)) < 1000 * seconds:
-            begin, end = power_cut(rng) if reboots and rng.random() < POWER_CUTS else bout(shard, traitors, rng)
+            is_cut = reboots and rng.random() < POWER_CUTS
+            begin, end = power_cut(traitors, rng) if is_cut else bout(shard, traitors, rng)
             if until - at >= LONG_ABSENCE_MS:
                 long_absences += sum(action in ABSENCES for action, _, _ in begin)
             for when, some in ((at, begin), (until, rebooted(end) if reboots else end)):

@@ -127,3 +127,38 @@ On `2f478bc`, with all 343 processes on one quiet 32-core machine with IFMA:
 
 Seats 0 and 1 lead the first two views. The checker passed. All 3,597,678 fares were paid, with a median wait of 70 ms, a p99 of 199 ms and a longest wait of 551 ms. The slowest credit took 3.5 s.
 There were 177 view changes, and every validator had recovered when the load ended.
+
+## After the fixes: the default policy, and reboots
+
+Release builds of `346ba74`, with 48 shards, 1,000,000 wallets and 1,500 fares a second. Two or three soaks ran at once, beside other
+work that kept all 32 cores full (load averages of 100 to 820), so the waits say little. All but the first kept their disks in memory,
+where a sync costs nothing.
+
+`--default-policy` leaves governance's policy alone, and starts more standbys. With `--reboots` every restart erases the bookmark,
+and one bout in six is a power cut of three to seven of a shard's machines. Half of the cuts bring back one or two old disks.
+
+| `benchmarks/soak.py` | Minutes | Verdict | Fares | Unknown | p99, ms | View changes | Seats replaced |
+|---|---|---|---|---|---|---|---|
+| `--seed 1` | 30 | passed | 2,698,050 | 25 | 4,530 | 2,779 | 41 |
+| `--seed 1 --default-policy` | 30 | passed | 2,698,050 | 0 | 105 | 334 | 35 |
+| `--seed 1 --reboots`, first workload | 30 | **void: two shards stopped** | 2,698,050 | 14,561 | 1,248 | 494 | 29 |
+| `--seed 2 --reboots --default-policy`, first workload | 22 | passed | 1,979,688 | 219 | 110 | 339 | 16 |
+| `--seed 1 --reboots`, corrected | 18 | passed | 1,618,116 | 303 | 206 | 298 | 18 |
+
+No validator crashed, and none logged an error. Every seat that was replaced unprompted had lied, or had been silent for longer than the policy allows.
+The median validator's memory ended at 33 to 37 MB, with 11 MB of disk. The largest that we traced, up to 163 MB, had all been random liars.
+
+**The first run was starved of disk** from its tenth minute to its twenty-first: hundreds of validators waited in the kernel's write throttle, and
+p99 was 6 s. Governance marked shards as stalled, and 25 fares were turned away as busy. It recovered by itself, and in the last eight minutes
+p99 was under 150 ms. A first try with the default policy shared that disk. We stopped it after eleven minutes, to keep room on the disk, so it has no verdict.
+
+**The default policy is hardly provoked.** It replaces a dead validator after 11 to 13 s, and a bout lasts at most 12. So only two of those 35 seats were replaced for absence.
+
+**The unknown fares of the runs with reboots** were sent to a shard in a power cut, or to the two that stopped. The checker settles them from the log.
+Their gates had not waited out their 35 s; in the lab that takes a "busy".
+
+**A wrong workload stopped two shards,** in the 27th minute. Each had a power cut with two old disks, and a third machine in the cut had been a random liar minutes before.
+That liar signs for views that it has not entered, and its disk does not show it. So its peers' answers proved its disk old (R2), three were
+recovering, and the shard waited for an operator, as it must (agreement-10). That is three faults, and the soak means to make at most two.
+On four shards and governance, such a cut made the former liar recover in all five; without the lie it did so in none, and the run passed.
+Now the old disks go first to the seats that tell a shard's lies. **The corrected workload has not been run for 30 minutes.**
