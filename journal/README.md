@@ -250,6 +250,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [An audit believed keys that governance had said were gone (money-x51)](money-x51-an-audit-believed-a-copy.md)
 - [An archive followed shards that a copy had invented (money-x52)](money-x52-followers-of-invented-shards.md)
 - [A validator went on signing though it could not note a change of keys (money-x39)](money-x39-acquaintances-that-were-not-written.md)
+- [A copy that came in the middle of a step widened an archive's gap (money-x53)](money-x53-a-copy-in-the-middle-of-a-step.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
 - [A bookmark that a move leaves behind vouches for an old folder (muster-3)](muster-3-a-bookmark-left-behind.md)

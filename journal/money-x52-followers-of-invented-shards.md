@@ -7,6 +7,6 @@ A follower ends only with the archive. So they would outlast the copy, and each 
 
 **Fix** (G1, `archive/follow/mod.rs`). It starts them by governance's own directory.
 
-**Test.** `nor_does_it_start_a_follower_for_each_shard_that_it_invents`, in `archive/tests/archive/salvage.rs`.
+**Test.** `no_follower_is_started_for_a_shard_that_a_copy_invents`, in `archive/tests/archive/salvage.rs`.
 
 **Cost.** None that we know of. It already took nothing of a shard that only a copy lists.

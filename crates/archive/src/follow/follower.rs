@@ -510,7 +510,7 @@ impl<'a> Follower<'a> {
             let are_listed = |known: &Directory| {
                 offered.lineage().warrants().all(|shown| known.notices.charters.contains(&shown.charter))
             };
-            if runtime.block_on(client.directory()).is_ok_and(|known| are_listed(&known)) {
+            if runtime.block_on(client.governances_directory()).is_ok_and(|known| are_listed(&known)) {
                 self.salvage.keep(offered);
             }
             self.miss(&"no validator of governance has shown a warrant of the state to go on from");

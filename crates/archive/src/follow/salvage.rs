@@ -1,7 +1,7 @@
 //! N3: where an archive goes on that must accept a gap. Validators keep the blocks that it has not signed for, and a
 //! snapshot to execute them on. It takes the oldest snapshot that is on offer, so the gap leaves those blocks out.
 
-use super::source::is_busy;
+use super::source::{is_busy, unless_disputed};
 use chain::{BadSnapshot, Chain, Restore};
 use client::{Client, Question, Unknown};
 use protocol::wire::{PartId, Refusal, Reply};
@@ -176,7 +176,10 @@ impl Salvage {
     fn ask_all(&self, question: Question) -> Vec<(Seat, Result<Reply, Unknown>)> {
         let ask = |seat| {
             let (client, shard) = (self.client.clone(), self.shard);
-            self.runtime.spawn(async move { (seat, client.ask(shard, seat, question, PATIENCE).await) })
+            self.runtime.spawn(async move {
+                let answer = client.ask(shard, seat, question, PATIENCE).await;
+                (seat, unless_disputed(&client, shard, answer).await)
+            })
         };
         let asked: Vec<_> = Seat::all().filter(|seat| self.tries[seat.index()] < MOST_TRIES).map(ask).collect();
         asked.into_iter().filter_map(|answer| self.runtime.block_on(answer).ok()).collect()

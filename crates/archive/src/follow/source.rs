@@ -218,11 +218,20 @@ impl Source {
     }
 
     fn note<T>(&mut self, answer: Result<T, Unknown>) -> Result<T, Unknown> {
-        let is_gone = matches!(answer, Err(Unknown::Refused(Refusal::Gone))) && !self.is_disputed();
-        self.said_gone[self.turns.seat.index()] |= is_gone;
+        let answer = self.runtime.block_on(unless_disputed(&self.client, self.shard, answer));
+        self.said_gone[self.turns.seat.index()] |= matches!(answer, Err(Unknown::Refused(Refusal::Gone)));
         self.said_busy[self.turns.seat.index()] = is_busy(answer.as_ref().err());
         answer
     }
+}
+
+/// G1: a copy may come at any time, and name impostors. Their answers count as those of seats that must be asked again.
+pub(super) async fn unless_disputed<T>(
+    client: &Client,
+    shard: ShardId,
+    answer: Result<T, Unknown>,
+) -> Result<T, Unknown> {
+    if client.is_disputed(shard).await { Err(Unknown::Refused(Refusal::Busy)) } else { answer }
 }
 
 pub(super) fn is_busy(failure: Option<&Unknown>) -> bool {

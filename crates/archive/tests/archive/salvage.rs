@@ -6,8 +6,8 @@ use client::{Checkpoint, Connector};
 use net::{Event, Links};
 use protocol::wire::{MAX_RUN_BLOCKS, PartId, Refusal, Reply, Request, SnapshotPart};
 use protocol::{
-    Action, Change, Committee, Directory, Epoch, Header, Height, HistoryRoot, Receipt, SEATS, Scope, Seat, SecretKey,
-    ShardId, Time, Verified, codec, fixtures,
+    Action, Change, Committee, Directory, Epoch, Header, Height, HistoryRoot, Reading, Receipt, SEATS, Scope, Seat,
+    SecretKey, ShardId, Time, Verified, codec, fixtures,
 };
 use ridgeline_archive::{Absence, Error, Progress, Settings, calendar};
 use std::cell::Cell;
@@ -38,6 +38,10 @@ struct Busy<'a> {
     drip: Option<Duration>,
     /// After every so many answers, it refuses two requests for blocks.
     hiccup_after: Option<usize>,
+    /// It shows this copy of the directory to whoever reads.
+    copy: Option<&'a (Directory, Reading)>,
+    /// How long it takes to begin giving its present state.
+    lag: Option<Duration>,
 }
 
 fn all_busy_for(requests: usize) -> impl Fn(Seat) -> Busy<'static> {
@@ -78,6 +82,11 @@ async fn serve(
                     tokio::time::sleep(delay).await;
                 }
             }
+            if let Some(lag) = busy.lag
+                && matches!(request, Request::Snapshot { part: PartId { index: 0, .. }, .. })
+            {
+                tokio::time::sleep(lag).await;
+            }
             let is_spared = matches!(request, Request::Blocks { .. }) && busy.first_blocks > 0;
             busy.first_blocks -= usize::from(is_spared);
             let reply = match request {
@@ -103,6 +112,14 @@ async fn serve(
                     world.run_after(shard, Height(from.0 - 1), most).map(|run| Reply::Blocks { ticket, run })
                 }
                 Request::Blocks { ticket, .. } => Some(Reply::Refused { ticket, why: Refusal::Gone }),
+                Request::Read { ticket, .. } => {
+                    busy.copy.map(|(_, reading)| Reply::Reading { ticket, reading: Box::new(reading.clone()) })
+                }
+                Request::Directory { ticket } => busy.copy.cloned().map(|(directory, reading)| Reply::Directory {
+                    ticket,
+                    reading: Box::new(reading),
+                    directory: Box::new(directory),
+                }),
                 _ => None,
             };
             let is_kept_back =
@@ -608,9 +625,50 @@ async fn nor_does_such_a_copy_bring_back_keys_that_are_known_to_have_left() {
     assert!(!is_misled, "it has taken the blocks of keys that have left");
 }
 
+/// The archive must accept a gap. While a liar keeps it waiting for the present state, another shows it a copy that gives the five
+/// honest seats to impostors. Those keep no older snapshot. The shard's own keys stand in for those that any shard has lost.
+#[tokio::test]
+async fn nor_does_one_that_comes_while_a_gap_is_being_taken_widen_it() {
+    let (mut world, listeners) = found(day(FIRST_DAY).start);
+    world.deliver();
+    let base = world.chain(A).snapshot().unwrap();
+    let (books, paid, present) = pay(&mut world);
+    let (saved, mut copy) = ([base, present], world.directory().clone());
+    let (mut committee, unused) =
+        (Committee { epoch: Epoch(1), ..world.chain(A).committee().clone() }, Cell::default());
+    let impostors = Seat::all().skip(2).map(|seat| {
+        let (listener, member) = (TcpListener::bind("127.0.0.1:0").unwrap(), &mut committee.members[seat.index()]);
+        member.key = fixtures::validator_key(ShardId(9), seat).public();
+        member.endpoint = listener.local_addr().unwrap().to_string();
+        serve(
+            &world,
+            &saved[1..],
+            Busy { blocks: usize::MAX, ..Busy::default() },
+            (ShardId(9), seat),
+            listener,
+            &unused,
+        )
+    });
+    let impostors = futures_util::future::join_all(impostors);
+    copy.apply(&Change::Committee(committee));
+    let copy = prove(&world, A, copy);
+    let saved_by = |seat: Seat| &saved[usize::from(seat.index() < 2)..];
+    let lying = |seat: Seat| match seat.index() {
+        0 => Busy { copy: Some(&copy), ..Busy::default() },
+        1 => Busy { lag: Some(Duration::from_millis(2_500)), ..Busy::default() },
+        _ => Busy::default(),
+    };
+    let first = listeners.iter().map(|it| it.try_clone().unwrap()).collect();
+    tokio::select! {
+        _ = impostors => unreachable!("they serve for ever"),
+        _ = follow(&world, first, &books, (saved_by, |_| &saved[..]), lying, 3 * MOMENT) => {}
+    }
+    assert_found(&world, listeners, &books, saved_by, all_busy_for(0), &paid).await;
+}
+
 /// A follower runs until the archive stops, and one whose shard has no warrant fetches governance's state every second.
 #[test]
-fn nor_does_it_start_a_follower_for_each_shard_that_it_invents() {
+fn no_follower_is_started_for_a_shard_that_a_copy_invents() {
     let threads = Arc::new(AtomicUsize::new(0));
     let (mut runtime, count) = (tokio::runtime::Builder::new_current_thread(), threads.clone());
     let runtime = runtime.enable_all().on_thread_start(move || _ = count.fetch_add(1, Ordering::Relaxed));
@@ -712,6 +770,14 @@ async fn follow<'a, 'b, 'c>(
     follow_knowing(world, known, listeners, books, (saved_by, governed_by), busy, patience).await
 }
 
+fn prove(world: &World, shard: ShardId, directory: Directory) -> (Directory, Reading) {
+    let mut reading = world.chain(shard).read(None).unwrap();
+    reading.roots.directory = directory.hash();
+    let (state, directory_version) = (reading.roots.hash(), directory.version);
+    reading.at = fixtures::finalize(&Header { state, directory_version, ..reading.at.header });
+    (directory, reading)
+}
+
 /// Its client has this directory from governance, and perhaps a newer copy from the second shard.
 async fn follow_knowing<'a, 'b, 'c>(
     world: &World,
@@ -722,18 +788,12 @@ async fn follow_knowing<'a, 'b, 'c>(
     busy: impl Fn(Seat) -> Busy<'c>,
     patience: Duration,
 ) -> (bool, Height) {
-    let prove = |shard, directory: Directory| {
-        let mut reading = world.chain(shard).read(None).unwrap();
-        reading.roots.directory = directory.hash();
-        let (state, directory_version) = (reading.roots.hash(), directory.version);
-        reading.at = fixtures::finalize(&Header { state, directory_version, ..reading.at.header });
-        (directory, reading)
-    };
     let highest_asked = Cell::new(Height(0));
     let (genesis, access_key) = (world.genesis.clone(), fixtures::access_key());
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("checkpoint");
-    let (directory, copy) = (Some(prove(ShardId::GOVERNANCE, directory)), copy.map(|it| prove(SHARDS[1], it)));
+    let (directory, copy) =
+        (Some(prove(world, ShardId::GOVERNANCE, directory)), copy.map(|it| prove(world, SHARDS[1], it)));
     std::fs::write(&path, codec::encode(&Checkpoint { introductions: Vec::new(), directory, copy })).unwrap();
     let connector = Connector { genesis, access_key, checkpoint_file: Some(path), contacts: Vec::new() };
     let settings = Settings {
