@@ -28,7 +28,7 @@ pub struct Progress {
     /// G2: all its blocks that touched money are written or in a recorded gap, and nothing more will come of it.
     pub retired: bool,
     /// G2: it has retired, and its notice does not prove what is written yet.
-    is_in_doubt: bool,
+    pub(crate) is_in_doubt: bool,
     pub(crate) epoch: Epoch,
     pub(crate) directory_version: u64,
     pub(crate) counts: Vec<StreamCounts>,
@@ -198,9 +198,16 @@ impl Coverage {
         running.min_by_key(|progress| progress.time).cloned().unwrap_or_else(|| self.of(ShardId(0)))
     }
 
-    /// None of the shards that `matter` has a gap within `span`.
+    /// G2: the confirmed marks of the shards that are in doubt. What those did later may be missing, even if their rows
+    /// say that they have handed a bucket on.
+    pub fn in_doubt(&self) -> impl Iterator<Item = &Progress> {
+        self.shards.iter().zip(&self.written).filter(|(_, written)| written.is_in_doubt).map(|(mark, _)| mark)
+    }
+
+    /// None of the shards that `matter` has a gap within `span`, or blocks that are in doubt.
     pub fn require_whole(&self, span: Range<Time>, matter: impl Fn(ShardId) -> bool) -> Result<(), Error> {
-        self.require_no_gap(|gap| matter(gap.shard) && gap.from < span.end && span.start <= gap.until)
+        self.require_no_gap(|gap| matter(gap.shard) && gap.from < span.end && span.start <= gap.until)?;
+        self.in_doubt().filter(|it| matter(it.shard)).try_for_each(|it| it.require(span.end <= it.start_of_gap()))
     }
 
     /// M3: if a transfer with this expiry is not written, it never ran and never will. No clock appears in the argument:

@@ -4,7 +4,7 @@
 use crate::Error;
 use crate::sql::{Connection, Value, values};
 use protocol::merkle::{Frontier, Log, Proof};
-use protocol::{Hash, Height, ShardId};
+use protocol::{BlockId, Hash, Height, ShardId};
 use std::ops::Range;
 
 /// The subtrees that end with the block at `height`, and with the first block the genesis. `log` must hold them.
@@ -21,6 +21,18 @@ pub(crate) fn write_peaks(sql: &mut dyn Connection, shard: ShardId, history: &Fr
         sql.query(query, &row(shard, level, (len >> level) - 1, &log))?;
     }
     Ok(())
+}
+
+/// Of the block at which a gap ends.
+pub(crate) fn write_block(sql: &mut dyn Connection, shard: ShardId, block: BlockId) -> Result<(), Error> {
+    let query = "INSERT INTO subtrees VALUES ($1, 0, $2, $3) ON CONFLICT DO NOTHING";
+    sql.query(query, &values![shard, block.height, block.hash.0]).map(drop)
+}
+
+/// Whether another block is written at that height.
+pub(crate) fn contradict(sql: &mut dyn Connection, shard: ShardId, block: BlockId) -> Result<bool, Error> {
+    let query = "SELECT hash FROM subtrees WHERE shard = $1 AND level = 0 AND position = $2 AND hash <> $3";
+    Ok(!sql.query(query, &values![shard, block.height, block.hash.0])?.is_empty())
 }
 
 fn row(shard: ShardId, level: u32, position: u64, log: &Log) -> Vec<Value> {

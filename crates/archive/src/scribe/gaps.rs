@@ -31,7 +31,11 @@ impl Scribe {
             let written = lock(sql, shard)?;
             if written.height < chain.tip().id().height {
                 record_gap(sql, &written, time, &used, chain.directory().version, |bucket| chain.route(bucket))?;
+                if written.is_in_doubt {
+                    widen_gaps(sql, shard)?;
+                }
                 subtrees::write_peaks(sql, shard, chain.history())?;
+                subtrees::write_block(sql, shard, chain.tip().id())?;
                 advance(sql, &written, &chain, passed_after(written.passed, steady_time_of(chain.tip())))?;
             }
             replace_checkpoint(sql, &chain, &parts)
@@ -71,14 +75,14 @@ impl Scribe {
             }
             let is_short = written.height < history.height;
             if is_short && if_missing == IfMissing::Wait {
-                sql.query("UPDATE shards SET is_in_doubt = 1 WHERE shard = $1", &values![shard])?;
+                doubt(sql, shard)?;
                 return Ok(Ok(false));
             }
             let confirmed = Progress::confirmed(sql, shard)?;
             let has_root = !is_short && history.height > Height(0);
             let root = if has_root { subtrees::root(sql, shard, history.height)? } else { None };
             if root.is_some_and(|root| root != history.root) {
-                sql.query("UPDATE shards SET is_in_doubt = 1 WHERE shard = $1", &values![shard])?;
+                doubt(sql, shard)?;
                 return Ok(Err(Error::Damaged(format!(
                     "its blocks of shard {shard} are not those that governance recorded when the shard retired, so \
                      someone has signed others with the retired keys"
@@ -95,15 +99,26 @@ impl Scribe {
                 let counts: Vec<_> = directory.committees.iter().map(|peer| written.counts(peer.shard())).collect();
                 sql.query("UPDATE shards SET counts = $2 WHERE shard = $1", &values![shard, codec::encode(&counts)])?;
             }
-            let query = "UPDATE gaps SET from_time = $3, closed_before = $4,
-                         until_time = CASE WHEN from_time > until_time THEN from_time ELSE until_time END
-                         WHERE shard = $1 AND from_height > $2";
-            let closed = codec::encode(&confirmed.closed);
-            sql.query(query, &values![shard, confirmed.height, confirmed.start_of_gap(), closed])?;
+            widen_gaps(sql, shard)?;
             sql.query("UPDATE shards SET retired = 1, is_in_doubt = 0 WHERE shard = $1", &values![shard])?;
             Ok(Ok(true))
         })?
     }
+}
+
+fn doubt(sql: &mut dyn Connection, shard: ShardId) -> Result<(), Error> {
+    sql.query("UPDATE shards SET is_in_doubt = 1 WHERE shard = $1", &values![shard])?;
+    widen_gaps(sql, shard)
+}
+
+/// A retired shard's gaps reach back to its confirmed mark. No transaction may end with one that does not yet.
+fn widen_gaps(sql: &mut dyn Connection, shard: ShardId) -> Result<(), Error> {
+    let confirmed = Progress::confirmed(sql, shard)?;
+    let query = "UPDATE gaps SET from_time = $3, closed_before = $4,
+                 until_time = CASE WHEN from_time > until_time THEN from_time ELSE until_time END
+                 WHERE shard = $1 AND from_height > $2";
+    let closed = codec::encode(&confirmed.closed);
+    sql.query(query, &values![shard, confirmed.height, confirmed.start_of_gap(), closed]).map(drop)
 }
 
 /// Any bucket may have left the shard during the gap, so the owners as of its end are written down.

@@ -231,6 +231,84 @@ fn a_false_state_above_the_notice_denies_no_fare() {
     assert!(matches!(look_up(&books, &paid), Err(Error::Gap { shard: RETIRING, .. })));
 }
 
+/// The true shard has a fare on the first day, and then retires. The thief's branch is shorter, lacks the fare, and closes
+/// that day. The archive has taken it, and has then heard of the retirement. `meanwhile` is for the true shard to go on.
+fn mislead(
+    books: impl FnOnce(&World) -> Books,
+    meanwhile: impl FnOnce(&mut World, &mut World),
+) -> (World, Books, Verified<Receipt>) {
+    let mut world = World::new();
+    let (mut books, mut forged) = (books(&world), world.clone());
+    let paid = world.pay(world.wallet_in(RETIRING), WALLETS, 250, "");
+    [&mut world, &mut forged].into_iter().for_each(|it| it.pass(2 * DAY));
+    meanwhile(&mut world, &mut forged);
+    retire(&mut world);
+    books.catch_up(&forged, [RETIRING]);
+    books.catch_up(&world, OTHERS);
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
+    (world, books, paid)
+}
+
+/// The false blocks are then too few to make up a subtree that the root needs.
+fn outgrow(world: &mut World, forged: &World) {
+    while world.chain(RETIRING).history().len() < (forged.chain(RETIRING).history().len() + 1).next_power_of_two() {
+        world.block(RETIRING, []);
+    }
+}
+
+/// The archive goes on from a true base, and is asked, or dies, before it has ended the shard.
+#[test]
+fn a_gap_takes_in_the_blocks_in_doubt_as_soon_as_it_is_recorded() {
+    let (server, rider) = (Postgres::start(), World::new().wallet_in(RETIRING));
+    for location in [None, Some(server.location())] {
+        let open = |world: &World| location.map_or_else(|| Books::in_sqlite(world), |it| Books::at(it, world));
+        let mut base = None;
+        let (world, mut books, _) = mislead(open, |world, forged| {
+            outgrow(world, forged);
+            base = Some(world.clone());
+        });
+        books.skip(&base.unwrap(), RETIRING).unwrap();
+        books.catch_up(&world, [RETIRING]);
+
+        let statement = books.money(rider, FIRST_DAY);
+        assert!(matches!(statement, Err(Error::Gap { shard: RETIRING, .. })), "{statement:?}");
+        assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
+        assert_eq!(books.money(rider, FIRST_DAY), statement);
+    }
+}
+
+/// The thief's blocks obey governance's true order to drain, so they hand the rider on to a shard that is not in doubt.
+#[test]
+fn a_handover_that_is_in_doubt_closes_no_day() {
+    let rider = World::new().wallet_in(RETIRING);
+    let (_, books, _) = mislead(Books::in_sqlite, |world, forged| {
+        drain(forged, |_, _| true);
+        outgrow(world, forged);
+    });
+
+    let statement = books.money(rider, FIRST_DAY);
+    assert!(matches!(statement, Err(Error::Behind { shard: RETIRING, .. })), "{statement:?}");
+    let feed = books.archive.feed(fixtures::address(rider), Cursor::START, 9).unwrap();
+    assert!(feed.freshness.as_of <= day(FIRST_DAY).start, "it lacks the fare: {feed:?}");
+}
+
+/// It has no checkpoint of the false blocks, so after the crash it executes the true ones. They lead to the notice's root.
+#[test]
+fn true_blocks_that_are_taken_after_a_crash_do_not_vouch_for_false_ones_below_them() {
+    let (world, mut books, paid) = mislead(Books::in_sqlite, |world, forged| outgrow(world, forged));
+    books.crash(&world, RETIRING);
+    let scribe = books.scribe(RETIRING);
+    while let Some(run) = world.run_for(scribe, 9) {
+        take(scribe, run).unwrap();
+    }
+    let written = scribe.write();
+    let ended = close(&books, &world, IfMissing::Wait);
+
+    let answer = look_up(&books, &paid);
+    assert!(matches!(answer, Err(Error::Behind { shard: RETIRING, .. })), "{answer:?}");
+    assert!(matches!((&written, &ended), (Err(Error::Damaged(_)), Ok(false))), "{written:?}, {ended:?}");
+}
+
 fn proves_old_receipts(books: impl FnOnce(&World) -> Books) {
     let mut world = World::new();
     let (mut books, rider) = (books(&world), world.wallet_in(RETIRING));
