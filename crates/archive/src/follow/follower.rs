@@ -384,6 +384,10 @@ impl<'a> Follower<'a> {
     fn remind(&mut self) -> Result<(), Error> {
         let Shared { settings, database, genesis, .. } = self.shared;
         let Some(key) = &settings.key else { return Ok(()) };
+        // G2: the checkpoint may be of a thief's blocks, and validators must keep the true ones at those heights.
+        if !self.has_ended && self.end().is_some() {
+            return Ok(());
+        }
         self.signing.note(if self.has_ended { Height(u64::MAX) } else { self.checkpoint.height });
         if let Some(height) = self.signing.due(settings.sign_after) {
             // It may have failed over to a replica since the last write.

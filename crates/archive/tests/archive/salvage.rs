@@ -42,6 +42,8 @@ struct Busy<'a> {
     copy: Option<&'a (Directory, Reading)>,
     /// How long it takes to begin giving its present state.
     lag: Option<Duration>,
+    /// The archive has a key, and this is the highest height that it has signed for.
+    signed: Option<&'a Cell<Height>>,
 }
 
 fn all_busy_for(requests: usize) -> impl Fn(Seat) -> Busy<'static> {
@@ -86,6 +88,9 @@ async fn serve(
                 && matches!(request, Request::Snapshot { part: PartId { index: 0, .. }, .. })
             {
                 tokio::time::sleep(lag).await;
+            }
+            if let (Request::Archived { word, .. }, Some(signed)) = (&request, busy.signed) {
+                signed.set(signed.get().max(word.height));
             }
             let is_spared = matches!(request, Request::Blocks { .. }) && busy.first_blocks > 0;
             busy.first_blocks -= usize::from(is_spared);
@@ -461,6 +466,19 @@ async fn a_true_base_of_a_retired_shard_does_not_vouch_for_the_blocks_before_its
     assert!(matches!(statement, Err(Error::Gap { shard: A, .. })), "{statement:?}");
 }
 
+/// Its word would let the validators drop the true blocks at those heights.
+#[tokio::test]
+async fn an_archive_does_not_sign_for_blocks_that_are_in_doubt() {
+    let (Robbed { world, forged, mut books, base, .. }, listeners) = rob(0);
+    take(books.scribe(A), forged.run_after(A, Height(0), 1).unwrap()).unwrap();
+    books.scribe(A).checkpoint().unwrap();
+    let signed = Cell::new(Height(0));
+    let busy = |seat| Busy { signed: Some(&signed), ..all_busy_for(usize::MAX)(seat) };
+    let governed = [world.chain(ShardId::GOVERNANCE).snapshot().unwrap()];
+    follow(&world, listeners, &books, (|_| &base, |_| &governed), busy, MOMENT).await;
+    assert_ne!(signed.get(), Height(1), "it has signed for the false block");
+}
+
 /// The archive has the shard up to just before a fare, and forty blocks later it retires. Returns the world as it was
 /// half way, too. The snapshots are from the archive's height, and from after the retirement.
 fn retire_ahead_of_the_archive() -> ([World; 2], Vec<TcpListener>, Books, Verified<Receipt>, [Snapshot; 2]) {
@@ -799,7 +817,7 @@ async fn follow_knowing<'a, 'b, 'c>(
     let settings = Settings {
         database: books.location.clone(),
         share: "1/3".parse().unwrap(),
-        key: None,
+        key: busy(Seat::new(0)).signed.map(|_| SecretKey::derived("archive", 0)),
         sign_after: Duration::ZERO,
         // With no opening balances it asks for a snapshot at once.
         opening: Box::new(|_| Default::default()),
