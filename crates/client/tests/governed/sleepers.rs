@@ -178,7 +178,8 @@ fn a_shard_that_runs_lets_no_three_keys_leave_the_governance_in_its_directory() 
             }
         }
         if seat < 3 {
-            assert!(network.state().is_done(last), "replacement {seat} waits");
+            let is_seated = network.committee(GOV).keys()[seat - 1] == standby(seat as u64 - 1).1.key;
+            assert!(is_seated, "replacement {seat} waits");
             last = network.order(replace(seat));
         }
     }
