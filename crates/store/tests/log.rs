@@ -1,6 +1,7 @@
 //! Damage, reading, retention and the format.
 
 use protocol::Height;
+use protocol::codec::VERSION;
 use protocol::wire::MAX_RUN_BLOCKS;
 use ridgeline_store::{
     Config, Disk, DiskFile, Error, Folder, Log, MemoryDisk, PAGE_BYTES, Page, SnapshotReader, SnapshotWriter,
@@ -393,18 +394,21 @@ fn the_formats_are_pinned() {
 
 #[test]
 fn another_version_is_refused_and_left_alone() {
-    let disk = disk_with(0..1);
-    let mut page = first_page(&disk, &segment(0));
-    page.0[6] = 1;
-    let checksum = crc32fast::hash(&page.0[4..]);
-    page.0[..4].copy_from_slice(&checksum.to_le_bytes());
-    disk.open(&segment(0)).unwrap().write(0, &[page]).unwrap();
-    let changes = disk.changes();
+    for other in [VERSION - 1, VERSION + 1] {
+        let disk = disk_with(0..1);
+        let mut page = first_page(&disk, &segment(0));
+        page.0[6..8].copy_from_slice(&other.to_le_bytes());
+        let checksum = crc32fast::hash(&page.0[4..]);
+        page.0[..4].copy_from_slice(&checksum.to_le_bytes());
+        disk.open(&segment(0)).unwrap().write(0, &[page]).unwrap();
+        let changes = disk.changes();
 
-    let error = Log::open(disk.clone(), config(), |_, _| {}).err().unwrap();
+        let error = Log::open(disk.clone(), config(), |_, _| {}).err().unwrap();
 
-    assert!(error.to_string().starts_with("log-000000000000 has format version 1, and this build reads version 3"));
-    assert_eq!(disk.changes(), changes);
+        let expected = format!("log-000000000000 has format version {other}, and this build reads version {VERSION}");
+        assert!(error.to_string().starts_with(&expected), "{error}");
+        assert_eq!(disk.changes(), changes);
+    }
 }
 
 #[test]

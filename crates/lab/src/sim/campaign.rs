@@ -1,7 +1,6 @@
 //! Many seeds, in parallel, and what they came to together.
 
 use super::mix::Mix;
-use super::world::World;
 use super::{Detail, Mark, Run, Violation};
 use clap::ValueEnum;
 use std::cell::RefCell;
@@ -48,7 +47,7 @@ impl Disks {
     fn run(self, seed: u64, detail: Detail) -> Run {
         match self {
             Self::Usual => super::run(seed, detail),
-            _ => World::new(self.vary(Mix::draw(seed)), detail).play(),
+            _ => super::play(self.vary(Mix::draw(seed)), detail),
         }
     }
 

@@ -218,7 +218,8 @@ impl World {
         let erased = (!has_power && self.mix.has_reboots).then(Bookmark::default);
         machine.bookmark = erased.unwrap_or(machine.bookmark);
         let Some(mut process) = machine.process.take() else { return };
-        machine.bookmark = erased.unwrap_or(process.storage.interrupt(&machine.disk, &mut self.rng));
+        let bookmark = process.storage.interrupt(&machine.disk, &mut self.rng, &mut self.checks.marks);
+        machine.bookmark = erased.unwrap_or(bookmark);
         machine.memory = std::mem::take(process.core.memory());
         if has_power {
             self.close_links(index, process.links);

@@ -34,6 +34,8 @@ pub enum Mark {
     OldDiskDetected,
     /// A validator went on from a harmed disk that nobody exposed (R4)
     OldDiskUndetected,
+    /// A process died while it removed old snapshots, and left one behind
+    CrashedWhilePruning,
     /// An honest validator took a lock against its own votes, and stopped voting in that view
     StoppedVoter,
     /// Honest validators voted for two blocks at one height of one view

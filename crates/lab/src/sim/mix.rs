@@ -10,6 +10,8 @@ use protocol::{Seat, ShardId};
 use std::fmt;
 use std::time::Duration;
 
+pub const FIRST_TO_KEEP_ACQUAINTANCES: u64 = 5_810_000;
+
 #[derive(Clone)]
 pub struct Mix {
     pub seed: u64,
@@ -85,7 +87,7 @@ impl Mix {
 
     /// G3, X5: whether `acquaintances.json` outlives a process. Lower seeds play as they did when bugs were found by them.
     pub fn keeps_acquaintances(&self) -> bool {
-        self.seed >= 5_810_000
+        self.seed >= FIRST_TO_KEEP_ACQUAINTANCES
     }
 
     pub fn without_reboots(self) -> Self {

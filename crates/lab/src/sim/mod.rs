@@ -53,16 +53,34 @@ pub struct Run {
     pub fingerprint: u64,
 }
 
-/// Plays one seed, with its rush if it has one, and prints as much of it as `detail` asks for.
+impl Run {
+    /// Takes in a further run of the same seed, but only this of its marks. The others must be reached without its help.
+    fn add(&mut self, further: Self, mark: Mark) {
+        // Turned by a bit, so that two runs which are alike do not cancel out.
+        (self.violation, self.fingerprint) = (further.violation, self.fingerprint ^ further.fingerprint.rotate_left(1));
+        self.marks.extend(further.marks.get(&mark));
+        (self.steps, self.simulated) = (self.steps + further.steps, self.simulated + further.simulated);
+        (self.blocks, self.transfers) = (self.blocks + further.blocks, self.transfers + further.transfers);
+    }
+}
+
+/// Plays a mix, and then once more if it has a desertion.
+fn play(mix: mix::Mix, detail: Detail) -> Run {
+    let mut run = world::World::new(mix.clone(), detail).play();
+    if run.violation.is_none()
+        && let Some(world) = faults::with_desertion(mix, detail)
+    {
+        run.add(world.play(), Mark::StandbyGivenUp);
+    }
+    run
+}
+
+/// Plays one seed, with its desertion and its rush if it has them, and prints as much of it as `detail` asks for.
 pub fn run(seed: u64, detail: Detail) -> Run {
-    let mut run = world::World::new(mix::Mix::draw(seed), detail).play();
+    let mut run = play(mix::Mix::draw(seed), detail);
     if let Some(plan) = rush::Plan::of_seed(seed).filter(|_| run.violation.is_none()) {
-        let rush = plan.world(seed, detail).play();
-        (run.violation, run.fingerprint) = (rush.violation, run.fingerprint ^ rush.fingerprint);
-        // Only a trick reaches this mark. The others must be reached without a rush's help.
-        run.marks.extend(rush.marks.get(&Mark::SliceOverlapped));
-        (run.steps, run.simulated) = (run.steps + rush.steps, run.simulated + rush.simulated);
-        (run.blocks, run.transfers) = (run.blocks + rush.blocks, run.transfers + rush.transfers);
+        // Only a trick reaches this mark.
+        run.add(plan.world(seed, detail).play(), Mark::SliceOverlapped);
     }
     run
 }

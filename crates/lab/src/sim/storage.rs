@@ -3,6 +3,7 @@
 use super::cast::Cast;
 use super::faults::{Milestone, Taint};
 use super::machine::{Machine, Role};
+use super::marks::{Mark, Marks};
 use super::mix::{Mix, ms, span};
 use super::network::Party;
 use super::world::World;
@@ -20,6 +21,8 @@ pub struct Storage {
     writing: Option<Batch>,
     waiting: Option<Batch>,
     saving: Option<Snapshot>,
+    /// The snapshots below this height are about to be removed.
+    pruning: Option<Height>,
     /// The height of a peer's snapshot, until one that covers it is saved.
     pub installed: Option<Height>,
     /// The work on the next segment runs beside the writes, and the log hears of it only at a later one.
@@ -67,10 +70,10 @@ impl Storage {
             found.judge(&mut bookmark);
         }
         let Recovered { log, replay, .. } = found;
-        let (writing, waiting, saving, installed, chore, chore_done) = Default::default();
+        let (writing, waiting, saving, pruning, installed, chore, chore_done) = Default::default();
         Ok((
             replay.finish(setup, now),
-            Self { log, bookmark, writing, waiting, saving, installed, chore, chore_done, slowness: 1 },
+            Self { log, bookmark, writing, waiting, saving, pruning, installed, chore, chore_done, slowness: 1 },
         ))
     }
 
@@ -79,15 +82,22 @@ impl Storage {
     }
 
     /// The process dies some way into whatever it was doing with its disk.
-    pub fn interrupt(mut self, disk: &MemoryDisk, rng: &mut Rng) -> Bookmark {
+    pub fn interrupt(mut self, disk: &MemoryDisk, rng: &mut Rng, marks: &mut Marks) -> Bookmark {
         disk.fail_after(rng.u64(..3));
         self.append().ok();
         disk.fail_after(rng.u64(..5));
-        drop(self.chore.or_else(|| self.log.next_chore()).map(Chore::run));
+        drop(self.chore.take().or_else(|| self.log.next_chore()).map(Chore::run));
+        // It takes no draw, so that seeds play as they did when bugs were found by them.
+        disk.fail_after(disk.changes() % 3);
+        marks.mark(Mark::CrashedWhilePruning, self.prune_snapshots(disk).is_err());
         disk.fail_after(rng.u64(..9));
         self.saving.inspect(|snapshot| drop(save(snapshot, disk)));
         disk.revive();
         self.bookmark
+    }
+
+    fn prune_snapshots(&mut self, disk: &MemoryDisk) -> Result<(), store::Error> {
+        self.pruning.take().map_or(Ok(()), |kept| store::prune_snapshots(disk, kept))
     }
 
     fn append(&mut self) -> Result<Option<WriteId>, store::Error> {
@@ -133,8 +143,14 @@ impl World {
             }
             Output::Prune(height) => {
                 storage.log.prune(height);
-                // What a failure leaves goes with the next.
-                store::prune_snapshots(&self.machines[index].disk, height).ok();
+                storage.pruning = storage.pruning.max(Some(height));
+                // It waits its turn behind a chore.
+                let (slowness, life) = (storage.slowness, self.machines[index].life);
+                self.agenda.after(self.mix.disk_sync * 30 * slowness, move |world| {
+                    if world.machines[index].life == life {
+                        world.finish_pruning(index);
+                    }
+                });
             }
             Output::ReadSnapshot(id, part) => self.after_syncs(index, 4, move |world| {
                 let part = store::snapshot_part(&world.machines[index].disk, part.height, part.index);
@@ -191,7 +207,15 @@ impl World {
         }
     }
 
+    /// What a failure leaves goes with the next.
+    fn finish_pruning(&mut self, index: usize) {
+        let Machine { process: Some(process), disk, .. } = &mut self.machines[index] else { return };
+        process.storage.prune_snapshots(disk).ok();
+    }
+
     fn finish_snapshot(&mut self, index: usize) {
+        // One thread does both, in order.
+        self.finish_pruning(index);
         let snapshot = self.storage(index).and_then(|storage| storage.saving.take()).expect("it is under way");
         let (height, saved) = (snapshot.height(), save(&snapshot, &self.machines[index].disk));
         self.trace.note(

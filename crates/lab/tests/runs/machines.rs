@@ -1,9 +1,12 @@
 //! S7, N3, R3, L6: disks that fail, fill up or flip a bit, and clocks that jump.
 
-use crate::siege::{Siege, eventually, seat};
+use crate::siege::{Load, Siege, eventually, seat};
 use fleet::ValidatorId;
+use protocol::{Domain, Hash};
 use rustix::io::Errno;
-use std::fs;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Read;
 use std::path::PathBuf;
 use std::process::Command;
 use std::thread::sleep;
@@ -133,11 +136,7 @@ fn newest_segment(siege: &Siege, id: ValidatorId) -> Option<PathBuf> {
 
 #[test]
 fn flipped_bits_in_a_snapshot_or_in_old_batches_cost_no_vote_and_at_the_logs_end_a_rejoin() {
-    let siege = Siege::prepare(|config| {
-        config.validator.snapshot_every_bytes = 100_000;
-        (config.store.segment_bytes, config.store.retain_bytes) = (256 << 10, 0);
-    });
-    let siege = siege.start();
+    let siege = siege_with_small_segments();
     siege.under_load(15, |_| {
         for (id, prefixes, to_the_end) in [
             (seat(0), &["snapshot"][..], false),
@@ -168,6 +167,155 @@ fn flipped_bits_in_a_snapshot_or_in_old_batches_cost_no_vote_and_at_the_logs_end
             assert_eq!(said("passing over"), prefixes.contains(&"snapshot"), "{id}");
             assert_eq!(said("the log is damaged"), prefixes.contains(&"log"), "{id}");
             assert_eq!(said("signing nothing until a rejoin"), to_the_end, "{id}");
+        }
+    });
+}
+
+/// A whole batch of a log.
+struct Batch {
+    number: u64,
+    segment: PathBuf,
+    /// Where in that file it begins.
+    at: usize,
+    /// R5: the hash of the voting state that it ends with.
+    state: Hash,
+}
+
+fn segments(siege: &Siege, id: ValidatorId) -> BTreeMap<u64, PathBuf> {
+    let paths = fs::read_dir(siege.network.data(id)).unwrap().map(|entry| entry.unwrap().path());
+    let number = |path: &PathBuf| path.file_name()?.to_str()?.strip_prefix("log-")?.parse().ok();
+    paths.filter_map(|path| Some((number(&path)?, path))).collect()
+}
+
+/// A recycled segment holds pages of its former life too.
+fn is_page_of(segment: u64, page: &[u8]) -> bool {
+    page[4..6] == *b"RL"
+        && page[8..16] == segment.to_le_bytes()
+        && page[..4] == crc32fast::hash(&page[4..]).to_le_bytes()
+}
+
+/// Oldest first. They are read without the store's help, by the layout in `store/src/page.rs`.
+fn batches(siege: &Siege, id: ValidatorId) -> Vec<Batch> {
+    let word = |bytes: &[u8]| u32::from_le_bytes(*bytes.first_chunk().unwrap()) as usize;
+    let (mut batches, mut gathered, mut at) = (Vec::new(), Vec::new(), 0);
+    for (segment, path) in segments(siege, id) {
+        let bytes = fs::read(&path).unwrap();
+        for (index, page) in bytes.chunks_exact(PAGE_BYTES).enumerate().filter(|(_, it)| is_page_of(segment, it)) {
+            if word(&page[36..]) == 0 {
+                (gathered, at) = (Vec::new(), index * PAGE_BYTES);
+            }
+            gathered.extend(&page[40..]);
+            let Some(mut records) = gathered.get(..word(&page[32..])) else { continue };
+            while 12 + word(&records[8..]) < records.len() {
+                records = &records[12 + word(&records[8..])..];
+            }
+            let (number, state) = (u64::from_le_bytes(*page[16..].first_chunk().unwrap()), &records[12..]);
+            batches.push(Batch { number, segment: path.clone(), at, state: Hash::of(Domain::Bookkeeping, state) });
+        }
+    }
+    batches
+}
+
+/// R5: whether a log that ends with this batch forgets nothing that may have been signed.
+fn is_bookmarked(siege: &Siege, id: ValidatorId, batch: &Batch) -> bool {
+    let ValidatorId::Seated(shard, seat) = id else { unreachable!("a siege has no standbys") };
+    let key = siege.network.genesis().directory.committee(shard).unwrap().key(seat);
+    fs::read(node::bookmark_path(key)).unwrap()[..64].chunks(32).any(|state| state == batch.state.0)
+}
+
+/// Kills it just after the first batch of a new segment has appeared, unless the machine is too busy for that.
+fn kill_at_a_rollover(siege: &Siege, id: ValidatorId, load: &Load) {
+    let is_in_use = |(&number, path): (&u64, &PathBuf)| {
+        let mut page = [0; PAGE_BYTES];
+        File::open(path).and_then(|mut file| file.read_exact(&mut page)).is_ok() && is_page_of(number, &page)
+    };
+    let mut spare = BTreeMap::new();
+    eventually(&format!("{id} has a spare segment"), || {
+        spare = segments(siege, id).pop_last().into_iter().collect();
+        !spare.iter().any(is_in_use)
+    });
+    while !spare.iter().any(is_in_use) && load.goes_on() {
+        sleep(Duration::from_micros(100));
+    }
+    siege.validators.kill(id).unwrap();
+}
+
+/// Starts it, and gives what it has logged from then until it takes part.
+fn restart(siege: &Siege, id: ValidatorId) -> String {
+    let before = siege.log(id).len();
+    siege.validators.start(id).unwrap();
+    siege.wait_until_active(id);
+    siege.log(id).split_off(before)
+}
+
+fn siege_with_small_segments() -> Siege {
+    let siege = Siege::prepare(|config| {
+        config.validator.snapshot_every_bytes = 100_000;
+        (config.store.segment_bytes, config.store.retain_bytes) = (256 << 10, 0);
+    });
+    siege.start()
+}
+
+const TAKES_ITS_DISK_FOR_LOST: &str = "the disk is empty, damaged or old; signing nothing until a rejoin";
+
+/// No snapshot covers the newest batch, and without it the log looks whole. A kill in the middle of its write leaves
+/// nothing signed from it, and so nothing to lose. Then the disk is left unharmed, and there is another kill.
+#[test]
+fn one_flipped_bit_in_the_newest_vote_costs_a_rejoin() {
+    let siege = siege_with_small_segments();
+    siege.under_load(15, |_| {
+        for (id, with_snapshots) in [(seat(2), false), (seat(4), true)] {
+            eventually(&format!("{id} has a snapshot"), || siege.log(id).contains("saved the snapshot"));
+            eventually(&format!("{id} is killed between two writes"), || {
+                siege.validators.kill(id).unwrap();
+                let is_needed =
+                    matches!(&batches(&siege, id)[..], [.., before, _] if !is_bookmarked(&siege, id, before));
+                assert!(is_needed || !restart(&siege, id).contains(TAKES_ITS_DISK_FOR_LOST), "{id}");
+                is_needed
+            });
+            let Batch { segment, at, .. } = batches(&siege, id).pop().unwrap();
+            let mut bytes = fs::read(&segment).unwrap();
+            bytes[at + 60] ^= 1;
+            fs::write(&segment, bytes).unwrap();
+            assert!(!with_snapshots || flip_bits(&siege, id, "snapshot") > 0);
+
+            let said = restart(&siege, id);
+
+            assert_eq!(said.contains("passing over"), with_snapshots, "{id}");
+            assert!(said.contains(TAKES_ITS_DISK_FOR_LOST), "{id}");
+        }
+    });
+}
+
+/// The moments that `newest_segment` passes over: the newest segment has a batch or two, or no spare follows it yet. So the
+/// first page of every segment may or may not take the newest batch along, and every kill is judged by what it left.
+#[test]
+fn flipped_bits_after_a_kill_at_a_rollover_cost_a_rejoin_if_they_cost_a_vote() {
+    let siege = siege_with_small_segments();
+    siege.under_load(15, |load| {
+        for (id, prefixes) in [(seat(0), &["snapshot"][..]), (seat(2), &["log"]), (seat(4), &["snapshot", "log"])] {
+            eventually(&format!("{id} has a snapshot"), || siege.log(id).contains("saved the snapshot"));
+            eventually(&format!("{id} is killed at a rollover"), || {
+                kill_at_a_rollover(&siege, id, &load);
+                // Without load, the next rollover may be far off.
+                let is_late = newest_segment(&siege, id).is_some() && load.goes_on();
+                assert!(!is_late || !restart(&siege, id).contains(TAKES_ITS_DISK_FOR_LOST), "{id}");
+                !is_late
+            });
+            let newest = batches(&siege, id).pop().unwrap().number;
+            assert!(prefixes.iter().all(|prefix| flip_bits(&siege, id, prefix) > 0));
+            let left = batches(&siege, id).pop();
+            let is_spared = left.as_ref().is_some_and(|it| it.number == newest);
+            let has_forgotten = !left.is_some_and(|it| is_bookmarked(&siege, id, &it));
+
+            let said = restart(&siege, id);
+
+            println!("{id}: the newest batch is spared: {is_spared}; a vote is forgotten: {has_forgotten}");
+            assert_eq!(said.contains("passing over"), prefixes.contains(&"snapshot"), "{id}");
+            // If nothing was signed from a batch that is lost, both courses are safe.
+            if is_spared || has_forgotten {
+                assert_eq!(said.contains(TAKES_ITS_DISK_FOR_LOST), has_forgotten, "{id}");
+            }
         }
     });
 }

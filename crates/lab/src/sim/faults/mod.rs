@@ -3,6 +3,7 @@
 
 mod budget;
 mod clocks;
+mod desertion;
 mod disaster;
 mod disks;
 mod links;
@@ -12,6 +13,7 @@ mod processes;
 mod traitors;
 
 pub use budget::Taint;
+pub use desertion::with_desertion;
 pub use milestones::Milestone;
 #[cfg(test)]
 pub use orders::{OrderAmbush, Part, Step};

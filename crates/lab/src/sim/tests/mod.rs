@@ -8,24 +8,25 @@ mod rushes;
 mod story;
 
 use super::checks::Seen;
-use super::mix::{Mix, ms};
+use super::mix::{FIRST_TO_KEEP_ACQUAINTANCES, Mix, ms};
 use super::network::{Class, Parties};
 use super::world::World;
 use super::{Campaign, Detail, Disks, Mark, run};
 use clap::ValueEnum;
 use protocol::{Action, ShardId, fixtures};
+use std::ops::Range;
 
 /// The share of the campaign that every `make test` plays.
 const SEEDS: u64 = 1500;
 
-fn play_seeds(seeds: u64, disks: Disks) -> Campaign {
+fn play_seeds(seeds: Range<u64>, disks: Disks) -> Campaign {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let campaign = Campaign::play(0..seeds, disks, threads, Detail::Silent, |_, _| ());
+    let campaign = Campaign::play(seeds, disks, threads, Detail::Silent, |_, _| ());
     assert!(campaign.failures.is_empty(), "{campaign}");
     campaign
 }
 
-/// Hardly one seed in a thousand has a standby that never catches up, so chance is not relied on for that.
+/// The seeds give up standbys that are dead. This one goes on reporting.
 #[test]
 fn the_policy_gives_up_a_standby_that_is_sent_no_state() {
     let mut mix = story::governed(1, 2, ms(8000));
@@ -57,26 +58,34 @@ fn governed_seeds_pass_while_the_policy_gives_up_standbys() {
 
 #[track_caller]
 fn assert_reaches_every_mark_but(campaign: &Campaign, excused: &[Mark]) {
-    let is_reached = |mark| campaign.marks.contains_key(mark) || *mark == Mark::StandbyGivenUp;
-    assert!(Mark::value_variants().iter().all(|mark| is_reached(mark) || excused.contains(mark)), "{campaign}");
+    let is_due = |mark: &&Mark| !excused.contains(mark);
+    assert!(Mark::value_variants().iter().filter(is_due).all(|mark| campaign.marks.contains_key(mark)), "{campaign}");
 }
 
 #[test]
 fn the_first_seeds_pass_and_reach_every_mark() {
-    assert_reaches_every_mark_but(&play_seeds(SEEDS, Disks::Usual), &[]);
+    assert_reaches_every_mark_but(&play_seeds(0..SEEDS, Disks::Usual), &[]);
+}
+
+/// G3, X5: the first seeds lose `acquaintances.json` at every restart. These keep it, as a real node does.
+#[test]
+fn seeds_that_keep_their_acquaintances_pass() {
+    let campaign = play_seeds(FIRST_TO_KEEP_ACQUAINTANCES..FIRST_TO_KEEP_ACQUAINTANCES + SEEDS / 2, Disks::Usual);
+    let change_the_file = [Mark::SeatReplaced, Mark::GovernorReplaced, Mark::ShardAdded, Mark::Rescued];
+    assert!(change_the_file.iter().all(|mark| campaign.marks.contains_key(mark)), "{campaign}");
 }
 
 #[test]
 fn the_first_seeds_pass_without_reboots_and_reach_every_mark() {
     assert_reaches_every_mark_but(
-        &play_seeds(SEEDS, Disks::NoReboots),
+        &play_seeds(0..SEEDS, Disks::NoReboots),
         &[Mark::OldDiskCleared, Mark::DiskTrusted, Mark::SliceOverlapped],
     );
 }
 
 #[test]
 fn liars_and_old_disks_that_are_together_four_fork_no_shard() {
-    assert!(play_seeds(SEEDS / 5, Disks::ManyOld).marks.contains_key(&Mark::OldDiskCleared));
+    assert!(play_seeds(0..SEEDS / 5, Disks::ManyOld).marks.contains_key(&Mark::OldDiskCleared));
 }
 
 fn pass_ungoverned(disks: Disks) {

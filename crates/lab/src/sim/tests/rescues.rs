@@ -8,12 +8,15 @@ use crate::sim::network::{Class, Parties};
 use crate::sim::world::World;
 use crate::sim::{Detail, Mark};
 use governance::Role;
-use protocol::wire::{PeerMessage, Relay};
-use protocol::{Action, Epoch, Height, PublicKey, Seat, ShardId};
-use validator::Input;
+use protocol::{Action, Height, PublicKey, ShardId, fixtures};
+use std::ops::Range;
+use std::time::Duration;
 
 const A: ShardId = ShardId(0);
 const ADDED: ShardId = ShardId(1);
+/// The added shard's machines, of which the first leads, and those that survive it.
+const OF_THE_ADDED: Range<usize> = 14..21;
+const SURVIVORS: Range<usize> = 15..18;
 
 impl World {
     /// Those of the shard's validators that hold no final certificate.
@@ -43,6 +46,14 @@ impl World {
         self.keep_repairing(A, survivors);
     }
 
+    /// The policy replaces nobody whom only three miss. Operators can, and do so when the policy would.
+    fn replace_a_dead_seat_by_command(&mut self) {
+        let validator = fixtures::committee(A).keys()[6];
+        self.agenda.after(ms(self.mix.government.policy.dead_after_ms.into()), move |world| {
+            world.in_turn(1, move |_, _| Action::Replace { validator, standby: None });
+        });
+    }
+
     /// Until the strike, only the leader among these machines learns what becomes final, and it is not deposed for that.
     pub(super) fn hide_finality(&mut self, machines: impl IntoIterator<Item = usize>) {
         let machines = Parties::machines(machines);
@@ -51,34 +62,58 @@ impl World {
         }
     }
 
-    /// X2: its leader alone could get no slice attested. So the signatures are made up for it.
-    fn tell_governance_of_the_added_shard(&mut self) {
-        if self.checks.truth.governance.role(ADDED).is_some_and(|role| role != Role::Founding) {
-            return;
+    /// Only these validators of the added shard do not learn what becomes final. Nobody is deposed for that.
+    fn hide_finality_from(&mut self, blind: Range<usize>) {
+        let all = Parties::machines(OF_THE_ADDED);
+        self.network.heal();
+        self.cut(all, all, Some(Class::Suspicion));
+        for class in [Class::Lock, Class::Finality, Class::CatchUp] {
+            self.cut(all, Parties::machines(blind.clone()), Some(class));
         }
-        let news = self.members(ADDED).find_map(|machine| {
-            let chain = machine.validator()?.chain();
-            Some((machine.who.key, chain.committee().clone(), chain.slice(ShardId::GOVERNANCE, 0, Epoch(1))?))
-        });
-        if let Some((leader, committee, mut slice)) = news {
-            let digest = slice.source.attestation().digest(&committee.scope);
-            let holder = |seat| self.machines.iter().find(|it| it.who.key == committee.key(seat)).unwrap();
-            slice.source.signatures = Seat::all().map(|seat| (seat, holder(seat).key.sign(&digest))).collect();
-            for to in Vec::from_iter(self.members(ShardId::GOVERNANCE).map(|machine| machine.who.machine)) {
-                self.give(to, Input::Message(leader, PeerMessage::Relay(Relay::Slice(Box::new(slice.clone())))));
-            }
+    }
+
+    fn knows_a_final_block(&self, machine: usize) -> bool {
+        self.machines[machine]
+            .validator()
+            .is_some_and(|it| it.chain().shard() == ADDED && it.chain().final_header().is_some())
+    }
+
+    fn once(&mut self, is_time: fn(&Self) -> bool, then: fn(&mut Self)) {
+        match is_time(self) {
+            true => then(self),
+            // Sooner than any write is synced.
+            false => self.agenda.after(Duration::from_micros(200), move |world| world.once(is_time, then)),
         }
-        self.agenda.after(ms(20), Self::tell_governance_of_the_added_shard);
+    }
+
+    /// X2: a slice takes five attestations, so one survivor must give its own. It learns of a final block when the
+    /// request already waits, attests it, and forgets it: its disk fails that write, and it starts again (S7).
+    fn let_a_survivor_attest_and_forget(&mut self) {
+        const WITNESS: usize = SURVIVORS.start;
+        self.hide_finality_from(WITNESS + 1..SURVIVORS.end);
+        self.once(
+            |world| world.knows_a_final_block(WITNESS),
+            |world| {
+                world.checks.observe(Seen::Struck(ADDED));
+                world.hide_finality_from(SURVIVORS);
+                world.machines[WITNESS].disk.fail_after(0);
+                world.once(|world| world.machines[WITNESS].process.is_none(), |world| world.start(WITNESS));
+            },
+        );
     }
 
     /// In a network of one shard and seven standbys. It strikes once governance has heard from the new shard.
     pub(super) fn add_a_shard_and_strike_it(&mut self) {
-        self.hide_finality(14..21);
+        self.hide_finality_from(SURVIVORS);
         self.in_turn(1, |_, _| Action::AddShard { standbys: Vec::new() });
-        self.tell_governance_of_the_added_shard();
+        self.once(
+            |world| OF_THE_ADDED.filter(|&it| world.knows_a_final_block(it)).count() == 4,
+            |world| world.agenda.after(ms(100), Self::let_a_survivor_attest_and_forget),
+        );
         self.strike_at_genesis(ADDED, |world| {
             let truth = &world.checks.truth;
-            truth.height(ADDED) > Height(0) && truth.governance.role(ADDED).is_some_and(|role| role != Role::Founding)
+            let is_heard = truth.governance.role(ADDED).is_some_and(|role| role != Role::Founding);
+            is_heard && truth.height(ADDED) > Height(0) && world.still_at_genesis(ADDED).len() == SURVIVORS.len()
         });
     }
 }
@@ -131,17 +166,23 @@ fn the_policy_dismisses_no_standby_while_a_stalled_shard_waits_for_its_rescue() 
     let mut mix = governed(1, 4, ms(12_000));
     let policy = &mut mix.government.policy;
     (policy.stalled_after_ms, policy.dead_after_ms, policy.catch_up_limit_ms) = (2000, 5000, 1000);
-    is_rescued(mix, |world| {
-        let survivors = world.directory().committees[A.slot()].keys()[..3].to_vec();
-        world.agenda.after(ms(0), |world| {
-            world.checks.observe(Seen::Struck(A));
-            (3..7).for_each(|seat| world.destroy(world.seat(seat)));
+    for is_commanded in [false, true] {
+        is_rescued(mix.clone(), |world| {
+            let survivors = world.directory().committees[A.slot()].keys()[..3].to_vec();
+            world.agenda.after(ms(0), |world| {
+                world.checks.observe(Seen::Struck(A));
+                (3..7).for_each(|seat| world.destroy(world.seat(seat)));
+            });
+            if is_commanded {
+                world.replace_a_dead_seat_by_command();
+            }
+            world.agenda.after(ms(11_000), move |world| {
+                assert_eq!(world.directory().standbys.len(), 4);
+                assert!(!is_commanded || world.checks.truth.governance.seatings().len() == 1);
+                world.destroy_all_but(A, survivors, false);
+            });
         });
-        world.agenda.after(ms(11_000), move |world| {
-            assert_eq!(world.directory().standbys.len(), 4);
-            world.destroy_all_but(A, survivors, false);
-        });
-    });
+    }
 }
 
 /// The `restarts` checker holds each testimony against what is synced. A process that waits for its syncs, or has a fast
@@ -180,7 +221,7 @@ fn a_standby_that_dies_while_it_follows_a_stalled_shard_does_not_hold_up_the_res
             return world.agenda.after(ms(10), move |world| destroy_the_follower(world, repair_after_ms));
         };
         world.destroy(world.holders[&seating.incoming.key][0]);
-        world.destroy(world.seat(3));
+        world.destroy(world.holders[&fixtures::committee(A).keys()[3]][0]);
         let survivors = world.directory().committees[A.slot()].keys()[..3].to_vec();
         world.agenda.after(ms(repair_after_ms), move |world| world.keep_repairing(A, survivors));
     }
@@ -188,12 +229,15 @@ fn a_standby_that_dies_while_it_follows_a_stalled_shard_does_not_hold_up_the_res
     let mut mix = governed(1, 4, ms(20_000));
     let policy = &mut mix.government.policy;
     (policy.stalled_after_ms, policy.dead_after_ms, policy.catch_up_limit_ms) = (2000, 5000, 1000);
-    for repair_after_ms in [0, 8000] {
+    for (first_lost, repair_after_ms) in [(3, 0), (3, 8000), (4, 0), (4, 8000)] {
         is_rescued(mix.clone(), |world| {
             world.agenda.after(ms(0), move |world| {
                 world.checks.observe(Seen::Struck(A));
-                // It takes four to begin a replacement, so the fourth goes with the follower.
-                (4..7).for_each(|seat| world.destroy(world.seat(seat)));
+                (first_lost..7).for_each(|seat| world.destroy(world.seat(seat)));
+                // With four left the policy begins the replacement, and the fourth goes with the follower.
+                if first_lost == 3 {
+                    world.replace_a_dead_seat_by_command();
+                }
                 destroy_the_follower(world, repair_after_ms);
             });
         });
