@@ -197,12 +197,17 @@ fn is_page_of(segment: u64, page: &[u8]) -> bool {
 /// Oldest first. They are read without the store's help, by the layout in `store/src/page.rs`.
 fn batches(siege: &Siege, id: ValidatorId) -> Vec<Batch> {
     let word = |bytes: &[u8]| u32::from_le_bytes(*bytes.first_chunk().unwrap()) as usize;
-    let (mut batches, mut gathered, mut at) = (Vec::new(), Vec::new(), 0);
+    let mut batches = Vec::new();
     for (segment, path) in segments(siege, id) {
-        let bytes = fs::read(&path).unwrap();
+        let (bytes, mut gathered, mut at) = (fs::read(&path).unwrap(), Vec::new(), 0);
         for (index, page) in bytes.chunks_exact(PAGE_BYTES).enumerate().filter(|(_, it)| is_page_of(segment, it)) {
             if word(&page[36..]) == 0 {
                 (gathered, at) = (Vec::new(), index * PAGE_BYTES);
+            }
+            if index * PAGE_BYTES != at + word(&page[36..]) * PAGE_BYTES
+                || gathered.len() != word(&page[36..]) * (PAGE_BYTES - 40)
+            {
+                continue;
             }
             gathered.extend(&page[40..]);
             let Some(mut records) = gathered.get(..word(&page[32..])) else { continue };
@@ -216,15 +221,21 @@ fn batches(siege: &Siege, id: ValidatorId) -> Vec<Batch> {
     batches
 }
 
-/// R5: whether a log that ends with this batch forgets nothing that may have been signed.
-fn is_bookmarked(siege: &Siege, id: ValidatorId, batch: &Batch) -> bool {
+/// R5: the voting state that was last synced, and the one that is being written.
+fn bookmark(siege: &Siege, id: ValidatorId) -> [Hash; 2] {
     let ValidatorId::Seated(shard, seat) = id else { unreachable!("a siege has no standbys") };
     let key = siege.network.genesis().directory.committee(shard).unwrap().key(seat);
-    fs::read(node::bookmark_path(key)).unwrap()[..64].chunks(32).any(|state| state == batch.state.0)
+    let note = fs::read(node::bookmark_path(key)).unwrap();
+    [0, 32].map(|at| Hash(*note[at..].first_chunk().unwrap()))
 }
 
-/// Kills it just after the first batch of a new segment has appeared, unless the machine is too busy for that.
-fn kill_at_a_rollover(siege: &Siege, id: ValidatorId, load: &Load) {
+/// Whether a log that ends with this batch forgets nothing that may have been signed.
+fn is_bookmarked(siege: &Siege, id: ValidatorId, batch: &Batch) -> bool {
+    bookmark(siege, id).contains(&batch.state)
+}
+
+/// Kills it just after the first batch of a new segment is written, or is synced, unless the machine is too busy for that.
+fn kill_at_a_rollover(siege: &Siege, id: ValidatorId, once_synced: bool, load: &Load) {
     let is_in_use = |(&number, path): (&u64, &PathBuf)| {
         let mut page = [0; PAGE_BYTES];
         File::open(path).and_then(|mut file| file.read_exact(&mut page)).is_ok() && is_page_of(number, &page)
@@ -235,6 +246,9 @@ fn kill_at_a_rollover(siege: &Siege, id: ValidatorId, load: &Load) {
         !spare.iter().any(is_in_use)
     });
     while !spare.iter().any(is_in_use) && load.goes_on() {
+        sleep(Duration::from_micros(100));
+    }
+    while once_synced && matches!(bookmark(siege, id), [synced, next] if synced != next) && load.goes_on() {
         sleep(Duration::from_micros(100));
     }
     siege.validators.kill(id).unwrap();
@@ -293,10 +307,15 @@ fn one_flipped_bit_in_the_newest_vote_costs_a_rejoin() {
 fn flipped_bits_after_a_kill_at_a_rollover_cost_a_rejoin_if_they_cost_a_vote() {
     let siege = siege_with_small_segments();
     siege.under_load(15, |load| {
-        for (id, prefixes) in [(seat(0), &["snapshot"][..]), (seat(2), &["log"]), (seat(4), &["snapshot", "log"])] {
+        for (id, prefixes, once_synced) in [
+            (seat(0), &["snapshot"][..], false),
+            (seat(1), &["log"], false),
+            (seat(2), &["log"], true),
+            (seat(4), &["snapshot", "log"], true),
+        ] {
             eventually(&format!("{id} has a snapshot"), || siege.log(id).contains("saved the snapshot"));
             eventually(&format!("{id} is killed at a rollover"), || {
-                kill_at_a_rollover(&siege, id, &load);
+                kill_at_a_rollover(&siege, id, once_synced, &load);
                 // Without load, the next rollover may be far off.
                 let is_late = newest_segment(&siege, id).is_some() && load.goes_on();
                 assert!(!is_late || !restart(&siege, id).contains(TAKES_ITS_DISK_FOR_LOST), "{id}");

@@ -8,9 +8,8 @@ use crate::sim::network::{Class, Parties};
 use crate::sim::world::World;
 use crate::sim::{Detail, Mark};
 use governance::Role;
-use protocol::{Action, Height, PublicKey, ShardId, fixtures};
+use protocol::{Action, Entry, Height, PublicKey, ShardId, fixtures};
 use std::ops::Range;
-use std::time::Duration;
 
 const A: ShardId = ShardId(0);
 const ADDED: ShardId = ShardId(1);
@@ -72,32 +71,35 @@ impl World {
         }
     }
 
-    fn knows_a_final_block(&self, machine: usize) -> bool {
-        self.machines[machine]
-            .validator()
-            .is_some_and(|it| it.chain().shard() == ADDED && it.chain().final_header().is_some())
+    /// Whether the added shard's leader has proposed to take in the directory. That block tells governance of its start.
+    fn proposes_to_start(&self) -> bool {
+        let Some(leader) = self.machines[OF_THE_ADDED.start].validator() else { return false };
+        let head = leader.chain().get(&leader.replica().voting().head().hash);
+        let brings_news = |entry: &Entry| matches!(entry, Entry::Slice(slice) if !slice.entries.is_empty());
+        head.and_then(|it| it.block()).is_some_and(|block| block.body.entries.iter().any(brings_news))
     }
 
     fn once(&mut self, is_time: fn(&Self) -> bool, then: fn(&mut Self)) {
         match is_time(self) {
             true => then(self),
-            // Sooner than any write is synced.
-            false => self.agenda.after(Duration::from_micros(200), move |world| world.once(is_time, then)),
+            false => self.agenda.after(ms(1), move |world| world.once(is_time, then)),
         }
     }
 
-    /// X2: a slice takes five attestations, so one survivor must give its own. It learns of a final block when the
-    /// request already waits, attests it, and forgets it: its disk fails that write, and it starts again (S7).
+    /// X2: a slice takes five attestations, so one survivor must give its own. It learns that the block is final, attests
+    /// it, and is killed before it has written the certificate down.
     fn let_a_survivor_attest_and_forget(&mut self) {
         const WITNESS: usize = SURVIVORS.start;
         self.hide_finality_from(WITNESS + 1..SURVIVORS.end);
         self.once(
-            |world| world.knows_a_final_block(WITNESS),
+            |world| world.still_at_genesis(ADDED).len() < SURVIVORS.len(),
             |world| {
                 world.checks.observe(Seen::Struck(ADDED));
                 world.hide_finality_from(SURVIVORS);
-                world.machines[WITNESS].disk.fail_after(0);
-                world.once(|world| world.machines[WITNESS].process.is_none(), |world| world.start(WITNESS));
+                // An answer to its roll call would bring the certificate back.
+                world.cut(Parties::ALL, Parties::machines([WITNESS]), Some(Class::RollCall));
+                world.stop(WITNESS, true);
+                world.start(WITNESS);
             },
         );
     }
@@ -106,14 +108,10 @@ impl World {
     pub(super) fn add_a_shard_and_strike_it(&mut self) {
         self.hide_finality_from(SURVIVORS);
         self.in_turn(1, |_, _| Action::AddShard { standbys: Vec::new() });
-        self.once(
-            |world| OF_THE_ADDED.filter(|&it| world.knows_a_final_block(it)).count() == 4,
-            |world| world.agenda.after(ms(100), Self::let_a_survivor_attest_and_forget),
-        );
+        self.once(Self::proposes_to_start, Self::let_a_survivor_attest_and_forget);
         self.strike_at_genesis(ADDED, |world| {
             let truth = &world.checks.truth;
-            let is_heard = truth.governance.role(ADDED).is_some_and(|role| role != Role::Founding);
-            is_heard && truth.height(ADDED) > Height(0) && world.still_at_genesis(ADDED).len() == SURVIVORS.len()
+            truth.height(ADDED) > Height(0) && truth.governance.role(ADDED).is_some_and(|role| role != Role::Founding)
         });
     }
 }
