@@ -195,6 +195,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A test's `cp` held the ports of other tests' nodes (tests-x3)](tests-x3-a-child-held-other-tests-ports.md)
 - [Two tests asked an archive that had not made its database yet (tests-x4)](tests-x4-an-archive-that-starts-slowly.md)
 - [A test of the gate page let the receipt through before it wrote the fare off (tests-x5)](tests-x5-a-receipt-before-the-write-off.md)
+- [Six tests had become less strict (tests-x6)](tests-x6-tests-that-had-become-less-strict.md)
 - [A far shard changes its honest leader for ever (leaders-x1)](leaders-x1-a-far-shard-changes-its-leader-for-ever.md)
 - [Waiting fares cut a long leader's timeout short (leaders-x2)](leaders-x2-a-long-timeout-is-cut-short.md)
 - [The lab waits out every refusal (leaders-x3)](leaders-x3-the-lab-waits-out-every-refusal.md)

@@ -11,7 +11,7 @@ whole batch follows the last gap, or if the numbers of batches go back. Lost blo
 
 **Tests.** `node/tests/sockets/disks.rs`: `a_flipped_bit_in_an_old_batch_…` and `a_missing_oldest_segment_…`, with controls
 for a lost end and for mixed pages. The lab's test of flipped bits pinned the old rule. It now demands no rejoin after harm
-to old batches, and one after harm to the end. The lab's fault `corrupt-disk` now harms the newest batches as well, so that it still costs a rejoin.
+to old batches, and one after harm to the end, even of one bit (tests-x6). The lab's fault `corrupt-disk` now harms the newest batches as well, so that it still costs a rejoin.
 
 **Cost.** An early gap no longer happens to expose an end that was lost as well (disks-10).
 
