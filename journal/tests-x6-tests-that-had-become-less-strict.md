@@ -22,4 +22,4 @@ Two more gaps were closed on the way.
 **What the tests do not judge.** A kill in the middle of a write leaves a batch from which nothing was signed. If that batch is harmed, a rejoin and going on are both safe, and both pass.
 If the machine is so busy that the load ends before a kill has met a rollover, that test judges an ordinary kill.
 
-**Cost.** COST
+**Cost.** 750 more seeds, the desertions, and two tests with real processes of about 20 s each. Of seeds 0..1500, 51 give up a standby, and 53 crash while snapshots are removed.
