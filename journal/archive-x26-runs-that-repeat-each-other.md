@@ -14,7 +14,9 @@ One that lies within the run of the next shares its certificate too. While unarc
 
 An independent review found that the log then read a shared write once for each piece in it: 133 MB for one request, from a write of 480 KB. A liar who gives one block at a time can bring that about.
 The first mend joined only neighbouring pieces. A second review let the pieces of two writes alternate, as they do when one run fills many small holes, and one request still read 66 MB.
-Now a request reads each write once, and holds the pieces that it may need meanwhile. The tests are `small_records_that_…` and `a_read_gives_what_a_search_of_all_records_would`, in `store/tests/log.rs`.
+Now a request reads each write once. The tests are `small_records_that_…` and `a_read_gives_what_a_search_of_all_records_would`, in `store/tests/log.rs`.
+That mend held all the other pieces of those writes meanwhile. A third review put a small low piece and a large high one in each of 500 writes, and a request for 256 KB held 128 MB.
+Now it holds only the lowest pieces that fit the request (`store/tests/read_memory.rs`). It still reads the whole of every write from which it takes a piece.
 
 **What failed first.** Runs that mostly repeated were charged to a share of the disk for each peer, and dropped if they did not fit. An independent review showed that one liar could then use up an honest peer's share,
 by giving all but the first block of each of that peer's runs. So such runs were kept, and their peer was only made to wait. That left each liar a fifth of the room, and more over time. Those shares are gone.

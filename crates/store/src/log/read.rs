@@ -6,9 +6,8 @@ use crate::page::Scan;
 use crate::{Disk, Error};
 use protocol::Height;
 use protocol::wire::MAX_RUN_BLOCKS;
-use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
-use std::vec;
 
 /// A read that can run on any thread while the log goes on. A segment that is recycled meanwhile makes it fail or come
 /// up short, and never gives a wrong record.
@@ -16,8 +15,8 @@ use std::vec;
 pub struct LogRead<D> {
     disk: D,
     wanted: RangeInclusive<Height>,
-    /// Segments and their pages. Records that are filed apart have one each, lowest first.
-    places: Vec<(u64, Range<u64>)>,
+    /// Segments and their pages. Records that are filed apart have one each, after their height, lowest first.
+    places: Vec<(Height, u64, Range<u64>)>,
     max_bytes: usize,
 }
 
@@ -28,54 +27,62 @@ impl<D: Disk> Log<D> {
     pub fn read(&self, from: Height, max_bytes: usize) -> LogRead<D> {
         let disk = self.disk.clone();
         if !from.is_apart() {
-            let places = self.segments.iter().filter_map(|it| Some((it.number, it.pages_from(from)?))).collect();
+            let places = self.segments.iter().filter_map(|it| Some((from, it.number, it.pages_from(from)?))).collect();
             return LogRead { disk, wanted: from..=Height(u64::MAX).plain(), places, max_bytes };
         }
-        let (wanted, mut near) = (from..=Height(from.0.saturating_add(MAX_RUN_BLOCKS as u64)), Vec::new());
+        let (wanted, mut places) = (from..=Height(from.0.saturating_add(MAX_RUN_BLOCKS as u64)), Vec::new());
         for segment in &self.segments {
-            near.extend(segment.apart_among(wanted.clone()).map(|(height, pages)| (height, segment.number, pages)));
+            let near = segment.apart_among(wanted.clone());
+            places.extend(near.map(|(height, pages)| (*height, segment.number, pages.clone())));
         }
-        near.sort_by_key(|&(height, ..)| height);
-        let places = near.into_iter().map(|(_, number, pages)| (number, pages.clone())).collect();
+        places.sort_by_key(|&(height, ..)| height);
         LogRead { disk, wanted, places, max_bytes }
     }
 }
 
 impl<D: Disk> LogRead<D> {
     pub fn run(self) -> Result<Vec<Vec<u8>>, Error> {
+        if self.wanted.start().is_apart() {
+            return self.lowest_first();
+        }
         let (mut records, mut bytes) = (Vec::new(), 0);
-        let mut fills = |record: Vec<u8>| {
-            bytes += record.len();
-            records.push(record);
-            bytes >= self.max_bytes
-        };
-        // A batch may hold hundreds of records that are filed apart, and is not read again for each.
-        let mut unused = BTreeMap::new();
-        for (number, pages) in &self.places {
-            let is_full = if self.wanted.start().is_apart() {
-                let batch = match unused.entry((number, pages.start)) {
-                    Entry::Occupied(batch) => batch.into_mut(),
-                    Entry::Vacant(place) => place.insert(self.lowest_first(*number, pages)?),
-                };
-                batch.next().is_some_and(|(_, record)| fills(record))
-            } else {
-                self.scan_until(*number, pages, |_, record| fills(record))?
+        for (_, number, pages) in &self.places {
+            let fills = |_, record: Vec<u8>| {
+                bytes += record.len();
+                records.push(record);
+                bytes >= self.max_bytes
             };
-            if is_full {
+            if self.scan_until(*number, pages, fills)? {
                 break;
             }
         }
         Ok(records)
     }
 
-    fn lowest_first(&self, number: u64, pages: &Range<u64>) -> Result<vec::IntoIter<(Height, Vec<u8>)>, Error> {
-        let mut found = Vec::new();
-        self.scan_until(number, pages, |height, record| {
-            found.push((height, record));
-            false
-        })?;
-        found.sort_by_key(|&(height, _)| height);
-        Ok(found.into_iter())
+    /// A batch may hold hundreds of records, and is not read again for each. Of what has been read, only the lowest
+    /// `max_bytes` are held.
+    fn lowest_first(&self) -> Result<Vec<Vec<u8>>, Error> {
+        let (mut lowest, mut bytes, mut read) = (BTreeMap::<_, Vec<u8>>::new(), 0, BTreeSet::new());
+        for (next, number, pages) in &self.places {
+            let (batch, mut index) = ((*number, pages.start), 0);
+            if bytes >= self.max_bytes && lowest.keys().next_back().is_some_and(|&last| last < (*next, batch, 0)) {
+                break;
+            }
+            if !read.insert(batch) {
+                continue;
+            }
+            self.scan_until(*number, pages, |height, record| {
+                (bytes, index) = (bytes + record.len(), index + 1);
+                lowest.insert((height, batch, index), record);
+                while lowest.len() > 1
+                    && let Some(last) = lowest.last_entry().filter(|last| bytes - last.get().len() >= self.max_bytes)
+                {
+                    bytes -= last.remove().len();
+                }
+                false
+            })?;
+        }
+        Ok(lowest.into_values().collect())
     }
 
     /// Gives the wanted records of these pages to `is_last`, and says whether one was.
