@@ -1,12 +1,11 @@
 //! S7, N3, R3, L6: disks that fail, fill up or flip a bit, and clocks that jump.
 
-use crate::siege::{Load, Siege, eventually, seat};
+use crate::siege::{Siege, eventually, seat};
 use fleet::ValidatorId;
 use protocol::{Domain, Hash};
 use rustix::io::Errno;
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::Read;
+use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 use std::thread::sleep;
@@ -17,13 +16,8 @@ const HOUR: i64 = 3600;
 
 /// It must end by itself, with an error that says why and no panic.
 fn expect_stop(siege: &Siege, id: ValidatorId, cause: &str) {
-    let mut exits = Vec::new();
-    eventually(&format!("{id} stops"), || {
-        exits = siege.validators.exits();
-        !exits.is_empty()
-    });
-    let [exit] = &exits[..] else { panic!("{exits:#?}") };
-    assert!(exit.id == id && exit.status.code().is_some_and(|code| code > 0), "{exit}");
+    let exit = siege.next_exit(id);
+    assert!(exit.status.code().is_some_and(|code| code > 0), "{exit}");
     assert!(exit.last_words.contains(cause) && !exit.last_words.contains("panicked"), "{exit}");
 }
 
@@ -173,7 +167,6 @@ fn flipped_bits_in_a_snapshot_or_in_old_batches_cost_no_vote_and_at_the_logs_end
 
 /// A whole batch of a log.
 struct Batch {
-    number: u64,
     segment: PathBuf,
     /// Where in that file it begins.
     at: usize,
@@ -214,8 +207,7 @@ fn batches(siege: &Siege, id: ValidatorId) -> Vec<Batch> {
             while 12 + word(&records[8..]) < records.len() {
                 records = &records[12 + word(&records[8..])..];
             }
-            let (number, state) = (u64::from_le_bytes(*page[16..].first_chunk().unwrap()), &records[12..]);
-            batches.push(Batch { number, segment: path.clone(), at, state: Hash::of(Domain::Bookkeeping, state) });
+            batches.push(Batch { segment: path.clone(), at, state: Hash::of(Domain::Bookkeeping, &records[12..]) });
         }
     }
     batches
@@ -232,26 +224,6 @@ fn bookmark(siege: &Siege, id: ValidatorId) -> [Hash; 2] {
 /// Whether a log that ends with this batch forgets nothing that may have been signed.
 fn is_bookmarked(siege: &Siege, id: ValidatorId, batch: &Batch) -> bool {
     bookmark(siege, id).contains(&batch.state)
-}
-
-/// Kills it just after the first batch of a new segment is written, or is synced, unless the machine is too busy for that.
-fn kill_at_a_rollover(siege: &Siege, id: ValidatorId, once_synced: bool, load: &Load) {
-    let is_in_use = |(&number, path): (&u64, &PathBuf)| {
-        let mut page = [0; PAGE_BYTES];
-        File::open(path).and_then(|mut file| file.read_exact(&mut page)).is_ok() && is_page_of(number, &page)
-    };
-    let mut spare = BTreeMap::new();
-    eventually(&format!("{id} has a spare segment"), || {
-        spare = segments(siege, id).pop_last().into_iter().collect();
-        !spare.iter().any(is_in_use)
-    });
-    while !spare.iter().any(is_in_use) && load.goes_on() {
-        sleep(Duration::from_micros(100));
-    }
-    while once_synced && matches!(bookmark(siege, id), [synced, next] if synced != next) && load.goes_on() {
-        sleep(Duration::from_micros(100));
-    }
-    siege.validators.kill(id).unwrap();
 }
 
 /// Starts it, and gives what it has logged from then until it takes part.
@@ -302,39 +274,40 @@ fn one_flipped_bit_in_the_newest_vote_costs_a_rejoin() {
 }
 
 /// The moments that `newest_segment` passes over: the newest segment has a batch or two, or no spare follows it yet. So the
-/// first page of every segment may or may not take the newest batch along, and every kill is judged by what it left.
+/// first page of every segment may or may not take the newest batch along.
 #[test]
 fn flipped_bits_after_a_kill_at_a_rollover_cost_a_rejoin_if_they_cost_a_vote() {
+    // Each batch takes three writes: the bookmark, the batch, and after its sync the bookmark again.
+    const FIRST_IS_WRITTEN: u32 = 1;
+    const FIRST_IS_SYNCED: u32 = 2;
+    const SECOND_IS_SYNCED: u32 = 5;
     let siege = siege_with_small_segments();
-    siege.under_load(15, |load| {
-        for (id, prefixes, once_synced) in [
-            (seat(0), &["snapshot"][..], false),
-            (seat(1), &["log"], false),
-            (seat(2), &["log"], true),
-            (seat(4), &["snapshot", "log"], true),
+    siege.under_load(15, |_| {
+        for (id, prefixes, moment, rejoins) in [
+            (seat(0), &["snapshot"][..], FIRST_IS_WRITTEN, Some(false)),
+            // Nothing was signed from the batch that is lost, so both courses are safe.
+            (seat(1), &["log"], FIRST_IS_WRITTEN, None),
+            (seat(2), &["log"], FIRST_IS_SYNCED, Some(true)),
+            (seat(3), &["log"], SECOND_IS_SYNCED, Some(false)),
+            (seat(4), &["snapshot", "log"], FIRST_IS_SYNCED, Some(true)),
         ] {
             eventually(&format!("{id} has a snapshot"), || siege.log(id).contains("saved the snapshot"));
             eventually(&format!("{id} is killed at a rollover"), || {
-                kill_at_a_rollover(&siege, id, once_synced, &load);
-                // Without load, the next rollover may be far off.
-                let is_late = newest_segment(&siege, id).is_some() && load.goes_on();
-                assert!(!is_late || !restart(&siege, id).contains(TAKES_ITS_DISK_FOR_LOST), "{id}");
-                !is_late
+                siege.kill_at_a_rollover(id, moment);
+                let [.., before, newest] = &batches(&siege, id)[..] else { panic!("{id} has hardly a log") };
+                let first = if moment == SECOND_IS_SYNCED { before } else { newest };
+                assert_eq!(first.at, 0, "{id} was not killed at a rollover");
+                // Rarely, a batch has no new vote, or fills a segment. Then the disk is left unharmed, for another kill.
+                let will_do = if moment == SECOND_IS_SYNCED { newest.at > 0 } else { before.state != newest.state };
+                assert!(will_do || !restart(&siege, id).contains(TAKES_ITS_DISK_FOR_LOST), "{id}");
+                will_do
             });
-            let newest = batches(&siege, id).pop().unwrap().number;
             assert!(prefixes.iter().all(|prefix| flip_bits(&siege, id, prefix) > 0));
-            let left = batches(&siege, id).pop();
-            let is_spared = left.as_ref().is_some_and(|it| it.number == newest);
-            let has_forgotten = !left.is_some_and(|it| is_bookmarked(&siege, id, &it));
 
             let said = restart(&siege, id);
 
-            println!("{id}: the newest batch is spared: {is_spared}; a vote is forgotten: {has_forgotten}");
             assert_eq!(said.contains("passing over"), prefixes.contains(&"snapshot"), "{id}");
-            // If nothing was signed from a batch that is lost, both courses are safe.
-            if is_spared || has_forgotten {
-                assert_eq!(said.contains(TAKES_ITS_DISK_FOR_LOST), has_forgotten, "{id}");
-            }
+            assert!(rejoins.is_none_or(|rejoins| said.contains(TAKES_ITS_DISK_FOR_LOST) == rejoins), "{id}: {said}");
         }
     });
 }

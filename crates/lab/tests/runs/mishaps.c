@@ -1,20 +1,25 @@
 // Preloaded into a validator by siege.rs. The first line of the file that MISHAPS names holds two numbers: the seconds
 // that are added to the calendar clock, and the error with which every write and sync fails from then on, if not 0.
+// A third number has the process killed after that many writes, counted from the first batch of its log's next segment.
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <stddef.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
 static atomic_long skew;
+static atomic_int last_write;
 static int (*true_clock)(clockid_t, struct timespec *);
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
@@ -23,12 +28,23 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }
 
+// One thread writes the log and the bookmark, and nothing else in this way.
+ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t at) {
+    static _Thread_local int writes;
+    ssize_t result = syscall(SYS_pwrite64, file, bytes, length, at);
+    int begins_segment = at == 0 && length >= 4096 && !memcmp((const char *)bytes + 4, "RL", 2);
+    if (last_write && (writes || begins_segment) && ++writes == last_write) raise(SIGKILL);
+    return result;
+}
+
 // The store makes some system calls without the C library, so they are failed in the kernel.
-static void break_disk(int error) {
-#define FAIL(call) BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | error)
+static void fail_calls(int error, int syncs_too) {
+#define FAIL(call, is_on) \
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1), \
+    BPF_STMT(BPF_RET | BPF_K, is_on ? SECCOMP_RET_ERRNO | error : SECCOMP_RET_ALLOW)
     struct sock_filter rules[] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
-        FAIL(SYS_pwritev2), FAIL(SYS_fdatasync), FAIL(SYS_fsync),
+        FAIL(SYS_pwritev2, 1), FAIL(SYS_fdatasync, syncs_too), FAIL(SYS_fsync, syncs_too),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
     };
     struct sock_fprog program = {sizeof rules / sizeof *rules, rules};
@@ -37,13 +53,16 @@ static void break_disk(int error) {
 }
 
 static void *watch(void *path) {
-    for (int error = 0; !error; usleep(20000)) {
+    for (int error = 0, last = 0; !error && !last; usleep(20000)) {
         long seconds;
         FILE *file = fopen(path, "r");
         if (!file) continue;
-        if (fscanf(file, "%ld %d", &seconds, &error) == 2) skew = seconds;
+        if (fscanf(file, "%ld %d %d", &seconds, &error, &last) >= 2) skew = seconds;
         fclose(file);
-        if (error) break_disk(error);
+        if (error) fail_calls(error, 1);
+        // Without that call, the store writes through the C library and then syncs.
+        if (last) fail_calls(ENOSYS, 0);
+        last_write = last;
     }
     return NULL;
 }

@@ -2,10 +2,12 @@
 
 use crate::rig::{LAB, Rig, assert_all_paid, expect_exit};
 use client::{Client, ReadToken, Subject};
-use fleet::{Accounts, Endpoints, Network, Plan, Supervisor, Tuning, ValidatorId};
+use fleet::{Accounts, Endpoints, Exit, Network, Plan, Supervisor, Tuning, ValidatorId};
 use protocol::wire::{Standing, Status};
 use protocol::{Seat, ShardId};
+use rustix::process::Signal;
 use std::fs;
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
@@ -74,6 +76,25 @@ impl Siege {
     /// See mishaps.c.
     pub fn afflict(&self, id: ValidatorId, skew_seconds: i64, disk_error: i32) {
         fs::write(self.network.folder(id).join("mishaps"), format!("{skew_seconds} {disk_error}\n")).unwrap();
+    }
+
+    /// See mishaps.c. It returns once the validator is dead.
+    pub fn kill_at_a_rollover(&self, id: ValidatorId, writes: u32) {
+        fs::write(self.network.folder(id).join("mishaps"), format!("0 0 {writes}\n")).unwrap();
+        let exit = self.next_exit(id);
+        assert_eq!(exit.status.signal(), Some(Signal::KILL.as_raw()), "{exit}");
+        self.afflict(id, 0, 0);
+    }
+
+    /// Waits for that one to end, and no other may.
+    pub fn next_exit(&self, id: ValidatorId) -> Exit {
+        let mut exits = Vec::new();
+        eventually(&format!("{id} stops"), || {
+            exits = self.validators.exits();
+            !exits.is_empty()
+        });
+        assert!(exits.len() == 1 && exits[0].id == id, "{exits:#?}");
+        exits.remove(0)
     }
 
     pub fn status(&self, id: ValidatorId) -> Option<Status> {
