@@ -20,5 +20,6 @@ Two more gaps were closed on the way.
 - Only seeds from 5,810,000 on keep `acquaintances.json` across restarts, and `make test` played none. It now plays the first 750. They fail if the file names a wrong block.
 
 **What the tests do not judge.** A kill in the middle of a write leaves a batch from which nothing was signed. If that batch is harmed, a rejoin and going on are both safe, and both pass.
+Peers may expose a lost vote too. So without the bookmark only the test at a rollover is sure to fail: there the vote has not left.
 
 **Cost.** 750 more seeds, the desertions, and two tests with real processes of about 20 s each. Of seeds 0..1500, 51 give up a standby, and 53 crash while snapshots are removed.
