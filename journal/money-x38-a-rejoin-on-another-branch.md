@@ -18,10 +18,11 @@ After a snapshot, or a restart, the log's epoch may have begun with another bloc
 
 - **Crashes.** The rule is applied at every start too, and its verdict is in the same record as the new epoch. So the snapshot and the log may reach the disk in either order.
 - **Musters, and `trust-disk`,** keep the token. They show that a disk is the newest, and not that its rejoin was true. A disk that is known to be lost has no token, so the rule cannot undo what then clears it.
+  A muster can itself be false: [muster-x30](muster-x30-a-muster-of-the-old-keys.md).
 - **Rescues** are no exception, as they were for the first fix. A survivor that the directory lists keeps its seat, and so its last rejoin.
 - **Why not just remember the last rejoin that the log has shown?** Liars can repeat a true rejoin on the false branch, since its signature covers only the epoch and the nonce.
 
-**Tests.** In `client/tests/governed/standstills.rs`, `a_rejoin_on_a_false_branch_clears_no_validator_for_the_true_one` and the five after it. Four of those made money under the first fix: a later true rejoin, a lost state, and a crash after either write.
+**Tests.** In `client/tests/governed/standstills.rs`, `a_rejoin_on_a_false_branch_clears_no_validator_for_the_true_one` and the seven after it. Four of those made money under the first fix: a later true rejoin, a lost state, and a crash after either write.
 Each ends with the misled validator rejoining the true shard by itself. In `rejoins.rs`, `a_validator_that_has_rejoined_takes_a_true_snapshot_…` shows that a rescue, or a rejoin that it asked for and never saw, costs it no other.
 
 The [model](../model/README.md) gives each epoch one committee, so it has no false branch, and it takes a nonce to be fresh. It needed no change, and does not cover this rule.

@@ -44,9 +44,18 @@ struct Doubt {
     end: Option<BlockId>,
     /// Drawn since the bookmark was last missing, and we have signed nothing since. A seating that names it is our rejoin.
     nonce: Option<[u8; 16]>,
+    /// A muster has cleared this epoch, but we had heard of later keys. Those that have left may have answered it too.
+    is_outdated: bool,
 }
 
-/// R6: an operator's word that a muster may clear a lost disk. After such a muster it is kept only beside an `end`.
+impl Doubt {
+    /// Whether the muster has cleared no more than its own epoch.
+    fn may_return(&self) -> bool {
+        self.end.is_some() || self.is_outdated
+    }
+}
+
+/// R6: an operator's word that a muster may clear a lost disk. After such a muster it is kept only while the doubt may return.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum Loss {
     #[default]
@@ -142,7 +151,7 @@ impl VotingState {
         self.lock = Some(Certificate::clone(lock));
         self.entered_by = None;
         // R6: had that end been final, no later view could have a lock on anything else.
-        if self.doubt.end.take_if(|end| *end != block).is_some() && !self.recovering {
+        if self.doubt.end.take_if(|end| *end != block).is_some() && !self.recovering && !self.doubt.is_outdated {
             self.doubt.loss = Loss::Unspoken;
         }
         true
@@ -186,12 +195,19 @@ impl VotingState {
     /// S8: the block that ended the last epoch is the lock of view 0, whatever view it was certified in.
     pub fn begin_epoch(&mut self, epoch: Epoch, origin: BlockId) {
         assert!(epoch > self.epoch, "epochs only go forward");
-        let Self { marks, mut recovering, cleared_by, halted, mut doubt, .. } = *self;
-        if doubt.end.take().is_some() {
-            recovering |= doubt.loss != Loss::Unspoken;
-            doubt.is_open = true;
-        }
+        self.leave_origin();
+        let Self { marks, recovering, cleared_by, halted, doubt, .. } = *self;
         *self = Self { marks, recovering, cleared_by, halted, doubt, ..Self::new(epoch, origin) };
+    }
+
+    /// R6: the log is in a later epoch, or on another branch. Says whether that has undone a muster.
+    pub fn leave_origin(&mut self) -> bool {
+        let returns = self.doubt.may_return();
+        if returns {
+            self.recovering |= self.doubt.loss != Loss::Unspoken;
+            self.doubt = Doubt { is_open: true, loss: self.doubt.loss, ..Doubt::default() };
+        }
+        returns
     }
 
     /// R3: signs nothing from now until [`Self::rejoined`]. What an operator has said of an earlier loss holds no more.
@@ -231,7 +247,13 @@ impl VotingState {
 
     /// R6: everyone has left `fence`, the last view in which we can have voted. What we adopt covers all that can ever be
     /// final up to there, so we report it from now on as if it were our own.
-    pub fn mustered(&mut self, fence: View, Adoption { lock, tail, backed }: Adoption, ends_epoch: bool) {
+    pub fn mustered(
+        &mut self,
+        fence: View,
+        Adoption { lock, tail, backed }: Adoption,
+        ends_epoch: bool,
+        is_outdated: bool,
+    ) {
         assert!(self.may_muster() && self.view > fence, "a muster clears only later views");
         (self.lock, self.tail) = (lock, tail);
         assert!(self.lock_view() <= self.view, "a lock's view is entered first");
@@ -245,8 +267,9 @@ impl VotingState {
             *mark = (*mark).max(above(fence));
         }
         *report = (*report).max(above(fence.next()));
-        let loss = if ends_epoch { self.doubt.loss } else { Loss::Unspoken };
-        (self.recovering, self.doubt) = (false, Doubt { loss, end: ends_epoch.then_some(backed), ..Doubt::default() });
+        let loss = if ends_epoch || is_outdated { self.doubt.loss } else { Loss::Unspoken };
+        let end = ends_epoch.then_some(backed);
+        (self.recovering, self.doubt) = (false, Doubt { loss, end, is_outdated, ..Doubt::default() });
     }
 
     /// R3: our own rejoin has ended `epoch`. The marks rise above all that we may have signed and forgotten, or our
@@ -352,7 +375,7 @@ impl VotingState {
     /// The marks that a muster has raised name no block, and one of them may stay for the rest of the epoch.
     pub fn signed_height(&self) -> Height {
         // R6: we may have signed in a later epoch, at any height.
-        if self.doubt.end.is_some() {
+        if self.doubt.may_return() {
             return Height(u64::MAX);
         }
         let marks = [self.marks.vote, self.marks.open, self.marks.commit].into_iter().flatten();
@@ -387,7 +410,7 @@ impl VotingState {
 
     /// G5: whether this disk was lost, and is not cleared for every epoch. An operator cannot call it intact.
     pub fn has_forgotten(&self) -> bool {
-        self.recovering || self.doubt.end.is_some() && self.doubt.loss != Loss::Unspoken
+        self.recovering || self.doubt.may_return() && self.doubt.loss != Loss::Unspoken
     }
 
     pub fn is_recovering(&self) -> bool {

@@ -1106,6 +1106,28 @@ fn nor_if_it_crashes_with_only_its_log_saved() {
     rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(4), Twist::OnlyLogSaved);
 }
 
+#[test]
+fn nor_if_a_muster_has_cleared_it_since() {
+    rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(4), Twist::MusteredSince);
+}
+
+#[test]
+fn nor_if_an_operator_has_trusted_its_disk_since() {
+    rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(4), Twist::TrustedSince);
+}
+
+#[test]
+fn a_muster_of_the_old_keys_clears_no_old_disk_for_the_new_ones() {
+    rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(6), Twist::MusteredInstead { remembers: true });
+}
+
+#[test]
+fn nor_if_the_news_of_the_new_keys_has_gone_with_that_disk() {
+    fixtures::expected_failure("muster-x30", "balances, and the supply", || {
+        rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(6), Twist::MusteredInstead { remembers: false })
+    });
+}
+
 /// What else befalls the validator that has rejoined on the false branch.
 #[derive(Clone, Copy, PartialEq)]
 enum Twist {
@@ -1116,6 +1138,12 @@ enum Twist {
     StateLost,
     OnlySnapshotSaved,
     OnlyLogSaved,
+    MusteredSince,
+    TrustedSince,
+    /// It never rejoins. Its disk and seat 1's are put back to before the change, and the key that has left answers their muster.
+    MusteredInstead {
+        remembers: bool,
+    },
 }
 
 /// The false branch only serves to let seat 4 rejoin. The liars then show a true snapshot to it and to the two that missed the
@@ -1141,8 +1169,17 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat, twist: Tw
     network.audit();
     network.wait(secs(2));
 
-    branch.kill([emptied]);
-    (branch.machine(emptied).disk, branch.machine(emptied).acquaintances) = Default::default();
+    let musters = matches!(twist, Twist::MusteredSince | Twist::MusteredInstead { .. });
+    if let Twist::MusteredInstead { remembers } = twist {
+        // The liars only pretend to be in doubt, so that no rejoin can become final.
+        branch.crash([first[0], first[1], emptied, liars[0], liars[1]], true);
+        for key in [first[1], emptied].into_iter().filter(|_| remembers) {
+            branch.machine(key).acquaintances = network.machines[&key].acquaintances.clone();
+        }
+    } else {
+        branch.kill([emptied]);
+        (branch.machine(emptied).disk, branch.machine(emptied).acquaintances) = Default::default();
+    }
     let (kept, slices) = std::sync::mpsc::channel();
     branch.meddle(move |from, to, message| {
         if let PeerMessage::Relay(Relay::Slice(slice)) = message
@@ -1155,9 +1192,9 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat, twist: Tw
         {
             (answer.ballots, answer.report) = Default::default();
         }
-        [from, to].iter().all(|key| first.contains(key) && *key != first[1])
+        [from, to].iter().all(|key| first.contains(key) && (*key != first[1] || musters))
     });
-    branch.boot([emptied]);
+    branch.boot(first);
     branch.until("it has rejoined", |branch| branch.is_active(emptied));
     if twist == Twist::Repeated {
         branch.wait(chain::REJOIN_INTERVAL);
@@ -1175,14 +1212,28 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat, twist: Tw
         network.audit();
         network.wait(secs(2));
     }
+    if twist == Twist::MusteredSince {
+        branch.wait(secs(3));
+        branch.crash(first, true);
+        branch.boot(first);
+        branch.until("it has mustered", |branch| branch.is_active(emptied));
+    }
+    if musters {
+        branch.kill([first[1]]);
+    }
     branch.kill([first[0], first[5], first[6]]);
+    if twist == Twist::TrustedSince {
+        branch.wait(secs(1));
+        branch.kill([emptied]);
+        branch.machine(emptied).disk.trust_after_reboot(network.at_genesis(B));
+    }
     if twist == Twist::StateLost {
         branch.wait(secs(1));
         branch.kill([emptied]);
         branch.machine(emptied).disk.lose_state_up_to(Height(u64::MAX));
     }
     // Those two would give it the false branch again, and once they have the true snapshot they expose it (R1).
-    let restarts = !matches!(twist, Twist::None | Twist::Repeated);
+    let restarts = !musters && !matches!(twist, Twist::None | Twist::Repeated);
     if restarts {
         branch.kill(behind);
     }
@@ -1225,7 +1276,9 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat, twist: Tw
     }
     assert_no_money_is_made(&network);
     assert!(has_jumped(&branch, emptied));
-    assert_eq!(branch.validator(emptied).unwrap().status().standing, wire::Standing::Recovering);
+    let is_lost = !matches!(twist, Twist::MusteredInstead { .. });
+    let standing = if is_lost { wire::Standing::Recovering } else { wire::Standing::InDoubt };
+    assert_eq!(branch.validator(emptied).unwrap().status().standing, standing);
 
     // Beside the true shard it mends itself.
     network.meddle(|_, _, _| true);
