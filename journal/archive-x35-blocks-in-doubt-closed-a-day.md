@@ -17,7 +17,7 @@ Until it ended the shard, it gave a `closing` statement that lacked a fare. If i
 - A shard that is in doubt holds up every account that was ever in it, from its confirmed mark on. A statement fails as behind, and a list is as of that mark (`archive/progress.rs`).
 - From when it hears of a retirement until it has ended the shard, the archive signs nothing for it (`archive/follow/follower.rs`).
 
-**Tests.** `a_gap_takes_in_the_blocks_in_doubt_as_soon_as_it_is_recorded` and `a_handover_that_is_in_doubt_closes_no_day`, in `archive/retirements.rs`.
+**Tests.** `a_gap_takes_in_the_blocks_in_doubt_as_soon_as_it_is_recorded`, `a_gap_from_before_the_doubt_…` and `a_handover_that_is_in_doubt_closes_no_day`, in `archive/retirements.rs`.
 `an_archive_does_not_sign_for_blocks_that_are_in_doubt`, in `archive/salvage.rs`.
 
 **Cost.** While an archive catches up with a shard that has retired, the accounts that have left that shard get no statement of a time after the mark, and the validators drop no more blocks. It was not measured.

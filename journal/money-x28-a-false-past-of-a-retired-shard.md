@@ -26,11 +26,11 @@ A later header holds the root of the earlier ones, but to tie a block to that ta
 - True blocks of a retired shard are not taken if a later one, up to the notice's height, cannot be had. They cannot be told from a thief's. That is so too if the validators leave during the search.
 - Beyond the first 16 MB, blocks are fetched again after the search. If the validators leave just then, the rest is lost, though it was proven. A long search is made by up to seven seats side by side, and again after every 524,288 blocks, so beyond that the reading grows with the square of the lag.
   So give an archive a key: validators then stay until it has everything.
-- A gap at a retirement also takes in the true blocks since the confirmed mark. Their rows stay, and their transfers are still found.
+- A gap at a retirement also takes in the true blocks since the confirmed mark. Their rows stay, but are not shown ([archive-x37](archive-x37-false-rows-were-shown.md)).
   That is about the last half minute before the archive stopped following, or more if governance was silent. For the marks, an archive asks governance for its directory every 5 s.
 - An archive that catches up with a retired shard says that it is behind on it until it has all of it.
 - A liar can put off an accepted gap by giving blocks slowly: [archive-x32](archive-x32-a-slow-liars-snapshot.md).
 - The database has a new table, `marks`, and a new column in `shards` and in `gaps`.
 
-**What remains.** Until an archive hears of the retirement, it believes the keys: [money-x26](money-x26-a-node-that-knows-only-the-genesis.md). False rows from that time are not deleted. A list or a lookup can still show them,
+**What remains.** Until an archive hears of the retirement, it believes the keys: [money-x26](money-x26-a-node-that-knows-only-the-genesis.md). It shows false rows until then,
 though their receipts fail against the notice. Restore such an archive from another. A mark goes by the archive's clock, which must not be more than 10 s behind governance's.

@@ -3,7 +3,9 @@
 use crate::sql::{Connection, Row, values};
 use crate::{Error, calendar};
 use client::ReadToken;
-use protocol::{CLOCK_TOLERANCE, ClosedExpiries, Epoch, GRACE, Genesis, Height, ShardId, StreamCounts, Time, codec};
+use protocol::{
+    CLOCK_TOLERANCE, ClosedExpiries, Epoch, GRACE, Genesis, Height, Position, ShardId, StreamCounts, Time, codec,
+};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -115,6 +117,8 @@ impl Progress {
 /// Lost blocks of a shard, as the table `gaps` describes them.
 struct Gap {
     shard: ShardId,
+    /// Of the last block that was written before it.
+    after: Height,
     from: Time,
     until: Time,
     closed_before: ClosedExpiries,
@@ -125,12 +129,20 @@ impl Gap {
     fn from_row(mut row: Row) -> Result<Self, Error> {
         Ok(Self {
             shard: row.shard()?,
+            after: Height(row.number()?),
             from: Time(row.number()?),
             until: Time(row.number()?),
             closed_before: codec::decode(&row.bytes()?)?,
             used_after: codec::decode(&row.bytes()?)?,
         })
     }
+}
+
+/// G2: written blocks of a retired shard that its notice does not prove. They may be a thief's, so no answer shows their rows.
+struct Unproven {
+    /// They come after this.
+    mark: Progress,
+    last: Height,
 }
 
 /// Of all ledger shards. Rows are only ever added, so a query made after loading this finds all that it accounts for.
@@ -140,6 +152,7 @@ pub(crate) struct Coverage {
     /// With the blocks that are in doubt.
     pub written: Vec<Progress>,
     gaps: Vec<Gap>,
+    unproven: Vec<Unproven>,
 }
 
 impl Coverage {
@@ -153,11 +166,39 @@ impl Coverage {
             shards.get_mut(usize::from(progress.shard.0)).into_iter().for_each(|place| place.clone_from(&progress));
         }
         let written = shards.clone();
-        for progress in shards.iter_mut().filter(|progress| progress.is_in_doubt) {
-            *progress = Progress::confirmed(sql, progress.shard)?;
+        let query = "SELECT shard, from_height, from_time, until_time, closed_before, used_after FROM gaps";
+        let gaps = sql.query(query, &[])?.into_iter().map(Gap::from_row).collect::<Result<Vec<_>, _>>()?;
+        let mut unproven = Vec::new();
+        for progress in &mut shards {
+            let last_gap = gaps.iter().filter(|gap| gap.shard == progress.shard).map(|gap| gap.after).max();
+            if progress.is_in_doubt {
+                *progress = Progress::confirmed(sql, progress.shard)?;
+                unproven.push(Unproven { mark: progress.clone(), last: Height(i64::MAX as u64) });
+            } else if let Some(last) = last_gap.filter(|_| progress.retired) {
+                let mark = Progress::confirmed(sql, progress.shard)?;
+                unproven.extend((mark.height < last).then_some(Unproven { mark, last }));
+            }
         }
-        let gaps = sql.query("SELECT shard, from_time, until_time, closed_before, used_after FROM gaps", &[])?;
-        Ok(Self { shards, written, gaps: gaps.into_iter().map(Gap::from_row).collect::<Result<_, Error>>()? })
+        Ok(Self { shards, written, gaps, unproven })
+    }
+
+    /// G2: whether the transfer at this place may be shown.
+    pub fn shows(&self, Position { shard, height, .. }: Position) -> bool {
+        !self.unproven.iter().any(|it| it.mark.shard == shard && it.mark.height < height && height <= it.last)
+    }
+
+    /// The same for the rows of `table`, as the end of a `WHERE` clause.
+    pub fn and_shows(&self, table: &str) -> String {
+        let clause = |Unproven { mark, last }: &Unproven| {
+            let (shard, after, last) = (mark.shard.0, mark.height.0, last.0);
+            format!(" AND NOT ({table}.shard = {shard} AND {table}.height > {after} AND {table}.height <= {last})")
+        };
+        self.unproven.iter().map(clause).collect()
+    }
+
+    /// The same for a credit that was sent on. Its row has no height, so none after the mark is shown.
+    pub fn shows_forward(&self, shard: ShardId, receiver: ShardId, position: u64) -> bool {
+        !self.unproven.iter().any(|it| it.mark.shard == shard && it.mark.counts(receiver).sent <= position)
     }
 
     pub fn of(&self, shard: ShardId) -> Progress {

@@ -249,6 +249,10 @@ impl<'a> Follower<'a> {
                 self.source.succeeded();
                 taken.and_then(|()| scribe.write())?;
                 self.checkpoint_if_due(scribe)?;
+                // G2: until the shard is ended, readers are shown none of its last blocks.
+                if self.end().is_some_and(|end| scribe.height() >= end.height) {
+                    self.has_retired()?;
+                }
                 if calendar::now().since(scribe.chain().tip().time()) < CAUGHT_UP_WITHIN {
                     self.salvage.caught_up();
                     self.stop.sleep(PACE.saturating_sub(asked_at.elapsed()));

@@ -101,7 +101,9 @@ impl Archive {
     pub fn feed(&self, account: Address, after: Cursor, limit: u32) -> Result<Page<Movement>, Error> {
         self.account(account, |account| {
             let (mut items, mut freshness) = (account.movements(Walk::After(after), limit)?, account.freshness());
-            if let Some(awaited) = items.iter().position(|movement| matches!(movement.origin, Origin::Awaited(_))) {
+            // G2: what a shard in doubt did after its mark may be shown later, so no later owner's movement may pass it.
+            let must_wait = |it: &Movement| matches!(it.origin, Origin::Awaited(_)) || account.may_follow_doubt(it);
+            if let Some(awaited) = items.iter().position(must_wait) {
                 freshness.as_of = freshness.as_of.min(items[awaited].time());
                 items.truncate(awaited);
             }
@@ -128,6 +130,14 @@ impl Account<'_> {
 
     pub fn was_in(&self, shard: ShardId) -> bool {
         self.owners.all.contains(&shard)
+    }
+
+    /// Whether it is by an owner that came after blocks which may be in doubt.
+    fn may_follow_doubt(&self, movement: &Movement) -> bool {
+        let mut marks = self.coverage.in_doubt().filter(|it| self.was_in(it.shard));
+        marks.any(|mark| {
+            self.owners.left_after(mark).is_some_and(|last| movement.cursor.position()[0] > u64::from(last.0))
+        })
     }
 
     fn freshness(&self) -> Freshness {
@@ -159,11 +169,14 @@ impl Account<'_> {
     /// Where `time` divides the account's movements: at the last that is dated before it, or else at the start. So one
     /// that clocks ahead have dated goes with the next that is dated rightly. This reads back through all later ones.
     pub fn last_before(&mut self, time: Time) -> Result<Cursor, Error> {
-        let query = "SELECT time, generation, height, step FROM movements
-                     WHERE account = $1 AND generation <= $2 AND time < $3
-                     ORDER BY generation DESC, height DESC, step DESC LIMIT 1";
+        let and_shown = self.coverage.and_shows("movements");
+        let query = format!(
+            "SELECT time, generation, height, step FROM movements
+             WHERE account = $1 AND generation <= $2 AND time < $3{and_shown}
+             ORDER BY generation DESC, height DESC, step DESC LIMIT 1"
+        );
         let parameters = values![self.address, self.owners.last_generation_before(time), Cursor::before(time).time()];
-        self.sql.query(query, &parameters)?.pop().map_or(Ok(Cursor::START), |mut row| Cursor::from_row(&mut row))
+        self.sql.query(&query, &parameters)?.pop().map_or(Ok(Cursor::START), |mut row| Cursor::from_row(&mut row))
     }
 
     pub fn movements(&mut self, walk: Walk, limit: u32) -> Result<Vec<Movement>, Error> {
@@ -173,6 +186,7 @@ impl Account<'_> {
             Walk::Before(cursor) if cursor.has_position() => (cursor, "<", "DESC"),
             Walk::Before(date) => (self.last_before(date.time())?, "<=", "DESC"),
         };
+        let and_shown = self.coverage.and_shows("m");
         let query = format!(
             "SELECT m.time, m.generation, m.height, m.step, m.is_credit, m.amount, m.balance,
                     m.sender, m.shard, m.position, {COLUMNS}
@@ -180,7 +194,7 @@ impl Account<'_> {
              LEFT JOIN streams s ON s.shard = m.sender AND s.receiver = m.shard AND s.position = m.position
              LEFT JOIN transfers t ON t.shard = m.sender
                   AND t.height = coalesce(s.height, m.height) AND t.entry = coalesce(s.entry, m.entry)
-             WHERE m.account = $1 AND m.generation <= $2
+             WHERE m.account = $1 AND m.generation <= $2{and_shown}
                AND (m.generation, m.height, m.step) {beyond} ($4, $5, $6)
              ORDER BY m.generation {order}, m.height {order}, m.step {order} LIMIT $3"
         );
@@ -195,7 +209,13 @@ impl Account<'_> {
         let (amount, balance) = (Amount(row.number()?), Amount(row.number()?));
         let origin = match (row.shard()?, row.shard()?, row.number_or_null()?) {
             (sender, receiver, Some(position)) if row.next_is_null() => self.trace(sender, receiver, position)?,
-            _ => Origin::Known(Box::new(ArchivedTransfer::from_row(&mut row, self.archive.genesis.network)?)),
+            (sender, receiver, position) => {
+                let archived = ArchivedTransfer::from_row(&mut row, self.archive.genesis.network)?;
+                match position.filter(|_| !self.coverage.shows(archived.settlement.position)) {
+                    Some(position) => self.trace(sender, receiver, position)?,
+                    None => Origin::Known(Box::new(archived)),
+                }
+            }
         };
         Ok(Movement { cursor, direction, amount, balance, origin })
     }
@@ -208,13 +228,16 @@ impl Account<'_> {
         }
         let place = values![sender, receiver, position];
         let query = "SELECT sender, sender_position FROM forwards WHERE shard = $1 AND receiver = $2 AND position = $3";
-        if let Some(mut row) = self.sql.query(query, &place)?.pop() {
+        if self.coverage.shows_forward(sender, receiver, position)
+            && let Some(mut row) = self.sql.query(query, &place)?.pop()
+        {
             return self.trace(row.shard()?, sender, row.number()?);
         }
         let query = format!(
             "SELECT {COLUMNS} FROM streams s
              JOIN transfers t ON t.shard = s.shard AND t.height = s.height AND t.entry = s.entry
-             WHERE s.shard = $1 AND s.receiver = $2 AND s.position = $3"
+             WHERE s.shard = $1 AND s.receiver = $2 AND s.position = $3{}",
+            self.coverage.and_shows("t")
         );
         match self.sql.query(&query, &place)?.pop() {
             Some(mut row) => {

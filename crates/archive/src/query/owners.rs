@@ -5,7 +5,7 @@
 
 use super::CLOSES_AFTER;
 use crate::Error;
-use crate::progress::Coverage;
+use crate::progress::{Coverage, Progress};
 use crate::sql::{Connection, values};
 use protocol::{Bucket, Generation, Genesis, Route, ShardId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,8 +15,8 @@ pub(super) struct Owners {
     pub latest: Route,
     /// Every shard that may have held the bucket up to then.
     pub all: BTreeSet<ShardId>,
-    /// The generations that have ended, in order, each with its owner's steady clock (M3) at the end.
-    ended: Vec<(Generation, Time)>,
+    /// The generations that have ended, in order, each with its owner and that owner's steady clock (M3) at the end.
+    ended: Vec<(Route, Time)>,
 }
 
 impl Owners {
@@ -38,7 +38,7 @@ impl Owners {
             all.insert(latest.shard);
             let generation = latest.generation.next();
             if let Some(&(shard, steady_time)) = handovers.get(&generation) {
-                ended.push((latest.generation, steady_time));
+                ended.push((latest, steady_time));
                 latest = Route { shard, generation };
                 continue;
             }
@@ -53,7 +53,7 @@ impl Owners {
                     all.insert(progress.shard);
                 }
             }
-            ended.push((latest.generation, steady_time));
+            ended.push((latest, steady_time));
             latest = later;
         }
     }
@@ -62,7 +62,14 @@ impl Owners {
     /// whatever the clocks of the next show.
     pub fn last_generation_before(&self, time: Time) -> Generation {
         let closer = self.ended.iter().find(|(_, steady_time)| steady_time.since(time) >= CLOSES_AFTER);
-        closer.map_or(self.latest.generation, |&(generation, _)| generation)
+        closer.map_or(self.latest.generation, |(owner, _)| owner.generation)
+    }
+
+    /// The first generation that the mark's shard may have ended only after that mark. No later handover is dated
+    /// before the time that it had passed.
+    pub fn left_after(&self, mark: &Progress) -> Option<Generation> {
+        let ended = self.ended.iter().find(|(owner, time)| owner.shard == mark.shard && *time >= mark.passed);
+        ended.map(|(owner, _)| owner.generation)
     }
 }
 

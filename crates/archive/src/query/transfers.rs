@@ -49,7 +49,7 @@ impl Archive {
         token: &ReadToken,
     ) -> Result<Option<ArchivedTransfer>, Error> {
         self.ask(|sql, coverage| {
-            let query = format!("SELECT {COLUMNS} FROM transfers t WHERE t.id = $1");
+            let query = format!("SELECT {COLUMNS} FROM transfers t WHERE t.id = $1{}", coverage.and_shows("t"));
             if let Some(mut row) = sql.query(&query, &values![id.0])?.pop() {
                 return ArchivedTransfer::from_row(&mut row, self.genesis.network).map(Some);
             }
@@ -96,9 +96,10 @@ impl Archive {
     ) -> Result<Page<ArchivedTransfer>, Error> {
         self.ask(|sql, coverage| {
             coverage.require_transfers(token)?;
+            let and_shown = coverage.and_shows("t");
             let query = format!(
                 "SELECT t.time, t.shard, t.height, t.entry, {COLUMNS} FROM transfers t
-                 WHERE t.payee = $1 AND t.reference = $2 AND length(t.reference) > 0
+                 WHERE t.payee = $1 AND t.reference = $2 AND length(t.reference) > 0{and_shown}
                    AND (t.time, t.shard, t.height, t.entry) < ($4, $5, $6, $7)
                  ORDER BY t.time DESC, t.shard DESC, t.height DESC, t.entry DESC LIMIT $3"
             );

@@ -33,6 +33,7 @@ impl Scribe {
                 record_gap(sql, &written, time, &used, chain.directory().version, |bucket| chain.route(bucket))?;
                 if written.is_in_doubt {
                     widen_gaps(sql, shard)?;
+                    delete_disproven(sql, &chain)?;
                 }
                 subtrees::write_peaks(sql, shard, chain.history())?;
                 subtrees::write_block(sql, shard, chain.tip().id())?;
@@ -88,8 +89,10 @@ impl Scribe {
                      someone has signed others with the retired keys"
                 ))));
             }
-            // If a gap hides the root, the state after that gap may be false too.
-            if root.is_none() && confirmed.height < history.height {
+            // If a gap hides the root, the state after that gap may be false too. So is one that pays after the notice's height.
+            let query = "SELECT height FROM transfers WHERE shard = $1 AND height > $2 LIMIT 1";
+            let pays_later = !sql.query(query, &values![shard, history.height])?.is_empty();
+            if pays_later || (root.is_none() && confirmed.height < history.height) {
                 let route = |bucket| directory.placement.route(bucket);
                 // Its last state is lost too, so nothing bounds the expiries that it has used.
                 let mut used = ClosedExpiries::default();
@@ -119,6 +122,27 @@ fn widen_gaps(sql: &mut dyn Connection, shard: ShardId) -> Result<(), Error> {
                  WHERE shard = $1 AND from_height > $2";
     let closed = codec::encode(&confirmed.closed);
     sql.query(query, &values![shard, confirmed.height, confirmed.start_of_gap(), closed]).map(drop)
+}
+
+/// Unproven rows of what this later state has not sent or handed over yet have the keys that the true ones will need.
+fn delete_disproven(sql: &mut dyn Connection, chain: &Chain) -> Result<(), Error> {
+    let (shard, mut deleted) = (chain.shard(), 0);
+    let mark = Progress::confirmed(sql, shard)?;
+    for peer in chain.directory().committees.iter().map(|peer| peer.shard()) {
+        let unsent = values![shard, peer, chain.tip().counts(peer).sent.max(mark.counts(peer).sent)];
+        for table in ["streams", "forwards"] {
+            let query =
+                format!("DELETE FROM {table} WHERE shard = $1 AND receiver = $2 AND position >= $3 RETURNING shard");
+            deleted += sql.query(&query, &unsent)?.len();
+        }
+    }
+    let ledger = chain.ledger();
+    for (bucket, held) in Bucket::all().filter_map(|bucket| Some((bucket, ledger.as_ref()?.generation(bucket)?))) {
+        let query = "DELETE FROM owners WHERE bucket = $1 AND generation = $2 AND steady_time >= $3 RETURNING shard";
+        deleted += sql.query(query, &values![bucket, held.next(), mark.passed])?.len();
+    }
+    // A table may be empty now. The commit notes again which are not.
+    if deleted > 0 { sql.query("UPDATE archive SET filled = 0", &[]).map(drop) } else { Ok(()) }
 }
 
 /// Any bucket may have left the shard during the gap, so the owners as of its end are written down.

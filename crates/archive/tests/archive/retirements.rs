@@ -2,9 +2,11 @@
 
 use crate::world::*;
 use client::ReadToken;
-use protocol::{Action, Committees, GRACE, Invalid, Receipt, ShardId, Verified, Zip215, fixtures};
+use protocol::{Action, Committees, GRACE, Height, Invalid, Receipt, ShardId, Transfer, Verified, Zip215, fixtures};
 use ridgeline_archive::fixtures::Postgres;
-use ridgeline_archive::{Absence, ArchivedTransfer, Cursor, Error, IfMissing, Movement, Origin, Scribe, calendar};
+use ridgeline_archive::{
+    Absence, Archive, ArchivedTransfer, Cursor, Error, IfMissing, Movement, Origin, Scribe, calendar,
+};
 
 const RETIRING: ShardId = SHARDS[0];
 const OTHERS: [ShardId; 2] = [SHARDS[1], SHARDS[2]];
@@ -307,6 +309,254 @@ fn true_blocks_that_are_taken_after_a_crash_do_not_vouch_for_false_ones_below_th
     let answer = look_up(&books, &paid);
     assert!(matches!(answer, Err(Error::Behind { shard: RETIRING, .. })), "{answer:?}");
     assert!(matches!((&written, &ended), (Err(Error::Damaged(_)), Ok(false))), "{written:?}, {ended:?}");
+}
+
+fn in_both_databases(test: impl Fn(&dyn Fn(&World) -> Books)) {
+    test(&Books::in_sqlite);
+    let server = Postgres::start();
+    test(&|world| Books::at(server.location(), world));
+}
+
+/// The archive goes on from a later state before it hears of the retirement, so it is in no doubt yet.
+#[test]
+fn a_gap_from_before_the_doubt_takes_in_the_blocks_in_doubt() {
+    in_both_databases(|open| {
+        let mut world = World::new();
+        let (mut books, mut forged, rider) = (open(&world), world.clone(), world.wallet_in(RETIRING));
+        world.pay(rider, WALLETS, 250, "");
+        [&mut world, &mut forged].into_iter().for_each(|it| it.pass(2 * DAY));
+        drain(&mut forged, |_, _| true);
+        outgrow(&mut world, &forged);
+        books.catch_up(&forged, [RETIRING]);
+        books.skip(&world, RETIRING).unwrap();
+        retire(&mut world);
+        books.catch_up(&world, OTHERS);
+
+        assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
+        let statement = books.money(rider, FIRST_DAY);
+        assert!(matches!(statement, Err(Error::Gap { shard: RETIRING, .. })), "{statement:?}");
+    });
+}
+
+/// The thief's state is at an odd height, so no peak of its history is its own block. A second archive has the true blocks.
+#[test]
+fn true_blocks_do_not_vouch_for_a_false_state_at_the_end_of_a_gap() {
+    in_both_databases(|open| {
+        let mut world = World::new();
+        let (mut books, mut forged) = (open(&world), world.clone());
+        forged.block(RETIRING, []);
+        world.pay(world.wallet_in(RETIRING), WALLETS, 250, "");
+        world.block(RETIRING, []);
+        books.skip(&forged, RETIRING).unwrap();
+
+        let mut second = Scribe::new(books.database.clone(), world.opening(RETIRING));
+        take(&mut second, world.run_after(RETIRING, Height(0), 9).unwrap()).unwrap();
+        assert!(matches!(second.write(), Err(Error::Damaged(_))));
+    });
+}
+
+/// Nobody lies. Two archives share a database. Each lags, crashes and goes on from later states at random.
+#[test]
+fn an_honest_retirement_ends_whatever_befalls_the_archives() {
+    for seed in 0..6 {
+        in_both_databases(|open| {
+            let (mut rng, mut world) = (fastrand::Rng::with_seed(seed), World::new());
+            let (mut books, mut paid, loses_blocks) = (open(&world), Vec::new(), seed % 2 == 1);
+            let mut standby = Scribe::new(books.database.clone(), world.opening(RETIRING));
+            let mut stumble = |books: &mut Books, world: &World, rng: &mut fastrand::Rng| {
+                match rng.u8(..12) {
+                    0 => books.crash(world, RETIRING),
+                    1 => books.scribe(RETIRING).checkpoint().unwrap(),
+                    2 => std::mem::swap(books.scribe(RETIRING), &mut standby),
+                    3 if !world.directory().is_retired(RETIRING) => confirm(books),
+                    4 if loses_blocks && !world.directory().is_retired(RETIRING) => {
+                        let skipped = books.skip(world, RETIRING);
+                        assert!(matches!(skipped, Ok(()) | Err(Error::Behind { .. })), "seed {seed}: {skipped:?}");
+                    }
+                    _ => {
+                        let scribe = books.scribe(RETIRING);
+                        world.run_for(scribe, rng.usize(1..3)).into_iter().for_each(|run| take(scribe, run).unwrap());
+                        scribe.write().unwrap();
+                    }
+                }
+                close(books, world, IfMissing::Wait).unwrap()
+            };
+            world.deliver();
+            assert!(world.order(Action::Retire { shard: RETIRING }));
+            while !world.directory().is_retired(RETIRING) {
+                for _ in 0..3 {
+                    let (payer, payee) = (rng.u64(..WALLETS), rng.u64(..WALLETS));
+                    paid.extend(world.holder(payer).map(|_| world.pay(payer, payee, 1, "")));
+                }
+                stumble(&mut books, &world, &mut rng);
+                world.deliver();
+            }
+            world.pass(2 * DAY);
+            books.catch_up(&world, OTHERS);
+            assert!((0..2000).any(|_| stumble(&mut books, &world, &mut rng)), "seed {seed}: it never ends the shard");
+
+            let is_fine = |error: Option<Error>| error.is_none_or(|it| loses_blocks && matches!(it, Error::Gap { .. }));
+            for receipt in &paid {
+                let answer = look_up(&books, receipt);
+                assert!(answer != Ok(None) && is_fine(answer.clone().err()), "seed {seed}: {answer:?}");
+            }
+            for wallet in 0..WALLETS {
+                let statement = books.money(wallet, FIRST_DAY);
+                assert!(is_fine(statement.clone().err()), "seed {seed}: {statement:?}");
+                let history = books.history(wallet, &ReadToken::default()).unwrap();
+                let feed = books.archive.feed(fixtures::address(wallet), Cursor::START, 999).unwrap();
+                assert_eq!(feed.items, history, "seed {seed}");
+                assert!(loses_blocks || history.iter().all(|it| it.transfer().is_some()), "seed {seed}");
+            }
+        });
+    }
+}
+
+/// All that the archive shows of these wallets and of a transfer, as text.
+fn all_that_is_shown(books: &Books, wallets: [u64; 2], receipt: &Verified<Receipt>) -> [(&'static str, String); 5] {
+    let (Transfer { payee, reference, .. }, none) = (&receipt.transfer, ReadToken::default());
+    let feeds = wallets.map(|it| books.archive.feed(fixtures::address(it), Cursor::START, 9).unwrap());
+    [
+        ("look-up", format!("{:?}", look_up(books, receipt))),
+        (
+            "by reference",
+            format!("{:?}", books.archive.by_reference(*payee, reference, Cursor::END, 9, &none).unwrap()),
+        ),
+        ("history", format!("{:?}", wallets.map(|it| books.history(it, &none).unwrap()))),
+        ("feed", format!("{feeds:?}")),
+        ("statement", format!("{:?}", wallets.map(|it| books.statement(it, FIRST_DAY)))),
+    ]
+}
+
+fn assert_not_shown(books: &Books, wallets: [u64; 2], receipt: &Verified<Receipt>) {
+    let shown = all_that_is_shown(books, wallets, receipt).into_iter();
+    let wrong = Vec::from_iter(shown.filter(|(_, text)| text.contains("forged")).map(|(place, _)| place));
+    assert!(wrong.is_empty(), "a false transfer is shown in {wrong:?}");
+}
+
+/// A false transfer has the same place in the stream to the shop's shard as a true one.
+#[test]
+fn the_false_transfers_of_a_retired_shard_are_not_shown() {
+    for has_true_base in [false, true] {
+        in_both_databases(|open| {
+            let mut world = World::new();
+            let (mut books, [rider, shop, _]) = (open(&world), SHARDS.map(|shard| world.wallet_in(shard)));
+            let early = world.pay(rider, shop, 1, "early");
+            books.catch_up(&world, SHARDS);
+            confirm(&books);
+            let mut forged = world.clone();
+            let lie = forged.pay(rider, shop, 99, "forged");
+            world.pay(rider, shop, 5, "lost");
+            outgrow(&mut world, &forged);
+            let base = world.clone();
+            let late = world.pay(rider, shop, 7, "late");
+            world.deliver();
+            world.pass(2 * DAY);
+            retire(&mut world);
+            books.catch_up(&forged, [RETIRING]);
+            books.catch_up(&world, OTHERS);
+            let shown = all_that_is_shown(&books, [rider, shop], &lie);
+            assert!(shown.iter().all(|(_, text)| text.contains("forged")), "it has not heard yet: {shown:?}");
+
+            assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
+            assert_not_shown(&books, [rider, shop], &lie);
+            if has_true_base {
+                books.skip(&base, RETIRING).unwrap();
+                books.catch_up(&world, [RETIRING]);
+            }
+            assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));
+            assert_not_shown(&books, [rider, shop], &lie);
+
+            let credits = books.history(shop, &ReadToken::default()).unwrap();
+            let origins = Vec::from_iter(credits.iter().map(|it| it.transfer().map(|it| &it.transfer)));
+            assert_eq!(origins, [Some(&early.transfer), None, has_true_base.then_some(&late.transfer)]);
+            assert_eq!(books.archive.feed(fixtures::address(shop), Cursor::START, 9).unwrap().items, credits);
+            assert!(books.money(shop, FIRST_DAY).is_ok());
+        });
+    }
+}
+
+/// The thief's blocks send a true credit on, at the place in the stream where the true blocks have a fare.
+#[test]
+fn a_false_forward_names_no_payer() {
+    let mut world = World::new();
+    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(RETIRING));
+    let (shop, payer) = (world.wallet_in(SHARDS[1]), world.wallet_in(SHARDS[2]));
+    world.deliver();
+    let mut forged = world.clone();
+    let other = world.pay(payer, rider, 3, "other");
+    forged.pay(payer, rider, 3, "other");
+    let is_open = |from, to| (from, to) != (SHARDS[2], RETIRING);
+    assert!(forged.order_move(rider, SHARDS[1]));
+    forged.deliver_until(is_open, |directory| directory.shard_of(&fixtures::address(rider)) == SHARDS[1]);
+    forged.deliver();
+    (0..9).for_each(|_| drop(world.pay(rider, shop, 5, "")));
+    outgrow(&mut world, &forged);
+    retire(&mut world);
+    books.catch_up(&forged, [RETIRING]);
+    books.catch_up(&world, OTHERS);
+    let names_other = |books: &Books| {
+        let credits = books.history(shop, &ReadToken::default()).unwrap();
+        credits.iter().filter_map(Movement::transfer).any(|it| it.transfer == other.transfer)
+    };
+
+    assert!(names_other(&books), "it has not heard yet");
+    assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));
+    assert!(!names_other(&books));
+}
+
+/// The archive has all the true blocks, and then goes on from a thief's state, in which the shard still has money.
+#[test]
+fn false_transfers_above_the_notice_are_not_shown() {
+    let [mut world, mut forged] = [World::new(), World::new()];
+    let (mut books, [rider, shop, _]) = (Books::in_sqlite(&world), SHARDS.map(|shard| world.wallet_in(shard)));
+    retire(&mut world);
+    books.catch_up(&world, SHARDS);
+    outgrow(&mut forged, &world);
+    books.skip(&forged, RETIRING).unwrap();
+    let lie = forged.pay(rider, shop, 99, "forged");
+    books.catch_up(&forged, [RETIRING]);
+
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
+    assert_not_shown(&books, [rider, shop], &lie);
+}
+
+/// The false handover would lead the feed on to the new owner's movements, and its reader would never see the fare.
+#[test]
+fn a_feed_does_not_pass_blocks_that_are_in_doubt() {
+    let rider = World::new().wallet_in(RETIRING);
+    let (mut world, mut books, _) = mislead(Books::in_sqlite, |world, forged| {
+        drain(forged, |_, _| true);
+        outgrow(world, forged);
+    });
+    world.pay(rider, WALLETS, 1, "");
+    books.catch_up(&world, OTHERS);
+    assert_eq!(books.archive.feed(fixtures::address(rider), Cursor::START, 9).unwrap().items, []);
+}
+
+/// The thief's blocks have sent more, and handed more over, than the true base. The true blocks need those rows' keys.
+#[test]
+fn false_rows_do_not_keep_out_the_true_ones_after_a_gap() {
+    in_both_databases(|open| {
+        let mut world = World::new();
+        let (mut books, [rider, shop, _]) = (open(&world), SHARDS.map(|shard| world.wallet_in(shard)));
+        let mut forged = world.clone();
+        forged.pay(rider, shop, 99, "forged");
+        drain(&mut forged, |_, _| true);
+        outgrow(&mut world, &forged);
+        let base = world.clone();
+        let paid = world.pay(rider, shop, 5, "");
+        retire(&mut world);
+        books.catch_up(&forged, [RETIRING]);
+        assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
+
+        books.skip(&base, RETIRING).unwrap();
+        assert!(Archive::new(books.location.clone(), world.genesis.clone()).progress().is_ok());
+        books.catch_up(&world, SHARDS);
+        assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
+        let credit = books.history(shop, &ReadToken::default()).unwrap().remove(0);
+        assert_eq!(credit.transfer().map(|it| &it.transfer), Some(&paid.transfer));
+    });
 }
 
 fn proves_old_receipts(books: impl FnOnce(&World) -> Books) {
