@@ -445,7 +445,7 @@ fn the_false_transfers_of_a_retired_shard_are_not_shown() {
             books.catch_up(&world, SHARDS);
             confirm(&books);
             let mut forged = world.clone();
-            let lie = forged.pay(rider, shop, 99, "forged");
+            let [lie, _] = [98, 99].map(|amount| forged.pay(rider, shop, amount, "forged"));
             world.pay(rider, shop, 5, "lost");
             outgrow(&mut world, &forged);
             let base = world.clone();
