@@ -17,7 +17,7 @@ A credit is joined to its transfer by its place in a stream, and a false transfe
   A credit from those blocks is awaited, and after a gap it is listed without its transfer.
 - A feed waits at a handover that may be in doubt (`archive/query/account.rs`).
 - A shard that has a transfer above the notice's height ends with a gap (`archive/scribe/gaps.rs`).
-- A gap in a shard that is in doubt deletes the unproven rows of what its state has not yet sent or handed over.
+- A gap deletes the rows, after the mark, of what its state has not yet sent or handed over. There are none unless there are two chains.
 - The archive ends a shard in the step that writes its last block.
 
 **Tests.** In `archive/retirements.rs`: `the_false_transfers_of_a_retired_shard_are_not_shown`, `a_false_forward_names_no_payer`, `false_transfers_above_the_notice_are_not_shown`,
@@ -27,4 +27,3 @@ A credit is joined to its transfer by its place in a stream, and a false transfe
 Then no credit that the shard sent on after the mark names its payer, even one after the gap. Each question costs one more look-up for each retired shard that has a gap. None of this was measured.
 
 **What remains.** Until an archive hears of the retirement it believes the keys ([money-x26](money-x26-a-node-that-knows-only-the-genesis.md)).
-If it goes on from a true state in that time, false rows can still have the keys of true ones, and its writes fail. Restore it from another.

@@ -33,8 +33,8 @@ impl Scribe {
                 record_gap(sql, &written, time, &used, chain.directory().version, |bucket| chain.route(bucket))?;
                 if written.is_in_doubt {
                     widen_gaps(sql, shard)?;
-                    delete_disproven(sql, &chain)?;
                 }
+                delete_disproven(sql, &chain)?;
                 subtrees::write_peaks(sql, shard, chain.history())?;
                 subtrees::write_block(sql, shard, chain.tip().id())?;
                 advance(sql, &written, &chain, passed_after(written.passed, steady_time_of(chain.tip())))?;
@@ -124,7 +124,8 @@ fn widen_gaps(sql: &mut dyn Connection, shard: ShardId) -> Result<(), Error> {
     sql.query(query, &values![shard, confirmed.height, confirmed.start_of_gap(), closed]).map(drop)
 }
 
-/// Unproven rows of what this later state has not sent or handed over yet have the keys that the true ones will need.
+/// Unproven rows of what this later state has not sent or handed over yet have the keys that the next rows will need.
+/// There are none unless someone has signed a second chain.
 fn delete_disproven(sql: &mut dyn Connection, chain: &Chain) -> Result<(), Error> {
     let (shard, mut deleted) = (chain.shard(), 0);
     let mark = Progress::confirmed(sql, shard)?;

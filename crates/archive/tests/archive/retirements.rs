@@ -537,6 +537,10 @@ fn a_feed_does_not_pass_blocks_that_are_in_doubt() {
 /// The thief's blocks have sent more, and handed more over, than the true base. The true blocks need those rows' keys.
 #[test]
 fn false_rows_do_not_keep_out_the_true_ones_after_a_gap() {
+    [true, false].into_iter().for_each(assert_true_rows_follow_the_gap);
+}
+
+fn assert_true_rows_follow_the_gap(has_heard: bool) {
     in_both_databases(|open| {
         let mut world = World::new();
         let (mut books, [rider, shop, _]) = (open(&world), SHARDS.map(|shard| world.wallet_in(shard)));
@@ -548,9 +552,12 @@ fn false_rows_do_not_keep_out_the_true_ones_after_a_gap() {
         let paid = world.pay(rider, shop, 5, "");
         retire(&mut world);
         books.catch_up(&forged, [RETIRING]);
-        assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
+        if has_heard {
+            assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
+        }
 
         books.skip(&base, RETIRING).unwrap();
+        // A new connection checks that no table has lost all its rows by accident.
         assert!(Archive::new(books.location.clone(), world.genesis.clone()).progress().is_ok());
         books.catch_up(&world, SHARDS);
         assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
