@@ -325,7 +325,7 @@ fn a_gap_from_before_the_doubt_takes_in_the_blocks_in_doubt() {
         let (mut books, mut forged, rider) = (open(&world), world.clone(), world.wallet_in(RETIRING));
         world.pay(rider, WALLETS, 250, "");
         [&mut world, &mut forged].into_iter().for_each(|it| it.pass(2 * DAY));
-        drain(&mut forged, |_, _| true);
+        world.move_to(rider, SHARDS[1]);
         outgrow(&mut world, &forged);
         books.catch_up(&forged, [RETIRING]);
         books.skip(&world, RETIRING).unwrap();
