@@ -278,7 +278,9 @@ impl Governance {
         let holds_up = |it: ShardId| {
             let (state, is_awaited) = (self.shard(it), it != shard && !aware.contains(&it) && !self.awaits_charter(it));
             let has_lasted = state.stalls.last().is_none_or(|&at| self.has_passed(limit_ms, at));
-            is_awaited && state.excused_in.is_none() && self.directory.is_stalled(it) && has_lasted
+            // One that has not started is never marked.
+            let fails_to_start = state.role == Role::Founding && self.has_passed(limit_ms, state.role_since);
+            is_awaited && state.excused_in.is_none() && (self.directory.is_stalled(it) && has_lasted || fails_to_start)
         };
         if shard != ShardId::GOVERNANCE && self.leaving_key(seating).is_some() && self.ledger_shards().any(holds_up) {
             self.seatings[index].aware = None;
@@ -328,13 +330,11 @@ impl Governance {
     /// it is not even set aside.
     pub fn seating_awaits(&self, seating: &Seating) -> Option<ShardId> {
         self.leaving_key(seating).filter(|_| !seating.ordered)?;
-        let mut others = self.ledger_shards().filter(|&it| it != seating.shard && self.shard(it).excused_in.is_none());
+        let is_exempt = |it| self.shard(it).excused_in.is_some() || self.awaits_charter(it);
+        let mut others = self.ledger_shards().filter(|&it| it != seating.shard && !is_exempt(it));
         match &seating.aware {
             None => others.find(|&it| self.directory.is_stalled(it) || self.shard(it).role == Role::Founding),
-            Some(aware) => {
-                let others = others.filter(|&it| !self.awaits_charter(it));
-                [seating.shard].into_iter().chain(others).find(|it| !aware.contains(it))
-            }
+            Some(aware) => [seating.shard].into_iter().chain(others).find(|it| !aware.contains(it)),
         }
     }
 

@@ -94,6 +94,8 @@ pub(super) struct Shard {
     /// The target to which all of `fares` have been offered.
     pub followed: Option<(Seat, Link)>,
     pub waits: Waits,
+    /// Whether a receipt has been dropped because its committee could not be proven.
+    pub has_dropped_receipts: bool,
 
     pub fares: BTreeSet<OpId>,
     /// Fares that wait for the budget to be shown to the followers.
@@ -122,6 +124,7 @@ impl Shard {
             leader: LeaderGuess::default(),
             followed: None,
             waits: Waits::default(),
+            has_dropped_receipts: false,
             fares: BTreeSet::new(),
             to_hedge: BTreeSet::new(),
             hedge_budget: Budget::new(10, 8),

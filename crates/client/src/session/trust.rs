@@ -201,7 +201,9 @@ impl Session {
         }
         if !has_changed && (was_on_trial || known == asked_after) {
             // It could not back its claim.
-            return drop(state.peer_mut(seat).take_held());
+            let dropped = state.peer_mut(seat).take_held();
+            state.has_dropped_receipts |= dropped.iter().any(|it| matches!(it, Reply::Settled { .. }));
+            return;
         }
         let mut held = Vec::new();
         for other in Seat::all().filter(|&other| other == seat || has_changed) {
@@ -217,6 +219,9 @@ impl Session {
         self.adopt_newest_committee(shard, now.moment);
         // A warrant brings governance's successions with it.
         self.adopt_newest_committee(ShardId::GOVERNANCE, now.moment);
+        if has_changed && std::mem::take(&mut self.shards[shard.slot()].has_dropped_receipts) {
+            self.offer_again(shard, now.moment);
+        }
     }
 
     pub(super) fn fetch_directory(&mut self, shard: ShardId, now: Moment) {

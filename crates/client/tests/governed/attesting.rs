@@ -277,6 +277,42 @@ fn nor_if_the_key_is_dead() {
     network.audit();
 }
 
+/// A shard that has never started is never marked stalled.
+#[test]
+fn nor_does_a_shard_that_is_added_meanwhile_and_does_not_start() {
+    let mut network = Network::start(Setting::paused(2, 8));
+    network.is_quiet = true;
+    let (late, keys) = (network.committee(A).keys(), network.committee(B).keys());
+    network.meddle(move |from, _, it| !(late.contains(&from) && matches!(it, PeerMessage::Relay(_))));
+    let seating = network.order(Action::Replace { validator: keys[1], standby: None });
+    network.until("B has heard", |it| it.state().seatings()[0].aware.as_ref().is_some_and(|it| it.contains(&B)));
+    let founders = Vec::from_iter(network.state().spares().iter().map(|it| it.key));
+    network.kill(founders.clone());
+    let founding = network.order(Action::AddShard { standbys: Vec::new() });
+    network.meddle(|_, _, _| true);
+    assert!(a_credit_lands(&mut network), "the credit waits for a third shard");
+    assert_eq!(
+        (network.state().seating_awaits(&network.state().seatings()[0]), network.committee(B).keys()),
+        (Some(C), keys)
+    );
+    network.boot(founders);
+    [seating, founding].into_iter().for_each(|decision| _ = network.see_through(decision));
+    network.audit();
+}
+
+/// The key is dead, beside two liars. So B cannot show that it has heard of C's halt until the standby sits.
+#[test]
+fn a_dead_key_that_was_counted_again_leaves_once_the_shard_is_rescued() {
+    let (mut network, seating) = a_shard_drops_out_as_a_sound_key_is_set_aside(B);
+    network.kill([network.committee(B).keys()[1]]);
+    network.wait(secs(60));
+    let survivors = network.committee(C).keys()[3..].to_vec();
+    let rescue = network.order(Action::Rescue { shard: C, survivors });
+    [seating, rescue].into_iter().for_each(|decision| _ = network.see_through(decision));
+    assert!(a_credit_lands(&mut network));
+    network.audit();
+}
+
 /// The fare is paid, and its credit waits for governance and no longer.
 fn a_credit_waits_until_governance_is_back(mut network: Network, governance: [PublicKey; SEATS]) {
     assert!(!a_credit_lands(&mut network));

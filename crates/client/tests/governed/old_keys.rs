@@ -618,28 +618,45 @@ fn nor_does_it_take_a_copy_of_the_directory_in_that_moment() {
 }
 
 /// The client's checkpoint knows nothing of the shard, whose warrant is by keys of governance that have left since.
-#[test]
-fn while_governance_is_down_a_checkpoint_pays_in_a_shard_that_was_added_since() {
+/// Then a seat of governance changes hands, and governance goes down. Returns a rider of the new shard too.
+fn a_checkpoint_from_before_a_shard_was_added() -> (Network, u64) {
     let mut network = Network::start(Setting::paused(2, 8));
     network.is_quiet = true;
     network.perform(Operation::Govern(None));
     let checkpoint = network.gate.session.checkpoint();
     network.carry_out(Action::AddShard { standbys: Vec::new() });
     network.wait_until_settled();
-    let validator = network.committee(GOV).key(Seat::new(3));
-    let decision = network.order(Action::Replace { validator, standby: None });
-    network.see_seated(decision);
+    network.carry_out(Action::Replace { validator: network.committee(GOV).key(Seat::new(3)), standby: None });
     network.wait(secs(130));
     let directory = network.state().directory().clone();
     let rider = RIDERS.into_iter().find(|&it| directory.shard_of(&address(it)) == ShardId(2)).unwrap();
     network.kill(network.committee(GOV).keys());
     restart_from(&mut network, checkpoint);
+    (network, rider)
+}
+
+#[test]
+fn while_governance_is_down_a_checkpoint_pays_in_a_shard_that_was_added_since() {
+    let (mut network, rider) = a_checkpoint_from_before_a_shard_was_added();
     for limit in [secs(4), millis(100)] {
         let (began, fare) = (network.now().moment, network.sign(rider, MERCHANTS.start));
         assert_eq!(pay(&mut network, fare).word(), "paid");
         assert!(network.now().moment.since(began) < limit, "{:?}", network.now().moment.since(began));
     }
     assert_eq!(network.balance(rider), 999_998);
+}
+
+/// A fare's pauses grow with the first byte of its id. It waits 2 s for governance, and for no such pause on top.
+#[test]
+fn that_fare_takes_as_long_whatever_its_id() {
+    for first_byte in [u8::MAX, 0] {
+        let (mut network, rider) = a_checkpoint_from_before_a_shard_was_added();
+        let (began, usual) = (network.now().moment, network.sign(rider, MERCHANTS.start).transfer);
+        let mut all = (0u128..).map(|nonce| Transfer { nonce: nonce.to_le_bytes(), ..usual.clone() });
+        let fare = all.find(|it| it.id().0[0] == first_byte).unwrap().sign(&fixtures::wallet(rider));
+        assert_eq!(pay(&mut network, fare).word(), "paid");
+        assert!(network.now().moment.since(began) < millis(2500), "{:?}", network.now().moment.since(began));
+    }
 }
 
 #[test]
