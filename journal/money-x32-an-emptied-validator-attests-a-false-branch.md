@@ -1,6 +1,6 @@
 # A validator that had lost its disk attested a branch of the old committee (money-x32)
 
-**Fixed for shards, once the replacement is done. For a thief who has the key before then, [no fix keeps the promise of two faults](#why-no-fix-is-possible). See also [money-x38](money-x38-a-rejoin-on-another-branch.md).**
+**Fixed for shards, once the replacement is done. For a thief who has the key before then, [every fix gives up another promise](#why-no-fix-is-possible). See also [money-x38](money-x38-a-rejoin-on-another-branch.md).**
 
 **How it showed.** In an independent review of [money-x12](money-x12-a-validator-left-behind.md). Shard A sets a key of B aside, and is then cut off. Two honest validators of B miss the change. A third attests it, and then loses its disk.
 The key that has left and two liars go on with the first two, as if the order had never come. The third catches up from them, and rejoins.
@@ -85,16 +85,18 @@ Take a run as in 2, where the key K leaves, S takes its seat, and B1 and B2 are 
 Stop the run just before the last of those arrives, or at its start if there is none. By 3, fares can become final without that message. The new committee cannot do that, so the old one still sits, and K with it.
 Go on from that moment in two ways. The message arrives in both.
 
-- *In the first world nobody lies.* The machine of E reboots at once, with its disk intact. H and S are slow. K, L1, L2, B1 and B2 answer E, and only then does the message arrive. H and S then crash for good, unheard.
+- *In the first world nobody lies.* The machine of E goes down at once, with its disk intact. It comes back at the same time as in the second world, and all messages are slow until then. H and S are slow. K, L1, L2, B1 and B2 answer E, and only then does the message arrive. H and S then crash for good, unheard.
   Never are more than two down, even if the standby is counted. So by 4 the rest go on, make a fare final, and the others take its credit.
 - *In the second, the run goes on as it was.* The seat changes hands, and L1, L2, E, H and S spend that rider's money in another way. All that is sent to B1, B2 and the others meanwhile is held up.
   Then E's machine is put back to a copy from that moment, and rebooted. The thief has K, L1 and L2, and their states of that moment. He plays their parts of the first world.
 
 E has the same disk in both worlds. It gets the same bytes, and so do B1, B2 and the others. So the others take the same credit in the second world, against 1.
+The same holds if E loses its disk in both worlds. In the first, the message then arrives only after its rejoin is final.
 For governance, read an order for the credit. Its decisions take the place of the fares in 3.
 
 So a fix must give up 2, 3 or 4. To give up 3 makes riders wait for governance, or for every shard, at each replacement. To give up 4 stops a shard's credits, or all of governance, for good after two crashes and one reboot.
-Each breaks a promise that is made for two faults, to guard against more. We give up 1, and only until the replacement is done.
+To give up 2 or 4 breaks a promise that is made for two faults, to guard against more. To give up 3 breaks the promise that a fare needs only its own shard, and guards against nothing:
+the new committee would start later, but a thief who has the key before the others have heard could do the same as now. We give up 1, and only until the replacement is done.
 
 Every other rule that we thought of gives up 4, and so stalls in the first world:
 
