@@ -302,7 +302,8 @@ impl<'a> Execution<'a> {
     /// key and two liars can mislead two more. And no shard may fall three keys behind, which with two liars could sign a succession.
     /// Nor may it skip a change of keys, or the true succession would be unforeseen. So one that was `missed` is set aside first.
     ///
-    /// A change counts until the directory shows it, even if a slice has. Bulletins and warrants are judged by the directory.
+    /// A change counts until the directory shows it, even if a slice has, and even if no key was set aside for it. Bulletins and
+    /// warrants are judged by the directory.
     fn heeds(&self, Previewed { position, keys, .. }: Previewed, attesters: &Committee, missed: Option<Swap>) -> bool {
         let Some(governance) = self.state.streams.peer(ShardId::GOVERNANCE) else { return false };
         let listed = &self.state.directory.committees[ShardId::GOVERNANCE.slot()];
@@ -314,6 +315,7 @@ impl<'a> Execution<'a> {
             && attesters.seat_of(&keys.leaving).is_some()
             && unheard().all(|it| attesters.seat_of(&it.leaving).is_none())
             && unheard().count() < FAULTS
+            && listed.members.iter().filter(|it| attesters.seat_of(&it.key).is_none()).count() < FAULTS
     }
 
     /// X5: the change of keys that governance's `successions` show, if it is the only one and its key is not set aside.

@@ -1,8 +1,9 @@
 //! R6: a standby whose machine has ever rebooted is in doubt. Seating it must not cost its shard the quorum.
 
 use crate::network::{A, GOV, Network, Setting, millis, secs, standby};
-use protocol::wire::{PeerMessage, Relay, Standing};
-use protocol::{Action, PublicKey, ShardId, StreamEntry, fixtures};
+use protocol::wire::{CatchUp, PeerMessage, Relay, Standing};
+use protocol::{Action, Entry, Height, PublicKey, ShardId, StreamEntry, fixtures};
+use validator::Input;
 
 fn with_rebooted_standbys(count: u64) -> Network {
     let mut network = Network::start(Setting::paused(1, count));
@@ -77,6 +78,67 @@ fn a_seating_clears_no_copy_of_the_newcomers_disk_after_a_reboot() {
     network.boot([newcomer]);
     assert!(!runs(&mut network, A));
     assert_eq!(standing(&network, newcomer), Standing::InDoubt);
+}
+
+/// R1: the bookmark is wrong, as when a machine is put back with its memory. Only the peers can tell.
+#[test]
+fn the_roll_call_exposes_such_a_copy_that_a_bookmark_vouches_for() {
+    for has_rebooted in [false, true] {
+        let mut network = if has_rebooted { with_rebooted_standbys(1) } else { Network::start(Setting::paused(1, 1)) };
+        network.is_quiet = true;
+        let newcomer = hold_up_the_seating(&mut network);
+        let copy = network.machine(newcomer).disk.clone();
+        network.meddle(|_, _, _| true);
+        network.until("it signs", |it| it.is_active(newcomer));
+        network.wait(secs(2));
+        network.kill([newcomer]);
+        network.machine(newcomer).disk = copy;
+        network.boot([newcomer]);
+        network.until("it is judged", |it| it.is_active(newcomer) || standing(it, newcomer) == Standing::Recovering);
+        assert_eq!(standing(&network, newcomer), Standing::Recovering, "it had rebooted: {has_rebooted}");
+    }
+}
+
+/// R3: its seating, or a rejoin that the same process has asked for since, shows that the snapshot is of its own branch.
+#[test]
+fn a_newcomer_that_its_seating_has_cleared_stays_cleared_by_a_restart_and_a_snapshot() {
+    for rejoins_unawares in [false, true] {
+        let mut network = with_rebooted_standbys(1);
+        let (newcomer, first) = (standby(0).1.key, network.committee(A).keys());
+        network.carry_out(Action::Replace { validator: first[2], standby: None });
+        network.until("it signs", |it| it.is_active(newcomer));
+        network.wait(secs(3));
+        let rejoin = network.validator(newcomer).unwrap().replica().rejoin().unwrap();
+        network.kill([newcomer]);
+        network.wait(secs(1));
+        if rejoins_unawares {
+            let forward = PeerMessage::Forward(vec![Entry::Rejoin(rejoin.clone())]);
+            network.give(network.leader(A), Input::Message(newcomer, forward), millis(1));
+        } else {
+            network.rejoin_needlessly(A, first[3]);
+        }
+        network.until("the epoch has ended", |it| it.committee(A).epoch > rejoin.epoch);
+        network.open_gates();
+        let gone = Height(network.foremost(A).chain().tip().id().height.0 + 50);
+        network.until("only snapshots are left", |network| {
+            let peers = network.committee(A).keys().into_iter().filter(|&key| key != newcomer);
+            peers.map(|key| &network.machines[&key].disk).all(|it| it.oldest_snapshot() > Some(gone) && !it.holds(gone))
+        });
+        network.audit();
+        network.meddle(move |_, to, message| {
+            if let PeerMessage::CatchUp(answer) = message
+                && matches!(answer, CatchUp::Final(run) if run.blocks.first().is_some_and(|it| it.header.height <= gone))
+                && to == newcomer
+            {
+                *answer = CatchUp::Gone;
+            }
+            true
+        });
+        network.boot([newcomer]);
+        network.until("it has a snapshot", |it| it.machines[&newcomer].disk.newest_snapshot() > Some(gone));
+        assert!(network.validator(newcomer).unwrap().replica().voting().is_cleared(), "it must rejoin once more");
+        network.until("it signs", |it| it.is_active(newcomer));
+    }
 }
 
 /// One of the seven dies as it is chosen.

@@ -148,16 +148,28 @@ fn a_shard_that_slept_keeps_its_keys_though_old_keys_empty_it_first() {
 
 /// Nobody goes on without A. Once it has set one key aside, it hears of governance only through a liar there. That one
 /// passes on previews and true successions, but no entry, so A's directory goes on listing the first keys.
-#[test]
-fn a_shard_that_runs_lets_no_three_keys_leave_the_governance_in_its_directory() {
+fn three_keys_are_to_leave_while_a_runs(misses_the_first: bool) {
     let mut network = Network::start(Setting::paused(1, 3));
     network.is_quiet = true;
     network.wait(secs(2));
     let ([of_a, first], bulletin) =
         ([A, GOV].map(|shard| network.committee(shard).keys()), network.foremost(GOV).chain().bulletin().unwrap());
     let replace = |seat: usize| Action::Replace { validator: first[seat], standby: Some(standby(seat as u64).1.key) };
-    let mut last = network.order(replace(0));
-    network.until("A has heard", |it| it.foremost(A).chain().tip().counts(GOV).sent > 0);
+    let mut last;
+    if misses_the_first {
+        // A's answer to that word is late. When it arrives, the word lapses.
+        let is_slice = |it: &PeerMessage| matches!(it, PeerMessage::Relay(Relay::Slice(_)));
+        network.meddle(move |from, _, it| !(is_slice(it) && of_a.contains(&from)));
+        network.order(Action::GoOnWithout { shard: A });
+        let version = network.state().directory().version;
+        network.until("A has heard", |it| it.foremost(A).chain().directory().version == version);
+        network.meddle(move |from, to, _| of_a.contains(&from) == of_a.contains(&to));
+        last = network.order(replace(0));
+        network.see_seated(last);
+    } else {
+        last = network.order(replace(0));
+        network.until("A has heard", |it| it.foremost(A).chain().tip().counts(GOV).sent > 0);
+    }
     let (overheard, slices) = mpsc::channel();
     network.meddle(move |from, to, message| {
         let is_cut = of_a.contains(&to) && !of_a.contains(&from);
@@ -185,11 +197,23 @@ fn a_shard_that_runs_lets_no_three_keys_leave_the_governance_in_its_directory() 
     }
     assert_eq!(network.foremost(A).chain().directory().committee(GOV).unwrap().keys(), first);
 
-    let is_stolen = |(seat, key): &(Seat, PublicKey)| seat.index() >= 5 || network.machines[key].retired;
+    let is_stolen =
+        |(seat, key): &(Seat, PublicKey)| seat.index() >= 5 || network.committee(GOV).seat_of(key).is_none();
     let keys = Seat::all().zip(first).filter(is_stolen).map(|(seat, key)| (seat, network.machines[&key].key.clone()));
     let thief = Thief { keys: keys.collect(), bulletin, successions: Vec::new(), cursor: 0 };
     wake(&mut network, &thief, false, &[thief.false_bulletin()]);
     assert_keys_are_kept(&network);
     network.see_through(last);
     network.audit();
+}
+
+#[test]
+fn a_shard_that_runs_lets_no_three_keys_leave_the_governance_in_its_directory() {
+    three_keys_are_to_leave_while_a_runs(false);
+}
+
+/// It has set no key aside for the first change, and only a slice without entries has shown it.
+#[test]
+fn nor_if_the_first_left_under_a_word_that_has_lapsed_since() {
+    three_keys_are_to_leave_while_a_runs(true);
 }

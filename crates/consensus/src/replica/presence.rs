@@ -17,7 +17,7 @@ pub(super) struct Presence {
     phase: Phase,
     /// R6: tells this process from all others of its key.
     pub process: [u8; 16],
-    /// R3: the second is new in this process. The first is the one that the disk held, if any.
+    /// R3: the second is new in this process. The first is the one that the disk held or that a seating has brought, if any.
     rejoin_nonce: [Token; 2],
     stopped_since: Option<Moment>,
     noted: Option<Standing>,
@@ -170,14 +170,19 @@ impl Replica {
     }
 
     /// R3: we take part again only in the epochs after a final rejoin with this process's nonce. R6: or after a seating
-    /// with the nonce of this doubt.
+    /// with the nonce of this doubt. That one is on disk, so an old disk may hold it, and the roll call goes on (R1).
     fn look_for_rejoin(&mut self, blocks: &impl Blocks) {
         if let Some((epoch, nonce)) = self.seat.and_then(|seat| blocks.last_rejoin(seat))
             && (nonce == self.presence.rejoin_nonce.as_flattened() || Some(nonce) == self.voting.seating_nonce())
             && self.is_in_step()
         {
-            self.voting.rejoined(epoch, nonce.as_chunks().0[1]);
-            self.presence.phase = Phase::Done;
+            let token = nonce.as_chunks().0[1];
+            if Some(nonce) == self.voting.seating_nonce() {
+                self.presence.rejoin_nonce[0] = token;
+            } else {
+                self.presence.phase = Phase::Done;
+            }
+            self.voting.rejoined(epoch, token);
             self.ready.must_sync = true;
         }
     }

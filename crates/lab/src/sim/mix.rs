@@ -90,6 +90,11 @@ impl Mix {
         self.seed >= FIRST_TO_KEEP_ACQUAINTANCES
     }
 
+    /// R6: whether the standbys lose power as the storm begins, so that they are in doubt when they are seated.
+    pub fn reboots_standbys(&self) -> bool {
+        self.seed >= 6_100_000 && self.seed.is_multiple_of(2)
+    }
+
     pub fn without_reboots(self) -> Self {
         Self { has_reboots: false, ..self }
     }
