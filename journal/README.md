@@ -328,4 +328,7 @@ The fixes needed [format 2](format-2.md), and [cost this](price-of-format-2.md) 
 - [A new shard waits for all seven, if its standbys have ever rebooted (stops-x2)](stops-x2-founders-in-doubt.md)
 - [Two liars hid a standstill of 29 s (stops-x3)](stops-x3-a-leader-hid-a-standstill.md)
 - [Votes without a quorum hide a standstill (stops-x4)](stops-x4-votes-without-a-quorum.md)
+- [A newcomer that its seating had cleared called no roll (stops-x10)](stops-x10-a-seating-skipped-the-roll-call.md)
+- [A newcomer's next rejoin lacked the token of its seating (stops-x11)](stops-x11-a-newcomer-forgot-its-token.md)
+- [A change of governance's keys that a shard had missed was not counted (stops-x12)](stops-x12-a-change-that-nobody-counted.md)
 - [The lab's node did not finish erasing its key (lab-x1)](lab-x1-a-steered-node-and-its-erased-key.md)
