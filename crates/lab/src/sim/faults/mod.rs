@@ -19,11 +19,11 @@ pub use milestones::Milestone;
 pub use orders::{OrderAmbush, Part, Step};
 
 use super::checks::Seen;
+use super::machine::SPARE;
 use super::mix::{ms, pick, span};
 use super::network::{Class, Party};
 use super::recovery::Phase;
 use super::world::World;
-use SPARE;
 use protocol::ShardId;
 use std::fmt;
 use std::time::Duration;
@@ -85,7 +85,7 @@ impl World {
         (0..self.machines.len()).for_each(|machine| self.keep_backups(machine));
         self.keep_striking();
         if self.mix.reboots_standbys() {
-            let spares = Vec::from_iter(self.members(super::machine::SPARE).map(|machine| machine.who.machine));
+            let spares = Vec::from_iter(self.members(SPARE).map(|machine| machine.who.machine));
             spares.into_iter().for_each(|spare| processes::cut_power(self, spare));
         }
         if self.mix.has_straggler {
