@@ -67,6 +67,7 @@ Let A run, and hear only five keys of the committee of B that it knows. In one w
 take their credits in the end (X4). In the other, A is cut off, B has been rescued by 3, and they are the thief's. A gets the same bytes, and takes the credits, against 1.
 
 We give up 3, and operators who say `admin go-on-without` give up 1. A shard that has stood still for over 20 s is safe even then, unless the keys are governance's.
+That counts from its last vote: see [stops-x4](stops-x4-votes-without-a-quorum.md). `nor_if_it_ran_on_while_it_was_cut_off_…`, in `standstills.rs`, plays the second world, and is expected to fail.
 No wait helps against a thief who has the keys as soon as their machines are lost. They still sit then, so the shard has more than two liars.
 
 A retirement let all seven keys leave, and waited for nobody either. It waits now: [money-x10](money-x10-a-retired-shards-keys.md).

@@ -209,6 +209,66 @@ fn nor_if_four_of_it_went_on_voting_without_a_quorum() {
     fixtures::expected_failure("stops-x4", "balances, and the supply", || assert_no_money_is_made(&network));
 }
 
+/// A is cut off and runs on. B is rescued, and the operators go on without A. Returns the thief's slice.
+fn rescue_b_without_a(network: &mut Network, down: Range<usize>) -> Slice {
+    network.is_quiet = true;
+    network.carry_out(Action::Drain { shard: A });
+    let (sleepers, first) = (network.committee(A).keys(), network.committee(B).keys());
+    network.kill(first[..3].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(B));
+    let cursor = network.foremost(A).chain().tip().counts(B).received;
+    network.meddle(move |from, to, _| sleepers.contains(&from) == sleepers.contains(&to));
+    network.kill(sleepers[down].to_vec());
+    let rescue = network.order(Action::Rescue { shard: B, survivors: first[3..].to_vec() });
+    network.order(Action::GoOnWithout { shard: A });
+    network.see_through(rescue);
+    forged_slice(network, B, cursor, 1_000_000_000)
+}
+
+/// No rule can stop this, if a shard is to be rescued while another is out of touch. Nobody in A lies, and none is down.
+#[test]
+fn nor_if_it_ran_on_while_it_was_cut_off_and_the_operators_went_on_without_it() {
+    let mut network = Network::start(Setting::paused(3, 3));
+    let slice = rescue_b_without_a(&mut network, 0..0);
+    network.wait(secs(60));
+    show_to_a(&mut network, slice, fixtures::committee(B).keys()[6]);
+    network.meddle(|_, _, _| true);
+    network.wait(secs(20));
+    fixtures::expected_failure("money-9", "balances, and the supply", || assert_no_money_is_made(&network));
+}
+
+/// Nor can a rule on standstills stop this. Four vote for the credit while the other three might only be slow. Then all seven
+/// are off for a minute, which A notices. But that block may have been final, so it is carried over (S5).
+#[test]
+fn nor_if_four_of_it_voted_for_the_credit_before_a_standstill_that_it_noticed() {
+    let mut network = Network::start(Setting::paused(3, 3));
+    let slice = rescue_b_without_a(&mut network, 4..7);
+    let sleepers = network.committee(A).keys();
+    sleepers[4..].iter().for_each(|&key| network.machine(key).retired = true);
+    (0..2).for_each(|_| show_to_a(&mut network, slice.clone(), fixtures::committee(B).keys()[6]));
+    network.kill(sleepers[..4].to_vec());
+    network.wait(secs(60));
+
+    let has_noticed = Arc::new(Mutex::new(false));
+    let note = has_noticed.clone();
+    network.meddle(move |from, _, message| {
+        if let PeerMessage::Relay(Relay::Slice(slice)) = message
+            && sleepers.contains(&from)
+        {
+            let is_resumed =
+                |it: &StreamEntry| matches!(it, StreamEntry::Confirmation(it) if **it == Confirmation::Resumed);
+            *note.lock().unwrap() |= slice.entries.iter().any(is_resumed);
+        }
+        true
+    });
+    // Two stay down.
+    network.machine(sleepers[4]).retired = false;
+    network.boot(sleepers);
+    network.wait(secs(20));
+    assert!(*has_noticed.lock().unwrap());
+    fixtures::expected_failure("money-9", "balances, and the supply", || assert_no_money_is_made(&network));
+}
+
 #[test]
 fn control_a_drained_shard_that_kept_running_refuses_those_keys() {
     no_money_is_made_by_old_keys(B, Meanwhile::Runs, By::Replacements);
