@@ -16,4 +16,4 @@ The nonce is kept in the voting state, so that a kill does not lose it. It goes 
 **Tests.** In `client/tests/governed/newcomers.rs`, `a_standby_that_has_rebooted_…` and `so_does_one_that_is_killed_…` see the shard stop without the fix. `a_seating_clears_no_copy_…` fails if a reboot keeps the nonce.
 
 **Cost.** A health report, an order to seat and the voting state each have one more field, and a shard has new state roots. A standby that reboots just as it is seated is still a third fault, as any validator is (agreement-1).
-A charter carries no nonces: see [stops-x2](stops-x2-founders-in-doubt.md).
+A charter carries no nonces, so a standby now ends its doubt before it has a shard, if it can: see [stops-x2](stops-x2-founders-in-doubt.md).

@@ -63,6 +63,8 @@ pub static UNSIGNED: LazyLock<Vec<PeerMessage>> = LazyLock::new(|| {
         Oversight::Health(health()),
         Oversight::Heard(leadership),
         Oversight::Probe,
+        Oversight::AmSpare([7; 16]),
+        Oversight::StillSpare([7; 16]),
         Oversight::WantBulletin { version: 0, known: [epoch; 2] },
         Oversight::Bulletin(Box::new(SAMPLES.bulletin.clone())),
         Oversight::Page(NEIGHBOUR, introductions),

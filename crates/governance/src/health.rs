@@ -144,6 +144,12 @@ impl Governance {
         self.reports.get(standby)?.health.rejoin
     }
 
+    /// R6: whether that standby has never had a shard, though it has reported this nonce. None becomes free again.
+    pub fn is_spare_since(&self, standby: &PublicKey, nonce: [u8; 16]) -> bool {
+        let is_free = self.directory.standby(standby).is_some() && self.directory.assignment(standby).is_none();
+        is_free && self.last_named_rejoin(standby) == Some(nonce)
+    }
+
     pub(crate) fn observations(&self, shard: ShardId) -> impl Iterator<Item = (PublicKey, &Observations)> {
         self.observations_within(self.policy.report_life_ms, shard)
     }

@@ -22,7 +22,7 @@ pub struct Health {
     pub condition: Condition,
     /// G5: once it has halted for a rescue.
     pub testimony: Option<Testimony>,
-    /// R6: from a standby that follows its shard and is in doubt. Its seating is to count as a rejoin with this nonce.
+    /// R6: from a standby that is in doubt. Its seating is to count as a rejoin with this nonce.
     pub rejoin: Option<[u8; 16]>,
 }
 

@@ -1,12 +1,19 @@
 //! R6: a standby whose machine has ever rebooted is in doubt. Seating it must not cost its shard the quorum.
 
-use crate::network::{A, GOV, Network, Setting, millis, secs, standby};
-use protocol::wire::{CatchUp, PeerMessage, Relay, Standing};
-use protocol::{Action, Entry, Height, PublicKey, ShardId, StreamEntry, fixtures};
+use crate::network::{A, B, GOV, Network, Setting, millis, secs, standby};
+use protocol::wire::{CatchUp, Oversight, PeerMessage, Relay, Standing};
+use protocol::{Action, Entry, Height, PublicKey, ShardId, StreamEntry};
+use std::sync::{Arc, Mutex};
 use validator::Input;
 
+/// They are still in doubt when they are given a shard.
 fn with_rebooted_standbys(count: u64) -> Network {
     let mut network = Network::start(Setting::paused(1, count));
+    network.keeps_spares_in_doubt = true;
+    reboot_standbys(network, count)
+}
+
+fn reboot_standbys(mut network: Network, count: u64) -> Network {
     network.is_quiet = true;
     let keys = Vec::from_iter((0..count).map(|number| standby(number).1.key));
     network.crash(keys.clone(), true);
@@ -151,13 +158,77 @@ fn a_shard_is_added_with(mut network: Network) -> (Network, u64) {
 
 #[test]
 fn a_shard_is_added_from_standbys_that_have_rebooted_though_one_dies() {
-    let (network, decision) = a_shard_is_added_with(with_rebooted_standbys(7));
-    fixtures::expected_failure("stops-x2", "the six wait for the seventh", || {
-        assert!(network.state().is_done(decision), "the six wait for the seventh");
-    });
+    let mut network = Network::start(Setting::paused(1, 7));
+    network.kill(network.committee(GOV).keys()[5..].to_vec());
+    let (network, decision) = a_shard_is_added_with(reboot_standbys(network, 7));
+    assert!(network.state().is_done(decision), "the six wait for the seventh");
 }
 
-/// The control, and a way out of stops-x2.
+#[test]
+fn a_shard_is_rescued_by_standbys_that_have_rebooted_though_one_dies() {
+    let mut network = reboot_standbys(Network::start(Setting::paused(1, 3)), 3);
+    let first = network.committee(A).keys();
+    network.kill(first[..3].to_vec());
+    network.until("it is marked", |it| it.state().directory().is_stalled(A));
+    let decision = network.order(Action::Rescue { shard: A, survivors: first[3..].to_vec() });
+    network.kill([standby(2).1.key]);
+    network.wait(secs(60));
+    assert!(network.state().is_done(decision), "the six wait for the seventh");
+    network.open_gates();
+    network.audit();
+}
+
+/// A founder votes, and is put back to the disk that it had as a spare. It takes itself for one, since it gets no bulletin
+/// until the end. No peer gives it away, and two of its shard are dead, so no rejoin clears it.
+#[test]
+fn the_disk_that_a_founder_had_as_a_spare_stays_in_doubt() {
+    let mut network = Network::start(Setting::paused(1, 7));
+    let (founder, governance) = (standby(0).1.key, network.committee(GOV).keys());
+    let last_asked = Arc::new(Mutex::new(None));
+    let note = last_asked.clone();
+    network.meddle(move |from, _, it| {
+        if let PeerMessage::Oversight(Oversight::AmSpare(nonce)) = it
+            && from == founder
+        {
+            *note.lock().unwrap() = Some(*nonce);
+        }
+        true
+    });
+    let mut network = reboot_standbys(network, 7);
+    let (copy, earlier) = (network.machine(founder).disk.clone(), last_asked.lock().unwrap().unwrap());
+    network.carry_out(Action::AddShard { standbys: Vec::new() });
+    assert!(runs(&mut network, B) && network.is_active(founder));
+    network.kill([5, 6].map(|number| standby(number).1.key));
+
+    let note = last_asked.clone();
+    network.meddle(move |from, to, it| match it {
+        PeerMessage::Oversight(Oversight::AmSpare(nonce)) if from == founder => {
+            *note.lock().unwrap() = Some(*nonce);
+            true
+        }
+        PeerMessage::Oversight(Oversight::Bulletin(_)) => to != founder,
+        _ => true,
+    });
+    network.crash([founder], true);
+    network.machine(founder).disk = copy;
+    network.machine(founder).acquaintances = Default::default();
+    network.boot([founder]);
+    network.wait(secs(5));
+    assert_eq!(standing(&network, founder), Standing::Standby);
+    let nonce = last_asked.lock().unwrap().unwrap();
+    assert!(nonce != earlier && network.state().report(&founder).unwrap().rejoin == Some(nonce));
+    // All seven repeat what they said to the earlier process, four lie, and so do those of another shard.
+    let liars = governance[..4].iter().copied().chain(network.committee(A).keys()).map(|key| (key, nonce));
+    for (from, nonce) in governance.map(|key| (key, earlier)).into_iter().chain(liars) {
+        network.give(founder, Input::Message(from, PeerMessage::Oversight(Oversight::StillSpare(nonce))), millis(1));
+    }
+    network.wait(millis(10));
+    network.meddle(|_, _, it| !matches!(it, PeerMessage::Agreement(protocol::wire::Agreement::RollAnswer(_))));
+    assert!(!runs(&mut network, B));
+    assert_eq!(standing(&network, founder), Standing::InDoubt);
+}
+
+/// The control, and the way out for founders that are chartered while they are in doubt.
 #[test]
 fn it_is_if_none_has_rebooted_or_once_the_seventh_is_back() {
     let (network, decision) = a_shard_is_added_with(Network::start(Setting::paused(1, 7)));

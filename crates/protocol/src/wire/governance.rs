@@ -21,4 +21,8 @@ pub enum Oversight {
     Bulletin(Box<Bulletin>),
     /// In place of a bulletin, for an asker that lacks a full page of that shard's lineage. It then asks again.
     Page(ShardId, Vec<Introduction>),
+    /// R6: from a standby without a shard that is in doubt, with the nonce that it reports.
+    AmSpare([u8; 16]),
+    /// The answer, only if the sender's final state holds that report and has given the asker no shard.
+    StillSpare([u8; 16]),
 }

@@ -31,6 +31,7 @@ use chain::{Chain, Executed, MAX_OPTIONAL_REJOINS};
 use consensus::{Blocks, Note, Outgoing, Replica};
 use protocol::wire::{Leadership, PeerMessage, Standing, Status};
 use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, Strength, Verifier};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,6 +46,8 @@ pub struct Validator {
     /// G3: what its disk said, for as long as it has no shard. Until then the replica and the blocks are only
     /// stand-ins, and nothing is written.
     standby: Option<Found>,
+    /// R6: those of governance who have told this standby that it is still spare.
+    vouchers: BTreeSet<PublicKey>,
     retired: bool,
     replica: Replica,
     blocks: BlockTree,
@@ -197,6 +200,7 @@ impl Validator {
             key: key.public(),
             process: Process::new(entropy),
             standby: standby.then(|| found.clone()),
+            vouchers: BTreeSet::new(),
             retired: false,
             replica: setup.replica(&blocks, found, now.moment),
             reporter: Reporter::new(millis(config.report_interval_ms), entropy[1], now.moment),

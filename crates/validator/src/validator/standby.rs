@@ -5,11 +5,29 @@ use super::Validator;
 use crate::Event;
 use crate::block_tree::BlockTree;
 use chain::Chain;
-use protocol::{Charter, Now};
+use protocol::{Charter, Committee, Now, PublicKey, QUORUM};
 
 impl Validator {
     pub(super) fn is_standby(&self) -> bool {
         self.standby.is_some()
+    }
+
+    /// R6: only while it is in doubt about a disk that shows no shard. So no disk held the nonce, and this process drew it.
+    pub(super) fn spares_nonce(&self) -> Option<[u8; 16]> {
+        self.standby.as_ref().filter(|found| found.doubted && found.voting.is_none())?;
+        self.replica.voting().seating_nonce()
+    }
+
+    /// R6: a key that had no shard after this process began has signed nothing, so its disk lacks nothing. That takes five
+    /// of governance, as a charter does (G1). It is not written down, or a copy of the disk would repeat it.
+    pub(super) fn on_still_spare(&mut self, from: PublicKey, nonce: [u8; 16], governance: &Committee) {
+        if self.spares_nonce() == Some(nonce)
+            && let Some(found) = &mut self.standby
+        {
+            self.vouchers.insert(from);
+            self.vouchers.retain(|key| governance.seat_of(key).is_some());
+            found.doubted = self.vouchers.len() < QUORUM;
+        }
     }
 
     /// A standby becomes a validator of its shard, with or without a seat, as if it had just started there.
