@@ -256,6 +256,8 @@ The fixes needed [format 2](format-2.md) and then [format 3](format-3.md), and [
 - [One shard's credits waited for another that never started (money-x60)](money-x60-credits-waited-for-a-shard-that-never-started.md)
 - [A seat and a rescue waited for each other again (money-x61)](money-x61-a-seat-and-a-rescue-waited-for-each-other.md)
 - [A client waited out a pause for a receipt that it could have had (money-x62)](money-x62-a-receipt-that-was-not-asked-for-again.md)
+- [Credits can wait while governance is down (money-x63)](money-x63-credits-wait-while-governance-is-down.md)
+- [A seat and a retirement wait for each other (money-x64)](money-x64-a-seat-and-a-retirement-wait-for-each-other.md)
 - [A validator went on signing though it could not note a change of keys (money-x39)](money-x39-acquaintances-that-were-not-written.md)
 - [A copy that came in the middle of a step widened an archive's gap (money-x53)](money-x53-a-copy-in-the-middle-of-a-step.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)

@@ -48,7 +48,7 @@ But a shard that drops out before it has confirmed would now hold back the credi
 
 - In an ordinary replacement that is short. With four shards and 1,000 fares a second, in simulated time, the slowest credit took 100 to 110 ms, where it took 70 to 100. A refused slice that no other follows is sent again after a second or more (X3).
 - If a third shard stalls just then, they wait until it has been marked for 10 s. If it runs and attests nothing, which takes three faults, they wait until it is mended or the operators go on without it.
-- If governance goes down just then, they wait until it is back, and for good if it is lost. Three tests had pinned that they flow. They now pin that the fares are paid, and that the credits land when governance is back.
+- If governance goes down just then, they wait until it is back, and for good if it is lost. That breaks a promise: see [money-x63](money-x63-credits-wait-while-governance-is-down.md). Three tests had pinned that they flow, and are now expected to fail. Three more pin that the fares are paid, and that the credits land when governance is back.
 
 ## Governance's own keys
 

@@ -11,5 +11,6 @@ But that held only while the key was set aside. Before then, or once it had been
 **Fix** (X5, `governance/seats.rs`). The exception holds at both stages. It is safe for the same reasons.
 
 **Test.** `a_dead_key_that_was_counted_again_leaves_once_the_shard_is_rescued`, in `client/tests/governed/attesting.rs`, waits in vain without the fix.
+In `standstills.rs`, `nor_by_one_that_was_set_aside_only_after_it_had_halted` shows the rescued shard a slice by the key that has left.
 
 **Cost.** A key may now be set aside just before a charter. If the rescued shard is then slow to start, a ledger shard's key is counted again.

@@ -10,5 +10,6 @@ That was the third, after pauses of 0.5, 0.5 and 1 s, each up to half as long ag
 **Fix** (`client/session/trust.rs`). A client that has dropped a shard's receipt for want of its committee sends its open fares to that shard's leader again, once it has proved a new committee there.
 
 **Tests.** In `client/tests/governed/old_keys.rs`, that test is as it was, and took 4.07 s without the fix. `that_fare_takes_as_long_whatever_its_id` tries the two extreme ids against 2.5 s. It took 4.2 s without the fix.
+`a_liar_has_a_fare_sent_again_only_once_…`, in `client/tests/session/noise.rs`, holds the cost below.
 
 **Cost.** A liar can make a client send each open fare once more for each true change of committee.

@@ -277,9 +277,8 @@ fn nor_if_the_key_is_dead() {
     network.audit();
 }
 
-/// A shard that has never started is never marked stalled.
-#[test]
-fn nor_does_a_shard_that_is_added_meanwhile_and_does_not_start() {
+/// B has heard that its key is set aside, and C is added. Returns C's validators, which are down, and both decisions.
+fn a_shard_that_does_not_start_is_added_as_a_key_is_set_aside() -> (Network, Vec<PublicKey>, [u64; 2]) {
     let mut network = Network::start(Setting::paused(2, 8));
     network.is_quiet = true;
     let (late, keys) = (network.committee(A).keys(), network.committee(B).keys());
@@ -290,6 +289,14 @@ fn nor_does_a_shard_that_is_added_meanwhile_and_does_not_start() {
     network.kill(founders.clone());
     let founding = network.order(Action::AddShard { standbys: Vec::new() });
     network.meddle(|_, _, _| true);
+    (network, founders, [seating, founding])
+}
+
+/// A shard that has never started is never marked stalled.
+#[test]
+fn nor_does_a_shard_that_is_added_meanwhile_and_does_not_start() {
+    let (mut network, founders, [seating, founding]) = a_shard_that_does_not_start_is_added_as_a_key_is_set_aside();
+    let keys = fixtures::committee(B).keys();
     assert!(a_credit_lands(&mut network), "the credit waits for a third shard");
     assert_eq!(
         (network.state().seating_awaits(&network.state().seatings()[0]), network.committee(B).keys()),
@@ -297,6 +304,38 @@ fn nor_does_a_shard_that_is_added_meanwhile_and_does_not_start() {
     );
     network.boot(founders);
     [seating, founding].into_iter().for_each(|decision| _ = network.see_through(decision));
+    network.audit();
+}
+
+/// The key dies beside two liars, and the operators give C up. B cannot show that it has heard of that until the standby sits.
+fn a_seat_and_a_retirement_that_wait_for_each_other() -> (Network, [u64; 2]) {
+    let (mut network, _, [seating, _]) = a_shard_that_does_not_start_is_added_as_a_key_is_set_aside();
+    let keys = network.committee(B).keys();
+    let_two_relay_nothing(&mut network, [keys[5], keys[6]]);
+    network.kill([keys[1]]);
+    network.wait(secs(20));
+    let retirement = network.order(Action::Retire { shard: C });
+    (network, [seating, retirement])
+}
+
+#[test]
+fn a_dead_key_beside_two_liars_leaves_once_the_shard_that_does_not_start_is_given_up() {
+    let (mut network, _) = a_seat_and_a_retirement_that_wait_for_each_other();
+    fixtures::expected_failure("money-x64", "the two orders wait for each other", || {
+        assert!(a_credit_lands(&mut network), "the two orders wait for each other");
+    });
+}
+
+/// The runbook's way out of money-x64.
+#[test]
+fn it_does_once_the_operators_go_on_without_that_shard() {
+    let (mut network, orders) = a_seat_and_a_retirement_that_wait_for_each_other();
+    network.wait(secs(30));
+    let state = network.state();
+    assert_eq!((state.seating_awaits(&state.seatings()[0]), state.retirement_awaits(C)), (Some(C), Some(B)));
+    network.order(Action::GoOnWithout { shard: C });
+    orders.into_iter().for_each(|decision| _ = network.see_through(decision));
+    assert!(a_credit_lands(&mut network));
     network.audit();
 }
 
@@ -320,8 +359,8 @@ fn a_credit_waits_until_governance_is_back(mut network: Network, governance: [Pu
     assert!(a_credit_lands(&mut network));
 }
 
-#[test]
-fn credits_wait_if_governance_goes_down_before_all_have_heard_that_a_key_counts_again() {
+/// B has no fault, and A has not heard that the key counts again. Returns the keys of governance, which is down.
+fn governance_goes_down_before_all_have_heard_that_a_key_counts_again() -> (Network, [PublicKey; SEATS]) {
     let (mut network, _) = a_shard_drops_out_as_a_sound_key_is_set_aside(B);
     let [late, governance] = [A, GOV].map(|shard| network.committee(shard).keys());
     network.meddle(move |from, to, it| {
@@ -330,6 +369,20 @@ fn credits_wait_if_governance_goes_down_before_all_have_heard_that_a_key_counts_
     network.until("it counts again", |it| it.state().seatings()[0].aware.is_none());
     network.wait(secs(1));
     network.kill(governance);
+    (network, governance)
+}
+
+#[test]
+fn credits_flow_though_governance_goes_down_before_all_have_heard_that_a_key_counts_again() {
+    let (mut network, _) = governance_goes_down_before_all_have_heard_that_a_key_counts_again();
+    fixtures::expected_failure("money-x63", "the credit waits for governance", || {
+        assert!(a_credit_lands(&mut network), "the credit waits for governance");
+    });
+}
+
+#[test]
+fn credits_wait_if_governance_goes_down_before_all_have_heard_that_a_key_counts_again() {
+    let (mut network, governance) = governance_goes_down_before_all_have_heard_that_a_key_counts_again();
     network.meddle(|_, _, _| true);
     a_credit_waits_until_governance_is_back(network, governance);
 }
@@ -365,6 +418,15 @@ fn a_shard_that_drops_out_as_a_sound_key_of_governance_is_set_aside_holds_back_n
 }
 
 /// Nobody is left to tell A that the key counts again.
+#[test]
+fn credits_flow_beside_two_faults_while_a_sound_key_is_set_aside_and_governance_is_down() {
+    let (mut network, _) = a_shard_drops_out_as_a_sound_key_is_set_aside(B);
+    network.kill(network.committee(GOV).keys());
+    fixtures::expected_failure("money-x63", "the credit waits for governance", || {
+        assert!(a_credit_lands(&mut network), "the credit waits for governance");
+    });
+}
+
 #[test]
 fn credits_wait_beside_two_faults_while_a_sound_key_is_set_aside_and_governance_is_down() {
     let (mut network, _) = a_shard_drops_out_as_a_sound_key_is_set_aside(B);

@@ -489,6 +489,39 @@ fn a_rescued_shard_takes_no_credit_by_a_key_that_left_another_shard_while_it_was
     a_rescued_shard_takes_no_credit_by_a_key_that_left_while_it_was_halted(B);
 }
 
+/// money-x61: A halts before the key is even set aside. The key is dead beside two liars, so the seat changes before the charter.
+#[test]
+fn nor_by_one_that_was_set_aside_only_after_it_had_halted() {
+    let mut network = Network::start(Setting::paused(3, 4));
+    network.is_quiet = true;
+    let ([of_a, first], incoming) = ([A, B].map(|it| network.committee(it).keys()), standby(0).1.key);
+    let deaf = Vec::from_iter((1..4).map(|number| standby(number).1.key).chain(of_a));
+    network.meddle(move |from, to, it| {
+        let is_lost = deaf.contains(&to) && !deaf.contains(&from) || first[5..].contains(&from);
+        !(is_lost && matches!(it, PeerMessage::Relay(_)))
+    });
+    network.kill([first[1]]);
+    network.wait(secs(15));
+    network.kill(of_a[..3].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(A));
+    let seating = network.order(Action::Replace { validator: first[1], standby: Some(incoming) });
+    network.wait(millis(500));
+    assert_eq!(network.state().seatings()[0].aware, None);
+    let rescue = network.order(Action::Rescue { shard: A, survivors: of_a[3..].to_vec() });
+    network.until("A runs", |network| network.foremost(A).chain().lineage().latest().epoch == Epoch(2));
+    assert!(network.state().is_done(seating));
+
+    let mut slice = forged_slice(&network, B, 0, 1_000_000_000);
+    slice.source = attested_by([1, 2, 3, 5, 6], slice.source.header);
+    let chain = network.foremost(A).chain();
+    let mut draft = chain.draft(chain.tip(), chain.tip().time(), Seat::new(0));
+    assert_eq!(draft.add(Entry::Slice(Box::new(slice)), &Zip215), Err(chain::Rejected::AwaitsGovernance));
+    network.meddle(|_, _, _| true);
+    network.see_through(rescue);
+    network.open_gates();
+    network.audit();
+}
+
 /// Its warrant could not show that change.
 #[test]
 fn a_rescued_shard_is_awaited_again_from_its_charter_on() {
@@ -1978,6 +2011,26 @@ fn a_shard_that_is_added_while_a_key_is_set_aside_is_told_and_awaited_too() {
     network.audit();
 }
 
+#[test]
+fn credits_flow_while_a_key_is_set_aside_and_governance_is_down() {
+    let mut network = Network::start(Setting::paused(3, 1));
+    network.is_quiet = true;
+    let [late, keys, governance] = [A, B, GOV].map(|shard| network.committee(shard).keys());
+    network.open_gates();
+    network.meddle(move |from, to, it| {
+        !(governance.contains(&from) && late.contains(&to) && matches!(it, PeerMessage::Relay(_)))
+    });
+    network.order(Action::Replace { validator: keys[0], standby: None });
+    network.until("C has heard", |it| it.state().seatings()[0].aware.as_ref().is_some_and(|it| it.contains(&C)));
+    network.kill(governance);
+    network.wait(secs(1));
+    let sent = network.foremost(B).chain().tip().counts(C).sent;
+    network.wait(secs(1));
+    fixtures::expected_failure("money-x63", "the credits wait for governance", || {
+        assert!(network.foremost(C).chain().tip().counts(B).received >= sent, "the credits wait for governance");
+    });
+}
+
 /// X5: only governance can tell C who sits in B. A has set nothing aside.
 #[test]
 fn while_a_key_is_set_aside_its_shards_credits_wait_for_governance_and_fares_do_not() {
@@ -2032,6 +2085,28 @@ fn two_liars_that_attest_nothing_hold_no_credit_back() {
         let waited = network.until("the credit lands", |it| it.foremost(A).chain().tip().counts(B).received == 1);
         assert!(waited < limit && network.leader(B) == keys[0], "{waited:?} with the liars {liars:?}");
     }
+}
+
+#[test]
+fn credits_flow_after_a_standstill_while_governance_is_down() {
+    let mut network = Network::start(Setting::paused(2, 0));
+    network.is_quiet = true;
+    let (directory, sleepers) = (network.genesis.directory.clone(), network.committee(A).keys());
+    let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
+    let pay = |network: &mut Network, from, to| {
+        let fare = network.sign(of(from, RIDERS), of(to, MERCHANTS));
+        assert!(matches!(network.perform(Operation::Pay(fare)), Done::Pay(payment) if payment.word() == "paid"));
+    };
+    pay(&mut network, A, B);
+    network.kill([sleepers, network.committee(GOV).keys()].concat());
+    network.wait(secs(25));
+    network.boot(sleepers);
+    pay(&mut network, A, B);
+    pay(&mut network, B, A);
+    network.wait(secs(60));
+    fixtures::expected_failure("money-x63", "the credit waits for governance", || {
+        assert_eq!(network.foremost(A).chain().tip().counts(B).received, 1, "the credit waits for governance");
+    });
 }
 
 #[test]

@@ -55,3 +55,20 @@ fn a_liar_does_not_shed_its_debt_by_closing_its_link() {
     let checks = stage.session.counters().bad_replies;
     assert!((10..=16).contains(&checks), "{checks} checks");
 }
+
+/// money-x62: the liar's receipts are dropped, and it then shows the one true succession, again and again.
+#[test]
+fn a_liar_has_a_fare_sent_again_only_once_for_each_true_change_of_committee() {
+    let mut stage = Stage::new();
+    stage.pay(&fare(0));
+    assert_eq!(stage.paid_to(), [0]);
+    let receipt = Settled::paying(&[fare(0)]).in_epoch(99).fast();
+    let show = |successions| Reply::Successions { ticket: 0, successions };
+    for _ in 0..100 {
+        for reply in [show(Vec::new()), show(vec![succession(&committee_in(1), 10).into()])] {
+            stage.reply(A, 6, receipt.clone());
+            stage.reply(A, 6, reply);
+        }
+    }
+    assert_eq!(stage.paid_to(), [0]);
+}
