@@ -328,6 +328,7 @@ The fixes needed [format 2](format-2.md) and then [format 3](format-3.md), and [
 - [A stolen access key shut out the busy payers of other keys (security-x6)](security-x6-busy-payers-behind-a-thief.md)
 - [A replacement stopped a shard, if the standby's machine had ever rebooted (stops-x1)](stops-x1-a-newcomer-in-doubt.md)
 - [A new or rescued shard waited for all seven, if its standbys had ever rebooted (stops-x2)](stops-x2-founders-in-doubt.md)
+- [Old keys of governance ended a standby's doubt (stops-x20)](stops-x20-old-keys-ended-a-standbys-doubt.md)
 - [Two liars hid a standstill of 29 s (stops-x3)](stops-x3-a-leader-hid-a-standstill.md)
 - [Votes without a quorum hide a standstill (stops-x4)](stops-x4-votes-without-a-quorum.md)
 - [A newcomer that its seating had cleared called no roll (stops-x10)](stops-x10-a-seating-skipped-the-roll-call.md)

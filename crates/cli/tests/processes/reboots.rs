@@ -1,8 +1,9 @@
 //! R5, R6: power cuts, old and empty disks, and the operators' two words.
 
+use crate::admin::{admin, start_planned};
 use crate::books::Books;
 use crate::disks::copy_disk;
-use crate::rig::{DEADLINE, Rig, SHARD, eventually, seat, seats_of};
+use crate::rig::{DEADLINE, Rig, SHARD, eventually, overlook_standstills, seat, seats_of};
 use client::Payment;
 use fleet::{Derived, ValidatorId};
 use protocol::wire::Standing;
@@ -46,6 +47,31 @@ fn a_shard_resumes_from_a_power_cut_by_itself_with_seven_and_on_its_operators_wo
     rig.restart((1..7).map(seat));
     books.pay_until_all_seven_sign(&rig);
     books.check(&rig);
+}
+
+#[test]
+fn standbys_that_have_rebooted_found_a_shard_though_one_is_dead() {
+    let rig = start_planned(1, 7, |plan| {
+        overlook_standstills(plan);
+        // The dead one must still count as spare.
+        plan.government.policy.report_life_ms = u32::MAX;
+    });
+    let standbys = || (0..7).map(ValidatorId::Standby);
+    let reports = || {
+        let state = rig.block_on(rig.client.governance(DEADLINE)).unwrap().state;
+        Vec::from_iter(standbys().map(|id| state.report(&rig.network.member(id).key).cloned()))
+    };
+    cut_power(&rig, standbys());
+    let rebooted = crate::rig::now();
+    rig.restart(standbys());
+    eventually("no standby is in doubt", || {
+        reports().iter().all(|it| it.as_ref().is_some_and(|it| it.time > rebooted && it.rejoin.is_none()))
+    });
+    rig.kill([ValidatorId::Standby(6)]);
+    admin(&rig, "add-shard");
+    let mut books = Books::open();
+    books.pay(&rig, &rig.fares(100));
+    assert_eq!(rig.shell.json("audit", 0)["outcome"], "balanced");
 }
 
 #[test]

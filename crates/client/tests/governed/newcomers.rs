@@ -1,6 +1,7 @@
 //! R6: a standby whose machine has ever rebooted is in doubt. Seating it must not cost its shard the quorum.
 
 use crate::network::{A, B, GOV, Network, Setting, millis, secs, standby};
+use crate::stolen_keys::replace_three;
 use protocol::wire::{CatchUp, Oversight, PeerMessage, Relay, Standing};
 use protocol::{Action, Entry, Height, PublicKey, ShardId, StreamEntry};
 use std::sync::{Arc, Mutex};
@@ -226,6 +227,62 @@ fn the_disk_that_a_founder_had_as_a_spare_stays_in_doubt() {
     network.meddle(|_, _, it| !matches!(it, PeerMessage::Agreement(protocol::wire::Agreement::RollAnswer(_))));
     assert!(!runs(&mut network, B));
     assert_eq!(standing(&network, founder), Standing::InDoubt);
+}
+
+/// M5: the same, but three keys have left governance, as the founder's acquaintances show. They and two liars speak first.
+#[test]
+fn nor_do_old_keys_of_governance_clear_it_if_it_knows_that_they_have_left() {
+    let mut network = Network::start(Setting::paused(1, 10));
+    network.is_quiet = true;
+    let first = network.committee(GOV).keys();
+    replace_three(&mut network, GOV);
+    let founders = Vec::from_iter(network.state().spares().iter().map(|it| it.key));
+    let (founder, copy) = (founders[0], network.machine(founders[0]).disk.clone());
+    network.carry_out(Action::AddShard { standbys: Vec::new() });
+    assert!(runs(&mut network, B) && network.is_active(founder));
+    network.kill(founders[5..].to_vec());
+
+    let asked = Arc::new(Mutex::new(None));
+    let note = asked.clone();
+    network.meddle(move |from, to, it| {
+        if let PeerMessage::Oversight(Oversight::AmSpare(nonce)) = it
+            && (from, to) == (founder, first[6])
+        {
+            *note.lock().unwrap() = Some(*nonce);
+        }
+        to != founder
+    });
+    network.crash([founder], true);
+    network.machine(founder).disk = copy;
+    network.boot([founder]);
+    network.until("a liar has the nonce", |_| asked.lock().unwrap().is_some());
+    let answer = PeerMessage::Oversight(Oversight::StillSpare(asked.lock().unwrap().unwrap()));
+    for from in [0, 1, 2, 5, 6].map(|seat| first[seat]) {
+        assert!(network.machine(founder).admits(from));
+        network.give(founder, Input::Message(from, answer.clone()), millis(1));
+    }
+    network.wait(millis(10));
+    // No peer has seen its ballots.
+    network.meddle(|_, _, it| {
+        if let PeerMessage::Agreement(protocol::wire::Agreement::RollAnswer(answer)) = it {
+            (answer.ballots, answer.report, answer.certificates) = Default::default();
+        }
+        true
+    });
+    assert!(!runs(&mut network, B), "a disk that has forgotten its votes signs again");
+    assert_eq!(standing(&network, founder), Standing::InDoubt);
+}
+
+/// Three of those who answered have left, so the standbys ask their successors.
+#[test]
+fn standbys_that_have_rebooted_found_a_shard_after_governance_has_changed() {
+    let mut network = reboot_standbys(Network::start(Setting::paused(1, 10)), 10);
+    replace_three(&mut network, GOV);
+    network.wait(secs(5));
+    let last = network.state().spares()[6].key;
+    let decision = network.order(Action::AddShard { standbys: Vec::new() });
+    network.kill([last]);
+    network.see_through(decision);
 }
 
 /// The control, and the way out for founders that are chartered while they are in doubt.

@@ -12,22 +12,28 @@ impl Validator {
         self.standby.is_some()
     }
 
-    /// R6: only while it is in doubt about a disk that shows no shard. So no disk held the nonce, and this process drew it.
-    pub(super) fn spares_nonce(&self) -> Option<[u8; 16]> {
+    /// R6: only for a disk in doubt that shows no shard. So no disk held the nonce, and this process drew it.
+    fn spares_nonce(&self) -> Option<[u8; 16]> {
         self.standby.as_ref().filter(|found| found.doubted && found.voting.is_none())?;
         self.replica.voting().seating_nonce()
     }
 
-    /// R6: a key that had no shard after this process began has signed nothing, so its disk lacks nothing. That takes five
-    /// of governance, as a charter does (G1). It is not written down, or a copy of the disk would repeat it.
+    pub(super) fn unanswered_nonce(&self) -> Option<[u8; 16]> {
+        self.spares_nonce().filter(|_| !self.is_vouched_for())
+    }
+
+    /// It is not written down, or a copy of the disk would repeat it.
     pub(super) fn on_still_spare(&mut self, from: PublicKey, nonce: [u8; 16], governance: &Committee) {
-        if self.spares_nonce() == Some(nonce)
-            && let Some(found) = &mut self.standby
-        {
+        if self.spares_nonce() == Some(nonce) {
             self.vouchers.insert(from);
             self.vouchers.retain(|key| governance.seat_of(key).is_some());
-            found.doubted = self.vouchers.len() < QUORUM;
         }
+    }
+
+    /// R6: a key that had no shard after this process began has signed nothing, so its disk lacks nothing. That takes five
+    /// of governance, as a charter does (G1). M5: they must still sit, since a standby starts from the keys of the genesis.
+    fn is_vouched_for(&self) -> bool {
+        self.governance_committee().keys().iter().filter(|key| self.vouchers.contains(key)).count() >= QUORUM
     }
 
     /// A standby becomes a validator of its shard, with or without a seat, as if it had just started there.
@@ -35,7 +41,7 @@ impl Validator {
         let (chain, directory) = (self.blocks.chain(), self.bulletins.directory(self.blocks.chain()));
         let seated = directory.seat_of(&self.key).map(|(shard, _)| shard);
         let Some(shard) = seated.or(directory.assignment(&self.key)).filter(|_| self.is_standby()) else { return };
-        let genesis = chain.genesis().clone();
+        let (genesis, is_vouched_for) = (chain.genesis().clone(), self.is_vouched_for());
         self.blocks = if genesis.directory.committee(shard).is_some() {
             BlockTree::new(Chain::stateless(genesis, shard))
         } else {
@@ -46,7 +52,8 @@ impl Validator {
                 None => BlockTree::new(Chain::founded_stateless(genesis, warrant)),
             }
         };
-        let found = self.standby.take().expect("only a standby takes up a shard");
+        let mut found = self.standby.take().expect("only a standby takes up a shard");
+        found.doubted &= !is_vouched_for;
         self.replica = self.setup.replica(&self.blocks, found, now.moment);
         self.out.event(Event::TookUp(shard));
     }
