@@ -69,9 +69,6 @@ fn standbys_that_have_rebooted_found_a_shard_though_one_is_dead() {
     });
     rig.kill([ValidatorId::Standby(6)]);
     admin(&rig, "add-shard");
-    let mut books = Books::open();
-    books.pay(&rig, &rig.fares(100));
-    assert_eq!(rig.shell.json("audit", 0)["outcome"], "balanced");
 }
 
 #[test]

@@ -71,6 +71,15 @@ fn so_does_one_that_is_killed_after_its_seating_was_ordered() {
     assert_eq!(standing(&network, newcomer), Standing::Active);
 }
 
+/// It may sit and sign before governance hears of that.
+#[test]
+fn a_standby_that_follows_a_shard_is_not_called_spare() {
+    let mut network = with_rebooted_standbys(1);
+    let newcomer = hold_up_the_seating(&mut network);
+    let nonce = network.state().report(&newcomer).unwrap().rejoin.unwrap();
+    assert!(!network.state().is_spare_since(&newcomer, nonce));
+}
+
 /// The copy holds the very nonce that the seating names, and none of the votes.
 #[test]
 fn a_seating_clears_no_copy_of_the_newcomers_disk_after_a_reboot() {
