@@ -16,6 +16,7 @@ Nothing is written down, so a copy of the disk repeats nothing, and the next pro
 **Tests.** In `client/tests/governed/newcomers.rs`, `a_shard_is_added_from_standbys_that_have_rebooted_…` and `a_shard_is_rescued_by_standbys_…` fail without the fix.
 `the_disk_that_a_founder_had_as_a_spare_…` fails if governance answers for a key that has a shard, if an old answer counts, or if four are enough.
 `standbys_that_have_rebooted_found_a_shard_…`, in `cli/tests/processes/reboots.rs`, adds the shard with real processes.
+`a_standby_that_follows_a_shard_…` fails if governance answers for one that is only assigned.
 The tests of stops-x1 now drop these answers, so that their newcomer is still in doubt.
 
 **Cost.** Two new messages between validators. A standby in doubt asks all of governance twice a second until it is cleared. A standby writes no bookmark, so after one reboot it asks at every start.
