@@ -161,4 +161,7 @@ Their gates had not waited out their 35 s; in the lab that takes a "busy".
 That liar signs for views that it has not entered, and its disk does not show it. So its peers' answers proved its disk old (R2), three were
 recovering, and the shard waited for an operator, as it must (agreement-10). That is three faults, and the soak means to make at most two.
 On four shards and governance, such a cut made the former liar recover in all five; without the lie it did so in none, and the run passed.
+An independent review confirmed the cause. In the first schedule, shards 23 and 43 have such a cut in the 27th minute, of four machines and of three.
+It played a cut of three: the former liar became the third to recover in four shards of four. Without the lie, or with an old disk for the liar, only two did, and the run passed.
+In five cuts of all seven, the former liar never had to recover.
 Now the old disks go first to the seats that tell a shard's lies. **The corrected workload has not been run for 30 minutes.**
