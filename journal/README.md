@@ -127,6 +127,8 @@ The fixes needed [format 2](format-2.md) and then [format 3](format-3.md), and [
 - [An archive closed days by blocks that were in doubt, and signed for them (archive-x35)](archive-x35-blocks-in-doubt-closed-a-day.md)
 - [After a crash, true blocks vouched for false ones below them (archive-x36)](archive-x36-true-blocks-on-top-of-false-ones.md)
 - [An archive showed a thief's transfers after it had heard of the retirement (archive-x37)](archive-x37-false-rows-were-shown.md)
+- [A second archive wrote to a shard that the first had ended (archive-x40)](archive-x40-rows-after-the-end.md)
+- [A false forward kept a payee's history behind (archive-x41)](archive-x41-a-false-forward-was-awaited.md)
 - [One ride was charged twice, or opened by another fare (clients-1, clients-2, clients-8)](clients-1-one-ride-two-charges.md)
 - [A gateway's false 404 made a gate charge again (clients-2)](clients-2-a-false-404.md)
 - [Operators read one command, and signed another (clients-3)](clients-3-text-that-steers-a-terminal.md)

@@ -32,6 +32,7 @@ pub struct Progress {
     /// G2: it has retired, and its notice does not prove what is written yet.
     pub(crate) is_in_doubt: bool,
     pub(crate) epoch: Epoch,
+    /// Once it is `retired`, that of a directory of governance which says so.
     pub(crate) directory_version: u64,
     pub(crate) counts: Vec<StreamCounts>,
     /// Q5: by slot, the heights that its directory lists.

@@ -161,7 +161,10 @@ impl Account<'_> {
         let query = "SELECT shard, receiver, max(position) FROM forwards WHERE payee = $1 GROUP BY shard, receiver";
         for mut row in self.sql.query(query, &values![self.address])? {
             let (sender, receiver, position) = (row.shard()?, self.coverage.of(row.shard()?), row.number()?);
-            receiver.require(receiver.counts(sender).received > position)?;
+            // Q3: whoever has heard of a retirement has all that the shard sent on. A row beyond that is a thief's.
+            let from = self.coverage.of(sender);
+            let has_all = from.retired && receiver.directory_version >= from.directory_version;
+            receiver.require(has_all || receiver.counts(sender).received > position)?;
         }
         Ok(())
     }

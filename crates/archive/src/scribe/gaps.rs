@@ -29,6 +29,10 @@ impl Scribe {
         let (parts, used) = (checkpoint_rows(&chain), chain.used_expiries());
         database.transaction(Durability::Synced, |sql| {
             let written = lock(sql, shard)?;
+            // G2: another archive has ended the shard, so nothing is lost that is not recorded already.
+            if written.retired {
+                return Ok(());
+            }
             if written.height < chain.tip().id().height {
                 record_gap(sql, &written, time, &used, chain.directory().version, |bucket| chain.route(bucket))?;
                 if written.is_in_doubt {
@@ -103,7 +107,9 @@ impl Scribe {
                 sql.query("UPDATE shards SET counts = $2 WHERE shard = $1", &values![shard, codec::encode(&counts)])?;
             }
             widen_gaps(sql, shard)?;
-            sql.query("UPDATE shards SET retired = 1, is_in_doubt = 0 WHERE shard = $1", &values![shard])?;
+            let query =
+                "UPDATE shards SET retired = 1, is_in_doubt = 0, directory_version = $2, flushed = $3 WHERE shard = $1";
+            sql.query(query, &values![shard, directory.version, codec::encode(&directory.notices.flushed)])?;
             Ok(Ok(true))
         })?
     }

@@ -566,6 +566,192 @@ fn assert_true_rows_follow_the_gap(has_heard: bool) {
     });
 }
 
+/// Nobody lies. A second archive on the database has not heard that the shard is ended, and goes on from a later state.
+#[test]
+fn a_gap_that_comes_after_the_end_denies_no_fare() {
+    in_both_databases(|open| {
+        let mut world = World::new();
+        let (mut books, rider) = (open(&world), world.wallet_in(RETIRING));
+        let paid = world.pay(rider, WALLETS, 250, "");
+        world.pass(2 * DAY);
+        retire(&mut world);
+        books.catch_up(&world, SHARDS);
+        assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
+        let ask = |books: &Books| (look_up(books, &paid).map(|it| it.is_some()), books.money(rider, FIRST_DAY));
+        let before = ask(&books);
+        assert!(matches!(before, (Ok(true), Ok(_))), "{before:?}");
+
+        world.block(RETIRING, []);
+        books.skip(&world, RETIRING).unwrap();
+        assert_eq!(ask(&books), before);
+    });
+}
+
+/// A second archive on the database has not heard of the retirement, so it believes the thief.
+#[test]
+fn no_block_is_written_after_the_end() {
+    in_both_databases(|open| {
+        let mut world = World::new();
+        let (mut books, [rider, shop, _]) = (open(&world), SHARDS.map(|shard| world.wallet_in(shard)));
+        let mut forged = world.clone();
+        let lie = forged.pay(rider, shop, 99, "forged");
+        world.pay(rider, shop, 5, "lost");
+        retire(&mut world);
+        books.catch_up(&world, OTHERS);
+        assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));
+
+        books.catch_up(&forged, [RETIRING]);
+        assert_not_shown(&books, [rider, shop], &lie);
+        assert_eq!(books.scribe(RETIRING).checkpoint(), Err(Error::Rewound(RETIRING)), "it must not sign for them");
+    });
+}
+
+/// The thief's blocks send a credit on, at a place in the stream that the true blocks never reach.
+#[test]
+fn a_false_forward_is_not_awaited_for_ever() {
+    let mut world = World::new();
+    let (mut books, rider, payer) = (Books::in_sqlite(&world), world.wallet_in(RETIRING), world.wallet_in(SHARDS[2]));
+    world.deliver();
+    let mut forged = world.clone();
+    let paid = world.pay(payer, rider, 3, "");
+    (0..99).for_each(|_| drop(forged.pay(rider, world.wallet_in(SHARDS[1]), 1, "")));
+    forged.pay(payer, rider, 3, "");
+    assert!(forged.order_move(rider, SHARDS[1]));
+    let is_open = |from, to| (from, to) != (SHARDS[2], RETIRING);
+    forged.deliver_until(is_open, |directory| directory.shard_of(&fixtures::address(rider)) == SHARDS[1]);
+    forged.deliver();
+    outgrow(&mut world, &forged);
+    retire(&mut world);
+    books.catch_up(&forged, [RETIRING]);
+    books.catch_up(&world, OTHERS);
+
+    assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));
+    assert_eq!(books.history(rider, &token_of(&paid)).err(), None);
+}
+
+/// Nobody lies. The archive is behind with the shard that the credit was sent on to.
+#[test]
+fn a_true_forward_is_still_awaited_after_the_end() {
+    for ends_with_gap in [false, true] {
+        let mut world = World::new();
+        let mut books = Books::in_sqlite(&world);
+        let [shop, rider, _] = SHARDS.map(|shard| world.wallet_in(shard));
+        let paid = world.pay(rider, shop, 5, "");
+        drain(&mut world, |from, to| (from, to) != (SHARDS[1], RETIRING));
+        books.catch_up(&world, OTHERS);
+        world.deliver();
+        if ends_with_gap {
+            books.catch_up(&world, [RETIRING]);
+            assert!(world.order(Action::Refill { shard: RETIRING }));
+            world.deliver_until(|_, _| true, |directory| directory.placement.count_of(RETIRING) > 0);
+        }
+        retire(&mut world);
+        if !ends_with_gap {
+            books.catch_up(&world, [RETIRING]);
+        }
+
+        assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));
+        let history = books.history(shop, &token_of(&paid));
+        assert!(matches!(history, Err(Error::Behind { shard, .. }) if shard != RETIRING), "{history:?}");
+        books.catch_up(&world, OTHERS);
+        assert_eq!(books.history(shop, &token_of(&paid)).map(|it| it.len()), Ok(1));
+    }
+}
+
+/// Nobody lies. Readers ask at every step, while two archives lag, crash, and perhaps give blocks up.
+#[test]
+fn no_answer_is_wrong_at_any_step_of_an_honest_retirement() {
+    for seed in 16..18 {
+        let (mut rng, mut world, loses_blocks) = (fastrand::Rng::with_seed(seed), World::new(), seed % 2 == 1);
+        let (mut books, mut whole) = (Books::in_sqlite(&world), Books::in_sqlite(&world));
+        let (mut paid, mut states) = (Vec::new(), Vec::new());
+        for round in 0.. {
+            if round == 3 {
+                world.deliver();
+                assert!(world.order(Action::Retire { shard: RETIRING }));
+            }
+            if world.directory().is_retired(RETIRING) {
+                break;
+            }
+            let (payer, payee) = (rng.u64(..WALLETS), rng.u64(..WALLETS));
+            if payer != payee && world.holder(payer).is_some() && paid.len() < 40 {
+                paid.push((world.pay(payer, payee, 1, ""), [payer, payee]));
+            }
+            let open: [[bool; 4]; 4] = std::array::from_fn(|_| std::array::from_fn(|_| rng.bool()));
+            world.deliver_only(|from, to| open[from.slot()][to.slot()]);
+            states.push(world.clone());
+        }
+        world.deliver();
+        world.pass(2 * DAY);
+        states.push(world.clone());
+        whole.catch_up(&world, SHARDS);
+        assert_eq!(close(&whole, &world, IfMissing::Wait), Ok(true));
+
+        let mut standby = Scribe::new(books.database.clone(), world.opening(RETIRING));
+        let mut feeds = Vec::from_iter((0..WALLETS).map(|_| (Cursor::START, Vec::new())));
+        let hears_at = rng.usize(..20);
+        for step in 0..=60 {
+            match rng.u8(..12) {
+                _ if step == 60 => {
+                    if !close(&books, &world, IfMissing::Wait).unwrap() {
+                        books.catch_up(&world, [RETIRING]);
+                    }
+                    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
+                    books.catch_up(&world, OTHERS);
+                }
+                0 => books.crash(&world, RETIRING),
+                1 => std::mem::swap(books.scribe(RETIRING), &mut standby),
+                2 | 3 if step < hears_at => confirm(&books),
+                4 if loses_blocks => drop(books.skip(&states[rng.usize(..states.len())], RETIRING)),
+                5 if loses_blocks && step >= hears_at && rng.bool() => {
+                    drop(close(&books, &world, IfMissing::RecordGap))
+                }
+                _ => {
+                    let scribe = books.scribe(SHARDS[rng.usize(..3)]);
+                    let most = if scribe.chain().shard() == RETIRING { 9 } else { 99 };
+                    world.run_for(scribe, rng.usize(1..most)).into_iter().for_each(|run| take(scribe, run).unwrap());
+                    scribe.write().unwrap();
+                }
+            }
+            if step >= hears_at {
+                close(&books, &world, IfMissing::Wait).unwrap();
+            }
+            for (receipt, wallets) in &paid {
+                assert_ne!(look_up(&books, receipt), Ok(None), "seed {seed}, step {step}");
+                let mut token = token_of(receipt);
+                if rng.bool() {
+                    token.forget_retired(world.directory());
+                }
+                let wallet = wallets[rng.usize(..2)];
+                let Ok(page) = books.archive.history(fixtures::address(wallet), Cursor::END, 999, &token) else {
+                    continue;
+                };
+                let true_ones = whole.history(wallet, &ReadToken::default()).unwrap();
+                let wanted =
+                    true_ones.iter().find(|it| it.transfer().unwrap().settlement == receipt.settlement).unwrap();
+                let is_listed = page.items.iter().any(|it| it.cursor == wanted.cursor);
+                assert!(is_listed || page.freshness.whole_since.is_some(), "seed {seed}, step {step}");
+            }
+            for (wallet, (cursor, seen)) in (0..).zip(&mut feeds) {
+                if let Ok(page) = books.archive.feed(fixtures::address(wallet), *cursor, 999) {
+                    *cursor = page.next.unwrap();
+                    seen.extend(page.items);
+                }
+                let ask = if loses_blocks { Books::money } else { Books::statement };
+                match ask(&books, wallet, FIRST_DAY) {
+                    Ok(lines) => assert_eq!(Ok(lines), ask(&whole, wallet, FIRST_DAY), "seed {seed}, step {step}"),
+                    Err(error) => assert!(matches!(error, Error::Behind { .. } | Error::Gap { .. }), "{error:?}"),
+                }
+            }
+        }
+        for (wallet, (_, seen)) in (0..).zip(&feeds) {
+            let history = books.history(wallet, &ReadToken::default()).unwrap();
+            assert!(loses_blocks || *seen == history, "seed {seed}");
+            assert!(history.iter().all(|it| seen.iter().any(|fed| fed.cursor == it.cursor)), "seed {seed}");
+        }
+    }
+}
+
 fn proves_old_receipts(books: impl FnOnce(&World) -> Books) {
     let mut world = World::new();
     let (mut books, rider) = (books(&world), world.wallet_in(RETIRING));
