@@ -44,18 +44,12 @@ struct Doubt {
     end: Option<BlockId>,
     /// Drawn since the bookmark was last missing, and we have signed nothing since. A seating that names it is our rejoin.
     nonce: Option<[u8; 16]>,
-    /// A muster has cleared this epoch, but we had heard of later keys. Those that have left may have answered it too.
-    is_outdated: bool,
+    /// A muster of these signers has cleared us, and no rejoin since. One of them may have left already, and then we may
+    /// have signed for their successors.
+    mustered_by: Option<Hash>,
 }
 
-impl Doubt {
-    /// Whether the muster has cleared no more than its own epoch.
-    fn may_return(&self) -> bool {
-        self.end.is_some() || self.is_outdated
-    }
-}
-
-/// R6: an operator's word that a muster may clear a lost disk. After such a muster it is kept only while the doubt may return.
+/// R6: an operator's word that a muster may clear a lost disk. It is kept until a rejoin, since the doubt may return.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum Loss {
     #[default]
@@ -151,9 +145,7 @@ impl VotingState {
         self.lock = Some(Certificate::clone(lock));
         self.entered_by = None;
         // R6: had that end been final, no later view could have a lock on anything else.
-        if self.doubt.end.take_if(|end| *end != block).is_some() && !self.recovering && !self.doubt.is_outdated {
-            self.doubt.loss = Loss::Unspoken;
-        }
+        self.doubt.end.take_if(|end| *end != block);
         true
     }
 
@@ -195,19 +187,25 @@ impl VotingState {
     /// S8: the block that ended the last epoch is the lock of view 0, whatever view it was certified in.
     pub fn begin_epoch(&mut self, epoch: Epoch, origin: BlockId) {
         assert!(epoch > self.epoch, "epochs only go forward");
-        self.leave_origin();
+        if self.doubt.end.take().is_some() {
+            self.undo_muster();
+        }
         let Self { marks, recovering, cleared_by, halted, doubt, .. } = *self;
         *self = Self { marks, recovering, cleared_by, halted, doubt, ..Self::new(epoch, origin) };
     }
 
-    /// R6: the log is in a later epoch, or on another branch. Says whether that has undone a muster.
-    pub fn leave_origin(&mut self) -> bool {
-        let returns = self.doubt.may_return();
-        if returns {
-            self.recovering |= self.doubt.loss != Loss::Unspoken;
-            self.doubt = Doubt { is_open: true, loss: self.doubt.loss, ..Doubt::default() };
+    /// R6: these sign in our epoch. A muster clears us for no others than those that answered it. Says whether one is undone.
+    pub fn follow_signers(&mut self, signers: impl FnOnce() -> Hash) -> bool {
+        let is_undone = self.doubt.mustered_by.take_if(|theirs| *theirs != signers()).is_some();
+        if is_undone {
+            self.undo_muster();
         }
-        returns
+        is_undone
+    }
+
+    fn undo_muster(&mut self) {
+        self.recovering |= self.doubt.loss != Loss::Unspoken;
+        self.doubt.is_open = true;
     }
 
     /// R3: signs nothing from now until [`Self::rejoined`]. What an operator has said of an earlier loss holds no more.
@@ -252,7 +250,7 @@ impl VotingState {
         fence: View,
         Adoption { lock, tail, backed }: Adoption,
         ends_epoch: bool,
-        is_outdated: bool,
+        signers: Hash,
     ) {
         assert!(self.may_muster() && self.view > fence, "a muster clears only later views");
         (self.lock, self.tail) = (lock, tail);
@@ -267,9 +265,8 @@ impl VotingState {
             *mark = (*mark).max(above(fence));
         }
         *report = (*report).max(above(fence.next()));
-        let loss = if ends_epoch || is_outdated { self.doubt.loss } else { Loss::Unspoken };
-        let end = ends_epoch.then_some(backed);
-        (self.recovering, self.doubt) = (false, Doubt { loss, end, is_outdated, ..Doubt::default() });
+        let (loss, end, mustered_by) = (self.doubt.loss, ends_epoch.then_some(backed), Some(signers));
+        (self.recovering, self.doubt) = (false, Doubt { loss, end, mustered_by, ..Doubt::default() });
     }
 
     /// R3: our own rejoin has ended `epoch`. The marks rise above all that we may have signed and forgotten, or our
@@ -375,7 +372,7 @@ impl VotingState {
     /// The marks that a muster has raised name no block, and one of them may stay for the rest of the epoch.
     pub fn signed_height(&self) -> Height {
         // R6: we may have signed in a later epoch, at any height.
-        if self.doubt.may_return() {
+        if self.doubt.end.is_some() {
             return Height(u64::MAX);
         }
         let marks = [self.marks.vote, self.marks.open, self.marks.commit].into_iter().flatten();
@@ -399,6 +396,11 @@ impl VotingState {
         self.doubt.is_open
     }
 
+    /// R6: whether only a muster has cleared us, so that we need a rejoin before the keys change.
+    pub fn rests_on_muster(&self) -> bool {
+        self.doubt.mustered_by.is_some()
+    }
+
     pub fn may_muster(&self) -> bool {
         self.halted.is_none() && if self.recovering { self.doubt.loss == Loss::Admitted } else { self.doubt.is_open }
     }
@@ -410,7 +412,7 @@ impl VotingState {
 
     /// G5: whether this disk was lost, and is not cleared for every epoch. An operator cannot call it intact.
     pub fn has_forgotten(&self) -> bool {
-        self.recovering || self.doubt.may_return() && self.doubt.loss != Loss::Unspoken
+        self.recovering || self.rests_on_muster() && self.doubt.loss != Loss::Unspoken
     }
 
     pub fn is_recovering(&self) -> bool {

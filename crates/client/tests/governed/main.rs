@@ -16,6 +16,7 @@ mod network;
 mod newcomers;
 mod old_keys;
 mod policy;
+mod power_cuts;
 mod reads;
 mod rejoins;
 mod rescue;

@@ -1216,9 +1216,7 @@ fn a_muster_of_the_old_keys_clears_no_old_disk_for_the_new_ones() {
 
 #[test]
 fn nor_if_the_news_of_the_new_keys_has_gone_with_that_disk() {
-    fixtures::expected_failure("muster-x30", "balances, and the supply", || {
-        rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(6), Twist::MusteredInstead { remembers: false })
-    });
+    rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(6), Twist::MusteredInstead { remembers: false });
 }
 
 /// What else befalls the validator that has rejoined on the false branch.
@@ -1274,7 +1272,15 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat, twist: Tw
         (branch.machine(emptied).disk, branch.machine(emptied).acquaintances) = Default::default();
     }
     let (kept, slices) = std::sync::mpsc::channel();
+    // A rejoin would take the muster's place.
+    let loses_rejoins = Arc::new(Mutex::new(matches!(twist, Twist::MusteredInstead { .. })));
+    let are_rejoins_lost = loses_rejoins.clone();
     branch.meddle(move |from, to, message| {
+        if matches!(message, PeerMessage::Forward(it) if matches!(it[..], [Entry::Rejoin(_)]))
+            && *are_rejoins_lost.lock().unwrap()
+        {
+            return false;
+        }
         if let PeerMessage::Relay(Relay::Slice(slice)) = message
             && (slice.sender(), slice.link.peer, slice.entries.len()) == (B, A, 1)
         {
@@ -1307,6 +1313,7 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat, twist: Tw
     }
     if twist == Twist::MusteredSince {
         branch.wait(secs(3));
+        *loses_rejoins.lock().unwrap() = true;
         branch.crash(first, true);
         branch.boot(first);
         branch.until("it has mustered", |branch| branch.is_active(emptied));

@@ -6,7 +6,8 @@
 //! 3. It takes the highest of the seven locks, and the blocks above it that three list, for its own lock and tail.
 //!
 //! That is safe while liars and old or lost disks are together at most four: one of any five signers then remembers, and
-//! three of any seven voters.
+//! three of any seven voters. Keys that have left are bound by no such limit. So a muster clears nobody for other keys
+//! than those that answered it, and the validator goes on asking for its rejoin.
 
 use super::Replica;
 use crate::{Blocks, Held, choose_adoption};
@@ -32,14 +33,12 @@ pub(super) struct Muster {
     /// When each peer last answered at all, and when it last named another process than before, if within [`GRACE`].
     spoke_at: [Option<Moment>; SEATS],
     restarted_at: [Option<Moment>; SEATS],
-    /// Whether we have heard of later keys than our log has.
-    is_outdated: bool,
 }
 
 impl Muster {
     pub fn new(nonce: [u8; 16]) -> Self {
         let (processes, answers, spoke_at, restarted_at) = Default::default();
-        Self { nonce, processes, answers, fence: None, due: Moment(0), spoke_at, restarted_at, is_outdated: false }
+        Self { nonce, processes, answers, fence: None, due: Moment(0), spoke_at, restarted_at }
     }
 
     pub fn begin_again(&mut self) {
@@ -62,11 +61,6 @@ impl Muster {
 }
 
 impl Replica {
-    /// R6: while it is, a muster clears us for its own epoch only.
-    pub fn set_behind_its_keys(&mut self, is_behind: bool) {
-        self.muster.is_outdated = is_behind;
-    }
-
     pub fn is_mustering(&self) -> bool {
         self.seat.is_some() && self.voting.may_muster()
     }
@@ -171,7 +165,7 @@ impl Replica {
         let lock = adoption.lock.as_ref().map_or(blocks.origin(), |lock| lock.block());
         if blocks.obtain(lock) && blocks.obtain_checked(adoption.backed, &*self.verifier) {
             let ends_epoch = blocks.parent_time(adoption.backed).is_none();
-            self.voting.mustered(fence, adoption, ends_epoch, self.muster.is_outdated);
+            self.voting.mustered(fence, adoption, ends_epoch, self.committee.signers());
             self.presence.end_roll_call();
             self.ready.must_sync = true;
         }

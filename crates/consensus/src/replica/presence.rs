@@ -103,6 +103,7 @@ impl Replica {
                 self.look_for_rejoin(blocks);
                 self.call_roll(now);
             }
+            Standing::Active if self.voting.rests_on_muster() => self.look_for_rejoin(blocks),
             _ => {}
         }
         // Those who named the target may have lost it since.
@@ -202,7 +203,13 @@ impl Replica {
     /// Whether we need the epoch to end: to recover (R3, R6), or to vote again in a view that will not change (S2).
     pub fn needs_rejoin(&self, now: Moment) -> bool {
         let stuck = self.presence.stopped_since.is_some_and(|since| now.since(since) > LONGEST_STOP);
-        matches!(self.standing(), Standing::Recovering | Standing::InDoubt) || self.is_active() && stuck
+        self.awaits_clearing() || self.is_active() && stuck
+    }
+
+    /// R3, R6: whether it takes a rejoin to clear us, now or for the next keys.
+    pub fn awaits_clearing(&self) -> bool {
+        matches!(self.standing(), Standing::Recovering | Standing::InDoubt)
+            || self.is_active() && self.voting.rests_on_muster()
     }
 
     pub fn rejoin(&self) -> Option<Rejoin> {

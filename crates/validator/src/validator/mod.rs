@@ -387,6 +387,10 @@ impl Validator {
         } else if self.rejoin_due == Moment::NEVER || now.moment >= self.rejoin_due {
             self.rejoin_due = now.moment + self.replica.resend_interval();
             if let Some(rejoin) = self.replica.rejoin().filter(|rejoin| caught_up && self.can_afford(rejoin)) {
+                // R6: it may lead as soon as its muster ends, and so must ask itself too.
+                if self.replica.is_leader() && self.replica.awaits_clearing() {
+                    self.proposer.offer_rejoin(rejoin.clone());
+                }
                 let peers =
                     self.replica.committee().members.iter().map(|member| member.key).filter(|&key| key != self.key);
                 self.out.push(Output::Send(peers.collect(), PeerMessage::Forward(vec![Entry::Rejoin(rejoin)])));
@@ -398,8 +402,7 @@ impl Validator {
     fn can_afford(&self, rejoin: &Rejoin) -> bool {
         let tip = self.blocks.chain().tip();
         tip.last_rejoin(rejoin.seat).is_none_or(|last| {
-            let is_unsure = matches!(self.replica.standing(), Standing::Recovering | Standing::InDoubt);
-            let is_needed = is_unsure && last.nonce != rejoin.nonce;
+            let is_needed = self.replica.awaits_clearing() && last.nonce != rejoin.nonce;
             is_needed || last.unforgiven(tip.time()) < MAX_OPTIONAL_REJOINS
         })
     }

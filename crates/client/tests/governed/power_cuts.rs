@@ -1,0 +1,99 @@
+//! R6: a muster clears nobody for other keys. That must not let an honest power cut and a replacement stop a shard.
+
+use crate::network::{A, GOV, Network, Setting, millis, secs, standby};
+use protocol::wire::{PeerMessage, Relay};
+use protocol::{Action, Entry, Order, PublicKey, ShardId, StreamEntry};
+
+fn start() -> Network {
+    let mut network = Network::start(Setting::paused(1, 1));
+    network.is_quiet = true;
+    network.wait(secs(3));
+    network
+}
+
+fn cut_power(network: &mut Network, keys: &[PublicKey]) {
+    network.crash(keys.to_vec(), true);
+    network.boot(keys.to_vec());
+}
+
+/// All of the committee that run are cleared for good, and the shard makes blocks.
+#[track_caller]
+fn assert_goes_on_with_the_newcomer(network: &mut Network, shard: ShardId, case: &str) {
+    network.wait(secs(20));
+    let keys = network.committee(shard).keys();
+    assert!(keys.contains(&standby(0).1.key), "{case}: the seat has not changed hands");
+    assert!(network.now().time.since(network.foremost(shard).chain().tip().time()) < secs(3), "{case}: it has stopped");
+    let mut running = keys.iter().filter_map(|&key| network.validator(key));
+    assert!(running.all(|it| it.replica().voting().is_cleared()), "{case}: one is not cleared");
+}
+
+#[test]
+fn a_seat_changes_hands_beside_two_faults_after_a_power_cut() {
+    for shard in [A, GOV] {
+        let mut network = start();
+        let first = network.committee(shard).keys();
+        cut_power(&mut network, &first);
+        network.until("they have mustered", |network| first.iter().all(|&key| network.is_active(key)));
+        network.kill([first[5], first[6]]);
+        network.wait(secs(2));
+        network.order(Action::Replace { validator: first[2], standby: None });
+        assert_goes_on_with_the_newcomer(&mut network, shard, "two are dead");
+    }
+}
+
+/// The order has waited for the muster, and two die as soon as that is over. In the second case one of them is the newcomer.
+#[test]
+fn so_does_one_whose_order_was_on_its_way() {
+    for newcomer_dies in [false, true] {
+        let mut network = start();
+        let first = network.committee(A).keys();
+        let is_seat = |it: &StreamEntry| matches!(it, StreamEntry::Order(it) if matches!(**it, Order::Seat { .. }));
+        network.meddle(
+            move |_, _, it| !matches!(it, PeerMessage::Relay(Relay::Slice(it)) if it.entries.iter().any(is_seat)),
+        );
+        network.order(Action::Replace { validator: first[2], standby: None });
+        network.until("the seat is to change", |it| it.state().seatings()[0].ordered);
+        network.wait(millis(100));
+        cut_power(&mut network, &first);
+        network.meddle(|_, _, _| true);
+        network.until("they have mustered", |network| first.iter().all(|&key| network.is_active(key)));
+        network.kill([first[6], if newcomer_dies { standby(0).1.key } else { first[5] }]);
+        assert_goes_on_with_the_newcomer(&mut network, A, &format!("the newcomer dies: {newcomer_dies}"));
+    }
+}
+
+#[test]
+fn the_power_may_fail_at_any_moment_of_a_replacement() {
+    for shard in [A, GOV] {
+        let ordered = || {
+            let mut network = start();
+            let first = network.committee(shard).keys();
+            network.order(Action::Replace { validator: first[2], standby: None });
+            (network, first)
+        };
+        let (mut network, first) = ordered();
+        let span = network.until("the key has left", |network| network.machines[&first[2]].retired);
+        for step in 0..=12 {
+            let (mut network, _) = ordered();
+            network.wait(span * step / 12);
+            let all = Vec::from_iter(network.machines.keys().copied());
+            cut_power(&mut network, &all);
+            assert_goes_on_with_the_newcomer(&mut network, shard, &format!("{shard:?}, step {step}"));
+        }
+    }
+}
+
+/// No rejoin gets through before the seat changes, so the new seven must muster.
+#[test]
+fn a_change_of_keys_that_overtakes_the_rejoins_costs_a_second_muster() {
+    let mut network = start();
+    let first = network.committee(A).keys();
+    network.meddle(|_, _, it| !matches!(it, PeerMessage::Forward(it) if matches!(it[..], [Entry::Rejoin(_)])));
+    cut_power(&mut network, &first);
+    network.order(Action::Replace { validator: first[2], standby: None });
+    network.until("the seat has changed hands", |network| network.committee(A).keys() != first);
+    network.wait(millis(5));
+    assert!(first.iter().filter_map(|&key| network.validator(key)).any(|it| it.replica().voting().is_in_doubt()));
+    network.meddle(|_, _, _| true);
+    assert_goes_on_with_the_newcomer(&mut network, A, "overtaken");
+}
