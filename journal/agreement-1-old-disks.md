@@ -33,7 +33,7 @@ proves](../model/README.md#the-muster) the fence and the adoption within one epo
 - After a reboot, a shard without five working validators needs all seven, or `ridgeline trust-disk`. A host that does not return
   from a general power cut stops every shard that it sat in. A standby that has ever rebooted is in doubt. A replacement clears it ([stops-x1](stops-x1-a-newcomer-in-doubt.md)),
   and so does governance's word that it has no shard yet ([stops-x2](stops-x2-founders-in-doubt.md)).
-- A reboot counts as a rejoin as a rule, and ends an epoch. Kills and restarts of processes cost nothing new.
+- A reboot counts as a rejoin, even after a muster ([muster-x30](muster-x30-a-muster-of-the-old-keys.md)), and ends an epoch. Kills and restarts of processes cost nothing new.
 - Two writes to memory for each sync, and at most one sync before a view's first `Suspect`. That was not measured at rush hour.
 - Two messages, a record of the log, three fields of the voting state, a standing, and a field of the status.
 

@@ -18,7 +18,7 @@ After a snapshot, or a restart, the log's epoch may have begun with another bloc
 
 - **Crashes.** The rule is applied at every start too, and its verdict is in the same record as the new epoch. So the snapshot and the log may reach the disk in either order.
 - **Musters, and `trust-disk`,** keep the token. They show that a disk is the newest, and not that its rejoin was true. A disk that is known to be lost has no token, so the rule cannot undo what then clears it.
-  A muster can itself be false: [muster-x30](muster-x30-a-muster-of-the-old-keys.md).
+  A muster can itself be false, and so clears nobody for other keys: [muster-x30](muster-x30-a-muster-of-the-old-keys.md).
 - **Rescues** are no exception, as they were for the first fix. A survivor that the directory lists keeps its seat, and so its last rejoin.
 - **Why not just remember the last rejoin that the log has shown?** Liars can repeat a true rejoin on the false branch, since its signature covers only the epoch and the nonce.
 
