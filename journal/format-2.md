@@ -45,3 +45,4 @@ Its saved receipts need the old build too.
 - No slice or page of a ledger shard enters a ledger's block while its key is set aside, and governance's state lists its own keys of whose leaving a shard has yet to hear ([money-x32](money-x32-an-emptied-validator-attests-a-false-branch.md)).
 - The log's records of backfilled blocks hold only the blocks that were new ([archive-x26](archive-x26-runs-that-repeat-each-other.md)).
 - The archive has a table `marks`, and one more column each in `shards` and `gaps` ([money-x28](money-x28-a-false-past-of-a-retired-shard.md)).
+- The voting state names the signers that a muster has cleared it for ([muster-x30](muster-x30-a-muster-of-the-old-keys.md)).

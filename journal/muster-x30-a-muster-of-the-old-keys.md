@@ -17,6 +17,7 @@ Meanwhile it takes part, and goes on asking for its rejoin. That clears it for l
 - **`trust-disk`** needs no such rule, since a disk that is wrongly trusted counts as a liar (R4). It does not lift the rule from an earlier muster: the newest disk may hold a false one.
 
 **Tests.** In `client/tests/governed/standstills.rs`, `a_muster_of_the_old_keys_clears_no_old_disk_for_the_new_ones` and `nor_if_the_news_of_the_new_keys_has_gone_with_that_disk` make money without the fix. The second was the expected failure.
+`nor_does_the_rejoin_that_follows_that_muster` lets the false branch hold the rejoin.
 `power_cuts.rs` cuts the power before and during a replacement. Two validators die as soon as the muster ends, and the shard stops if the rest do not rejoin.
 
 The [model](../model/README.md) has one committee in a muster, and does not cover this rule.

@@ -1219,6 +1219,11 @@ fn nor_if_the_news_of_the_new_keys_has_gone_with_that_disk() {
     rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(6), Twist::MusteredInstead { remembers: false });
 }
 
+#[test]
+fn nor_does_the_rejoin_that_follows_that_muster() {
+    rejoin_on_a_false_branch_and_fork_the_true_one(Seat::new(6), Twist::MusteredFirst);
+}
+
 /// What else befalls the validator that has rejoined on the false branch.
 #[derive(Clone, Copy, PartialEq)]
 enum Twist {
@@ -1235,6 +1240,8 @@ enum Twist {
     MusteredInstead {
         remembers: bool,
     },
+    /// The same, with no news of the change. But its rejoin then becomes final on the false branch.
+    MusteredFirst,
 }
 
 /// The false branch only serves to let seat 4 rejoin. The liars then show a true snapshot to it and to the two that missed the
@@ -1260,9 +1267,10 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat, twist: Tw
     network.audit();
     network.wait(secs(2));
 
-    let musters = matches!(twist, Twist::MusteredSince | Twist::MusteredInstead { .. });
-    if let Twist::MusteredInstead { remembers } = twist {
-        // The liars only pretend to be in doubt, so that no rejoin can become final.
+    let musters = matches!(twist, Twist::MusteredSince | Twist::MusteredInstead { .. } | Twist::MusteredFirst);
+    if musters && twist != Twist::MusteredSince {
+        let remembers = twist == Twist::MusteredInstead { remembers: true };
+        // The liars only pretend to be in doubt, so that no rejoin can become final before the muster.
         branch.crash([first[0], first[1], emptied, liars[0], liars[1]], true);
         for key in [first[1], emptied].into_iter().filter(|_| remembers) {
             branch.machine(key).acquaintances = network.machines[&key].acquaintances.clone();
@@ -1295,6 +1303,9 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat, twist: Tw
     });
     branch.boot(first);
     branch.until("it has rejoined", |branch| branch.is_active(emptied));
+    if twist == Twist::MusteredFirst {
+        branch.until("it is cleared for good", |it| it.validator(emptied).unwrap().replica().voting().is_cleared());
+    }
     if twist == Twist::Repeated {
         branch.wait(chain::REJOIN_INTERVAL);
         let forward = PeerMessage::Forward(vec![rejoin]);
