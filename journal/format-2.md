@@ -8,7 +8,7 @@ upgrade to such a build aborted all seven validators of a shard: "block 1 is fin
 **Fix.** The version became 2. It is [3 now](format-3.md). A genesis, opening, log, snapshot, backup, saved receipt or peer of version 1 is refused with an
 error that names both versions, and nothing is changed.
 
-**Tests.** `another_version_is_refused_and_left_alone` in `crates/store/tests/log.rs` opens a log of the version before, and one of the version after.
+**Tests.** `another_version_is_refused_and_left_alone` in `crates/store/tests/log.rs` opens a log of version 1.
 `crates/cli/tests/processes/versions.rs` tries each kind of file, and `crates/net/src/handshake.rs` a peer.
 
 **Cost.** There is no migration. A network of format 1 must stay on its build, or open anew from a file of its balances.
@@ -42,7 +42,5 @@ Its saved receipts need the old build too.
 - There are an order and a confirmation `SetAside`. A shard's state holds the keys that are set aside, and a seating who has confirmed that. Governance no longer notes when keys left ([money-x12](money-x12-a-validator-left-behind.md)).
 - A charter names governance's committee ([money-x30](money-x30-a-detour-in-governances-successions.md)), and the state root covers the changes of keys in a bulletin ([money-x31](money-x31-a-detour-spoilt-every-snapshot.md)).
 - A committee names the block that seated it ([money-x32](money-x32-an-emptied-validator-attests-a-false-branch.md)), and so does `acquaintances.json` ([money-x35](money-x35-a-false-branch-that-seats-the-true-keys.md)).
-- No slice or page of a ledger shard enters a ledger's block while its key is set aside, and governance's state lists its own keys of whose leaving a shard has yet to hear ([money-x32](money-x32-an-emptied-validator-attests-a-false-branch.md)).
 - The log's records of backfilled blocks hold only the blocks that were new ([archive-x26](archive-x26-runs-that-repeat-each-other.md)).
 - The archive has a table `marks`, and one more column each in `shards` and `gaps` ([money-x28](money-x28-a-false-past-of-a-retired-shard.md)).
-- The voting state names the signers that a muster has cleared it for ([muster-x30](muster-x30-a-muster-of-the-old-keys.md)).

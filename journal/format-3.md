@@ -5,7 +5,7 @@ The fixes below change formats, or rules that all validators must share. So the 
 **Cost.** There is no migration. A network of format 2 must stay on its build, or open anew from a file of its balances.
 Its saved receipts need the old build too.
 
-- The voting state holds the token of the rejoin that cleared it ([money-x38](money-x38-a-rejoin-on-another-branch.md)), and how far a muster has cleared it ([muster-x30](muster-x30-a-muster-of-the-old-keys.md)).
+- The voting state holds the token of the rejoin that cleared it ([money-x38](money-x38-a-rejoin-on-another-branch.md)), and the signers for whom a muster has cleared it ([muster-x30](muster-x30-a-muster-of-the-old-keys.md)).
 - A health report, an order to seat and the voting state may hold a standby's nonce ([stops-x1](stops-x1-a-newcomer-in-doubt.md)).
 - Validators have two more messages, `AmSpare` and `StillSpare` ([stops-x2](stops-x2-founders-in-doubt.md)).
 - A standstill begins at 15 s, and voters hold it against their clocks ([stops-x3](stops-x3-a-leader-hid-a-standstill.md)).
