@@ -8,7 +8,7 @@ upgrade to such a build aborted all seven validators of a shard: "block 1 is fin
 **Fix.** The version became 2. It is [3 now](format-3.md). A genesis, opening, log, snapshot, backup, saved receipt or peer of version 1 is refused with an
 error that names both versions, and nothing is changed.
 
-**Tests.** `another_version_is_refused_and_left_alone` in `crates/store/tests/log.rs` opens a log of version 1.
+**Tests.** `another_version_is_refused_and_left_alone` in `crates/store/tests/log.rs` opens a log of the version before, and one of the version after.
 `crates/cli/tests/processes/versions.rs` tries each kind of file, and `crates/net/src/handshake.rs` a peer.
 
 **Cost.** There is no migration. A network of format 1 must stay on its build, or open anew from a file of its balances.
