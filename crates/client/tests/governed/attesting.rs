@@ -570,3 +570,50 @@ fn it_is_once_the_operators_go_on_without_that_shard_again() {
     assert_eq!(network.state().totals().seats_replaced, 3);
     network.audit();
 }
+
+/// Keys have left governance in the past. Another dies beside two liars, and C is added before A has set that one aside.
+fn a_shard_is_added_as_a_dead_seat_of_governance_waits(past_changes: usize) -> Network {
+    let mut network = Network::start(Setting::paused(2, past_changes as u64 + 8));
+    network.is_quiet = true;
+    let [late, first] = [A, GOV].map(|shard| network.committee(shard).keys());
+    for &validator in &first[..past_changes] {
+        network.carry_out(Action::Replace { validator, standby: None });
+    }
+    network.kill([first[2]]);
+    network.meddle(move |from, _, it| {
+        !(matches!(it, PeerMessage::Relay(_)) && (first[5..].contains(&from) || late.contains(&from)))
+    });
+    network.order(Action::Replace { validator: first[2], standby: None });
+    network.until("the orders are out", |it| it.state().seatings()[0].aware.is_some());
+    network.order(Action::AddShard { standbys: Vec::new() });
+    let_two_relay_nothing(&mut network, [first[5], first[6]]);
+    network.wait(secs(60));
+    network
+}
+
+#[test]
+fn a_dead_seat_of_governance_beside_two_liars_is_filled_though_a_shard_is_added_meanwhile() {
+    let mut network = a_shard_is_added_as_a_dead_seat_of_governance_waits(1);
+    assert!(network.state().seatings().is_empty(), "the added shard heeds no preview");
+    network.audit();
+}
+
+/// Until governance has sent it one, its directory is that of the genesis.
+#[test]
+fn also_if_two_keys_have_left_governance_since_the_genesis() {
+    let network = a_shard_is_added_as_a_dead_seat_of_governance_waits(2);
+    fixtures::expected_failure("stops-x30", "the added shard heeds no preview", || {
+        assert!(network.state().seatings().is_empty(), "the added shard heeds no preview");
+    });
+}
+
+/// The way out of stops-x30.
+#[test]
+fn that_seat_is_filled_once_the_operators_go_on_without_the_added_shard() {
+    let mut network = a_shard_is_added_as_a_dead_seat_of_governance_waits(2);
+    assert_eq!(network.state().seating_awaits(&network.state().seatings()[0]), Some(C));
+    network.order(Action::GoOnWithout { shard: C });
+    network.until("C serves", |it| it.state().role(C) == Some(governance::Role::Serving));
+    assert_eq!(network.state().totals().seats_replaced, 3);
+    network.audit();
+}
