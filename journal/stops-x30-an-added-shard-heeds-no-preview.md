@@ -8,7 +8,7 @@ A shard is added after the others have been told to set that key aside, and befo
 **Cause.** The new shard knows governance's keys from its charter, but its directory is that of the genesis until a slice brings another. So by the rule of stops-x12 it is two keys behind, and heeds no preview (X5).
 
 **Why it is open.** Without that rule the seat is filled. But a shard that is exempt from it would let any number of keys leave the governance that its directory lists, as in stops-x12.
-The shard could count from its charter instead. That changes which blocks are valid, and has not been tried.
+The shard could count from its charter instead, which has not been tried. A validator that has no bulletin yet still judges one by the genesis, so that is not plainly safe.
 
 **Way out.** [Go on without the new shard](../docs/runbooks.md#an-order-is-stuck). It then starts as usual.
 
