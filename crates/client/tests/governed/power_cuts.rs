@@ -2,7 +2,7 @@
 
 use crate::network::{A, GOV, Network, Setting, millis, secs, standby};
 use protocol::wire::{PeerMessage, Relay};
-use protocol::{Action, Entry, Order, PublicKey, ShardId, StreamEntry};
+use protocol::{Action, Entry, Order, PublicKey, ShardId, StreamEntry, fixtures};
 
 fn start() -> Network {
     let mut network = Network::start(Setting::paused(1, 1));
@@ -14,6 +14,22 @@ fn start() -> Network {
 fn cut_power(network: &mut Network, keys: &[PublicKey]) {
     network.crash(keys.to_vec(), true);
     network.boot(keys.to_vec());
+}
+
+fn is_rejoin(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::Forward(it) if matches!(it[..], [Entry::Rejoin(_)]))
+}
+
+/// The order is held back until the caller meddles otherwise.
+fn cut_power_as_the_order_is_on_its_way(network: &mut Network, validator: PublicKey) {
+    let is_seat = |it: &StreamEntry| matches!(it, StreamEntry::Order(it) if matches!(**it, Order::Seat { .. }));
+    network
+        .meddle(move |_, _, it| !matches!(it, PeerMessage::Relay(Relay::Slice(it)) if it.entries.iter().any(is_seat)));
+    network.order(Action::Replace { validator, standby: None });
+    network.until("the seat is to change", |it| it.state().seatings()[0].ordered);
+    network.wait(millis(100));
+    let keys = network.committee(A).keys();
+    cut_power(network, &keys);
 }
 
 /// All of the committee that run are cleared for good, and the shard makes blocks.
@@ -47,14 +63,7 @@ fn so_does_one_whose_order_was_on_its_way() {
     for newcomer_dies in [false, true] {
         let mut network = start();
         let first = network.committee(A).keys();
-        let is_seat = |it: &StreamEntry| matches!(it, StreamEntry::Order(it) if matches!(**it, Order::Seat { .. }));
-        network.meddle(
-            move |_, _, it| !matches!(it, PeerMessage::Relay(Relay::Slice(it)) if it.entries.iter().any(is_seat)),
-        );
-        network.order(Action::Replace { validator: first[2], standby: None });
-        network.until("the seat is to change", |it| it.state().seatings()[0].ordered);
-        network.wait(millis(100));
-        cut_power(&mut network, &first);
+        cut_power_as_the_order_is_on_its_way(&mut network, first[2]);
         network.meddle(|_, _, _| true);
         network.until("they have mustered", |network| first.iter().all(|&key| network.is_active(key)));
         network.kill([first[6], if newcomer_dies { standby(0).1.key } else { first[5] }]);
@@ -88,7 +97,7 @@ fn the_power_may_fail_at_any_moment_of_a_replacement() {
 fn a_change_of_keys_that_overtakes_the_rejoins_costs_a_second_muster() {
     let mut network = start();
     let first = network.committee(A).keys();
-    network.meddle(|_, _, it| !matches!(it, PeerMessage::Forward(it) if matches!(it[..], [Entry::Rejoin(_)])));
+    network.meddle(|_, _, it| !is_rejoin(it));
     cut_power(&mut network, &first);
     network.order(Action::Replace { validator: first[2], standby: None });
     network.until("the seat has changed hands", |network| network.committee(A).keys() != first);
@@ -96,4 +105,20 @@ fn a_change_of_keys_that_overtakes_the_rejoins_costs_a_second_muster() {
     assert!(first.iter().filter_map(|&key| network.validator(key)).any(|it| it.replica().voting().is_in_doubt()));
     network.meddle(|_, _, _| true);
     assert_goes_on_with_the_newcomer(&mut network, A, "overtaken");
+}
+
+/// The two that lead after the muster are liars. They leave the rejoins out, and fall silent once the seat has changed hands.
+#[test]
+fn two_liars_cannot_stop_the_shard_by_a_change_of_keys_that_overtakes_the_rejoins() {
+    fixtures::expected_failure("muster-x31", "it has stopped", || {
+        let mut network = start();
+        let first = network.committee(A).keys();
+        let liars = [first[1], first[2]];
+        cut_power_as_the_order_is_on_its_way(&mut network, first[4]);
+        network.meddle(move |_, to, it| !(liars.contains(&to) && is_rejoin(it)));
+        network.until("the seat has changed hands", |network| network.committee(A).keys() != first);
+        network.wait(millis(5));
+        network.kill(liars);
+        assert_goes_on_with_the_newcomer(&mut network, A, "overtaken");
+    });
 }
