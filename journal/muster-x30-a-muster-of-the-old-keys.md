@@ -25,7 +25,7 @@ The [model](../model/README.md) has one committee in a muster, and does not cove
 
 **Cost.** The voting state takes 1 byte more, or 33 between a muster and its rejoin, so the log's format changes. No message changes.
 
-- A power cut now costs each validator a rejoin, as any other reboot does, and ends an epoch or a few. So 32 power cuts in quick succession have governance replace the validators (G4).
+- A power cut now costs each validator a rejoin, as any other reboot does, and ends an epoch or a few. Those [do not count against it](muster-x32-power-cuts-replaced-a-sound-shard.md) (G4).
 - [A seating can overtake the rejoins](muster-x31-a-seating-overtakes-the-rejoins.md), if they are lost or a lying leader leaves them out. Those that it overtakes are in doubt again. Without five others that work, the shard then waits for all seven of the new committee, or for `trust-disk`.
   Liars gain little by that: they could have kept the first muster waiting.
 - A lost disk that a muster has cleared gives no testimony until its rejoin is final. If its machine reboots before then, it may need the operator's word again.

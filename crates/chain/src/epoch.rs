@@ -11,7 +11,8 @@ pub const REJOIN_INTERVAL: Duration = Duration::from_secs(2);
 /// forgiven yet, until it is as long as forgiving one takes.
 const REJOINS_PER_DOUBLING: u64 = 32;
 const FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
-/// G4: with this many that are not forgiven yet, the shard asks governance to replace the validator.
+/// G4: with this many that are not forgiven yet, beyond those that three seats have, the shard asks governance to
+/// replace the validator.
 pub const TOO_MANY_REJOINS: u32 = 32;
 /// Liars can make an honest validator stop voting (S2) again and again. With this many that are not forgiven yet, it
 /// rejoins only if it has lost its disk. So liars can never bring it near [`TOO_MANY_REJOINS`].
@@ -52,6 +53,17 @@ pub(crate) struct Rejoins([Option<Rejoined>; SEATS]);
 impl Rejoins {
     pub fn last(&self, seat: Seat) -> Option<&Rejoined> {
         self.0[seat.index()].as_ref()
+    }
+
+    pub fn unforgiven(&self, seat: Seat, time: Time) -> u32 {
+        self.last(seat).map_or(0, |last| last.unforgiven(time))
+    }
+
+    /// G4: as many as three seats have, and so an honest one too. A power cut costs every seat a rejoin (R6).
+    pub fn shared(&self, time: Time) -> u32 {
+        let mut counts = Vec::from_iter(Seat::all().map(|seat| self.unforgiven(seat, time)));
+        counts.sort_unstable();
+        counts[SEATS - 3]
     }
 
     pub fn admit(&self, seat: Seat, time: Time) -> Result<(), Rejected> {

@@ -35,8 +35,8 @@ impl Execution<'_> {
 
     /// G4. Only the seat's own key can sign a rejoin, so the count needs no witness.
     pub(crate) fn report_rejoins(&mut self, seat: Seat) {
-        let rejoins = self.state.rejoins.last(seat).map_or(0, |last| last.unforgiven(self.time));
-        if rejoins >= TOO_MANY_REJOINS {
+        let rejoins = self.state.rejoins.unforgiven(seat, self.time);
+        if rejoins.saturating_sub(self.state.rejoins.shared(self.time)) >= TOO_MANY_REJOINS {
             self.confirm(Confirmation::KeepsRejoining { validator: self.state.committee.key(seat), rejoins });
         }
     }

@@ -49,6 +49,33 @@ fn a_validator_that_keeps_rejoining_is_replaced_in_a_ledger_shard_or_in_governan
     }
 }
 
+/// Each costs every seat a rejoin (R6). Two liars that then go on rejoining do not shelter each other.
+#[test]
+fn power_cuts_get_nobody_replaced_and_shelter_no_liar() {
+    let mut network = Network::start(Setting::unpaused(1, 2));
+    network.is_quiet = true;
+    let keys = network.committee(A).keys();
+    for _ in 0..TOO_MANY_REJOINS + 2 {
+        network.wait(secs(5));
+        network.crash(keys, true);
+        network.boot(keys);
+    }
+    network.wait(secs(10));
+    assert_eq!(network.state().totals().decisions, 0, "a sound validator is replaced");
+    assert!(unforgiven(&network) > TOO_MANY_REJOINS);
+
+    let liars = [keys[5], keys[6]];
+    for _ in 0..TOO_MANY_REJOINS {
+        assert_eq!(network.state().totals().decisions, 0);
+        for liar in liars {
+            network.rejoin_needlessly(A, liar);
+            network.wait(millis(4100));
+        }
+    }
+    network.until("both have erased their keys", |network| liars.iter().all(|it| network.machines[it].retired));
+    assert_eq!(network.state().totals().decisions, 2);
+}
+
 /// Once in each epoch the leader shows its victim another block than the rest, so that the victim stops voting (S2).
 /// The network hides the proof of that, as no liar could.
 #[test]

@@ -1,0 +1,14 @@
+# Power cuts had a whole sound shard replaced (muster-x32)
+
+**How it showed.** In an independent review of [muster-x30](muster-x30-a-muster-of-the-old-keys.md). A shard lost power 40 times, 3 or 8 s apart, and nobody lied.
+Governance replaced all seven validators for rejoining, and so used up seven standbys. No answer was wrong.
+
+**Cause.** Since that fix, a power cut costs every validator a rejoin. With 32 that are not forgiven, a validator was reported (G4), however many the others had.
+
+**Fix** (G4, `chain/orders.rs`). A validator is reported only if it has 32 more than the seat with the third most. One of any three seats is honest, so two liars cannot shelter each other.
+
+**Test.** In `client/tests/governed/rejoins.rs`, `power_cuts_get_nobody_replaced_and_shelter_no_liar` fails without the fix.
+
+**Cost.** All validators must share the rule, since the report is part of a block's result. No format changes.
+A liar may rejoin as many times more as the honest seat with the most. Liars can bring that to 8 (R3). Three validators that keep rejoining together are not replaced for it.
+The interval between a seat's rejoins still doubles with every 32.
