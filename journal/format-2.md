@@ -44,4 +44,3 @@ Its saved receipts need the old build too.
 - A committee names the block that seated it ([money-x32](money-x32-an-emptied-validator-attests-a-false-branch.md)), and so does `acquaintances.json` ([money-x35](money-x35-a-false-branch-that-seats-the-true-keys.md)).
 - The log's records of backfilled blocks hold only the blocks that were new ([archive-x26](archive-x26-runs-that-repeat-each-other.md)).
 - The archive has a table `marks`, and one more column each in `shards` and `gaps` ([money-x28](money-x28-a-false-past-of-a-retired-shard.md)).
-- A shard reports a validator only for the rejoins beyond those that three seats have ([muster-x32](muster-x32-power-cuts-replaced-a-sound-shard.md)).

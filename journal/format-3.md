@@ -13,3 +13,4 @@ Its saved receipts need the old build too.
   The rules for setting a key aside and counting it again change too ([money-x60](money-x60-credits-waited-for-a-shard-that-never-started.md), [money-x61](money-x61-a-seat-and-a-rescue-waited-for-each-other.md)).
 - A shard heeds other previews than before ([money-x40](money-x40-three-keys-behind-the-directory.md), [meet-x7](meet-x7-a-preview-after-a-missed-change.md), [stops-x12](stops-x12-a-change-that-nobody-counted.md)).
 - Governance takes a shard's word only for its own seats ([money-x42](money-x42-a-shard-that-spoke-for-others.md)).
+- A shard reports a validator only for the rejoins beyond those that three seats have ([muster-x32](muster-x32-power-cuts-replaced-a-sound-shard.md)).
