@@ -12,5 +12,6 @@
 
 **Tests.** `a_gap_that_comes_after_the_end_denies_no_fare` and `no_block_is_written_after_the_end`, in `archive/retirements.rs`.
 The review also added `no_answer_is_wrong_at_any_step_of_an_honest_retirement`, which found nothing in 156 seeds.
+`an_archive_whose_shard_another_has_ended_signs_for_it_once_it_hears`, in `archive/salvage.rs`, runs the second archive whole.
 
 **Cost.** If one archive gives up a retired shard's last blocks, another on the same database cannot add them, even if it has just fetched them.

@@ -13,5 +13,4 @@ The archive notes the directory's version when it ends a shard, with the flushed
 
 **Cost.** None that we know of. No table has changed.
 
-**What remains.** By reading, a false forward to a shard that does not exist would still be awaited. It takes an archive that has gone on from a thief's state
-([money-x26](money-x26-a-node-that-knows-only-the-genesis.md)).
+A false forward to a shard that does not exist was still awaited, until [archive-x42](archive-x42-a-false-handover-named-the-owner.md).

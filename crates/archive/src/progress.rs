@@ -202,6 +202,11 @@ impl Coverage {
         !self.unproven.iter().any(|it| it.mark.shard == shard && it.mark.counts(receiver).sent <= position)
     }
 
+    /// Whether the shard is ended, and a handover of this time by it may be in blocks that its notice does not prove.
+    pub fn doubts_handover(&self, shard: ShardId, time: Time) -> bool {
+        self.unproven.iter().any(|it| it.mark.shard == shard && time >= it.mark.passed) && self.of(shard).retired
+    }
+
     pub fn of(&self, shard: ShardId) -> Progress {
         self.shards.get(usize::from(shard.0)).cloned().unwrap_or_else(|| Progress::none(shard))
     }

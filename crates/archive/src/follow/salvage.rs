@@ -1,7 +1,7 @@
 //! N3: where an archive goes on that must accept a gap. Validators keep the blocks that it has not signed for, and a
 //! snapshot to execute them on. It takes the oldest snapshot that is on offer, so the gap leaves those blocks out.
 
-use super::source::{is_busy, unless_disputed};
+use super::source::is_busy;
 use chain::{BadSnapshot, Chain, Restore};
 use client::{Client, Question, Unknown};
 use protocol::wire::{PartId, Refusal, Reply};
@@ -177,8 +177,7 @@ impl Salvage {
         let ask = |seat| {
             let (client, shard) = (self.client.clone(), self.shard);
             self.runtime.spawn(async move {
-                let answer = client.ask(shard, seat, question, PATIENCE).await;
-                (seat, unless_disputed(&client, shard, answer).await)
+                (seat, client.unless_disputed(shard, client.ask(shard, seat, question, PATIENCE)).await)
             })
         };
         let asked: Vec<_> = Seat::all().filter(|seat| self.tries[seat.index()] < MOST_TRIES).map(ask).collect();

@@ -57,7 +57,7 @@ impl Source {
 
     pub fn blocks(&mut self, from: Height) -> Result<FinalRun, Unknown> {
         self.next_seat();
-        let answer = self.runtime.block_on(self.client.blocks(self.shard, self.turns.seat, from, PATIENCE));
+        let answer = self.ask(self.client.blocks(self.shard, self.turns.seat, from, PATIENCE));
         self.note(answer)
     }
 
@@ -72,9 +72,8 @@ impl Source {
     pub fn is_backed(&mut self, block: BlockId) -> bool {
         let mut count = 0;
         for seat in self.backers.clone() {
-            let answer = self.runtime.block_on(self.client.blocks(self.shard, seat, block.height, PATIENCE));
-            if answer.is_ok_and(|run| run.blocks.iter().any(|given| given.header.id() == block)) && !self.is_disputed()
-            {
+            let answer = self.ask(self.client.blocks(self.shard, seat, block.height, PATIENCE));
+            if answer.is_ok_and(|run| run.blocks.iter().any(|given| given.header.id() == block)) {
                 count += 1;
                 if count == BACKING {
                     return true;
@@ -93,7 +92,7 @@ impl Source {
         let known = self.runtime.block_on(self.client.governances_directory()).map_err(|why| why.to_string())?;
         let mut part = |height, index| {
             let asked = self.client.snapshot_part(shard, self.turns.seat, PartId { height, index }, PATIENCE);
-            let answer = self.runtime.block_on(asked);
+            let answer = self.ask(asked);
             self.note(answer).map_err(|why| why.to_string())
         };
         let head = part(Height(0), 0)?;
@@ -217,21 +216,15 @@ impl Source {
         self.turns.pass(lasted, is_good);
     }
 
+    fn ask<T>(&self, asking: impl Future<Output = Result<T, Unknown>>) -> Result<T, Unknown> {
+        self.runtime.block_on(self.client.unless_disputed(self.shard, asking))
+    }
+
     fn note<T>(&mut self, answer: Result<T, Unknown>) -> Result<T, Unknown> {
-        let answer = self.runtime.block_on(unless_disputed(&self.client, self.shard, answer));
         self.said_gone[self.turns.seat.index()] |= matches!(answer, Err(Unknown::Refused(Refusal::Gone)));
         self.said_busy[self.turns.seat.index()] = is_busy(answer.as_ref().err());
         answer
     }
-}
-
-/// G1: a copy may come at any time, and name impostors. Their answers count as those of seats that must be asked again.
-pub(super) async fn unless_disputed<T>(
-    client: &Client,
-    shard: ShardId,
-    answer: Result<T, Unknown>,
-) -> Result<T, Unknown> {
-    if client.is_disputed(shard).await { Err(Unknown::Refused(Refusal::Busy)) } else { answer }
 }
 
 pub(super) fn is_busy(failure: Option<&Unknown>) -> bool {

@@ -37,13 +37,15 @@ impl Owners {
         loop {
             all.insert(latest.shard);
             let generation = latest.generation.next();
-            if let Some(&(shard, steady_time)) = handovers.get(&generation) {
+            let handover = handovers.get(&generation);
+            // G2: a thief's blocks can name any next owner, so the end of the gap after them counts for more.
+            let is_proven = handover.is_some_and(|&(_, time)| !coverage.doubts_handover(latest.shard, time));
+            let after_gap = if is_proven { None } else { after_gap(sql, coverage, bucket, latest)? };
+            let Some((later, directory_version, steady_time)) = after_gap else {
+                let Some(&(shard, steady_time)) = handover else { return Ok(Self { latest, all, ended }) };
                 ended.push((latest, steady_time));
                 latest = Route { shard, generation };
                 continue;
-            }
-            let Some((later, directory_version, steady_time)) = after_gap(sql, coverage, bucket, latest)? else {
-                return Ok(Self { latest, all, ended });
             };
             // The bucket moved more than once during the gap, and any shard may have held it in between. Each has
             // handed it on by the time that it holds the directory of the gap's end.

@@ -107,6 +107,11 @@ impl Scribe {
                 sql.query("UPDATE shards SET counts = $2 WHERE shard = $1", &values![shard, codec::encode(&counts)])?;
             }
             widen_gaps(sql, shard)?;
+            // A thief's state can list any shards, and readers would wait for them.
+            let query = "DELETE FROM forwards WHERE shard = $1 AND receiver >= $2 RETURNING shard";
+            if !sql.query(query, &values![shard, ShardId::from_slot(directory.committees.len())])?.is_empty() {
+                note_deletion(sql)?;
+            }
             let query =
                 "UPDATE shards SET retired = 1, is_in_doubt = 0, directory_version = $2, flushed = $3 WHERE shard = $1";
             sql.query(query, &values![shard, directory.version, codec::encode(&directory.notices.flushed)])?;
@@ -148,8 +153,12 @@ fn delete_disproven(sql: &mut dyn Connection, chain: &Chain) -> Result<(), Error
         let query = "DELETE FROM owners WHERE bucket = $1 AND generation = $2 AND steady_time >= $3 RETURNING shard";
         deleted += sql.query(query, &values![bucket, held.next(), mark.passed])?.len();
     }
-    // A table may be empty now. The commit notes again which are not.
-    if deleted > 0 { sql.query("UPDATE archive SET filled = 0", &[]).map(drop) } else { Ok(()) }
+    if deleted > 0 { note_deletion(sql) } else { Ok(()) }
+}
+
+/// A table may be empty now. The commit notes again which are not.
+fn note_deletion(sql: &mut dyn Connection) -> Result<(), Error> {
+    sql.query("UPDATE archive SET filled = 0", &[]).map(drop)
 }
 
 /// Any bucket may have left the shard during the gap, so the owners as of its end are written down.

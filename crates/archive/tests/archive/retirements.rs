@@ -609,6 +609,45 @@ fn no_block_is_written_after_the_end() {
 /// The thief's blocks send a credit on, at a place in the stream that the true blocks never reach.
 #[test]
 fn a_false_forward_is_not_awaited_for_ever() {
+    assert_false_forward_is_not_awaited("");
+}
+
+/// A thief's state can list any shards. These are the rows that its blocks would then give.
+#[test]
+fn nor_is_one_to_a_shard_that_does_not_exist() {
+    assert_false_forward_is_not_awaited("UPDATE forwards SET receiver = 9");
+}
+
+#[test]
+fn nor_is_a_handover_to_such_a_shard() {
+    assert_false_forward_is_not_awaited("UPDATE forwards SET receiver = 9; UPDATE owners SET shard = 9");
+}
+
+/// The thief's blocks give the rider to one shard, and the true ones to the other. The archive is behind with that one.
+#[test]
+fn a_false_handover_closes_no_day_after_the_end() {
+    let mut world = World::new();
+    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(RETIRING));
+    let mut forged = world.clone();
+    forged.move_to(rider, SHARDS[1]);
+    world.move_to(rider, SHARDS[2]);
+    outgrow(&mut world, &forged);
+    books.catch_up(&forged, [RETIRING]);
+    books.skip(&world, RETIRING).unwrap();
+    retire(&mut world);
+    books.catch_up(&world, SHARDS);
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
+
+    world.pay(rider, WALLETS, 250, "");
+    world.pass(2 * DAY);
+    books.catch_up(&world, [SHARDS[1]]);
+    let statement = books.money(rider, SECOND_DAY);
+    assert!(matches!(statement, Err(Error::Behind { shard, .. }) if shard == SHARDS[2]), "{statement:?}");
+    books.catch_up(&world, OTHERS);
+    assert_eq!(books.money(rider, SECOND_DAY).map(|lines| lines.len()), Ok(3));
+}
+
+fn assert_false_forward_is_not_awaited(amendment: &str) {
     let mut world = World::new();
     let (mut books, rider, payer) = (Books::in_sqlite(&world), world.wallet_in(RETIRING), world.wallet_in(SHARDS[2]));
     world.deliver();
@@ -623,6 +662,7 @@ fn a_false_forward_is_not_awaited_for_ever() {
     outgrow(&mut world, &forged);
     retire(&mut world);
     books.catch_up(&forged, [RETIRING]);
+    rusqlite::Connection::open(books.location.to_string()).unwrap().execute_batch(amendment).unwrap();
     books.catch_up(&world, OTHERS);
 
     assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));

@@ -2,16 +2,17 @@
 
 use crate::world::*;
 use chain::Snapshot;
-use client::{Checkpoint, Connector};
+use client::{Checkpoint, Connector, Subject, Unknown};
 use net::{Event, Links};
 use protocol::wire::{MAX_RUN_BLOCKS, PartId, Refusal, Reply, Request, SnapshotPart};
 use protocol::{
     Action, Change, Committee, Directory, Epoch, Header, Height, HistoryRoot, Reading, Receipt, SEATS, Scope, Seat,
     SecretKey, ShardId, Time, Verified, codec, fixtures,
 };
-use ridgeline_archive::{Absence, Error, Progress, Settings, calendar};
+use ridgeline_archive::{Absence, Error, IfMissing, Progress, Scribe, Settings, calendar};
 use std::cell::Cell;
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -684,6 +685,85 @@ async fn nor_does_one_that_comes_while_a_gap_is_being_taken_widen_it() {
     assert_found(&world, listeners, &books, saved_by, all_busy_for(0), &paid).await;
 }
 
+/// Two archives share a database. The first ends the shard with a gap. The second has not heard of the retirement, and
+/// goes on taking the blocks, or a later state, until governance can be reached.
+#[tokio::test]
+async fn an_archive_whose_shard_another_has_ended_signs_for_it_once_it_hears() {
+    for first_saved in [0, 1] {
+        let ([half_way, world], mut listeners, books, _, saved) = retire_ahead_of_the_archive();
+        assert_eq!(Scribe::retire(&books.database, world.directory(), A, IfMissing::RecordGap), Ok(true));
+        let before = books.archive.progress().unwrap();
+        let (signed, asked) = (Cell::new(Height(0)), Cell::new(Height(0)));
+        let news = prove(&world, ShardId::GOVERNANCE, world.directory().clone());
+        let show = |shard, busy, listeners: Vec<TcpListener>| {
+            let serve = |(seat, it)| serve(&world, &saved[first_saved..], busy, (shard, seat), it, &asked);
+            futures_util::future::join_all(Seat::all().zip(listeners).map(serve))
+        };
+        let folder = tempfile::tempdir().unwrap();
+        let connector = connector(&world, (half_way.directory().clone(), None), folder.path());
+        let settings = settings(&books, Some(SecretKey::derived("archive", 0)));
+        let wait_for = async |cell: &Cell<Height>, height| {
+            while cell.get() < height {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let governance = listeners.split_off(SEATS);
+        let story = async {
+            wait_for(&asked, saved[0].height()).await;
+            tokio::time::sleep(3 * MOMENT).await;
+            assert!(signed.get() <= saved[0].height(), "it has signed for blocks that are not written");
+            let busy = Busy { copy: Some(&news), ..Busy::default() };
+            tokio::select! {
+                _ = show(ShardId::GOVERNANCE, busy, governance) => unreachable!("they serve for ever"),
+                () = wait_for(&signed, Height(u64::MAX)) => {}
+            }
+        };
+        let story = async { tokio::time::timeout(PATIENCE, story).await.expect("it does not get there") };
+        tokio::select! {
+            _ = show(A, Busy { signed: Some(&signed), ..Busy::default() }, listeners) => unreachable!("they serve for ever"),
+            ended = ridgeline_archive::follow(connector, settings, story) => ended.unwrap(),
+        }
+        assert_eq!(books.archive.progress().unwrap(), before);
+    }
+}
+
+/// The archive asks in this way. Any answer from between the copy's coming and its going may be an impostor's.
+#[tokio::test]
+async fn no_answer_counts_if_a_copy_has_come_and_gone_since_the_question() {
+    let (mut world, mut listeners) = found_with(day(FIRST_DAY).start, &[A, ShardId::GOVERNANCE]);
+    world.deliver();
+    let (mut copy, unused) = (world.directory().clone(), Cell::default());
+    copy.apply(&Change::Committee(Committee { epoch: Epoch(1), ..world.chain(A).committee().clone() }));
+    let news = prove(&world, ShardId::GOVERNANCE, Directory { version: copy.version, ..world.directory().clone() });
+    let (copy, saved) = (prove(&world, A, copy), [world.chain(A).snapshot().unwrap()]);
+    let show = |shard, copy, listeners: Vec<TcpListener>| {
+        let busy = Busy { copy: Some(copy), ..Busy::default() };
+        let seats = Seat::all().zip(listeners);
+        futures_util::future::join_all(seats.map(|(seat, it)| serve(&world, &saved, busy, (shard, seat), it, &unused)))
+    };
+    let folder = tempfile::tempdir().unwrap();
+    let client = connector(&world, (world.directory().clone(), None), folder.path()).connect(Default::default());
+    let read_until = async |shard, is_disputed| {
+        while client.is_disputed(A).await != is_disputed {
+            let _ = client.read(Subject::Counts(shard), &mut Default::default(), Duration::from_secs(1)).await;
+        }
+    };
+    let governance = listeners.split_off(SEATS);
+    let asking = async {
+        tokio::select! {
+            _ = show(A, &copy, listeners) => unreachable!("they serve for ever"),
+            () = read_until(A, true) => {}
+        }
+        tokio::select! {
+            _ = show(ShardId::GOVERNANCE, &news, governance) => unreachable!("they serve for ever"),
+            () = read_until(ShardId::GOVERNANCE, false) => Ok(()),
+        }
+    };
+    let answer = tokio::time::timeout(PATIENCE, client.unless_disputed(A, asking)).await.unwrap();
+    assert_eq!(answer, Err(Unknown::Refused(Refusal::Busy)));
+    assert_eq!(client.unless_disputed(A, async { Ok(()) }).await, Ok(()));
+}
+
 /// A follower runs until the archive stops, and one whose shard has no warrant fetches governance's state every second.
 #[test]
 fn no_follower_is_started_for_a_shard_that_a_copy_invents() {
@@ -797,9 +877,30 @@ fn prove(world: &World, shard: ShardId, directory: Directory) -> (Directory, Rea
 }
 
 /// Its client has this directory from governance, and perhaps a newer copy from the second shard.
+fn connector(world: &World, (directory, copy): (Directory, Option<Directory>), folder: &Path) -> Connector {
+    let (genesis, access_key, path) = (world.genesis.clone(), fixtures::access_key(), folder.join("checkpoint"));
+    let (directory, copy) =
+        (Some(prove(world, ShardId::GOVERNANCE, directory)), copy.map(|it| prove(world, SHARDS[1], it)));
+    std::fs::write(&path, codec::encode(&Checkpoint { introductions: Vec::new(), directory, copy })).unwrap();
+    Connector { genesis, access_key, checkpoint_file: Some(path), contacts: Vec::new() }
+}
+
+fn settings(books: &Books, key: Option<SecretKey>) -> Settings {
+    Settings {
+        database: books.location.clone(),
+        share: "1/3".parse().unwrap(),
+        key,
+        sign_after: Duration::ZERO,
+        // With no opening balances it asks for a snapshot at once.
+        opening: Box::new(|_| Default::default()),
+        checkpoint_every_bytes: u64::MAX,
+        accept_gaps: true,
+    }
+}
+
 async fn follow_knowing<'a, 'b, 'c>(
     world: &World,
-    (directory, copy): (Directory, Option<Directory>),
+    known: (Directory, Option<Directory>),
     listeners: Vec<TcpListener>,
     books: &Books,
     (saved_by, governed_by): (impl Fn(Seat) -> &'a [Snapshot], impl Fn(Seat) -> &'b [Snapshot]),
@@ -807,23 +908,9 @@ async fn follow_knowing<'a, 'b, 'c>(
     patience: Duration,
 ) -> (bool, Height) {
     let highest_asked = Cell::new(Height(0));
-    let (genesis, access_key) = (world.genesis.clone(), fixtures::access_key());
     let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("checkpoint");
-    let (directory, copy) =
-        (Some(prove(world, ShardId::GOVERNANCE, directory)), copy.map(|it| prove(world, SHARDS[1], it)));
-    std::fs::write(&path, codec::encode(&Checkpoint { introductions: Vec::new(), directory, copy })).unwrap();
-    let connector = Connector { genesis, access_key, checkpoint_file: Some(path), contacts: Vec::new() };
-    let settings = Settings {
-        database: books.location.clone(),
-        share: "1/3".parse().unwrap(),
-        key: busy(Seat::new(0)).signed.map(|_| SecretKey::derived("archive", 0)),
-        sign_after: Duration::ZERO,
-        // With no opening balances it asks for a snapshot at once.
-        opening: Box::new(|_| Default::default()),
-        checkpoint_every_bytes: u64::MAX,
-        accept_gaps: true,
-    };
+    let connector = connector(world, known, folder.path());
+    let settings = settings(books, busy(Seat::new(0)).signed.map(|_| SecretKey::derived("archive", 0)));
     let is_at_tip = |it: &Progress| it.shard == A && (it.retired || it.height == world.chain(A).tip().id().height);
     let has_caught_up = async {
         let began = Instant::now();

@@ -88,6 +88,8 @@ pub(super) struct Shard {
     pub committee: Committee,
     /// The newest that its successions have proven.
     pub proven: Option<Committee>,
+    /// It rises with each copy of the directory that disputes the shard.
+    pub disputes: u64,
     pub in_use: bool,
     pub peers: [Peer; SEATS],
     pub leader: LeaderGuess,
@@ -119,6 +121,7 @@ impl Shard {
         Self {
             committee,
             proven: None,
+            disputes: 0,
             in_use: false,
             peers: Default::default(),
             leader: LeaderGuess::default(),

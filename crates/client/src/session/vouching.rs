@@ -128,6 +128,11 @@ impl Session {
         ours != copy
     }
 
+    /// None during a dispute. Otherwise a number that is the same later only if there has been none in between.
+    pub fn disputes_over(&self, shard: ShardId) -> Option<u64> {
+        (!self.is_disputed(shard)).then(|| self.shards.get(shard.slot()).map_or(0, |state| state.disputes))
+    }
+
     /// No later than the header by which governance last proved its directory.
     pub fn governance_time(&self) -> Time {
         self.vouched.time
@@ -320,6 +325,7 @@ impl Session {
         self.shards.extend(directory.committees.iter().skip(self.shards.len()).cloned().map(Shard::new));
         let before = std::mem::replace(&mut self.directory, directory.clone());
         for shard in self.all_shards() {
+            self.shards[shard.slot()].disputes += u64::from(self.is_disputed(shard));
             if !self.knows(shard) && before.version != directory.version {
                 self.hang_up_on(shard);
             }

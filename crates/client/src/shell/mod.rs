@@ -15,7 +15,7 @@ use crate::{
 use driver::{Caller, Command, Driver};
 use futures_util::future::join_all;
 use governance::Decision;
-use protocol::wire::{FinalRun, PartId, Reply, Status};
+use protocol::wire::{FinalRun, PartId, Refusal, Reply, Status};
 use protocol::{
     Address, Committees, Directory, Epoch, Genesis, Height, Introduction, Lineage, PublicKey, Receipt, Seat, SecretKey,
     ShardId, SignedCommand, SignedTransfer, Time, Verified, Zip215,
@@ -218,6 +218,18 @@ impl Client {
     /// See [`Session::is_disputed`].
     pub async fn is_disputed(&self, shard: ShardId) -> bool {
         self.visit(move |driver| driver.session.is_disputed(shard)).await.unwrap_or(true)
+    }
+
+    /// G1: a copy may come and go at any time, and name impostors. If one has disputed the shard at any moment of the
+    /// asking, the answer counts as that of a seat that must be asked again.
+    pub async fn unless_disputed<T>(
+        &self,
+        shard: ShardId,
+        asking: impl Future<Output = Result<T, Unknown>>,
+    ) -> Result<T, Unknown> {
+        let disputes_over = || self.visit(move |driver| driver.session.disputes_over(shard));
+        let (before, answer) = (disputes_over().await?, asking.await);
+        if before.is_some() && disputes_over().await? == before { answer } else { Err(Unknown::Refused(Refusal::Busy)) }
     }
 
     /// Whether it has a directory from governance, itself or through a checkpoint.
