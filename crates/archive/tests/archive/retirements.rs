@@ -626,13 +626,22 @@ fn nor_is_a_handover_to_such_a_shard() {
 /// The thief's blocks give the rider to one shard, and the true ones to the other. The archive is behind with that one.
 #[test]
 fn a_false_handover_closes_no_day_after_the_end() {
+    assert_true_owner_is_awaited(|books, forged| books.catch_up(forged, [RETIRING]));
+}
+
+#[test]
+fn nor_does_the_owner_that_a_false_state_names() {
+    assert_true_owner_is_awaited(|books, forged| books.skip(forged, RETIRING).unwrap());
+}
+
+fn assert_true_owner_is_awaited(mislead: impl FnOnce(&mut Books, &World)) {
     let mut world = World::new();
     let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(RETIRING));
     let mut forged = world.clone();
     forged.move_to(rider, SHARDS[1]);
     world.move_to(rider, SHARDS[2]);
     outgrow(&mut world, &forged);
-    books.catch_up(&forged, [RETIRING]);
+    mislead(&mut books, &forged);
     books.skip(&world, RETIRING).unwrap();
     retire(&mut world);
     books.catch_up(&world, SHARDS);
