@@ -107,6 +107,14 @@ impl Scribe {
                 sql.query("UPDATE shards SET counts = $2 WHERE shard = $1", &values![shard, codec::encode(&counts)])?;
             }
             widen_gaps(sql, shard)?;
+            // Only the last gap's end is proven. The owners at an earlier one may be a thief's word.
+            let query = "SELECT from_height FROM gaps WHERE shard = $1 AND from_height >= $2 LIMIT 2";
+            if sql.query(query, &values![shard, confirmed.height])?.len() > 1 {
+                let query = "DELETE FROM owners_after_gaps WHERE gap_shard = $1 AND steady_time >= $2";
+                sql.query(query, &values![shard, confirmed.passed])?;
+                note_deletion(sql)?;
+                record_owners(sql, &confirmed, directory.version, |bucket| directory.placement.route(bucket))?;
+            }
             // A thief's state can list any shards, and readers would wait for them.
             let query = "DELETE FROM forwards WHERE shard = $1 AND receiver >= $2 RETURNING shard";
             if !sql.query(query, &values![shard, ShardId::from_slot(directory.committees.len())])?.is_empty() {
@@ -171,9 +179,18 @@ fn record_gap(
     route: impl Fn(Bucket) -> Route,
 ) -> Result<(), Error> {
     let (closed_before, used_after) = (codec::encode(&from.closed), codec::encode(used));
-    let passed = from.passed;
-    let (since, until) = (from.start_of_gap(), until.max(passed));
+    let (since, until) = (from.start_of_gap(), until.max(from.passed));
     sql.insert("gaps", &[&values![from.shard, from.height, since, until, closed_before, used_after]])?;
+    record_owners(sql, from, directory_version, route)
+}
+
+fn record_owners(
+    sql: &mut dyn Connection,
+    from: &Progress,
+    directory_version: u64,
+    route: impl Fn(Bucket) -> Route,
+) -> Result<(), Error> {
+    let passed = from.passed;
     for (bucket, route) in Bucket::all().map(|bucket| (bucket, route(bucket))) {
         if route.generation > Generation(1) {
             let query = "INSERT INTO owners_after_gaps VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING";
