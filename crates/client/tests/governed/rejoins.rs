@@ -76,6 +76,31 @@ fn power_cuts_get_nobody_replaced_and_shelter_no_liar() {
     assert_eq!(network.state().totals().decisions, 2);
 }
 
+/// A newcomer's count starts afresh, so the last two seats that saw the power cuts have nobody to share them with.
+#[test]
+fn power_cuts_get_nobody_replaced_after_five_seats_have_changed_hands() {
+    fixtures::expected_failure("muster-x33", "a sound validator is replaced", || {
+        let mut network = Network::start(Setting::unpaused(1, 7));
+        network.is_quiet = true;
+        let cut_power = |network: &mut Network| {
+            let keys = network.committee(A).keys();
+            network.crash(keys, true);
+            network.boot(keys);
+            network.wait(secs(5));
+        };
+        network.wait(secs(5));
+        (0..TOO_MANY_REJOINS + 2).for_each(|_| cut_power(&mut network));
+        for &validator in &network.committee(A).keys()[..5] {
+            network.carry_out(Action::Replace { validator, standby: None });
+            network.wait(secs(2));
+        }
+        assert_eq!(network.state().totals().decisions, 5);
+        cut_power(&mut network);
+        network.wait(secs(25));
+        assert_eq!(network.state().totals().decisions, 5, "a sound validator is replaced");
+    });
+}
+
 /// Once in each epoch the leader shows its victim another block than the rest, so that the victim stops voting (S2).
 /// The network hides the proof of that, as no liar could.
 #[test]
