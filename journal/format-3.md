@@ -14,3 +14,18 @@ Its saved receipts need the old build too.
 - A shard heeds other previews than before ([money-x40](money-x40-three-keys-behind-the-directory.md), [meet-x7](meet-x7-a-preview-after-a-missed-change.md), [stops-x12](stops-x12-a-change-that-nobody-counted.md)).
 - Governance takes a shard's word only for its own seats ([money-x42](money-x42-a-shard-that-spoke-for-others.md)).
 - A shard reports a validator only for the rejoins beyond those that three seats have ([muster-x32](muster-x32-power-cuts-replaced-a-sound-shard.md)).
+
+## What the fixes cost under load
+
+`346ba74`, the last of format 2, and `233c9fa` ran in turn on an idle 32-core AMD EPYC without IFMA. The checker passed all six runs, and no view changed.
+
+    benchmarks/rush.py short --seed 52 --rtt-ms 20 --shards 24
+
+| Half of rush hour, 20 ms apart | Before | After |
+|---|---|---|
+| Median wait, ms | 77; 72; 66 | 77; 69; 67 |
+| p99, ms | 112; 100; 86 | 112; 92; 87 |
+| Credits' p99, ms | 621; 616; 609 | 619; 613; 608 |
+| Validators' CPU, µs a fare | 653; 662; 596 | 659; 663; 615 |
+
+The differences are within the spread of the runs. These runs replace no validator and reboot nothing, which is where the fixes add waits. Each page has those.
