@@ -205,7 +205,7 @@ mod tests {
         let (heard, answered) = tokio::join!(newer, answering);
 
         assert_eq!(&heard, b"ridgeline\x03\x00a fixture's net.m");
-        assert!(matches!(answered, Err(LinkError::Version(3))));
+        assert!(matches!(answered, Err(LinkError::Version(4))));
     }
 
     #[tokio::test]
