@@ -6,6 +6,7 @@ use crate::sim::faults::Fault;
 use crate::sim::mix::{Mix, ms};
 use crate::sim::network::{Class, Effect, Obstacle, Parties};
 use crate::sim::world::World;
+use crate::sim::{Detail, Mark, run};
 use crate::workload::Lie;
 use consensus::VotingState;
 use protocol::wire::Standing;
@@ -351,4 +352,11 @@ fn a_leader_may_drop_blocks_that_never_left_it_once_a_rival_of_the_first_is_fina
 
     let mix = Mix { syncs_block: false, between_taps: ms(10), ..fair_weather(1, ms(8000)) };
     holds(mix, |world| world.agenda.after(ms(300), propose_unheard));
+}
+
+/// leaders-x15. Timeouts are short, and two standbys report between the others. A third dies as it is called to a seat.
+#[test]
+fn no_leader_is_blamed_for_a_report_that_is_final_so_a_dead_standby_is_given_up() {
+    let run = run(6_315_336, Detail::Silent);
+    assert!(run.violation.is_none() && run.marks.contains(&Mark::StandbyGivenUp));
 }

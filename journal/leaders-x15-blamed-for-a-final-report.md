@@ -1,0 +1,13 @@
+# Governance deposed honest leaders for reports that were final (leaders-x15)
+
+**How it showed.** In the simulator's seed 6315336, with a leader timeout of 80 ms. Governance changed its leader 15 times in 68 s.
+A standby's silence counts only from the last change of leader, so a dead one was not given up within the minute allowed, and a replacement waited.
+
+**Cause.** A leader gathers health reports for up to 200 ms, and a follower that has passed one on waits three timeouts for it. The follower noticed that the report was final only at its next
+review, up to half a timeout later. In between it could suspect the leader. The default timeout of 200 ms leaves room for both delays.
+
+**Fix** (L3, `validator/forwarder.rs`). Before a follower blames the leader for a report, it checks that the report could still be in the next block.
+
+**Test.** `no_leader_is_blamed_for_a_report_that_is_final_…`, in `lab/src/sim/tests/bugs.rs`, plays that seed, which fails without the fix.
+
+**Cost.** One more check of a report that is overdue. No format changes.
