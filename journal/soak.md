@@ -164,4 +164,8 @@ On four shards and governance, such a cut made the former liar recover in all fi
 An independent review confirmed the cause. In the first schedule, shards 23 and 43 have such a cut in the 27th minute, of four machines and of three.
 It played a cut of three: the former liar became the third to recover in four shards of four. Without the lie, or with an old disk for the liar, only two did, and the run passed.
 In five cuts of all seven, the former liar never had to recover.
-Now the old disks go first to the seats that tell a shard's lies. **The corrected workload has not been run for 30 minutes.**
+Now the old disks go first to the seats that tell a shard's lies.
+
+**The corrected workload then passed for 30 minutes,** with seed 1 on `bc2693a`, where a muster is followed by a rejoin. Its disks were in memory, and other work kept about 20 cores busy.
+Of 2,698,050 fares, 218 were unknown, all refused for a shard that was marked as stalled. p99 was 122 ms. There were 468 view changes, and 25 seats were replaced.
+The median validator's memory ended at 36 MB. One had 333 MB for a few minutes, and we did not trace it.
