@@ -9,5 +9,6 @@ review, up to half a timeout later. In between it could suspect the leader. The 
 **Fix** (L3, `validator/forwarder.rs`). Before a follower blames the leader for a report, it checks that the report could still be in the next block.
 
 **Test.** `no_leader_is_blamed_for_a_report_that_is_final_…`, in `lab/src/sim/tests/bugs.rs`, plays that seed, which fails without the fix.
+`a_leader_is_blamed_for_a_late_report_but_not_…`, beside it, fails without the fix at the default timeout, and checks that a report which is really late is still held against the leader.
 
 **Cost.** One more check of a report that is overdue. No format changes.

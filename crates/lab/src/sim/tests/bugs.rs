@@ -1,8 +1,9 @@
 //! One story for each bug that the simulator has found. `journal/bugs.md` tells them in full.
 
-use super::story::{GOV, fair_weather, governed, holds, recovers_within};
+use super::story::{GOV, fair_weather, governed, holds, play, recovers_within};
 use crate::sim::checks::Seen;
 use crate::sim::faults::Fault;
+use crate::sim::government::BRISK_REPORTS_MS;
 use crate::sim::mix::{Mix, ms};
 use crate::sim::network::{Class, Effect, Obstacle, Parties};
 use crate::sim::world::World;
@@ -10,7 +11,7 @@ use crate::sim::{Detail, Mark, run};
 use crate::workload::Lie;
 use consensus::VotingState;
 use protocol::wire::Standing;
-use protocol::{Action, Epoch, Height, Moment, ShardId, View};
+use protocol::{Action, Epoch, Height, Moment, Seat, ShardId, View};
 use std::time::Duration;
 use store::MemoryDisk;
 use validator::Validator;
@@ -359,4 +360,29 @@ fn a_leader_may_drop_blocks_that_never_left_it_once_a_rival_of_the_first_is_fina
 fn no_leader_is_blamed_for_a_report_that_is_final_so_a_dead_standby_is_given_up() {
     let run = run(6_315_336, Detail::Silent);
     assert!(run.violation.is_none() && run.marks.contains(&Mark::StandbyGivenUp));
+}
+
+/// Under two seeds: whether anyone blames governance's first leader, when the standbys' reports reach it so much later
+/// than its followers. They report between each other, so that a review does not fall just when a report is due.
+fn blamed_for_reports_that_come_late_by(delay: Duration) -> Vec<bool> {
+    let mut mix = Mix { between_taps: ms(500), ..governed(1, 3, ms(10_000)) };
+    mix.validator.report_interval_ms = BRISK_REPORTS_MS;
+    let arrange = |world: &mut World| {
+        let leader = world.members(GOV).find(|it| it.who.seat == Some(Seat::new(0))).unwrap().who.machine;
+        let (to, effect, until) = (Parties::machines([leader]), Effect::Delay(delay), Moment::NEVER);
+        world.cut(Parties::ALL, to, Some(Class::Forward));
+        let obstacle = Obstacle { from: Parties::machines(14..17), to, class: None, effect, until };
+        world.network.obstruct(obstacle, world.now());
+    };
+    let runs = play(&mix, 2, arrange).inspect(|run| assert_eq!(run.violation, None));
+    runs.map(|run| run.marks.contains(&Mark::CensorSuspected)).collect()
+}
+
+/// leaders-x15. The leader gathers for 200 ms more, and the followers wait for a little over 600 ms in all.
+#[test]
+fn a_leader_is_blamed_for_a_late_report_but_not_for_one_that_is_final_just_in_time() {
+    for delay in (220..=340).step_by(20).map(ms) {
+        assert_eq!(blamed_for_reports_that_come_late_by(delay), [false; 2], "{delay:?}");
+    }
+    assert_eq!(blamed_for_reports_that_come_late_by(ms(500)), [true; 2]);
 }
