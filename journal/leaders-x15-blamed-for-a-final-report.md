@@ -8,7 +8,7 @@ review, up to half a timeout later. In between it could suspect the leader. The 
 
 **Fix** (L3, `validator/forwarder.rs`). Before a follower blames the leader for a report, it checks that the report could still be in the next block.
 
-**Test.** `no_leader_is_blamed_for_a_report_that_is_final_…`, in `lab/src/sim/tests/bugs.rs`, plays that seed, which fails without the fix.
+**Test.** `no_leader_is_blamed_for_a_report_that_is_final_…`, in `lab/src/sim/tests/bugs.rs`, plays that seed, which passes with either this fix or that of [leaders-x16](leaders-x16-short-timeouts-and-gathered-reports.md), and fails with neither in place.
 `a_leader_is_blamed_for_a_late_report_but_not_…`, beside it, fails without the fix at the default timeout, and checks that a report which is really late is still held against the leader.
 
 **Cost.** One more check of a report that is overdue. No format changes.

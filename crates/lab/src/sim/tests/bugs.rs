@@ -386,3 +386,16 @@ fn a_leader_is_blamed_for_a_late_report_but_not_for_one_that_is_final_just_in_ti
     }
     assert_eq!(blamed_for_reports_that_come_late_by(ms(500)), [true; 2]);
 }
+
+/// leaders-x16. Nothing goes wrong. A standby sends each report to all of governance, so the followers watch it.
+#[test]
+fn governance_keeps_an_honest_leader_however_short_the_timeout() {
+    for leader_timeout_ms in [10, 60] {
+        let mut mix = Mix { between_taps: ms(500), ..governed(1, 2, ms(10_000)) };
+        mix.validator.leader_timeout_ms = leader_timeout_ms;
+        for run in play(&mix, 2, |_| ()) {
+            assert_eq!(run.violation, None);
+            assert!(!run.marks.contains(&Mark::ViewChange), "with a timeout of {leader_timeout_ms} ms");
+        }
+    }
+}
