@@ -2,6 +2,8 @@
 
 **How it showed.** To settle its own fare after the grace, a gate needed `history` of its merchant, which lists every payer, time and place.
 
+**Cause.** Only the scope `history` could look a transfer up.
+
 **Fix.** The scope `pay` looks a transfer up by its id. An id covers a random nonce, so only those who have seen the transfer know it. The documents, the
 help of `token` and the tested gates give a gate only `pay`.
 

@@ -1,6 +1,8 @@
 # A card that was built to the SDK signed blindly (security-7)
 
-**How it showed.** A `Signer` was given only a hash. So one tampered gate could empty every card that tapped it.
+**How it showed.** One tampered gate could empty every card that tapped it.
+
+**Cause.** A `Signer` was given only a hash, so it could not see what it signed.
 
 **Fix.** It is given the transfer, and no hash. `Wallet` works out the id itself, and the SDK exports the codec `Transfer` for cards that do.
 What a card refuses is its maker's choice.

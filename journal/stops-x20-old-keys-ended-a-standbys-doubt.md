@@ -2,7 +2,7 @@
 
 **How it showed.** In an independent review of [stops-x2](stops-x2-founders-in-doubt.md). Three keys have left governance. A founder of a shard votes, and after a reboot comes back on the disk that it had as a spare.
 Those keys and two liars tell it that it is still spare. Then true governance gives it its shard, and it signed again, remembering none of its votes.
-Its `acquaintances.json` showed that the keys had left, so it would have refused their bulletin. This thief was stronger than [money-x26](../README.md#known-issues) allows.
+Its `acquaintances.json` showed that the keys had left, so it would have refused their bulletin. This thief was stronger than [money-x26](money-x26-a-node-that-knows-only-the-genesis.md) allows.
 
 **Cause.** A standby starts from the governance of the genesis. It counted the answers against those keys, and never looked at them again.
 

@@ -328,7 +328,7 @@ fn a_mistaken_rescue_can_be_ordered_again_though_the_shard_runs() {
     network.audit();
 }
 
-/// The brief would have load moved off any shard that stalls. G5 says why no timeout may do that.
+/// Load was promised to be moved off any shard that stalls. G5 says why no timeout may do that.
 #[test]
 fn the_riders_of_a_shard_without_a_quorum_are_moved_to_another() {
     protocol::fixtures::expected_failure("promises-11", "its buckets are where they were", || {

@@ -44,7 +44,7 @@ fn the_largest_slices_fit_a_block() {
         Parcel::Memory(vec![samples::settlement(); Parcel::MOST_SETTLEMENTS]),
         Parcel::Title { closed, steady_time: Time(0), buckets: vec![(Bucket::new(0), owners); 1024] },
     ];
-    // Ten times the brief's shards, with all the standbys and access keys that governance lists, and no two buckets alike.
+    // Ten times Tollway's shards, with all the standbys and access keys that governance lists, and no two buckets alike.
     let mut directory = samples::genesis().directory;
     directory.committees = vec![longest_committee(); 481];
     directory.standbys = vec![longest_committee().members[0].clone(); 1024];
