@@ -266,6 +266,7 @@ The fixes needed [format 2](format-2.md) and then [format 3](format-3.md), and [
 - [A seat and a retirement wait for each other (money-x64)](money-x64-a-seat-and-a-retirement-wait-for-each-other.md)
 - [A validator went on signing though it could not note a change of keys (money-x39)](money-x39-acquaintances-that-were-not-written.md)
 - [A copy that came in the middle of a step widened an archive's gap (money-x53)](money-x53-a-copy-in-the-middle-of-a-step.md)
+- [An audit believed keys that its own snapshot of governance showed to have left (money-x70)](money-x70-an-audit-ignored-its-own-snapshot.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
 - [A bookmark that a move leaves behind vouches for an old folder (muster-3)](muster-3-a-bookmark-left-behind.md)

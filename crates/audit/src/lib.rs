@@ -25,6 +25,7 @@ use books::Books;
 use client::{Connector, Options};
 use protocol::{Directory, Genesis, ShardId};
 use pull::{pull_cut, pull_ends};
+use source::Informed;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -62,16 +63,17 @@ pub async fn audit(
     progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<Report, Unavailable> {
     let patience = patience.into();
-    let latest = async || Ok(pull(source, genesis, ShardId::GOVERNANCE, patience).await?.directory().clone());
-    let mut directory = latest().await?;
+    let mut directory = pull(source, genesis, ShardId::GOVERNANCE, patience).await?.directory().clone();
+    // The list of shards may come from a ledger shard's copy. Keys are judged by governance's word alone.
+    let mut source = Informed { source: source.clone(), directory: directory.clone() };
     loop {
-        let audited = audit_shards(source, genesis, &mut directory, patience, progress).await;
+        let audited = audit_shards(&source, genesis, &mut directory, patience, progress).await;
         if audited.as_ref().is_ok_and(Report::is_balanced) {
             return audited;
         }
         // A shard that was added or retired meanwhile would explain it.
-        match latest().await {
-            Ok(later) if has_other_shards(&later, &directory) => directory = later,
+        match pull(&source, genesis, ShardId::GOVERNANCE, patience).await.map(|chain| chain.directory().clone()) {
+            Ok(later) if has_other_shards(&later, &directory) => (directory, source.directory) = (later.clone(), later),
             Ok(_) | Err(Unavailable { .. }) => return audited,
         }
     }

@@ -57,6 +57,32 @@ impl Source for Client {
     }
 }
 
+/// G1: a source, with the directory from a verified snapshot of governance. A client may have heard less than that.
+#[derive(Clone)]
+pub(crate) struct Informed<S> {
+    pub source: S,
+    pub directory: Arc<Directory>,
+}
+
+impl<S: Source> Source for Informed<S> {
+    async fn seats(&self, shard: ShardId) -> [Seat; SEATS] {
+        self.source.seats(shard).await
+    }
+
+    async fn part(&self, shard: ShardId, seat: Seat, id: PartId) -> Result<Vec<u8>, Unknown> {
+        self.source.part(shard, seat, id).await
+    }
+
+    async fn known_directory(&self) -> Result<Arc<Directory>, Unknown> {
+        let known = self.source.known_directory().await?;
+        Ok(if known.version < self.directory.version { self.directory.clone() } else { known })
+    }
+
+    fn now(&self) -> Time {
+        self.source.now()
+    }
+}
+
 /// An audit takes its list of shards from a snapshot of governance, which may be newer than the client's directory.
 async fn learn_of(shard: ShardId, client: &Client) {
     while client.governances_directory().await.is_ok_and(|directory| directory.committees.len() <= shard.slot()) {

@@ -1,7 +1,8 @@
-//! An audit through a real client, to which a thief has shown a copy of the directory.
+//! Audits against a thief of old keys. Most go through a real client, to which the thief has shown a copy of the directory.
 
+use crate::true_books::{report, slice};
 use crate::{A, B, World, cut};
-use chain::Snapshot;
+use chain::{Chain, Snapshot};
 use client::{Checkpoint, Client, Connector, Options, Unknown};
 use net::{Event, Links};
 use protocol::wire::{Reply, Request, SnapshotPart};
@@ -103,4 +104,56 @@ async fn a_ledger_shards_copy_does_not_bring_back_keys_that_are_known_to_have_le
 #[tokio::test]
 async fn nor_are_keys_believed_that_only_a_copy_shows_to_have_left() {
     assert!(!is_believed(|it| it, after_five_have_left, 5).await);
+}
+
+/// Governance's state once the last seat of A has changed hands.
+fn governance_after_a_replacement(world: &World) -> Snapshot {
+    let mut now = fixtures::START;
+    let grow = |chain: &mut Chain, now, entries: Vec<Entry>| {
+        let mut draft = chain.draft(chain.tip(), now, Seat::new(0));
+        entries.into_iter().for_each(|entry| _ = draft.add(entry, &Zip215));
+        let executed = draft.finish();
+        let certified = fixtures::finalize(&chain.insert(executed).block().unwrap().header);
+        chain.finalize(&certified.certificate.verify(chain.committee(), &AlreadyChecked).unwrap());
+    };
+    let order = |governance: &mut Chain, action| {
+        let command = fixtures::endorse(governance.governance().unwrap().draft(action, fixtures::START));
+        grow(governance, fixtures::START, vec![Entry::Command(Box::new(command))]);
+    };
+    let mut chains = [ShardId::GOVERNANCE, A, B].map(|shard| world.shard(shard));
+    let (validator, standby) = (fixtures::committee(A).key(Seat::new(6)), (ShardId(9), Seat::new(0)));
+    let member = fixtures::committee(standby.0).members[0].clone();
+    order(&mut chains[0], Action::AddStandby { member, site: None });
+    grow(&mut chains[0], now, vec![report(standby.0, standby.1, now, Condition::Spare)]);
+    order(&mut chains[0], Action::Replace { validator, standby: None });
+    for _ in 0..30 {
+        now += Duration::from_millis(500);
+        let well =
+            |shard| Seat::all().map(move |it| report(shard, it, now, Condition::Seated(fixtures::all_well(shard))));
+        let following = report(standby.0, standby.1, now, Condition::Following { caught_up: true });
+        grow(&mut chains[0], now, [A, B].into_iter().flat_map(well).chain([following]).collect());
+        for to in 0..chains.len() {
+            let slices = chains.iter().filter_map(|from| slice(from, &chains[to])).collect();
+            grow(&mut chains[to], now, slices);
+        }
+        if chains[0].directory().seat_of(&validator).is_none() {
+            return cut(&chains[0]);
+        }
+    }
+    panic!("the seat has not changed hands");
+}
+
+/// money-x70. The audit's client has only the genesis, and a thief of A's first keys answers for A.
+#[tokio::test(start_paused = true)]
+async fn keys_are_not_believed_that_the_audits_own_snapshot_of_governance_shows_to_have_left() {
+    let world = World::new();
+    let mut forged = world.shard(A);
+    (0..40).for_each(|_| crate::grow(&mut forged, 0, None));
+    let mut served = world.network(&[cut(&forged)], &[cut(&world.shard(B))]);
+    assert!(world.audit(served.clone()).await.unwrap().is_balanced());
+
+    served.snapshots.insert(ShardId::GOVERNANCE, vec![governance_after_a_replacement(&world)]);
+    let audited = world.audit(served).await.map(|report| report.discrepancies);
+
+    assert!(audited.unwrap_err().to_string().contains("keys of shard 0 that have been retired"));
 }

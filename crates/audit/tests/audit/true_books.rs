@@ -41,7 +41,7 @@ fn grow(chain: &mut Chain, time: Time, entries: impl IntoIterator<Item = Entry>)
     chain.snapshot().unwrap()
 }
 
-fn slice(from: &Chain, to: &Chain) -> Option<Entry> {
+pub fn slice(from: &Chain, to: &Chain) -> Option<Entry> {
     let (sender, tip) = (from.shard(), to.tip());
     Some(Entry::Slice(Box::new(
         from.slice(to.shard(), tip.counts(sender).received, tip.peer_committee(sender)?.epoch)
@@ -49,7 +49,7 @@ fn slice(from: &Chain, to: &Chain) -> Option<Entry> {
     )))
 }
 
-fn report(shard: ShardId, seat: Seat, time: Time, condition: Condition) -> Entry {
+pub fn report(shard: ShardId, seat: Seat, time: Time, condition: Condition) -> Entry {
     let key = fixtures::validator_key(shard, seat);
     let health = Health {
         validator: key.public(),
