@@ -212,6 +212,7 @@ The fixes needed [format 2](format-2.md) and then [format 3](format-3.md), and [
 - [A follower went on forwarding a fare that it had given up (leaders-x14)](leaders-x14-a-fare-that-was-given-up.md)
 - [Governance deposed honest leaders for reports that were final (leaders-x15)](leaders-x15-blamed-for-a-final-report.md)
 - [Under a short timeout, governance deposed honest leaders for ever (leaders-x16)](leaders-x16-short-timeouts-and-gathered-reports.md)
+- [Blocks that were set far apart had honest leaders deposed for ever (leaders-x20)](leaders-x20-blocks-set-too-far-apart.md)
 - [Governance's leader hid the standbys, and kept its followers busy (money-1, money-5)](money-1-governances-leader-hid-reports.md)
 - [A leader trickles credits, or caps a stream (money-2, known-6)](money-2-a-leader-trickles-credits.md)
 - [Three seconds of skew destroyed every standby (money-3)](money-3-skew-destroyed-standbys.md)

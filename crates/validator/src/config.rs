@@ -16,6 +16,7 @@ pub struct Config {
     /// ...but at least this far apart...
     pub shortest_block_interval_ms: u32,
     /// ...and at most this far while anything waits, or three quarters more on a machine that is nearly full.
+    /// L3: above 40, neither interval counts for more than half of `leader_timeout_ms`, or for more than 250.
     pub longest_block_interval_ms: u32,
     /// X3: how often each stream gets a slice when all of many streams are busy. With few, it is more often.
     pub slice_interval_ms: u32,

@@ -25,6 +25,9 @@ const ROOMY: u32 = 10;
 const CROWDED: u32 = 50;
 /// Up to this the full spacing is doubled: on a crowded machine, closer blocks do not help the slowest fares.
 const DOUBLED_UP_TO: Duration = Duration::from_millis(25);
+/// L3: blocks are not spaced so widely that followers would depose us, whatever the settings say. The limit is half of
+/// the leader's timeout, within these bounds. Clients turn to the followers after 500 ms at most, however long that is.
+const WIDEST_SETTING: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(250));
 
 pub struct Pacer {
     pub crowding: Option<Crowding>,
@@ -47,11 +50,12 @@ struct Flight {
 
 impl Pacer {
     pub fn new(config: &Config) -> Self {
+        let widest = (config.timing().leader_timeout / 2).clamp(WIDEST_SETTING.0, WIDEST_SETTING.1);
         Self {
             crowding: None,
             spacing_factor: config.block_spacing_factor,
-            shortest_interval: millis(config.shortest_block_interval_ms),
-            longest_interval: millis(config.longest_block_interval_ms),
+            shortest_interval: millis(config.shortest_block_interval_ms).min(widest),
+            longest_interval: millis(config.longest_block_interval_ms).min(widest),
             tried_at: Moment(0),
             limit: MOST_IN_FLIGHT / 4,
             flights: VecDeque::new(),

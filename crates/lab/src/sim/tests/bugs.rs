@@ -399,3 +399,18 @@ fn governance_keeps_an_honest_leader_however_short_the_timeout() {
         }
     }
 }
+
+/// leaders-x20. Nothing goes wrong. The longest interval applies where the factor and the disks make the spacing wide.
+#[test]
+fn an_honest_leader_is_kept_however_far_apart_its_blocks_are_set() {
+    for (timeout, shortest, longest) in [(20, 1_000, 40), (200, 1_000, 40), (200, 0, 2_000), (5_000, 1_000, 40)] {
+        let mut mix = Mix { disk_sync: ms(5), ..governed(1, 2, ms(if timeout > 200 { 60_000 } else { 10_000 })) };
+        let config = &mut mix.validator;
+        (config.leader_timeout_ms, config.block_spacing_factor) = (timeout, 1_000);
+        (config.shortest_block_interval_ms, config.longest_block_interval_ms) = (shortest, longest);
+        for run in play(&mix, 1, |_| ()) {
+            assert_eq!(run.violation, None);
+            assert!(!run.marks.contains(&Mark::ViewChange), "{shortest} to {longest} ms, with a timeout of {timeout}");
+        }
+    }
+}
