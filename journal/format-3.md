@@ -1,6 +1,7 @@
 # Format 3
 
 The fixes below change formats, or rules that all validators must share. So the version is 3, for the reason given under [format 2](format-2.md), and the same tests hold it.
+An independent review found those tests as strict as before, except that two no longer tried the version just before this one. They do again.
 
 **Cost.** There is no migration. A network of format 2 must stay on its build, or open anew from a file of its balances.
 Its saved receipts need the old build too.

@@ -34,6 +34,7 @@ fn a_file_with_any_byte_changed_or_missing_is_refused() {
         assert!(refusal(&changed).is_some() && refusal(&file[..at]).is_some(), "byte {at}");
     }
     assert_eq!(refusal(&[&MAGIC[..], &[1, 0]].concat()), Some(OpeningError::Version(1)));
+    assert_eq!(refusal(&[&MAGIC[..], &[2, 0]].concat()), Some(OpeningError::Version(2)));
     assert_eq!(refusal(&[&MAGIC[..], &[4, 0]].concat()), Some(OpeningError::Version(4)));
     assert_eq!(refusal(&file[..FIRST_ACCOUNT + 40]), Some(OpeningError::Mismatch));
 
