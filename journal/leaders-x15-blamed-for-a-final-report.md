@@ -12,3 +12,5 @@ review, up to half a timeout later. In between it could suspect the leader. The 
 `a_leader_is_blamed_for_a_late_report_but_not_…`, beside it, fails without the fix at the default timeout, and checks that a report which is really late is still held against the leader.
 
 **Cost.** One more check of a report that is overdue. No format changes.
+
+**Review.** An independent review took out this fix, that of leaders-x16, and both, and saw the tests fail just as is said above.

@@ -11,3 +11,6 @@ The follower's copy does not hurry a leader that holds the report already. The t
 **Test.** `governance_keeps_an_honest_leader_however_short_the_timeout`, in `lab/src/sim/tests/bugs.rs`.
 
 **Cost.** With a timeout under 200 ms, governance makes more blocks, and smaller ones. Nothing changes at the default, and no format changes.
+
+**Review.** An independent review saw the test fail without the fix, tried some 70 mixes of settings, and found [leaders-x20](leaders-x20-blocks-set-too-far-apart.md). On a fast network, timeouts from 10 ms to 49 days, and
+intervals of up to 60 s for reports and 30 s for slices, deposed nobody. Leaders still change again and again where a disk's sync takes twice the timeout or more, or the load is above `shard_rate`.

@@ -7,6 +7,8 @@ that lists them again, at the thief's address. While governance was out of reach
 
 **Fix** (G1, `audit/source.rs`). It judges them by governance's own. If a copy gives the shard other members or another end, it asks governance, and takes no snapshot while the two differ.
 
-**Tests.** `audit/tests/audit/old_keys.rs`. They pull one shard's snapshot through a real client. None runs a whole audit against a thief.
+**Tests.** `audit/tests/audit/old_keys.rs`. They pull one shard's snapshot through a real client.
 
 **Cost.** One more question to governance when a seat changes hands during an audit. An audit needs governance anyway.
+
+**Review.** An independent review saw the tests fail without either half of the fix, once it had added a check for the first half. It attacked a whole audit, and found [money-x70](money-x70-an-audit-ignored-its-own-snapshot.md).

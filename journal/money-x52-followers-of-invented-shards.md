@@ -10,3 +10,5 @@ A follower ends only with the archive. So they would outlast the copy, and each 
 **Test.** `no_follower_is_started_for_a_shard_that_a_copy_invents`, in `archive/tests/archive/salvage.rs`.
 
 **Cost.** None that we know of. It already took nothing of a shard that only a copy lists.
+
+**Review.** An independent review saw the test fail without the fix. Under copies with 900 and 3,000 shards, the archive caught up with a true shard, and recorded no invented one.

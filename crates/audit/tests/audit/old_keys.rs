@@ -66,7 +66,7 @@ async fn is_believed(listed: fn(Committee) -> Committee, copied: fn(Committee) -
     first.members[0].endpoint = serve(cut(&world.shard(A)));
     let mut directory = world.genesis.directory.clone();
     directory.apply(&Change::Committee(listed(first.clone())));
-    let mut copy = directory.clone();
+    let (version, mut copy) = (directory.version, directory.clone());
     copy.apply(&Change::Committee(copied(first)));
     let prove = |shard, directory: Directory| {
         let mut reading = world.shard(shard).read(None).unwrap();
@@ -82,6 +82,7 @@ async fn is_believed(listed: fn(Committee) -> Committee, copied: fn(Committee) -
     let (genesis, access_key) = (world.genesis.clone(), fixtures::access_key());
     let connector = Connector { genesis, access_key, checkpoint_file: Some(path), contacts: Vec::new() };
     let source = Asking(connector.connect(Options::default()));
+    assert_eq!(source.known_directory().await.unwrap().version, version, "it judges by the copy");
     pull(&source, &world.genesis, A, Patience::in_all(Duration::from_secs(seconds))).await.is_ok()
 }
 
