@@ -316,6 +316,7 @@ The fixes needed [format 2](format-2.md) and then [format 3](format-3.md), and [
 - [`drain`, given again half-way, said that the shard was drained (runbooks-8)](runbooks-8-drained-too-soon.md)
 - [`roll` waited for ever for its restart command (runbooks-9)](runbooks-9-roll-waited-for-ever.md)
 - [`up` did not start a standby that had a deleted one's name (runbooks-10)](runbooks-10-a-standby-with-a-used-name.md)
+- [`admin` said "failed" of a command that could still be decided (runbooks-x30)](runbooks-x30-a-sent-command-that-failed.md)
 - [A false checkpoint made a true receipt invalid (second-x1)](second-x1-a-short-receipt-and-a-false-checkpoint.md)
 - [Small frames were huge in memory (security-1)](security-1-frames-that-swell.md)
 - [A stranger's idle connections shut gates out of a gateway (security-2)](security-2-idle-connections.md)

@@ -4,7 +4,7 @@ use super::{Admin, decisions, files, read_keys};
 use crate::saving::save_new;
 use crate::seconds;
 use crate::terminal::Code;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use client::CommandError;
 use governance::{BadCommand, Decision, Governance, Refused, Verdict};
 use net::LinkError;
@@ -175,8 +175,19 @@ impl Admin<'_> {
         };
         // Drafted anew after it had been decided, it would be carried out twice.
         let file = self.network.dir().join(format!("command-{:.16}.json", signed.command.id()));
-        if !file.exists() {
-            save_new(&file, &signed).context("the command may have been decided: see `ridgeline admin decisions`")?;
+        if !file.exists()
+            && let Err(unsaved) = save_new(&file, &signed)
+        {
+            self.terminal.warn(format!("{unsaved:#}"));
+            let expiry = decisions::date(signed.command.expiry);
+            self.terminal.result(
+                json!({ "event": "unknown", "reason": why.to_string(), "file": null, "expiry": expiry }),
+                format!(
+                    "unknown: {why}. It may yet be decided, and could not be saved. Give it anew only if `ridgeline admin \
+                     decisions` does not list it after {expiry}."
+                ),
+            );
+            return Ok(Code::Unknown);
         }
         let again = format!("ridgeline admin submit {} --dir {}", file.display(), self.network.dir().display());
         self.terminal.result(

@@ -14,6 +14,7 @@ mod databases;
 mod deploying;
 mod disks;
 mod example_gate;
+mod full_disks;
 mod gateway;
 mod history;
 mod hostile_peers;

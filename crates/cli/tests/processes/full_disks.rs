@@ -1,0 +1,35 @@
+//! What commands say, and what they leave behind, when the disk of the machine that runs them is full.
+
+use crate::rig::{Rig, seats_of};
+use crate::shell::{BINARY, Shell};
+use protocol::ShardId;
+use serde_json::Value;
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+
+/// It can make files, and can write nothing in them.
+fn without_room(shell: &Shell, line: &str) -> Command {
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", r#"trap '' XFSZ; ulimit -f 0; exec "$@""#, "sh", BINARY]).args(line.split_whitespace());
+    command.current_dir(shell.path("")).env_remove("RIDGELINE_DIR");
+    command
+}
+
+/// After exit code 1 a script gives the command anew, and a move that was decided all the same is then made twice.
+#[test]
+fn a_command_that_was_sent_is_unknown_though_it_cannot_be_saved() {
+    let rig = Rig::start(1);
+    // It reads its keys after it has shown the plan, so it waits there for the second.
+    let line = "admin resume --key network/operators/operator-0.key --key /dev/stdin --json";
+    let mut admin = without_room(&rig.shell, line).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut events = BufReader::new(admin.stdout.take().unwrap()).lines();
+    let mut next = || serde_json::from_str::<Value>(&events.next().unwrap().unwrap()).unwrap();
+    let plan = next();
+    assert_eq!(plan["event"], "plan", "{plan}");
+    rig.kill(seats_of(ShardId::GOVERNANCE));
+    admin.stdin.take().unwrap().write_all(rig.shell.read("network/operators/operator-1.key").as_bytes()).unwrap();
+
+    let (last, status) = (next(), admin.wait().unwrap());
+    assert_eq!((status.code(), last["event"].as_str()), (Some(6), Some("unknown")), "{last}");
+    assert!(last["file"].is_null(), "{last}");
+}
