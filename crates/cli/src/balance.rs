@@ -48,9 +48,8 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 
     let (balance, Header { shard, height, .. }) = (read.balance(), &read.reading.at.header);
     let demo = if gate.genesis().derived_keys { " (a demo network)" } else { "" };
-    terminal.result(
+    terminal.answer(
         json!({ "outcome": "read", "address": address, "balance": balance, "shard": shard, "height": height }),
         format!("{}\n  account  {address}{demo}\n  proven   at height {height} of shard {shard}", grouped(balance.0)),
-    );
-    Ok(Code::Done)
+    )
 }

@@ -35,6 +35,5 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     })??;
     let members = &state.directory().committee(ShardId::GOVERNANCE).context("the directory lacks governance")?.members;
     let lines: Vec<_> = members.iter().map(|member| format!("{} {}", member.key, member.endpoint)).collect();
-    terminal.result(json!({ "contacts": members }), lines.join("\n"));
-    Ok(Code::Done)
+    terminal.answer(json!({ "contacts": members }), lines.join("\n"))
 }

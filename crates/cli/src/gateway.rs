@@ -67,8 +67,7 @@ pub struct Args {
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     if args.openapi {
         let document = gateway::openapi();
-        terminal.result(serde_json::from_str::<serde_json::Value>(&document)?, document);
-        return Ok(Code::Done);
+        return terminal.answer(serde_json::from_str::<serde_json::Value>(&document)?, document);
     }
     let network = Network::open(&args.network.dir)?;
     let (genesis, connector) = (network.genesis().clone(), network.connector()?);

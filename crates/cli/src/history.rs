@@ -111,13 +111,12 @@ pub fn history(args: HistoryArgs, terminal: &Terminal) -> Result<Code> {
         if let Some(reference) = &args.reference {
             let page = reader.patiently(|| archive.by_reference(account, reference, before, limit, &token))?;
             reader.remember(&reader.patiently(|| archive.token_of_transfers(&page.items))?)?;
-            show_page(&page, describe_transfer, terminal);
+            show_page(&page, describe_transfer, terminal)
         } else {
             let page = reader.patiently(|| archive.history(account, before, limit, &token))?;
             reader.remember(&reader.patiently(|| archive.token_of_movements(account, &page.items))?)?;
-            show_page(&page, describe, terminal);
+            show_page(&page, describe, terminal)
         }
-        Ok(Code::Done)
     })
 }
 
@@ -248,7 +247,7 @@ pub fn statement(args: StatementArgs, terminal: &Terminal) -> Result<Code> {
     })
 }
 
-fn show_page<T>(page: &Page<T>, describe: impl Fn(&T) -> (Value, String), terminal: &Terminal) {
+fn show_page<T>(page: &Page<T>, describe: impl Fn(&T) -> (Value, String), terminal: &Terminal) -> Result<Code> {
     let (items, mut lines): (Vec<_>, Vec<_>) = page.items.iter().map(describe).unzip();
     let (Freshness { as_of, whole_since }, next) = (page.freshness, page.next.map(|cursor| cursor.to_string()));
     lines.push(next.as_ref().map_or("There are no more.".into(), |next| format!("For more, add: --cursor {next}")));
@@ -256,7 +255,7 @@ fn show_page<T>(page: &Page<T>, describe: impl Fn(&T) -> (Value, String), termin
     let (as_of, whole_since, behind) =
         (calendar::show(as_of), whole_since.map(calendar::show), page.freshness.is_behind());
     let json = json!({ "items": items, "next": next, "as_of": as_of, "whole_since": whole_since, "behind": behind });
-    terminal.result(json, lines.join("\n"));
+    terminal.answer(json, lines.join("\n"))
 }
 
 fn warn_of(freshness: Freshness, terminal: &Terminal) {

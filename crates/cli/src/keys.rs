@@ -24,8 +24,7 @@ pub fn generate(args: KeygenArgs, terminal: &Terminal) -> Result<Code> {
     node::key_file::write(&args.file, &key)?;
     let address = Address(key.public());
     terminal
-        .result(json!({ "address": address, "key": key.public(), "key_file": args.file.to_string_lossy() }), address);
-    Ok(Code::Done)
+        .answer(json!({ "address": address, "key": key.public(), "key_file": args.file.to_string_lossy() }), address)
 }
 
 /// Print the address of a key file or of a demo account
@@ -44,8 +43,7 @@ pub fn show(args: AddressArgs, terminal: &Terminal) -> Result<Code> {
             account.address()
         }
     };
-    terminal.result(json!({ "address": address, "derived_key": matches!(args.account, Signer::Derived(_)) }), address);
-    Ok(Code::Done)
+    terminal.answer(json!({ "address": address, "derived_key": matches!(args.account, Signer::Derived(_)) }), address)
 }
 
 /// A public key on the command line.

@@ -1,11 +1,12 @@
 //! What a command tells whoever ran it: results on standard output, progress and warnings on standard error, and an
 //! exit code. A closed pipe is ignored, so that it can never turn a paid fare into a failure.
 
+use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use protocol::Outcome;
 use serde::Serialize;
 use std::fmt::Display;
-use std::io::{IsTerminal, Write, stderr, stdout};
+use std::io::{ErrorKind, IsTerminal, Write, stderr, stdout};
 use std::process::ExitCode;
 use std::sync::Mutex;
 
@@ -52,7 +53,17 @@ impl Terminal {
 
     /// The same result, for a program and for a person.
     pub fn result(&self, json: impl Serialize, text: impl Display) {
-        let _ = self.stream(json, text);
+        if let Err(why) = self.answer(json, text) {
+            self.warn(format!("{why:#}"));
+        }
+    }
+
+    /// A result that is what the command was run for, so that it has failed if that is lost, as on a full disk.
+    pub fn answer(&self, json: impl Serialize, text: impl Display) -> anyhow::Result<Code> {
+        match self.stream(json, text) {
+            Err(why) if why.kind() != ErrorKind::BrokenPipe => Err(why).context("cannot print the result"),
+            _ => Ok(Code::Done),
+        }
     }
 
     /// One of many results. It fails once nobody reads them.

@@ -87,12 +87,13 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             let token = Tokens::edit(&place.path(), |tokens| tokens.add(&name, scope))?;
             let token =
                 token.with_context(|| format!("{name} has a token already: remove it, or take another name"))?;
-            terminal.result(json!({ "name": name, "token": token }), &token);
+            let printed = terminal.answer(json!({ "name": name, "token": token }), &token);
+            printed.with_context(|| format!("the token of {name} is lost: remove it, and add it again"))?;
         }
         Verb::List { place } => {
             for (name, scopes) in Tokens::load(&place.path())?.list() {
                 let words: Vec<_> = scopes.iter().map(Scope::to_string).collect();
-                terminal.result(json!({ "name": name, "scopes": scopes }), format!("{name:20} {}", words.join(" ")));
+                terminal.answer(json!({ "name": name, "scopes": scopes }), format!("{name:20} {}", words.join(" ")))?;
             }
         }
         Verb::Remove { name, place } => {

@@ -1,6 +1,7 @@
 //! `ridgeline admin decisions` and `ridgeline admin settings`.
 
 use crate::terminal::{Code, Terminal};
+use anyhow::Result;
 use governance::{Act, Cause, Decision, Governance};
 use protocol::{Caught, PublicKey, ShardId, Time, codec};
 use serde::Serialize;
@@ -97,17 +98,16 @@ fn concerns(decision: &Decision, wanted: ShardId) -> bool {
     })
 }
 
-pub fn list(args: &Args, state: &Governance, terminal: &Terminal) -> Code {
+pub fn list(args: &Args, state: &Governance, terminal: &Terminal) -> Result<Code> {
     let wanted = state.decisions().rev().filter(|decision| args.shard.is_none_or(|shard| concerns(decision, shard)));
     let mut entries: Vec<_> = wanted.take(args.last).map(Entry::of).collect();
     entries.reverse();
     let text = entries.iter().map(Entry::in_full).reduce(|text, next| text + "\n" + &next);
     terminal
-        .result(json!({ "decisions": entries }), text.unwrap_or("Governance has decided nothing of the kind.".into()));
-    Code::Done
+        .answer(json!({ "decisions": entries }), text.unwrap_or("Governance has decided nothing of the kind.".into()))
 }
 
-pub fn settings(state: &Governance, terminal: &Terminal) -> Code {
+pub fn settings(state: &Governance, terminal: &Terminal) -> Result<Code> {
     let (operators, access_keys) = (state.operators(), &state.directory().access_keys);
     let policy = json!(state.policy());
     let listed = |keys: &[PublicKey]| keys.iter().map(|key| format!("  {key}")).collect::<Vec<_>>();
@@ -122,8 +122,7 @@ pub fn settings(state: &Governance, terminal: &Terminal) -> Code {
     lines.extend(listed(archives));
     let next = state.next_sequence();
     let json = json!({ "policy": policy, "operators": operators, "access_keys": access_keys, "archives": archives, "next_command": next });
-    terminal.result(json, lines.join("\n"));
-    Code::Done
+    terminal.answer(json, lines.join("\n"))
 }
 
 /// In UTC. A drafted command may name any time at all, and the calendar ends with the year 9999.

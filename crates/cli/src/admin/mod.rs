@@ -86,8 +86,8 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
                 admin.command(action, &how, &state).await
             }
             Verb::Submit(args) => admin.submit(&args, &state).await,
-            Verb::Decisions(args) => Ok(decisions::list(&args, &state, terminal)),
-            Verb::Settings => Ok(decisions::settings(&state, terminal)),
+            Verb::Decisions(args) => decisions::list(&args, &state, terminal),
+            Verb::Settings => decisions::settings(&state, terminal),
             Verb::Watch => {
                 if admin.follow(None).await.is_none() {
                     return Ok(admin.leave_unfinished("orders are still pending, or governance does not answer"));

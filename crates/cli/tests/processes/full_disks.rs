@@ -33,3 +33,29 @@ fn a_command_that_was_sent_is_unknown_though_it_cannot_be_saved() {
     assert_eq!((status.code(), last["event"].as_str()), (Some(6), Some("unknown")), "{last}");
     assert!(last["file"].is_null(), "{last}");
 }
+
+#[test]
+fn a_command_whose_answer_is_lost_fails_but_a_fare_stays_paid() {
+    let rig = Rig::start(1);
+    let run = |line: &str| {
+        let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        let output = rig.shell.command(line).stdout(full).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(said.contains("cannot print"), "{line}: {said}");
+        output.status.code()
+    };
+    for line in [
+        "contacts --timeout 100",
+        "token add gate --scope pay",
+        "token list",
+        "keygen new.key",
+        "address new.key",
+        "balance w0 --timeout 100 --json",
+        "admin decisions --timeout 100",
+        "admin settings --timeout 100",
+        "gateway --openapi",
+    ] {
+        assert_eq!(run(line), Some(1), "{line}");
+    }
+    assert_eq!(run("pay --from w0 --to m0 --amount 1 --expires-in 110 --timeout 100"), Some(0));
+}
