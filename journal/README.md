@@ -156,6 +156,7 @@ The fixes needed [format 2](format-2.md) and then [format 3](format-3.md), and [
 - [A gateway showed no directory while governance was down (clients-x5)](clients-x5-a-directory-newer-than-every-copy.md)
 - [A gateway called a body that was cut short "too large" (clients-x6)](clients-x6-a-body-cut-short.md)
 - [Commands succeeded though their answer was lost (clients-x30)](clients-x30-an-answer-that-was-lost.md)
+- [A half-written file stood in the way of the next attempt (clients-x31)](clients-x31-half-written-files.md)
 - [A silent database hung `pay --resend` and look-ups (clients-19)](clients-19-resend-hung-on-the-database.md)
 - [What expired in an outage can still run, once, if clocks go back (clocks-x1)](clocks-x1-expired-and-run-once.md)
 - [Reports of an outage can be heard later, if governance's clocks are behind (clocks-x2)](clocks-x2-old-reports.md)

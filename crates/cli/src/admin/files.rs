@@ -9,6 +9,7 @@ use protocol::{Action, SecretKey, SignedCommand, Verifier, Zip215};
 use serde_json::json;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 /// Add your signature to a drafted command, offline
 ///
@@ -47,7 +48,8 @@ pub struct ShowArgs {
 pub fn sign(args: &SignArgs, terminal: &Terminal) -> Result<Code> {
     let mut signed = read(std::slice::from_ref(&args.file))?;
     sign_with(&mut signed, &read_keys(&args.keys)?, args.vouch)?;
-    let next = args.file.with_added_extension("new");
+    // A name of its own, since a kill may have left another's.
+    let next = args.file.with_added_extension(format!("{}.new", UNIX_EPOCH.elapsed()?.as_nanos()));
     save_new(&next, &signed)?;
     fs::rename(&next, &args.file).with_context(|| format!("cannot replace {}", args.file.display()))?;
     Ok(present(&signed, &args.file, terminal))

@@ -59,3 +59,22 @@ fn a_command_whose_answer_is_lost_fails_but_a_fare_stays_paid() {
     }
     assert_eq!(run("pay --from w0 --to m0 --amount 1 --expires-in 110 --timeout 100"), Some(0));
 }
+
+#[test]
+fn a_file_that_found_no_room_is_not_in_the_way_of_the_next_attempt() {
+    let rig = Rig::start(1);
+    let shell = &rig.shell;
+    let fails_and_then_works = |line: &str| {
+        let output = without_room(shell, line).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && said.contains("cannot write"), "{line}: {said}");
+        shell.events(line, 0);
+    };
+    fails_and_then_works("admin resume --draft draft.json --timeout 100");
+    fails_and_then_works("admin sign draft.json --key network/operators/operator-0.key");
+
+    // What a kill leaves.
+    shell.write("draft.json.new", "{");
+    let signed = shell.json("admin sign draft.json --key network/operators/operator-1.key", 0);
+    assert_eq!(signed["signers"].as_array().unwrap().len(), 2);
+}
