@@ -51,7 +51,11 @@ impl Archive {
         self.ask(|sql, coverage| {
             let query = format!("SELECT {COLUMNS} FROM transfers t WHERE t.id = $1{}", coverage.and_shows("t"));
             if let Some(mut row) = sql.query(&query, &values![id.0])?.pop() {
-                return ArchivedTransfer::from_row(&mut row, self.genesis.network).map(Some);
+                let found = ArchivedTransfer::from_row(&mut row, self.genesis.network)?;
+                if found.settlement.id != id {
+                    return Err(Error::Damaged(format!("another transfer is listed under the id {id}")));
+                }
+                return Ok(Some(found));
             }
             if let Absence::AsOf(inquiry) = &absence {
                 inquiry.pursue();
@@ -65,7 +69,7 @@ impl Archive {
                 }
                 Absence::Expired(expiry) => coverage.require_closed(expiry)?,
             }
-            Ok(None)
+            sql.require_sound_near(id).map(|()| None)
         })
     }
 

@@ -2,6 +2,7 @@
 
 mod answers;
 mod clocks;
+mod damage;
 mod denials;
 mod gaps;
 mod hard_cases;
