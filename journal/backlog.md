@@ -23,6 +23,3 @@ chunks of 256, so a snapshot copies pointers.
 **A trap.** A block's signatures are verified as one batch, and the natural place for that is the end. But a forged slice
 can credit enough to overflow a balance, which stops the process. So every signature is verified before any entry is
 applied; `forged_slices_are_refused` sends such a slice.
-
-**Known limit.** A slice carries all the changes of keys that its receiver lacks, at about 1.3 KB each, and a block holds
-about 1,600 of them. Rejoins no longer count towards that: see [epochs.md](epochs.md).

@@ -27,7 +27,7 @@ log instead, and holds their contents against the sender's replay.
   tell their gates to insist (`--busy-patience-ms`), and still demand that every fare is paid.
 - **The pacer takes a slow shard for an overloaded one.** The least round trip rises by an eighth a sample, so for many
   seconds a delay of 200 ms counts as work, and little is let in flight. In `slow.csv`, 4,300 fares were turned away before
-  the drain; in the runs from before the pacer, at the same priority, none. The cause is from reading the code. Not mended.
+  the drain; in the runs from before the pacer, at the same priority, none. The cause is from reading the code. It has [since been mended](bugs.md).
 
 ## Figures
 
