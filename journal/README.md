@@ -76,7 +76,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 ## Bugs, one page each
 
 How each showed, its cause, its fix, its test and its cost. Those that are open are in the README's [known issues](../README.md#known-issues).
-The fixes needed [format 2](format-2.md) and then [format 3](format-3.md), and [cost this](price-of-format-2.md) at rush hour.
+The fixes needed formats [2](format-2.md), [3](format-3.md) and [4](format-4.md), and [cost this](price-of-format-2.md) at rush hour.
 
 - [Old disks spent the same money twice (agreement-1, promises-1, disks-10)](agreement-1-old-disks.md)
 - [A dropped certificate excuses a leader that leaves out every fare (agreement-2)](agreement-2-a-dropped-certificate-excuses-a-censor.md)

@@ -5,7 +5,7 @@ upgrade to such a build aborted all seven validators of a shard: "block 1 is fin
 
 **Cause.** Two builds that cannot share a network called themselves the same format.
 
-**Fix.** The version became 2. It is [3 now](format-3.md). A genesis, opening, log, snapshot, backup, saved receipt or peer of version 1 is refused with an
+**Fix.** The version became 2. It is [4 now](format-4.md). A genesis, opening, log, snapshot, backup, saved receipt or peer of version 1 is refused with an
 error that names both versions, and nothing is changed.
 
 **Tests.** `another_version_is_refused_and_left_alone` in `crates/store/tests/log.rs` opens a log of the version before, and one of the version after.

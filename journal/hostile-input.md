@@ -107,5 +107,5 @@ each with its own share of reads. It was thousands when this was measured (secur
 
 ## Dependencies (`make licences`)
 
-Every licence is permissive, also since `tokio-postgres` replaced `postgres`. The RustSec advisories have not been checked: their database could not be reached from the
-machine on which this was written.
+Every licence is permissive, also since `tokio-postgres` replaced `postgres`. At `d2e97d9`, none of the RustSec advisories of 2026-08-20 applied to `Cargo.lock`.
+It has gained no package since. Later advisories have not been checked.

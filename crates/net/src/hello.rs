@@ -61,7 +61,7 @@ mod tests {
 
     #[test]
     fn the_layout_is_pinned() {
-        assert_eq!(encode(NETWORK, Word::Iam(Role::Client)), b"ridgeline\x03\x00a fixture's net.c");
-        assert_eq!(decode(b"ridgeline\x03\x00a fixture's net.w", NETWORK).unwrap(), Word::Welcome);
+        assert_eq!(encode(NETWORK, Word::Iam(Role::Client)), b"ridgeline\x04\x00a fixture's net.c");
+        assert_eq!(decode(b"ridgeline\x04\x00a fixture's net.w", NETWORK).unwrap(), Word::Welcome);
     }
 }

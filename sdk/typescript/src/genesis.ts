@@ -10,7 +10,7 @@ import { Hash } from "./hash.js";
 import { Key } from "./signature.js";
 import { Network } from "./transfer.js";
 
-const VERSION = 3;
+const VERSION = 4;
 
 /** The part of a genesis that concerns a client. */
 export interface Genesis {

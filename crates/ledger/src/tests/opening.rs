@@ -6,7 +6,7 @@ const FIRST_ACCOUNT: usize = MAGIC.len() + 2;
 #[test]
 fn the_format_is_pinned() {
     let (file, summary) = write(&PLACEMENT, SHARD, &[(HELD[0], Amount(0x0102))]).unwrap();
-    assert_eq!(file, [&b"ridgeline-opens\n\x03\0"[..], &HELD[0].0.0, &[2, 1, 0, 0, 0, 0, 0, 0]].concat());
+    assert_eq!(file, [&b"ridgeline-opens\n\x04\0"[..], &HELD[0].0.0, &[2, 1, 0, 0, 0, 0, 0, 0]].concat());
     assert_eq!((summary.accounts, summary.total), (1, Amount(0x0102)));
 }
 
@@ -35,7 +35,8 @@ fn a_file_with_any_byte_changed_or_missing_is_refused() {
     }
     assert_eq!(refusal(&[&MAGIC[..], &[1, 0]].concat()), Some(OpeningError::Version(1)));
     assert_eq!(refusal(&[&MAGIC[..], &[2, 0]].concat()), Some(OpeningError::Version(2)));
-    assert_eq!(refusal(&[&MAGIC[..], &[4, 0]].concat()), Some(OpeningError::Version(4)));
+    assert_eq!(refusal(&[&MAGIC[..], &[3, 0]].concat()), Some(OpeningError::Version(3)));
+    assert_eq!(refusal(&[&MAGIC[..], &[5, 0]].concat()), Some(OpeningError::Version(5)));
     assert_eq!(refusal(&file[..FIRST_ACCOUNT + 40]), Some(OpeningError::Mismatch));
 
     let mut shuffled = file.clone();

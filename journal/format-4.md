@@ -1,0 +1,8 @@
+# Format 4
+
+The fixes below change formats, or rules that all validators must share. So the version is 4, for the reason given under [format 2](format-2.md), and the same tests hold it.
+
+**Cost.** There is no migration. A network of format 3 must stay on its build, or open anew from a file of its balances.
+Its saved receipts need the old build too.
+
+- A change of keys forgives the rejoins that three seats share, and those counts are part of the state ([muster-x33](muster-x33-the-last-two-that-saw-the-power-cuts.md)).
