@@ -288,7 +288,7 @@ The fixes needed formats [2](format-2.md), [3](format-3.md) and [4](format-4.md)
 - [A muster of the old keys cleared an old disk for the new ones (muster-x30)](muster-x30-a-muster-of-the-old-keys.md)
 - [A seating can overtake the rejoins that follow a muster (muster-x31)](muster-x31-a-seating-overtakes-the-rejoins.md)
 - [Power cuts had a whole sound shard replaced (muster-x32)](muster-x32-power-cuts-replaced-a-sound-shard.md)
-- [The last two validators that saw many power cuts are replaced (muster-x33)](muster-x33-the-last-two-that-saw-the-power-cuts.md)
+- [The last two validators that saw many power cuts were replaced (muster-x33)](muster-x33-the-last-two-that-saw-the-power-cuts.md)
 - [Blocks that waited for room on a full disk counted as held (disks-x9)](disks-x9-blocks-in-memory-counted-as-held.md)
 - [Four small things that misled operators (operators-x1)](operators-x1-small-things.md)
 - [A read without a token left out the fare just paid (promises-6)](promises-6-a-read-without-a-token.md)

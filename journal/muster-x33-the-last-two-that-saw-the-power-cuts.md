@@ -1,14 +1,17 @@
-# The last two validators that saw many power cuts are replaced (muster-x33)
-
-**Open.** It costs two standbys. No answer is wrong.
+# The last two validators that saw many power cuts were replaced (muster-x33)
 
 **How it showed.** In an independent review of [muster-x32](muster-x32-power-cuts-replaced-a-sound-shard.md). A shard lost power 36 times, and an operator then replaced five of its validators.
-After one more power cut, governance replaced the other two for rejoining. With four replaced, it replaced nobody.
+After one more power cut, governance replaced the other two for rejoining. That cost two standbys. No answer was wrong.
 
-**Cause.** A newcomer's count starts afresh. Once only two seats have the rejoins, they look like two liars (G4).
-Liars that do not rejoin count as fresh seats too, so beside two of them, three newcomers would do.
+**Cause.** A newcomer's count starts afresh. Once only two seats had the rejoins, they looked like two liars (G4).
+Liars that do not rejoin count as fresh seats too, so beside two of them, three newcomers would have done.
 
-**Why it is open.** It takes over 32 power cuts that are not forgiven yet, at one an hour. No fix has been tried.
-A change of keys could forgive every seat the rejoins that three share.
+**Fix** (G4, `chain/epoch.rs`). A change of keys, by a seating or a rescue, forgives every seat as many rejoins as three seats had before it.
+Those counted against nobody. So a seat is exactly as far above the third as it was: a replacement brings no honest validator nearer to the report, and takes no liar further from it.
 
-**Test.** In `client/tests/governed/rejoins.rs`, `power_cuts_get_nobody_replaced_after_five_seats_have_changed_hands` is an expected failure.
+**Tests.** In `client/tests/governed/rejoins.rs`, `power_cuts_get_nobody_replaced_after_five_seats_have_changed_hands` was the expected failure.
+In `a_replacement_forgives_the_power_cuts_and_none_of_a_liars_own_rejoins`, two liars are one rejoin short of the report. Seats change hands, and the next rejoin of each still has it replaced. Both fail without the fix.
+
+**Cost.** All validators must share the rule, since the counts are part of the state. No format changes.
+
+Two liars may still rejoin once more for each rejoin of the honest seat with the most. They can bring that seat to 8 (R3), and can do so afresh after each change of keys.

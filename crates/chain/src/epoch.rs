@@ -74,8 +74,16 @@ impl Rejoins {
         }
     }
 
-    /// A validator does not answer for whoever had its seat before.
-    pub fn forget_leavers(&mut self, last: &Committee, next: &Committee) {
+    /// A validator does not answer for whoever had its seat before. G4: so a newcomer shares no rejoins, and those
+    /// that were shared are forgiven now. Otherwise the last two seats to have them would look like two liars.
+    pub fn follow_keys(&mut self, last: &Committee, next: &Committee, time: Time) {
+        if last.keys() == next.keys() {
+            return;
+        }
+        let forgiven = FORGIVEN_AFTER * self.shared(time);
+        for it in self.0.iter_mut().flatten() {
+            it.forgiven_at = it.time + it.forgiven_at.since(it.time).saturating_sub(forgiven);
+        }
         Seat::all().filter(|&seat| last.key(seat) != next.key(seat)).for_each(|seat| self.0[seat.index()] = None);
     }
 

@@ -169,7 +169,7 @@ impl<'a> Execution<'a> {
         execution.advance_horizon(parent.time);
         execution.open_duties();
         if let Some(charter) = charter {
-            execution.state.seat(charter.committee.clone());
+            execution.state.seat(charter.committee.clone(), time);
             execution.confirm_committee();
         } else if parent.changes_keys() {
             execution.state.key_changes.push(parent.id);
@@ -389,7 +389,7 @@ impl<'a> Execution<'a> {
         let ends_epoch = self.ends_epoch || self.seating.is_some();
         if ends_epoch {
             let block = (self.parent.hash, self.time, body);
-            state.seat(epoch::renewed(&state.committee, proposer, self.seating.take(), block));
+            state.seat(epoch::renewed(&state.committee, proposer, self.seating.take(), block), self.time);
         }
         if let Some((seat, nonce)) = self.newcomers_rejoin {
             state.rejoins.record_seating(seat, epoch, nonce, self.time);

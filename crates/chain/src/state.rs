@@ -56,8 +56,8 @@ impl State {
         }
     }
 
-    pub fn seat(&mut self, next: Committee) {
-        self.rejoins.forget_leavers(&self.committee, &next);
+    pub fn seat(&mut self, next: Committee, time: Time) {
+        self.rejoins.follow_keys(&self.committee, &next, time);
         self.committee = Arc::new(next);
     }
 

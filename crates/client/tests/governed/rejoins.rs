@@ -76,29 +76,55 @@ fn power_cuts_get_nobody_replaced_and_shelter_no_liar() {
     assert_eq!(network.state().totals().decisions, 2);
 }
 
+fn cut_power(network: &mut Network) {
+    let keys = network.committee(A).keys();
+    network.crash(keys, true);
+    network.boot(keys);
+    network.wait(secs(5));
+}
+
 /// A newcomer's count starts afresh, so the last two seats that saw the power cuts have nobody to share them with.
 #[test]
 fn power_cuts_get_nobody_replaced_after_five_seats_have_changed_hands() {
-    fixtures::expected_failure("muster-x33", "a sound validator is replaced", || {
-        let mut network = Network::start(Setting::unpaused(1, 7));
-        network.is_quiet = true;
-        let cut_power = |network: &mut Network| {
-            let keys = network.committee(A).keys();
-            network.crash(keys, true);
-            network.boot(keys);
-            network.wait(secs(5));
-        };
-        network.wait(secs(5));
-        (0..TOO_MANY_REJOINS + 2).for_each(|_| cut_power(&mut network));
-        for &validator in &network.committee(A).keys()[..5] {
-            network.carry_out(Action::Replace { validator, standby: None });
-            network.wait(secs(2));
+    let mut network = Network::start(Setting::unpaused(1, 7));
+    network.is_quiet = true;
+    network.wait(secs(5));
+    (0..TOO_MANY_REJOINS + 2).for_each(|_| cut_power(&mut network));
+    for &validator in &network.committee(A).keys()[..5] {
+        network.carry_out(Action::Replace { validator, standby: None });
+        network.wait(secs(2));
+    }
+    assert_eq!(network.state().totals().decisions, 5);
+    cut_power(&mut network);
+    network.wait(secs(25));
+    assert_eq!(network.state().totals().decisions, 5, "a sound validator is replaced");
+}
+
+/// Two liars are one rejoin short of the report when an honest seat changes hands. Then the first liar's seat does.
+#[test]
+fn a_replacement_forgives_the_power_cuts_and_none_of_a_liars_own_rejoins() {
+    let mut network = Network::start(Setting::unpaused(1, 3));
+    network.is_quiet = true;
+    network.wait(secs(5));
+    (0..3).for_each(|_| cut_power(&mut network));
+    let keys = network.committee(A).keys();
+    let liars = [keys[6], keys[SEAT.index()]];
+    for _ in 1..TOO_MANY_REJOINS {
+        for liar in liars {
+            network.rejoin_needlessly(A, liar);
+            network.wait(millis(4100));
         }
-        assert_eq!(network.state().totals().decisions, 5);
-        cut_power(&mut network);
-        network.wait(secs(25));
-        assert_eq!(network.state().totals().decisions, 5, "a sound validator is replaced");
-    });
+    }
+    assert_eq!((unforgiven(&network), network.state().totals().decisions), (TOO_MANY_REJOINS + 2, 0));
+
+    network.carry_out(Action::Replace { validator: keys[0], standby: None });
+    for liar in liars {
+        network.wait(secs(5));
+        assert_eq!(unforgiven(&network), TOO_MANY_REJOINS - 1);
+        network.rejoin_needlessly(A, liar);
+        network.until("it has erased its key", |network| network.machines[&liar].retired);
+    }
+    assert_eq!(network.state().totals().decisions, 3);
 }
 
 /// Once in each epoch the leader shows its victim another block than the rest, so that the victim stops voting (S2).
