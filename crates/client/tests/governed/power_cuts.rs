@@ -1,8 +1,10 @@
 //! R6: a muster clears nobody for other keys. That must not let an honest power cut and a replacement stop a shard.
 
 use crate::network::{A, GOV, Network, Setting, millis, secs, standby};
-use protocol::wire::{PeerMessage, Relay};
+use protocol::wire::{Agreement, PeerMessage, Relay};
 use protocol::{Action, Entry, Order, PublicKey, ShardId, StreamEntry, fixtures};
+use std::cell::Cell;
+use std::rc::Rc;
 
 fn start() -> Network {
     let mut network = Network::start(Setting::paused(1, 1));
@@ -120,5 +122,37 @@ fn two_liars_cannot_stop_the_shard_by_a_change_of_keys_that_overtakes_the_rejoin
         network.wait(millis(5));
         network.kill(liars);
         assert_goes_on_with_the_newcomer(&mut network, A, "overtaken");
+    });
+}
+
+/// All seven have voted for the seating when the power fails, so no rejoin can come before it. The newcomer and one
+/// that stays are the liars. The journal shows that no rule can go on safely here.
+#[test]
+fn nor_if_the_muster_has_adopted_that_change() {
+    fixtures::expected_failure("muster-x31", "it has stopped", || {
+        let mut network = start();
+        let first = network.committee(A).keys();
+        let (end, votes) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(0)));
+        let (its_end, its_votes) = (end.clone(), votes.clone());
+        network.meddle(move |_, to, message| match message {
+            PeerMessage::Agreement(Agreement::Proposal(it)) if first.contains(&to) => {
+                its_end.set(its_end.get().or(it.block.header.successor.map(|_| it.block.header.id())));
+                true
+            }
+            PeerMessage::Agreement(Agreement::Ballot(it)) if Some(it.statement.block) == its_end.get() => {
+                its_votes.set(its_votes.get() + 1);
+                false
+            }
+            _ => true,
+        });
+        network.order(Action::Replace { validator: first[4], standby: None });
+        network.until("all have voted", |_| votes.get() >= 6);
+        cut_power(&mut network, &first);
+        network.meddle(|_, _, _| true);
+        network.until("the seat has changed hands", |network| network.committee(A).keys() != first);
+        assert_eq!(Some(network.foremost(A).chain().origin()), end.get());
+        network.wait(millis(5));
+        network.kill([first[6], standby(0).1.key]);
+        assert_goes_on_with_the_newcomer(&mut network, A, "adopted");
     });
 }
