@@ -289,6 +289,7 @@ The fixes needed formats [2](format-2.md), [3](format-3.md) and [4](format-4.md)
 - [A seating can overtake the rejoins that follow a muster (muster-x31)](muster-x31-a-seating-overtakes-the-rejoins.md)
 - [Power cuts had a whole sound shard replaced (muster-x32)](muster-x32-power-cuts-replaced-a-sound-shard.md)
 - [The last two validators that saw many power cuts were replaced (muster-x33)](muster-x33-the-last-two-that-saw-the-power-cuts.md)
+- [Power cuts that were dated ahead counted against two seats (muster-x34)](muster-x34-power-cuts-dated-ahead.md)
 - [Blocks that waited for room on a full disk counted as held (disks-x9)](disks-x9-blocks-in-memory-counted-as-held.md)
 - [Four small things that misled operators (operators-x1)](operators-x1-small-things.md)
 - [A read without a token left out the fare just paid (promises-6)](promises-6-a-read-without-a-token.md)

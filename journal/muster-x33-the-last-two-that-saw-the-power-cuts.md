@@ -7,10 +7,11 @@ After one more power cut, governance replaced the other two for rejoining. That 
 Liars that do not rejoin count as fresh seats too, so beside two of them, three newcomers would have done.
 
 **Fix** (G4, `chain/epoch.rs`). A change of keys, by a seating or a rescue, forgives every seat as many rejoins as three seats had before it.
-Those counted against nobody. So a seat is exactly as far above the third as it was: a replacement brings no honest validator nearer to the report, and takes no liar further from it.
+Those counted against nobody. So a seat keeps exactly what it had above the third, and a replacement takes no liar further from the report. A seat that had fewer than the third is now level with it.
 
 **Tests.** In `client/tests/governed/rejoins.rs`, `power_cuts_get_nobody_replaced_after_five_seats_have_changed_hands` was the expected failure.
-In `a_replacement_forgives_the_power_cuts_and_none_of_a_liars_own_rejoins`, two liars are one rejoin short of the report. Seats change hands, and the next rejoin of each still has it replaced. Both fail without the fix.
+In `a_replacement_forgives_the_power_cuts_and_none_of_a_liars_own_rejoins`, two liars are one rejoin short of the report. Seats change hands, and the next rejoin of each still has it replaced.
+`a_rescue_forgives_the_power_cuts_and_nothing_else` checks each survivor's count after a rescue, and that its last rejoin is still on record and an old request still spent. All three fail without the fix.
 
 **Cost.** All validators must share the rule, since the counts are part of the state. No format changes.
 

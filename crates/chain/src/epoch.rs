@@ -33,9 +33,11 @@ impl Rejoined {
     /// How many of the seat's rejoins are not forgiven yet at `time`. Those that wrong clocks have dated in the future
     /// (L6) do not count until the next rejoin, which brings them to the present.
     pub fn unforgiven(&self, time: Time) -> u32 {
-        if self.time.is_in_future(time) {
-            return 0;
-        }
+        if self.time.is_in_future(time) { 0 } else { self.owed(time) }
+    }
+
+    /// The same, with those that are dated in the future.
+    fn owed(&self, time: Time) -> u32 {
         let hours = self.forgiven_at.since(time.max(self.time)).as_micros().div_ceil(FORGIVEN_AFTER.as_micros());
         hours.try_into().unwrap_or(u32::MAX)
     }
@@ -60,8 +62,9 @@ impl Rejoins {
     }
 
     /// G4: as many as three seats have, and so an honest one too. A power cut costs every seat a rejoin (R6).
+    /// L6: those that are dated in the future are shared too, or the first seat to rejoin again would have them alone.
     pub fn shared(&self, time: Time) -> u32 {
-        let mut counts = Vec::from_iter(Seat::all().map(|seat| self.unforgiven(seat, time)));
+        let mut counts = Vec::from_iter(self.0.map(|last| last.map_or(0, |last| last.owed(time))));
         counts.sort_unstable();
         counts[SEATS - 3]
     }

@@ -127,6 +127,43 @@ fn a_replacement_forgives_the_power_cuts_and_none_of_a_liars_own_rejoins() {
     assert_eq!(network.state().totals().decisions, 3);
 }
 
+/// Three power cuts are shared, and two of the four survivors have rejoins of their own. A request that was final
+/// before the rescue stays spent, and so does the record of each survivor's last rejoin.
+#[test]
+fn a_rescue_forgives_the_power_cuts_and_nothing_else() {
+    let mut network = Network::start(Setting::paused(1, 3));
+    network.is_quiet = true;
+    network.wait(secs(5));
+    (0..3).for_each(|_| cut_power(&mut network));
+    let (first, mut spent) = (network.committee(A).keys(), None);
+    for seat in [6, 6, 6, 6, 6, 5, 5] {
+        let key = &network.machines[&first[seat]].key;
+        spent = Some(Rejoin::sign(&network.committee(A), Seat::new(seat), [0; 16], key));
+        network.rejoin_needlessly(A, first[seat]);
+        network.wait(millis(2100));
+    }
+    let records = |network: &Network, key| {
+        let tip = network.validator(key).unwrap().chain().tip();
+        let last = |seat| tip.last_rejoin(Seat::new(seat)).unwrap();
+        let survivors = [3, 4, 5, 6].map(last);
+        (survivors.map(|it| it.unforgiven(tip.time())), survivors.map(|it| (it.epoch, it.nonce, it.time)))
+    };
+    let (counts, lasts) = records(&network, first[3]);
+    assert_eq!(counts, [3, 3, 5, 8]);
+
+    network.kill(first[..3].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(A));
+    network.carry_out(Action::Rescue { shard: A, survivors: first[3..].to_vec() });
+    network.wait(secs(5));
+    let replay = PeerMessage::Forward(vec![Entry::Rejoin(spent.unwrap())]);
+    network.give(network.leader(A), Input::Message(first[5], replay), millis(1));
+    network.wait(secs(5));
+    for key in network.committee(A).keys() {
+        assert!(network.is_active(key));
+        assert_eq!(records(&network, key), ([0, 0, 2, 5], lasts));
+    }
+}
+
 /// Once in each epoch the leader shows its victim another block than the rest, so that the victim stops voting (S2).
 /// The network hides the proof of that, as no liar could.
 #[test]
