@@ -16,7 +16,7 @@ The next two leaders are liars. They leave the rejoins out, let the seat change 
 
 Voters cannot wait for all seven rejoins instead, or a validator that is dead or lying would never be replaced. Five are too few, since two may be the liars'.
 
-**Why no rule can end it.** Say that all seven have voted for the seating when the power fails. The muster must adopt that block, so no rejoin can come before it. Call the validators that stay P, Q, R, S, X and Y, and the newcomer N. Compare two runs.
+**One case in which no rule can help.** Say that all seven have voted for the seating, under X as leader, when the power fails. The muster must adopt that block, so no rejoin can come before it. Call the validators that stay P, Q, R, S, X and Y, and the newcomer N. Compare two runs.
 
 - X and N are the liars. All seven muster, the seating becomes final, and X and N fall silent. To go on, P, Q, R, S and Y must sign without them.
 - X and Y are the liars. They showed the seating's certificate only to P, Q and N, and those five made a fare final under the new keys. Then the power failed, and P and Q came back with their disks from just after the vote.
@@ -24,7 +24,8 @@ Voters cannot wait for all seven rejoins instead, or a validator that is dead or
 
 P, Q, R and S see the same in both runs. If they go on in the first, they lose the fare in the second. Nor can another shard tell them, since none need have heard of the fare.
 
-The proof needs a newcomer that is silent. One that answers would tell the two runs apart. No rule was built on that: it would be a muster with fewer than six answers, and the [model](../model/README.md) would have to prove it first.
+**What the proof leaves open.** It needs votes from before the power cut, and a newcomer that is silent. The case that first showed the bug has neither, so a fix for that may exist.
+A newcomer that answers would tell these two runs apart. No rule was built on that: it would be a muster with fewer than six answers, and the [model](../model/README.md) would have to prove it first.
 
 **What it costs.** The shard waits for all seven, or for [`trust-disk`](../docs/runbooks.md#a-shard-waits-after-a-reboot). The liars gain little, since they could have kept the first muster waiting.
 With no seating on its way, two such leaders held the rejoins up for 120 ms in simulation.
