@@ -6,3 +6,4 @@ The fixes below change formats, or rules that all validators must share. So the 
 Its saved receipts need the old build too.
 
 - A change of keys forgives the rejoins that three seats share, and those counts are part of the state ([muster-x33](muster-x33-the-last-two-that-saw-the-power-cuts.md)).
+- Rejoins that wrong clocks have dated ahead count among those that are shared ([muster-x34](muster-x34-power-cuts-dated-ahead.md)).
