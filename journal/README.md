@@ -351,5 +351,5 @@ The fixes needed formats [2](format-2.md), [3](format-3.md) and [4](format-4.md)
 - [A newcomer that its seating had cleared called no roll (stops-x10)](stops-x10-a-seating-skipped-the-roll-call.md)
 - [A newcomer's next rejoin lacked the token of its seating (stops-x11)](stops-x11-a-newcomer-forgot-its-token.md)
 - [A change of governance's keys that a shard had missed was not counted (stops-x12)](stops-x12-a-change-that-nobody-counted.md)
-- [A shard that is being added heeds no preview, once two keys have left governance (stops-x30)](stops-x30-an-added-shard-heeds-no-preview.md)
+- [A shard that was being added heeded no preview, once two keys had left governance (stops-x30)](stops-x30-an-added-shard-heeds-no-preview.md)
 - [The lab's node did not finish erasing its key (lab-x1)](lab-x1-a-steered-node-and-its-erased-key.md)

@@ -10,5 +10,5 @@ Those three and two liars sign a bulletin in which A has retired, and its valida
 
 **Test.** `nor_if_the_first_left_under_a_word_that_has_lapsed_since`, in `client/tests/governed/sleepers.rs`.
 
-**Cost.** The third replacement waits until A hears the stream. A shard that is being added counts from the genesis: see [stops-x30](stops-x30-an-added-shard-heeds-no-preview.md).
+**Cost.** The third replacement waits until A hears the stream. A shard that was being added counted from the genesis, which is fixed: see [stops-x30](stops-x30-an-added-shard-heeds-no-preview.md).
 No format changes, but the rule decides whether a block is valid, so a shard's validators must share it.

@@ -4,9 +4,16 @@
 //! and becomes final with its first child. Only then does the warrant join the lineage.
 
 use crate::Chain;
-use protocol::{BlockId, Charter, Epoch, Introduction, Verified, Warrant};
+use protocol::{BlockId, Charter, Committee, Directory, Epoch, Introduction, Verified, Warrant};
 
 impl Chain {
+    /// X5: governance's committee by an added shard's charter, while `directory` is older than that. It stands in for the
+    /// one that the directory lists.
+    pub fn governance_beyond(&self, directory: &Directory) -> Option<&Committee> {
+        let founding = self.lineage.warrants().next().filter(|_| directory.committee(self.shard()).is_none())?;
+        Some(&founding.charter.author)
+    }
+
     /// Whether the charter is the next of this shard's rescues that the chain has not been told of.
     pub fn lacks(&self, charter: &Charter) -> bool {
         let known = self.warrants.last().map_or(self.lineage.latest(), |warrant| &warrant.charter.committee);

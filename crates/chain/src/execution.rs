@@ -303,10 +303,12 @@ impl<'a> Execution<'a> {
     /// Nor may it skip a change of keys, or the true succession would be unforeseen. So one that was `missed` is set aside first.
     ///
     /// A change counts until the directory shows it, even if a slice has, and even if no key was set aside for it. Bulletins and
-    /// warrants are judged by the directory.
+    /// warrants are judged by the directory, or by the charter of an added shard that has none yet.
     fn heeds(&self, Previewed { position, keys, .. }: Previewed, attesters: &Committee, missed: Option<Swap>) -> bool {
         let Some(governance) = self.state.streams.peer(ShardId::GOVERNANCE) else { return false };
-        let listed = &self.state.directory.committees[ShardId::GOVERNANCE.slot()];
+        let directory = &self.state.directory;
+        let listed =
+            self.chain.governance_beyond(directory).unwrap_or(&directory.committees[ShardId::GOVERNANCE.slot()]);
         let ordered = self.state.set_aside(ShardId::GOVERNANCE).filter(|it| listed.seat_of(&it.standby).is_none());
         let unheard = || ordered.iter().chain(&self.state.duties.previewed).chain(&missed);
         let is_known = |key| governance.committee.seat_of(key).is_some() || unheard().any(|it| it.standby == *key);

@@ -49,7 +49,7 @@ pub struct Warrant {
 
 impl Warrant {
     /// Whether a verified warrant is signed by the keys of `known`, or by later keys that follow from those.
-    pub(crate) fn is_signed_since(&self, known: &Committee) -> bool {
+    pub fn is_signed_since(&self, known: &Committee) -> bool {
         let mut signed = self.successions.iter().map(|succession| &succession.end).chain([&self.at]);
         signed.any(|certified| certified.header.signers == known.signers())
     }

@@ -598,21 +598,11 @@ fn a_dead_seat_of_governance_beside_two_liars_is_filled_though_a_shard_is_added_
     network.audit();
 }
 
-/// Until governance has sent it one, its directory is that of the genesis.
+/// Until governance has sent it one, its directory is that of the genesis. So it counts from its charter.
 #[test]
 fn also_if_two_keys_have_left_governance_since_the_genesis() {
-    let network = a_shard_is_added_as_a_dead_seat_of_governance_waits(2);
-    fixtures::expected_failure("stops-x30", "the added shard heeds no preview", || {
-        assert!(network.state().seatings().is_empty(), "the added shard heeds no preview");
-    });
-}
-
-/// The way out of stops-x30.
-#[test]
-fn that_seat_is_filled_once_the_operators_go_on_without_the_added_shard() {
     let mut network = a_shard_is_added_as_a_dead_seat_of_governance_waits(2);
-    assert_eq!(network.state().seating_awaits(&network.state().seatings()[0]), Some(C));
-    network.order(Action::GoOnWithout { shard: C });
+    assert!(network.state().seatings().is_empty(), "the added shard heeds no preview");
     network.until("C serves", |it| it.state().role(C) == Some(governance::Role::Serving));
     assert_eq!(network.state().totals().seats_replaced, 3);
     network.audit();

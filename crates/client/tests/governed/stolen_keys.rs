@@ -3,7 +3,7 @@
 
 use crate::network::{A, B, C, GOV, Network, Setting, millis, secs, standby};
 use chain::{Chain, KeyChanges, Rejected, Snapshot};
-use protocol::wire::{Agreement, CatchUp, FinalRun, Oversight, PeerMessage, SnapshotPart};
+use protocol::wire::{Agreement, CatchUp, FinalRun, Oversight, PeerMessage, Relay, SnapshotPart};
 use protocol::*;
 use std::sync::mpsc;
 use validator::Input;
@@ -46,9 +46,13 @@ fn false_bulletin(network: &Network, committee: &Committee, directory: Directory
 
 /// A rescue that hands a shard to governance's first keys.
 pub fn false_rescue(network: &Network, shard: ShardId) -> Warrant {
+    false_rescue_numbered(network, shard, 1_001)
+}
+
+fn false_rescue_numbered(network: &Network, shard: ShardId, number: u64) -> Warrant {
     let (chain, members) = (network.foremost(shard).chain(), fixtures::committee(GOV).members);
     let committee = Committee { epoch: chain.committee().epoch.next().next(), members, ..chain.committee().clone() };
-    let charter = Charter { number: 1_001, committee, start: Some(chain.tip().id()), author: fixtures::committee(GOV) };
+    let charter = Charter { number, committee, start: Some(chain.tip().id()), author: fixtures::committee(GOV) };
     let directory = false_directory(network, Change::Charter(Box::new(charter.clone())));
     false_bulletin(network, &fixtures::committee(GOV), directory).warrant(|it| *it == charter).unwrap()
 }
@@ -230,6 +234,10 @@ fn a_snapshot_after_a_false_rescue_is_refused_even_while_the_shard_is_stalled() 
 fn empty_a_disk(network: &mut Network, victim: PublicKey, lie: Option<(PublicKey, Snapshot)>) {
     network.kill([victim]);
     network.machine(victim).disk = Default::default();
+    start_far_behind(network, victim, lie);
+}
+
+fn start_far_behind(network: &mut Network, victim: PublicKey, lie: Option<(PublicKey, Snapshot)>) {
     let ((overheard, questions), liar) = (mpsc::channel(), lie.as_ref().map(|(liar, _)| *liar));
     network.meddle(move |from, to, message| match message {
         PeerMessage::Oversight(_) => to != victim,
@@ -281,6 +289,72 @@ fn nor_does_a_validator_take_it_that_has_lost_its_disk() {
         empty_a_disk(&mut network, victim, None);
         assert!(network.is_active(victim), "a true snapshot needs no word of governance");
     }
+}
+
+/// Two keys leave governance, and B is added as a third is set aside. B hears of that by a preview, and gets no slice. So its
+/// directory is still that of the genesis, of whose governance the thief now has five keys. Returns B's validators.
+fn an_added_shard_lets_a_third_key_leave() -> (Network, [PublicKey; SEATS]) {
+    let mut network = Network::start(Setting::paused(1, 10));
+    network.is_quiet = true;
+    let [late, first] = [A, GOV].map(|shard| network.committee(shard).keys());
+    first[..2].iter().for_each(|&validator| _ = network.carry_out(Action::Replace { validator, standby: None }));
+    network.kill([first[2]]);
+    network.meddle(move |from, _, it| {
+        !(matches!(it, PeerMessage::Relay(_)) && (first[5..].contains(&from) || late.contains(&from)))
+    });
+    let seating = network.order(Action::Replace { validator: first[2], standby: None });
+    network.until("the orders are out", |it| it.state().seatings()[0].aware.is_some());
+    network.order(Action::AddShard { standbys: Vec::new() });
+    let founders = network.state().directory().committee(B).unwrap().keys();
+    network.meddle(move |from, to, it| match it {
+        PeerMessage::Relay(Relay::Slice(_)) if founders.contains(&to) => false,
+        PeerMessage::Relay(_) => !first[5..].contains(&from),
+        _ => true,
+    });
+    network.see_seated(seating);
+    assert_eq!(network.foremost(B).chain().directory().version, 0);
+    (network, founders)
+}
+
+/// Only its charter shows that those keys have left: it has restarted, and so has no bulletin, and has lost its acquaintances.
+#[test]
+fn a_founder_that_has_no_directory_yet_believes_no_bulletin_by_keys_from_before_its_charter() {
+    let (mut network, founders) = an_added_shard_lets_a_third_key_leave();
+    let directory = false_directory(&network, Change::Retire(B, HistoryRoot::default()));
+    let bulletin = Box::new(false_bulletin(&network, &fixtures::committee(GOV), directory));
+    network.kill(founders);
+    founders.iter().for_each(|&key| network.machine(key).acquaintances = Default::default());
+    // Four finalize nothing, so they get no directory.
+    network.boot(founders[..4].to_vec());
+    lie(&mut network, fixtures::committee(GOV).key(Seat::new(6)), &founders[..4], |_| {
+        Some(PeerMessage::Oversight(Oversight::Bulletin(bulletin.clone())))
+    });
+    assert!(founders.iter().all(|key| !network.machines[key].retired), "some have erased their keys");
+    network.boot(founders);
+    network.until("B serves", |it| it.state().role(B) == Some(governance::Role::Serving));
+    network.audit();
+}
+
+/// The charter's number is so low that governance's true successions do not give it away.
+#[test]
+fn nor_does_it_take_a_snapshot_after_their_false_rescue() {
+    let (mut network, founders) = an_added_shard_lets_a_third_key_leave();
+    let (victim, liar) = (founders[5], founders[6]);
+    network.kill([victim]);
+    network.machine(victim).acquaintances = Default::default();
+    network.wait(secs(10));
+    let mut chain = network.restore(&network.foremost(B).chain().snapshot().unwrap());
+    let warrant = false_rescue_numbered(&network, B, 1);
+    chain.expect(Committees::new(&network.genesis).verify_warrant(warrant, &Zip215).unwrap());
+    let copy = network.machine(victim).disk.clone();
+    start_far_behind(&mut network, victim, Some((liar, false_snapshot(chain, GOV))));
+    let believed = network.validator(victim).unwrap().chain().committee().keys();
+    assert_ne!(believed, fixtures::committee(GOV).keys(), "it has taken the thief's state");
+
+    network.kill([victim]);
+    (network.machine(victim).disk, network.machine(victim).acquaintances) = (copy, Default::default());
+    start_far_behind(&mut network, victim, None);
+    assert!(network.is_active(victim), "a true snapshot needs no word of governance");
 }
 
 #[test]

@@ -113,9 +113,12 @@ impl Bulletins {
     }
 
     /// M5: its disk may know no more than the genesis. But a charter that is later than the directory which it remembers
-    /// must be by that directory's governance, or by a later one.
+    /// must be by that directory's governance, or by a later one. X5: nor is any of an added shard's by keys from before its founding.
     fn is_by_keys_that_had_left(&self, shown: &Warrant, ours: &Chain, kept: &Acquaintances) -> bool {
         let directory = self.directory(ours);
+        if ours.governance_beyond(directory).is_some_and(|author| !shown.is_signed_since(author)) {
+            return true;
+        }
         let Some(remembered) = kept.beyond(directory).first_chunk::<SEATS>() else { return false };
         let known = kept.committee(ours, directory).into_iter().chain([ours.lineage().latest()]);
         let is_later = known.map(|it| it.epoch).max() < Some(shown.charter.committee.epoch);
@@ -272,6 +275,10 @@ impl Bulletins {
         if bulletin.is_from_governance() {
             // M5: keys that have left can sign other successions that lead to the same keys, and a warrant would keep those.
             if KeyChanges::of(lineage, header.id()).bookkeeping(bulletin.other_books) != bulletin.roots.bookkeeping {
+                return false;
+            }
+            // X5: an added shard counts the keys that leave from its charter, so it must believe none from before.
+            if chain.governance_beyond(self.directory(chain)).is_some_and(|it| !lineage.is_signed_since(header, it)) {
                 return false;
             }
             // M5: its disk may know no more than the genesis, but the keys that it has seen leave are no better for that.
