@@ -289,6 +289,47 @@ fn a_shard_that_was_switched_off_takes_no_credit_by_old_keys_of_governance() {
     no_money_is_made_by_old_keys(GOV, Meanwhile::IsSwitchedOff, By::Replacements);
 }
 
+/// A is cut off and closed, and runs on. It cannot retire, since no slice of B reaches governance. Nobody would take a false credit
+/// from it, but clients, archives and the audit still believe it. So B's keys must stay, though that is the wait of money-x64.
+#[test]
+fn a_closed_shard_that_is_still_listed_takes_no_accounts_by_keys_that_have_left() {
+    let mut network = Network::start(Setting::paused(3, 3));
+    network.is_quiet = true;
+    network.carry_out(Action::Drain { shard: A });
+    let [sleepers, first, governance] = [A, B, GOV].map(|shard| network.committee(shard).keys());
+    let cursor = network.foremost(A).chain().tip().counts(B).received;
+    let mute = Vec::from_iter((0..3).map(|number| standby(number).1.key).chain(first));
+    let is_held = move |from, to, it: &PeerMessage| {
+        mute.contains(&from) && governance.contains(&to) && matches!(it, PeerMessage::Relay(Relay::Slice(_)))
+    };
+    let is_cut = move |from, to| sleepers.contains(&from) != sleepers.contains(&to);
+    network.meddle(move |from, to, it| !is_cut(from, to) && !is_held(from, to, it));
+    network.order(Action::Retire { shard: A });
+    network.until("A is closed", |it| it.state().retirement_awaits(A) == Some(B));
+    for validator in first.into_iter().take(3) {
+        if network.state().seatings().is_empty() {
+            network.order(Action::Replace { validator, standby: None });
+            network.until("the seat has changed hands, or waits for A", |it| {
+                let (state, has_left) = (it.state(), it.state().directory().seat_of(&validator).is_none());
+                has_left || state.seatings().first().is_some_and(|seating| state.seating_awaits(seating) == Some(A))
+            });
+        }
+    }
+
+    let parcel = Parcel::Accounts(vec![(address(0), Amount(1_000_000_000))]);
+    let slice = forged_slice_of(&network, B, cursor, StreamEntry::Parcel(Box::new(parcel)));
+    for to in sleepers {
+        network.give(
+            to,
+            Input::Message(first[6], PeerMessage::Relay(Relay::Slice(Box::new(slice.clone())))),
+            millis(1),
+        );
+    }
+    network.wait(secs(5));
+    assert!(!network.state().directory().is_retired(A));
+    assert_no_money_is_made(&network);
+}
+
 /// The wait outlasts the standby's time to catch up. The operators' word lasts only until the shard is heard again.
 #[test]
 fn a_seat_waits_for_a_shard_that_is_down_until_the_operators_go_on_without_it() {
