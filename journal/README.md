@@ -272,6 +272,7 @@ The fixes needed formats [2](format-2.md), [3](format-3.md) and [4](format-4.md)
 - [A validator went on signing though it could not note a change of keys (money-x39)](money-x39-acquaintances-that-were-not-written.md)
 - [A copy that came in the middle of a step widened an archive's gap (money-x53)](money-x53-a-copy-in-the-middle-of-a-step.md)
 - [An audit believed keys that its own snapshot of governance showed to have left (money-x70)](money-x70-an-audit-ignored-its-own-snapshot.md)
+- [An audit called books unbalanced on the word of keys that it had just seen leave (money-x71)](money-x71-an-audit-ignored-its-last-snapshot.md)
 - [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
 - [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
 - [A bookmark that a move leaves behind vouches for an old folder (muster-3)](muster-3-a-bookmark-left-behind.md)

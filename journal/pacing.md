@@ -9,7 +9,8 @@ cannot decide.
 
 The leader measures **congestion**: how much longer its fifth vote takes than the network alone would need. Blocks were five
 times that far apart, and at most 40 ms, unless a round itself takes longer. Both kinds are in the code; a fixed interval is
-`shortest_block_interval_ms = longest_block_interval_ms` with `block_spacing_factor = 0`.
+`shortest_block_interval_ms = longest_block_interval_ms` with `block_spacing_factor = 0`. A setting above 100 ms needs a longer
+`leader_timeout_ms`, and none counts for more than 250 ms ([leaders-x20](leaders-x20-blocks-set-too-far-apart.md)).
 
 Rush hour for 15 s on 32 AMD EPYC cores without IFMA, at `ae863df`; the first run of each was starved by the machine's host.
 

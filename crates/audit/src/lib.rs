@@ -71,17 +71,24 @@ pub async fn audit(
         if audited.as_ref().is_ok_and(Report::is_balanced) {
             return audited;
         }
-        // A shard that was added or retired meanwhile would explain it.
-        match pull(&source, genesis, ShardId::GOVERNANCE, patience).await.map(|chain| chain.directory().clone()) {
-            Ok(later) if has_other_shards(&later, &directory) => (directory, source.directory) = (later.clone(), later),
-            Ok(_) | Err(Unavailable { .. }) => return audited,
+        let Ok(governance) = pull(&source, genesis, ShardId::GOVERNANCE, patience).await else { return audited };
+        let later = governance.directory();
+        // A shard that was added or retired meanwhile would explain it. So would a thief of keys that have left.
+        let accuses = audited.as_ref().is_ok_and(|report| !report.discrepancies.is_empty());
+        if !(has_other_shards(later, &directory) || (accuses && has_other_keys(later, &source.directory))) {
+            return audited;
         }
+        (directory, source.directory) = (later.clone(), later.clone());
     }
 }
 
 /// Only a later directory counts, or a liar could lead the audit back and forth.
 fn has_other_shards(later: &Directory, known: &Directory) -> bool {
     later.version > known.version && !later.shards().eq(known.shards())
+}
+
+fn has_other_keys(later: &Directory, known: &Directory) -> bool {
+    later.version > known.version && !later.sitting().map(|it| it.signers()).eq(known.sitting().map(|it| it.signers()))
 }
 
 async fn audit_shards(

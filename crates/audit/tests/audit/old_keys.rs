@@ -7,7 +7,7 @@ use client::{Checkpoint, Client, Connector, Options, Unknown};
 use net::{Event, Links};
 use protocol::wire::{Reply, Request, SnapshotPart};
 use protocol::*;
-use ridgeline_audit::{Patience, Source, pull};
+use ridgeline_audit::{Discrepancy, Patience, Source, pull};
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
@@ -107,15 +107,16 @@ async fn nor_are_keys_believed_that_only_a_copy_shows_to_have_left() {
     assert!(!is_believed(|it| it, after_five_have_left, 5).await);
 }
 
-/// Governance's state once the last seat of A has changed hands.
-fn governance_after_a_replacement(world: &World) -> Snapshot {
+/// The states of governance and of A, once the last seat of A has changed hands.
+fn after_a_replacement(world: &World) -> [Snapshot; 2] {
     let mut now = fixtures::START;
     let grow = |chain: &mut Chain, now, entries: Vec<Entry>| {
         let mut draft = chain.draft(chain.tip(), now, Seat::new(0));
         entries.into_iter().for_each(|entry| _ = draft.add(entry, &Zip215));
         let executed = draft.finish();
-        let certified = fixtures::finalize(&chain.insert(executed).block().unwrap().header);
-        chain.finalize(&certified.certificate.verify(chain.committee(), &AlreadyChecked).unwrap());
+        let voted = fixtures::finalize(&chain.insert(executed).block().unwrap().header).certificate.statement;
+        let committed = fixtures::certify(chain.shard(), Statement { kind: Kind::Commit, ..voted }, 0..QUORUM);
+        chain.finalize(&committed.verify(chain.committee(), &Zip215).unwrap());
     };
     let order = |governance: &mut Chain, action| {
         let command = fixtures::endorse(governance.governance().unwrap().draft(action, fixtures::START));
@@ -138,7 +139,7 @@ fn governance_after_a_replacement(world: &World) -> Snapshot {
             grow(&mut chains[to], now, slices);
         }
         if chains[0].directory().seat_of(&validator).is_none() {
-            return cut(&chains[0]);
+            return [cut(&chains[0]), cut(&chains[1])];
         }
     }
     panic!("the seat has not changed hands");
@@ -153,8 +154,40 @@ async fn keys_are_not_believed_that_the_audits_own_snapshot_of_governance_shows_
     let mut served = world.network(&[cut(&forged)], &[cut(&world.shard(B))]);
     assert!(world.audit(served.clone()).await.unwrap().is_balanced());
 
-    served.snapshots.insert(ShardId::GOVERNANCE, vec![governance_after_a_replacement(&world)]);
+    let [governance, _] = after_a_replacement(&world);
+    served.snapshots.insert(ShardId::GOVERNANCE, vec![governance]);
     let audited = world.audit(served).await.map(|report| report.discrepancies);
 
     assert!(audited.unwrap_err().to_string().contains("keys of shard 0 that have been retired"));
+}
+
+/// money-x71. The same, but governance's first snapshot is from just before the change. The thief leaves out a debit.
+#[tokio::test(start_paused = true)]
+async fn books_are_not_called_unbalanced_on_the_word_of_keys_that_a_later_snapshot_shows_to_have_left() {
+    let world = World::new();
+    let (mut a, mut forged, mut b) = (world.shard(A), world.shard(A), world.shard(B));
+    crate::pay(&mut a, 30);
+    crate::deliver(&a, &mut b);
+    (0..40).for_each(|_| crate::grow(&mut forged, 0, None));
+    let mut served = world.network(&[cut(&forged)], &[cut(&b)]);
+    let [governance, _] = after_a_replacement(&world);
+    served.snapshots.get_mut(&ShardId::GOVERNANCE).unwrap().push(governance);
+
+    let audited = world.audit(served).await.map(|report| report.discrepancies);
+
+    assert!(audited.unwrap_err().to_string().contains("keys of shard 0 that have been retired"));
+}
+
+/// A change of keys in another shard does not hide a fault.
+#[tokio::test(start_paused = true)]
+async fn an_audit_that_begins_again_for_new_keys_still_finds_what_is_wrong() {
+    let mut world = World::new();
+    let [governance, a] = after_a_replacement(&world);
+    let mut served = world.network(&[a], &[cut(&world.shard(B))]);
+    served.snapshots.get_mut(&ShardId::GOVERNANCE).unwrap().push(governance);
+    Arc::make_mut(&mut world.genesis).openings[1].total = Amount(999);
+
+    let report = world.audit(served).await.unwrap();
+
+    assert!(report.discrepancies.contains(&Discrepancy::Supply { supply: Amount(1999), found: 2000 }));
 }
