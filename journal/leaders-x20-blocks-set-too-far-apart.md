@@ -11,3 +11,5 @@ Found by an independent review of [leaders-x16](leaders-x16-short-timeouts-and-g
 **Test.** `an_honest_leader_is_kept_however_far_apart_its_blocks_are_set`, in `lab/src/sim/tests/bugs.rs`.
 
 **Cost.** A wider setting is cut down without a word, so it saves less processor time than was asked for. Nothing changes at the defaults, and no format changes.
+
+**Review.** An independent review saw the test fail without the fix, and simulated timeouts from 10 ms to 5 s, with crowded machines and with round trips of 2 and 40 ms. A leader changed only with a timeout of 10 ms and the long round trip, as it does at the default intervals.

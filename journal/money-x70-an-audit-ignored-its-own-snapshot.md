@@ -11,3 +11,5 @@ reported a credit without a debit in books that were true.
 **Test.** `keys_are_not_believed_that_the_audits_own_snapshot_…`, in `audit/tests/audit/old_keys.rs`. The same story through a real client gave the same results, before and after.
 
 **Cost.** None that we know of. No format changes.
+
+**Review.** An independent review saw the test fail without the fix, and found [money-x71](money-x71-an-audit-ignored-its-last-snapshot.md). With that fixed too, 2,068 audits of real processes all balanced, through four replacements and a rescue.
