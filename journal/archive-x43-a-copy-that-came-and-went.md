@@ -7,6 +7,7 @@ If governance's word arrives together with their answers, an archive with `--acc
 
 **Fix** (G1, `Client::unless_disputed`). The client counts each shard's disputes. An answer counts only if there was none from before the question until after the answer.
 
-**Test.** `no_answer_counts_if_a_copy_has_come_and_gone_since_the_question`, in `archive/salvage.rs`. It has a copy come and go within one question. The loss itself was not played.
+**Tests.** In `archive/salvage.rs`. `no_answer_counts_if_a_copy_has_come_and_gone_since_the_question` has a copy come and go within one question.
+`nor_does_one_that_is_dropped_just_as_the_impostors_answer` plays the loss with a whole archive. Without the fix, the fare was lost in eight runs of eight.
 
 **Cost.** One more call to the client's task for each question. It was not measured.

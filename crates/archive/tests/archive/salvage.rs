@@ -6,8 +6,8 @@ use client::{Checkpoint, Connector, Subject, Unknown};
 use net::{Event, Links};
 use protocol::wire::{MAX_RUN_BLOCKS, PartId, Refusal, Reply, Request, SnapshotPart};
 use protocol::{
-    Action, Change, Committee, Directory, Epoch, Header, Height, HistoryRoot, Reading, Receipt, SEATS, Scope, Seat,
-    SecretKey, ShardId, Time, Verified, codec, fixtures,
+    Action, Change, Committee, Directory, Epoch, Header, Height, HistoryRoot, QUORUM, Reading, Receipt, SEATS, Scope,
+    Seat, SecretKey, ShardId, Time, Verified, codec, fixtures,
 };
 use ridgeline_archive::{Absence, Error, IfMissing, Progress, Scribe, Settings, calendar};
 use std::cell::Cell;
@@ -16,6 +16,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
+use tokio::sync::watch;
 
 const A: ShardId = SHARDS[0];
 const PATIENCE: Duration = Duration::from_secs(180);
@@ -45,6 +46,31 @@ struct Busy<'a> {
     lag: Option<Duration>,
     /// The archive has a key, and this is the highest height that it has signed for.
     signed: Option<&'a Cell<Height>>,
+    /// It holds back its answers about saved snapshots and the directory until this opens.
+    gate: Option<&'a Gate>,
+}
+
+/// It opens just after five validators have been asked for a saved snapshot. All that wait then answer at the same moment.
+#[derive(Default)]
+struct Gate {
+    asked: Cell<usize>,
+    opens_at: watch::Sender<Option<Instant>>,
+}
+
+impl Gate {
+    fn open(&self) {
+        self.opens_at.send_modify(|at| _ = at.get_or_insert(Instant::now() + Duration::from_millis(20)));
+    }
+
+    async fn pass(&self, request: &Request) {
+        match request {
+            Request::SavedSnapshot { .. } if self.asked.replace(self.asked.get() + 1) + 1 == QUORUM => self.open(),
+            Request::SavedSnapshot { .. } | Request::Directory { .. } => {}
+            _ => return,
+        }
+        let at = self.opens_at.subscribe().wait_for(Option::is_some).await.unwrap().unwrap();
+        tokio::time::sleep_until(at.into()).await;
+    }
 }
 
 fn all_busy_for(requests: usize) -> impl Fn(Seat) -> Busy<'static> {
@@ -89,6 +115,9 @@ async fn serve(
                 && matches!(request, Request::Snapshot { part: PartId { index: 0, .. }, .. })
             {
                 tokio::time::sleep(lag).await;
+            }
+            if let Some(gate) = busy.gate {
+                gate.pass(&request).await;
             }
             if let (Request::Archived { word, .. }, Some(signed)) = (&request, busy.signed) {
                 signed.set(signed.get().max(word.height));
@@ -683,6 +712,52 @@ async fn nor_does_one_that_comes_while_a_gap_is_being_taken_widen_it() {
         _ = follow(&world, first, &books, (saved_by, |_| &saved[..]), lying, 3 * MOMENT) => {}
     }
     assert_found(&world, listeners, &books, saved_by, all_busy_for(0), &paid).await;
+}
+
+/// The copy comes while the honest seats are slow to say what they keep, so the impostors are asked instead. Governance's
+/// word comes together with their answers, and the copy is dropped.
+#[tokio::test]
+async fn nor_does_one_that_is_dropped_just_as_the_impostors_answer() {
+    let (mut world, mut listeners) = found_with(day(FIRST_DAY).start, &[A, ShardId::GOVERNANCE]);
+    world.deliver();
+    let base = world.chain(A).snapshot().unwrap();
+    let (books, paid, present) = pay(&mut world);
+    let (saved, mut copy, gate) = ([base, present], world.directory().clone(), Gate::default());
+    let (mut committee, unused) =
+        (Committee { epoch: Epoch(1), ..world.chain(A).committee().clone() }, Cell::default());
+    let impostors = Seat::all().skip(2).map(|seat| {
+        let (listener, member) = (TcpListener::bind("127.0.0.1:0").unwrap(), &mut committee.members[seat.index()]);
+        member.key = fixtures::validator_key(ShardId(9), seat).public();
+        member.endpoint = listener.local_addr().unwrap().to_string();
+        let busy = Busy { blocks: usize::MAX, gate: Some(&gate), ..Busy::default() };
+        serve(&world, &saved[1..], busy, (ShardId(9), seat), listener, &unused)
+    });
+    let impostors = futures_util::future::join_all(impostors);
+    copy.apply(&Change::Committee(committee));
+    let news = prove(&world, ShardId::GOVERNANCE, Directory { version: copy.version, ..world.directory().clone() });
+    let governance = Seat::all().zip(listeners.split_off(SEATS)).map(|(seat, listener)| {
+        let busy = Busy { copy: Some(&news), gate: Some(&gate), ..Busy::default() };
+        serve(&world, &saved, busy, (ShardId::GOVERNANCE, seat), listener, &unused)
+    });
+    // The copy may come at a moment when the impostors are asked nothing.
+    let governance_speaks_anyway = async {
+        tokio::time::sleep(4 * MOMENT).await;
+        gate.open();
+        std::future::pending::<()>().await
+    };
+    let copy = prove(&world, A, copy);
+    let saved_by = |seat: Seat| &saved[usize::from(seat.index() < 2)..];
+    let lying = |seat: Seat| match seat.index() {
+        0 => Busy { copy: Some(&copy), ..Busy::default() },
+        1 => Busy::default(),
+        _ => Busy { saved: 1, is_mute: true, ..Busy::default() },
+    };
+    let others =
+        futures_util::future::join3(impostors, futures_util::future::join_all(governance), governance_speaks_anyway);
+    tokio::select! {
+        _ = others => unreachable!("they serve for ever"),
+        () = assert_found(&world, listeners, &books, saved_by, lying, &paid) => {}
+    }
 }
 
 /// Two archives share a database. The first ends the shard with a gap. The second has not heard of the retirement, and
