@@ -29,6 +29,12 @@ pub(crate) fn write_block(sql: &mut dyn Connection, shard: ShardId, block: Block
     sql.query(query, &values![shard, block.height, block.hash.0]).map(drop)
 }
 
+/// Whether a block of that height is written, or a gap ends at it.
+pub(crate) fn has_block(sql: &mut dyn Connection, shard: ShardId, height: Height) -> Result<bool, Error> {
+    let query = "SELECT hash FROM subtrees WHERE shard = $1 AND level = 0 AND position = $2";
+    Ok(!sql.query(query, &values![shard, height])?.is_empty())
+}
+
 /// Whether another block is written at that height.
 pub(crate) fn contradict(sql: &mut dyn Connection, shard: ShardId, block: BlockId) -> Result<bool, Error> {
     let query = "SELECT hash FROM subtrees WHERE shard = $1 AND level = 0 AND position = $2 AND hash <> $3";

@@ -96,14 +96,18 @@ impl Scribe {
             // If a gap hides the root, the state after that gap may be false too. So is one that pays after the notice's height.
             let query = "SELECT height FROM transfers WHERE shard = $1 AND height > $2 LIMIT 1";
             let pays_later = !sql.query(query, &values![shard, history.height])?.is_empty();
-            if pays_later || (root.is_none() && confirmed.height < history.height) {
+            let is_all_confirmed = confirmed.height >= history.height;
+            if pays_later || (root.is_none() && !is_all_confirmed) || has_gap_past(sql, &confirmed, history.height)? {
                 let route = |bucket| directory.placement.route(bucket);
-                // Its last state is lost too, so nothing bounds the expiries that it has used.
-                let mut used = ClosedExpiries::default();
-                used.close(Time(0)..=Time(u64::MAX), Time(0));
-                record_gap(sql, &written, calendar::now(), &used, directory.version, route)?;
+                let (mut used, mut until, mut last) = (ClosedExpiries::default(), Time(0), &confirmed);
+                if !is_all_confirmed {
+                    // Its last state is lost too, so nothing bounds the expiries that it has used.
+                    used.close(Time(0)..=Time(u64::MAX), Time(0));
+                    (until, last) = (calendar::now(), &written);
+                }
+                record_gap(sql, &written, until, &used, directory.version, route)?;
                 // Readers learn from these counts which shards exist, and it may have filled a new one during the gap.
-                let counts: Vec<_> = directory.committees.iter().map(|peer| written.counts(peer.shard())).collect();
+                let counts: Vec<_> = directory.committees.iter().map(|peer| last.counts(peer.shard())).collect();
                 sql.query("UPDATE shards SET counts = $2 WHERE shard = $1", &values![shard, codec::encode(&counts)])?;
             }
             widen_gaps(sql, shard)?;
@@ -126,6 +130,13 @@ impl Scribe {
             Ok(Ok(true))
         })?
     }
+}
+
+/// Whether a gap after the confirmed mark ends above the notice's height. The root says nothing of the state there.
+fn has_gap_past(sql: &mut dyn Connection, confirmed: &Progress, end: Height) -> Result<bool, Error> {
+    let query = "SELECT from_height FROM gaps WHERE shard = $1 AND from_height >= $2 ORDER BY from_height DESC LIMIT 1";
+    let Some(mut row) = sql.query(query, &values![confirmed.shard, confirmed.height])?.pop() else { return Ok(false) };
+    Ok(Height(row.number()?) >= end || !subtrees::has_block(sql, confirmed.shard, end)?)
 }
 
 fn doubt(sql: &mut dyn Connection, shard: ShardId) -> Result<(), Error> {

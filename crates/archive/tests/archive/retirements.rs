@@ -678,6 +678,128 @@ fn assert_false_forward_is_not_awaited(amendment: &str) {
     assert_eq!(books.history(rider, &token_of(&paid)).err(), None);
 }
 
+/// The archive has all the true blocks, and has not heard of the retirement. It goes on from a thief's later state.
+/// Then it hears. The true blocks alone lead to the notice's root.
+fn end_after_false_state(
+    world: &mut World,
+    books: &mut Books,
+    is_confirmed: bool,
+    mut forged: World,
+    afterwards: impl FnOnce(&mut World),
+) {
+    retire(world);
+    books.catch_up(world, SHARDS);
+    if is_confirmed {
+        confirm(books);
+    }
+    outgrow(&mut forged, world);
+    books.skip(&forged, RETIRING).unwrap();
+    afterwards(&mut forged);
+    books.catch_up(&forged, [RETIRING]);
+    assert_eq!(close(books, world, IfMissing::Wait), Ok(true));
+}
+
+#[test]
+fn a_false_state_after_the_true_blocks_denies_no_fare() {
+    in_both_databases(|open| {
+        let mut world = World::new();
+        let (mut books, forged) = (open(&world), world.clone());
+        world.pass(DAY);
+        let paid = world.pay(world.wallet_in(RETIRING), WALLETS, 250, "");
+        end_after_false_state(&mut world, &mut books, false, forged, |_| {});
+
+        let answer = look_up(&books, &paid);
+        assert!(matches!(answer, Err(Error::Gap { shard: RETIRING, .. })), "{answer:?}");
+    });
+}
+
+/// In the thief's state the rider has gone to the wrong shard, or has not left.
+#[test]
+fn nor_does_it_hide_the_riders_later_fares() {
+    for is_moved in [true, false] {
+        let mut world = World::new();
+        let (mut books, mut forged, rider) = (Books::in_sqlite(&world), world.clone(), world.wallet_in(RETIRING));
+        if is_moved {
+            forged.move_to(rider, SHARDS[1]);
+        }
+        world.move_to(rider, SHARDS[2]);
+        end_after_false_state(&mut world, &mut books, false, forged, |_| {});
+
+        world.pay(rider, WALLETS, 250, "");
+        world.pass(2 * DAY);
+        books.catch_up(&world, [SHARDS[1]]);
+        let page = books.archive.history(fixtures::address(rider), Cursor::END, 9, &ReadToken::default()).unwrap();
+        assert!(page.freshness.as_of < world.time - DAY, "it lacks the fare: {page:?}");
+        books.catch_up(&world, OTHERS);
+        assert_eq!(books.history(rider, &ReadToken::default()).map(|it| it.len()), Ok(1), "moved: {is_moved}");
+    }
+}
+
+/// The thief's blocks after that state have no transfer. The mark covers all the true ones, so nothing is lost.
+#[test]
+fn nor_is_a_credit_shown_that_lands_after_it() {
+    let mut world = World::new();
+    let (mut books, forged, [rider, payer, _]) =
+        (Books::in_sqlite(&world), world.clone(), SHARDS.map(|shard| world.wallet_in(shard)));
+    end_after_false_state(&mut world, &mut books, true, forged, |forged| {
+        forged.pay(payer, rider, 99, "forged");
+        forged.deliver();
+    });
+
+    assert_eq!(books.history(rider, &ReadToken::default()), Ok(Vec::new()));
+}
+
+/// The root needs only subtrees that are peaks of the longer history too, so a thief can show the true ones.
+#[test]
+fn a_gap_across_the_notices_height_does_not_prove_the_state_at_its_end() {
+    let mut world = World::new();
+    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(RETIRING));
+    let paid = world.pay(rider, WALLETS, 250, "");
+    world.block(RETIRING, []);
+    retire(&mut world);
+    let end = world.directory().retirement(RETIRING).unwrap().history.height;
+    let past = 2 * (end.0 + 1).next_power_of_two();
+    let mut forged = World::new();
+    (0..past).for_each(|_| forged.block(RETIRING, []));
+    books.catch_up(&world, OTHERS);
+    books.skip(&forged, RETIRING).unwrap();
+    // These are the rows that a state with such peaks would give.
+    let mut whole = Books::in_sqlite(&world);
+    whole.catch_up(&world, [RETIRING]);
+    let copy = format!(
+        "ATTACH '{}' AS whole; INSERT OR REPLACE INTO subtrees SELECT * FROM whole.subtrees WHERE level > 0",
+        whole.location
+    );
+    rusqlite::Connection::open(books.location.to_string()).unwrap().execute_batch(&copy).unwrap();
+    assert!(end.0 % 2 == 1, "the root must not need the last block's own hash");
+
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
+    let answer = look_up(&books, &paid);
+    assert!(matches!(answer, Err(Error::Gap { shard: RETIRING, .. })), "{answer:?}");
+}
+
+/// Nobody lies. The archive has missed only empty blocks of a drained shard, just before that retired.
+#[test]
+fn a_gap_after_the_confirmed_end_stops_no_later_denial() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    drain(&mut world, |_, _| true);
+    world.deliver();
+    books.catch_up(&world, SHARDS);
+    confirm(&books);
+    world.block(RETIRING, []);
+    books.skip(&world, RETIRING).unwrap();
+    retire(&mut world);
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
+
+    let never_sent = world.transfer(0, 1, 5, "").transfer;
+    world.pass(2 * DAY);
+    books.catch_up(&world, OTHERS);
+    let absence = Absence::Expired(never_sent.expiry);
+    assert_eq!(books.archive.transfer(never_sent.id(), absence, &ReadToken::default()), Ok(None));
+    assert!(books.money(World::new().wallet_in(RETIRING), "2020-03-03").is_ok());
+}
+
 /// Nobody lies. The archive is behind with the shard that the credit was sent on to.
 #[test]
 fn a_true_forward_is_still_awaited_after_the_end() {
