@@ -3,7 +3,7 @@
 use super::rows::{date_of, passed_after, steady_time_of};
 use super::{Scribe, advance, checkpoint_rows, lock, replace_checkpoint};
 use crate::progress::Progress;
-use crate::sql::{Connection, Durability, values};
+use crate::sql::{Connection, Durability, Value, values};
 use crate::{Database, Error, calendar, subtrees};
 use chain::Chain;
 use protocol::{Bucket, ClosedExpiries, Directory, Generation, Height, Retirement, Route, ShardId, Time, codec};
@@ -134,9 +134,30 @@ impl Scribe {
 
 /// Whether a gap after the confirmed mark ends above the notice's height. The root says nothing of the state there.
 fn has_gap_past(sql: &mut dyn Connection, confirmed: &Progress, end: Height) -> Result<bool, Error> {
+    let Some(start) = last_gap_after(sql, confirmed)? else { return Ok(false) };
+    Ok(start >= end || !subtrees::has_block(sql, confirmed.shard, end)?)
+}
+
+/// The height before the shard's last gap, unless this mark covers that gap.
+fn last_gap_after(sql: &mut dyn Connection, mark: &Progress) -> Result<Option<Height>, Error> {
     let query = "SELECT from_height FROM gaps WHERE shard = $1 AND from_height >= $2 ORDER BY from_height DESC LIMIT 1";
-    let Some(mut row) = sql.query(query, &values![confirmed.shard, confirmed.height])?.pop() else { return Ok(false) };
-    Ok(Height(row.number()?) >= end || !subtrees::has_block(sql, confirmed.shard, end)?)
+    sql.query(query, &values![mark.shard, mark.height])?.pop().map(|mut row| row.number().map(Height)).transpose()
+}
+
+/// G2: until a mark covers a gap, the state at its end may be a thief's, and hold any shard's buckets. So the handovers
+/// after it go beside the gap's own owners, which count only for a bucket that readers have followed to this shard.
+pub(super) fn write_handovers(sql: &mut dyn Connection, chain: &Chain, rows: &[&[Value]]) -> Result<(), Error> {
+    if rows.is_empty() {
+        return Ok(());
+    }
+    let confirmed = Progress::confirmed(sql, chain.shard())?;
+    if last_gap_after(sql, &confirmed)?.is_none() {
+        return sql.insert("owners", rows);
+    }
+    let query = "INSERT INTO owners_after_gaps (bucket, generation, shard, steady_time, gap_shard, directory_version)
+                 VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING";
+    let author = values![chain.shard(), chain.directory().version];
+    rows.iter().try_for_each(|&row| sql.query(query, &[row, &author].concat()).map(drop))
 }
 
 fn doubt(sql: &mut dyn Connection, shard: ShardId) -> Result<(), Error> {
@@ -169,8 +190,13 @@ fn delete_disproven(sql: &mut dyn Connection, chain: &Chain) -> Result<(), Error
     }
     let ledger = chain.ledger();
     for (bucket, held) in Bucket::all().filter_map(|bucket| Some((bucket, ledger.as_ref()?.generation(bucket)?))) {
-        let query = "DELETE FROM owners WHERE bucket = $1 AND generation = $2 AND steady_time >= $3 RETURNING shard";
-        deleted += sql.query(query, &values![bucket, held.next(), mark.passed])?.len();
+        // This state may be a thief's too, and claim any bucket. Another shard's handover must stay.
+        let is_first_owner = chain.genesis().directory.placement.route(bucket) == Route { shard, generation: held };
+        let query = "DELETE FROM owners WHERE bucket = $1 AND generation = $2 AND steady_time >= $3
+                     AND ($4 = CAST(1 AS BIGINT)
+                          OR EXISTS (SELECT 1 FROM owners WHERE bucket = $1 AND generation = $5 AND shard = $6))
+                     RETURNING shard";
+        deleted += sql.query(query, &values![bucket, held.next(), mark.passed, is_first_owner, held, shard])?.len();
     }
     if deleted > 0 { note_deletion(sql) } else { Ok(()) }
 }

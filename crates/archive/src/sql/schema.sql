@@ -103,7 +103,8 @@ CREATE TABLE owners (
 ) /* clustered */;
 
 -- Where each bucket that has ever moved was at the end of a gap. It says that `gap_shard` is done with the bucket's
--- earlier generations, and nothing about how far any other shard is written.
+-- earlier generations, and nothing about how far any other shard is written. The handovers that `gap_shard` makes
+-- before a mark covers the gap are here too, with `steady_time` as in `owners`.
 CREATE TABLE owners_after_gaps (
     bucket BIGINT NOT NULL,
     gap_shard BIGINT NOT NULL,

@@ -800,6 +800,54 @@ fn a_gap_after_the_confirmed_end_stops_no_later_denial() {
     assert!(books.money(World::new().wallet_in(RETIRING), "2020-03-03").is_ok());
 }
 
+/// In the thief's state the shard holds an account that it never had. Its blocks may hand that on.
+fn mislead_about_a_stranger(world: &mut World, books: &mut Books, mut forged: World, then: impl FnOnce(&mut World)) {
+    forged.move_to(forged.wallet_in(SHARDS[1]), RETIRING);
+    books.skip(&forged, RETIRING).unwrap();
+    then(&mut forged);
+    books.catch_up(&forged, [RETIRING]);
+    outgrow(world, &forged);
+    retire(world);
+    assert_eq!(close(books, world, IfMissing::RecordGap), Ok(true));
+}
+
+/// While the archive is behind with the rider's shard it must say so, and afterwards it must list the fare.
+fn assert_next_fare_is_awaited(world: &mut World, books: &mut Books, rider: u64) {
+    world.pay(rider, WALLETS, 250, "");
+    world.pass(2 * DAY);
+    books.catch_up(world, OTHERS.into_iter().filter(|&shard| Some(shard) != world.holder(rider)));
+    let page = books.archive.history(fixtures::address(rider), Cursor::END, 9, &ReadToken::default()).unwrap();
+    assert!(page.freshness.as_of < world.time - DAY, "it lacks the fare: {page:?}");
+    books.catch_up(world, OTHERS);
+    assert_eq!(books.history(rider, &ReadToken::default()).map(|it| it.len()), Ok(1));
+}
+
+/// The thief's handover has the key of the account's second true one.
+#[test]
+fn a_false_state_does_not_move_the_account_of_another_shard() {
+    in_both_databases(|open| {
+        let mut world = World::new();
+        let (mut books, forged, rider) = (open(&world), world.clone(), world.wallet_in(SHARDS[1]));
+        mislead_about_a_stranger(&mut world, &mut books, forged, |forged| forged.move_to(rider, SHARDS[1]));
+        world.move_to(rider, SHARDS[2]);
+        books.catch_up(&world, OTHERS);
+        assert_next_fare_is_awaited(&mut world, &mut books, rider);
+        world.move_to(rider, SHARDS[1]);
+        books.catch_up(&world, OTHERS);
+    });
+}
+
+#[test]
+fn nor_does_it_delete_another_shards_handover() {
+    let mut world = World::new();
+    let (mut books, forged, rider) = (Books::in_sqlite(&world), world.clone(), world.wallet_in(SHARDS[1]));
+    world.move_to(rider, SHARDS[2]);
+    world.move_to(rider, SHARDS[1]);
+    books.catch_up(&world, OTHERS);
+    mislead_about_a_stranger(&mut world, &mut books, forged, |_| {});
+    assert_next_fare_is_awaited(&mut world, &mut books, rider);
+}
+
 /// Nobody lies. The archive is behind with the shard that the credit was sent on to.
 #[test]
 fn a_true_forward_is_still_awaited_after_the_end() {
