@@ -207,6 +207,12 @@ impl Coverage {
         self.unproven.iter().any(|it| it.mark.shard == shard && time >= it.mark.passed) && self.of(shard).retired
     }
 
+    /// Of each ended shard that has such blocks: the height after which they come, and the last.
+    pub fn hidden_for_good(&self) -> impl Iterator<Item = (ShardId, Height, Height)> {
+        let ended = self.unproven.iter().filter(|it| self.of(it.mark.shard).retired);
+        ended.map(|it| (it.mark.shard, it.mark.height, it.last))
+    }
+
     pub fn of(&self, shard: ShardId) -> Progress {
         self.shards.get(usize::from(shard.0)).cloned().unwrap_or_else(|| Progress::none(shard))
     }

@@ -2,11 +2,13 @@
 
 use super::rows::{date_of, passed_after, steady_time_of};
 use super::{Scribe, advance, checkpoint_rows, lock, replace_checkpoint};
-use crate::progress::Progress;
+use crate::progress::{Coverage, Progress};
 use crate::sql::{Connection, Durability, Value, values};
 use crate::{Database, Error, calendar, subtrees};
 use chain::Chain;
-use protocol::{Bucket, ClosedExpiries, Directory, Generation, Height, Retirement, Route, ShardId, Time, codec};
+use protocol::{
+    Bucket, ClosedExpiries, Directory, Generation, Genesis, Height, Retirement, Route, ShardId, Time, codec,
+};
 use std::sync::Arc;
 
 /// What to do about a retired shard whose last blocks are not written.
@@ -199,6 +201,21 @@ fn delete_disproven(sql: &mut dyn Connection, chain: &Chain) -> Result<(), Error
         deleted += sql.query(query, &values![bucket, held.next(), mark.passed, is_first_owner, held, shard])?.len();
     }
     if deleted > 0 { note_deletion(sql) } else { Ok(()) }
+}
+
+/// G2: a thief's state can hold any account, so the hidden rows of an ended shard may have the keys of these movements.
+/// Each generation has one owner, so no true row is in their way.
+pub(super) fn make_way(sql: &mut dyn Connection, genesis: &Genesis, movements: &[&[Value]]) -> Result<(), Error> {
+    let query = "DELETE FROM movements WHERE account = $1 AND generation = $2 AND height = $3 AND step = $4
+                 AND shard = $5 AND height > $6 AND height <= $7";
+    for (shard, after, last) in Coverage::load(sql, genesis)?.hidden_for_good() {
+        for row in movements {
+            let [account, _time, generation, height, step, ..] = row else { unreachable!("it has every column") };
+            let key = [account, generation, height, step].map(Value::clone);
+            sql.query(query, &[&key[..], &values![shard, after, last]].concat())?;
+        }
+    }
+    Ok(())
 }
 
 /// A table may be empty now. The commit notes again which are not.

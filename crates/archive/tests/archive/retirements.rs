@@ -848,6 +848,38 @@ fn nor_does_it_delete_another_shards_handover() {
     assert_next_fare_is_awaited(&mut world, &mut books, rider);
 }
 
+/// The thief's fare has the same generation and height as a true one in another shard.
+#[test]
+fn nor_do_its_movements_keep_out_another_shards() {
+    const HEIGHT: Height = Height(2_000);
+    let pay_at_height = |world: &mut World, rider| {
+        let shard = world.holder(rider).unwrap();
+        while world.chain(shard).tip().id().height.next() < HEIGHT {
+            world.block(shard, []);
+        }
+        let paid = world.pay(rider, WALLETS, 250, "");
+        assert_eq!(paid.settlement.position.height, HEIGHT);
+        paid
+    };
+    in_both_databases(|open| {
+        let mut world = World::new();
+        let (mut books, forged, rider) = (open(&world), world.clone(), world.wallet_in(SHARDS[1]));
+        mislead_about_a_stranger(&mut world, &mut books, forged, |forged| drop(pay_at_height(forged, rider)));
+        world.move_to(rider, SHARDS[2]);
+        let paid = pay_at_height(&mut world, rider);
+        books.catch_up(&world, [SHARDS[1]]);
+
+        let scribe = books.scribe(SHARDS[2]);
+        while let Some(run) = world.run_for(scribe, 999) {
+            take(scribe, run).unwrap();
+        }
+        assert!(matches!(scribe.write(), Err(Error::Database(_))), "the keys are not the same");
+        assert_eq!(scribe.write(), Ok(()));
+        let history = books.history(rider, &ReadToken::default()).unwrap();
+        assert_eq!(Vec::from_iter(history.iter().map(|it| it.transfer().unwrap().settlement)), [paid.settlement]);
+    });
+}
+
 /// Nobody lies. The archive is behind with the shard that the credit was sent on to.
 #[test]
 fn a_true_forward_is_still_awaited_after_the_end() {
