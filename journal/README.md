@@ -134,6 +134,7 @@ The fixes needed formats [2](format-2.md), [3](format-3.md) and [4](format-4.md)
 - [The notice's root vouched for a false state above it (archive-x50)](archive-x50-a-false-state-after-the-true-blocks.md)
 - [A retired shard's false state moved the accounts of other shards (archive-x51)](archive-x51-a-false-state-moved-a-strangers-account.md)
 - [A false movement kept another shard from being archived (archive-x52)](archive-x52-a-false-movement-kept-out-a-true-one.md)
+- [A false block that could not be written kept false fares on show (archive-x53)](archive-x53-a-false-block-that-could-not-be-written.md)
 - [One ride was charged twice, or opened by another fare (clients-1, clients-2, clients-8)](clients-1-one-ride-two-charges.md)
 - [A gateway's false 404 made a gate charge again (clients-2)](clients-2-a-false-404.md)
 - [Operators read one command, and signed another (clients-3)](clients-3-text-that-steers-a-terminal.md)

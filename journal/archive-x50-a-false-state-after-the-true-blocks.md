@@ -18,3 +18,6 @@ If the mark covers the notice's height, no transfer is lost. Then this gap holds
 
 **Cost.** A true state above the notice's height cannot be told from a thief's. If an archive goes on from one before its mark covers that height, a transfer that it lacks is `gap` from then on,
 as when the shard's last blocks are lost. No table has changed.
+
+**Review.** An independent review ran 24 random honest histories with moves, marks and a retirement, before and after the fix. Without gaps every answer was the same.
+With gaps, only `whole_since` differed, in six histories, which is the cost above.

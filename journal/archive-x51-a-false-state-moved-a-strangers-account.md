@@ -14,3 +14,6 @@ A gap deletes a handover only if the genesis or an earlier handover shows that i
 
 **Cost.** Two more look-ups in a write that holds a handover. For about half a minute after a gap, each handover is a statement of its own. Neither was measured.
 No table has changed, and an older reader understands the rows. Rows that a thief has left in a database before this fix are not mended.
+
+**Review.** An independent review began 24 random histories in a SQLite database with the build before this fix, and finished them with this one. Every answer was the same as from this build alone.
+It also saw both tests pass on PostgreSQL.

@@ -12,3 +12,6 @@ To find all such rows when the shard ends would take a scan of the whole table.
 
 **Cost.** The write that meets such a row fails once, and until the retired shard is ended it goes on failing.
 After any failed write, an archive that has such hidden rows makes one more statement for each movement and each such shard. That was not measured. No table has changed.
+
+**Review.** An independent review made every write count as a retry in 24 random honest histories with gaps and a retirement, and no row was deleted.
+It found that the same clash in the other order stopped the retired shard from being ended: [archive-x53](archive-x53-a-false-block-that-could-not-be-written.md).

@@ -123,7 +123,15 @@ impl<'a> Follower<'a> {
 
     fn step(&mut self, scribe: &mut Option<Scribe>) -> Result<(), Error> {
         let Shared { database, settings, .. } = self.shared;
-        scribe.as_mut().map_or(Ok(()), Scribe::write)?;
+        if let Some(ours) = scribe
+            && let Err(error) = ours.write()
+        {
+            // G2: a thief's block can fail at every try, and the shard must be ended all the same.
+            if !(matches!(error, Error::Database(_)) && self.end().is_some() && ours.is_kept_out()?) {
+                return Err(error);
+            }
+            *scribe = self.resume()?;
+        }
         if !self.source.hears_governance() {
             self.complain(
                 &"no recent header of governance shows which keys sit. Check governance, and this machine's clock",

@@ -1,6 +1,6 @@
 //! The two ways in which a shard's rows stop following its blocks: some blocks are lost, or the shard retires.
 
-use super::rows::{date_of, passed_after, steady_time_of};
+use super::rows::{date_of, key_of_movement, passed_after, steady_time_of};
 use super::{Scribe, advance, checkpoint_rows, lock, replace_checkpoint};
 use crate::progress::{Coverage, Progress};
 use crate::sql::{Connection, Durability, Value, values};
@@ -210,9 +210,7 @@ pub(super) fn make_way(sql: &mut dyn Connection, genesis: &Genesis, movements: &
                  AND shard = $5 AND height > $6 AND height <= $7";
     for (shard, after, last) in Coverage::load(sql, genesis)?.hidden_for_good() {
         for row in movements {
-            let [account, _time, generation, height, step, ..] = row else { unreachable!("it has every column") };
-            let key = [account, generation, height, step].map(Value::clone);
-            sql.query(query, &[&key[..], &values![shard, after, last]].concat())?;
+            sql.query(query, &[&key_of_movement(row)[..], &values![shard, after, last]].concat())?;
         }
     }
     Ok(())

@@ -802,6 +802,74 @@ async fn an_archive_whose_shard_another_has_ended_signs_for_it_once_it_hears() {
     }
 }
 
+/// The thief's state holds an account of another shard. Its first fare is written. Its second has the key of a true
+/// movement, so that write fails at every try. Then the archive hears of the retirement.
+#[tokio::test]
+async fn a_block_that_cannot_be_written_does_not_keep_a_thiefs_fare_on_show() {
+    let (mut world, mut listeners) = found_with(day(FIRST_DAY).start, &[A, ShardId::GOVERNANCE]);
+    let (mut books, mut forged, rider) = (Books::in_sqlite(&world), world.clone(), world.wallet_in(SHARDS[1]));
+    let reach = |world: &mut World, shard, height| {
+        while world.chain(shard).tip().id().height < Height(height) {
+            world.block(shard, []);
+        }
+    };
+    forged.move_to(rider, A);
+    books.skip(&forged, A).unwrap();
+    let false_fare = forged.pay(rider, WALLETS, 99, "forged").settlement.id;
+    reach(&mut forged, A, 200);
+    books.catch_up(&forged, [A]);
+    books.scribe(A).checkpoint().unwrap();
+    let saved = [forged.chain(A).snapshot().unwrap()];
+    forged.pay(rider, WALLETS, 250, "");
+
+    world.move_to(rider, SHARDS[2]);
+    let before = world.directory().clone();
+    reach(&mut world, SHARDS[2], 200);
+    assert_eq!(world.pay(rider, WALLETS, 250, "").settlement.position.height, Height(201));
+    reach(&mut world, A, 300);
+    retire(&mut world, &mut books);
+    let is_shown = || {
+        let answer = books.archive.transfer(false_fare, Absence::AsOf(Default::default()), &Default::default());
+        matches!(answer, Ok(Some(_)))
+    };
+    assert!(is_shown());
+
+    let (asked, news) = (Cell::default(), prove(&world, ShardId::GOVERNANCE, world.directory().clone()));
+    let (present, governance) = ([world.chain(A).snapshot().unwrap()], listeners.split_off(SEATS));
+    world.block(A, []);
+    let show = |world, saved, shard, copy, listeners: &[TcpListener]| {
+        let (busy, copies) = (Busy { copy, ..Busy::default() }, listeners.iter().map(|it| it.try_clone().unwrap()));
+        let serve = |(seat, it)| serve(world, saved, busy, (shard, seat), it, &asked);
+        futures_util::future::join_all(Vec::from_iter(Seat::all().zip(copies).map(serve)))
+    };
+    let wait_until = async |is_so: &dyn Fn() -> bool| {
+        while !is_so() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let has_ended = || books.archive.progress().unwrap().iter().any(|it| it.shard == A && it.retired);
+    let story = async {
+        let has_tried = async {
+            wait_until(&|| asked.get() > Height(200)).await;
+            tokio::time::sleep(MOMENT).await;
+        };
+        tokio::select! {
+            _ = show(&forged, &saved, A, None, &listeners) => unreachable!("they serve for ever"),
+            () = has_tried => {}
+        }
+        tokio::select! {
+            _ = show(&world, &present, A, None, &listeners) => unreachable!("they serve for ever"),
+            _ = show(&world, &present, ShardId::GOVERNANCE, Some(&news), &governance) => unreachable!("so do they"),
+            () = wait_until(&has_ended) => {}
+        }
+    };
+    let (story, folder) = (async { drop(tokio::time::timeout(PATIENCE, story).await) }, tempfile::tempdir().unwrap());
+    let connector = connector(&world, (before, None), folder.path());
+    let ended = ridgeline_archive::follow(connector, settings(&books, None), story).await;
+    assert_eq!((is_shown(), has_ended()), (false, true));
+    ended.unwrap();
+}
+
 /// The archive asks in this way. Any answer from between the copy's coming and its going may be an impostor's.
 #[tokio::test]
 async fn no_answer_counts_if_a_copy_has_come_and_gone_since_the_question() {
