@@ -5,9 +5,11 @@ transfers by id, `pay --resend` said of a paid fare: "never executed … you may
 
 **Cause.** SQLite keeps no checksums. A fare that was found was verified, but nothing checked a search that found none.
 
-**Fix.** A search that one changed entry leads astray ends beside that entry. So before it says "not found", the archive checks that the entries on both sides agree
-with their rows, and otherwise says that its database is damaged. It also checks that the row which it finds is of the id that was asked for.
+**Fix.** The archive checks that the row which it finds is of the transfer that was asked for. At first it also checked the entries on both sides of one that it did not find.
+The second table of [clients-x33](clients-x33-silent-damage-to-the-archive.md) has replaced that check.
 
-**Test.** `a_flipped_bit_in_an_entry_of_the_index_denies_no_paid_fare`, in `crates/archive/tests/archive/damage.rs`, harms each byte of each entry.
+**Test.** `a_flipped_bit_in_the_transfers_or_their_indexes_denies_no_paid_fare`, in `crates/archive/tests/archive/damage.rs`, harms each byte of each entry.
 
-**Cost.** Four small queries for each "not found" in SQLite. Other damage still gets through: [clients-x33](clients-x33-silent-damage-to-the-archive.md).
+**Cost.** One hash for each transfer that is found by its id.
+
+**Review.** An independent review saw the first check report no damage in a sound database that an archive and its standby were writing, but it missed a lost write, and did nothing in PostgreSQL.

@@ -1,15 +1,19 @@
-# Silent damage to an archive's database can deny a paid fare (clients-x33)
+# A lost entry of the archive's index denied a paid fare (clients-x33)
 
-Open.
+**How it showed.** One flipped bit lowered the count of entries in a page of SQLite's index. The fare whose entry was gone was then "never executed", and its payer might pay again.
+A write that the disk had lost did the same, and so did a row that was missing in PostgreSQL.
 
-**How it shows.** One flipped bit lowers the count of entries in a page of SQLite's index. The fare whose entry is gone is then "never executed", and its payer may pay again.
-A write that the disk has lost should do the same, and a list can lack a line likewise. Those two were not tried.
+**Cause.** SQLite keeps no checksums, and nor does PostgreSQL 15 unless it is told to. The archive believed one search that found no row.
+The check of [clients-x32](clients-x32-a-flipped-bit-denied-a-fare.md) looked at the entries around the missing one, and those were sound.
 
-**Cause.** SQLite keeps no checksums, and nor does PostgreSQL 15 unless it is told to. The archive believes its database where that says that it has no such row.
+**Fix.** Each transfer's id is also written to a second table, `ids`, in the same transaction. A transfer is "not found" only if both tables lack it. If only `ids` has it,
+the archive says that its database is damaged. The two share no page, so it takes damage in two places to hide a transfer. A checksum on each page would not have caught a lost write, since the old page is sound.
 
-**What was tried.** [clients-x32](clients-x32-a-flipped-bit-denied-a-fare.md) checks the entries around the one that is missing. That catches a changed entry, but not one that is gone: its neighbours are sound.
-Only the table would show it, and reading that for each answer takes as long as the archive is large.
+**Tests.** In `crates/archive/tests/archive/damage.rs`, `a_flipped_bit_in_the_transfers_or_their_indexes_denies_no_paid_fare` harms each byte of the pages' headers, of each entry of the index and of `ids`, and of one transfer's row.
+`a_write_that_the_disk_has_lost_denies_no_paid_fare` and `a_row_that_postgres_has_lost_denies_no_paid_fare` try the other two cases. All three failed before.
+`a_sound_database_is_never_called_damaged_while_it_is_written` asks both databases while an archive and its standby write. It fails if `ids` is asked last.
 
-**What would mend it.** A checksum on each page, or entries that name their successors. Either changes the database's format, and neither was built.
-
-**Test.** `an_index_that_has_lost_an_entry_denies_no_paid_fare`, in `crates/archive/tests/archive/damage.rs`, is expected to fail.
+**Cost.** The database's format is 3. One of format 2 is refused and left as it is, and there is no migration: it belongs to a network from before [format 4](format-4.md).
+Each look-up by id is one more query, and each transfer one more row. With 100,000 fares a SQLite file grew by 8%. On a busy machine, writing them to PostgreSQL took
+13 to 18% longer in three pairs of runs, and SQLite's times varied too much to tell. The archive was not measured at rush hour again.
+Damage to other tables still gets through: [clients-x34](clients-x34-damage-to-the-archives-other-tables.md).

@@ -49,13 +49,19 @@ impl Archive {
         token: &ReadToken,
     ) -> Result<Option<ArchivedTransfer>, Error> {
         self.ask(|sql, coverage| {
+            // This is asked first, or a transfer that was written between the two questions would pass for a lost one.
+            let query = format!("SELECT t.shard FROM ids t WHERE t.id = $1{}", coverage.and_shows("t"));
+            let is_listed = !sql.query(&query, &values![id.0])?.is_empty();
             let query = format!("SELECT {COLUMNS} FROM transfers t WHERE t.id = $1{}", coverage.and_shows("t"));
             if let Some(mut row) = sql.query(&query, &values![id.0])?.pop() {
                 let found = ArchivedTransfer::from_row(&mut row, self.genesis.network)?;
-                if found.settlement.id != id {
+                if found.settlement.id != id || found.transfer.id() != id {
                     return Err(Error::Damaged(format!("another transfer is listed under the id {id}")));
                 }
                 return Ok(Some(found));
+            }
+            if is_listed {
+                return Err(Error::Damaged(format!("it lists the id {id}, and has lost that transfer")));
             }
             if let Absence::AsOf(inquiry) = &absence {
                 inquiry.pursue();
@@ -69,7 +75,7 @@ impl Archive {
                 }
                 Absence::Expired(expiry) => coverage.require_closed(expiry)?,
             }
-            sql.require_sound_near(id).map(|()| None)
+            Ok(None)
         })
     }
 

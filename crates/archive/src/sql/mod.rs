@@ -9,13 +9,13 @@ pub use deadline::{LEAST_PATIENCE, within};
 pub(crate) use value::{Row, Value, values};
 
 use crate::Error;
-use protocol::{NetworkId, TransferId};
+use protocol::NetworkId;
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::{Condvar, Mutex};
 
 /// N4: of the tables, and of the encoded values in them.
-const FORMAT: u64 = 2;
+const FORMAT: u64 = 3;
 const SCHEMA: &str = include_str!("schema.sql");
 const MOST_CONNECTIONS: usize = 8;
 
@@ -67,11 +67,6 @@ pub(crate) trait Connection: Send {
 
     /// Fails if the database is a copy that is not finished, in which a missing row would pass for "never executed".
     fn require_whole(&mut self) -> Result<(), Error> {
-        Ok(())
-    }
-
-    /// Fails if damage to the index of transfers may be why `id` was not found. PostgreSQL can keep checksums of its own.
-    fn require_sound_near(&mut self, _id: TransferId) -> Result<(), Error> {
         Ok(())
     }
 

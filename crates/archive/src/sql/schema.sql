@@ -45,6 +45,15 @@ CREATE INDEX transfers_by_id ON transfers (id);
 CREATE INDEX transfers_by_reference ON transfers (payee, reference, time, shard, height, entry)
     WHERE length(reference) > 0;
 
+-- The id of every row of `transfers`, once more. A transfer is "not found" only if it is in neither table.
+CREATE TABLE ids (
+    id BYTEA NOT NULL,
+    shard BIGINT NOT NULL,
+    height BIGINT NOT NULL,
+    entry BIGINT NOT NULL,
+    PRIMARY KEY (id, shard, height, entry)
+) /* clustered */;
+
 -- What turns a block's transfers into receipts. Only blocks with transfers are here.
 CREATE TABLE blocks (
     shard BIGINT NOT NULL,

@@ -1,8 +1,7 @@
 use super::deadline::time_left;
 use super::value::mistyped;
-use super::{Connection, Durability, Row, Value, values};
+use super::{Connection, Durability, Row, Value};
 use crate::Error;
-use protocol::TransferId;
 use rusqlite::types::{Assign, ValueRef};
 use rusqlite::{ErrorCode, OpenFlags, params_from_iter};
 use std::os::unix::fs::OpenOptionsExt;
@@ -89,21 +88,6 @@ impl Connection for rusqlite::Connection {
             self.execute_batch(&schema.replace("BYTEA", "BLOB").replace("/* clustered */", "WITHOUT ROWID"))?;
         }
         Ok(is_new)
-    }
-
-    /// A search that one changed entry leads astray ends beside that entry. So both neighbours must agree with their rows.
-    fn require_sound_near(&mut self, id: TransferId) -> Result<(), Error> {
-        for side in ["id >= $1 ORDER BY id", "id < $1 ORDER BY id DESC"] {
-            let query = format!("SELECT id, shard, height, entry FROM transfers WHERE {side} LIMIT 1");
-            let Some(mut entry) = self.query(&query, &values![id.0])?.pop() else { continue };
-            let (listed, place) = (entry.bytes()?, values![entry.number()?, entry.number()?, entry.number()?]);
-            let row =
-                self.query("SELECT id FROM transfers WHERE shard = $1 AND height = $2 AND entry = $3", &place)?.pop();
-            if row.map(|mut row| row.bytes()).transpose()? != Some(listed) {
-                return Err(Error::Damaged("the index of transfers disagrees with their table".into()));
-            }
-        }
-        Ok(())
     }
 }
 

@@ -1,81 +1,186 @@
-//! SQLite keeps no checksums, so a disk can change a database and leave it readable.
+//! SQLite keeps no checksums, and PostgreSQL need not, so a disk can change a database and leave it readable.
 
 use crate::world::*;
 use client::ReadToken;
 use protocol::{Time, TransferId, fixtures};
-use ridgeline_archive::{Absence, Archive, Location};
+use ridgeline_archive::fixtures::Postgres;
+use ridgeline_archive::{Absence, Archive, Database, Error, Location};
 use std::fs;
 use std::time::Duration;
 
-/// An archive of paid fares, all past their grace, whose index by id is one page.
-struct Copied {
-    world: World,
-    fares: Vec<(TransferId, Time)>,
-    bytes: Vec<u8>,
-    /// Where that page begins, and its length.
-    index: (usize, usize),
+type Fare = (TransferId, Time);
+
+/// Paid fares, all past their grace and archived.
+fn pay(count: u64, world: &mut World, books: &mut Books) -> Vec<Fare> {
+    let (payer, payee) = (world.wallet_in(SHARDS[0]), world.wallet_in(SHARDS[1]));
+    let paid = (1..=count).map(|amount| world.pay(payer, payee, amount, ""));
+    let fares = paid.map(|it| (it.settlement.id, it.transfer.expiry)).collect();
+    world.live(Duration::from_secs(300));
+    books.catch_up(world, SHARDS);
+    fares
 }
 
-impl Copied {
-    fn new() -> Self {
-        let mut world = World::new();
-        let mut books = Books::in_sqlite(&world);
-        let (payer, payee) = (world.wallet_in(SHARDS[0]), world.wallet_in(SHARDS[1]));
-        let paid = (1..=7).map(|amount| world.pay(payer, payee, amount, ""));
-        let fares = paid.map(|it| (it.settlement.id, it.transfer.expiry)).collect();
-        world.live(Duration::from_secs(300));
-        books.catch_up(&world, SHARDS);
+fn find(archive: &Archive, (id, expiry): Fare) -> Result<Option<TransferId>, Error> {
+    Ok(archive.transfer(id, Absence::Expired(expiry), &ReadToken::default())?.map(|it| it.transfer.id()))
+}
 
-        let folder = tempfile::TempDir::new().unwrap();
-        let file = folder.path().join("copy.sqlite");
-        let original = rusqlite::Connection::open(books.location.to_string()).unwrap();
-        original.execute("VACUUM INTO ?1", [file.to_str().unwrap()]).unwrap();
-        let copy = rusqlite::Connection::open(&file).unwrap();
-        let number = |query| copy.query_row(query, [], |row| row.get::<_, u32>(0)).unwrap() as usize;
-        let page = number("SELECT rootpage FROM sqlite_schema WHERE name = 'transfers_by_id'");
-        let length = number("PRAGMA page_size");
-        Self { world, fares, bytes: fs::read(&file).unwrap(), index: ((page - 1) * length, length) }
-    }
+fn open(books: &Books) -> rusqlite::Connection {
+    rusqlite::Connection::open(books.location.to_string()).unwrap()
+}
 
-    /// Returns how many fares it finds. Of the others it must say nothing.
-    fn look_up_all(&self, place: usize, flip: u8) -> usize {
-        let folder = tempfile::TempDir::new().unwrap();
-        let (file, mut bytes) = (folder.path().join("damaged.sqlite"), self.bytes.clone());
-        bytes[self.index.0 + place] ^= flip;
-        fs::write(&file, bytes).unwrap();
-        let archive = Archive::new(Location::Sqlite(file), self.world.genesis.clone());
-        let is_found = |&&(id, expiry): &&(TransferId, Time)| {
-            let Ok(answer) = archive.transfer(id, Absence::Expired(expiry), &ReadToken::default()) else {
-                return false;
-            };
-            let found =
-                answer.unwrap_or_else(|| panic!("a paid fare was never executed, after {flip} at byte {place}"));
-            assert_eq!(found.transfer.id(), id, "it found another fare, after {flip} at byte {place}");
-            true
-        };
-        self.fares.iter().filter(is_found).count()
-    }
+/// The file, with all that its log held.
+fn bytes_of(books: &Books) -> Vec<u8> {
+    let is_busy: bool = open(books).query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0)).unwrap();
+    assert!(!is_busy);
+    fs::read(books.location.to_string()).unwrap()
+}
+
+/// Where in the file a table or an index is, if it is one page.
+fn page_of(books: &Books, name: &str) -> std::ops::Range<usize> {
+    let number = |query: &str| open(books).query_row(query, [], |row| row.get::<_, u32>(0)).unwrap() as usize;
+    let page = number(&format!("SELECT rootpage FROM sqlite_schema WHERE name = '{name}'"));
+    let length = number("PRAGMA page_size");
+    (page - 1) * length..page * length
+}
+
+/// Returns how many fares a database of these bytes finds. Of the others it must say nothing.
+fn look_up_all(world: &World, fares: &[Fare], bytes: &[u8], harm: &str) -> usize {
+    let folder = tempfile::TempDir::new().unwrap();
+    let file = folder.path().join("damaged.sqlite");
+    fs::write(&file, bytes).unwrap();
+    let archive = Archive::new(Location::Sqlite(file), world.genesis.clone());
+    let is_found = |&&fare: &&Fare| {
+        let Ok(answer) = find(&archive, fare) else { return false };
+        let found = answer.unwrap_or_else(|| panic!("a paid fare was never executed, after {harm}"));
+        assert_eq!(found, fare.0, "it found another fare, after {harm}");
+        true
+    };
+    fares.iter().filter(is_found).count()
 }
 
 #[test]
-fn a_flipped_bit_in_an_entry_of_the_index_denies_no_paid_fare() {
-    let copied = Copied::new();
-    let (start, length) = copied.index;
-    assert_eq!(copied.look_up_all(0, 0), copied.fares.len());
-    // The page's header says where its entries begin.
-    let first = u16::from_be_bytes([copied.bytes[start + 5], copied.bytes[start + 6]]).into();
-    assert!(length - first > 32 * copied.fares.len());
-    for place in first..length {
-        for flip in [1, 128] {
-            copied.look_up_all(place, flip);
+fn a_flipped_bit_in_the_transfers_or_their_indexes_denies_no_paid_fare() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let fares = pay(7, &mut world, &mut books);
+    let sound = bytes_of(&books);
+    assert_eq!(look_up_all(&world, &fares, &sound, "nothing"), fares.len());
+    for name in ["transfers_by_id", "transfers", "ids"] {
+        // A page has a header of 8 bytes, which counts its entries and says where they begin, and then 2 for each entry.
+        let page = page_of(&books, name);
+        assert_eq!(usize::from(sound[page.start + 4]), fares.len());
+        let first = usize::from(u16::from_be_bytes([sound[page.start + 5], sound[page.start + 6]]));
+        assert!(page.len() - first > 32 * fares.len());
+        // A row of `transfers` is long, and these bytes hold the whole of one.
+        let first = if name == "transfers" { page.len() - 400 } else { first };
+        for place in (0..8 + 2 * fares.len()).chain(first..page.len()) {
+            for flip in [1, 128] {
+                let mut bytes = sound.clone();
+                bytes[page.start + place] ^= flip;
+                look_up_all(&world, &fares, &bytes, &format!("{flip} at byte {place} of {name}"));
+            }
         }
     }
 }
 
+/// The page is as it was before the last fares, and so sound in itself.
 #[test]
-fn an_index_that_has_lost_an_entry_denies_no_paid_fare() {
-    let copied = Copied::new();
-    // The count of the page's entries falls from 7 to 6.
-    assert_eq!(copied.bytes[copied.index.0 + 4], 7);
-    fixtures::expected_failure("clients-x33", "a paid fare was never executed", || _ = copied.look_up_all(4, 1));
+fn a_write_that_the_disk_has_lost_denies_no_paid_fare() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let mut fares = pay(3, &mut world, &mut books);
+    let before = bytes_of(&books);
+    fares.extend(pay(2, &mut world, &mut books));
+    for (name, found) in [("transfers_by_id", 3), ("transfers", 3), ("ids", 5)] {
+        let (page, mut bytes) = (page_of(&books, name), bytes_of(&books));
+        bytes[page.clone()].copy_from_slice(&before[page]);
+        assert_eq!(look_up_all(&world, &fares, &bytes, &format!("a lost write to {name}")), found);
+    }
+}
+
+#[test]
+fn a_row_that_postgres_has_lost_denies_no_paid_fare() {
+    let (server, mut world) = (Postgres::start(), World::new());
+    let mut books = Books::at(server.location(), &world);
+    let fares = pay(2, &mut world, &mut books);
+
+    server.execute("DELETE FROM transfers WHERE amount = 2");
+
+    assert_eq!(find(&books.archive, fares[0]), Ok(Some(fares[0].0)));
+    let lost = find(&books.archive, fares[1]);
+    assert!(matches!(lost, Err(Error::Damaged(_))), "{lost:?}");
+    assert_eq!(find(&books.archive, (TransferId([0; 32]), fares[1].1)), Ok(None));
+}
+
+/// Two archives write the same blocks, while a reader asks for the fare that comes next, and for one that never does.
+#[test]
+fn a_sound_database_is_never_called_damaged_while_it_is_written() {
+    let (server, folder) = (Postgres::start(), tempfile::TempDir::new().unwrap());
+    for location in [Location::Sqlite(folder.path().join("archive.sqlite")), server.location()] {
+        let mut world = World::new();
+        let [mut books, mut standby] = [(); 2].map(|()| Books::at(location.clone(), &world));
+        let closed = pay(1, &mut world, &mut books)[0].1;
+        standby.catch_up(&world, SHARDS);
+        let payer = world.wallet_in(SHARDS[0]);
+        let ids: Vec<_> = (0..50).map(|_| world.pay(payer, payer, 1, "").settlement.id).collect();
+        let (archive, world) = (books.archive.clone(), &world);
+        std::thread::scope(|scope| {
+            let writers = [&mut books, &mut standby].map(|books| {
+                scope.spawn(move || {
+                    let scribe = books.scribe(SHARDS[0]);
+                    while let Some(run) = world.run_for(scribe, 1) {
+                        take(scribe, run).unwrap();
+                        // It may have waited too long for the other's lock. The next write brings this block too.
+                        let written = scribe.write();
+                        assert!(matches!(written, Ok(()) | Err(Error::Database(_))), "{written:?}");
+                    }
+                })
+            });
+            // With an expiry that is closed, a fare that is not written yet goes all the way to "not found".
+            for &id in &ids {
+                while find(&archive, (id, closed)).unwrap().is_none() && !writers.iter().all(|it| it.is_finished()) {
+                    assert_eq!(find(&archive, (TransferId([0; 32]), closed)), Ok(None));
+                }
+            }
+        });
+        books.catch_up(world, SHARDS);
+        ids.iter().for_each(|&id| assert_eq!(find(&archive, (id, closed)), Ok(Some(id))));
+    }
+}
+
+#[test]
+fn a_database_without_the_list_of_ids_is_refused_and_left_as_it_is() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let fare = pay(1, &mut world, &mut books)[0];
+    open(&books).execute_batch("DROP TABLE ids; UPDATE archive SET format = 2").unwrap();
+    let before = bytes_of(&books);
+
+    let read = find(&Archive::new(books.location.clone(), world.genesis.clone()), fare).map(drop);
+    let written = Database::for_writing(books.location.clone(), world.genesis.network).map(drop);
+
+    for refused in [read, written] {
+        assert!(matches!(&refused, Err(Error::Unfit(why)) if why.contains("it has format 2")), "{refused:?}");
+    }
+    assert!(bytes_of(&books) == before);
+}
+
+#[test]
+fn a_database_that_has_lost_the_record_of_a_gap_denies_no_paid_fare() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    let payer = world.wallet_in(SHARDS[0]);
+    let paid = world.pay(payer, payer, 1, "");
+    let fare = (paid.settlement.id, paid.transfer.expiry);
+    world.live(Duration::from_secs(300));
+    books.skip(&world, SHARDS[0]).unwrap();
+    books.catch_up(&world, SHARDS);
+    assert!(matches!(find(&books.archive, fare), Err(Error::Gap { .. })));
+
+    // The count of the page's entries falls from 1 to 0.
+    let mut bytes = bytes_of(&books);
+    bytes[page_of(&books, "gaps").start + 4] ^= 1;
+
+    let look_up = || _ = look_up_all(&world, &[fare], &bytes, "a flipped bit in `gaps`");
+    fixtures::expected_failure("clients-x34", "a paid fare was never executed", look_up);
 }

@@ -156,7 +156,7 @@ fn a_statement_does_not_close_early_when_its_database_goes_back_between_two_piec
     download.next_piece().unwrap();
     let database = rusqlite::Connection::open(books.location.to_string()).unwrap();
     database.execute("ATTACH ?1 AS replica", [replica.location.to_string()]).unwrap();
-    for table in ["shards", "transfers", "blocks", "movements", "streams", "subtrees"] {
+    for table in ["shards", "transfers", "ids", "blocks", "movements", "streams", "subtrees"] {
         let copy = format!("DELETE FROM main.{table}; INSERT INTO main.{table} SELECT * FROM replica.{table}");
         database.execute_batch(&copy).unwrap();
     }

@@ -222,7 +222,7 @@ fn a_database_of_which_one_table_was_not_restored_gives_no_answer() {
     let is_found =
         || books.archive.transfer(paid.settlement.id, absence.clone(), &ReadToken::default()).map(|it| it.is_some());
 
-    for table in ["transfers", "blocks", "movements", "streams", "subtrees", "shards", "archive"] {
+    for table in ["transfers", "ids", "blocks", "movements", "streams", "subtrees", "shards", "archive"] {
         assert_eq!(is_found(), Ok(true));
         server.execute(&format!("CREATE TABLE dump AS TABLE {table}; DELETE FROM {table}"));
         assert!(
