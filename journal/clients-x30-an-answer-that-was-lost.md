@@ -10,3 +10,5 @@ So `ridgeline contacts > contacts && scp …` handed on an empty file, and a mer
 **Test.** `a_command_whose_answer_is_lost_fails_but_a_fare_stays_paid`, in `crates/cli/tests/processes/full_disks.rs`.
 
 **Cost.** None.
+
+**Review.** An independent review gave 17 commands a closed pipe and a full disk, and found no fault. With a closed pipe all exit with 0 and say nothing, except `feed` and `statement`, which stop with 1 as they did before.

@@ -10,3 +10,5 @@ since that file existed. `admin --draft` did the same. After a full disk or a ki
 **Test.** `a_file_that_found_no_room_is_not_in_the_way_of_the_next_attempt`, in `crates/cli/tests/processes/full_disks.rs`.
 
 **Cost.** None. A kill can still leave part of a receipt or of a draft, under the name that the user gave. The next attempt names that file.
+
+**Review.** An independent review aimed `pay` and `admin` at a receipt, a link to it and a draft that existed, with no room to write, and none was removed or changed. A transfer whose receipt could not be saved stays unsettled, so `pay --resend` can get that again.

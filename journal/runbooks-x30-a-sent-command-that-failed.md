@@ -10,3 +10,5 @@ A script then gives the command anew. If the first was decided meanwhile, a move
 **Test.** `a_command_that_was_sent_is_unknown_though_it_cannot_be_saved`, in `crates/cli/tests/processes/full_disks.rs`.
 
 **Cost.** None. With `--json`, `file` may now be null.
+
+**Review.** An independent review ran that case again, and found no path from an unanswered command to exit code 1.
