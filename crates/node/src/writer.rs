@@ -1,6 +1,6 @@
-//! S7, N3: the log's end of the loop. All of a turn's writes share one sync.
+//! S7, N3: the log's end of the loop. All of a turn's writes share one append.
 //!
-//! The loop itself waits for that sync. It has little else to do before its vote may leave, and handing the write to
+//! The loop itself waits for its syncs. It has little else to do before its vote may leave, and handing the write to
 //! another thread costs two more wake-ups, which on a full machine take longer than the disk does.
 
 use crate::bookmark::{BookmarkFile, LogEnd};
@@ -186,7 +186,7 @@ mod tests {
 
     #[test]
     fn a_failed_write_or_sync_stops_the_node_and_is_never_reported_synced() {
-        for changes in [0, 1] {
+        for changes in 0..4 {
             let disk = MemoryDisk::default();
             let (mut writer, _news) = start(&disk);
             disk.fail_after(changes);
@@ -228,7 +228,7 @@ mod tests {
             assert!(newest >= Height(20), "a crash on the way has cost the newest batch");
             assert!(damage.is_none_or(|it| it.spares_the_newest), "a crash on the way has cost a vote");
         }
-        assert_eq!(fewest_files, 2, "only the newest segment and the spare are needed");
+        assert_eq!(fewest_files, 3, "only the newest segment, the spare and the end mark are needed");
     }
 
     /// Twenty segments, each with the block of that height. No file has room for a write of [`LARGE`].

@@ -16,6 +16,13 @@ pub enum Error {
     Stopped,
 }
 
+impl Error {
+    pub(crate) fn is_full_disk(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+    }
+}
+
 /// Says what was being done, and to which file.
 pub(crate) trait Doing<T> {
     fn doing(self, action: &'static str, file: &str) -> Result<T, Error>;

@@ -4,10 +4,10 @@
 //! | Bytes | |
 //! |---|---|
 //! | 0..4 | CRC-32 of the rest of the page |
-//! | 4..6 | `RL` in the log, `RS` in a snapshot |
+//! | 4..6 | `RL` in the log, `RE` in its end mark, `RS` in a snapshot |
 //! | 6..8 | format version. Up to here, the layout is the same in every version |
 //! | 8..16 | the number in the file's name |
-//! | 16..24 | the batch's number |
+//! | 16..24 | the batch's number. In the end mark, how many the log has had |
 //! | 24..32 | its **claim** of which other batches there are: in the log the first, in a snapshot how many |
 //! | 32..36 | its length in bytes |
 //! | 36..40 | which of its pages this is |

@@ -4,7 +4,7 @@ use protocol::Height;
 use protocol::codec::VERSION;
 use protocol::wire::MAX_RUN_BLOCKS;
 use ridgeline_store::{
-    Config, Disk, DiskFile, Error, Folder, Log, MemoryDisk, PAGE_BYTES, Page, SnapshotReader, SnapshotWriter,
+    Config, Disk, DiskFile, Error, FileKind, Folder, Log, MemoryDisk, PAGE_BYTES, Page, SnapshotReader, SnapshotWriter,
     prune_snapshots, snapshot_part, snapshots,
 };
 use std::ops::Range;
@@ -23,6 +23,10 @@ fn record(height: u64) -> Vec<u8> {
 
 fn segment(number: u64) -> String {
     format!("log-{number:012}")
+}
+
+fn segments(disk: &MemoryDisk) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| FileKind::of(name) == Some(FileKind::Segment)).collect()
 }
 
 /// The log, the heights in it, and whether it is damaged.
@@ -91,14 +95,14 @@ fn each_part_of_a_snapshot_can_be_read_by_itself() {
 }
 
 #[test]
-fn a_flipped_bit_loses_its_batch_alone_and_is_damage_unless_that_is_the_last() {
+fn a_flipped_bit_loses_its_batch_alone_and_is_damage() {
     let intact = disk_with(0..11);
     for page in 0..22 {
         for bit in (0..40 * 8).step_by(7).chain([5000, PAGE_BITS - 1]) {
             let disk = intact.copy();
             disk.flip_bit(&segment(page / SEGMENT_PAGES), page % SEGMENT_PAGES * PAGE_BITS + bit);
             let lost = page / 2;
-            assert_eq!(found(&disk), ((0..11).filter(|&height| height != lost).collect(), lost != 10));
+            assert_eq!(found(&disk), ((0..11).filter(|&height| height != lost).collect(), true));
         }
     }
 }
@@ -139,6 +143,112 @@ fn damage_is_reported_until_a_later_batch_is_synced_and_not_after() {
     }
 }
 
+/// Harms the second page of that batch.
+fn harm_batch(disk: &MemoryDisk, height: u64) {
+    disk.flip_bit(&segment(2 * height / SEGMENT_PAGES), (2 * height % SEGMENT_PAGES + 1) * PAGE_BITS);
+}
+
+#[test]
+fn a_log_that_is_cut_short_anywhere_is_damaged_until_a_later_batch_is_synced() {
+    for (batches, kept) in (1..=10).flat_map(|batches| (0..batches).map(move |kept| (batches, kept))) {
+        let (disk, older) = (disk_with(0..batches), disk_with(0..kept));
+        segments(&disk).iter().for_each(|name| disk.remove(name).unwrap());
+        for name in segments(&older) {
+            let file = older.open(&name).unwrap();
+            let mut pages = vec![Page::ZERO; file.pages().unwrap() as usize];
+            file.read(0, &mut pages).and_then(|()| disk.create(&name)?.write_synced(0, &pages)).unwrap();
+        }
+        disk.sync_names().unwrap();
+
+        for seed in 0..8 {
+            let disk = disk.copy();
+            let (mut log, heights, damaged) = open(&disk);
+            assert_eq!((heights, damaged), ((0..kept).collect(), true));
+            disk.fail_after(seed % 4);
+            log.append([(Height(20), &record(20)[..])]).unwrap_err();
+            disk.lose_power(seed);
+            let (heights, damaged) = found(&disk);
+            assert_eq!(damaged, !heights.contains(&20));
+        }
+        append(&mut open(&disk).0, [20]);
+        assert_eq!(found(&disk), ((0..kept).chain([20]).collect(), false));
+    }
+}
+
+#[test]
+fn harm_to_the_end_mark_alone_costs_nothing_and_a_start_mends_it() {
+    let harms: [fn(&MemoryDisk); 5] = [
+        |disk| disk.flip_bit("end-mark", 130),
+        |disk| disk.flip_bit("end-mark", PAGE_BITS + 130),
+        |disk| (0..2).for_each(|page| disk.flip_bit("end-mark", page * PAGE_BITS + 130)),
+        |disk| disk.remove("end-mark").unwrap(),
+        |disk| drop(disk.create("end-mark")),
+    ];
+    for harm in harms {
+        let disk = disk_with(0..11);
+        harm(&disk);
+        assert_eq!(found(&disk), ((0..11).collect(), false));
+        disk.lose_unsynced();
+        harm_batch(&disk, 10);
+        assert_eq!(found(&disk), ((0..10).collect(), true));
+    }
+}
+
+/// Each of two processes is stopped at any step, the first by a kill or by a power cut. What an append has reported, or
+/// a start has replayed, may have been sent.
+#[test]
+fn no_crash_hides_the_loss_of_a_batch_that_may_have_been_sent() {
+    for (first, second) in (0..=4).flat_map(|first| (0..12).map(move |second| (first, second))) {
+        for seed in 0..8 {
+            let (disk, mut sent) = (disk_with(0..5), 5);
+            let mut log = open(&disk).0;
+            disk.fail_after(first);
+            sent += u64::from(log.append([(Height(5), &record(5)[..])]).is_ok());
+            if seed % 2 == 0 {
+                disk.revive()
+            } else {
+                disk.lose_unsynced()
+            }
+
+            disk.fail_after(second);
+            if let Ok((mut log, damage)) = Log::open(disk.clone(), config(), |_, _| {}) {
+                assert_eq!(damage, None);
+                sent = log.batches();
+                sent += u64::from(log.append([(Height(sent), &record(sent)[..])]).is_ok());
+            }
+            disk.tear_unsynced(seed);
+            assert!(!found(&disk.copy()).1, "a crash is not damage");
+
+            for name in segments(&disk) {
+                let file = disk.open(&name).unwrap();
+                for at in 0..file.pages().unwrap() {
+                    let mut page = [Page::ZERO];
+                    file.read(at, &mut page).unwrap();
+                    if u64::from_le_bytes(*page[0].0[16..].first_chunk().unwrap()) >= sent - 1 {
+                        file.write_synced(at, &[Page::ZERO]).unwrap();
+                    }
+                }
+            }
+            assert_eq!(found(&disk), ((0..sent - 1).collect(), true), "{first} {second} {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_without_an_end_mark_starts_and_appends_once_there_is_room_for_one() {
+    let disk = disk_with(0..11);
+    disk.remove("end-mark").unwrap();
+    disk.fill_up();
+    let (mut log, _, damaged) = open(&disk);
+    assert!(!damaged && !log.find_room([(Height(11), &record(11)[..])]).unwrap());
+
+    log.prune(Height(4));
+    assert!(log.find_room([(Height(11), &record(11)[..])]).unwrap());
+    append(&mut log, [11]);
+    harm_batch(&disk, 11);
+    assert_eq!(found(&disk), ((4..11).collect(), true));
+}
+
 #[test]
 fn pruned_segments_are_not_missed_but_the_oldest_kept_one_is() {
     let disk = MemoryDisk::default();
@@ -163,9 +273,9 @@ fn a_steady_log_recycles_its_segments_and_writes_no_zeros() {
         log.prune(Height((round + 1) * 16 - 1));
         changes.push(disk.changes() - before);
     }
-    // A write and a sync for each batch; a rename and a sync for each segment.
-    assert_eq!(changes[2..], [16 * 2 + 4 * 2; 8]);
-    assert!(disk.list().unwrap().len() <= 6);
+    // A write and a sync for each batch and for its end mark; a rename and a sync for each segment.
+    assert_eq!(changes[2..], [16 * 4 + 4 * 2; 8]);
+    assert!(segments(&disk).len() <= 6);
     assert_eq!(found(&disk), ((144..160).collect(), false));
 }
 
@@ -178,7 +288,7 @@ fn segments_start_small_and_reach_their_full_size_whatever_the_batches() {
             log.append([(Height(0), &vec![0; batch_bytes][..])]).unwrap();
             log.do_chore().unwrap();
         }
-        let pages: Vec<_> = disk.list().unwrap().iter().map(|name| disk.open(name).unwrap().pages().unwrap()).collect();
+        let pages: Vec<_> = segments(&disk).iter().map(|name| disk.open(name).unwrap().pages().unwrap()).collect();
         assert!(pages[0] <= 128 && pages[pages.len() - 2] == 1024, "{pages:?}");
     }
 }
@@ -191,7 +301,7 @@ fn segments_that_recycling_does_not_need_are_removed() {
         append(&mut log, [height]);
         log.prune(Height(height));
     }
-    assert!(disk.list().unwrap().len() <= 7, "{:?}", disk.list());
+    assert!(segments(&disk).len() <= 7, "{:?}", disk.list());
 }
 
 #[test]
@@ -218,7 +328,7 @@ fn a_failed_chore_does_not_stop_the_log() {
     append(&mut log, 1..120);
 
     assert_eq!(found(&disk), ((0..120).collect(), false));
-    assert!(disk.list().unwrap().len() > 2, "it went back to rotating");
+    assert!(segments(&disk).len() > 2, "it went back to rotating");
 }
 
 #[test]
@@ -338,11 +448,11 @@ fn a_low_disk_gets_back_at_once_all_that_is_released() {
     disk.set_free_bytes(0);
     assert!(log.disk_is_low().unwrap());
     append(&mut log, [201]);
-    assert!(disk.list().unwrap().len() > 40);
+    assert!(segments(&disk).len() > 40);
 
     log.prune(Height(196));
     append(&mut log, [202]);
-    assert!(disk.list().unwrap().len() <= 4);
+    assert!(segments(&disk).len() <= 4);
     assert!(matches!(found(&disk), (heights, false) if heights.ends_with(&[197, 198, 199, 200, 201, 202])));
 }
 
@@ -380,6 +490,7 @@ fn the_formats_are_pinned() {
             "f64a26bf 524c 0400 0000000000000000 0000000000000000 0000000000000000 \
              10000000 00000000 0500000000000000 04000000 766f7465",
         ),
+        ("end-mark", "0acc6ccb 5245 0300 0000000000000000 0000000000000000"),
         (
             "snapshot-000000000007",
             "4883d614 5253 0400 0700000000000000 0000000000000000 0200000000000000 \

@@ -83,7 +83,9 @@ impl Storage {
 
     /// The process dies some way into whatever it was doing with its disk.
     pub fn interrupt(mut self, disk: &MemoryDisk, rng: &mut Rng, marks: &mut Marks) -> Bookmark {
-        disk.fail_after(rng.u64(..3));
+        // Before the batch, before its sync, or at any of the three moments from then until its end mark is synced.
+        let changes = rng.u64(..3);
+        disk.fail_after(if changes < 2 { changes } else { 2 + self.log.batches() % 3 });
         self.append().ok();
         disk.fail_after(rng.u64(..5));
         drop(self.chore.take().or_else(|| self.log.next_chore()).map(Chore::run));

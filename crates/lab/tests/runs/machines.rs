@@ -277,10 +277,10 @@ fn one_flipped_bit_in_the_newest_vote_costs_a_rejoin() {
 /// first page of every segment may or may not take the newest batch along.
 #[test]
 fn flipped_bits_after_a_kill_at_a_rollover_cost_a_rejoin_if_they_cost_a_vote() {
-    // Each batch takes three writes: the bookmark, the batch, and after its sync the bookmark again.
+    // Each batch takes four writes: the bookmark, the batch, its end mark, and after their syncs the bookmark again.
     const FIRST_IS_WRITTEN: u32 = 1;
-    const FIRST_IS_SYNCED: u32 = 2;
-    const SECOND_IS_SYNCED: u32 = 5;
+    const FIRST_IS_SYNCED: u32 = 3;
+    const SECOND_IS_SYNCED: u32 = 7;
     let siege = siege_with_small_segments();
     siege.under_load(15, |_| {
         for (id, prefixes, moment, rejoins) in [

@@ -3,9 +3,10 @@
 //! A batch is written only once the one before it is synced, and a batch that a crash tore leaves its number to the
 //! next. So the numbers of whole batches have no gaps, unless synced data was lost: that is how damage is told from a
 //! torn write (R3). Each batch claims that the log is whole from some number on. Pruning, and going on after damage,
-//! both just move that claim.
+//! both just move that claim. No later batch can show that the last ones are lost, so `end_mark.rs` does.
 
 mod chores;
+mod end_mark;
 mod read;
 mod recovery;
 mod segment;
@@ -19,11 +20,11 @@ use crate::error::Doing;
 use crate::page::{self, Label};
 use crate::{Disk, DiskFile, Error, PAGE_BYTES, Page};
 use chores::Spare;
+use end_mark::EndMark;
 use protocol::Height;
 use segment::Segment;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
-use std::io::ErrorKind;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -55,6 +56,7 @@ pub struct Log<D: Disk> {
     segments: VecDeque<Segment>,
     file: D::File,
     spare: Spare<D>,
+    end_mark: EndMark<D>,
     /// The number and the claim of the next batch.
     next: Label,
     /// Zero until the first append since the log was opened.
@@ -90,10 +92,11 @@ impl<D: Disk> Log<D> {
 
         let segment = self.segments.back_mut().expect("there is always a segment");
         let pages = page::pack(segment::home(segment.number), self.next, &bytes);
-        if let Err(error) = self.file.write_synced(segment.used, &pages) {
-            self.stopped = true;
-            return Err(error).doing("write and sync", &segment::name(segment.number));
-        }
+        let written = self.file.write_synced(segment.used, &pages);
+        written
+            .doing("write and sync", &segment::name(segment.number))
+            .and_then(|()| self.end_mark.advance(&self.disk, self.next.batch + 1))
+            .inspect_err(|_| self.stopped = true)?;
         self.last_batch_pages = pages.len() as u64;
         segment.note_batch(segment.used..segment.used + self.last_batch_pages, &bytes);
         self.next.batch += 1;
@@ -112,9 +115,11 @@ impl<D: Disk> Log<D> {
         let pages = page::pages_for(segment::join_records(records).len());
         self.rotate_for(pages);
         let &Segment { number, used, .. } = self.current();
-        match self.file.write_synced(used, &vec![Page::ZERO; pages as usize]) {
-            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Ok(false),
-            written => written.map(|()| true).doing("write and sync", &segment::name(number)),
+        let written = self.file.write_synced(used, &vec![Page::ZERO; pages as usize]);
+        let written = written.doing("write and sync", &segment::name(number));
+        match written.and_then(|()| self.end_mark.advance(&self.disk, self.next.batch)) {
+            Err(error) if error.is_full_disk() => Ok(false),
+            written => written.map(|()| true),
         }
     }
 

@@ -1,6 +1,7 @@
 //! R2, R3: opening a log. It reads every page, overwrites none that is intact, and goes on after the last of them.
 
 use super::chores::{Spare, extend_with_zeros};
+use super::end_mark::EndMark;
 use super::segment::{self, Segment};
 use super::{Config, Log};
 use crate::disk::{numbers, sync_names};
@@ -63,6 +64,10 @@ impl<D: Disk> Log<D> {
         // Such a batch must not pass for a torn one. Nor is it damage yet: the disk may give it next time.
         survey.unreadable.take().map_or(Ok(()), Err)?;
         let spare = survey.take_spare();
+        let mut end_mark = EndMark::read(&disk)?;
+        if end_mark.batches() > survey.next.batch {
+            survey.expect_batch(end_mark.batches(), survey.segments.back().map_or(0, |last| last.number));
+        }
         let Survey { mut segments, mut next, last_gap, .. } = survey;
         let damage = last_gap.filter(|gap| gap.batch > next.claim);
         if damage.is_some() {
@@ -78,7 +83,11 @@ impl<D: Disk> Log<D> {
         let name = segment::name(segments[segments.len() - 1].number);
         let file = disk.open(&name).doing("open", &name)?;
         file.sync().doing("sync", &name)?;
+        end_mark.sync()?;
         sync_names(&disk)?;
+        // A crash may have come between a batch and its mark, and what is replayed may now be sent. A full disk must
+        // still start, and is marked when it has found room.
+        end_mark.advance(&disk, next.batch).or_else(|error| if error.is_full_disk() { Ok(()) } else { Err(error) })?;
 
         let spare = match spare {
             None => Spare::Missing,
@@ -93,6 +102,7 @@ impl<D: Disk> Log<D> {
             segments,
             file,
             spare,
+            end_mark,
             next,
             last_batch_pages: 0,
             covered: None,

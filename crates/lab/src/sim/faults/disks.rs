@@ -107,8 +107,6 @@ pub fn corrupt(world: &mut World, victim: usize) {
         Some(page) => disk.flip_bit(&name, page * PAGE_BYTES as u64 * 8 + world.rng.u64(..2048)),
         None => drop(disk.remove(&name)),
     }
-    // Damage to the last batch looks like a torn write, and so is a rollback.
-    world.checks.observe(Seen::DiskRolledBack(&world.machines[victim].who));
 }
 
 /// Every change fails from some point on, be it in a write, a chore, a snapshot or start-up. Then the power goes.
