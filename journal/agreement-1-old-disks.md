@@ -51,7 +51,6 @@ fare. So it does in A, and the money is spent twice. The old rule had *d* = 2, a
 survives 4. Both ends are expected failures: `two_liars_and_three_old_disks_after_a_reboot_fork_nothing` and
 `six_that_return_from_a_power_cut_go_on_unaided`.
 
-**The end of a log (disks-10).** A damaged last batch and a torn one can be the same bytes. Within one boot the bookmark now tells
-them apart (`a_log_that_has_lost_its_end_is_noticed`). After a reboot nothing can, without a second sync for each vote. That
-disk is in doubt and counts in *k*, but `trust-disk` cannot refuse it: `a_log_whose_end_is_damaged_during_a_reboot_is_noticed` is an
-expected failure.
+**The end of a log (disks-10).** A damaged last batch and a torn one can be the same bytes. Within one boot the bookmark tells
+them apart, and after a reboot [the end mark](disks-10-the-end-of-the-log.md) does. Such a disk is then known to be lost. It counts in *k* only if it has
+lost its newest mark too, or if an operator says `muster` for it.

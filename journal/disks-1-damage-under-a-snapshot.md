@@ -13,7 +13,7 @@ whole batch follows the last gap, or if the numbers of batches go back. Lost blo
 for a lost end and for mixed pages. The lab's test of flipped bits pinned the old rule. It now demands no rejoin after harm
 to old batches, and one after harm to the end, even of one bit (tests-x6). The lab's fault `corrupt-disk` now harms the newest batches as well, so that it still costs a rejoin.
 
-**Cost.** An early gap no longer happens to expose an end that was lost as well (disks-10).
+**Cost.** An early gap no longer happens to expose an end that was lost as well. The [end mark](disks-10-the-end-of-the-log.md) does that now.
 
 **An independent review** tried every choice of harm to ten pages, with and without the newest batch (`no_harm_that_spares_the_newest_batch_…`).
 Harm that spares it never lost the voting state, and the bookmark exposed all other. In a private copy of the simulator, older batches rotted at

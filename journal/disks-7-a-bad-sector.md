@@ -14,6 +14,9 @@ would begin. Such a batch must not pass for a torn one, and the disk may give it
 **Cost.** None.
 
 **Still open.** The first page of the spare segment is such a place, though nothing may have been written there. A batch of one page
-can be the only thing in a segment, and then no other page shows it. So the disk looks the same as one whose last vote is unreadable, and
+can be the only thing in a segment, and then no other page shows it. So the log looks the same as one whose last vote is unreadable, and
 the validator must not vote. It could rejoin unasked, but a passing error that three disks share would then stop their shard for good.
 `a_bad_sector_where_the_next_batch_would_begin_…` is expected to fail.
+
+The [end mark](disks-10-the-end-of-the-log.md) could tell the two apart, if both of its pages can be read. That has not been built. The log would
+also have to step over the bad page, since its next batch goes there, and to pass over a batch that the page gives up later.

@@ -49,8 +49,8 @@ in the numbers, and nothing is cut off or overwritten. Each batch claims the num
 one field covers both pruning and "report damage until a later batch is synced". The prepared segment has the next
 number, so a missing newest segment shows too.
 
-Not detectable here: damage to the last batch alone, a newest segment that is cut short, and a rollback of the whole
-folder. Those are for R1 to find.
+Damage to the last batch alone, or a newest segment that is cut short, leaves no gap. Those are shown by the
+[end mark](disks-10-the-end-of-the-log.md), which came later, and adds a sync to the figures above. A rollback of the whole folder is for R1, R5 and R6.
 
 The tests cut the power at every write, sync and rename of a scripted life, with 16 outcomes for each. To see that they
 can fail, eleven faults were planted in the store one at a time (six syncs left out, stale pages accepted, a torn batch
