@@ -116,9 +116,21 @@ fn damage_is_reported_until_a_later_batch_is_synced_and_not_after() {
         |disk| disk.remove(&segment(2)).unwrap(),
         |disk| (0..3).for_each(|number| disk.remove(&segment(number)).unwrap()),
     ];
-    for (harm, lost) in harms.into_iter().zip([4..5, 0..4, 4..8, 8..11, 0..11]) {
+    let cases = harms.into_iter().zip([4..5, 0..4, 4..8, 8..11, 0..11]);
+    // The segments show each of these by themselves, so every open may do without the end mark.
+    for ((harm, lost), has_mark) in cases.flat_map(|case| [(case.clone(), true), (case, false)]) {
+        let found = |disk: &MemoryDisk| {
+            let disk = disk.copy();
+            if !has_mark {
+                disk.remove("end-mark").unwrap();
+            }
+            found(&disk)
+        };
         let disk = disk_with(0..11);
         harm(&disk);
+        if !has_mark {
+            disk.create("end-mark").unwrap();
+        }
         let mut readable: Vec<_> = (0..11).filter(|height| !lost.contains(height)).collect();
         assert_eq!(found(&disk), (readable.clone(), true));
 
