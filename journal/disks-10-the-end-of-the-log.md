@@ -18,7 +18,8 @@ only then returns. A log that ends before its mark is damaged (R3): the validato
 
 ## What it catches
 
-Let a signature have left from batch *n*. Then one page of the mark covers *n*, and the other covers at least *n* − 1, unless a crash tore it.
+Let a signature have left from batch *n*. Then one page of the mark covers *n*, and the other covers at least *n* − 1, unless a crash tore it, or
+it was harmed or put back and has not been written since.
 
 | While the machine is off | Then |
 |---|---|
@@ -46,6 +47,10 @@ says so. Three such disks beside two liars stop a shard, where they could have f
 - The simulator runs the real log, so its processes now also die before, within and after the write of a mark. It no longer excuses a validator
   that contradicts itself after one of its files was damaged.
 - `a_log_that_loses_its_end_and_its_end_mark_during_a_reboot_is_noticed` is the last row, and is expected to fail.
+
+An independent review found no sound disk that was taken for damaged and no lost end that was missed, in 1,500 random histories of a log (crashes, pruning,
+full disks, damage) and in real processes (power cuts under load, `backup`, `muster`, `restore` beside an old mark); it made the tests of the
+spare segment and of the bookmark do without the mark, which had begun to pass them in their place.
 
 ## Cost
 
