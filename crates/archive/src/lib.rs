@@ -13,6 +13,7 @@ mod inquiry;
 mod progress;
 mod query;
 mod scribe;
+mod seal;
 mod sql;
 mod subtrees;
 mod watch;

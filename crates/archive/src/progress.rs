@@ -1,7 +1,7 @@
 //! How far the archive has each shard, and so what it may say that it has not found.
 
 use crate::sql::{Connection, Row, values};
-use crate::{Error, calendar};
+use crate::{Error, calendar, seal};
 use client::ReadToken;
 use protocol::{
     CLOCK_TOLERANCE, ClosedExpiries, Epoch, GRACE, Genesis, Height, Position, ShardId, StreamCounts, Time, codec,
@@ -158,8 +158,8 @@ pub(crate) struct Coverage {
 
 impl Coverage {
     pub fn load(sql: &mut dyn Connection, genesis: &Genesis) -> Result<Self, Error> {
-        let rows = sql.query(&format!("SELECT {COLUMNS} FROM shards"), &[])?;
-        let written = rows.into_iter().map(Progress::from_row).collect::<Result<Vec<_>, _>>()?;
+        let sealed = seal::load(sql)?;
+        let written = sealed.shards.into_iter().map(Progress::from_row).collect::<Result<Vec<_>, _>>()?;
         // A new shard has no transfers until an older one, which must know of it, has given it buckets.
         let slots = written.iter().map(|shard| shard.counts.len()).fold(genesis.openings.len() + 1, usize::max);
         let mut shards: Vec<_> = (1..slots).map(ShardId::from_slot).map(Progress::none).collect();
@@ -167,16 +167,17 @@ impl Coverage {
             shards.get_mut(usize::from(progress.shard.0)).into_iter().for_each(|place| place.clone_from(&progress));
         }
         let written = shards.clone();
-        let query = "SELECT shard, from_height, from_time, until_time, closed_before, used_after FROM gaps";
-        let gaps = sql.query(query, &[])?.into_iter().map(Gap::from_row).collect::<Result<Vec<_>, _>>()?;
+        let gaps = sealed.gaps.into_iter().map(Gap::from_row).collect::<Result<Vec<_>, _>>()?;
+        let mut marks = sealed.confirmed_marks;
+        let mut confirmed = |shard| marks.remove(&shard).map_or(Ok(Progress::none(shard)), Progress::from_row);
         let mut unproven = Vec::new();
         for progress in &mut shards {
             let last_gap = gaps.iter().filter(|gap| gap.shard == progress.shard).map(|gap| gap.after).max();
             if progress.is_in_doubt {
-                *progress = Progress::confirmed(sql, progress.shard)?;
+                *progress = confirmed(progress.shard)?;
                 unproven.push(Unproven { mark: progress.clone(), last: Height(i64::MAX as u64) });
             } else if let Some(last) = last_gap.filter(|_| progress.retired) {
-                let mark = Progress::confirmed(sql, progress.shard)?;
+                let mark = confirmed(progress.shard)?;
                 unproven.extend((mark.height < last).then_some(Unproven { mark, last }));
             }
         }

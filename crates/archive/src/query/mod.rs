@@ -127,7 +127,9 @@ mod tests {
 
         let none = protocol::codec::encode(&protocol::ClosedExpiries::default());
         let gap = values![ShardId(0), Height(0), Time(1), Time(2), none.clone(), none];
-        let overtaken = archive.ask(|_, _| writer.transaction(Durability::Lazy, |sql| sql.insert("gaps", &[&gap])));
+        let record =
+            |sql: &mut dyn Connection| crate::seal::change(sql, ShardId(0), |sql, _| sql.insert("gaps", &[&gap]));
+        let overtaken = archive.ask(|_, _| writer.transaction(Durability::Lazy, record));
         assert!(matches!(overtaken, Err(Error::Behind { .. })), "{overtaken:?}");
         assert_eq!(archive.ask(|_, coverage| Ok(coverage.whole_since(|_| true))), Ok(Some(Time(2))));
     }

@@ -1,7 +1,7 @@
 //! The two ways in which a shard's rows stop following its blocks: some blocks are lost, or the shard retires.
 
 use super::rows::{date_of, key_of_movement, passed_after, steady_time_of};
-use super::{Scribe, advance, checkpoint_rows, lock, replace_checkpoint};
+use super::{Scribe, advance, checkpoint_rows, locked, replace_checkpoint};
 use crate::progress::{Coverage, Progress};
 use crate::sql::{Connection, Durability, Value, values};
 use crate::{Database, Error, calendar, subtrees};
@@ -29,8 +29,7 @@ impl Scribe {
             return Err(Error::Behind { shard, time });
         }
         let (parts, used) = (checkpoint_rows(&chain), chain.used_expiries());
-        database.transaction(Durability::Synced, |sql| {
-            let written = lock(sql, shard)?;
+        locked(&database, Durability::Synced, shard, |sql, written| {
             // G2: another archive has ended the shard, so nothing is lost that is not recorded already.
             if written.retired {
                 return Ok(());
@@ -75,8 +74,7 @@ impl Scribe {
     ) -> Result<bool, Error> {
         let Some(&Retirement { history, .. }) = directory.retirement(shard) else { return Ok(false) };
         // The inner error is for after the commit.
-        database.transaction(Durability::Synced, |sql| {
-            let written = lock(sql, shard)?;
+        locked(database, Durability::Synced, shard, |sql, written| {
             if written.retired {
                 return Ok(Ok(true));
             }

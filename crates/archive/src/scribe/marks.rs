@@ -1,7 +1,7 @@
 //! G2: how far a shard was written while it still served. Blocks after that may be by keys that nobody guarded any more,
 //! since the archive hears of a retirement only later. Until the notice proves them, no answer rests on them.
 
-use super::{Scribe, lock};
+use super::{Scribe, locked};
 use crate::progress::COLUMNS;
 use crate::sql::{Durability, values};
 use crate::{Database, Error, calendar};
@@ -10,8 +10,7 @@ use protocol::{ShardId, Time};
 impl Scribe {
     /// The shard had not retired by `served_at`. That confirms a mark from before then, and the next is set.
     pub fn mark(database: &Database, shard: ShardId, served_at: Time) -> Result<(), Error> {
-        database.transaction(Durability::Lazy, |sql| {
-            lock(sql, shard)?;
+        locked(database, Durability::Lazy, shard, |sql, _| {
             // Only now, so that all which the mark covers was written before its date.
             let now = calendar::now();
             let due = "shard = $1 AND is_confirmed = 0 AND set_at < $2";

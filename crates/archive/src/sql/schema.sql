@@ -22,7 +22,8 @@ CREATE TABLE shards (
     closed BYTEA NOT NULL,          -- encoded: its closed expiries (M3)
     is_empty BIGINT NOT NULL,       -- it holds no bucket
     retired BIGINT NOT NULL,        -- and all its blocks that touched money are written, or are in a gap
-    is_in_doubt BIGINT NOT NULL     -- it has retired, and its notice does not prove what is written yet (G2)
+    is_in_doubt BIGINT NOT NULL,    -- it has retired, and its notice does not prove what is written yet (G2)
+    seal BIGINT NOT NULL            -- a checksum of the rest of this row, and of the shard's rows in `gaps` and `marks`
 );
 
 -- Every transfer that was executed, at its position in the payer's shard.

@@ -4,7 +4,7 @@ use crate::world::*;
 use client::ReadToken;
 use protocol::{Time, TransferId, fixtures};
 use ridgeline_archive::fixtures::Postgres;
-use ridgeline_archive::{Absence, Archive, Database, Error, Location};
+use ridgeline_archive::{Absence, Archive, Database, Error, Location, Scribe, calendar};
 use std::fs;
 use std::time::Duration;
 
@@ -165,22 +165,137 @@ fn a_database_without_the_list_of_ids_is_refused_and_left_as_it_is() {
     assert!(bytes_of(&books) == before);
 }
 
+/// A fare that is paid in the first shard, past its grace, and not archived.
+fn pay_unseen(world: &mut World) -> Fare {
+    let payer = world.wallet_in(SHARDS[0]);
+    let paid = world.pay(payer, payer, 1, "");
+    world.live(Duration::from_secs(300));
+    (paid.settlement.id, paid.transfer.expiry)
+}
+
+fn pay_in_a_gap(world: &mut World, books: &mut Books) -> Fare {
+    let fare = pay_unseen(world);
+    books.skip(world, SHARDS[0]).unwrap();
+    books.catch_up(world, SHARDS);
+    assert!(matches!(find(&books.archive, fare), Err(Error::Gap { .. })));
+    fare
+}
+
+/// Harms each byte that is in use in the table's page.
+fn assert_no_flip_denies(world: &World, books: &Books, fare: Fare, name: &str) {
+    let (sound, page) = (bytes_of(books), page_of(books, name));
+    let entries = usize::from(sound[page.start + 4]);
+    let first = usize::from(u16::from_be_bytes([sound[page.start + 5], sound[page.start + 6]]));
+    assert!(entries > 0 && first < page.len());
+    for place in (0..8 + 2 * entries).chain(first..page.len()) {
+        for flip in [1, 128] {
+            let mut bytes = sound.clone();
+            bytes[page.start + place] ^= flip;
+            look_up_all(world, &[fare], &bytes, &format!("{flip} at byte {place} of {name}"));
+        }
+    }
+}
+
 #[test]
 fn a_database_that_has_lost_the_record_of_a_gap_denies_no_paid_fare() {
     let mut world = World::new();
     let mut books = Books::in_sqlite(&world);
-    let payer = world.wallet_in(SHARDS[0]);
-    let paid = world.pay(payer, payer, 1, "");
-    let fare = (paid.settlement.id, paid.transfer.expiry);
-    world.live(Duration::from_secs(300));
-    books.skip(&world, SHARDS[0]).unwrap();
-    books.catch_up(&world, SHARDS);
-    assert!(matches!(find(&books.archive, fare), Err(Error::Gap { .. })));
+    let before = bytes_of(&books);
+    let fare = pay_in_a_gap(&mut world, &mut books);
+    assert_no_flip_denies(&world, &books, fare, "gaps");
 
-    // The count of the page's entries falls from 1 to 0.
-    let mut bytes = bytes_of(&books);
-    bytes[page_of(&books, "gaps").start + 4] ^= 1;
+    let (page, mut bytes) = (page_of(&books, "gaps"), bytes_of(&books));
+    bytes[page.clone()].copy_from_slice(&before[page]);
+    look_up_all(&world, &[fare], &bytes, "a lost write to gaps");
+}
 
-    let look_up = || _ = look_up_all(&world, &[fare], &bytes, "a flipped bit in `gaps`");
-    fixtures::expected_failure("clients-x34", "a paid fare was never executed", look_up);
+#[test]
+fn a_flipped_bit_in_how_far_a_shard_is_written_denies_no_fare_that_is_not_archived_yet() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    pay(1, &mut world, &mut books);
+    let fare = pay_unseen(&mut world);
+    books.catch_up(&world, [SHARDS[1], SHARDS[2]]);
+    assert!(matches!(find(&books.archive, fare), Err(Error::Behind { .. })));
+    assert_no_flip_denies(&world, &books, fare, "shards");
+}
+
+#[test]
+fn damage_to_sealed_rows_is_reported_and_never_sealed_over() {
+    for harm in [
+        "DELETE FROM gaps WHERE from_height > 0",
+        "DELETE FROM marks WHERE is_confirmed = 1",
+        "UPDATE marks SET height = height + 1 WHERE is_confirmed = 0",
+        "UPDATE shards SET retired = 1 WHERE shard = 0",
+        "DELETE FROM shards WHERE shard = 0",
+    ] {
+        let (server, mut world) = (Postgres::start(), World::new());
+        let mut books = Books::at(server.location(), &world);
+        let fare = [(); 2].map(|()| pay_in_a_gap(&mut world, &mut books))[1];
+        (0..2).for_each(|_| mark(&books.database).unwrap());
+        server.execute(harm);
+
+        world.live(Duration::from_secs(5));
+        let scribe = books.scribe(SHARDS[0]);
+        take(scribe, world.run_for(scribe, 1).unwrap()).unwrap();
+        for refused in [scribe.write(), mark(&books.database), find(&books.archive, fare).map(drop)] {
+            assert!(matches!(refused, Err(Error::Damaged(_))), "{refused:?} after {harm}");
+        }
+    }
+}
+
+/// Confirms the first shard's mark, and sets the next.
+fn mark(database: &Database) -> Result<(), Error> {
+    Scribe::mark(database, SHARDS[0], calendar::now() + Duration::from_secs(3600))
+}
+
+/// An archive and its standby each write blocks, record gaps and set marks, while a reader asks.
+#[test]
+fn seals_hold_whatever_is_written_at_the_same_time() {
+    let (server, folder) = (Postgres::start(), tempfile::TempDir::new().unwrap());
+    for location in [Location::Sqlite(folder.path().join("archive.sqlite")), server.location()] {
+        let mut world = World::new();
+        let mut both = [(); 2].map(|()| Books::at(location.clone(), &world));
+        let step = |_| {
+            world.block(SHARDS[0], []);
+            world.clone()
+        };
+        let (worlds, archive) = (Vec::from_iter((0..60).map(step)), both[0].archive.clone());
+        // Any of them may have waited too long for a lock, and a reader may be overtaken by a gap.
+        let assert_sound = |result: Result<(), Error>| {
+            assert!(matches!(result, Ok(()) | Err(Error::Database(_) | Error::Behind { .. })), "{result:?}");
+        };
+        let write = |books: &mut Books| {
+            for (round, world) in worlds.iter().enumerate() {
+                if round % 3 == 0 {
+                    assert_sound(books.skip(world, SHARDS[0]));
+                }
+                let scribe = books.scribe(SHARDS[0]);
+                world.run_for(scribe, worlds.len()).into_iter().for_each(|run| take(scribe, run).unwrap());
+                assert_sound(scribe.write());
+                assert_sound(mark(&books.database));
+            }
+        };
+        std::thread::scope(|scope| {
+            let writers = both.each_mut().map(|books| scope.spawn(|| write(books)));
+            while !writers.iter().all(|it| it.is_finished()) {
+                assert_sound(archive.progress().map(drop));
+            }
+        });
+        assert!(archive.progress().unwrap()[0].height.0 > 0);
+    }
+}
+
+#[test]
+fn a_list_lacks_no_line_whose_row_is_lost() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    pay(3, &mut world, &mut books);
+    let lines = || books.history(world.wallet_in(SHARDS[0]), &ReadToken::default()).map(|list| list.len());
+    assert_eq!(lines(), Ok(3));
+
+    open(&books).execute_batch("DELETE FROM movements WHERE amount = 3").unwrap();
+
+    let check = || assert!(matches!(lines(), Ok(3) | Err(_)), "the list lacks a line");
+    fixtures::expected_failure("clients-x35", "the list lacks a line", check);
 }

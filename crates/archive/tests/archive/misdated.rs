@@ -4,7 +4,7 @@ use crate::world::*;
 use client::ReadToken;
 use protocol::fixtures::expected_failure;
 use protocol::{Time, Transfer};
-use ridgeline_archive::fixtures::Postgres;
+use ridgeline_archive::fixtures::{Postgres, amend};
 use ridgeline_archive::{Absence, Error, Scribe, calendar};
 use std::time::Duration;
 
@@ -150,10 +150,8 @@ fn after_a_common_setback_of(setback: Duration, server: Option<&Postgres>) -> (W
     world.pass(MINUTE * 60 + setback);
     books.catch_up(&world, SHARDS);
     // A test cannot set the machine's clock. This is what the archive writes when that bears the blocks out.
-    let update = "UPDATE shards SET passed = steady_time";
-    match server {
-        Some(server) => server.execute(update),
-        None => rusqlite::Connection::open(books.location.to_string()).unwrap().execute_batch(update).unwrap(),
+    for shard in SHARDS {
+        amend(&books.database, shard, "UPDATE shards SET passed = steady_time WHERE shard = $1");
     }
 
     world.time = present + MINUTE * 30;
