@@ -163,7 +163,8 @@ The fixes needed formats [2](format-2.md), [3](format-3.md) and [4](format-4.md)
 - [A half-written file stood in the way of the next attempt (clients-x31)](clients-x31-half-written-files.md)
 - [One flipped bit in SQLite said "never executed" of a paid fare (clients-x32)](clients-x32-a-flipped-bit-denied-a-fare.md)
 - [A lost entry of the archive's index denied a paid fare (clients-x33)](clients-x33-silent-damage-to-the-archive.md)
-- [Silent damage to an archive's other tables can give a wrong answer (clients-x34)](clients-x34-damage-to-the-archives-other-tables.md)
+- [One flipped bit in an archive's record of how much it holds denied a paid fare (clients-x34)](clients-x34-damage-to-the-archives-other-tables.md)
+- [Silent damage to an archive's database can drop a line from a list (clients-x35)](clients-x35-a-list-can-lack-a-damaged-line.md)
 - [A silent database hung `pay --resend` and look-ups (clients-19)](clients-19-resend-hung-on-the-database.md)
 - [What expired in an outage can still run, once, if clocks go back (clocks-x1)](clocks-x1-expired-and-run-once.md)
 - [Reports of an outage can be heard later, if governance's clocks are behind (clocks-x2)](clocks-x2-old-reports.md)

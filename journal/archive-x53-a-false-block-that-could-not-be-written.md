@@ -11,3 +11,5 @@ From there it checks all blocks against the notice. After any other failure it k
 **Test.** `a_block_that_cannot_be_written_does_not_keep_a_thiefs_fare_on_show`, in `archive/salvage.rs`, on SQLite.
 
 **Cost.** After a failed write of a retired shard, one look-up for each movement in it. That was not measured. No table has changed.
+
+**Review.** An independent review saw the test fail without the fix, and found no fault in reading it. It ran no other case.

@@ -1,15 +1,20 @@
-# Silent damage to an archive's other tables can give a wrong answer (clients-x34)
+# One flipped bit in an archive's record of how much it holds denied a paid fare (clients-x34)
 
-Open.
+**How it showed.** One flipped bit dropped a row of `gaps`. A fare that was paid within that gap was then "never executed", and its payer might pay again.
+One flipped bit in `shards` did the same to a fare that was not archived yet.
 
-**How it shows.** One flipped bit drops a row of `gaps`. A fare that was paid within that gap is then "never executed", and its payer may pay again.
-A changed row of `shards` should do the same for a fare that is not archived yet, and a list can lack a line whose row is lost. Those two were not tried.
+**Cause.** SQLite keeps no checksums, and nor does PostgreSQL 15 unless it is told to. The archive believed what its database said of how much it holds.
 
-**Cause.** SQLite keeps no checksums, and nor does PostgreSQL 15 unless it is told to. The archive believes what its database says of how much it holds.
+**Fix** (`archive/seal.rs`). A shard's row in `shards` now holds a *seal*: one checksum of that row and of all the shard's rows in `gaps` and `marks`.
+A reader fetches the three tables in one statement, so that they are of one moment, and checks every seal before it answers. A writer checks the seal once it has locked the shard,
+and renews it in the same transaction. So damage is never sealed over. If a write to one of the tables is lost, they disagree, or else they show an earlier moment and the archive is only behind.
 
-**What was tried.** [clients-x33](clients-x33-silent-damage-to-the-archive.md) keeps each transfer's id twice. That guards a fare that was archived, unless both places are damaged, and no other row.
+**Tests.** In `crates/archive/tests/archive/damage.rs`, `a_database_that_has_lost_the_record_of_a_gap_denies_no_paid_fare` and `a_flipped_bit_in_how_far_a_shard_is_written_…` harm each byte of the two tables in SQLite.
+`damage_to_sealed_rows_is_reported_and_never_sealed_over` changes and deletes rows in PostgreSQL. All three fail if seals are not checked.
+`seals_hold_whatever_is_written_at_the_same_time` reads both databases while an archive and its standby write blocks, gaps and marks. It fails if a reader uses two statements.
 
-**What would mend it.** A checksum on each page would catch a flipped bit in any table. The SQLite that is built in has none, and nothing of the kind was built. A file system with checksums gives them,
-and so does PostgreSQL's `initdb --data-checksums`.
+**Cost.** `shards` has one more column, within the database's format 3. The three tables can no longer be edited by hand. One broken seal stops the archive's process, and all answers that rest on how far
+it has come, until the database is restored. Each write has three more statements, and each question reads three rows for a shard where it read one.
+TIMES
 
-**Test.** `a_database_that_has_lost_the_record_of_a_gap_denies_no_paid_fare`, in `crates/archive/tests/archive/damage.rs`, is expected to fail.
+The rows of lists have no seal: [clients-x35](clients-x35-a-list-can-lack-a-damaged-line.md).

@@ -13,3 +13,5 @@ changed hands. One liar can serve such a snapshot for 20 s. The audit reported a
 
 **Limit.** An audit that balances does not begin again, or replacements could keep it from ever ending. So five old keys can still show it false books that add up, if neither its client
 nor its first snapshot of governance has heard that they left. That is [clients-17](clients-17-a-new-client-and-old-keys.md).
+
+**Review.** An independent review saw the first test fail without the fix. A source that served governance's older and newer snapshots in turn neither kept the audit from ending nor hid a real fault.
