@@ -15,6 +15,7 @@ and renews it in the same transaction. So damage is never sealed over. If a writ
 
 **Cost.** `shards` has one more column, within the database's format 3. The three tables can no longer be edited by hand. One broken seal stops the archive's process, and all answers that rest on how far
 it has come, until the database is restored. Each write has three more statements, and each question reads three rows for a shard where it read one.
-TIMES
+With three shards, in one pair of runs on a busy machine, a look-up went from 43 to 66 µs in SQLite and from 0.85 to 0.98 ms in PostgreSQL.
+Writing an empty block went from 64 to 107 µs, and from 2.0 to 3.6 ms. That cost is for each transaction, not each fare. Neither 48 shards nor rush hour was measured.
 
 The rows of lists have no seal: [clients-x35](clients-x35-a-list-can-lack-a-damaged-line.md).

@@ -122,7 +122,7 @@ fn read(sql: &mut dyn Connection, only: Option<ShardId>) -> Result<BTreeMap<Shar
     for Row(columns) in sql.query(&query, &Vec::from_iter(only.map(Value::from)))? {
         let mut row = Vec::from_iter(columns);
         let seal = Row(row.split_off(row.len() - 1).into_iter()).number_or_null()?;
-        let of_shard = shards.entry(Row(row[1..2].to_vec().into_iter()).shard()?).or_default();
+        let of_shard = shards.entry(Row(vec![row[1].clone()].into_iter()).shard()?).or_default();
         of_shard.seal = of_shard.seal.or(seal);
         of_shard.rows.push(row);
     }
