@@ -12,4 +12,4 @@ From there it checks all blocks against the notice. After any other failure it k
 
 **Cost.** After a failed write of a retired shard, one look-up for each movement in it. That was not measured. No table has changed.
 
-**Review.** An independent review saw the test fail without the fix, and found no fault in reading it. It ran no other case.
+**Review.** An independent review saw the test fail without the fix, and the same story end well on PostgreSQL.
