@@ -22,6 +22,9 @@ followers at once, within the budget that it had. A larger quota was tried too, 
 On real processes at 1,250 fares a second, with the leader out of reach, all of 12,541 fares now got receipts where none had. With a leader
 170 ms late, 9 of 40,242 ended as unknown. The simulator now plays such leaders in its [rushes](../docs/simulator.md#rushes).
 
+Two older runs with liars, in `lab/tests/runs/{faults,full_size}.rs`, let their gates bear `busy` for 35 s. They ask that every fare is paid once, and would not notice
+refusals that end sooner. The four tests above are the ones that do.
+
 **Cost.** Followers cannot tell such a leader from an overload, or from a client that writes only to them. Those now change the view too,
 at first after 2.5 s and soon only every 20 s. `control_clients_that_crowd_the_followers_depose_honest_leaders_ever_more_seldom` bounds that;
 it replaces a control that forbade any change. A liar that leads just after such a spell is borne for up to 20 s. One that fails its
