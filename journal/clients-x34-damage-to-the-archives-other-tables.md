@@ -16,6 +16,10 @@ and renews it in the same transaction. So damage is never sealed over. If a writ
 **Cost.** `shards` has one more column, within the database's format 3. The three tables can no longer be edited by hand. One broken seal stops the archive's process, and all answers that rest on how far
 it has come, until the database is restored. Each write has three more statements, and each question reads three rows for a shard where it read one.
 With three shards, in one pair of runs on a busy machine, a look-up went from 43 to 66 µs in SQLite and from 0.85 to 0.98 ms in PostgreSQL.
-Writing an empty block went from 64 to 107 µs, and from 2.0 to 3.6 ms. That cost is for each transaction, not each fare. Neither 48 shards nor rush hour was measured.
+Writing an empty block went from 64 to 107 µs, and from 2.0 to 3.6 ms. That cost is for each transaction, not each fare. Rush hour was not measured.
+
+**Review.** An independent review found no sound database that was taken for damaged. It made 17 random runs, 5 of them on PostgreSQL, in which two writers mixed blocks, gaps, marks, crashes,
+a retirement and reopened days, with rewinds to a backup in SQLite. It also tried the runbook's dump and restore. A shard has at most two marks, but gaps are kept for ever, and each write now reads them twice.
+With rows for 48 shards and 100 gaps each, writing an empty block took 1.0 ms in SQLite and 8.5 ms in PostgreSQL, against 0.3 and 6.3 ms with one gap in all. Reading the seals then took 15 ms in both, against 0.3 and 1.5 ms.
 
 The rows of lists have no seal: [clients-x35](clients-x35-a-list-can-lack-a-damaged-line.md).
