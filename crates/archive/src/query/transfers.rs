@@ -36,6 +36,9 @@ impl ArchivedTransfer {
         let (reference, nonce) = (codec::decode(&codec::encode(&row.bytes()?))?, row.array()?);
         let settlement: Settlement = codec::decode(&row.bytes()?)?;
         let transfer = Transfer { network, payer, payee, amount, nonce, reference, expiry: settlement.expiry };
+        if transfer.id() != settlement.id {
+            return Err(Error::Damaged(format!("the transfer with the id {} is not as it was written", settlement.id)));
+        }
         Ok(Self { transfer, settlement, time })
     }
 }
@@ -55,7 +58,7 @@ impl Archive {
             let query = format!("SELECT {COLUMNS} FROM transfers t WHERE t.id = $1{}", coverage.and_shows("t"));
             if let Some(mut row) = sql.query(&query, &values![id.0])?.pop() {
                 let found = ArchivedTransfer::from_row(&mut row, self.genesis.network)?;
-                if found.settlement.id != id || found.transfer.id() != id {
+                if found.settlement.id != id {
                     return Err(Error::Damaged(format!("another transfer is listed under the id {id}")));
                 }
                 return Ok(Some(found));

@@ -4,7 +4,7 @@ use crate::world::*;
 use client::ReadToken;
 use protocol::{Time, TransferId, fixtures};
 use ridgeline_archive::fixtures::Postgres;
-use ridgeline_archive::{Absence, Archive, Database, Error, Location, Scribe, calendar};
+use ridgeline_archive::{Absence, Archive, Cursor, Database, Error, Location, Scribe, calendar};
 use std::fs;
 use std::time::Duration;
 
@@ -283,6 +283,36 @@ fn seals_hold_whatever_is_written_at_the_same_time() {
             }
         });
         assert!(archive.progress().unwrap()[0].height.0 > 0);
+    }
+}
+
+/// The id is a hash of all these columns.
+#[test]
+fn a_list_shows_no_transfer_that_differs_from_its_id() {
+    for harm in ["amount = 6", "payer = payee", "reference = x'73'", "nonce = zeroblob(length(nonce))"] {
+        let mut world = World::new();
+        let mut books = Books::in_sqlite(&world);
+        let (payer, payee) = (world.wallet_in(SHARDS[0]), world.wallet_in(SHARDS[1]));
+        world.pay(payer, payee, 7, "r");
+        world.pass(DAY);
+        world.deliver();
+        books.catch_up(&world, SHARDS);
+        let (archive, address, token) = (&books.archive, fixtures::address(payee), ReadToken::default());
+        let search =
+            |reference: &str| archive.by_reference(address, &reference.parse().unwrap(), Cursor::END, 9, &token);
+        let lists = || {
+            [
+                books.history(payer, &token).map(drop),
+                archive.feed(address, Cursor::START, 9).map(drop),
+                books.statement(payee, FIRST_DAY).map(drop),
+                search("r").and(search("s")).map(drop),
+            ]
+        };
+        assert!(lists().iter().all(Result::is_ok), "{:?}", lists());
+
+        open(&books).execute_batch(&format!("UPDATE transfers SET {harm}")).unwrap();
+
+        assert!(lists().iter().all(|list| matches!(list, Err(Error::Damaged(_)))), "{:?} after {harm}", lists());
     }
 }
 
