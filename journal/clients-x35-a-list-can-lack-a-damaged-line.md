@@ -1,18 +1,47 @@
 # Silent damage to an archive's database can drop a line from a list (clients-x35)
 
-Open.
+Open. A fix was tried, and it made writing too slow. One small part of it was kept.
 
-**How it shows.** An account's last row in `movements` is lost. Its history then lacks that line, and nothing says so. A changed row should show a wrong line in the same way,
-and a search by reference should miss a transfer whose entry in that index is lost. Those two were not tried.
+**How it shows.** A bit flips in the database, or the disk loses a write. A history, a feed, a statement or a search by reference then lacks a line or shows a wrong one, and nothing says so.
+
+An experiment put five fares between two shards into SQLite. It flipped the lowest bit of each byte in use in the page of each table below, one at a time (in `transfers`, the header and the last 400 bytes).
+It also put each page back as it was before the last two fares. The table counts the answers that differed from the true one and were no error. All of it is from before the check that was kept.
+
+| Damage to | Flips | History | Feed | Statement | By reference | A lost write silently changed |
+|---|---|---|---|---|---|---|
+| `movements` | 608 | 416 | 404 | 261 | 0 | history, feed and statement |
+| `streams` | 60 | 40 | 40 | 40 | 0 | history, feed and statement |
+| `transfers` | 418 | 167 | 167 | 195 | 154 | the search by reference |
+| `transfers_by_reference` | 267 | 0 | 0 | 0 | 221 | the search by reference |
+
+So it is not enough that a statement's lines must add up.
 
 **Cause.** SQLite keeps no checksums, and nor does PostgreSQL 15 unless it is told to. The archive believes the rows that a search gives.
 
-**What is guarded.** "Never executed" rests on [ids that are kept twice](clients-x33-silent-damage-to-the-archive.md), and on [sealed rows](clients-x34-damage-to-the-archives-other-tables.md).
-Damage to both copies of an id still denies a fare. Receipts are verified, and a statement whose lines do not add up is refused.
-The table `committees` has no seal, so a look-up without an expiry could count the word of keys that have left.
+**The attempt.** A lost write leaves a page that is sound in itself, so only something on another page can show that the newest line is missing. The attempt had three rules.
 
-**Why no fix was tried.** A seal does not carry over: each page of a list would have to read all of the account's rows. Checking that balances follow from one another misses the newest line,
-and does nothing for a search by reference. A second copy of every row would about double the writing, with which one archive only just keeps up. A checksum on each page needs a layer beneath SQLite, in C or in unsafe Rust.
+1. `movements` and the index by reference were each written to a second table too. A reader put its question to both copies in one statement, and refused to answer if they differed.
+2. A transfer had to hash to its id, and a new column held a checksum of its time and its settlement.
+3. A credit's transfer had to name the credit's place in the stream. It could be missing only if the payer's shard had a gap.
+
+The same experiment, with the two new tables harmed too, then gave no wrong answer in 2,228 flips and six lost writes.
+
+**How it failed.**
+
+- **Writing to PostgreSQL took 30% longer:** 3.1 s against 2.4 s for 30,000 fares, each with a reference. That is the mean of eight pairs of runs on a busy machine, which ranged from 10 to 58%.
+  One archive [only just kept up with rush hour](../docs/archive.md#how-many-rush-hour-needs) before that, and validators refuse transfers if an archive stays behind until their disks are full.
+  A SQLite file grew by 33%, and its times varied too much to tell. Rush hour itself was not run.
+- **The third rule called a sound database damaged.** In `a_false_forward_names_no_payer`, a thief's rows leave a credit without its transfer, though the rule finds no gap. A narrower rule may avoid that, but would save no writing.
+
+**Not built.** A count of each account's rows would be smaller than a copy. But it is still one more scattered write for nearly every fare, and it would have to leave out the rows that a retirement hides later.
+Checking that balances follow from one another misses the newest line, and does nothing for a search by reference. A checksum on each page needs a layer beneath SQLite, in C or in unsafe Rust.
 A file system with checksums gives those, and so does PostgreSQL's `initdb --data-checksums`.
 
-**Test.** `a_list_lacks_no_line_whose_row_is_lost`, in `crates/archive/tests/archive/damage.rs`, is expected to fail.
+**What was kept.** Every transfer that is read must hash to its id, as one that was looked up by id already had to. So no list shows a transfer with a changed payer, payee, amount, reference or nonce.
+A movement's own amount and balance are not covered. In the row for `transfers` above, the counts fell to 92, 92, 8 and 92. It costs one hash for each line that is read, which was not measured, and nothing in writing.
+
+**What else is guarded.** "Never executed" rests on [ids that are kept twice](clients-x33-silent-damage-to-the-archive.md), and on [sealed rows](clients-x34-damage-to-the-archives-other-tables.md).
+Damage to both copies of an id still denies a fare. Receipts are verified.
+The table `committees` has no seal, so a look-up without an expiry could count the word of keys that have left. Damage to `forwards`, `owners` and `blocks` was not tried.
+
+**Tests.** In `crates/archive/tests/archive/damage.rs`, `a_list_lacks_no_line_whose_row_is_lost` is expected to fail. `a_list_shows_no_transfer_that_differs_from_its_id` fails without the check that was kept.
