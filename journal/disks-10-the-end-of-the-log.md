@@ -63,9 +63,9 @@ idle machine of 32 cores. Old and new code ran in turn, three times each. Times 
 | 28 | 0.30 / 0.87; 0.25 / 0.63; 0.33 / 0.79 | 0.72 / 1.5; 0.63 / 1.2; 0.53 / 1.4 |
 | 343 | 2.4 / 13; 2.9 / 8.7; 1.3 / 4.2 | **24 / 43; 29 / 56; 28 / 52** |
 
-**One disk no longer carries the writes of rush hour.** The 343 logs made 11,800 to 13,800 appends a second, of the 17,150 that were due. Validators
+**One disk no longer carries 343 logs that each append every 20 ms.** The 343 logs made 11,800 to 13,800 appends a second, of the 17,150 that were due. Validators
 put more into each batch when their disk is slow, but a whole network on one disk must expect to wait tens of milliseconds longer for each fare. Rush hour
-itself has not been run with the mark. A validator with a disk of its own pays about 0.3 ms a write.
+still [pays 60,000 fares a second](format-4.md#what-all-the-fixes-cost-at-rush-hour). A validator with a disk of its own pays about 0.3 ms a write.
 
 Four shards paid 5,000 fares a second for 10 s, three times each in turn, and all six runs passed. p50 / p99 were 74 / 193, 80 / 177 and 119 / 504 ms before,
 and 84 / 715, 95 / 213 and 84 / 375 with the mark. Other programs kept that machine's cores busy, so these runs cannot show the difference.

@@ -169,3 +169,20 @@ Now the old disks go first to the seats that tell a shard's lies.
 **The corrected workload then passed for 30 minutes,** with seed 1 on `bc2693a`, where a muster is followed by a rejoin. Its disks were in memory, and other work kept about 20 cores busy.
 Of 2,698,050 fares, 218 were unknown, all refused for a shard that was marked as stalled. p99 was 122 ms. There were 468 view changes, and 25 seats were replaced.
 The median validator's memory ended at 36 MB. One had 333 MB for a few minutes, and we did not trace it.
+
+## At format 4
+
+Two soaks of 30 minutes ran at once on `d2aec63`, with their disks in memory, beside other work that kept 26 cores busy. Since that commit only the archive's code has changed.
+The soak with neither option was not run again.
+
+| `benchmarks/soak.py` | Verdict | Fares | Unknown | p99, ms | View changes | Seats replaced |
+|---|---|---|---|---|---|---|
+| `--seed 4 --reboots` | passed | 2,697,327 | 737 | 977 | 694 | 30 |
+| `--seed 5 --default-policy` | passed | 2,701,956 | 0 | 417 | 505 | 44 |
+
+No validator panicked or logged an error. The unknown fares had been refused, 587 for a shard that was marked as stalled and 150 as busy.
+The median validator's memory ended at 33 to 34 MB, and the largest in the tables had 148 MB.
+
+[Two seats of every shard were lost at rush hour](#two-seats-of-every-shard-lost-at-rush-hour) again, on `4139cfd`, with the same command and a quiet machine.
+The checker passed, and all 3,597,678 fares were paid. The median wait was 108 ms, p99 498 ms and the longest 1,356 ms, so riders waited longer than on `2f478bc`.
+The slowest credit took 4.3 s. There were 235 view changes, and every validator had recovered when the load ended.
