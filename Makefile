@@ -30,6 +30,7 @@ test-web: console
 	CHROMIUM=$$(scripts/chromium.sh) npm test --silent --workspace web
 
 lint: components
+	python3 -B model/quotations.py
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 

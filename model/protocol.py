@@ -63,7 +63,7 @@ def in_tail(us, block):
 def vote(shard, us, block: Block):
     """S1. The tail may be of any length."""
     shard.require(us.is_open, Not(us.stopped), is_child(block, us.head))
-    shard.require(Not(ends(us.head, us.epoch)))  # S8, in `parent_time` of validator/src/block_tree.rs.
+    shard.require(Not(ends(us.head, us.epoch)))  # S8, in `parent_time` of validator/src/storage/block_tree.rs.
     us.head = block
     shard.sign("vote", us, block)
 
@@ -183,7 +183,7 @@ def begin_afresh(us, epoch, origin):
 
 
 def sync(shard, us):
-    """S7, in validator/src/durability.rs: the voting state reaches the disk, and what waited for that leaves."""
+    """S7, in validator/src/storage/durability.rs: the voting state reaches the disk, and what waited for that leaves."""
     overwrite(shard.disk, shard.memory, us.id)
     overwrite(shard.sent, shard.signed, us.id)
 

@@ -21,7 +21,7 @@ VOTING = "crates/consensus/src/voting.rs"
 FOLLOW = "crates/consensus/src/replica/follow.rs"
 VIEW_CHANGE = "crates/consensus/src/replica/view_change.rs"
 PRESENCE = "crates/consensus/src/replica/presence.rs"
-TREE = "crates/validator/src/block_tree.rs"
+TREE = "crates/validator/src/storage/block_tree.rs"
 REPLICA = "crates/consensus/src/replica/mod.rs"
 SERVER = "crates/validator/src/server/mod.rs"
 CATCH_UP = "crates/validator/src/catch_up/mod.rs"
@@ -29,7 +29,7 @@ RESTART = "crates/consensus/src/restart.rs"
 REPLAY = "crates/validator/src/replay.rs"
 
 FAST = "(Kind::Vote, SEATS) => Some(Strength::Fast)"
-BACKED = ".count() >= BACKING"
+BACKED = ".count() >= WEAK_QUORUM"
 
 # Each is a list of (file, text that is there exactly once, its replacement).
 WEAKENINGS = {
@@ -59,7 +59,7 @@ WEAKENINGS = {
     ],
     "a third validator loses its disk and reports": [
         (REPLAY, "self.voting.is_none() && !self.born", "false"),
-        (PRESENCE, "self.voting.distrust();", ""),
+        (PRESENCE, "is_recovering() {\n            self.voting.distrust();", "is_recovering() {"),
     ],
     "a third validator forgets its Open": [(VOTING, "    opened: Option<BlockId>,", "#[borsh(skip)] opened: Option<BlockId>,")],
     "tails not covered by the report's signature": [
@@ -79,7 +79,7 @@ WEAKENINGS |= {
     ],
     "a snapshot drops the blocks above it": [(TREE, "self.chain.jump_to(chain);", "self.chain = chain;")],
     "any number of bytes gets votes": [(TREE, "usize = 3 * MAX_BLOCK_BYTES;", "usize = usize::MAX;")],
-    "any number of bytes is fetched by hash": [(TREE, "(bytes > MAX_RUN_BYTES ||", "(bytes == 0 ||")],
+    "any number of bytes is fetched by hash": [(TREE, "(bytes > MAX_HELD_BYTES ||", "(bytes == 0 ||")],
     "a read of the log stops at 4 MiB": [(SERVER, "usize = 16 * MAX_FRAME_BYTES;", "usize = MAX_FRAME_BYTES / 4;")],
     "blocks leave memory before they are on disk": [
         (SERVER, "        for Lane { jobs, early, .. } in", "self.recent.trim(tip.height); for Lane { jobs, early, .. } in")

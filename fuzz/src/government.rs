@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-const MOST_MOVES: usize = 60;
-const MOST_CALM_ROUNDS: usize = 400;
+const MAX_MOVES: usize = 60;
+const MAX_CALM_ROUNDS: usize = 400;
 const UNSIGNED: Signature = Signature([0; 64]);
 
 static FOUNDED: LazyLock<BTreeMap<ShardId, Chain>> = LazyLock::new(|| {
@@ -51,7 +51,7 @@ pub fn play(input: &[u8]) {
         executed: BTreeSet::new(),
         stalled: None,
     };
-    for _ in 0..MOST_MOVES {
+    for _ in 0..MAX_MOVES {
         if !land.dice.is_spent() {
             land.make_move();
         }
@@ -146,7 +146,7 @@ impl Land<'_> {
             12 => Action::GoOnWithout { shard: self.stalled.unwrap_or(shard) },
             13 => Action::Abandon { shard },
             14 | 15 => {
-                let (shard, count) = (self.stalled.unwrap_or(shard), BACKING + self.dice.below(2));
+                let (shard, count) = (self.stalled.unwrap_or(shard), WEAK_QUORUM + self.dice.below(2));
                 let survivors = self.directory().committee(shard).map(|it| it.keys()[..count].to_vec());
                 Action::Rescue { shard, survivors: survivors.unwrap_or_default() }
             }
@@ -307,7 +307,7 @@ impl Land<'_> {
 
     fn calm_down(&mut self) {
         self.stalled = None;
-        for _ in 0..MOST_CALM_ROUNDS {
+        for _ in 0..MAX_CALM_ROUNDS {
             self.wait_a_round();
             let state = self.governance().governance().unwrap();
             if state.moves().is_empty()

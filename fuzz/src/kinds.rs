@@ -4,8 +4,8 @@
 use crate::samples::{SAMPLES, tagged};
 use crate::shard::{NEIGHBOUR, SHARD, archive_key, genesis, key, secret};
 use protocol::wire::{
-    self, Agreement, Archived, CatchUp, FinalRun, MusterAnswer, Oversight, PartId, PeerMessage, Relay, Reply, Request,
-    SnapshotPart, Word,
+    self, Archived, CatchUp, ConsensusMessage, FinalRun, Membership, MusterAnswer, PartId, PeerMessage, Relay, Reply,
+    Request, SnapshotPart, Word,
 };
 use protocol::*;
 use std::sync::LazyLock;
@@ -21,11 +21,11 @@ pub static UNSIGNED: LazyLock<Vec<PeerMessage>> = LazyLock::new(|| {
     let (nonce, asked, time) = ([0; 16], Moment(1), fixtures::START);
     let (epoch, view) = (Epoch(0), View(0));
     let agreement = [
-        Agreement::Clock(time),
-        Agreement::ClockCall { asked },
-        Agreement::ClockAnswer { asked, time },
-        Agreement::MusterCall { nonce },
-        Agreement::MusterAnswer(MusterAnswer {
+        ConsensusMessage::Clock(time),
+        ConsensusMessage::ClockCall { asked },
+        ConsensusMessage::ClockAnswer { asked, time },
+        ConsensusMessage::MusterCall { nonce },
+        ConsensusMessage::MusterAnswer(MusterAnswer {
             nonce,
             process: nonce,
             is_lost: false,
@@ -34,7 +34,7 @@ pub static UNSIGNED: LazyLock<Vec<PeerMessage>> = LazyLock::new(|| {
             lock: None,
             tail: vec![tip.hash],
         }),
-        Agreement::Equivocation(Equivocation { seat: Seat::new(0), ballots: rival_ballots() }),
+        ConsensusMessage::Equivocation(Equivocation { seat: Seat::new(0), ballots: rival_ballots() }),
     ];
     let catch_up = [
         CatchUp::WantFinal { from },
@@ -60,19 +60,19 @@ pub static UNSIGNED: LazyLock<Vec<PeerMessage>> = LazyLock::new(|| {
         Relay::Preview(Box::new(SAMPLES.preview.clone())),
     ];
     let oversight = [
-        Oversight::Health(health()),
-        Oversight::Heard(leadership),
-        Oversight::Probe,
-        Oversight::AmSpare([7; 16]),
-        Oversight::StillSpare([7; 16]),
-        Oversight::WantBulletin { version: 0, known: [epoch; 2] },
-        Oversight::Bulletin(Box::new(SAMPLES.bulletin.clone())),
-        Oversight::Page(NEIGHBOUR, introductions),
+        Membership::Health(health()),
+        Membership::Heard(leadership),
+        Membership::Probe,
+        Membership::AmSpare([7; 16]),
+        Membership::StillSpare([7; 16]),
+        Membership::WantBulletin { version: 0, known: [epoch; 2] },
+        Membership::Bulletin(Box::new(SAMPLES.bulletin.clone())),
+        Membership::Page(NEIGHBOUR, introductions),
     ];
-    (agreement.map(PeerMessage::Agreement).into_iter())
+    (agreement.map(PeerMessage::Consensus).into_iter())
         .chain(catch_up.map(PeerMessage::CatchUp))
         .chain(relay.map(PeerMessage::Relay))
-        .chain(oversight.map(PeerMessage::Oversight))
+        .chain(oversight.map(PeerMessage::Membership))
         .chain(entries().into_iter().map(|entry| PeerMessage::Forward(vec![entry])))
         .collect()
 });
@@ -81,7 +81,7 @@ pub fn archived(height: Height) -> Archived {
     Archived::sign(&fixtures::committee(SHARD).scope, height, &archive_key())
 }
 
-fn rival_ballots() -> [Ballot; 2] {
+fn rival_ballots() -> [SignedStatement; 2] {
     [1, 2].map(|byte| {
         let block = BlockId { height: Height(1), hash: Hash([byte; 32]) };
         Statement { kind: Kind::Propose, epoch: Epoch(0), view: View(0), block }

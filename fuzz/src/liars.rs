@@ -8,8 +8,8 @@ use crate::kinds::{UNSIGNED, archived};
 use crate::samples::SAMPLES;
 use crate::shard::{Disk, GATE, NEIGHBOUR, Remembering, Shard, archive_key, key, secret};
 use protocol::wire::{
-    Agreement, CatchUp, FinalRun, Heartbeat, MusterAnswer, Oversight, PartId, PeerMessage, Proposal, Relay, Request,
-    RollAnswer, SnapshotPart, Standing, Word,
+    CatchUp, ConsensusMessage, FinalRun, Heartbeat, Membership, MusterAnswer, PartId, PeerMessage, Proposal, Relay,
+    Request, RollAnswer, SnapshotPart, ValidatorState, Word,
 };
 use protocol::*;
 use std::collections::BTreeMap;
@@ -20,7 +20,7 @@ use validator::{Config, Input, Stored};
 
 const LIARS: Range<usize> = 0..FAULTS;
 const HONEST: Range<usize> = FAULTS..SEATS;
-const MOST_MOVES: usize = 150;
+const MAX_MOVES: usize = 150;
 /// Timeouts may have doubled five times, and the next two leaders may be the liars.
 const RECOVERY_SECONDS: u64 = 60;
 
@@ -62,7 +62,7 @@ pub fn play(input: &[u8]) {
         liar: 0,
         wiped: None,
     };
-    for _ in 0..MOST_MOVES {
+    for _ in 0..MAX_MOVES {
         if !plot.dice.is_spent() {
             plot.make_move();
             plot.shard.settle();
@@ -80,33 +80,33 @@ impl Plot<'_> {
         let leader = self.shard.at(self.witness).status().leadership.leader.index();
         self.liar = if LIARS.contains(&leader) { leader } else { self.dice.below(FAULTS) };
         let message = match self.dice.below(32) {
-            0..4 => Agreement::Proposal(self.proposal()?),
-            4..8 => Agreement::Certificate(self.certificate()?),
+            0..4 => ConsensusMessage::Proposal(self.proposal()?),
+            4..8 => ConsensusMessage::Certificate(self.certificate()?),
             8 | 9 => return self.vote(),
-            10 | 11 => Agreement::NewView(self.new_view()?),
-            12 => Agreement::Report(self.report(self.liar)),
-            13 => Agreement::Suspect(Suspect::sign(&self.committee(), self.view(), secret(self.liar))),
-            14 => Agreement::ViewProof(self.view_proof()?),
+            10 | 11 => ConsensusMessage::NewView(self.new_view()?),
+            12 => ConsensusMessage::Report(self.report(self.liar)),
+            13 => ConsensusMessage::Suspect(Suspect::sign(&self.committee(), self.view(), secret(self.liar))),
+            14 => ConsensusMessage::ViewProof(self.view_proof()?),
             15 => self.gossip(),
             16 => return self.offer_blocks(),
             17 => return self.say(PeerMessage::Forward(self.entries())),
             18 | 19 => return self.garble(),
-            20 => Agreement::Forgery(self.accusation()?),
+            20 => ConsensusMessage::Forgery(self.accusation()?),
             21 => self.clock(),
             22 => return self.attest(),
             23 | 24 => return self.answer(),
             25 => return self.behave(),
             _ => return self.upset(),
         };
-        self.say(PeerMessage::Agreement(message))
+        self.say(PeerMessage::Consensus(message))
     }
 
     fn say(&mut self, message: PeerMessage) -> Option<()> {
         let sender = match &message {
             PeerMessage::Relay(Relay::WantAttested(_) | Relay::Attested(..)) => self.committee().shard(),
             PeerMessage::Relay(Relay::Slice(slice)) if slice.sender() == ShardId::GOVERNANCE => slice.sender(),
-            PeerMessage::Oversight(Oversight::Health(_)) => self.committee().shard(),
-            PeerMessage::Relay(Relay::Preview(_)) | PeerMessage::Oversight(_) => ShardId::GOVERNANCE,
+            PeerMessage::Membership(Membership::Health(_)) => self.committee().shard(),
+            PeerMessage::Relay(Relay::Preview(_)) | PeerMessage::Membership(_) => ShardId::GOVERNANCE,
             PeerMessage::Relay(_) => NEIGHBOUR,
             _ => self.committee().shard(),
         };
@@ -126,7 +126,7 @@ impl Plot<'_> {
         self.shard.at(self.witness).status().leadership.view
     }
 
-    fn sign(&self, liar: usize, statement: Statement) -> Ballot {
+    fn sign(&self, liar: usize, statement: Statement) -> SignedStatement {
         statement.sign(&self.committee().scope, secret(liar))
     }
 
@@ -178,7 +178,7 @@ impl Plot<'_> {
     /// A liar's own proposal, or an honest leader's ballot with any block.
     fn accusation(&mut self) -> Option<Proposal> {
         let honest = self.shard.sent.iter().rev().find_map(|(_, message)| match message {
-            PeerMessage::Agreement(Agreement::Proposal(proposal)) => Some(proposal.clone()),
+            PeerMessage::Consensus(ConsensusMessage::Proposal(proposal)) => Some(proposal.clone()),
             _ => None,
         });
         let own = self.proposal()?;
@@ -198,7 +198,7 @@ impl Plot<'_> {
         let mut statement = self.dice.recent(&self.statements)?;
         statement.view.0 = self.dice.near(statement.view.0);
         statement.block.height.0 = self.dice.near(statement.block.height.0);
-        self.say(PeerMessage::Agreement(Agreement::Ballot(self.sign(self.liar, statement))))
+        self.say(PeerMessage::Consensus(ConsensusMessage::SignedStatement(self.sign(self.liar, statement))))
     }
 
     /// Every signature that there is to be had.
@@ -243,29 +243,29 @@ impl Plot<'_> {
         let now = (self.committee().epoch, self.view());
         let current = self.reports.iter().filter(|report| (report.claim.epoch, report.claim.view) == now);
         let mut honest: Vec<_> = BTreeMap::from_iter(current.map(|it| (it.seat, it.clone()))).into_values().collect();
-        while honest.len() > BACKING {
+        while honest.len() > WEAK_QUORUM {
             honest.remove(self.dice.below(honest.len()));
         }
         honest.extend(LIARS.map(|liar| self.report(liar)));
         honest.try_into().ok()
     }
 
-    fn gossip(&mut self) -> Agreement {
+    fn gossip(&mut self) -> ConsensusMessage {
         let status = self.shard.at(self.witness).status();
         let final_height = Height(self.dice.near(status.final_height.0));
         let roll_call = self.shard.sent.iter().rev().take(20).find_map(|(seat, message)| match message {
-            PeerMessage::Agreement(Agreement::RollCall { nonce }) => Some((Seat::new(*seat), *nonce)),
+            PeerMessage::Consensus(ConsensusMessage::RollCall { nonce }) => Some((Seat::new(*seat), *nonce)),
             _ => None,
         });
         let muster_call = self.shard.sent.iter().rev().take(20).find_map(|(_, message)| match message {
-            PeerMessage::Agreement(Agreement::MusterCall { nonce }) => Some(*nonce),
+            PeerMessage::Consensus(ConsensusMessage::MusterCall { nonce }) => Some(*nonce),
             _ => None,
         });
         if let Some(nonce) = muster_call {
             let (epoch, view) = (status.leadership.epoch, View(self.dice.near(status.leadership.view.0)));
             let (lock, tail) =
                 (self.certificate(), Vec::from_iter(self.dice.recent(&self.statements).map(|it| it.block.hash)));
-            return Agreement::MusterAnswer(MusterAnswer {
+            return ConsensusMessage::MusterAnswer(MusterAnswer {
                 nonce,
                 process: [self.dice.below(2) as u8; 16],
                 is_lost: self.dice.one_in(4),
@@ -276,17 +276,24 @@ impl Plot<'_> {
             });
         }
         if let Some((asker, nonce)) = roll_call {
-            let signed =
-                |(&statement, signers): (_, &Signers)| Some(Ballot { statement, signature: *signers.get(&asker)? });
+            let signed = |(&statement, signers): (_, &Signers)| {
+                Some(SignedStatement { statement, signature: *signers.get(&asker)? })
+            };
             let ballots = self.ballots.iter().rev().filter_map(signed).collect();
             let certificates = self.certificate().into_iter().collect();
-            return Agreement::RollAnswer(RollAnswer { nonce, ballots, report: None, final_height, certificates });
+            return ConsensusMessage::RollAnswer(RollAnswer {
+                nonce,
+                ballots,
+                report: None,
+                final_height,
+                certificates,
+            });
         }
         let (epoch, view) = (status.leadership.epoch, View(self.dice.near(status.leadership.view.0)));
         let (sent_at, echo) = (Moment(self.dice.near(0)), Some(Moment(self.dice.near(1))));
         let proposal =
             self.dice.recent(&self.statements).map(|it| self.sign(self.liar, Statement { kind: Kind::Propose, ..it }));
-        Agreement::Heartbeat(Heartbeat {
+        ConsensusMessage::Heartbeat(Heartbeat {
             epoch,
             view,
             final_height,
@@ -297,18 +304,18 @@ impl Plot<'_> {
         })
     }
 
-    fn clock(&mut self) -> Agreement {
+    fn clock(&mut self) -> ConsensusMessage {
         let call = self.shard.sent.iter().rev().find_map(|(_, message)| match message {
-            PeerMessage::Agreement(Agreement::ClockCall { asked }) => Some(asked.0),
+            PeerMessage::Consensus(ConsensusMessage::ClockCall { asked }) => Some(asked.0),
             _ => None,
         });
         let asked = Moment(self.dice.near(call.unwrap_or(0)));
         let time = self.shard.now().time + Duration::from_secs([0, 4, 6, 3600][self.dice.below(4)]);
         let time = Time(self.dice.near(time.0));
         match self.dice.below(3) {
-            0 => Agreement::Clock(time),
-            1 => Agreement::ClockCall { asked },
-            _ => Agreement::ClockAnswer { asked, time },
+            0 => ConsensusMessage::Clock(time),
+            1 => ConsensusMessage::ClockCall { asked },
+            _ => ConsensusMessage::ClockAnswer { asked, time },
         }
     }
 
@@ -448,20 +455,20 @@ impl Plot<'_> {
 
     fn overhear(&mut self) {
         for (seat, message) in &self.shard.sent[self.overheard..] {
-            let PeerMessage::Agreement(message) = message else { continue };
+            let PeerMessage::Consensus(message) = message else { continue };
             let seat = Seat::new(*seat);
             let (statement, signatures) = match message {
-                Agreement::Ballot(ballot) => (ballot.statement, vec![(seat, ballot.signature)]),
-                Agreement::Certificate(certificate) => (certificate.statement, certificate.signatures.clone()),
-                Agreement::Proposal(Proposal { ballot, block }) => {
+                ConsensusMessage::SignedStatement(ballot) => (ballot.statement, vec![(seat, ballot.signature)]),
+                ConsensusMessage::Certificate(certificate) => (certificate.statement, certificate.signatures.clone()),
+                ConsensusMessage::Proposal(Proposal { ballot, block }) => {
                     self.blocks.push(block.clone());
                     (Statement { kind: Kind::Vote, ..ballot.statement }, Vec::new())
                 }
-                Agreement::Suspect(it) => {
+                ConsensusMessage::Suspect(it) => {
                     self.suspects.entry((it.epoch, it.view)).or_default().insert(seat, it.signature);
                     continue;
                 }
-                Agreement::Report(report) => {
+                ConsensusMessage::Report(report) => {
                     self.reports.push(report.clone());
                     continue;
                 }
@@ -485,7 +492,7 @@ impl Plot<'_> {
             return;
         }
         for seat in HONEST {
-            if self.shard.at(seat).status().standing == Standing::InDoubt {
+            if self.shard.at(seat).status().standing == ValidatorState::InDoubt {
                 let trusted = self.shard.disks[seat].replay().trusted();
                 self.shard.disks[seat].log.push(trusted.to_record());
                 self.shard.boot(seat);

@@ -3,7 +3,7 @@
 
 use crate::shard::{GATE, NEIGHBOUR, OPENED, Remembering, SHARD, Shard, WALLETS, genesis, standby_key};
 use chain::Chain;
-use protocol::wire::{Agreement, PartId, PeerMessage, Relay, Reply, Request, Standing};
+use protocol::wire::{ConsensusMessage, PartId, PeerMessage, Relay, Reply, Request, ValidatorState};
 use protocol::{
     Action, Bulletin, Committees, Condition, Entry, Epoch, Floor, Health, Height, PREVIEW_QUORUM, Reading, Receipt,
     Rejoin, SEATS, Seat, ShardId, SignedTransfer, Slice, SuccessionPage, Time, fixtures,
@@ -104,7 +104,10 @@ fn live() -> Samples {
         }
         shard.wait(Duration::from_millis(1500));
     }
-    assert_eq!((shard.at(0).status().standing, shard.at(0).status().leadership.epoch), (Standing::Active, Epoch(1)));
+    assert_eq!(
+        (shard.at(0).status().standing, shard.at(0).status().leadership.epoch),
+        (ValidatorState::Active, Epoch(1))
+    );
 
     let (ticket, from, part) = (1, Height(1), PartId { height: Height(0), index: 0 });
     let read = |wallet| Request::Read { ticket, account: Some(fixtures::address(wallet)), floor: Floor::default() };
@@ -140,10 +143,12 @@ fn live() -> Samples {
     }
     let mut messages: Vec<_> = shard.sent.iter().map(|(_, message)| message.clone()).collect();
     let accusation = messages.iter().find_map(|message| match message {
-        PeerMessage::Agreement(Agreement::Proposal(proposal)) => Some(Agreement::Forgery(proposal.clone())),
+        PeerMessage::Consensus(ConsensusMessage::Proposal(proposal)) => {
+            Some(ConsensusMessage::Forgery(proposal.clone()))
+        }
         _ => None,
     });
-    messages.push(PeerMessage::Agreement(accusation.unwrap()));
+    messages.push(PeerMessage::Consensus(accusation.unwrap()));
     let (records, replies) = (shard.disks[2].log.iter().map(|record| record.bytes.clone()).collect(), shard.replies);
     let (orders, bulletin) = governances_news();
     let mut preview = orders.clone();

@@ -19,7 +19,7 @@ pub const WALLETS: u64 = 16;
 const STANDBYS: u64 = 16;
 pub const GATE: ClientId = ClientId(0);
 /// A shard that is still talking after this many rounds, with no time passing, will never stop.
-const MOST_ROUNDS: usize = 2000;
+const MAX_ROUNDS: usize = 2000;
 
 /// The two ledger shards at their genesis, each with its opening file.
 pub static OPENED: LazyLock<[(Chain, Vec<u8>); 2]> = LazyLock::new(|| {
@@ -181,7 +181,7 @@ impl Shard {
     /// Runs all that takes no time.
     pub fn settle(&mut self) {
         let now = self.now();
-        for _ in 0..MOST_ROUNDS {
+        for _ in 0..MAX_ROUNDS {
             let mut woken =
                 self.validators.each_ref().map(|it| it.as_ref().is_some_and(|it| it.deadline() <= now.moment));
             while let Some((seat, input)) = self.queue.pop_front() {
@@ -221,7 +221,7 @@ impl Shard {
             Output::ReadSnapshot(id, part) => self.give(seat, Input::SnapshotRead(id, self.disks[seat].part(part))),
             Output::Prune(height) => self.disks[seat].prune(height),
             Output::Reply(_, reply) => self.replies.push(reply),
-            Output::Event(Event::Agreement(Note::CaughtForging(seat, _))) => self.forgers.push(seat),
+            Output::Event(Event::Consensus(Note::CaughtForging(seat, _))) => self.forgers.push(seat),
             _ => {}
         }
     }

@@ -7,7 +7,7 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use protocol::{Check, Hash, Portable, PublicKey, Signature, Verifier, Zip215};
 use sha2::{Digest, Sha512};
 
-const LONGEST_BATCH: usize = 18;
+const MAX_BATCH: usize = 18;
 
 /// A point with any small-order part, its logarithm without that part, and now and then an encoding that is not canonical.
 fn point(dice: &mut Dice) -> (Scalar, [u8; 32]) {
@@ -48,8 +48,7 @@ fn check(dice: &mut Dice) -> Check {
 
 pub fn agree(input: &[u8]) {
     let mut dice = Dice(input);
-    let checks: Vec<_> =
-        std::iter::from_fn(|| (!dice.is_spent()).then(|| check(&mut dice))).take(LONGEST_BATCH).collect();
+    let checks: Vec<_> = std::iter::from_fn(|| (!dice.is_spent()).then(|| check(&mut dice))).take(MAX_BATCH).collect();
     let singly: Vec<_> = checks.chunks(1).map(|one| Portable.all_valid(one)).collect();
     let good: Vec<_> = checks.iter().zip(&singly).filter(|(_, valid)| **valid).map(|(check, _)| *check).collect();
     assert_eq!(Zip215.each_valid(&checks), singly, "{checks:?}");

@@ -5,7 +5,7 @@
 //! block, then no block that the archive lacks was final by then. Two liars can neither make that wrong nor prevent it.
 
 use client::{Client, ReadToken, Subject};
-use protocol::wire::Standing;
+use protocol::wire::ValidatorState;
 use protocol::{Height, PublicKey, Seat, ShardId};
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -78,7 +78,8 @@ impl Witnesses {
         let key = self.client.key_asked(shard, seat).await?;
         let status = self.client.status(shard, seat, PATIENCE).await.ok()?;
         // R1 to R6: in any other standing, it may have signed more than it knows.
-        let remembers = matches!(status.standing, Standing::Active | Standing::CatchingUp) && status.shard == shard;
+        let remembers =
+            matches!(status.standing, ValidatorState::Active | ValidatorState::CatchingUp) && status.shard == shard;
         let is_its_word = self.client.key_asked(shard, seat).await? == key;
         (remembers && is_its_word).then(|| lock(&self.rounds).note(round, (shard, key), status.signed_height))
     }
@@ -173,7 +174,7 @@ mod tests {
     }
 
     /// It names the key that the genesis has in that seat, whoever says it.
-    fn status(request: Request, shard: ShardId, standing: Standing) -> Option<Reply> {
+    fn status(request: Request, shard: ShardId, standing: ValidatorState) -> Option<Reply> {
         let Request::Status { ticket } = request else { return None };
         let status = Status {
             key: fixtures::validator_key(SHARD, SEAT).public(),
@@ -219,7 +220,7 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_validator_that_remembers_its_votes_in_that_shard_is_heard() {
-        use Standing::*;
+        use ValidatorState::*;
         let unfit = [Asking, Recovering, InDoubt, Halted, Unseated, Standby].map(|standing| (SHARD, standing, false));
         let others = [(ShardId(1), Active, false), (SHARD, Active, true), (SHARD, CatchingUp, true)];
         for (shard, standing, is_heard) in unfit.into_iter().chain(others) {
@@ -232,7 +233,8 @@ mod tests {
     /// The client puts a question anew to whoever takes the seat. An archive that lags still goes by the old key.
     #[tokio::test]
     async fn a_newcomers_answer_is_not_the_word_of_the_key_that_was_asked() {
-        let newcomer = play(SecretKey::derived("newcomer", 0), |request| status(request, SHARD, Standing::Active));
+        let newcomer =
+            play(SecretKey::derived("newcomer", 0), |request| status(request, SHARD, ValidatorState::Active));
         let next = Committee { epoch: Epoch(1), ..committee_with(newcomer.clone()) };
         let end = Header {
             shard: SHARD,

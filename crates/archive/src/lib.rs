@@ -23,6 +23,6 @@ pub use follow::{Settings, Share, follow};
 pub use inquiry::{Inquiry, Witnesses};
 pub use progress::Progress;
 pub use query::{Absence, Archive, ArchivedTransfer, Cursor, Direction, Freshness, Movement, Origin, Page, Statement};
-pub use scribe::{IfMissing, Scribe};
-pub use sql::{Database, LEAST_PATIENCE, Location, within};
+pub use scribe::{IfMissing, Indexer};
+pub use sql::{Database, Location, MIN_PATIENCE, within};
 pub use watch::Watch;

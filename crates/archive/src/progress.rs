@@ -13,7 +13,7 @@ pub(crate) const COLUMNS: &str = "shard, height, time, steady_time, passed, epoc
      closed, is_empty, retired, is_in_doubt";
 
 /// If our own clock goes back by no more than this, we go on, and date all movements after the days that are closed.
-const LONGEST_SETBACK: Duration = Duration::from_secs(86_400);
+const MAX_SETBACK: Duration = Duration::from_secs(86_400);
 
 /// The last block of a shard that is written. All before it are written too, or are in a recorded gap.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,7 +68,7 @@ impl Progress {
         let (shard, height) = (row.shard()?, Height(row.number()?));
         let (time, steady_time, passed) = (Time(row.number()?), Time(row.number()?), Time(row.number()?));
         // Going on would either open closed days again, or put all movements on a day that is far off.
-        if passed.since(calendar::now()) > LONGEST_SETBACK {
+        if passed.since(calendar::now()) > MAX_SETBACK {
             return Err(Error::Unfit(format!(
                 "it has closed the days of shard {shard} up to {}, and this machine's clock shows {}. If the clock is \
                  wrong now, put it right. If the archive's was ahead then, run `ridgeline archive --reopen-days`",

@@ -1,7 +1,7 @@
 //! A block with the state after it.
 
 use crate::Rejoined;
-use crate::memory::Minutes;
+use crate::memory::BlockResults;
 use crate::state::State;
 use protocol::{
     Block, BlockId, Committee, Height, Seat, Settlement, ShardId, StateRoots, StreamCounts, StreamEntry, Time,
@@ -19,7 +19,7 @@ pub struct Executed {
     /// Of its block and all before it, back to the genesis or snapshot that this process began with.
     pub(crate) log_bytes: usize,
     /// None for the genesis.
-    pub(crate) minutes: Option<Arc<Minutes>>,
+    pub(crate) minutes: Option<Arc<BlockResults>>,
     pub(crate) state: State,
     /// None if it was skimmed, and is not the tip.
     pub(crate) roots: Option<StateRoots>,
@@ -31,7 +31,7 @@ pub struct Executed {
 
 /// What a block's descendants must know of it for as long as it is not in the final memory (M3).
 pub(crate) struct Trace {
-    pub minutes: Arc<Minutes>,
+    pub minutes: Arc<BlockResults>,
     pub transfers: BTreeSet<TransferId>,
 }
 
@@ -75,7 +75,7 @@ impl Executed {
 
     /// Whether other keys sign its children than signed it.
     pub(crate) fn changes_keys(&self) -> bool {
-        let is_replaced = |minutes: &Arc<Minutes>| minutes.header.signers != self.state.committee.signers();
+        let is_replaced = |minutes: &Arc<BlockResults>| minutes.header.signers != self.state.committee.signers();
         self.ends_epoch() && self.minutes.as_ref().is_some_and(is_replaced)
     }
 

@@ -4,7 +4,7 @@
 
 use crate::executed::Trace;
 use crate::machine::{Admitted, Machine};
-use crate::memory::Minutes;
+use crate::memory::BlockResults;
 use crate::state::State;
 use crate::streams::introduced;
 use crate::{BadBlock, Chain, Effect, Executed, Rejected, epoch};
@@ -397,7 +397,7 @@ impl<'a> Execution<'a> {
             state.rejoins.record_seating(seat, epoch, nonce, self.time);
         }
         let roots = state.seal();
-        let minutes = Minutes::new(std::mem::take(&mut self.records), |records| Header {
+        let minutes = BlockResults::new(std::mem::take(&mut self.records), |records| Header {
             shard: self.chain.shard(),
             epoch,
             signers,
@@ -422,7 +422,7 @@ impl<'a> Execution<'a> {
         self.forget();
     }
 
-    pub fn into_executed(self, minutes: Minutes, roots: Option<StateRoots>) -> Executed {
+    pub fn into_executed(self, minutes: BlockResults, roots: Option<StateRoots>) -> Executed {
         let Self { time, parent_log_bytes: log_bytes, mut branch, mut state, transfers, .. } = self;
         let (id, minutes, sent) = (minutes.header.id(), Arc::new(minutes), state.streams.take_sent());
         state.history.push(id.hash);

@@ -21,8 +21,8 @@ impl Execution<'_> {
         Arc::make_mut(&mut self.state.duties).is_passing_on = true;
         let memory = self.remembered(run);
         let (closed, steady_time) = (self.state.horizon.closed.clone(), self.state.horizon.elapsed_until(self.time));
-        let accounts = accounts.chunks(Parcel::MOST_ACCOUNTS).map(|some| Parcel::Accounts(some.to_vec()));
-        let memory = memory.chunks(Parcel::MOST_SETTLEMENTS).map(|some| Parcel::Memory(some.to_vec()));
+        let accounts = accounts.chunks(Parcel::MAX_ACCOUNTS).map(|some| Parcel::Accounts(some.to_vec()));
+        let memory = memory.chunks(Parcel::MAX_SETTLEMENTS).map(|some| Parcel::Memory(some.to_vec()));
         for parcel in accounts.chain(memory).chain([Parcel::Title { closed, steady_time, buckets }]) {
             self.state.streams.send(to, StreamEntry::Parcel(Box::new(parcel)));
         }

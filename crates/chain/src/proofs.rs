@@ -1,7 +1,7 @@
 //! What a shard proves to others, always under the certificate of its tip.
 
 use crate::Chain;
-use crate::memory::Minutes;
+use crate::memory::BlockResults;
 use ledger::Account;
 use protocol::merkle::Proof;
 use protocol::wire::{MAX_RUN_BYTES, Refusal};
@@ -24,7 +24,7 @@ impl Chain {
         self.remembered(height).prove(records)
     }
 
-    fn remembered(&self, height: Height) -> &Minutes {
+    fn remembered(&self, height: Height) -> &BlockResults {
         self.memory.minutes(height).unwrap_or_else(|| panic!("{self:?} does not remember block {height}"))
     }
 

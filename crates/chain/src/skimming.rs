@@ -2,7 +2,7 @@
 //! is hashed only where one becomes the tip, or gets a child that is executed in full. That root covers all before it.
 
 use crate::execution::{Checked, Execution};
-use crate::memory::Minutes;
+use crate::memory::BlockResults;
 use crate::{BadBlock, Chain, Executed};
 use protocol::{AlreadyChecked, Block, Entry, Header, ShardId, StateRoots, StreamEntry, Transfer};
 use std::sync::Arc;
@@ -19,7 +19,7 @@ impl Chain {
         execution.close();
         execution.state.machine.ledger_mut().apply_changes();
         let minutes =
-            Minutes::new(std::mem::take(&mut execution.records), |records| Header { records, ..header.clone() });
+            BlockResults::new(std::mem::take(&mut execution.records), |records| Header { records, ..header.clone() });
         if minutes.header != *header {
             return Err(BadBlock::Header("records"));
         }

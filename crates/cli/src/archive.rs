@@ -4,7 +4,7 @@ use crate::NetworkDir;
 use crate::service::{MonitorArg, serve};
 use crate::terminal::{Code, Terminal};
 use anyhow::Result;
-use archive::{Database, Location, Scribe, Settings, Share, Watch};
+use archive::{Database, Indexer, Location, Settings, Share, Watch};
 use fleet::Network;
 use serde_json::json;
 use std::path::PathBuf;
@@ -76,7 +76,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open(&args.network.dir)?;
     if args.reopen_days {
         let database = Database::for_writing(args.database.location(&network), network.genesis().network)?;
-        let shards = Scribe::reopen_days(&database)?;
+        let shards = Indexer::reopen_days(&database)?;
         let text = format!("Days that have not come yet were closed in {shards} shards. None is now.");
         terminal.result(json!({ "event": "reopened", "shards": shards }), text);
         return Ok(Code::Done);

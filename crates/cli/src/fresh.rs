@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use tokio::task::JoinSet;
 
 /// Governance makes a block at least once a second. Any longer, and it is our clock that is ahead.
-const LONGEST_WAIT: Duration = Duration::from_secs(3);
+const MAX_WAIT: Duration = Duration::from_secs(3);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 /// Any validator may answer, and a follower hears of finality a little late. So an operator's next command could miss
@@ -17,7 +17,7 @@ pub async fn governance(client: &Client, patience: Duration) -> Result<Governanc
     let (began, began_at) = (Instant::now(), Time::from(SystemTime::now()));
     loop {
         let state = client.governance(time_left(began, patience)).await?.state;
-        if state.time() >= began_at || began.elapsed() > LONGEST_WAIT {
+        if state.time() >= began_at || began.elapsed() > MAX_WAIT {
             return Ok(state);
         }
         tokio::time::sleep(ASK_AGAIN_AFTER).await;

@@ -1,7 +1,7 @@
 //! What we hear of the other six. None of it is proof: it only guides timeouts, and whom to ask.
 
 use protocol::wire::Heartbeat;
-use protocol::{BACKING, Height, Moment, QUORUM, SEATS, Seat};
+use protocol::{Height, Moment, QUORUM, SEATS, Seat, WEAK_QUORUM};
 use std::time::Duration;
 
 /// Everyone tells everyone where it stands this often. The leader is heard much more often than that.
@@ -123,7 +123,7 @@ impl Peers {
     pub fn backed_height(&self) -> Height {
         let mut heights = self.0.map(|peer| peer.final_height);
         heights.sort_unstable();
-        heights[SEATS - BACKING]
+        heights[SEATS - WEAK_QUORUM]
     }
 
     /// The usual round trip to enough peers for a quorum. Two slow or lying ones cannot raise it.

@@ -3,8 +3,8 @@
 use crate::{Mark, Marks};
 use protocol::wire::RollAnswer;
 use protocol::{
-    BACKING, Ballot, Certificate, Check, Committee, Height, Kind, PublicKey, QUORUM, Report, ReportClaim, SEATS, Scope,
-    Seat, Signature, Verifier,
+    Certificate, Check, Committee, Height, Kind, PublicKey, QUORUM, Report, ReportClaim, SEATS, Scope, Seat, Signature,
+    SignedStatement, Verifier, WEAK_QUORUM,
 };
 use std::collections::BTreeMap;
 
@@ -14,12 +14,12 @@ pub struct Witness([Seen; SEATS]);
 
 #[derive(Default)]
 struct Seen {
-    ballots: BTreeMap<Kind, Ballot>,
+    ballots: BTreeMap<Kind, SignedStatement>,
     report: Option<(ReportClaim, Signature)>,
 }
 
 impl Witness {
-    pub fn saw_ballot(&mut self, seat: Seat, ballot: Ballot) {
+    pub fn saw_ballot(&mut self, seat: Seat, ballot: SignedStatement) {
         let seen = self.0[seat.index()].ballots.entry(ballot.statement.kind).or_insert(ballot);
         if Mark::of(&ballot.statement) > Mark::of(&seen.statement) {
             *seen = ballot;
@@ -28,7 +28,7 @@ impl Witness {
 
     pub fn saw_certificate(&mut self, certificate: &Certificate) {
         for &(seat, signature) in &certificate.signatures {
-            self.saw_ballot(seat, Ballot { statement: certificate.statement, signature });
+            self.saw_ballot(seat, SignedStatement { statement: certificate.statement, signature });
         }
     }
 
@@ -44,7 +44,7 @@ impl Witness {
         self.0[seat.index()] = Seen::default();
     }
 
-    pub fn seen_of(&self, seat: Seat) -> (Vec<Ballot>, Option<(ReportClaim, Signature)>) {
+    pub fn seen_of(&self, seat: Seat) -> (Vec<SignedStatement>, Option<(ReportClaim, Signature)>) {
         let seen = &self.0[seat.index()];
         (seen.ballots.values().copied().collect(), seen.report.clone())
     }
@@ -83,7 +83,7 @@ impl RollCall {
         if answer.nonce != self.nonce || self.answers.insert(from, answer.final_height).is_some() {
             return false;
         }
-        let above = |ballot: &&Ballot| match ballot.statement.kind {
+        let above = |ballot: &&SignedStatement| match ballot.statement.kind {
             Kind::Vote => Some(Mark::of(&ballot.statement)) > self.found.vote,
             Kind::Open => Some(Mark::of(&ballot.statement)) > self.found.open,
             Kind::Commit => Some(Mark::of(&ballot.statement)) > self.found.commit,
@@ -101,6 +101,6 @@ impl RollCall {
     pub fn catch_up_target(&self, committee: &Committee) -> Option<Height> {
         let mut heights: Vec<_> = committee.members.iter().filter_map(|member| self.answers.get(&member.key)).collect();
         heights.sort_unstable_by(|a, b| b.cmp(a));
-        (heights.len() >= QUORUM - 1).then(|| *heights[BACKING - 1])
+        (heights.len() >= QUORUM - 1).then(|| *heights[WEAK_QUORUM - 1])
     }
 }

@@ -1,6 +1,6 @@
 //! S5: where a new view starts. Pure, so that everyone who has the same five reports reaches the same block.
 
-use protocol::{BACKING, BlockId, Certificate, Hash, Height, QUORUM, Report, Verified, View};
+use protocol::{BlockId, Certificate, Hash, Height, QUORUM, Report, Verified, View, WEAK_QUORUM};
 
 /// The reports must be for one view, and from distinct validators.
 pub fn choose_start(reports: &[Verified<Report>; QUORUM]) -> BlockId {
@@ -63,5 +63,5 @@ fn tail_after(lock: BlockId, tail: &[Hash], block: BlockId) -> Option<&[Hash]> {
 /// Three of five is a majority, so there is at most one. Among seven there may be two, but then neither had all votes.
 fn backed_child(backers: &[&[Hash]]) -> Option<Hash> {
     let children = backers.iter().filter_map(|tail| tail.first());
-    children.clone().find(|&child| children.clone().filter(|&other| other == child).count() >= BACKING).copied()
+    children.clone().find(|&child| children.clone().filter(|&other| other == child).count() >= WEAK_QUORUM).copied()
 }

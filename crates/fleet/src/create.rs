@@ -22,7 +22,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 /// No line of a balances file is shorter: an address, a comma, a digit and a newline.
-const SHORTEST_ROW_BYTES: u64 = 66;
+const MIN_ROW_BYTES: u64 = 66;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -72,7 +72,7 @@ impl Plan {
     pub fn size(&self) -> Size {
         let accounts = match &self.accounts {
             Accounts::Derived { wallets, merchants } => wallets.saturating_add(*merchants),
-            Accounts::Csv(path) => fs::metadata(path).map_or(0, |file| file.len().div_ceil(SHORTEST_ROW_BYTES)),
+            Accounts::Csv(path) => fs::metadata(path).map_or(0, |file| file.len().div_ceil(MIN_ROW_BYTES)),
         };
         Size { shards: self.shards, standbys: self.standbys, accounts }
     }

@@ -13,9 +13,9 @@ use std::error::Error;
 use std::io::{self, ErrorKind::InvalidData, ErrorKind::InvalidInput};
 use std::time::Duration;
 
-const MOST_BODY_BYTES: usize = 4096;
+const MAX_BODY_BYTES: usize = 4096;
 const BODY_PATIENCE: Duration = Duration::from_secs(10);
-const LONGEST_WAIT_MS: u32 = 30_000;
+const MAX_WAIT_MS: u32 = 30_000;
 
 pub(crate) struct Path<T>(pub T);
 
@@ -46,7 +46,7 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
     type Rejection = Response;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Response> {
-        let read = tokio::time::timeout(BODY_PATIENCE, to_bytes(request.into_body(), MOST_BODY_BYTES)).await;
+        let read = tokio::time::timeout(BODY_PATIENCE, to_bytes(request.into_body(), MAX_BODY_BYTES)).await;
         // The link may be slow, or this process may have been paused. The caller has nothing to mend, and sends it again.
         let late = |_| Problem::from(Unknown::TimedOut).with_outcome(Outcome::Unknown);
         // What is left of the body would be taken for the next request, so that needs a new connection.
@@ -64,7 +64,7 @@ fn unreadable(why: &(dyn Error + 'static)) -> Problem {
         _ if causes().any(|it| it.is::<hyper::Error>()) => {
             Problem::new(Kind::Unknown, "the body was cut short").with_outcome(Outcome::Unknown)
         }
-        _ => Problem::new(Kind::TooLarge, format!("a body has at most {MOST_BODY_BYTES} bytes")),
+        _ => Problem::new(Kind::TooLarge, format!("a body has at most {MAX_BODY_BYTES} bytes")),
     }
 }
 
@@ -110,8 +110,8 @@ impl<S: Send + Sync> FromRequestParts<S> for Patience {
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
         match Query::<Wait>::from_request_parts(parts, state).await?.0.wait_ms.unwrap_or(5_000) {
-            wait @ 0..=LONGEST_WAIT_MS => Ok(Self(Duration::from_millis(wait.into()))),
-            _ => Err(Problem::malformed("wait_ms", format!("at most {LONGEST_WAIT_MS}"))),
+            wait @ 0..=MAX_WAIT_MS => Ok(Self(Duration::from_millis(wait.into()))),
+            _ => Err(Problem::malformed("wait_ms", format!("at most {MAX_WAIT_MS}"))),
         }
     }
 }

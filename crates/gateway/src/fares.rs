@@ -1,17 +1,17 @@
 //! M7: how many fares each token has under way, so that a stolen gate cannot take the gateway from the others.
 
-use crate::MOST_PENDING;
+use crate::MAX_PENDING;
 use crate::access::Holder;
 use protocol::TransferId;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Of one token. A gateway's 10,000 fares a second need a quarter of this.
-const MOST_FARES: usize = 4096;
+const MAX_FARES: usize = 4096;
 /// Of one token, once half of the gateway's places are taken. A gate needs a few.
-const MOST_FARES_IN_A_CROWD: usize = 16;
+const MAX_FARES_IN_A_CROWD: usize = 16;
 /// Of one transfer, from one token. Each copy hears every answer to every other, so their cost is quadratic.
-const MOST_COPIES: usize = 32;
+const MAX_COPIES: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Fares(Mutex<UnderWay>);
@@ -41,9 +41,9 @@ impl Fares {
     /// The log names a token that is refused, so that it can be removed.
     pub fn admit(self: &Arc<Self>, holder: Option<Holder>, id: TransferId) -> Option<Turn> {
         let UnderWay { count, shares } = &mut *self.lock();
-        let most = if *count < MOST_PENDING / 2 { MOST_FARES } else { MOST_FARES_IN_A_CROWD };
+        let most = if *count < MAX_PENDING / 2 { MAX_FARES } else { MAX_FARES_IN_A_CROWD };
         let share = shares.entry(holder.clone()).or_default();
-        if share.count >= most || share.copies.get(&id) == Some(&MOST_COPIES) {
+        if share.count >= most || share.copies.get(&id) == Some(&MAX_COPIES) {
             if !std::mem::replace(&mut share.was_named, true) {
                 let who = holder.map_or("callers without a token".into(), |name| format!("the token {name:?}"));
                 tracing::warn!("refusing fares of {who}: {} are under way, or too many copies of one", share.count);
@@ -91,10 +91,10 @@ mod tests {
     fn a_hundred_stolen_tokens_leave_room_for_thousands_of_gates() {
         let fares = Arc::default();
         let stolen: Vec<_> = (0..100).map(|thief| offer(&fares, &format!("thief {thief}"), 5000)).collect();
-        assert_eq!((stolen[0].len(), stolen[99].len()), (MOST_FARES, MOST_FARES_IN_A_CROWD));
+        assert_eq!((stolen[0].len(), stolen[99].len()), (MAX_FARES, MAX_FARES_IN_A_CROWD));
         let honest: Vec<_> = (0..5000).flat_map(|gate| offer(&fares, &format!("gate {gate}"), 3)).collect();
         assert_eq!(honest.len(), 15_000);
-        assert!(fares.lock().count < MOST_PENDING);
+        assert!(fares.lock().count < MAX_PENDING);
 
         drop((stolen, honest));
         let left = fares.lock();

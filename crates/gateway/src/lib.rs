@@ -30,7 +30,7 @@ use std::sync::Arc;
 use survey::{Audits, Survey};
 
 /// Beyond this, a caller is told at once that the gateway is busy.
-const MOST_PENDING: usize = 1 << 16;
+const MAX_PENDING: usize = 1 << 16;
 
 pub struct Gateway {
     genesis: Arc<Genesis>,
@@ -56,7 +56,7 @@ pub fn genesis_hash(genesis: &Genesis) -> Hash {
 impl Gateway {
     /// Must be called within a tokio runtime.
     pub fn new(connector: Connector, access: Access, archive: Option<Archive>) -> Self {
-        let options = Options { check_signatures: false, max_pending: MOST_PENDING, ..Options::default() };
+        let options = Options { check_signatures: false, max_pending: MAX_PENDING, ..Options::default() };
         let [payer, reader] = [(); 2].map(|()| connector.connect(options.clone()));
         // So that no rider waits for a handshake.
         payer.connect_all();

@@ -14,11 +14,11 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
 /// Twice the gates that a gateway has in rush hour, all of which may be shaking hands at once.
-const MOST_STRANGERS: usize = 8192;
+const MAX_STRANGERS: usize = 8192;
 /// A connection is heavy once it has sent more than this for one request, or left an answer unread. Its buffers then stay
 /// large. A gate's requests are far shorter.
 const LIGHT_BYTES: usize = 8 << 10;
-const MOST_HEAVY: usize = 1024;
+const MAX_HEAVY: usize = 1024;
 
 pub(crate) struct Places(Mutex<Rooms>);
 
@@ -63,7 +63,7 @@ impl Room {
     fn enter(&mut self, state: &State, lost: Arc<Notify>) {
         self.change(&state.holder, |own| own.insert(state.since, lost));
         let strangers = self.holders.get(&None).map_or(0, BTreeMap::len);
-        if self.taken > self.size || strangers > MOST_STRANGERS {
+        if self.taken > self.size || strangers > MAX_STRANGERS {
             let greediest = self.by_count.last().and_then(|(_, holder)| holder.clone());
             let loser = greediest.filter(|_| strangers <= self.size / 8);
             self.change(&loser, BTreeMap::pop_first).inspect(|(_, lost)| lost.notify_one());
@@ -91,7 +91,7 @@ impl Room {
 
 impl Places {
     pub fn new(size: usize) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(Rooms { all: Room::new(size), heavy: Room::new(MOST_HEAVY), clock: 0 })))
+        Arc::new(Self(Mutex::new(Rooms { all: Room::new(size), heavy: Room::new(MAX_HEAVY), clock: 0 })))
     }
 
     pub fn take(self: &Arc<Self>) -> Arc<Place> {
@@ -235,7 +235,7 @@ mod tests {
         let (merchant, strangers) =
             (connect(&places, 1, |_| Some("merchant".into())), connect(&places, 5_000, |_| None));
         merchant.iter().chain(&strangers).for_each(|place| place.weigh(90_000));
-        assert_eq!((kept(&merchant), kept(&strangers)), (1, MOST_HEAVY - 1));
+        assert_eq!((kept(&merchant), kept(&strangers)), (1, MAX_HEAVY - 1));
 
         drop((merchant, strangers));
         let rooms = lock(&places.0);

@@ -22,16 +22,16 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
-const MOST_CONNECTIONS: usize = 1 << 15;
+const MAX_CONNECTIONS: usize = 1 << 15;
 /// Of the process's open files, at most half: for validators, the archive, the tokens and the monitor.
 const FILES_KEPT_BACK: usize = 2048;
 /// Connections that have lost their places, and have not closed yet.
-const MOST_LEAVING: usize = 32;
+const MAX_LEAVING: usize = 32;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 /// For the head of a request, and so also for an idle connection: a gate should not shake hands for every rider.
 const HEAD_PATIENCE: Duration = Duration::from_secs(120);
 /// A read token that has seen every stream of 49 shards takes 77 KB.
-const MOST_HEAD_BYTES: usize = 96 << 10;
+const MAX_HEAD_BYTES: usize = 96 << 10;
 /// On stopping, for the requests that are under way.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
 const TOKENS_INTERVAL: Duration = Duration::from_secs(1);
@@ -100,8 +100,8 @@ impl Listener {
 
     async fn accept(self, gateway: Arc<Gateway>, router: Router, stopping: watch::Receiver<()>) {
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
-        let most = MOST_CONNECTIONS.min(files - FILES_KEPT_BACK.min(files / 2));
-        let (places, room) = (Places::new(most), Arc::new(Semaphore::new(most + MOST_LEAVING)));
+        let most = MAX_CONNECTIONS.min(files - FILES_KEPT_BACK.min(files / 2));
+        let (places, room) = (Places::new(most), Arc::new(Semaphore::new(most + MAX_LEAVING)));
         while let Ok(file) = room.clone().acquire_owned().await {
             match self.socket.accept().await {
                 Ok((stream, _)) => {
@@ -151,7 +151,7 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, desk: Desk, mut s
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEAD_PATIENCE)
-        .max_buf_size(MOST_HEAD_BYTES)
+        .max_buf_size(MAX_HEAD_BYTES)
         .serve_connection(TokioIo::new(stream), service);
     let mut connection = std::pin::pin!(connection);
     tokio::select! {

@@ -4,14 +4,14 @@
 //! a decision is due, governance makes a new version of the directory. No honest validator can have named that before.
 //! Liars could keep the answers too. But governance's validators get those directly, and say so if they come before their dates.
 
-use crate::health::{self, LONGEST_FORCED_LAPSE_MS};
+use crate::health::{self, MAX_FORCED_LAPSE_MS};
 use crate::{Cause, Governance, Verdict, Witnesses, policy};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Change, PublicKey, ShardId, Time};
 use std::time::Duration;
 
 /// X3: leaders that let slices trickle can keep a new directory from a shard for about this long.
-const LONGEST_TRICKLE_MS: u32 = 20_000;
+const MAX_TRICKLE_MS: u32 = 20_000;
 
 /// A challenge serves one decision. Otherwise one from before an outage would vouch for every report of the outage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -94,7 +94,7 @@ impl Governance {
 
     /// Under clocks that stay behind, liars could keep the answers too, until governance's time reaches their dates.
     pub(crate) fn expire_challenges(&mut self) {
-        let life_ms = self.time_to_answer_ms().saturating_add(LONGEST_TRICKLE_MS);
+        let life_ms = self.time_to_answer_ms().saturating_add(MAX_TRICKLE_MS);
         self.challenges = self.challenges.iter().copied().filter(|it| !self.has_passed(life_ms, it.at)).collect();
     }
 
@@ -103,7 +103,7 @@ impl Governance {
     }
 
     pub(crate) fn time_to_answer_ms(&self) -> u32 {
-        self.policy.report_life_ms.saturating_add(LONGEST_FORCED_LAPSE_MS)
+        self.policy.report_life_ms.saturating_add(MAX_FORCED_LAPSE_MS)
     }
 
     /// Whether the policy waits for that shard's answers, or soon will, since it misses a standby.

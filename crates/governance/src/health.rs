@@ -5,7 +5,8 @@ use crate::challenge::Question;
 use crate::{Basis, Governance, Witnesses};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{
-    BACKING, Bucket, Caught, ClosedExpiries, Health, Height, MIN_SETBACK, Observations, PublicKey, SEATS, ShardId, Time,
+    Bucket, Caught, ClosedExpiries, Health, Height, MIN_SETBACK, Observations, PublicKey, SEATS, ShardId, Time,
+    WEAK_QUORUM,
 };
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -16,13 +17,13 @@ use std::time::Duration;
 /// A report that is further than this from the block's time was held back, or comes from a broken clock.
 pub(crate) const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 /// An idle leader makes a block a second (L1).
-const LONGEST_USUAL_STEP: Duration = Duration::from_millis(1_250);
+const MAX_USUAL_STEP: Duration = Duration::from_millis(1_250);
 /// A longer step of block time is an outage, or a jump of the clocks.
-const LONGEST_STEP: Duration = Duration::from_secs(20);
+const MAX_STEP: Duration = Duration::from_secs(20);
 /// A liar must not fill governance's log.
-const LEAST_REPORT_INTERVAL_MS: u32 = 100;
+const MIN_REPORT_INTERVAL_MS: u32 = 100;
 /// L3, L6: a leader that is not deposed can hold a report back, and make block time gain, by less than this in all.
-pub(crate) const LONGEST_FORCED_LAPSE_MS: u32 = 10_000;
+pub(crate) const MAX_FORCED_LAPSE_MS: u32 = 10_000;
 /// A shard is slow only at this many times the usual delay, so that a wide or busy network drains nobody.
 const SLOW_FACTOR: u32 = 3;
 
@@ -66,7 +67,7 @@ impl fmt::Display for Verdict {
 
 /// The figure that three of the witnesses reach.
 pub(crate) fn believed(witnesses: &Witnesses) -> u32 {
-    witnesses.get(BACKING - 1).map_or(0, |&(_, figure)| figure)
+    witnesses.get(WEAK_QUORUM - 1).map_or(0, |&(_, figure)| figure)
 }
 
 impl Governance {
@@ -82,7 +83,7 @@ impl Governance {
             && !self.would_jump_to(time)
             && match self.reports.get(key) {
                 Some(last) => {
-                    let pause = Duration::from_millis(LEAST_REPORT_INTERVAL_MS.into());
+                    let pause = Duration::from_millis(MIN_REPORT_INTERVAL_MS.into());
                     health.time >= last.health.time + pause
                 }
                 None => self.directory.validators().any(|member| member.key == *key),
@@ -90,7 +91,7 @@ impl Governance {
     }
 
     pub(crate) fn would_jump_to(&self, time: Time) -> bool {
-        self.time.since(time) > MIN_SETBACK || time.since(self.time) > LONGEST_STEP
+        self.time.since(time) > MIN_SETBACK || time.since(self.time) > MAX_STEP
     }
 
     pub fn hear(&mut self, health: &Health) {
@@ -99,7 +100,7 @@ impl Governance {
 
     /// L6: up to 10 s of a long step of block time may be a leader's invention. That must not leave us without a standby to seat.
     pub(crate) fn excuse_spares(&mut self, step: Duration) {
-        let leap = step.saturating_sub(LONGEST_USUAL_STEP).min(CLOCK_TOLERANCE);
+        let leap = step.saturating_sub(MAX_USUAL_STEP).min(CLOCK_TOLERANCE);
         if !leap.is_zero() {
             let spares = self.reports.values_mut().filter(|heard| heard.health.condition == protocol::Condition::Spare);
             spares.for_each(|heard| heard.at += leap);
@@ -169,7 +170,7 @@ impl Governance {
             observed.ahead_s.iter().any(|it| it.0 == shard && u64::from(it.1[seat.index()]) > limit.as_secs())
         };
         let observed = self.observations_within(self.time_to_answer_ms(), ShardId::GOVERNANCE);
-        observed.filter(|(_, observed)| says_so(observed)).count() >= BACKING
+        observed.filter(|(_, observed)| says_so(observed)).count() >= WEAK_QUORUM
     }
 
     /// Those of a shard's committee who report a figure.
@@ -183,7 +184,7 @@ impl Governance {
     /// Those who have just seen a block become final, if there are three.
     pub(crate) fn beating(&self, shard: ShardId) -> Option<Vec<PublicKey>> {
         let beating = self.observations(shard).filter(|(_, observed)| observed.stalled_ms.is_none());
-        Some(beating.map(|(key, _)| key).collect::<Vec<_>>()).filter(|keys| keys.len() >= BACKING)
+        Some(beating.map(|(key, _)| key).collect::<Vec<_>>()).filter(|keys| keys.len() >= WEAK_QUORUM)
     }
 
     pub fn is_beating(&self, shard: ShardId) -> bool {
@@ -195,7 +196,7 @@ impl Governance {
     pub(crate) fn absence(&self, shard: ShardId, member: &PublicKey) -> Witnesses {
         let missed = |observed: &Observations| observed.absent_ms.iter().find(|(key, _)| key == member).map(|it| it.1);
         let hearers = self.observations(shard).filter(|(key, observed)| key != member && missed(observed).is_none());
-        if hearers.count() >= BACKING { Vec::new() } else { self.witnesses(shard, missed) }
+        if hearers.count() >= WEAK_QUORUM { Vec::new() } else { self.witnesses(shard, missed) }
     }
 
     /// A proof needs no backing.
@@ -206,19 +207,20 @@ impl Governance {
     /// Those who have seen a member propose a forged signature, if there are three.
     pub(crate) fn forgery_witnesses(&self, shard: ShardId, member: &PublicKey) -> Option<Vec<PublicKey>> {
         let witnesses = self.observations(shard).filter(|(_, observed)| observed.forgers.contains(member));
-        Some(witnesses.map(|(key, _)| key).collect::<Vec<_>>()).filter(|keys| keys.len() >= BACKING)
+        Some(witnesses.map(|(key, _)| key).collect::<Vec<_>>()).filter(|keys| keys.len() >= WEAK_QUORUM)
     }
 
     /// N3: the height that three say every archive has signed for.
     pub(crate) fn believed_archived(&self, shard: ShardId) -> Height {
         let mut heights: Vec<_> = self.observations(shard).map(|(_, observed)| observed.archived).collect();
         heights.sort_by_key(|&height| Reverse(height));
-        heights.get(BACKING - 1).copied().unwrap_or_default()
+        heights.get(WEAK_QUORUM - 1).copied().unwrap_or_default()
     }
 
     /// N3: whether three of the others say that they hold the blocks that the archives lack.
     pub(crate) fn has_other_holders(&self, shard: ShardId, member: &PublicKey) -> bool {
-        self.observations(shard).filter(|(key, observed)| key != member && observed.holds_unarchived).count() >= BACKING
+        self.observations(shard).filter(|(key, observed)| key != member && observed.holds_unarchived).count()
+            >= WEAK_QUORUM
     }
 
     pub(crate) fn is_dead(&self, shard: ShardId, member: &PublicKey) -> bool {
@@ -261,7 +263,7 @@ impl Governance {
     pub(crate) fn pass_verdicts(&mut self) {
         let (time, life_ms) = (self.time, self.policy.report_life_ms);
         let [present, lasting] =
-            [life_ms, life_ms.saturating_add(LONGEST_FORCED_LAPSE_MS)].map(|it| self.verdicts(it, |_, _| true));
+            [life_ms, life_ms.saturating_add(MAX_FORCED_LAPSE_MS)].map(|it| self.verdicts(it, |_, _| true));
         for ((shard, verdict), (_, lasting)) in present.into_iter().zip(lasting) {
             let state = self.shard_mut(shard);
             if std::mem::replace(&mut state.verdict, verdict) != verdict {
@@ -290,7 +292,7 @@ impl Governance {
                 witnesses.sort_by_key(|&(_, figure)| Reverse(figure));
                 believed(&witnesses)
             };
-            let is_beating = observed.iter().filter(|(_, it)| it.stalled_ms.is_none()).count() >= BACKING;
+            let is_beating = observed.iter().filter(|(_, it)| it.stalled_ms.is_none()).count() >= WEAK_QUORUM;
             is_beating.then(|| (believe(|it| it.delay_ms), believe(|it| it.transfers_per_s)))
         };
         let figures: Vec<_> = self.directory.shards().map(|shard| (shard, delay_and_load(shard))).collect();

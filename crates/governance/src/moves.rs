@@ -6,7 +6,7 @@ use protocol::{Bucket, Change, DEFAULT_LIFETIME, GRACE, Generation, Order, Route
 
 const ACCOUNT_BYTES: u64 = 40;
 const SETTLEMENT_BYTES: u64 = 90;
-const MOST_BUCKETS_PER_STEP: u64 = 1024;
+const MAX_BUCKETS_PER_STEP: u64 = 1024;
 /// Each step out of a slow shard takes several of its long rounds, so its steps are larger, and go side by side.
 const HURRIED_STEP_FACTOR: u64 = 4;
 const HURRIED_STEPS_AT_ONCE: usize = 6;
@@ -111,7 +111,7 @@ impl Governance {
         let bytes = assessment.accounts * ACCOUNT_BYTES + remembered * SETTLEMENT_BYTES;
         let step = u64::from(self.policy.step_bytes) * if self.is_hurried(from) { HURRIED_STEP_FACTOR } else { 1 };
         // Of a shard that does not report, nothing is known: its buckets may be large.
-        let most = if assessment.reporting < protocol::BACKING { 1 } else { MOST_BUCKETS_PER_STEP };
+        let most = if assessment.reporting < protocol::WEAK_QUORUM { 1 } else { MAX_BUCKETS_PER_STEP };
         (step * held / bytes.max(1)).clamp(1, most) as u16
     }
 

@@ -5,9 +5,9 @@ use crate::{Act, Governance, Refused, Role, Warning};
 use protocol::{Action, Directory, Member, Policy, PublicKey, Run, SEATS, ShardId};
 
 /// Of shards, of standbys and of access keys, each.
-const MOST_LISTED: usize = 1024;
-const LONGEST_NAME: usize = 255;
-const LEAST_REPORT_LIFE_MS: u32 = 1_000;
+const MAX_LISTED: usize = 1024;
+const MAX_NAME: usize = 255;
+const MIN_REPORT_LIFE_MS: u32 = 1_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
@@ -50,7 +50,7 @@ impl Governance {
             Action::AddArchive { key } => {
                 let archives = &self.directory.archives;
                 require(key.is_usable() && !archives.contains(&key), Refused::KeyTaken(key))?;
-                require(archives.len() < Directory::MOST_ARCHIVES, Refused::Full)?;
+                require(archives.len() < Directory::MAX_ARCHIVES, Refused::Full)?;
                 Plan::of([Act::SetArchives([&archives[..], &[key]].concat())])
             }
             Action::RemoveArchive { key } => {
@@ -72,12 +72,12 @@ impl Governance {
                     self.directory.validators().any(|it| it.key == validator),
                     Refused::NoSuchValidator(validator),
                 )?;
-                require(site.len() <= LONGEST_NAME, Refused::BadName)?;
+                require(site.len() <= MAX_NAME, Refused::BadName)?;
                 Plan::of([Act::SetSite(validator, site)])
             }
             Action::GrantAccess { key } => {
                 self.require_unused(key)?;
-                require(self.directory.access_keys.len() < MOST_LISTED, Refused::Full)?;
+                require(self.directory.access_keys.len() < MAX_LISTED, Refused::Full)?;
                 Plan::of([Act::SetAccessKeys([&self.directory.access_keys[..], &[key]].concat())])
             }
             Action::RevokeAccess { key } => {
@@ -88,7 +88,7 @@ impl Governance {
             Action::Pause => Plan::of([Act::SetPolicy(Policy { paused: true, ..self.policy.clone() })]),
             Action::Resume => Plan::of([Act::SetPolicy(Policy { paused: false, ..self.policy.clone() })]),
             Action::SetPolicy { policy } => {
-                require(policy.report_life_ms >= LEAST_REPORT_LIFE_MS, Refused::BadPolicy)?;
+                require(policy.report_life_ms >= MIN_REPORT_LIFE_MS, Refused::BadPolicy)?;
                 Plan::of([Act::SetPolicy(policy)])
             }
             Action::SetOperators { operators } => {
@@ -171,7 +171,7 @@ impl Governance {
     }
 
     fn plan_founding(&self, standbys: &[PublicKey]) -> Result<Plan, Refused> {
-        require(self.shards.len() < MOST_LISTED, Refused::Full)?;
+        require(self.shards.len() < MAX_LISTED, Refused::Full)?;
         let mut spares = self.spares();
         if !standbys.is_empty() {
             for (index, key) in standbys.iter().enumerate() {
@@ -186,8 +186,8 @@ impl Governance {
 
     fn plan_standby(&self, member: Member, site: Option<String>) -> Result<Plan, Refused> {
         self.require_unused(member.key)?;
-        require(is_endpoint(&member.endpoint) && site.iter().all(|it| it.len() <= LONGEST_NAME), Refused::BadName)?;
-        require(self.directory.standbys.len() < MOST_LISTED, Refused::Full)?;
+        require(is_endpoint(&member.endpoint) && site.iter().all(|it| it.len() <= MAX_NAME), Refused::BadName)?;
+        require(self.directory.standbys.len() < MAX_LISTED, Refused::Full)?;
         let set_site = site.map(|site| Act::SetSite(member.key, site));
         Ok(Plan::of([Act::ListStandby(member)].into_iter().chain(set_site)))
     }
@@ -223,6 +223,6 @@ impl Governance {
 }
 
 fn is_endpoint(text: &str) -> bool {
-    let parts = text.rsplit_once(':').filter(|_| text.len() <= LONGEST_NAME);
+    let parts = text.rsplit_once(':').filter(|_| text.len() <= MAX_NAME);
     parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
 }

@@ -7,8 +7,8 @@ use crate::plan::require;
 use crate::{Act, Cause, Governance, Plan, Refused, Warning};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{
-    BACKING, BlockId, Change, Charter, Committee, Directory, Epoch, Halt, Hash, Height, Member, PublicKey, QUORUM,
-    SEATS, ShardId, Testimony, View,
+    BlockId, Change, Charter, Committee, Directory, Epoch, Halt, Hash, Height, Member, PublicKey, QUORUM, SEATS,
+    ShardId, Testimony, View, WEAK_QUORUM,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,7 +44,7 @@ impl Rescue {
         }
         let ending = testimonies.iter().filter_map(|it| it.ending.as_ref()).find(|(block, _)| *block == start);
         let is_covered = |members: &[PublicKey; SEATS]| {
-            self.survivors.iter().filter(|(key, _)| members.contains(key)).count() >= BACKING
+            self.survivors.iter().filter(|(key, _)| members.contains(key)).count() >= WEAK_QUORUM
         };
         (is_covered(&highest.members) && ending.is_none_or(|(_, next)| is_covered(next)))
             .then_some((highest.epoch, start))
@@ -92,7 +92,7 @@ fn lists(testimony: &Testimony, block: BlockId) -> bool {
 fn backed_child(backers: &[&Testimony], parent: BlockId) -> Option<BlockId> {
     let height = Height(parent.height.0.checked_add(1)?);
     let mut children = backers.iter().filter_map(|it| hash_at(it, height)).map(|hash| BlockId { height, hash });
-    children.find(|&child| backers.iter().filter(|it| lists(it, child)).count() >= BACKING)
+    children.find(|&child| backers.iter().filter(|it| lists(it, child)).count() >= WEAK_QUORUM)
 }
 
 impl Governance {
@@ -112,7 +112,7 @@ impl Governance {
         let mut seats = committee.members.clone().map(|member| survivors.contains(&member.key).then_some(member));
         seats.iter_mut().filter(|seat| seat.is_none()).zip(named).for_each(|(seat, it)| *seat = Some(it.clone()));
         let all_found = seats.iter().flatten().count() == survivors.len();
-        require(all_found && (BACKING..QUORUM).contains(&survivors.len()), Refused::BadSurvivors)?;
+        require(all_found && (WEAK_QUORUM..QUORUM).contains(&survivors.len()), Refused::BadSurvivors)?;
 
         let candidates = unnamed.into_iter().filter(|it| self.report(&it.key).is_some()).chain(self.spares());
         let (members, mut warnings) = self.complete(seats, candidates.collect())?;

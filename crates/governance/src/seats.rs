@@ -6,7 +6,7 @@ use crate::policy::{backfill_limit_ms, has_failed};
 use crate::{Act, Governance, Plan, Refused, Role, Warning};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{
-    BACKING, Change, Committee, Condition, FAULTS, Member, Order, PublicKey, SEATS, Seat, ShardId, Swap, Time,
+    Change, Committee, Condition, FAULTS, Member, Order, PublicKey, SEATS, Seat, ShardId, Swap, Time, WEAK_QUORUM,
 };
 
 /// For how long a validator whose key is retired may still connect, to learn of it.
@@ -177,7 +177,7 @@ impl Governance {
             .observations(seating.shard)
             .filter(|(_, it)| swap.is_some() && it.set_aside.as_deref() == swap.as_ref());
         // X5: that a shard has heard of its own key only shows that it is in touch. No money rests on it.
-        if heard.count() >= BACKING {
+        if heard.count() >= WEAK_QUORUM {
             self.on_set_aside(seating.shard, seating.decision, seating.attempt);
         }
         if let Some(committee) = self.reported_committee(seating) {
@@ -198,7 +198,7 @@ impl Governance {
             let claim = (next.hash(), next.signers(), epoch);
             let backers =
                 reports.iter().filter(|it| (it.committee, it.proof.header.signers, it.proof.header.epoch) == claim);
-            (backers.count() >= BACKING).then_some(next)
+            (backers.count() >= WEAK_QUORUM).then_some(next)
         })
     }
 

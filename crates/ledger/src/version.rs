@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// With more changes than this in its bucket, a read has the version made whole, which then serves all later reads.
-const MOST_UNDONE_FOR_A_READ: usize = 32;
+const MAX_UNDONE_FOR_A_READ: usize = 32;
 
 /// A clone is the start of a child. The default holds no bucket.
 #[derive(Clone, Default)]
@@ -75,7 +75,7 @@ impl Version {
         };
         let newest = |ledger: &Ledger| ledger.buckets.with_siblings(bucket).map(|(it, beside)| (it.clone(), beside));
         let (mut holding, siblings) = self.sealed.find(gather, newest)?;
-        if balances.len() > MOST_UNDONE_FOR_A_READ {
+        if balances.len() > MAX_UNDONE_FOR_A_READ {
             return self.ledger().prove(account);
         }
         balances.iter().rev().for_each(|(account, balance)| holding.accounts.set(account, *balance));

@@ -14,9 +14,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
-const MOST_CONNECTIONS: usize = 64;
-const MOST_ANSWERING: usize = 4;
-const MOST_HEAD_BYTES: usize = 8 << 10;
+const MAX_CONNECTIONS: usize = 64;
+const MAX_ANSWERING: usize = 4;
+const MAX_HEAD_BYTES: usize = 8 << 10;
 /// Between two connections, each of which carries one request.
 const PAUSE: Duration = Duration::from_millis(10);
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -73,7 +73,7 @@ impl Drop for Monitor {
 
 fn serve(listener: net::TcpListener, paths: Arc<Paths>, stopped: oneshot::Receiver<()>) -> io::Result<()> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
-    let runtime = runtime.enable_all().thread_name("monitor").max_blocking_threads(MOST_ANSWERING).build()?;
+    let runtime = runtime.enable_all().thread_name("monitor").max_blocking_threads(MAX_ANSWERING).build()?;
     let served = runtime.block_on(async {
         let listener = TcpListener::from_std(listener)?;
         tokio::select! { () = accept(listener, paths) => Ok(()), _ = stopped => Ok(()) }
@@ -83,7 +83,7 @@ fn serve(listener: net::TcpListener, paths: Arc<Paths>, stopped: oneshot::Receiv
 }
 
 async fn accept(listener: TcpListener, paths: Arc<Paths>) {
-    let room = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+    let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     while let Ok(place) = room.clone().acquire_owned().await {
         if let Ok((stream, _)) = listener.accept().await {
             tokio::spawn(timeout(PATIENCE, converse(stream, paths.clone(), Arc::new(place))));
@@ -99,7 +99,7 @@ async fn converse(stream: TcpStream, paths: Arc<Paths>, place: Arc<impl Send + S
         tokio::task::spawn_blocking(move || (paths.answer(&path), place).0)
     });
     let mut http = http1::Builder::new();
-    let _ = http.keep_alive(false).max_buf_size(MOST_HEAD_BYTES).serve_connection(TokioIo::new(stream), service).await;
+    let _ = http.keep_alive(false).max_buf_size(MAX_HEAD_BYTES).serve_connection(TokioIo::new(stream), service).await;
 }
 
 impl Paths {

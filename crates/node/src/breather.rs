@@ -6,7 +6,7 @@
 use crate::clock::Clock;
 use crate::crowding::CrowdingMeter;
 use net::{Event, Links, Remote};
-use protocol::wire::{Agreement, Heartbeat, PeerMessage};
+use protocol::wire::{ConsensusMessage, Heartbeat, PeerMessage};
 use protocol::{Committee, Moment, PublicKey, QUORUM, SecretKey, codec};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use validator::Restraint;
 const WORK_BETWEEN_RESTS: Duration = Duration::from_millis(15);
 /// Enough for a small disk, which is then loaded without asking anybody.
 const FIRST_WORK: Duration = Duration::from_millis(30);
-const LONGEST_REST: Duration = Duration::from_millis(250);
+const MAX_REST: Duration = Duration::from_millis(250);
 /// After this long the rests shrink, so that even a long log on a full machine is loaded in the end.
 const FULL_RESTS_FOR: Duration = Duration::from_secs(10);
 /// Peers tell where they stand once a second.
@@ -62,7 +62,7 @@ impl<'a> Breather<'a> {
         let now = self.clock.moment();
         let Some(committee) = self.committee.filter(|_| now >= self.rest_due) else { return };
         let patience = FULL_RESTS_FOR.div_duration_f64(now.since(Moment(0))).min(1.0);
-        let rest = self.restraint.rest(LONGEST_REST.mul_f64(patience));
+        let rest = self.restraint.rest(MAX_REST.mul_f64(patience));
         let is_spared = self.runtime.block_on(self.listen(committee, rest));
 
         let now = self.clock.moment();
@@ -92,10 +92,10 @@ impl<'a> Breather<'a> {
                 links.receive(|event| {
                     let Event::Frame(Remote::Validator(peer), bytes) = event else { return Ok(()) };
                     match codec::decode(bytes)? {
-                        PeerMessage::Agreement(Agreement::Heartbeat(heartbeat)) if heartbeat.active => {
+                        PeerMessage::Consensus(ConsensusMessage::Heartbeat(heartbeat)) if heartbeat.active => {
                             self.active_at.insert(peer, self.clock.moment());
                         }
-                        PeerMessage::Agreement(Agreement::Suspect(_)) if !suspects.contains(&peer) => {
+                        PeerMessage::Consensus(ConsensusMessage::Suspect(_)) if !suspects.contains(&peer) => {
                             suspects.push(peer)
                         }
                         _ => {}
@@ -115,5 +115,5 @@ impl<'a> Breather<'a> {
 fn greeting(sent_at: Moment) -> PeerMessage {
     let (epoch, view, final_height) = Default::default();
     let heartbeat = Heartbeat { epoch, view, final_height, active: false, proposal: None, sent_at, echo: None };
-    PeerMessage::Agreement(Agreement::Heartbeat(heartbeat))
+    PeerMessage::Consensus(ConsensusMessage::Heartbeat(heartbeat))
 }

@@ -5,8 +5,8 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-const MOST_VERIFY_THREADS: usize = 256;
-const LEAST_SEGMENT_BYTES: u64 = 16 << 10;
+const MAX_VERIFY_THREADS: usize = 256;
+const MIN_SEGMENT_BYTES: u64 = 16 << 10;
 
 /// `node.toml`. Relative paths start at the validator's folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,11 +71,11 @@ impl NodeConfig {
         if self.listen.rsplit_once(':').is_none_or(|(host, port)| host.is_empty() || port.parse::<u16>().is_err()) {
             return Err(format!("`listen` must be host:port, such as 0.0.0.0:7000, and is `{}`", self.listen));
         }
-        if self.verify_threads > MOST_VERIFY_THREADS {
-            return Err(format!("`verify_threads` must be at most {MOST_VERIFY_THREADS}"));
+        if self.verify_threads > MAX_VERIFY_THREADS {
+            return Err(format!("`verify_threads` must be at most {MAX_VERIFY_THREADS}"));
         }
-        if self.store.segment_bytes < LEAST_SEGMENT_BYTES {
-            return Err(format!("`store.segment_bytes` must be at least {LEAST_SEGMENT_BYTES}"));
+        if self.store.segment_bytes < MIN_SEGMENT_BYTES {
+            return Err(format!("`store.segment_bytes` must be at least {MIN_SEGMENT_BYTES}"));
         }
         Ok(())
     }

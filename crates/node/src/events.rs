@@ -6,12 +6,12 @@ use validator::Event;
 
 pub(crate) fn log(what: &Event) {
     let (event, leadership, height) = match what {
-        Event::Agreement(Note::Standing(_)) => ("standing", None, None),
-        Event::Agreement(Note::Suspected(of, _)) => ("suspected", Some(of), None),
-        Event::Agreement(Note::EnteredView(new)) => ("entered-view", Some(new), None),
-        Event::Agreement(Note::BeganEpoch(new)) => ("began-epoch", Some(new), None),
-        Event::Agreement(Note::Caught(proof)) => ("caught-liar", None, Some(proof.ballots[0].statement.block.height)),
-        Event::Agreement(Note::CaughtForging(_, height)) => ("caught-liar", None, Some(*height)),
+        Event::Consensus(Note::ValidatorState(_)) => ("standing", None, None),
+        Event::Consensus(Note::Suspected(of, _)) => ("suspected", Some(of), None),
+        Event::Consensus(Note::EnteredView(new)) => ("entered-view", Some(new), None),
+        Event::Consensus(Note::BeganEpoch(new)) => ("began-epoch", Some(new), None),
+        Event::Consensus(Note::Caught(proof)) => ("caught-liar", None, Some(proof.ballots[0].statement.block.height)),
+        Event::Consensus(Note::CaughtForging(_, height)) => ("caught-liar", None, Some(*height)),
         Event::FetchingSnapshot { height, .. } => ("fetching-snapshot", None, Some(*height)),
         Event::BadSnapshot { .. } => ("bad-snapshot", None, None),
         Event::InstalledSnapshot(height) => ("installed-snapshot", None, Some(*height)),

@@ -8,7 +8,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-const MOST_BYTES: u64 = 4096;
+const MAX_BYTES: u64 = 4096;
 
 /// The public half shows whose key it is, and that the secret half is undamaged.
 #[derive(Serialize, Deserialize)]
@@ -45,7 +45,7 @@ pub fn write(path: &Path, key: &SecretKey) -> Result<(), Error> {
 
 pub fn read(path: &Path) -> Result<SecretKey, Error> {
     let mut text = Vec::new();
-    let read = File::open(path).and_then(|file| (&file).take(MOST_BYTES).read_to_end(&mut text).and(file.metadata()));
+    let read = File::open(path).and_then(|file| (&file).take(MAX_BYTES).read_to_end(&mut text).and(file.metadata()));
     let mode = read.map_err(Error::file("read the key file", path))?.permissions().mode();
     // The parser's own message could quote the secret.
     let key = parse(&text).ok_or_else(|| Error::invalid("key file", path, "it is damaged, or is some other file"))?;

@@ -10,7 +10,7 @@ use crate::writer::Writer;
 use crate::{CONFIG_FILE, DATA_FOLDER, Error, KEY_FILE, NodeConfig, Recovered, Waker, acquaintances, key_file};
 use monitor::Monitor;
 use net::Links;
-use protocol::wire::{Standing, Status};
+use protocol::wire::{Status, ValidatorState};
 use protocol::{Genesis, SecretKey};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use std::cell::RefCell;
@@ -103,7 +103,7 @@ pub fn run_with<C: Core>(
     let validator = replay.finish(setup, clock.now()).with_build(monitor::build_id());
     tracing::info!("this is build {}", monitor::build_id());
     match validator.status() {
-        Status { standing: Standing::Standby, .. } => {
+        Status { standing: ValidatorState::Standby, .. } => {
             tracing::info!("standby {} is on {}", key.public(), config.listen)
         }
         Status { shard, final_height, .. } => {

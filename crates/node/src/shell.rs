@@ -16,10 +16,10 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use validator::{ClientId, Core, Input, Output, WriteId};
 
-const MOST_NEWS: usize = 64;
-const SHORTEST_REST: Duration = Duration::from_millis(1);
+const MAX_NEWS: usize = 64;
+const MIN_REST: Duration = Duration::from_millis(1);
 /// A read may have to wait this long.
-const LONGEST_REST: Duration = Duration::from_millis(12);
+const MAX_REST: Duration = Duration::from_millis(12);
 
 /// From other threads to the loop.
 pub(crate) enum News {
@@ -39,7 +39,7 @@ pub(crate) enum Ending {
 pub struct Waker(mpsc::Sender<News>);
 
 pub(crate) fn news_channel() -> (Waker, mpsc::Receiver<News>) {
-    let (sender, receiver) = mpsc::channel(MOST_NEWS);
+    let (sender, receiver) = mpsc::channel(MAX_NEWS);
     (Waker(sender), receiver)
 }
 
@@ -191,9 +191,9 @@ impl<'a, C: Core> Shell<'a, C> {
     /// At rush hour a fare arrives every millisecond, and waking for it costs more than taking it in.
     fn rest(&mut self, until_deadline: Duration) -> bool {
         // A flood would not be read as fast as it comes.
-        let rests = until_deadline > SHORTEST_REST && self.core.can_rest() && !self.links.has_unread();
+        let rests = until_deadline > MIN_REST && self.core.can_rest() && !self.links.has_unread();
         if rests {
-            std::thread::sleep(until_deadline.min(LONGEST_REST));
+            std::thread::sleep(until_deadline.min(MAX_REST));
         }
         rests
     }

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 /// A smaller chunk is not worth waking a thread for, and loses most of what batching gains.
-const LEAST_CHUNK: usize = 16;
+const MIN_CHUNK: usize = 16;
 
 pub(crate) fn with_threads(threads: usize) -> io::Result<Arc<dyn Verifier>> {
     if threads == 0 {
@@ -21,7 +21,7 @@ struct Threaded(ThreadPool);
 impl Threaded {
     /// The calling thread takes the first chunk.
     fn by_chunks<T: Clone + Default + Send>(&self, checks: &[Check], verify: fn(&[Check]) -> T) -> Vec<T> {
-        let count = (checks.len() / LEAST_CHUNK).min(self.0.current_num_threads() + 1);
+        let count = (checks.len() / MIN_CHUNK).min(self.0.current_num_threads() + 1);
         if count < 2 {
             return vec![verify(checks)];
         }

@@ -9,7 +9,7 @@ pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
 /// move block time to and fro while the voters' clocks are right.
 pub const MIN_SETBACK: Duration = Duration::from_secs(10);
 /// X5: a longer step is a standstill. A parent may be dated 5 s off, so that is every one of over 20 s, and none of up to 10.
-const LONGEST_PAUSE: Duration = Duration::from_secs(15);
+const MAX_PAUSE: Duration = Duration::from_secs(15);
 
 impl Time {
     /// The time that a leader with this clock gives to a child of a block of time `parent`.
@@ -32,7 +32,7 @@ impl Time {
 
     /// X5: whether the step from `parent` to this time is a standstill.
     pub fn is_long_after(self, parent: Time) -> bool {
-        self.since(parent) > LONGEST_PAUSE
+        self.since(parent) > MAX_PAUSE
     }
 
     /// Whether this block time is further ahead of `clock` than a voter with that clock would ever accept.

@@ -38,19 +38,19 @@ impl Statement {
         occasion(self) == occasion(other) && self.block != other.block
     }
 
-    pub fn sign(self, scope: &Scope, key: &SecretKey) -> Ballot {
-        Ballot { statement: self, signature: key.sign(&self.digest(scope)) }
+    pub fn sign(self, scope: &Scope, key: &SecretKey) -> SignedStatement {
+        SignedStatement { statement: self, signature: key.sign(&self.digest(scope)) }
     }
 }
 
 /// One validator's signed statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Ballot {
+pub struct SignedStatement {
     pub statement: Statement,
     pub signature: Signature,
 }
 
-impl Ballot {
+impl SignedStatement {
     pub fn check(&self, scope: &Scope, key: PublicKey) -> Check {
         Check { key, digest: self.statement.digest(scope), signature: self.signature }
     }
@@ -125,7 +125,7 @@ pub(crate) fn distinct_signers(
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Equivocation {
     pub seat: Seat,
-    pub ballots: [Ballot; 2],
+    pub ballots: [SignedStatement; 2],
 }
 
 impl Equivocation {

@@ -11,7 +11,7 @@ pub const FAULTS: usize = 2;
 /// The size of a lock, a commit certificate and a new view. Any two such sets share an honest validator.
 pub const QUORUM: usize = 5;
 /// A majority of a quorum, which also holds at least one honest validator.
-pub const BACKING: usize = 3;
+pub const WEAK_QUORUM: usize = 3;
 
 /// What every validator's signature covers first, so that it counts nowhere else.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -90,7 +90,7 @@ pub enum Change {
 }
 
 impl Directory {
-    pub const MOST_ARCHIVES: usize = 16;
+    pub const MAX_ARCHIVES: usize = 16;
 
     pub fn hash(&self) -> Hash {
         let [all, charters] = self.halves();

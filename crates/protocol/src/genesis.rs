@@ -78,8 +78,7 @@ impl Genesis {
         }
         let mut archives = BTreeSet::new();
         let is_bad = |key: &&PublicKey| !key.is_usable() || !archives.insert(**key);
-        if let Some(&key) = directory.archives.iter().find(is_bad).or(directory.archives.get(Directory::MOST_ARCHIVES))
-        {
+        if let Some(&key) = directory.archives.iter().find(is_bad).or(directory.archives.get(Directory::MAX_ARCHIVES)) {
             return Err(GenesisError::Archive(key));
         }
         let operators = &self.constitution.operators;

@@ -2,8 +2,9 @@
 
 use crate::error::require;
 use crate::{
-    Ballot, BlockId, Bucket, Certificate, Check, Committee, Domain, Epoch, FAULTS, FinalHeader, Hash, Height, Invalid,
-    Member, NetworkId, Process, PublicKey, SEATS, Scope, Seat, SecretKey, ShardId, Signature, Swap, Time, View, codec,
+    BlockId, Bucket, Certificate, Check, Committee, Domain, Epoch, FAULTS, FinalHeader, Hash, Height, Invalid, Member,
+    NetworkId, Process, PublicKey, SEATS, Scope, Seat, SecretKey, ShardId, Signature, SignedStatement, Swap, Time,
+    View, codec,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -95,7 +96,7 @@ fn signers(scope: Scope, epoch: Epoch, keys: [PublicKey; SEATS]) -> Committee {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Caught {
     pub liar: PublicKey,
-    pub ballots: [Ballot; 2],
+    pub ballots: [SignedStatement; 2],
 }
 
 /// G5: what a survivor holds, having stopped signing for good in the shard's old committees.

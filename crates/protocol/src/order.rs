@@ -68,8 +68,8 @@ pub enum Parcel {
 }
 
 impl Parcel {
-    pub const MOST_ACCOUNTS: usize = 2048;
-    pub const MOST_SETTLEMENTS: usize = 1024;
+    pub const MAX_ACCOUNTS: usize = 2048;
+    pub const MAX_SETTLEMENTS: usize = 1024;
 
     /// X6. It saturates only for a forged parcel, since the supply fits.
     pub fn value(&self) -> Amount {

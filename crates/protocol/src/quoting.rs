@@ -1,6 +1,6 @@
 //! Text that a stranger chose, made safe to show. A terminal wraps long lines, so blanks alone could begin a false one.
 
-const MOST_SHOWN: usize = 400;
+const MAX_SHOWN: usize = 400;
 
 /// All of a name. A plain one stands as it is. Any other is put in quotes, in printable ASCII, so that it cannot pass for
 /// our own words.
@@ -13,8 +13,8 @@ pub(crate) fn quoted(name: &str) -> String {
 pub fn gist(text: impl ToString) -> String {
     let words = text.to_string().split_whitespace().collect::<Vec<_>>().join(" ");
     let mut line = words.replace(|it: char| it != ' ' && !it.is_ascii_graphic(), "?");
-    if line.len() > MOST_SHOWN {
-        line.replace_range(MOST_SHOWN / 2..line.len() - MOST_SHOWN / 2, "...");
+    if line.len() > MAX_SHOWN {
+        line.replace_range(MAX_SHOWN / 2..line.len() - MAX_SHOWN / 2, "...");
     }
     line
 }

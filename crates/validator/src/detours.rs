@@ -15,7 +15,7 @@ const STEP_LAPSES: Duration = Duration::from_millis(500);
 const BORNE: Duration = Duration::from_secs(10);
 /// Or this many of the least timeouts that are set, if that is longer. Steps that all count then take three of those.
 const BORNE_TIMEOUTS: u32 = 12;
-const MOST_DOUBLINGS: u32 = 3;
+const MAX_DOUBLINGS: u32 = 3;
 const DOUBLING_LAPSES: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -50,7 +50,7 @@ impl Detours {
     pub fn begin_view(&mut self, now: Moment) {
         // Others may have come to the limit a little before us.
         if self.forgiven_at.since(now) > self.borne(now) / 2 {
-            (self.doublings, self.doubled_at) = ((self.doublings(now) + 1).min(MOST_DOUBLINGS), now);
+            (self.doublings, self.doubled_at) = ((self.doublings(now) + 1).min(MAX_DOUBLINGS), now);
         }
         self.forgiven_at = now;
     }

@@ -1,13 +1,13 @@
 use consensus::{Note, Reason};
 use governance::Decision;
-use protocol::wire::Standing;
+use protocol::wire::ValidatorState;
 use protocol::{Height, PublicKey, ShardId};
 use std::fmt;
 
 /// What an operator would want to find in the log.
 #[derive(Clone, Debug)]
 pub enum Event {
-    Agreement(Note),
+    Consensus(Note),
     FetchingSnapshot {
         from: PublicKey,
         height: Height,
@@ -34,8 +34,8 @@ impl Event {
     pub fn is_warning(&self) -> bool {
         matches!(
             self,
-            Self::Agreement(
-                Note::Standing(Standing::Recovering | Standing::Halted)
+            Self::Consensus(
+                Note::ValidatorState(ValidatorState::Recovering | ValidatorState::Halted)
                     | Note::Caught(_)
                     | Note::CaughtForging(..)
                     | Note::Suspected(_, Reason::Lied)
@@ -49,30 +49,30 @@ impl Event {
 impl fmt::Display for Event {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Agreement(Note::Standing(standing)) => f.write_str(match standing {
-                Standing::Asking => "asking four peers what they have seen this validator sign",
-                Standing::CatchingUp => "the disk is intact; catching up",
-                Standing::Recovering => "the disk is empty, damaged or old; signing nothing until a rejoin is final",
-                Standing::Active => "taking part in agreement",
-                Standing::Unseated => "following the shard without a seat",
-                Standing::Standby => "waiting to be given a shard",
-                Standing::InDoubt => "nothing shows that the disk is the newest; signing nothing until a rejoin is final or all six peers have answered",
-                Standing::Halted => "halted for a rescue; signing nothing until its committee is chartered",
+            Self::Consensus(Note::ValidatorState(standing)) => f.write_str(match standing {
+                ValidatorState::Asking => "asking four peers what they have seen this validator sign",
+                ValidatorState::CatchingUp => "the disk is intact; catching up",
+                ValidatorState::Recovering => "the disk is empty, damaged or old; signing nothing until a rejoin is final",
+                ValidatorState::Active => "taking part in agreement",
+                ValidatorState::Unseated => "following the shard without a seat",
+                ValidatorState::Standby => "waiting to be given a shard",
+                ValidatorState::InDoubt => "nothing shows that the disk is the newest; signing nothing until a rejoin is final or all six peers have answered",
+                ValidatorState::Halted => "halted for a rescue; signing nothing until its committee is chartered",
             }),
-            Self::Agreement(Note::Suspected(of, reason)) => {
+            Self::Consensus(Note::Suspected(of, reason)) => {
                 write!(f, "suspecting seat {}, the leader of view {}: {reason}", of.leader, of.view)
             }
-            Self::Agreement(Note::EnteredView(new)) => {
+            Self::Consensus(Note::EnteredView(new)) => {
                 write!(f, "entered view {}, led by seat {}", new.view, new.leader)
             }
-            Self::Agreement(Note::BeganEpoch(new)) => {
+            Self::Consensus(Note::BeganEpoch(new)) => {
                 write!(f, "began epoch {}, led by seat {}", new.epoch, new.leader)
             }
-            Self::Agreement(Note::Caught(proof)) => {
+            Self::Consensus(Note::Caught(proof)) => {
                 let height = proof.ballots[0].statement.block.height;
                 write!(f, "seat {} signed two blocks for height {height}", proof.seat)
             }
-            Self::Agreement(Note::CaughtForging(seat, height)) => {
+            Self::Consensus(Note::CaughtForging(seat, height)) => {
                 write!(f, "seat {seat} proposed a block with a forged signature for height {height}")
             }
             Self::FetchingSnapshot { from, height, parts } => {

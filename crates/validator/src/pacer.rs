@@ -13,8 +13,8 @@ use std::time::Duration;
 
 /// A larger block would keep its first transfer waiting while the last is verified.
 const FULL_BLOCK: usize = 2048;
-const LEAST_IN_FLIGHT: usize = 256;
-const MOST_IN_FLIGHT: usize = 2 * FULL_BLOCK;
+const MIN_IN_FLIGHT: usize = 256;
+const MAX_IN_FLIGHT: usize = 2 * FULL_BLOCK;
 /// What is in flight should become final within this, besides the network's own delay.
 const ROUND_AIMED_AT: Duration = Duration::from_millis(100);
 
@@ -57,7 +57,7 @@ impl Pacer {
             shortest_interval: millis(config.shortest_block_interval_ms).min(widest),
             longest_interval: millis(config.longest_block_interval_ms).min(widest),
             tried_at: Moment(0),
-            limit: MOST_IN_FLIGHT / 4,
+            limit: MAX_IN_FLIGHT / 4,
             flights: VecDeque::new(),
         }
     }
@@ -130,7 +130,7 @@ impl Pacer {
         let took = now.since(proposed_at).saturating_sub(replica.peers().least_round_trip() * 2);
         let bearable = (load as f64 * ROUND_AIMED_AT.div_duration_f64(took.max(Duration::from_millis(1)))) as usize;
         let bounds = if took > ROUND_AIMED_AT { (self.limit / 2, self.limit) } else { (self.limit, self.limit * 2) };
-        self.limit = bearable.clamp(bounds.0, bounds.1).clamp(LEAST_IN_FLIGHT, MOST_IN_FLIGHT);
+        self.limit = bearable.clamp(bounds.0, bounds.1).clamp(MIN_IN_FLIGHT, MAX_IN_FLIGHT);
     }
 
     pub fn begin_view(&mut self) {

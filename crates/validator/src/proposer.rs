@@ -1,11 +1,11 @@
 //! L1: when a leader makes a block, and what goes in it.
 
 use crate::Config;
-use crate::block_tree::BlockTree;
-use crate::desk::Desk;
+use crate::clients::ClientService;
 use crate::outbox::Outbox;
 use crate::pacer::Pacer;
 use crate::relay::Relay;
+use crate::storage::block_tree::BlockTree;
 use consensus::Replica;
 use protocol::{AlreadyChecked, Entry, Moment, Now, Rejoin, SEATS, Verifier};
 
@@ -16,7 +16,7 @@ pub struct Proposer {
 
 /// Where a block's entries come from.
 pub struct Sources<'a> {
-    pub desk: &'a mut Desk,
+    pub clients: &'a mut ClientService,
     pub relay: &'a mut Relay,
     pub verifier: &'a dyn Verifier,
 }
@@ -33,13 +33,13 @@ impl Proposer {
     }
 
     /// When the next block is due.
-    pub fn deadline(&self, replica: &Replica, blocks: &BlockTree, desk: &Desk, relay: &Relay) -> Moment {
+    pub fn deadline(&self, replica: &Replica, blocks: &BlockTree, clients: &ClientService, relay: &Relay) -> Moment {
         if replica.next_parent(blocks).is_none() {
             return Moment::NEVER;
         }
         let others_wait = relay.has_arrivals() || self.rejoins.iter().any(Option::is_some);
-        let work_at = if others_wait { Moment(0) } else { desk.pool.ready_at().min(desk.docket.ready_at()) };
-        let turn = self.pacer.next_turn(desk.pool.queued(), replica).max(blocks.intake.next_turn());
+        let work_at = if others_wait { Moment(0) } else { clients.pool.ready_at().min(clients.docket.ready_at()) };
+        let turn = self.pacer.next_turn(clients.pool.queued(), replica).max(blocks.intake.next_turn());
         work_at.max(turn).min(replica.idle_block_due())
     }
 
@@ -51,27 +51,27 @@ impl Proposer {
         now: Now,
         out: &mut Outbox,
     ) {
-        let Sources { desk, relay, verifier } = from;
-        if now.moment < self.deadline(replica, blocks, desk, relay) {
+        let Sources { clients, relay, verifier } = from;
+        if now.moment < self.deadline(replica, blocks, clients, relay) {
             return;
         }
         self.pacer.tried(now.moment);
-        desk.pool.throttle(self.pacer.is_congested(replica));
+        clients.pool.throttle(self.pacer.is_congested(replica));
         let (Some(parent), Some(seat)) = (replica.next_parent(blocks), replica.seat()) else { return };
         let chain = blocks.chain();
         let mut draft = chain.draft(chain.get(&parent.hash).expect("the next parent is held"), now.time, seat);
 
         // Credits go first, so that the block's own transfers can spend them.
         let slices = relay.add_arrivals(&mut draft, blocks.intake.room(), chain, verifier, now.moment, out);
-        let taken = desk.take(self.pacer.room().min(blocks.intake.room_beside(slices)), verifier, now.moment, out);
+        let taken = clients.take(self.pacer.room().min(blocks.intake.room_beside(slices)), verifier, now.moment, out);
         let entries: Vec<_> = taken.iter().map(|(_, transfer)| Entry::Transfer(transfer.clone())).collect();
         draft.warm(&entries);
         for ((id, transfer), entry) in taken.into_iter().zip(entries) {
             if let Err(why) = draft.add(entry, &AlreadyChecked) {
-                desk.rejected(id, transfer, why, chain, now.moment, out);
+                clients.rejected(id, transfer, why, chain, now.moment, out);
             }
         }
-        desk.docket.add_to(&mut draft, verifier);
+        clients.docket.add_to(&mut draft, verifier);
         // A rejoin that cannot go in now is sent again.
         for rejoin in self.rejoins.iter_mut().filter_map(Option::take) {
             draft.add(Entry::Rejoin(rejoin), &AlreadyChecked).ok();

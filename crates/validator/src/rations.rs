@@ -3,14 +3,11 @@
 //! gets no answer (L4), so the excess is dropped unread. Each kind has its own ration: a liar that provokes an honest
 //! peer into sending one kind cannot silence it in another.
 
-use protocol::wire::Agreement;
+use flow::TokenBucket;
+use flow::tuning::{PEER_MESSAGE_COST, RATE_LIMIT_BURST};
+use protocol::wire::ConsensusMessage;
 use protocol::{Moment, PublicKey};
 use std::collections::BTreeMap;
-use std::time::Duration;
-
-/// 200 a second of each kind, and 100 at once.
-const SPACING: Duration = Duration::from_millis(5);
-const BURST: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rationed {
@@ -29,39 +26,34 @@ pub enum Rationed {
     /// A forwarded transfer that we hold under another signature.
     Rival,
     /// Forwarded commands and health reports too.
-    Oversight,
+    Membership,
 }
 
 impl Rationed {
     /// What comes with every block is free: ballots cost nothing until they count, and a leader that wastes our time is
     /// soon no leader (L3).
-    pub fn of(message: &Agreement, from_leader: bool) -> Option<Self> {
+    pub fn of(message: &ConsensusMessage, from_leader: bool) -> Option<Self> {
         match message {
-            Agreement::Certificate(_) if !from_leader => Some(Self::Certificate),
-            Agreement::Suspect(_) => Some(Self::Suspect),
-            Agreement::ViewProof(_) => Some(Self::ViewProof),
-            Agreement::Report(_) => Some(Self::Report),
-            Agreement::NewView(_) => Some(Self::NewView),
-            Agreement::Equivocation(_) | Agreement::Forgery(_) => Some(Self::Equivocation),
-            Agreement::Heartbeat(_) => Some(Self::Heartbeat),
-            Agreement::RollCall { .. } | Agreement::RollAnswer(_) => Some(Self::RollCall),
-            Agreement::MusterCall { .. } | Agreement::MusterAnswer(_) => Some(Self::Muster),
+            ConsensusMessage::Certificate(_) if !from_leader => Some(Self::Certificate),
+            ConsensusMessage::Suspect(_) => Some(Self::Suspect),
+            ConsensusMessage::ViewProof(_) => Some(Self::ViewProof),
+            ConsensusMessage::Report(_) => Some(Self::Report),
+            ConsensusMessage::NewView(_) => Some(Self::NewView),
+            ConsensusMessage::Equivocation(_) | ConsensusMessage::Forgery(_) => Some(Self::Equivocation),
+            ConsensusMessage::Heartbeat(_) => Some(Self::Heartbeat),
+            ConsensusMessage::RollCall { .. } | ConsensusMessage::RollAnswer(_) => Some(Self::RollCall),
+            ConsensusMessage::MusterCall { .. } | ConsensusMessage::MusterAnswer(_) => Some(Self::Muster),
             _ => None,
         }
     }
 }
 
-/// Until when each ration is used up. Only keys of the roster get a link, which bounds it.
+/// Only keys of the roster get a link, which bounds it.
 #[derive(Default)]
-pub struct Rations(BTreeMap<(PublicKey, Rationed), Moment>);
+pub struct PeerRateLimits(BTreeMap<(PublicKey, Rationed), TokenBucket>);
 
-impl Rations {
+impl PeerRateLimits {
     pub fn allow(&mut self, from: PublicKey, kind: Rationed, now: Moment) -> bool {
-        let used_until = self.0.entry((from, kind)).or_default();
-        let allowed = used_until.since(now) < BURST;
-        if allowed {
-            *used_until = now.max(*used_until) + SPACING;
-        }
-        allowed
+        self.0.entry((from, kind)).or_default().try_charge(PEER_MESSAGE_COST, RATE_LIMIT_BURST, now)
     }
 }

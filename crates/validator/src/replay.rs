@@ -1,62 +1,21 @@
-//! What a validator writes to its log, and how it starts again from that.
+//! How a validator starts again from its log.
 
-use crate::block_tree::BlockTree;
-use crate::budget::{Budget, Expense};
-use crate::pieces::Piece;
-use crate::retention::Retention;
-use crate::server::Holdings;
-use crate::{Config, Core, Input, LogRecord, Validator};
-use borsh::{BorshDeserialize, BorshSerialize};
+use crate::history::retention::Retention;
+use crate::storage::block_tree::BlockTree;
+use crate::storage::budget::Budget;
+use crate::storage::holdings::Holdings;
+use crate::storage::record::Stored;
+use crate::{Config, Core, Input, Validator};
 use chain::Chain;
 use consensus::{Blocks, Replica, VotingState};
 use protocol::wire::Archived;
 use protocol::{AlreadyChecked, Block, Certificate, Height, Now, SecretKey, Verifier, codec};
-use protocol::{Committees, Genesis, Moment, ShardId, WINDOW, Warrant};
+use protocol::{Committees, Genesis, Moment, ShardId, WINDOW};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// As many as a validator votes for above its tip, and a window more.
-const MOST_ORPHANS: usize = 4 * WINDOW;
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub enum Stored {
-    /// R3: this disk was made together with its key.
-    Born,
-    /// Executed, and perhaps never final.
-    Block(Arc<Block>),
-    Final(Certificate),
-    /// Every write ends with one, so only the newest matters.
-    Voting(Box<VotingState>),
-    /// Of the committee that signs the blocks after it: a new shard's first, or a rescue's.
-    Warrant(Box<Warrant>),
-    /// N3: final blocks from below the tip, which are kept for the archives and never executed.
-    Backfilled(Box<Piece>),
-    /// R6: this disk is lost, and an operator has vouched that a muster may clear it. The next voting state says so itself.
-    Admitted,
-    /// N3: the latest word of each archive, and the height of the tip at the time.
-    Archived(Vec<Archived>, Height),
-    /// N3: what a backfilled run has cost of the budget, and the height of the tip at the time.
-    Spent(Expense, Height),
-}
-
-impl Stored {
-    pub fn to_record(&self) -> LogRecord {
-        let height = match self {
-            Self::Block(block) => block.header.height,
-            Self::Final(certificate) => certificate.block().height,
-            Self::Warrant(warrant) => warrant.charter.start.map_or(Height(0), |start| start.height).next(),
-            Self::Backfilled(piece) => piece.last().apart(),
-            Self::Archived(_, tip) | Self::Spent(_, tip) => tip.next(),
-            Self::Born | Self::Voting(_) | Self::Admitted => Height(0),
-        };
-        LogRecord { height, bytes: codec::encode(self) }
-    }
-}
-
-/// R3: the only record of a disk that is made together with its key. Any other empty disk is a lost one.
-pub fn first_record() -> LogRecord {
-    Stored::Born.to_record()
-}
+const MAX_ORPHANS: usize = 4 * WINDOW;
 
 pub struct Setup {
     pub key: SecretKey,
@@ -172,7 +131,7 @@ impl Replay {
                 if chain.insert_checked(block.clone()) {
                     self.bytes_since_base += bytes.len() as u64;
                 } else if block.header.height > chain.tip().id().height {
-                    self.orphans.drain(..(self.orphans.len() + 1).saturating_sub(MOST_ORPHANS));
+                    self.orphans.drain(..(self.orphans.len() + 1).saturating_sub(MAX_ORPHANS));
                     self.orphans.push_back(block);
                 }
             }

@@ -5,13 +5,13 @@ use super::salvage::{Salvage, is_silence};
 use super::signing::Signing;
 use super::source::Source;
 use super::{Shared, Stop};
-use crate::{Error, IfMissing, Scribe, calendar};
+use crate::{Error, IfMissing, Indexer, calendar};
 use chain::Chain;
 use client::Unknown;
 use protocol::wire::{Archived, FinalRun, Refusal};
 use protocol::{
-    BACKING, BlockId, Charter, Committees, Directory, Epoch, Hash, Height, HistoryRoot, Introduction, Invalid, SEATS,
-    Seat, ShardId, Time, Verified, Warrant, Zip215, codec,
+    BlockId, Charter, Committees, Directory, Epoch, Hash, Height, HistoryRoot, Introduction, Invalid, SEATS, Seat,
+    ShardId, Time, Verified, WEAK_QUORUM, Warrant, Zip215, codec,
 };
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Display;
@@ -20,13 +20,13 @@ use std::time::{Duration, Instant};
 /// Once it has caught up, it asks this often. Each request and each transaction then serves many blocks.
 const PACE: Duration = Duration::from_millis(250);
 const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(2);
-const LONGEST_BETWEEN_CHECKPOINTS: Duration = Duration::from_secs(600);
+const MAX_BETWEEN_CHECKPOINTS: Duration = Duration::from_secs(600);
 const RETIRED_PAUSE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// An archive that is well writes each shard more often than this.
 const WRITER_PATIENCE: Duration = Duration::from_secs(5);
 /// To execute past a snapshot puts blocks in the gap. So one that is dated no further ahead is always waited for.
-const LONGEST_WAIT_FOR_DATE: Duration = Duration::from_secs(3600);
+const MAX_WAIT_FOR_DATE: Duration = Duration::from_secs(3600);
 /// Governance is asked a second after a ledger shard's news.
 const CONFIRMED_WITHIN: Duration = Duration::from_secs(10);
 const MARK_INTERVAL: Duration = Duration::from_secs(5);
@@ -112,16 +112,16 @@ impl<'a> Follower<'a> {
         scribe.filter(|_| self.checkpoint.bytes_since > 0).map_or(Ok(()), |mut scribe| scribe.checkpoint())
     }
 
-    fn resume(&mut self) -> Result<Option<Scribe>, Error> {
+    fn resume(&mut self) -> Result<Option<Indexer>, Error> {
         (self.signing, self.has_ended) = Default::default();
-        let scribe = Scribe::resume(self.shared.database.clone(), self.shared.genesis.clone(), self.shard)?;
-        self.checkpoint = Checkpoint::at(scribe.as_ref().map_or(Height(0), Scribe::height));
+        let scribe = Indexer::resume(self.shared.database.clone(), self.shared.genesis.clone(), self.shard)?;
+        self.checkpoint = Checkpoint::at(scribe.as_ref().map_or(Height(0), Indexer::height));
         self.source.succeeded();
         tracing::info!("following shard {} from height {}", self.shard, self.checkpoint.height);
         Ok(scribe)
     }
 
-    fn step(&mut self, scribe: &mut Option<Scribe>) -> Result<(), Error> {
+    fn step(&mut self, scribe: &mut Option<Indexer>) -> Result<(), Error> {
         let Shared { database, settings, .. } = self.shared;
         if let Some(ours) = scribe
             && let Err(error) = ours.write()
@@ -150,7 +150,7 @@ impl<'a> Follower<'a> {
         // Rows that the database has lost show at the next write. But a shard that has retired may give nothing more to write.
         if let Some(ours) = scribe
             && self.source.is_exhausted()
-            && Scribe::written_height(database, self.shard)? < ours.height()
+            && Indexer::written_height(database, self.shard)? < ours.height()
         {
             return Err(Error::Rewound(self.shard));
         }
@@ -167,9 +167,9 @@ impl<'a> Follower<'a> {
         }
         let is_stuck = self.source.has_dropped_them();
         match scribe {
-            None => *scribe = self.begin()?.map(|chain| Scribe::new(database.clone(), chain)),
+            None => *scribe = self.begin()?.map(|chain| Indexer::new(database.clone(), chain)),
             // N3: another archive on this database may have let the blocks go. Its checkpoint does instead of them.
-            Some(ours) if is_stuck && Scribe::checkpoint_height(database, self.shard)? > ours.height() => {
+            Some(ours) if is_stuck && Indexer::checkpoint_height(database, self.shard)? > ours.height() => {
                 *scribe = self.resume()?;
             }
             Some(ours) if (is_stuck && settings.accept_gaps) || !ours.chain().has_state() => self.skip(ours)?,
@@ -184,7 +184,7 @@ impl<'a> Follower<'a> {
         // The step that learns of it has not looked for a snapshot.
         let was_known = std::mem::replace(&mut self.is_retired, true);
         let if_missing = if was_known && self.gives_up() { IfMissing::RecordGap } else { IfMissing::Wait };
-        if !Scribe::retire(&self.shared.database, &directory, self.shard, if_missing)? {
+        if !Indexer::retire(&self.shared.database, &directory, self.shard, if_missing)? {
             return if self.has_ended { Err(Error::Rewound(self.shard)) } else { Ok(false) };
         }
         if !std::mem::replace(&mut self.has_ended, true) {
@@ -243,7 +243,7 @@ impl<'a> Follower<'a> {
         tries.find(|warrants| !warrants.is_empty()).unwrap_or_default()
     }
 
-    fn advance(&mut self, scribe: &mut Scribe) -> Result<(), Error> {
+    fn advance(&mut self, scribe: &mut Indexer) -> Result<(), Error> {
         let asked_at = Instant::now();
         let from = scribe.height().next();
         let given = self.notice.kept_run(from).map_or_else(|| self.source.blocks(from), Ok);
@@ -270,7 +270,7 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
-    fn take(&mut self, scribe: &mut Scribe, run: FinalRun, search_time: Duration) -> Result<(), Error> {
+    fn take(&mut self, scribe: &mut Indexer, run: FinalRun, search_time: Duration) -> Result<(), Error> {
         let (epoch, bytes) = (run.certificate.statement.epoch, codec::encoded_len(&run) as u64);
         let mut committee = scribe.chain().committee().clone();
         // G5: only a rescue's committee is not introduced by the blocks themselves.
@@ -363,7 +363,7 @@ impl<'a> Follower<'a> {
         })
     }
 
-    fn checkpoint_if_due(&mut self, scribe: &mut Scribe) -> Result<(), Error> {
+    fn checkpoint_if_due(&mut self, scribe: &mut Indexer) -> Result<(), Error> {
         // The shards' turns are spread, since they all fill at the same rate.
         let every = self.shared.settings.checkpoint_every_bytes;
         let due = every - every / 128 * u64::from(self.shard.0 % 64);
@@ -373,7 +373,7 @@ impl<'a> Follower<'a> {
             chain.passed_on_until() > self.checkpoint.height && chain.directory().placement.count_of(self.shard) == 0;
         if ends_drain
             || self.checkpoint.bytes_since >= due
-            || self.checkpoint.taken_at.elapsed() > LONGEST_BETWEEN_CHECKPOINTS
+            || self.checkpoint.taken_at.elapsed() > MAX_BETWEEN_CHECKPOINTS
         {
             scribe.checkpoint()?;
             self.checkpoint = Checkpoint::at(scribe.height());
@@ -384,10 +384,10 @@ impl<'a> Follower<'a> {
     fn mark(&mut self) -> Result<(), Error> {
         let (database, last) = (&self.shared.database, self.served_at);
         if let Some(time) = self.source.served_at().filter(|time| time.distance(last) >= MARK_INTERVAL) {
-            if Scribe::written_height(database, self.shard)? == Height(0) {
+            if Indexer::written_height(database, self.shard)? == Height(0) {
                 return Ok(());
             }
-            Scribe::mark(database, self.shard, time)?;
+            Indexer::mark(database, self.shard, time)?;
             self.served_at = time;
         }
         Ok(())
@@ -405,7 +405,7 @@ impl<'a> Follower<'a> {
             // It may have failed over to a replica since the last write.
             if self.has_ended {
                 self.has_retired()?;
-            } else if Scribe::checkpoint_height(database, self.shard)? < height {
+            } else if Indexer::checkpoint_height(database, self.shard)? < height {
                 return Err(Error::Rewound(self.shard));
             }
             self.source.tell(Archived::sign(&genesis.scope(self.shard), height, key));
@@ -415,7 +415,7 @@ impl<'a> Follower<'a> {
 
     /// N3: before it gives blocks up, it goes on from the oldest snapshot that the validators keep. Says whether it did, or
     /// will try again.
-    fn salvages(&mut self, scribe: &mut Scribe) -> Result<bool, Error> {
+    fn salvages(&mut self, scribe: &mut Indexer) -> Result<bool, Error> {
         // G2: a state after the last block in its notice has nothing to be checked against.
         let end = self.end();
         match self.salvage.oldest_state(scribe.height(), || self.source.committees()) {
@@ -423,8 +423,8 @@ impl<'a> Follower<'a> {
             Ok(Some(chain)) if end.is_some_and(|end| !self.is_state_in_notice(&chain, end)) => {
                 self.complain(&"no blocks lead from a snapshot to the history in its retirement notice");
             }
-            Ok(Some(chain)) if Scribe::is_in_future(&chain, calendar::now()) => self.wait_or_pass(chain)?,
-            Ok(Some(chain)) if Scribe::is_mid_move(&chain) => self.pass(chain, Scribe::is_mid_move)?,
+            Ok(Some(chain)) if Indexer::is_in_future(&chain, calendar::now()) => self.wait_or_pass(chain)?,
+            Ok(Some(chain)) if Indexer::is_mid_move(&chain) => self.pass(chain, Indexer::is_mid_move)?,
             // The database's failure must cost no seat a try.
             Ok(Some(chain)) => self.skip_to(scribe, chain.clone()).inspect_err(|_| self.salvage.keep(chain))?,
             Ok(None) => return Ok(false),
@@ -438,8 +438,8 @@ impl<'a> Follower<'a> {
 
     /// This state is dated in the future. The wrong clock may be ours, unless a later state shows that the shard's went back.
     fn wait_or_pass(&mut self, chain: Chain) -> Result<(), Error> {
-        let is_far = |state: &Chain| Scribe::is_in_future(state, calendar::now() + LONGEST_WAIT_FOR_DATE);
-        if is_far(&chain) && self.state_after(&chain).is_some_and(|it| !Scribe::is_in_future(&it, calendar::now())) {
+        let is_far = |state: &Chain| Indexer::is_in_future(state, calendar::now() + MAX_WAIT_FOR_DATE);
+        if is_far(&chain) && self.state_after(&chain).is_some_and(|it| !Indexer::is_in_future(&it, calendar::now())) {
             return self.pass(chain, is_far);
         }
         self.salvage.keep(chain);
@@ -466,7 +466,7 @@ impl<'a> Follower<'a> {
     fn pass(&mut self, mut chain: Chain, is_unfit: impl Fn(&Chain) -> bool) -> Result<(), Error> {
         let (height, mut misses, mut said_gone) = (chain.tip().id().height, 0, BTreeSet::new());
         while is_unfit(&chain) && misses < 3 * SEATS && !self.stop.is_asked() {
-            let mut ahead = Scribe::new(self.shared.database.clone(), chain.clone());
+            let mut ahead = Indexer::new(self.shared.database.clone(), chain.clone());
             match self.source.blocks(ahead.height().next()).map(|run| self.take(&mut ahead, run, Duration::MAX)) {
                 Ok(Ok(())) => (chain, misses, said_gone) = (ahead.chain().clone(), 0, BTreeSet::new()),
                 missed @ (Err(_) | Ok(Err(Error::Forged(_)))) => {
@@ -480,7 +480,8 @@ impl<'a> Follower<'a> {
             }
         }
         // Unless an honest validator says that the blocks are gone, they may be given later.
-        let is_lost = is_unfit(&chain) && (said_gone.len() >= BACKING || (self.is_retired && !self.source.is_busy()));
+        let is_lost =
+            is_unfit(&chain) && (said_gone.len() >= WEAK_QUORUM || (self.is_retired && !self.source.is_busy()));
         if is_unfit(&chain) {
             self.complain(&"no validator gives the blocks after the snapshot to go on from");
             self.stop.sleep(RETRY_PAUSE);
@@ -489,7 +490,7 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
-    fn skip(&mut self, scribe: &mut Scribe) -> Result<(), Error> {
+    fn skip(&mut self, scribe: &mut Indexer) -> Result<(), Error> {
         match self.source.state(&self.shared.genesis) {
             // Only now, or an outage of the shard would use up the tries.
             Ok(_) if self.salvages(scribe)? => {}
@@ -500,12 +501,12 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
-    fn skip_to(&mut self, scribe: &mut Scribe, chain: Chain) -> Result<(), Error> {
+    fn skip_to(&mut self, scribe: &mut Indexer, chain: Chain) -> Result<(), Error> {
         let Some(chain) = self.renew_warrants(chain, scribe.chain()) else { return Ok(()) };
         if !self.outlasts_other_writers(chain.tip().id().height)? {
             return Ok(());
         }
-        *scribe = match Scribe::skip_to(self.shared.database.clone(), chain) {
+        *scribe = match Indexer::skip_to(self.shared.database.clone(), chain) {
             Err(Error::Behind { .. }) => {
                 self.miss(&"a validator's state is in the middle of a move");
                 return Ok(());
@@ -539,7 +540,7 @@ impl<'a> Follower<'a> {
     fn outlasts_other_writers(&self, height: Height) -> Result<bool, Error> {
         let mut before = None;
         while !self.stop.is_asked() {
-            let written = Scribe::written_height(&self.shared.database, self.shard)?;
+            let written = Indexer::written_height(&self.shared.database, self.shard)?;
             if written >= height || before.replace(written) == Some(written) {
                 return Ok(true);
             }

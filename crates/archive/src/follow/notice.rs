@@ -5,15 +5,15 @@ use super::source::{PATIENCE, is_busy};
 use client::{Client, Unknown};
 use protocol::merkle::Frontier;
 use protocol::wire::FinalRun;
-use protocol::{BACKING, BlockId, Hash, Height, HistoryRoot, SEATS, Seat, ShardId, codec};
+use protocol::{BlockId, Hash, Height, HistoryRoot, SEATS, Seat, ShardId, WEAK_QUORUM, codec};
 use std::collections::BTreeMap;
 use std::time::Instant;
 use tokio::runtime::Handle;
 
 /// Of one search. The blocks beyond these need another.
-const MOST_HASHES: usize = 1 << 19;
+const MAX_HASHES: usize = 1 << 19;
 /// Of the runs that one search keeps, since the validators may leave before they are asked again.
-const MOST_BYTES: usize = 16 << 20;
+const MAX_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Finding {
@@ -65,12 +65,12 @@ impl Search {
         for block in run.blocks.iter().take_while(|block| block.header.height <= end) {
             self.at = block.header.id();
             self.history.push(self.at.hash);
-            if self.hashes.len() < MOST_HASHES {
+            if self.hashes.len() < MAX_HASHES {
                 self.hashes.push(self.at.hash);
             }
         }
         self.bytes = self.bytes.saturating_add(codec::encoded_len(&run));
-        if self.bytes <= MOST_BYTES {
+        if self.bytes <= MAX_BYTES {
             self.runs.insert(first, run);
         }
         if self.givers.len() == 1 {
@@ -158,7 +158,7 @@ impl Notice {
             answers.retain(|(_, answer)| is_good(answer));
             let best = answers.into_iter().min_by_key(|(seat, _)| self.failures[seat.index()]);
             let Some((giver, Ok(run))) = best else {
-                return if busy >= BACKING { Finding::Unfinished } else { Finding::Unproven };
+                return if busy >= WEAK_QUORUM { Finding::Unfinished } else { Finding::Unproven };
             };
             search.givers.retain(|&other| other != giver);
             search.givers.push(giver);

@@ -6,7 +6,7 @@ use chain::{BadSnapshot, Chain, Restore};
 use client::{Client, Question, Unknown};
 use protocol::wire::{PartId, Refusal, Reply};
 use protocol::{
-    BACKING, BlockId, Committees, FAULTS, FinalHeader, Genesis, Hash, Height, SEATS, Seat, ShardId, Zip215,
+    BlockId, Committees, FAULTS, FinalHeader, Genesis, Hash, Height, SEATS, Seat, ShardId, WEAK_QUORUM, Zip215,
 };
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Of one seat, until the archive has caught up. A liar may offer any number of snapshots whose blocks nobody has.
-const MOST_TRIES: u32 = 3;
+const MAX_TRIES: u32 = 3;
 
 pub(super) struct Salvage {
     client: Client,
@@ -53,7 +53,7 @@ impl Salvage {
 
     /// Whether an honest validator still gives the shard's first block.
     pub fn is_first_block_kept(&self) -> bool {
-        self.ask_all(Question::Blocks(Height(1))).iter().filter(|(_, answer)| answer.is_ok()).count() >= BACKING
+        self.ask_all(Question::Blocks(Height(1))).iter().filter(|(_, answer)| answer.is_ok()).count() >= WEAK_QUORUM
     }
 
     /// The oldest saved state above this height, or none if no validator has one to give. After an error, call it again.
@@ -118,8 +118,7 @@ impl Salvage {
 
     /// More than two seats that have lost their last try to silence are not all liars, so they get their tries back.
     fn forgive_silence(&mut self) {
-        let silent =
-            Vec::from_iter((0..SEATS).filter(|&seat| self.fell_silent[seat] && self.tries[seat] >= MOST_TRIES));
+        let silent = Vec::from_iter((0..SEATS).filter(|&seat| self.fell_silent[seat] && self.tries[seat] >= MAX_TRIES));
         if silent.len() > FAULTS {
             silent.into_iter().for_each(|seat| self.tries[seat] = 0);
         }
@@ -180,7 +179,7 @@ impl Salvage {
                 (seat, client.unless_disputed(shard, client.ask(shard, seat, question, PATIENCE)).await)
             })
         };
-        let asked: Vec<_> = Seat::all().filter(|seat| self.tries[seat.index()] < MOST_TRIES).map(ask).collect();
+        let asked: Vec<_> = Seat::all().filter(|seat| self.tries[seat.index()] < MAX_TRIES).map(ask).collect();
         asked.into_iter().filter_map(|answer| self.runtime.block_on(answer).ok()).collect()
     }
 }

@@ -6,8 +6,8 @@ use chain::{Chain, Restore};
 use client::{Client, Question, ReadToken, Subject, Unknown};
 use protocol::wire::{Archived, FinalRun, PartId, Refusal};
 use protocol::{
-    BACKING, BlockId, CLOCK_TOLERANCE, Committees, Directory, Genesis, Hash, Header, Height, SEATS, Seat, ShardId,
-    Time, Zip215,
+    BlockId, CLOCK_TOLERANCE, Committees, Directory, Genesis, Hash, Header, Height, SEATS, Seat, ShardId, Time,
+    WEAK_QUORUM, Zip215,
 };
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
@@ -75,7 +75,7 @@ impl Source {
             let answer = self.ask(self.client.blocks(self.shard, seat, block.height, PATIENCE));
             if answer.is_ok_and(|run| run.blocks.iter().any(|given| given.header.id() == block)) {
                 count += 1;
-                if count == BACKING {
+                if count == WEAK_QUORUM {
                     return true;
                 }
             } else {
@@ -197,12 +197,12 @@ impl Source {
 
     /// Whether nobody gives us the blocks, and an honest validator says that it no longer has them.
     pub fn has_dropped_them(&self) -> bool {
-        self.is_exhausted() && self.said_gone.iter().filter(|&&gone| gone).count() >= BACKING
+        self.is_exhausted() && self.said_gone.iter().filter(|&&gone| gone).count() >= WEAK_QUORUM
     }
 
     /// Whether an honest validator is there, and may give later what it refuses now.
     pub fn is_busy(&self) -> bool {
-        self.said_busy.iter().filter(|&&busy| busy).count() >= BACKING
+        self.said_busy.iter().filter(|&&busy| busy).count() >= WEAK_QUORUM
     }
 
     /// The leader is asked only once others have failed, since its time is the fares' time.

@@ -1,7 +1,7 @@
 //! The two ways in which a shard's rows stop following its blocks: some blocks are lost, or the shard retires.
 
 use super::rows::{date_of, key_of_movement, passed_after, steady_time_of};
-use super::{Scribe, advance, checkpoint_rows, locked, replace_checkpoint};
+use super::{Indexer, advance, checkpoint_rows, locked, replace_checkpoint};
 use crate::progress::{Coverage, Progress};
 use crate::sql::{Connection, Durability, Value, values};
 use crate::{Database, Error, calendar, subtrees};
@@ -18,7 +18,7 @@ pub enum IfMissing {
     RecordGap,
 }
 
-impl Scribe {
+impl Indexer {
     /// Goes on from a verified later state, and records that the blocks up to it are lost.
     ///
     /// It fails as behind if the state is in the middle of a move, and one from a moment later will do. So it does if

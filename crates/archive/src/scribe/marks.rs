@@ -1,13 +1,13 @@
 //! G2: how far a shard was written while it still served. Blocks after that may be by keys that nobody guarded any more,
 //! since the archive hears of a retirement only later. Until the notice proves them, no answer rests on them.
 
-use super::{Scribe, locked};
+use super::{Indexer, locked};
 use crate::progress::COLUMNS;
 use crate::sql::{Durability, values};
 use crate::{Database, Error, calendar};
 use protocol::{ShardId, Time};
 
-impl Scribe {
+impl Indexer {
     /// The shard had not retired by `served_at`. That confirms a mark from before then, and the next is set.
     pub fn mark(database: &Database, shard: ShardId, served_at: Time) -> Result<(), Error> {
         locked(database, Durability::Lazy, shard, |sql, _| {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 /// Of each wait, where the caller has set no limit. A connection whose other end has vanished may never say so.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// Whoever asks with no time left still gets one try.
-pub const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+pub const MIN_PATIENCE: Duration = Duration::from_secs(1);
 
 thread_local! {
     static DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
@@ -15,7 +15,7 @@ thread_local! {
 
 /// Whatever `work` asks of an archive fails as [`Error::Database`] if it has to wait for the database beyond that time.
 pub fn within<T>(patience: Duration, work: impl FnOnce() -> T) -> T {
-    let outer = DEADLINE.replace(Some(Instant::now() + patience.max(LEAST_PATIENCE)));
+    let outer = DEADLINE.replace(Some(Instant::now() + patience.max(MIN_PATIENCE)));
     let result = work();
     DEADLINE.set(outer);
     result

@@ -5,7 +5,7 @@ mod postgres;
 mod sqlite;
 mod value;
 
-pub use deadline::{LEAST_PATIENCE, within};
+pub use deadline::{MIN_PATIENCE, within};
 pub(crate) use value::{Row, Value, values};
 
 use crate::Error;
@@ -17,7 +17,7 @@ use std::sync::{Condvar, Mutex};
 /// N4: of the tables, and of the encoded values in them.
 const FORMAT: u64 = 3;
 const SCHEMA: &str = include_str!("schema.sql");
-const MOST_CONNECTIONS: usize = 8;
+const MAX_CONNECTIONS: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
@@ -101,7 +101,7 @@ impl Database {
 
     pub(crate) fn new(location: Location, network: NetworkId, writes: bool) -> Self {
         // SQLite has one writer at a time, and a queue is cheaper than its lock.
-        let room = if writes && matches!(location, Location::Sqlite(_)) { 1 } else { MOST_CONNECTIONS };
+        let room = if writes && matches!(location, Location::Sqlite(_)) { 1 } else { MAX_CONNECTIONS };
         Self { location, network, writes, pool: Mutex::new(Pool { idle: Vec::new(), room }), returned: Condvar::new() }
     }
 

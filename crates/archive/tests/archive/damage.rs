@@ -4,7 +4,7 @@ use crate::world::*;
 use client::ReadToken;
 use protocol::{Time, TransferId, fixtures};
 use ridgeline_archive::fixtures::Postgres;
-use ridgeline_archive::{Absence, Archive, Cursor, Database, Error, Location, Scribe, calendar};
+use ridgeline_archive::{Absence, Archive, Cursor, Database, Error, Indexer, Location, calendar};
 use std::fs;
 use std::time::Duration;
 
@@ -246,7 +246,7 @@ fn damage_to_sealed_rows_is_reported_and_never_sealed_over() {
 
 /// Confirms the first shard's mark, and sets the next.
 fn mark(database: &Database) -> Result<(), Error> {
-    Scribe::mark(database, SHARDS[0], calendar::now() + Duration::from_secs(3600))
+    Indexer::mark(database, SHARDS[0], calendar::now() + Duration::from_secs(3600))
 }
 
 /// An archive and its standby each write blocks, record gaps and set marks, while a reader asks.

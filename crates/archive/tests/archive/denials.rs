@@ -5,7 +5,7 @@ use crate::world::*;
 use client::ReadToken;
 use fastrand::Rng;
 use protocol::{Action, Entry, ShardId, SignedTransfer, TransferId};
-use ridgeline_archive::{Absence, IfMissing, Scribe};
+use ridgeline_archive::{Absence, IfMissing, Indexer};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -70,7 +70,7 @@ impl Story {
             90 => drop(self.books.skip(&self.world, shard)),
             91 => {
                 let if_missing = if self.random.bool() { IfMissing::Wait } else { IfMissing::RecordGap };
-                Scribe::retire(&self.books.database, self.world.directory(), shard, if_missing).unwrap();
+                Indexer::retire(&self.books.database, self.world.directory(), shard, if_missing).unwrap();
             }
             92.. => self.ask(),
             _ => {}

@@ -5,7 +5,7 @@ use chain::Chain;
 use client::ReadToken;
 use protocol::wire::FinalRun;
 use protocol::*;
-use ridgeline_archive::{Absence, Error, Inquiry, Scribe};
+use ridgeline_archive::{Absence, Error, Indexer, Inquiry};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -262,7 +262,7 @@ fn no_run_of_true_blocks_stops_an_archive_whatever_rejoins_and_rescues_it_crosse
         }
 
         // As `Follower::take` does.
-        let offer = |scribe: &mut Scribe, end: usize| {
+        let offer = |scribe: &mut Indexer, end: usize| {
             let run: Vec<_> = blocks[scribe.height().0 as usize..=end].iter().map(|it| it.1.clone()).collect();
             let (signers, known) = (&blocks[end].0, scribe.chain().committee().epoch);
             if signers.epoch != known {
@@ -275,7 +275,7 @@ fn no_run_of_true_blocks_stops_an_archive_whatever_rejoins_and_rescues_it_crosse
             scribe.take(run_of(&run), signers)
         };
         for (first, last) in (0..4).flat_map(|first| (first + 1..4).map(move |last| (first, last))) {
-            let mut scribe = Scribe::new(books.database.clone(), world.opening(shard));
+            let mut scribe = Indexer::new(books.database.clone(), world.opening(shard));
             (0..first).for_each(|end| offer(&mut scribe, end).unwrap());
             let lie = offer(&mut scribe, last);
             assert!(matches!(lie, Ok(()) | Err(Error::Forged(_))), "{history}, {first} to {last}: {lie:?}");
@@ -306,7 +306,7 @@ fn old_keys_of_governance_cannot_stop_an_archive_of_an_added_shard() {
     let first = grow(&mut Chain::founded(world.genesis.clone(), true_one.clone()), world.time, None);
     let archive_from = |warrant| {
         let books = Books::in_sqlite(&world);
-        let mut scribe = Scribe::new(books.database, Chain::founded(world.genesis.clone(), warrant));
+        let mut scribe = Indexer::new(books.database, Chain::founded(world.genesis.clone(), warrant));
         take(&mut scribe, run_of(std::slice::from_ref(&first))).map_err(|why| why.to_string())
     };
     assert_eq!(archive_from(true_one), Ok(()));

@@ -5,7 +5,7 @@ use client::ReadToken;
 use protocol::{Action, Committees, GRACE, Height, Invalid, Receipt, ShardId, Transfer, Verified, Zip215, fixtures};
 use ridgeline_archive::fixtures::Postgres;
 use ridgeline_archive::{
-    Absence, Archive, ArchivedTransfer, Cursor, Error, IfMissing, Movement, Origin, Scribe, calendar,
+    Absence, Archive, ArchivedTransfer, Cursor, Error, IfMissing, Indexer, Movement, Origin, calendar,
 };
 
 const RETIRING: ShardId = SHARDS[0];
@@ -27,7 +27,7 @@ fn retire(world: &mut World) {
 }
 
 fn close(books: &Books, world: &World, if_missing: IfMissing) -> Result<bool, Error> {
-    Scribe::retire(&books.database, world.directory(), RETIRING, if_missing)
+    Indexer::retire(&books.database, world.directory(), RETIRING, if_missing)
 }
 
 fn look_up(books: &Books, receipt: &Verified<Receipt>) -> Result<Option<ArchivedTransfer>, Error> {
@@ -145,7 +145,7 @@ fn a_history_that_the_retired_keys_signed_instead_of_the_true_one_is_not_taken_f
 
 /// Governance shows that the shard still served after all that is written.
 fn confirm(books: &Books) {
-    (0..2).for_each(|_| Scribe::mark(&books.database, RETIRING, calendar::now() + DAY).unwrap());
+    (0..2).for_each(|_| Indexer::mark(&books.database, RETIRING, calendar::now() + DAY).unwrap());
 }
 
 /// The archive has a true first day. The thief's branch lacks a fare of the third, and goes on for two days.
@@ -176,7 +176,7 @@ fn assert_only_the_first_day_counts(
     let misled_at = calendar::now();
     books.catch_up(&forged, [RETIRING]);
     // The first of these confirms the mark that was waiting. The next was set after governance's word.
-    (0..3).for_each(|_| Scribe::mark(&books.database, RETIRING, misled_at).unwrap());
+    (0..3).for_each(|_| Indexer::mark(&books.database, RETIRING, misled_at).unwrap());
     books.catch_up(&world, OTHERS);
 
     judge(&books, &world, &|books| {
@@ -349,7 +349,7 @@ fn true_blocks_do_not_vouch_for_a_false_state_at_the_end_of_a_gap() {
         world.block(RETIRING, []);
         books.skip(&forged, RETIRING).unwrap();
 
-        let mut second = Scribe::new(books.database.clone(), world.opening(RETIRING));
+        let mut second = Indexer::new(books.database.clone(), world.opening(RETIRING));
         take(&mut second, world.run_after(RETIRING, Height(0), 9).unwrap()).unwrap();
         assert!(matches!(second.write(), Err(Error::Damaged(_))));
     });
@@ -362,7 +362,7 @@ fn an_honest_retirement_ends_whatever_befalls_the_archives() {
         in_both_databases(|open| {
             let (mut rng, mut world) = (fastrand::Rng::with_seed(seed), World::new());
             let (mut books, mut paid, loses_blocks) = (open(&world), Vec::new(), seed % 2 == 1);
-            let mut standby = Scribe::new(books.database.clone(), world.opening(RETIRING));
+            let mut standby = Indexer::new(books.database.clone(), world.opening(RETIRING));
             let mut stumble = |books: &mut Books, world: &World, rng: &mut fastrand::Rng| {
                 match rng.u8(..12) {
                     0 => books.crash(world, RETIRING),
@@ -938,7 +938,7 @@ fn no_answer_is_wrong_at_any_step_of_an_honest_retirement() {
         whole.catch_up(&world, SHARDS);
         assert_eq!(close(&whole, &world, IfMissing::Wait), Ok(true));
 
-        let mut standby = Scribe::new(books.database.clone(), world.opening(RETIRING));
+        let mut standby = Indexer::new(books.database.clone(), world.opening(RETIRING));
         let mut feeds = Vec::from_iter((0..WALLETS).map(|_| (Cursor::START, Vec::new())));
         let hears_at = rng.usize(..20);
         for step in 0..=60 {

@@ -9,7 +9,7 @@ use protocol::{
     Action, Change, Committee, Directory, Epoch, Header, Height, HistoryRoot, QUORUM, Reading, Receipt, SEATS, Scope,
     Seat, SecretKey, ShardId, Time, Verified, codec, fixtures,
 };
-use ridgeline_archive::{Absence, Error, IfMissing, Progress, Scribe, Settings, calendar};
+use ridgeline_archive::{Absence, Error, IfMissing, Indexer, Progress, Settings, calendar};
 use std::cell::Cell;
 use std::net::TcpListener;
 use std::path::Path;
@@ -766,7 +766,7 @@ async fn nor_does_one_that_is_dropped_just_as_the_impostors_answer() {
 async fn an_archive_whose_shard_another_has_ended_signs_for_it_once_it_hears() {
     for first_saved in [0, 1] {
         let ([half_way, world], mut listeners, books, _, saved) = retire_ahead_of_the_archive();
-        assert_eq!(Scribe::retire(&books.database, world.directory(), A, IfMissing::RecordGap), Ok(true));
+        assert_eq!(Indexer::retire(&books.database, world.directory(), A, IfMissing::RecordGap), Ok(true));
         let before = books.archive.progress().unwrap();
         let (signed, asked) = (Cell::new(Height(0)), Cell::new(Height(0)));
         let news = prove(&world, ShardId::GOVERNANCE, world.directory().clone());

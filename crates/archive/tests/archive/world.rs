@@ -4,7 +4,7 @@ use chain::Chain;
 use client::ReadToken;
 use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
 use protocol::*;
-use ridgeline_archive::{Archive, Cursor, Database, Error, Inquiry, Location, Movement, Scribe, calendar};
+use ridgeline_archive::{Archive, Cursor, Database, Error, Indexer, Inquiry, Location, Movement, calendar};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -237,7 +237,7 @@ impl World {
     }
 
     /// At most `most` of the blocks that the scribe lacks, as a validator would send them.
-    pub fn run_for(&self, scribe: &Scribe, most: usize) -> Option<FinalRun> {
+    pub fn run_for(&self, scribe: &Indexer, most: usize) -> Option<FinalRun> {
         self.run_after(scribe.chain().shard(), scribe.height(), most)
     }
 
@@ -249,7 +249,7 @@ impl World {
     }
 }
 
-pub fn take(scribe: &mut Scribe, run: FinalRun) -> Result<(), Error> {
+pub fn take(scribe: &mut Indexer, run: FinalRun) -> Result<(), Error> {
     let committee = scribe.chain().committee().clone();
     scribe.take(run, &committee)
 }
@@ -264,7 +264,7 @@ pub fn token_of(receipt: &Verified<Receipt>) -> ReadToken {
 pub struct Books {
     pub archive: Archive,
     pub database: Arc<Database>,
-    pub scribes: [Scribe; 3],
+    pub scribes: [Indexer; 3],
     pub location: Location,
     _folder: Option<TempDir>,
 }
@@ -278,7 +278,7 @@ impl Books {
 
     pub fn at(location: Location, world: &World) -> Self {
         let database = Arc::new(Database::for_writing(location.clone(), world.genesis.network).unwrap());
-        let scribes = SHARDS.map(|shard| Scribe::new(database.clone(), world.opening(shard)));
+        let scribes = SHARDS.map(|shard| Indexer::new(database.clone(), world.opening(shard)));
         Self {
             archive: Archive::new(location.clone(), world.genesis.clone()),
             database,
@@ -288,7 +288,7 @@ impl Books {
         }
     }
 
-    pub fn scribe(&mut self, shard: ShardId) -> &mut Scribe {
+    pub fn scribe(&mut self, shard: ShardId) -> &mut Indexer {
         &mut self.scribes[usize::from(shard.0)]
     }
 
@@ -304,14 +304,14 @@ impl Books {
 
     /// The shard's blocks up to now are lost.
     pub fn skip(&mut self, world: &World, shard: ShardId) -> Result<(), Error> {
-        *self.scribe(shard) = Scribe::skip_to(self.database.clone(), world.chain(shard).clone())?;
+        *self.scribe(shard) = Indexer::skip_to(self.database.clone(), world.chain(shard).clone())?;
         Ok(())
     }
 
     /// The process dies, and another starts on the same database.
     pub fn crash(&mut self, world: &World, shard: ShardId) {
-        let resumed = Scribe::resume(self.database.clone(), world.genesis.clone(), shard).unwrap();
-        *self.scribe(shard) = resumed.unwrap_or_else(|| Scribe::new(self.database.clone(), world.opening(shard)));
+        let resumed = Indexer::resume(self.database.clone(), world.genesis.clone(), shard).unwrap();
+        *self.scribe(shard) = resumed.unwrap_or_else(|| Indexer::new(self.database.clone(), world.opening(shard)));
     }
 
     /// All of it, three to a page, oldest first.

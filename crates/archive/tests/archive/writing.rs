@@ -5,7 +5,7 @@ use client::ReadToken;
 use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
 use protocol::{Amount, Entry, Invalid, Kind, NetworkId, Signature, Statement, fixtures};
 use ridgeline_archive::fixtures::Postgres;
-use ridgeline_archive::{Absence, Database, Error, Location, Scribe};
+use ridgeline_archive::{Absence, Database, Error, Indexer, Location};
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -116,7 +116,7 @@ fn race_on_one_shard(world: &mut World, location: Location) {
             let (world, location) = (&*world, location.clone());
             scope.spawn(move || {
                 let database = Database::for_writing(location, world.genesis.network).unwrap();
-                let mut scribe = Scribe::new(Arc::new(database), world.opening(SHARDS[0]));
+                let mut scribe = Indexer::new(Arc::new(database), world.opening(SHARDS[0]));
                 while let Some(run) = world.run_for(&scribe, pace) {
                     take(&mut scribe, run).unwrap();
                     if scribe.height().0.is_multiple_of(7) { scribe.checkpoint() } else { scribe.write() }.unwrap();
@@ -146,7 +146,7 @@ fn a_database_that_has_gone_back_in_time_gets_no_hole() {
     world.pay(payer, payer, 2, "");
 
     let mut restored = Books::in_sqlite(&world);
-    let mut scribe = Scribe::new(restored.database.clone(), books.scribes[0].chain().clone());
+    let mut scribe = Indexer::new(restored.database.clone(), books.scribes[0].chain().clone());
     assert_eq!(scribe.checkpoint(), Err(Error::Rewound(SHARDS[0])));
     let run = world.run_for(&scribe, 1).unwrap();
     take(&mut scribe, run).unwrap();

@@ -7,7 +7,7 @@ use protocol::{GRACE, Hash, Header, MAX_LIFETIME, Record, Settlement, Time};
 /// again. It is a power of two, so each run is a subtree of the block's log.
 const RUN: usize = 32;
 
-pub(crate) struct Minutes {
+pub(crate) struct BlockResults {
     pub header: Header,
     pub records: Box<[Record]>,
     run_roots: Box<[Hash]>,
@@ -15,7 +15,7 @@ pub(crate) struct Minutes {
     last_expiry: Time,
 }
 
-impl Minutes {
+impl BlockResults {
     /// `header` is given the root of the records.
     pub fn new(records: Vec<Record>, header: impl FnOnce(Hash) -> Header) -> Self {
         let root_of = |run: &[Record]| run.iter().map(Record::hash).collect::<Frontier>().root();

@@ -10,7 +10,7 @@ mod steady_clock;
 
 pub(crate) use forgetting::Horizon;
 pub use forgetting::MAX_RENEWED;
-pub(crate) use minutes::Minutes;
+pub(crate) use minutes::BlockResults;
 use steady_clock::SteadyClock;
 pub use steady_clock::{MAX_STEP, MAX_STEP_WHILE_AHEAD, PROBATION};
 
@@ -30,7 +30,7 @@ pub struct Recalled {
 #[derive(Clone)]
 pub(crate) struct Memory {
     /// Consecutive blocks up to the tip, each with the index's number for its first record.
-    blocks: VecDeque<(u64, Arc<Minutes>)>,
+    blocks: VecDeque<(u64, Arc<BlockResults>)>,
     index: Index,
     /// The hashes of all final blocks, by height. It keeps those of `blocks`.
     history: Log,
@@ -46,7 +46,7 @@ impl Memory {
         &self.history
     }
 
-    pub fn push(&mut self, hash: Hash, minutes: Arc<Minutes>) {
+    pub fn push(&mut self, hash: Hash, minutes: Arc<BlockResults>) {
         assert_eq!(minutes.header.height.0, self.history.kept().end, "final blocks come in order");
         let first = self.index.end();
         minutes.settlements().for_each(|settlement| self.index.push(&settlement.id));
@@ -64,12 +64,12 @@ impl Memory {
         (self.blocks.len(), self.blocks.front().map_or(0, |&(first, _)| (self.index.end() - first) as usize))
     }
 
-    pub fn minutes(&self, height: Height) -> Option<&Arc<Minutes>> {
+    pub fn minutes(&self, height: Height) -> Option<&Arc<BlockResults>> {
         let at = height.0.checked_sub(self.history.kept().start)?;
         self.blocks.get(at as usize).map(|(_, minutes)| minutes)
     }
 
-    pub fn newest_first(&self) -> impl DoubleEndedIterator<Item = &Arc<Minutes>> {
+    pub fn newest_first(&self) -> impl DoubleEndedIterator<Item = &Arc<BlockResults>> {
         self.blocks.iter().rev().map(|(_, minutes)| minutes)
     }
 

@@ -16,7 +16,7 @@ use crate::backlog::Entries;
 use crate::duties::Duties;
 use crate::epoch::Rejoins;
 use crate::machine::Machine;
-use crate::memory::{Horizon, Minutes};
+use crate::memory::{BlockResults, Horizon};
 use crate::state::State;
 use crate::{Acknowledged, Chain};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -108,7 +108,7 @@ enum Source {
     Ready(Item),
     Entries(Proof, Arc<Entries>, Range<u64>),
     Accounts(Cutting),
-    Block(Arc<Minutes>),
+    Block(Arc<BlockResults>),
 }
 
 impl Source {
@@ -148,7 +148,7 @@ struct Taken {
     pages: Vec<Vec<Introduction>>,
     streams: Vec<TakenStream>,
     /// Newest first.
-    blocks: Vec<Arc<Minutes>>,
+    blocks: Vec<Arc<BlockResults>>,
     history: Frontier,
     /// The parts after the pages. Worked out by whoever first asks, so that taking a snapshot need not.
     plan: OnceLock<Vec<Vec<Source>>>,

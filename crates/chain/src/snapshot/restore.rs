@@ -6,7 +6,7 @@ use crate::backlog::Backlog;
 use crate::epoch::KeyChanges;
 use crate::error::certified;
 use crate::machine::Machine;
-use crate::memory::{Memory, Minutes};
+use crate::memory::{BlockResults, Memory};
 use crate::state::{State, other_books};
 use crate::streams::{Peer, Streams};
 use crate::{BadSnapshot, Chain, Executed};
@@ -35,7 +35,7 @@ pub struct Restore {
     streams: Vec<(Frontier, Backlog)>,
     machine: Arriving,
     /// Newest first, each with its hash.
-    blocks: Vec<(Hash, Minutes)>,
+    blocks: Vec<(Hash, BlockResults)>,
     forgotten: Option<Frontier>,
 }
 
@@ -250,7 +250,7 @@ impl Restore {
         let tip = self.header().ok_or(BadSnapshot::OutOfOrder)?;
         let expected = self.oldest_header().map_or_else(|| tip.id(), Header::parent_id);
         certified(header.id() == expected && expected.height >= self.head.horizon.first_remembered, "memory")?;
-        let minutes = Minutes::new(records, |records| Header { records, ..header.clone() });
+        let minutes = BlockResults::new(records, |records| Header { records, ..header.clone() });
         certified(minutes.header == header, "memory")?;
         self.blocks.push((expected.hash, minutes));
         Ok(())

@@ -409,7 +409,7 @@ fn clocks_that_go_back_do_not_revive_the_reports_that_once_missed_a_validator() 
     let (missed, then) = (fixtures::validator_key(A, Seat::new(6)).public(), seconds(100));
     let seen = Observations { absent_ms: vec![(missed, u32::MAX)], ..fixtures::all_well(A) };
     let complaint = |seat| report(&fixtures::validator_key(A, seat), then, Condition::Seated(seen.clone()));
-    let mut reports: Vec<_> = Seat::all().take(SEATS - BACKING).map(complaint).collect();
+    let mut reports: Vec<_> = Seat::all().take(SEATS - WEAK_QUORUM).map(complaint).collect();
     reports.push(report(&spare, then, Condition::Spare));
     let decisions = |chain: &Chain| chain.governance().unwrap().totals().decisions;
 

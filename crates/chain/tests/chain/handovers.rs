@@ -29,7 +29,7 @@ fn good_news(time: Time) -> impl Iterator<Item = Entry> {
         };
         Entry::Health(Box::new(health.sign(fixtures::NETWORK, &key)))
     };
-    [A, B].into_iter().flat_map(move |shard| (0..BACKING).map(move |seat| report(shard, seat)))
+    [A, B].into_iter().flat_map(move |shard| (0..WEAK_QUORUM).map(move |seat| report(shard, seat)))
 }
 
 fn deliver(from: &Chain, to: &mut Chain, time: Time) -> Vec<Settlement> {

@@ -6,7 +6,7 @@ use governance::Governance;
 use protocol::{Address, Member, PublicKey, Seat, ShardId};
 
 /// Fewer digits would too easily be a typo that names another.
-const SHORTEST_PREFIX: usize = 6;
+const MIN_PREFIX: usize = 6;
 
 pub struct Names<'a> {
     pub network: &'a Network,
@@ -49,7 +49,7 @@ impl Names<'_> {
 
 fn begins(key: &PublicKey, name: &str) -> bool {
     let digits = name.trim_end_matches('…');
-    digits.len() >= SHORTEST_PREFIX && key.to_string().starts_with(digits)
+    digits.len() >= MIN_PREFIX && key.to_string().starts_with(digits)
 }
 
 fn only(mut found: impl Iterator<Item = PublicKey>, name: &str) -> Result<PublicKey> {

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 const PROMPT_EXPIRY: Duration = Duration::from_secs(120);
 const DRAFT_EXPIRY: Duration = Duration::from_secs(3600);
 /// How long an address is tried, since its validator may have been started just now.
-const LONGEST_START: Duration = Duration::from_secs(30);
+const MAX_START: Duration = Duration::from_secs(30);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -159,7 +159,7 @@ impl Admin<'_> {
                 tokio::time::sleep(REDIAL_INTERVAL).await;
             }
         };
-        let answered = tokio::time::timeout(self.patience().min(LONGEST_START), tries).await;
+        let answered = tokio::time::timeout(self.patience().min(MAX_START), tries).await;
         answered
             .map_err(|_| format!("that validator does not answer at {} ({why}). Start it there first", member.endpoint))
     }

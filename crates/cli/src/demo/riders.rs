@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 /// Up to this, a gate has one rider a second and waits no longer, so a stalled shard takes no riders from the others.
-const MOST_GATES: u32 = 1024;
+const MAX_GATES: u32 = 1024;
 const FARE: u64 = 250;
 /// The first wallets are left to people.
 const RESERVED: u64 = 10;
@@ -46,7 +46,7 @@ impl Riders {
         let wallets = accounts.saturating_sub(merchants);
         ensure!(wallets > RESERVED && merchants > 0, "the demo needs a merchant, and more than {RESERVED} wallets");
 
-        let gates = rate.min(MOST_GATES);
+        let gates = rate.min(MAX_GATES);
         let http = ureq::Agent::config_builder()
             .http_status_as_error(false)
             .proxy(None)

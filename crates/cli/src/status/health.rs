@@ -2,7 +2,7 @@
 
 use super::survey::Shard;
 use protocol::wire::Status;
-use protocol::{BACKING, QUORUM, SEATS, Time};
+use protocol::{QUORUM, SEATS, Time, WEAK_QUORUM};
 use serde::Serialize;
 use std::fmt;
 
@@ -56,7 +56,7 @@ impl Shard {
 pub fn time_offset_s(validators: &[Option<Status>], now: Time) -> Option<i64> {
     let mut times: Vec<_> = validators.iter().flatten().filter(|it| it.is_ready()).map(|it| it.final_time).collect();
     times.sort_unstable();
-    let time = times.into_iter().nth_back(BACKING - 1)?;
+    let time = times.into_iter().nth_back(WEAK_QUORUM - 1)?;
     Some(time.since(now).as_secs() as i64 - now.since(time).as_secs() as i64)
 }
 
@@ -80,7 +80,7 @@ impl fmt::Display for Health {
 mod tests {
     use super::super::survey::Assessed;
     use super::*;
-    use protocol::wire::{Leadership, Standing};
+    use protocol::wire::{Leadership, ValidatorState};
     use protocol::{Epoch, Height, Seat, ShardId, View};
 
     const NOW: Time = Time(1_800_000_000_000_000);
@@ -96,7 +96,7 @@ mod tests {
         let status = Status {
             shard: ShardId(0),
             seat: None,
-            standing: Standing::Active,
+            standing: ValidatorState::Active,
             leadership: Leadership { epoch: Epoch(0), view: View(0), leader: Seat::new(0) },
             final_height: Height(9),
             final_time: NOW,
@@ -130,9 +130,9 @@ mod tests {
     #[test]
     fn three_lost_disks_are_named_although_the_other_four_muster() {
         let mut shard =
-            Shard { health: Health::NoQuorum, ..shard("stalled", 3, |it| it.standing = Standing::Recovering) };
+            Shard { health: Health::NoQuorum, ..shard("stalled", 3, |it| it.standing = ValidatorState::Recovering) };
         for it in shard.validators.iter_mut().flatten().skip(3) {
-            (it.standing, it.waits_for) = (Standing::InDoubt, vec![Seat::new(6)]);
+            (it.standing, it.waits_for) = (ValidatorState::InDoubt, vec![Seat::new(6)]);
         }
         assert!(shard.muster().unwrap().contains("3 disks are lost"));
         shard.validators.iter_mut().flatten().for_each(|it| it.waits_for = vec![Seat::new(6)]);
@@ -141,7 +141,8 @@ mod tests {
 
     #[test]
     fn no_seat_is_said_to_be_waited_for_on_the_word_of_two() {
-        let blame = |it: &mut Status| (it.standing, it.waits_for) = (Standing::InDoubt, vec![Seat::new(5); BACKING]);
+        let blame =
+            |it: &mut Status| (it.standing, it.waits_for) = (ValidatorState::InDoubt, vec![Seat::new(5); WEAK_QUORUM]);
         let mut shard = Shard { health: Health::NoQuorum, ..shard("stalled", 2, blame) };
         let told = shard.muster().unwrap();
         assert!(told.contains("by the word of seat 0, 1 alone") && !told.contains('5'), "{told}");
@@ -149,8 +150,8 @@ mod tests {
         blame(shard.validators[5].as_mut().unwrap());
         assert!(shard.muster().unwrap().contains("alone"), "one that names itself is no third witness");
 
-        for it in shard.validators.iter_mut().flatten().skip(2).take(BACKING) {
-            (it.standing, it.waits_for) = (Standing::InDoubt, vec![Seat::new(6)]);
+        for it in shard.validators.iter_mut().flatten().skip(2).take(WEAK_QUORUM) {
+            (it.standing, it.waits_for) = (ValidatorState::InDoubt, vec![Seat::new(6)]);
         }
         assert!(shard.muster().unwrap().contains("a muster waits for seat 6:"));
     }
@@ -158,9 +159,9 @@ mod tests {
     #[test]
     fn a_missing_quorum_is_shown_whatever_governance_last_believed() {
         for verdict in ["well", "slow", "overloaded", "stalled"] {
-            assert_eq!(judge(verdict, 3, |it| it.standing = Standing::Recovering), (Health::NoQuorum, false));
+            assert_eq!(judge(verdict, 3, |it| it.standing = ValidatorState::Recovering), (Health::NoQuorum, false));
         }
-        assert_eq!(judge("slow", 2, |it| it.standing = Standing::Recovering), (Health::Slow, true));
+        assert_eq!(judge("slow", 2, |it| it.standing = ValidatorState::Recovering), (Health::Slow, true));
     }
 
     #[test]

@@ -3,26 +3,27 @@
 use super::health::Health;
 use super::survey::{Named, Shard, Standby, Survey};
 use crate::terminal::grouped;
-use protocol::wire::{Standing, Status};
-use protocol::{BACKING, FAULTS, SEATS, Seat};
+use protocol::wire::{Status, ValidatorState};
+use protocol::{FAULTS, SEATS, Seat, WEAK_QUORUM};
 use std::collections::BTreeMap;
 
 /// Of a list that may be long. `--json` has all.
-const MOST_LINES: usize = 12;
+const MAX_LINES: usize = 12;
 
 impl Shard {
     /// R6: any two validators may lie, so a seat is named only if three others wait for it. While five are ready, a rejoin will
     /// end the wait.
     pub(super) fn muster(&self) -> Option<String> {
         let waits = || Seat::all().zip(&self.validators).filter_map(|(seat, it)| Some((seat, &it.as_ref()?.waits_for)));
-        let is_awaited = |seat: &Seat| waits().filter(|(by, it)| by != seat && it.contains(seat)).count() >= BACKING;
+        let is_awaited =
+            |seat: &Seat| waits().filter(|(by, it)| by != seat && it.contains(seat)).count() >= WEAK_QUORUM;
         let awaited: Vec<_> = Seat::all().filter(is_awaited).map(|seat| seat.to_string()).collect();
         let waiting: Vec<_> = waits().filter(|(_, it)| !it.is_empty()).map(|(seat, _)| seat.to_string()).collect();
         // One that musters has had its operator's word. While three have not, the others cannot leave their view.
-        let is_lost = |it: &&Status| it.standing == Standing::Recovering && it.waits_for.is_empty();
+        let is_lost = |it: &&Status| it.standing == ValidatorState::Recovering && it.waits_for.is_empty();
         let lost = self.validators.iter().flatten().filter(is_lost).count();
         match self.health {
-            Health::NoQuorum if lost >= BACKING => {
+            Health::NoQuorum if lost >= WEAK_QUORUM => {
                 Some(format!("{lost} disks are lost, too many to rejoin: see `ridgeline muster --help`"))
             }
             Health::NoQuorum if !awaited.is_empty() => Some(format!(
@@ -171,8 +172,8 @@ fn list(title: &str, items: Vec<String>) -> Vec<String> {
         return items;
     }
     let mut lines = vec![String::new(), title.into()];
-    lines.extend(items.iter().take(MOST_LINES).map(|item| format!("  {item}")));
-    lines.extend((items.len() > MOST_LINES).then(|| format!("  and {} more", items.len() - MOST_LINES)));
+    lines.extend(items.iter().take(MAX_LINES).map(|item| format!("  {item}")));
+    lines.extend((items.len() > MAX_LINES).then(|| format!("  and {} more", items.len() - MAX_LINES)));
     lines
 }
 

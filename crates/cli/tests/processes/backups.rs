@@ -4,7 +4,7 @@ use crate::admin::{self, admin};
 use crate::books::Books;
 use crate::disks::{copy_disk, keep_little_log};
 use crate::rig::{DEADLINE, Rig, SHARD, eventually, seat, seats_of};
-use protocol::wire::Standing;
+use protocol::wire::ValidatorState;
 use protocol::{Epoch, ShardId};
 use std::fs;
 
@@ -67,7 +67,7 @@ fn a_backup_that_is_put_back_by_hand_starts_as_recovering_and_stays_so_through_a
 
     for _ in 0..2 {
         rig.restart([seat(3)]);
-        assert_eq!(rig.status(seat(3)).standing, Standing::Recovering);
+        assert_eq!(rig.status(seat(3)).standing, ValidatorState::Recovering);
         rig.kill([seat(3)]);
     }
     rig.restart(seats_of(ShardId(0)));
@@ -77,7 +77,7 @@ fn a_backup_that_is_put_back_by_hand_starts_as_recovering_and_stays_so_through_a
     let epoch = rig.status(seat(3)).leadership.epoch;
     rig.kill([seat(3)]);
     rig.restart([seat(3)]);
-    eventually("it is back", || rig.status(seat(3)).standing == Standing::Active);
+    eventually("it is back", || rig.status(seat(3)).standing == ValidatorState::Active);
     assert_eq!(rig.status(seat(3)).leadership.epoch, epoch);
 }
 
@@ -89,8 +89,9 @@ fn a_backup_of_a_standby_that_has_taken_a_seat_since_needs_only_one_rejoin() {
     admin(&rig, "replace 0/3");
     let epoch_when_active = || {
         let status = || rig.block_on(rig.client.status(SHARD, protocol::Seat::new(3), DEADLINE)).ok();
-        let is_back =
-            |it: &protocol::wire::Status| it.standing == Standing::Active && it.key == rig.network.member(standby).key;
+        let is_back = |it: &protocol::wire::Status| {
+            it.standing == ValidatorState::Active && it.key == rig.network.member(standby).key
+        };
         eventually("it takes part", || status().filter(is_back).is_some());
         Books::open().pay_until_all_seven_sign(&rig);
         rig.status(seat(0)).leadership.epoch

@@ -6,7 +6,7 @@ use crate::disks::copy_disk;
 use crate::rig::{DEADLINE, Rig, SHARD, eventually, overlook_standstills, seat, seats_of};
 use client::Payment;
 use fleet::{Derived, ValidatorId};
-use protocol::wire::Standing;
+use protocol::wire::ValidatorState;
 use protocol::{Seat, ShardId};
 use std::fs;
 use std::time::Duration;
@@ -43,7 +43,7 @@ fn a_shard_resumes_from_a_power_cut_by_itself_with_seven_and_on_its_operators_wo
     // The word has acted once.
     cut_power(&rig, (0..6).map(seat));
     rig.restart([seat(0)]);
-    assert_eq!(rig.status(seat(0)).standing, Standing::InDoubt);
+    assert_eq!(rig.status(seat(0)).standing, ValidatorState::InDoubt);
     rig.restart((1..7).map(seat));
     books.pay_until_all_seven_sign(&rig);
     books.check(&rig);
@@ -79,7 +79,7 @@ fn three_empty_disks_in_a_shard_and_in_governance_come_back_on_their_operators_w
     rig.kill(lost.clone());
     lost.iter().for_each(|&id| fs::remove_dir_all(rig.network.data(id)).unwrap());
     rig.restart(lost.clone());
-    lost.iter().for_each(|&id| assert_eq!(rig.status(id).standing, Standing::Recovering));
+    lost.iter().for_each(|&id| assert_eq!(rig.status(id).standing, ValidatorState::Recovering));
     rig.shell.says("status", 7, "3 disks are lost");
 
     rig.kill(lost.clone());
@@ -123,14 +123,14 @@ fn spend_twice(reboots: bool) {
     [0, 1].into_iter().for_each(|it| rig.validators.resume(seat(it)).unwrap());
     // A disk that the bookmark or a peer exposes needs the word. One that is only in doubt does not.
     eventually("all take part", || {
-        for id in old.into_iter().filter(|&id| rig.status(id).standing == Standing::Recovering) {
+        for id in old.into_iter().filter(|&id| rig.status(id).standing == ValidatorState::Recovering) {
             if rig.status(id).waits_for.is_empty() {
                 rig.kill([id]);
                 rig.shell.command(&word(&rig, "muster", id)).output().unwrap();
                 rig.restart([id]);
             }
         }
-        seats_of(SHARD).all(|id| rig.status(id).standing == Standing::Active) || {
+        seats_of(SHARD).all(|id| rig.status(id).standing == ValidatorState::Active) || {
             std::thread::sleep(Duration::from_secs(2));
             false
         }

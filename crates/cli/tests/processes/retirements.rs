@@ -458,7 +458,7 @@ fn an_archive_that_accepts_a_gap_keeps_no_false_succession_of_governance() {
     });
 
     let database = archive::Database::for_writing(location, genesis.network).unwrap();
-    let resumed = archive::Scribe::resume(database.into(), genesis.clone(), added).unwrap().unwrap();
+    let resumed = archive::Indexer::resume(database.into(), genesis.clone(), added).unwrap().unwrap();
     let kept = resumed.chain().lineage().unfold(Epoch(0), Epoch(0)).next().unwrap();
     assert_eq!(kept.origin(), held[0].origin(), "governance's succession");
 }

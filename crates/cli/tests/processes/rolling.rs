@@ -7,7 +7,7 @@ use crate::service::Service;
 use crate::shell::BINARY;
 use fleet::ValidatorId;
 use protocol::Epoch;
-use protocol::wire::Standing;
+use protocol::wire::ValidatorState;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::fs;
@@ -31,7 +31,10 @@ fn every_validator_is_restarted_once_and_only_while_its_shard_is_whole_and_no_fa
         };
         let id = rig.network.validators().into_iter().find(|id| id.to_string() == name.trim()).unwrap();
         if let ValidatorId::Seated(shard, _) = id {
-            assert!(seats_of(shard).all(|id| rig.status(id).standing == Standing::Active), "it did not wait for all");
+            assert!(
+                seats_of(shard).all(|id| rig.status(id).standing == ValidatorState::Active),
+                "it did not wait for all"
+            );
         }
         let in_flight = rig.send(&rig.fares(200), DEADLINE);
         kill_process(Pid::from_raw(rig.validators.pid(id).unwrap() as i32).unwrap(), Signal::TERM).unwrap();

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 /// Each pause is this much longer than the last: a handover takes a few blocks, unless a shard has stalled.
 const PAUSE_STEP: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const MAX_PAUSE: Duration = Duration::from_millis(500);
 /// One copy in this many goes to the followers too (L3).
 const HEDGED_ONE_IN: u32 = 8;
 
@@ -39,7 +39,7 @@ impl Session {
         let fare = self.fares.get_mut(&op).expect("a detour ends with its fare");
         let detour = fare.detour.as_mut().expect("only a detour has this timer");
         detour.copies = detour.copies.saturating_add(1);
-        self.timers.set(Timer::Detour(op), &mut detour.due, now + (PAUSE_STEP * detour.copies).min(LONGEST_PAUSE));
+        self.timers.set(Timer::Detour(op), &mut detour.due, now + (PAUSE_STEP * detour.copies).min(MAX_PAUSE));
         let (shard, hedged, signed) = (detour.shard, detour.copies.is_multiple_of(HEDGED_ONE_IN), fare.signed.clone());
         if !self.knows(shard) {
             return;

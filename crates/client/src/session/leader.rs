@@ -1,7 +1,7 @@
 //! Who leads a shard, as far as a client can tell. A wrong guess costs only time.
 
 use protocol::wire::Leadership;
-use protocol::{BACKING, Committee, Epoch, SEATS, Seat, View};
+use protocol::{Committee, Epoch, SEATS, Seat, View, WEAK_QUORUM};
 
 #[derive(Default)]
 pub(super) struct LeaderGuess {
@@ -17,7 +17,7 @@ impl LeaderGuess {
         let mut claims = self.claims;
         claims.sort_unstable();
         // Two liars cannot lift the third highest claim above every honest one.
-        if let Some(backed) = claims[SEATS - BACKING] {
+        if let Some(backed) = claims[SEATS - WEAK_QUORUM] {
             self.prove(backed.epoch, backed.view);
         }
     }

@@ -4,14 +4,14 @@ use protocol::Moment;
 use std::time::Duration;
 
 /// A leader that is slow on purpose can teach a client to wait this long, and no longer.
-const LONGEST_USUAL_WAIT: Duration = Duration::from_millis(500);
+const MAX_USUAL_WAIT: Duration = Duration::from_millis(500);
 /// For this long after the receipt of a fare that was sent once, a hedged fare's wait teaches nothing.
 const PLAIN_WAIT_LASTS: Duration = Duration::from_secs(1);
-const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 /// `first`, doubled for each earlier attempt.
 pub(super) fn backoff(first: Duration, attempts: u32) -> Duration {
-    first.saturating_mul(1 << attempts.min(16)).min(LONGEST_BACKOFF.max(first))
+    first.saturating_mul(1 << attempts.min(16)).min(MAX_BACKOFF.max(first))
 }
 
 /// How long a shard's receipts take, smoothed as TCP smooths its round trips (RFC 6298).
@@ -38,14 +38,14 @@ impl Waits {
     }
 
     fn record(&mut self, wait: Duration) {
-        let wait = wait.min(LONGEST_USUAL_WAIT);
+        let wait = wait.min(MAX_USUAL_WAIT);
         self.deviation = (self.deviation * 3 + self.mean.abs_diff(wait)) / 4;
         self.mean = (self.mean * 7 + wait) / 8;
     }
 
     /// A wait beyond this is unusual. However even the waits have been, one that is a little longer is not.
     pub fn usual(&self, least: Duration) -> Duration {
-        (self.mean + (self.deviation * 4).max(self.mean / 4)).min(LONGEST_USUAL_WAIT).max(least)
+        (self.mean + (self.deviation * 4).max(self.mean / 4)).min(MAX_USUAL_WAIT).max(least)
     }
 }
 

@@ -5,7 +5,7 @@ use super::{Sender, Session};
 use crate::{Done, OpId, Read, ReadToken, Subject, Unknown};
 use protocol::wire::Request;
 use protocol::{
-    Address, BACKING, Directory, Generation, Invalid, Moment, Now, Owners, Reading, Route, SEATS, Seat, ShardId,
+    Address, Directory, Generation, Invalid, Moment, Now, Owners, Reading, Route, SEATS, Seat, ShardId, WEAK_QUORUM,
 };
 
 pub(super) struct Reader {
@@ -46,7 +46,7 @@ impl Reader {
     /// The shard that three seats point to, so an honest one among them.
     fn pointed_to(&self) -> Option<ShardId> {
         let pointers = self.pointers.iter().flatten();
-        pointers.clone().find(|&to| pointers.clone().filter(|&other| other == to).count() >= BACKING).copied()
+        pointers.clone().find(|&to| pointers.clone().filter(|&other| other == to).count() >= WEAK_QUORUM).copied()
     }
 }
 

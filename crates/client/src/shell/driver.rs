@@ -11,10 +11,10 @@ use tokio::time::Instant;
 /// So that replies are read between the commands of a burst.
 const COMMANDS_PER_TURN: usize = 256;
 const FIRST_REDIAL_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_REDIAL_PAUSE: Duration = Duration::from_millis(500);
+const MAX_REDIAL_PAUSE: Duration = Duration::from_millis(500);
 /// It looks for callers that have gone after this many new operations, or a quarter as many as are under way.
 const STARTS_PER_SWEEP: usize = 256;
-const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+const MAX_SLEEP: Duration = Duration::from_secs(3600);
 
 #[expect(clippy::large_enum_variant, reason = "nearly every command is the large one")]
 pub(super) enum Command {
@@ -59,7 +59,7 @@ impl Driver {
 
     pub async fn run(mut self, mut inbox: mpsc::Receiver<Command>) {
         let mut commands = Vec::new();
-        let mut alarm = std::pin::pin!(tokio::time::sleep(LONGEST_SLEEP));
+        let mut alarm = std::pin::pin!(tokio::time::sleep(MAX_SLEEP));
         loop {
             let mut rang = false;
             tokio::select! {
@@ -74,7 +74,7 @@ impl Driver {
 
             // Nearly every receipt moves the deadline later. An alarm that rings early is cheaper than setting it.
             let redial = self.redials.first().map_or(Moment::NEVER, |&(at, _)| at);
-            let due = self.session.deadline().min(redial).min(now.moment + LONGEST_SLEEP);
+            let due = self.session.deadline().min(redial).min(now.moment + MAX_SLEEP);
             let due = self.began + Duration::from_micros(due.0);
             if rang || due < alarm.deadline() {
                 alarm.as_mut().reset(due);
@@ -120,7 +120,7 @@ impl Driver {
                     self.session.handle_link_down(key, now);
                     if let Some(wanted) = self.wanted.get_mut(&key) {
                         self.redials.insert((now.moment + wanted.redial_pause, key));
-                        wanted.redial_pause = LONGEST_REDIAL_PAUSE.min(2 * wanted.redial_pause);
+                        wanted.redial_pause = MAX_REDIAL_PAUSE.min(2 * wanted.redial_pause);
                         if why.is_refusal() || !self.last_link_error.as_ref().is_some_and(|(_, e)| e.is_refusal()) {
                             self.last_link_error = Some((wanted.member.endpoint.clone(), why));
                         }

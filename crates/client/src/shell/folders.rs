@@ -6,12 +6,12 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+const MIN_PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(2);
 
 /// The lock is held until the file is dropped. Whoever has it now may be paused, so the wait has a limit.
 pub fn lock_folder(path: &Path, patience: Duration) -> io::Result<File> {
-    let (folder, deadline) = (File::open(path)?, Instant::now() + patience.max(LEAST_PATIENCE));
+    let (folder, deadline) = (File::open(path)?, Instant::now() + patience.max(MIN_PATIENCE));
     loop {
         match folder.try_lock() {
             Ok(()) => return Ok(folder),

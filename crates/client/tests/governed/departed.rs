@@ -1,7 +1,7 @@
 //! G3: a validator that comes back after the directory has forgotten it erases its key, and learns nothing else.
 
 use crate::network::{A, B, Disk, GATE, GOV, Network, Setting, millis, secs, standby};
-use protocol::wire::{Archived, CatchUp, Oversight, PartId, PeerMessage, Request};
+use protocol::wire::{Archived, CatchUp, Membership, PartId, PeerMessage, Request};
 use protocol::{Action, Epoch, Height, NetworkId, PublicKey, SecretKey, ShardId};
 use std::sync::mpsc;
 use validator::{Acquaintances, Input};
@@ -106,7 +106,7 @@ fn an_old_directory_erases_no_key() {
     let ((told, lies), key) = (mpsc::channel(), secret.public());
     network.kill([key]);
     network.meddle(move |_, to, message| {
-        if let (true, PeerMessage::Oversight(Oversight::Bulletin(bulletin))) = (to == key, message) {
+        if let (true, PeerMessage::Membership(Membership::Bulletin(bulletin))) = (to == key, message) {
             **bulletin = old.clone();
             told.send(()).unwrap();
         }
@@ -136,7 +136,7 @@ fn the_acquaintances_of_another_network_erase_no_key() {
         handover: None,
     };
     network.meddle(move |_, to, message| {
-        if let (true, PeerMessage::Oversight(Oversight::Bulletin(bulletin))) = (to == key, message) {
+        if let (true, PeerMessage::Membership(Membership::Bulletin(bulletin))) = (to == key, message) {
             **bulletin = old.clone();
             told.send(()).unwrap();
         }
@@ -173,7 +173,7 @@ fn the_forgotten_validators_of_a_retired_shard_keep_their_keys_until_the_archive
 }
 
 fn want_bulletin() -> PeerMessage {
-    PeerMessage::Oversight(Oversight::WantBulletin { version: 0, known: [Epoch(0); 2] })
+    PeerMessage::Membership(Membership::WantBulletin { version: 0, known: [Epoch(0); 2] })
 }
 
 #[test]
@@ -263,5 +263,5 @@ fn a_departed_key_gets_bulletins_from_governance_and_nothing_else_from_anyone() 
     network.wait(secs(10));
     let answers: Vec<_> = answers.try_iter().collect();
     assert!(!answers.is_empty());
-    assert!(answers.iter().all(|it| matches!(it, PeerMessage::Oversight(Oversight::Bulletin(_)))), "{answers:?}");
+    assert!(answers.iter().all(|it| matches!(it, PeerMessage::Membership(Membership::Bulletin(_)))), "{answers:?}");
 }

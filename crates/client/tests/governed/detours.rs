@@ -5,7 +5,7 @@ use crate::gate::address;
 use crate::network::{A, B, C, GATE, GOV, Network, Setting, millis, secs, standby};
 use chain::{Chain, Restore};
 use protocol::merkle::Log;
-use protocol::wire::{Archived, CatchUp, Oversight, PeerMessage, Relay, Request};
+use protocol::wire::{Archived, CatchUp, Membership, PeerMessage, Relay, Request};
 use protocol::*;
 use validator::Input;
 
@@ -53,7 +53,7 @@ fn show_a_detour(network: &mut Network, victims: &[PublicKey], padding: usize) -
     let (thieves, liar, listed) = (detour[0].next.clone(), network.committee(GOV).keys()[6], victims.to_vec());
     network.kill(victims.to_vec());
     network.meddle(move |from, to, message| match message {
-        PeerMessage::Oversight(Oversight::Bulletin(bulletin)) if listed.contains(&to) => {
+        PeerMessage::Membership(Membership::Bulletin(bulletin)) if listed.contains(&to) => {
             bulletin.introductions = detour.clone().map(Introduction::from).into();
             from == liar
         }
@@ -238,7 +238,7 @@ fn nor_do_successions_of_which_a_validator_has_not_heard() {
     let forged = [to_thieves.into(), Introduction::Warrant(Box::new(Warrant { at, ..warrant.bare() }))];
     let (shown, seen) = std::sync::mpsc::channel();
     network.meddle(move |from, to, message| match message {
-        PeerMessage::Oversight(Oversight::Bulletin(_)) => to != victim,
+        PeerMessage::Membership(Membership::Bulletin(_)) => to != victim,
         // As if they had left the peers' memory too.
         PeerMessage::CatchUp(answer @ CatchUp::Final(_)) if to == victim => {
             *answer = CatchUp::Gone;

@@ -2,7 +2,7 @@
 
 use crate::network::{A, B, GOV, Network, Setting, millis, secs, standby};
 use protocol::merkle::Log;
-use protocol::wire::{CatchUp, Oversight, PartId, PeerMessage, Relay, SnapshotPart};
+use protocol::wire::{CatchUp, Membership, PartId, PeerMessage, Relay, SnapshotPart};
 use protocol::*;
 use validator::Input;
 
@@ -26,7 +26,7 @@ fn false_copy_after(network: &Network, version: u64, changes: &[Change]) -> Bull
 fn tell(network: &mut Network, victims: [PublicKey; SEATS], bulletin: Bulletin) {
     network.meddle(move |from, to, _| victims.contains(&from) == victims.contains(&to));
     network.boot(victims);
-    let message = PeerMessage::Oversight(Oversight::Bulletin(Box::new(bulletin)));
+    let message = PeerMessage::Membership(Membership::Bulletin(Box::new(bulletin)));
     for _ in 0..240 {
         for (victim, seat) in victims.into_iter().flat_map(|it| [0, 1, 2, 5, 6].map(|seat| (it, seat))) {
             let thief = fixtures::committee(B).key(Seat::new(seat));
@@ -164,7 +164,7 @@ fn nor_on_the_word_of_a_snapshot_that_hearsay_led_it_to() {
     let part =
         |index| SnapshotPart { id: PartId { height: snapshot.height(), index }, bytes: snapshot.part(index).unwrap() };
     let parts = (0..snapshot.parts()).map(|index| PeerMessage::CatchUp(CatchUp::Part(part(index))));
-    let lies = Vec::from_iter(parts.chain([PeerMessage::Oversight(Oversight::Bulletin(Box::new(bulletin)))]));
+    let lies = Vec::from_iter(parts.chain([PeerMessage::Membership(Membership::Bulletin(Box::new(bulletin)))]));
 
     network.kill([victim]);
     network.meddle(move |from, to, _| from != victim && to != victim);
@@ -188,7 +188,7 @@ fn a_lead_that_has_left_governance_since_is_not_let_in() {
     let (shard, governance) = (network.committee(A).keys(), network.committee(GOV).keys());
     let (told, heard) = std::sync::mpsc::channel();
     network.meddle(move |from, to, message| {
-        if let PeerMessage::Oversight(Oversight::Bulletin(_)) = message
+        if let PeerMessage::Membership(Membership::Bulletin(_)) = message
             && shard.contains(&to)
             && !governance.contains(&from)
         {
@@ -199,7 +199,7 @@ fn a_lead_that_has_left_governance_since_is_not_let_in() {
     network.order(Action::GrantAccess { key: standby(9).1.key });
     network.wait(secs(60));
     let listener = heard.try_recv().unwrap();
-    let is_bulletin = |it: &PeerMessage| matches!(it, PeerMessage::Oversight(Oversight::Bulletin(_)));
+    let is_bulletin = |it: &PeerMessage| matches!(it, PeerMessage::Membership(Membership::Bulletin(_)));
     network.meddle(move |_, to, message| to != listener || !is_bulletin(message));
     network.wait(secs(10));
     network.carry_out(Action::Replace { validator: governance[3], standby: None });

@@ -1,7 +1,7 @@
 //! N3: blocks that no archive has outlast replacements and rescues. G3: a key that has left is erased.
 
 use crate::network::{A, GATE, Network, Setting, millis, secs, standby};
-use protocol::wire::{Agreement, Archived, CatchUp, FinalRun, Oversight, PeerMessage, Request};
+use protocol::wire::{Archived, CatchUp, ConsensusMessage, FinalRun, Membership, PeerMessage, Request};
 use protocol::{Action, Block, Condition, Epoch, Height, PublicKey, SecretKey, codec, fixtures};
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -303,7 +303,7 @@ fn a_standby_whose_disk_is_full_gets_no_seat() {
     let (keys, newcomer) = (network.committee(A).keys(), standby(0).1.key);
     // It saves its state, and stops before governance has heard of that.
     network.meddle(move |from, _, message| {
-        let PeerMessage::Oversight(Oversight::Health(report)) = message else { return true };
+        let PeerMessage::Membership(Membership::Health(report)) = message else { return true };
         from != newcomer || report.health.condition != Condition::Following { caught_up: true }
     });
     let decision = network.order(Action::Replace { validator: keys[3], standby: None });
@@ -327,7 +327,10 @@ fn blocks_that_wait_for_room_on_a_full_disk_do_not_count_as_held() {
     network.kill([key]);
     network.wait(secs(5));
     network.meddle(move |from, _, message| {
-        let is_signed = matches!(message, PeerMessage::Agreement(Agreement::Ballot(_) | Agreement::Report(_)));
+        let is_signed = matches!(
+            message,
+            PeerMessage::Consensus(ConsensusMessage::SignedStatement(_) | ConsensusMessage::Report(_))
+        );
         assert!(from != key || !is_signed, "S7: a signature has left that is not on disk");
         true
     });
@@ -902,7 +905,7 @@ fn a_standby_is_not_ready_while_backfilled_blocks_wait_for_their_write() {
             PeerMessage::CatchUp(answer @ CatchUp::Past(_)) => {
                 *answer = CatchUp::NoPast { from: asked.0, next: Height(2) };
             }
-            PeerMessage::Oversight(Oversight::Health(report)) if from == newcomer => {
+            PeerMessage::Membership(Membership::Health(report)) if from == newcomer => {
                 reported.set(reported.get() || report.health.condition == Condition::Following { caught_up: true });
             }
             _ => {}

@@ -1,7 +1,7 @@
 //! G3: snapshots and bulletins bring successions in pages, so that none of their messages grows with a network's age.
 
 use crate::network::{B, GOV, Network, Setting, standby};
-use protocol::wire::{CatchUp, Oversight, PeerMessage};
+use protocol::wire::{CatchUp, Membership, PeerMessage};
 use protocol::{Action, Epoch, Member, PublicKey, SEATS, codec};
 
 /// It stands for a frame, or for what a slow link brings in time.
@@ -24,7 +24,7 @@ fn add_spare(network: &mut Network, number: u64) -> PublicKey {
 }
 
 fn is_small(message: &PeerMessage) -> bool {
-    !matches!(message, PeerMessage::Oversight(_) | PeerMessage::CatchUp(CatchUp::Part(_)))
+    !matches!(message, PeerMessage::Membership(_) | PeerMessage::CatchUp(CatchUp::Part(_)))
         || codec::encoded_len(message) <= LARGEST_MESSAGE
 }
 
@@ -45,7 +45,7 @@ fn standbys_are_seated_and_shards_added_when_the_successions_fit_no_message() {
     let liars = [network.leader(GOV), network.committee(GOV).keys()[0]];
     network.meddle(move |from, _, message| {
         if liars.contains(&from)
-            && let PeerMessage::Oversight(Oversight::Bulletin(bulletin)) = message
+            && let PeerMessage::Membership(Membership::Bulletin(bulletin)) = message
         {
             bulletin.introductions.clear();
         }

@@ -2,7 +2,7 @@
 
 use crate::network::{A, B, GOV, Network, Setting, millis, secs, standby};
 use crate::stolen_keys::replace_three;
-use protocol::wire::{CatchUp, Oversight, PeerMessage, Relay, Standing};
+use protocol::wire::{CatchUp, Membership, PeerMessage, Relay, ValidatorState};
 use protocol::{Action, Entry, Height, PublicKey, ShardId, StreamEntry};
 use std::sync::{Arc, Mutex};
 use validator::Input;
@@ -23,7 +23,7 @@ fn reboot_standbys(mut network: Network, count: u64) -> Network {
     network
 }
 
-fn standing(network: &Network, key: PublicKey) -> Standing {
+fn standing(network: &Network, key: PublicKey) -> ValidatorState {
     network.validator(key).unwrap().status().standing
 }
 
@@ -68,7 +68,7 @@ fn so_does_one_that_is_killed_after_its_seating_was_ordered() {
     network.boot([newcomer]);
     network.meddle(|_, _, _| true);
     assert!(runs(&mut network, A));
-    assert_eq!(standing(&network, newcomer), Standing::Active);
+    assert_eq!(standing(&network, newcomer), ValidatorState::Active);
 }
 
 /// It may sit and sign before governance hears of that.
@@ -89,12 +89,12 @@ fn a_seating_clears_no_copy_of_the_newcomers_disk_after_a_reboot() {
     network.meddle(|_, _, _| true);
     assert!(runs(&mut network, A) && network.is_active(newcomer));
     // No peer gives it away.
-    network.meddle(|_, _, it| !matches!(it, PeerMessage::Agreement(protocol::wire::Agreement::RollAnswer(_))));
+    network.meddle(|_, _, it| !matches!(it, PeerMessage::Consensus(protocol::wire::ConsensusMessage::RollAnswer(_))));
     network.crash([newcomer], true);
     network.machine(newcomer).disk = copy;
     network.boot([newcomer]);
     assert!(!runs(&mut network, A));
-    assert_eq!(standing(&network, newcomer), Standing::InDoubt);
+    assert_eq!(standing(&network, newcomer), ValidatorState::InDoubt);
 }
 
 /// R1: the bookmark is wrong, as when a machine is put back with its memory. Only the peers can tell.
@@ -111,8 +111,9 @@ fn the_roll_call_exposes_such_a_copy_that_a_bookmark_vouches_for() {
         network.kill([newcomer]);
         network.machine(newcomer).disk = copy;
         network.boot([newcomer]);
-        network.until("it is judged", |it| it.is_active(newcomer) || standing(it, newcomer) == Standing::Recovering);
-        assert_eq!(standing(&network, newcomer), Standing::Recovering, "it had rebooted: {has_rebooted}");
+        network
+            .until("it is judged", |it| it.is_active(newcomer) || standing(it, newcomer) == ValidatorState::Recovering);
+        assert_eq!(standing(&network, newcomer), ValidatorState::Recovering, "it had rebooted: {has_rebooted}");
     }
 }
 
@@ -197,7 +198,7 @@ fn the_disk_that_a_founder_had_as_a_spare_stays_in_doubt() {
     let last_asked = Arc::new(Mutex::new(None));
     let note = last_asked.clone();
     network.meddle(move |from, _, it| {
-        if let PeerMessage::Oversight(Oversight::AmSpare(nonce)) = it
+        if let PeerMessage::Membership(Membership::AmSpare(nonce)) = it
             && from == founder
         {
             *note.lock().unwrap() = Some(*nonce);
@@ -212,11 +213,11 @@ fn the_disk_that_a_founder_had_as_a_spare_stays_in_doubt() {
 
     let note = last_asked.clone();
     network.meddle(move |from, to, it| match it {
-        PeerMessage::Oversight(Oversight::AmSpare(nonce)) if from == founder => {
+        PeerMessage::Membership(Membership::AmSpare(nonce)) if from == founder => {
             *note.lock().unwrap() = Some(*nonce);
             true
         }
-        PeerMessage::Oversight(Oversight::Bulletin(_)) => to != founder,
+        PeerMessage::Membership(Membership::Bulletin(_)) => to != founder,
         _ => true,
     });
     network.crash([founder], true);
@@ -224,18 +225,18 @@ fn the_disk_that_a_founder_had_as_a_spare_stays_in_doubt() {
     network.machine(founder).acquaintances = Default::default();
     network.boot([founder]);
     network.wait(secs(5));
-    assert_eq!(standing(&network, founder), Standing::Standby);
+    assert_eq!(standing(&network, founder), ValidatorState::Standby);
     let nonce = last_asked.lock().unwrap().unwrap();
     assert!(nonce != earlier && network.state().report(&founder).unwrap().rejoin == Some(nonce));
     // All seven repeat what they said to the earlier process, four lie, and so do those of another shard.
     let liars = governance[..4].iter().copied().chain(network.committee(A).keys()).map(|key| (key, nonce));
     for (from, nonce) in governance.map(|key| (key, earlier)).into_iter().chain(liars) {
-        network.give(founder, Input::Message(from, PeerMessage::Oversight(Oversight::StillSpare(nonce))), millis(1));
+        network.give(founder, Input::Message(from, PeerMessage::Membership(Membership::StillSpare(nonce))), millis(1));
     }
     network.wait(millis(10));
-    network.meddle(|_, _, it| !matches!(it, PeerMessage::Agreement(protocol::wire::Agreement::RollAnswer(_))));
+    network.meddle(|_, _, it| !matches!(it, PeerMessage::Consensus(protocol::wire::ConsensusMessage::RollAnswer(_))));
     assert!(!runs(&mut network, B));
-    assert_eq!(standing(&network, founder), Standing::InDoubt);
+    assert_eq!(standing(&network, founder), ValidatorState::InDoubt);
 }
 
 /// M5: the same, but three keys have left governance, as the founder's acquaintances show. They and two liars speak first.
@@ -254,7 +255,7 @@ fn nor_do_old_keys_of_governance_clear_it_if_it_knows_that_they_have_left() {
     let asked = Arc::new(Mutex::new(None));
     let note = asked.clone();
     network.meddle(move |from, to, it| {
-        if let PeerMessage::Oversight(Oversight::AmSpare(nonce)) = it
+        if let PeerMessage::Membership(Membership::AmSpare(nonce)) = it
             && (from, to) == (founder, first[6])
         {
             *note.lock().unwrap() = Some(*nonce);
@@ -265,7 +266,7 @@ fn nor_do_old_keys_of_governance_clear_it_if_it_knows_that_they_have_left() {
     network.machine(founder).disk = copy;
     network.boot([founder]);
     network.until("a liar has the nonce", |_| asked.lock().unwrap().is_some());
-    let answer = PeerMessage::Oversight(Oversight::StillSpare(asked.lock().unwrap().unwrap()));
+    let answer = PeerMessage::Membership(Membership::StillSpare(asked.lock().unwrap().unwrap()));
     for from in [0, 1, 2, 5, 6].map(|seat| first[seat]) {
         assert!(network.machine(founder).admits(from));
         network.give(founder, Input::Message(from, answer.clone()), millis(1));
@@ -273,13 +274,13 @@ fn nor_do_old_keys_of_governance_clear_it_if_it_knows_that_they_have_left() {
     network.wait(millis(10));
     // No peer has seen its ballots.
     network.meddle(|_, _, it| {
-        if let PeerMessage::Agreement(protocol::wire::Agreement::RollAnswer(answer)) = it {
+        if let PeerMessage::Consensus(protocol::wire::ConsensusMessage::RollAnswer(answer)) = it {
             (answer.ballots, answer.report, answer.certificates) = Default::default();
         }
         true
     });
     assert!(!runs(&mut network, B), "a disk that has forgotten its votes signs again");
-    assert_eq!(standing(&network, founder), Standing::InDoubt);
+    assert_eq!(standing(&network, founder), ValidatorState::InDoubt);
 }
 
 /// Three of those who answered have left, so the standbys ask their successors.

@@ -5,7 +5,7 @@ use crate::gate::{MERCHANTS, RIDERS, address, patient};
 use crate::network::{A, B, C, GATE, GOV, Network, Setting, millis, secs, standby};
 use crate::stolen_keys::{false_rescue, replace_three, sign_as};
 use protocol::merkle::Proof;
-use protocol::wire::{Agreement, Leadership, PeerMessage, Reply, Request};
+use protocol::wire::{ConsensusMessage, Leadership, PeerMessage, Reply, Request};
 use protocol::*;
 use ridgeline_client::{
     BadReceipt, Checkpoint, Done, Operation, Output, Payment, ReadToken, SavedReceipt, Subject, Unknown,
@@ -738,31 +738,31 @@ fn forged_with_three_keys_after(look: impl FnOnce(&Network)) -> (Network, Signed
         let (header, votes) = &mut *keep.lock().unwrap();
         let seat = (0..SEATS).find(|&seat| key_of(seat) == from);
         match message {
-            PeerMessage::Agreement(Agreement::Proposal(it)) if header.is_none() => {
+            PeerMessage::Consensus(ConsensusMessage::Proposal(it)) if header.is_none() => {
                 let is_it = it.block.body.entries.contains(&entry);
                 *header = is_it.then(|| it.block.header.clone());
                 !is_it || ![accomplice, unaware].map(key_of).contains(&to)
             }
             _ if header.is_none() => true,
-            PeerMessage::Agreement(Agreement::Proposal(it)) if from == key_of(leader) => {
+            PeerMessage::Consensus(ConsensusMessage::Proposal(it)) if from == key_of(leader) => {
                 Some(&it.block.header) == header.as_ref() && ![accomplice, unaware].map(key_of).contains(&to)
             }
-            PeerMessage::Agreement(Agreement::Ballot(it)) if to == key_of(leader) => {
+            PeerMessage::Consensus(ConsensusMessage::SignedStatement(it)) if to == key_of(leader) => {
                 if it.statement.kind == Kind::Vote && Some(it.statement.block) == header.as_ref().map(Header::id) {
                     votes.insert(seat.unwrap(), *it);
                 }
                 false
             }
             // The one lie: the leader's report leaves the block out.
-            PeerMessage::Agreement(Agreement::Report(report)) if from == key_of(leader) => {
+            PeerMessage::Consensus(ConsensusMessage::Report(report)) if from == key_of(leader) => {
                 report.claim.tail.clear();
                 let digest = report.claim.digest(&fixtures::committee(A).scope);
                 report.signature = fixtures::validator_key(A, Seat::new(leader)).sign(&digest);
                 true
             }
             // The next leader picks any five reports.
-            PeerMessage::Agreement(Agreement::Report(_)) => !matches!(seat, Some(2 | 3)),
-            PeerMessage::Agreement(Agreement::Suspect(_)) => true,
+            PeerMessage::Consensus(ConsensusMessage::Report(_)) => !matches!(seat, Some(2 | 3)),
+            PeerMessage::Consensus(ConsensusMessage::Suspect(_)) => true,
             _ => from != key_of(leader),
         }
     });

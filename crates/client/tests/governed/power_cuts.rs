@@ -1,7 +1,7 @@
 //! R6: a muster clears nobody for other keys. That must not let an honest power cut and a replacement stop a shard.
 
 use crate::network::{A, GOV, Network, Setting, millis, secs, standby};
-use protocol::wire::{Agreement, PeerMessage, Relay};
+use protocol::wire::{ConsensusMessage, PeerMessage, Relay};
 use protocol::{Action, Entry, Order, PublicKey, ShardId, StreamEntry, fixtures};
 use std::cell::Cell;
 use std::rc::Rc;
@@ -135,11 +135,13 @@ fn nor_if_the_muster_has_adopted_that_change() {
         let (end, votes) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(0)));
         let (its_end, its_votes) = (end.clone(), votes.clone());
         network.meddle(move |_, to, message| match message {
-            PeerMessage::Agreement(Agreement::Proposal(it)) if first.contains(&to) => {
+            PeerMessage::Consensus(ConsensusMessage::Proposal(it)) if first.contains(&to) => {
                 its_end.set(its_end.get().or(it.block.header.successor.map(|_| it.block.header.id())));
                 true
             }
-            PeerMessage::Agreement(Agreement::Ballot(it)) if Some(it.statement.block) == its_end.get() => {
+            PeerMessage::Consensus(ConsensusMessage::SignedStatement(it))
+                if Some(it.statement.block) == its_end.get() =>
+            {
                 its_votes.set(its_votes.get() + 1);
                 false
             }

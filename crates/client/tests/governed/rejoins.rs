@@ -3,7 +3,7 @@
 use crate::network::{A, Disk, GOV, Network, Setting, millis, secs};
 use chain::{MAX_OPTIONAL_REJOINS, TOO_MANY_REJOINS};
 use governance::Cause;
-use protocol::wire::{Agreement, CatchUp, PeerMessage};
+use protocol::wire::{CatchUp, ConsensusMessage, PeerMessage};
 use protocol::{Action, Entry, Height, PublicKey, Rejoin, Seat, ShardId, Statement, fixtures};
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -175,8 +175,8 @@ fn a_lying_leader_and_a_few_lost_disks_get_no_honest_validator_replaced() {
     let liars_copy = chain.clone();
     network.meddle(move |_, to, message| {
         match message {
-            PeerMessage::Agreement(Agreement::Heartbeat(heartbeat)) => heartbeat.proposal = None,
-            PeerMessage::Agreement(Agreement::Proposal(proposal)) if to == victim => {
+            PeerMessage::Consensus(ConsensusMessage::Heartbeat(heartbeat)) => heartbeat.proposal = None,
+            PeerMessage::Consensus(ConsensusMessage::Proposal(proposal)) if to == victim => {
                 let (header, statement, chain) =
                     (&proposal.block.header, proposal.ballot.statement, liars_copy.borrow());
                 if let Some(parent) = chain.get(&header.parent)

@@ -3,8 +3,8 @@
 use crate::gate::{MERCHANTS, RIDERS, address, patient};
 use crate::network::{A, B, Disk, Network, Setting, millis, secs, standby};
 use governance::Refused;
-use protocol::wire::{Agreement, CatchUp, Oversight, PeerMessage, Proposal, Standing};
-use protocol::{Action, AlreadyChecked, Ballot, Certificate, Entry, Epoch, Kind, PublicKey, Seat, Statement};
+use protocol::wire::{CatchUp, ConsensusMessage, Membership, PeerMessage, Proposal, ValidatorState};
+use protocol::{Action, AlreadyChecked, Certificate, Entry, Epoch, Kind, PublicKey, Seat, SignedStatement, Statement};
 use protocol::{Header, Strength, Transfer, View, codec, fixtures};
 use ridgeline_client::SavedReceipt;
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
@@ -27,7 +27,7 @@ fn hide_certificates(network: &mut Network) {
     network.meddle(move |from, _, message| {
         let tells = matches!(
             message,
-            PeerMessage::Agreement(Agreement::Certificate(_))
+            PeerMessage::Consensus(ConsensusMessage::Certificate(_))
                 | PeerMessage::CatchUp(CatchUp::Final(_))
                 | PeerMessage::Relay(_)
         );
@@ -85,7 +85,7 @@ fn hit_a_rescue_at_every_step(cuts_power: bool) {
     let standing = |network: &Network| network.validator(survivors[0]).unwrap().status();
     for step in 0..4 {
         network.until("the step is reached", |network| match step {
-            0 => standing(network).standing == Standing::Halted,
+            0 => standing(network).standing == ValidatorState::Halted,
             1 => network.state().rescues().iter().all(|rescue| rescue.chartered),
             2 => standing(network).leadership.epoch == Epoch(2),
             _ => network.foremost(A).chain().lineage().latest().epoch == Epoch(2),
@@ -311,7 +311,7 @@ fn a_mistaken_rescue_can_be_ordered_again_though_the_shard_runs() {
     network.order(Action::Rescue { shard: A, survivors: keys[..3].to_vec() });
     let governance = network.committee(crate::network::GOV).keys();
     network.meddle(move |from, to, message| match message {
-        PeerMessage::Oversight(protocol::wire::Oversight::Bulletin(_)) => to != keys[0],
+        PeerMessage::Membership(protocol::wire::Membership::Bulletin(_)) => to != keys[0],
         PeerMessage::Relay(_) => !governance.contains(&from),
         _ => true,
     });
@@ -392,7 +392,7 @@ fn newcomers_take_the_certificates_of_a_rescue_that_a_second_has_overtaken() {
         move |from, to, message: &mut PeerMessage| {
             let tells_of_halt = governance.contains(&from) && deaf.contains(&to);
             let is_proposal =
-                !governance.contains(&from) && matches!(message, PeerMessage::Agreement(Agreement::Proposal(_)));
+                !governance.contains(&from) && matches!(message, PeerMessage::Consensus(ConsensusMessage::Proposal(_)));
             let is_relay = matches!(message, PeerMessage::Relay(_));
             !(tells_of_halt || is_relay || proposals && is_proposal || behind.contains(&to) && is_run(message))
         }
@@ -426,21 +426,21 @@ fn assert_rescued_from_behind(least_bytes: usize) {
     let mut chain = network.validator(keys[0]).unwrap().chain().clone();
     let scope = chain.committee().scope;
 
-    let ballots = Rc::new(RefCell::new(Vec::<(PublicKey, Ballot)>::new()));
+    let ballots = Rc::new(RefCell::new(Vec::<(PublicKey, SignedStatement)>::new()));
     let overheard = ballots.clone();
     network.meddle(move |from, to, message| match message {
-        PeerMessage::Agreement(Agreement::Ballot(ballot)) => {
+        PeerMessage::Consensus(ConsensusMessage::SignedStatement(ballot)) => {
             overheard.borrow_mut().push((from, *ballot));
             !keys.contains(&to)
         }
-        PeerMessage::Agreement(Agreement::Heartbeat(heartbeat)) if from == keys[0] => {
+        PeerMessage::Consensus(ConsensusMessage::Heartbeat(heartbeat)) if from == keys[0] => {
             heartbeat.proposal = None;
             true
         }
         _ => !keys.contains(&to),
     });
-    let say = |network: &mut Network, message: Agreement, to: &[PublicKey]| {
-        let input = || validator::Input::Message(keys[0], PeerMessage::Agreement(message.clone()));
+    let say = |network: &mut Network, message: ConsensusMessage, to: &[PublicKey]| {
+        let input = || validator::Input::Message(keys[0], PeerMessage::Consensus(message.clone()));
         to.iter().for_each(|&key| network.give(key, input(), millis(1)));
         network.wait(millis(10));
     };
@@ -469,22 +469,22 @@ fn assert_rescued_from_behind(least_bytes: usize) {
         let statement = |kind| Statement { kind, epoch: Epoch(0), view: View(0), block: parent.id() };
         let ballot = statement(Kind::Propose).sign(&scope, &secret);
         let voters = if bytes < 8 << 20 { &keys[1..] } else { doomed };
-        say(&mut network, Agreement::Proposal(Proposal { ballot, block }), voters);
+        say(&mut network, ConsensusMessage::Proposal(Proposal { ballot, block }), voters);
         network.wait(millis(750));
         assert_eq!(head(&network, keys[1]), parent.id(), "at {bytes}");
         let lock = certify(statement(Kind::Vote));
         if lock.signatures.len() == protocol::QUORUM {
-            say(&mut network, Agreement::Certificate(lock), voters);
-            say(&mut network, Agreement::Certificate(certify(statement(Kind::Commit))), doomed);
+            say(&mut network, ConsensusMessage::Certificate(lock), voters);
+            say(&mut network, ConsensusMessage::Certificate(certify(statement(Kind::Commit))), doomed);
         }
     }
 
     network.kill([keys[0]]);
     network.meddle(move |from, to, message| match message {
-        PeerMessage::Agreement(Agreement::Certificate(it)) if it.is_final() => !keys[4..].contains(&to),
+        PeerMessage::Consensus(ConsensusMessage::Certificate(it)) if it.is_final() => !keys[4..].contains(&to),
         PeerMessage::CatchUp(CatchUp::Branch(_) | CatchUp::WantBranch { .. }) => true,
-        PeerMessage::CatchUp(_) | PeerMessage::Agreement(Agreement::Proposal(_)) => !keys.contains(&from),
-        PeerMessage::Agreement(Agreement::Report(_)) => from != keys[6],
+        PeerMessage::CatchUp(_) | PeerMessage::Consensus(ConsensusMessage::Proposal(_)) => !keys.contains(&from),
+        PeerMessage::Consensus(ConsensusMessage::Report(_)) => from != keys[6],
         _ => true,
     });
     let lock = |it: &Network, key| it.validator(key).unwrap().replica().voting().lock().map(Certificate::block);
@@ -514,7 +514,7 @@ fn forget_an_epoch(network: &mut Network) -> Header {
     let (emptied, mut ended) = (keys[..4].to_vec(), None);
     let insiders = [&emptied[..], &[newcomer]].concat();
     network.meddle(move |from, to, message| {
-        if let PeerMessage::Agreement(Agreement::Proposal(Proposal { block, .. })) = message
+        if let PeerMessage::Consensus(ConsensusMessage::Proposal(Proposal { block, .. })) = message
             && block.header.successor.is_some()
             && insiders.contains(&from)
         {
@@ -531,7 +531,7 @@ fn forget_an_epoch(network: &mut Network) -> Header {
 
     network.kill(emptied.iter().copied().chain([newcomer]));
     network.meddle(move |from, _, message| {
-        !(keys.contains(&from) && matches!(message, PeerMessage::Agreement(Agreement::NewView(_))))
+        !(keys.contains(&from) && matches!(message, PeerMessage::Consensus(ConsensusMessage::NewView(_))))
     });
     emptied.iter().for_each(|&key| network.machine(key).disk = Disk::admitted());
     network.boot(emptied.clone());
@@ -576,7 +576,7 @@ fn newcomers_take_a_survivors_snapshot_though_the_shard_was_marked_again_after_i
     network.until("it is marked", |network| network.state().directory().is_stalled(A));
     network.kill(newcomers.clone());
     network.meddle(move |_, to, message| match message {
-        PeerMessage::Oversight(Oversight::Bulletin(_)) => !keys[4..].contains(&to),
+        PeerMessage::Membership(Membership::Bulletin(_)) => !keys[4..].contains(&to),
         PeerMessage::Relay(_) => !keys.contains(&to),
         _ => true,
     });

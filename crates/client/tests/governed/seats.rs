@@ -3,7 +3,7 @@
 use crate::gate::patient;
 use crate::network::{A, B, Disk, GOV, Network, Setting, millis, secs, standby};
 use governance::{Cause, Refused};
-use protocol::wire::{Agreement, PeerMessage, Relay, Standing};
+use protocol::wire::{ConsensusMessage, PeerMessage, Relay, ValidatorState};
 use protocol::{
     Action, Committees, Epoch, Header, Introduction, Invalid, MAX_SUCCESSIONS, PublicKey, SEATS, Seat, Zip215, codec,
     fixtures,
@@ -77,7 +77,7 @@ fn a_standby_may_restart_at_any_step_even_on_an_empty_disk() {
             let validator = network.validator(incoming).unwrap();
             match step {
                 0 => true,
-                1 => validator.status().standing == Standing::Unseated,
+                1 => validator.status().standing == ValidatorState::Unseated,
                 2 => validator.chain().has_state(),
                 3 => validator.status().seat.is_some(),
                 _ => validator.status().fast_certificates > 20,
@@ -272,7 +272,7 @@ fn stop_governance_on_a_handover() -> (Network, [PublicKey; SEATS]) {
     let emptied = [keys[0], keys[1], keys[2], newcomer];
     network.meddle(move |from, to, message| match message {
         _ if !emptied.contains(&from) || emptied.contains(&to) => true,
-        PeerMessage::Agreement(Agreement::Certificate(it)) => it.statement.epoch == Epoch(0),
+        PeerMessage::Consensus(ConsensusMessage::Certificate(it)) => it.statement.epoch == Epoch(0),
         _ => true,
     });
     let (command, now) = (network.endorse(replace(leaving)), network.now());
@@ -295,7 +295,7 @@ fn a_newcomer_without_a_disk_finds_a_governance_that_stopped_on_the_block_that_s
     network.wait(secs(120));
     let standing = network.validator(keys[6]).unwrap().status().standing;
     fixtures::expected_failure("muster-x22", "it is still a standby", || {
-        assert!(standing != Standing::Standby, "it is still a standby");
+        assert!(standing != ValidatorState::Standby, "it is still a standby");
     });
 }
 

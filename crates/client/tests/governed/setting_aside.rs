@@ -4,7 +4,7 @@ use crate::gate::address;
 use crate::network::{A, B, GOV, Network, Setting, millis, secs, standby};
 use chain::{Draft, Rejected};
 use protocol::merkle::Log;
-use protocol::wire::{Oversight, PeerMessage, Relay};
+use protocol::wire::{Membership, PeerMessage, Relay};
 use protocol::*;
 use validator::Input;
 
@@ -212,7 +212,7 @@ fn a_seating_ends_on_reports_only_if_three_agree_and_five_have_signed() {
         let agreed = seated.committee;
         network.meddle(move |from, _, message| match message {
             PeerMessage::Relay(Relay::Slice(it)) => !(governance.contains(&from) && it.entries.iter().any(is_seat)),
-            PeerMessage::Oversight(Oversight::Health(signed)) => {
+            PeerMessage::Membership(Membership::Health(signed)) => {
                 if let Some(seat) = (1..=reporters).find(|&seat| first[seat] == from)
                     && let Condition::Seated(observed) = &mut signed.health.condition
                 {

@@ -3,7 +3,7 @@
 
 use crate::network::{A, B, GOV, Network, Setting, millis, secs, standby};
 use protocol::merkle::{Log, Proof};
-use protocol::wire::{Oversight, PeerMessage, Relay};
+use protocol::wire::{Membership, PeerMessage, Relay};
 use protocol::*;
 use std::sync::mpsc;
 use validator::Input;
@@ -32,7 +32,7 @@ impl Thief {
         header.state = bulletin.roots.hash();
         certificate.statement = Statement { kind: Kind::Commit, block: header.id(), ..certificate.statement };
         certificate.signatures = self.sign(certificate.statement.digest(&fixtures::committee(GOV).scope));
-        PeerMessage::Oversight(Oversight::Bulletin(Box::new(bulletin)))
+        PeerMessage::Membership(Membership::Bulletin(Box::new(bulletin)))
     }
 
     /// It founds a shard of the thief's, and orders all buckets handed over to that.

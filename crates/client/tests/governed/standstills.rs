@@ -4,7 +4,7 @@ use crate::gate::{MERCHANTS, RIDERS, address};
 use crate::network::{A, B, C, GATE, GOV, Network, Setting, millis, secs, standby};
 use chain::Chain;
 use protocol::merkle::Log;
-use protocol::wire::{Agreement, CatchUp, FinalRun, Oversight, PeerMessage, Relay, Request, Word};
+use protocol::wire::{CatchUp, ConsensusMessage, FinalRun, Membership, PeerMessage, Relay, Request, Word};
 use protocol::*;
 use ridgeline_client::{Done, Operation};
 use std::collections::BTreeMap;
@@ -1335,7 +1335,7 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat, twist: Tw
         {
             kept.send(Slice::clone(slice)).unwrap();
         }
-        if let PeerMessage::Agreement(Agreement::RollAnswer(answer)) = message
+        if let PeerMessage::Consensus(ConsensusMessage::RollAnswer(answer)) = message
             && liars.contains(&from)
         {
             (answer.ballots, answer.report) = Default::default();
@@ -1429,7 +1429,7 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat, twist: Tw
     assert_no_money_is_made(&network);
     assert!(has_jumped(&branch, emptied));
     let is_lost = !matches!(twist, Twist::MusteredInstead { .. });
-    let standing = if is_lost { wire::Standing::Recovering } else { wire::Standing::InDoubt };
+    let standing = if is_lost { wire::ValidatorState::Recovering } else { wire::ValidatorState::InDoubt };
     assert_eq!(branch.validator(emptied).unwrap().status().standing, standing);
 
     // Beside the true shard it mends itself.
@@ -1488,7 +1488,7 @@ fn catch_up_beside_liars(news: News, through_agreement: bool) {
     network.meddle(|_, _, _| true);
     network.carry_out(Action::Replace { validator: first[0], standby: None });
     network.wait(secs(3));
-    let is_news = |it: &PeerMessage| matches!(it, PeerMessage::Oversight(_));
+    let is_news = |it: &PeerMessage| matches!(it, PeerMessage::Membership(_));
     network.meddle(move |_, to, message| to != victim || (is_news(message) && news != News::Missed));
     network.boot([victim]);
     if news != News::Missed {
@@ -1505,7 +1505,7 @@ fn catch_up_beside_liars(news: News, through_agreement: bool) {
 
     let blocks =
         branch.finalize(&verified(B, &certificate)).blocks.iter().map(|it| it.block().unwrap().clone()).collect();
-    let shown = PeerMessage::Agreement(Agreement::Certificate(certificate.clone()));
+    let shown = PeerMessage::Consensus(ConsensusMessage::Certificate(certificate.clone()));
     let run = PeerMessage::CatchUp(CatchUp::Final(FinalRun { blocks, certificate }));
     let (dropped, asked) = (header.id(), Arc::new(Mutex::new(through_agreement)));
     let was_asked = asked.clone();
@@ -1516,7 +1516,7 @@ fn catch_up_beside_liars(news: News, through_agreement: bool) {
         }
         PeerMessage::CatchUp(CatchUp::Word { .. }) => true,
         // It has no news, so it looks for blocks only if a peer says that it is ahead.
-        PeerMessage::Agreement(Agreement::Heartbeat(_)) if from == liars[0] => true,
+        PeerMessage::Consensus(ConsensusMessage::Heartbeat(_)) if from == liars[0] => true,
         _ => to != victim || (is_news(message) && news == News::Heard),
     });
     for _ in 0..150 {
@@ -1546,7 +1546,7 @@ fn a_validator_whose_blocks_by_old_keys_nobody_confirms_takes_a_snapshot() {
         network.wait(secs(3));
         let first = network.committee(A).keys();
         let victim = first[2];
-        let is_news = |it: &PeerMessage| matches!(it, PeerMessage::Oversight(_));
+        let is_news = |it: &PeerMessage| matches!(it, PeerMessage::Membership(_));
         network.meddle(move |_, to, message| to != victim || is_news(message));
         network.carry_out(Action::Replace { validator: first[6], standby: Some(standby(0).1.key) });
         network.wait(absence + secs(5));
@@ -1570,7 +1570,7 @@ fn a_survivor_that_has_missed_a_replacement_catches_up_on_the_word_of_another() 
     network.wait(secs(3));
     let (first, newcomer) = (network.committee(A).keys(), standby(0).1.key);
     let behind = [first[2], first[4]];
-    network.meddle(move |_, to, message| !behind.contains(&to) || matches!(message, PeerMessage::Oversight(_)));
+    network.meddle(move |_, to, message| !behind.contains(&to) || matches!(message, PeerMessage::Membership(_)));
     network.carry_out(Action::Replace { validator: first[6], standby: Some(newcomer) });
     network.wait(secs(45));
     network.kill([first[0], first[1], first[3], newcomer]);
@@ -1590,7 +1590,7 @@ fn a_rescue_that_loses_two_survivors_before_its_first_block_can_be_ordered_again
     let first = network.committee(A).keys();
     let spares = Vec::from_iter(network.state().spares().iter().map(|it| it.key));
     let deaf = [&spares[1..], &[first[4]]].concat();
-    network.meddle(move |_, to, it| !deaf.contains(&to) || matches!(it, PeerMessage::Oversight(_)));
+    network.meddle(move |_, to, it| !deaf.contains(&to) || matches!(it, PeerMessage::Membership(_)));
     network.wait(secs(60));
     network.kill(first[..4].to_vec());
     network.until("it is marked", |network| network.state().directory().is_stalled(A));
@@ -1627,14 +1627,14 @@ fn add_a_shard_after_a_dropped_block(is_shown: bool) {
     let Dropped { mut network, certificate, mut branch, .. } = drop_the_block_with(network, GOV, asked, &[]);
     branch.finalize(&verified(GOV, &certificate));
     let (dropped, deaf, liar) = (branch.bulletin().unwrap(), founders.clone(), first[1]);
-    let is_bulletin = |it: &PeerMessage| matches!(it, PeerMessage::Oversight(Oversight::Bulletin(_)));
+    let is_bulletin = |it: &PeerMessage| matches!(it, PeerMessage::Membership(Membership::Bulletin(_)));
     network.meddle(move |_, to, message| !(deaf.contains(&to) && is_bulletin(message)));
     network.wait(secs(3));
     network.carry_out(Action::Replace { validator: first[0], standby: Some(standby(7).1.key) });
     network.wait(secs(3));
     let founding = network.order(add);
 
-    let lie = PeerMessage::Oversight(Oversight::Bulletin(Box::new(dropped)));
+    let lie = PeerMessage::Membership(Membership::Bulletin(Box::new(dropped)));
     for _ in 0..if is_shown { 60 } else { 0 } {
         founders.iter().for_each(|&to| network.give(to, Input::Message(liar, lie.clone()), millis(1)));
         network.wait(millis(250));
@@ -1673,7 +1673,7 @@ fn rescue_after_a_dropped_block(showing: Range<usize>) {
     let (last, kept) = (struck[6], Arc::new(Mutex::new(None)));
     let keep = kept.clone();
     network.meddle(move |from, _, message| match message {
-        PeerMessage::Oversight(Oversight::Health(it)) if from == last && it.health.testimony.is_some() => {
+        PeerMessage::Membership(Membership::Health(it)) if from == last && it.health.testimony.is_some() => {
             *keep.lock().unwrap() = Some(it.clone());
             false
         }
@@ -1684,13 +1684,13 @@ fn rescue_after_a_dropped_block(showing: Range<usize>) {
     network.kill([last]);
     let report = kept.lock().unwrap().take().unwrap();
     let given =
-        (Entry::Health(report.clone()), Input::Message(last, PeerMessage::Oversight(Oversight::Health(report))));
+        (Entry::Health(report.clone()), Input::Message(last, PeerMessage::Membership(Membership::Health(report))));
     let Dropped { mut network, certificate, mut branch, .. } = drop_the_block_with(network, GOV, given, &[]);
     branch.finalize(&verified(GOV, &certificate));
     let dropped = branch.bulletin().unwrap();
     let charter = dropped.directory.notices.charters[0].clone();
     let rescuers = charter.committee.keys();
-    let is_bulletin = |it: &PeerMessage| matches!(it, PeerMessage::Oversight(Oversight::Bulletin(_)));
+    let is_bulletin = |it: &PeerMessage| matches!(it, PeerMessage::Membership(Membership::Bulletin(_)));
     network.meddle(move |_, to, message| !(rescuers.contains(&to) && is_bulletin(message)));
     network.wait(secs(3));
     // No replacement is to wait for the stalled shard.
@@ -1702,7 +1702,7 @@ fn rescue_after_a_dropped_block(showing: Range<usize>) {
     network.until("it is chartered", |network| !network.state().directory().notices.charters.is_empty());
     assert_ne!(network.state().directory().notices.charters[0], charter);
 
-    let lie = PeerMessage::Oversight(Oversight::Bulletin(Box::new(dropped)));
+    let lie = PeerMessage::Membership(Membership::Bulletin(Box::new(dropped)));
     for _ in 0..60 {
         for &thief in &[first[0], first[1], first[5], first[6]][showing.clone()] {
             rescuers.iter().for_each(|&to| network.give(to, Input::Message(thief, lie.clone()), millis(1)));
@@ -1767,7 +1767,7 @@ fn offer_a_snapshot_with_a_dropped_warrant(is_of_height_0: bool) {
     network.meddle(move |_, _, message| !is_part(message));
     let replacement = network.order(Action::Replace { validator: founders[3], standby: Some(joiner) });
     network.until("it follows", |network| network.validator(joiner).unwrap().chain().shard() == C);
-    let is_bulletin = |it: &PeerMessage| matches!(it, PeerMessage::Oversight(Oversight::Bulletin(_)));
+    let is_bulletin = |it: &PeerMessage| matches!(it, PeerMessage::Membership(Membership::Bulletin(_)));
     network.meddle(move |_, to, message| to != joiner || !(is_part(message) || is_bulletin(message)));
     network.carry_out(Action::Replace { validator: first[0], standby: Some(standby(9).1.key) });
 
@@ -1814,13 +1814,13 @@ fn a_shard_is_founded_while_the_witnesses_of_its_charter_are_replaced() {
     let (founders, first) = (Vec::from_iter((0..7).map(|it| standby(it).1.key)), network.committee(GOV).keys());
     let deaf = founders.clone();
     network.meddle(move |from, to, message| {
-        !(deaf.contains(&to) && from != first[0] && matches!(message, PeerMessage::Oversight(Oversight::Bulletin(_))))
+        !(deaf.contains(&to) && from != first[0] && matches!(message, PeerMessage::Membership(Membership::Bulletin(_))))
     });
     let founding = network.order(Action::AddShard { standbys: founders.clone() });
     network.wait(secs(15));
     let deaf = founders.clone();
     network.meddle(move |_, to, message| {
-        !(deaf.contains(&to) && matches!(message, PeerMessage::Oversight(Oversight::Bulletin(_))))
+        !(deaf.contains(&to) && matches!(message, PeerMessage::Membership(Membership::Bulletin(_))))
     });
     network.order(Action::GoOnWithout { shard: C });
     for (validator, number) in [(first[0], 7), (first[1], 8)] {
@@ -1926,29 +1926,29 @@ fn drop_the_block_with(
         let Some(seat) = first.iter().position(|&key| key == from) else { return is_linked(from, to) };
         let is_shown = ![first[accomplice], first[unaware]].contains(&to);
         match message {
-            PeerMessage::Agreement(Agreement::Proposal(it)) if header.is_none() => {
+            PeerMessage::Consensus(ConsensusMessage::Proposal(it)) if header.is_none() => {
                 *header = it.block.body.entries.contains(&entry).then(|| it.block.header.clone());
                 header.is_none() || is_shown
             }
             _ if header.is_none() => is_linked(from, to),
-            PeerMessage::Agreement(Agreement::Proposal(it)) if seat == leader => {
+            PeerMessage::Consensus(ConsensusMessage::Proposal(it)) if seat == leader => {
                 Some(&it.block.header) == header.as_ref() && is_shown
             }
-            PeerMessage::Agreement(Agreement::Ballot(it)) if to == first[leader] => {
+            PeerMessage::Consensus(ConsensusMessage::SignedStatement(it)) if to == first[leader] => {
                 if it.statement.kind == Kind::Vote && Some(it.statement.block) == header.as_ref().map(Header::id) {
                     votes.insert(seat, *it);
                 }
                 false
             }
             _ if !is_in_touch([from, to]) => false,
-            PeerMessage::Agreement(Agreement::Report(report)) if seat == leader => {
+            PeerMessage::Consensus(ConsensusMessage::Report(report)) if seat == leader => {
                 report.claim.tail.clear();
                 let digest = report.claim.digest(&fixtures::committee(shard).scope);
                 report.signature = fixtures::validator_key(shard, Seat::new(leader)).sign(&digest);
                 true
             }
-            PeerMessage::Agreement(Agreement::Report(_)) => !matches!(seat, 2 | 3),
-            PeerMessage::Agreement(Agreement::Suspect(_)) => true,
+            PeerMessage::Consensus(ConsensusMessage::Report(_)) => !matches!(seat, 2 | 3),
+            PeerMessage::Consensus(ConsensusMessage::Suspect(_)) => true,
             // With two left behind, the next view needs the old leader's vote.
             _ => (seat != leader || left_behind.len() == 2) && is_linked(from, to),
         }
@@ -1984,7 +1984,7 @@ fn no_money_is_made_by_a_dropped_block(left_behind: &'static [usize], a_is: Unaw
         }
         let a_hears = a_is == Unaware::OfTheSeating
             && (governance.contains(&from) || governance.contains(&to))
-            && !matches!(message, PeerMessage::Oversight(Oversight::Bulletin(_)))
+            && !matches!(message, PeerMessage::Membership(Membership::Bulletin(_)))
             && !brings(message, |it| matches!(it, Change::Committee(_)));
         (is_linked(from, to) || a_hears) && is_in_touch([from, to])
     });
@@ -2005,8 +2005,9 @@ fn no_money_is_made_by_a_dropped_block(left_behind: &'static [usize], a_is: Unaw
     branch.finalize(&verified(B, &certificate));
     let mut source = attested_by([leader, accomplice, unaware, fourth].into_iter().take(2 + have_left), header.clone());
     for to in 2..fourth {
-        let (shown, asked) = (Agreement::Certificate(certificate.clone()), Relay::WantAttested(source.attestation()));
-        network.give(first[to], Input::Message(first[unaware], PeerMessage::Agreement(shown)), millis(1));
+        let (shown, asked) =
+            (ConsensusMessage::Certificate(certificate.clone()), Relay::WantAttested(source.attestation()));
+        network.give(first[to], Input::Message(first[unaware], PeerMessage::Consensus(shown)), millis(1));
         network.give(first[to], Input::Message(first[unaware], PeerMessage::Relay(asked)), millis(2));
     }
     network.wait(millis(500));

@@ -3,7 +3,7 @@
 
 use crate::network::{A, B, C, GOV, Network, Setting, millis, secs, standby};
 use chain::{Chain, KeyChanges, Rejected, Snapshot};
-use protocol::wire::{Agreement, CatchUp, FinalRun, Oversight, PeerMessage, Relay, SnapshotPart};
+use protocol::wire::{CatchUp, ConsensusMessage, FinalRun, Membership, PeerMessage, Relay, SnapshotPart};
 use protocol::*;
 use std::sync::mpsc;
 use validator::Input;
@@ -66,10 +66,10 @@ fn lie(
 ) {
     let ((overheard, questions), listed) = (mpsc::channel(), victims.to_vec());
     let about_snapshots =
-        answer(&PeerMessage::Oversight(Oversight::WantBulletin { version: 0, known: [Epoch(0); 2] })).is_none();
+        answer(&PeerMessage::Membership(Membership::WantBulletin { version: 0, known: [Epoch(0); 2] })).is_none();
     network.meddle(move |from, to, message| {
         let is_diverted = match message {
-            PeerMessage::Oversight(Oversight::WantBulletin { .. }) => !about_snapshots,
+            PeerMessage::Membership(Membership::WantBulletin { .. }) => !about_snapshots,
             PeerMessage::CatchUp(CatchUp::WantPart(_) | CatchUp::WantFinal { .. }) => about_snapshots,
             _ => false,
         } && listed.contains(&from);
@@ -114,7 +114,7 @@ fn no_key_is_erased_by(forge: fn(&Network, Directory) -> Bulletin) {
     let (seated, spare) = (network.committee(A).keys(), network.state().spares()[0].key);
     let mut directory = false_directory(&network, Change::Retire(A, HistoryRoot::default()));
     directory.apply(&Change::Dismiss(spare));
-    let bulletin = PeerMessage::Oversight(Oversight::Bulletin(Box::new(forge(&network, directory))));
+    let bulletin = PeerMessage::Membership(Membership::Bulletin(Box::new(forge(&network, directory))));
 
     network.kill(seated[..3].to_vec());
     let (liar, victims) = (network.leader(GOV), [spare, seated[6]]);
@@ -178,7 +178,7 @@ fn a_standby_hears_the_thief_first(has_acquaintances: bool) {
     }
     network.boot([spare]);
     lie(&mut network, liar, &[spare], |_| {
-        Some(PeerMessage::Oversight(Oversight::Bulletin(Box::new(bulletin.clone()))))
+        Some(PeerMessage::Membership(Membership::Bulletin(Box::new(bulletin.clone()))))
     });
     assert!(!network.machines[&spare].retired, "it has erased its key");
     network.until("it is spare", |network| !network.state().spares().is_empty());
@@ -240,7 +240,7 @@ fn empty_a_disk(network: &mut Network, victim: PublicKey, lie: Option<(PublicKey
 fn start_far_behind(network: &mut Network, victim: PublicKey, lie: Option<(PublicKey, Snapshot)>) {
     let ((overheard, questions), liar) = (mpsc::channel(), lie.as_ref().map(|(liar, _)| *liar));
     network.meddle(move |from, to, message| match message {
-        PeerMessage::Oversight(_) => to != victim,
+        PeerMessage::Membership(_) => to != victim,
         PeerMessage::CatchUp(answer @ (CatchUp::Final(_) | CatchUp::Branch(_))) if to == victim => {
             *answer = CatchUp::Gone;
             true
@@ -327,7 +327,7 @@ fn a_founder_that_has_no_directory_yet_believes_no_bulletin_by_keys_from_before_
     // Four finalize nothing, so they get no directory.
     network.boot(founders[..4].to_vec());
     lie(&mut network, fixtures::committee(GOV).key(Seat::new(6)), &founders[..4], |_| {
-        Some(PeerMessage::Oversight(Oversight::Bulletin(bulletin.clone())))
+        Some(PeerMessage::Membership(Membership::Bulletin(bulletin.clone())))
     });
     assert!(founders.iter().all(|key| !network.machines[key].retired), "some have erased their keys");
     network.boot(founders);
@@ -396,7 +396,7 @@ fn a_restart_gives_no_credit_to_a_survivor_that_has_left_since() {
     let rescue = network.order(Action::Rescue { shard: A, survivors: first[3..].to_vec() });
     // The mark stays until governance hears that the shard runs.
     network.until("it is chartered", |network| !network.state().directory().notices.charters.is_empty());
-    network.meddle(|_, _, it| !matches!(it, PeerMessage::Oversight(Oversight::Health(_))));
+    network.meddle(|_, _, it| !matches!(it, PeerMessage::Membership(Membership::Health(_))));
     network.until("its log has the halt", |it| {
         !it.validator(victim).unwrap().chain().directory().notices.halts.is_empty()
     });
@@ -407,7 +407,7 @@ fn a_restart_gives_no_credit_to_a_survivor_that_has_left_since() {
     let rescued = network.committee(A);
     first[3..6].iter().for_each(|&validator| _ = network.carry_out(Action::Replace { validator, standby: None }));
 
-    network.meddle(move |_, to, it| to != victim || matches!(it, PeerMessage::Oversight(_)));
+    network.meddle(move |_, to, it| to != victim || matches!(it, PeerMessage::Membership(_)));
     network.boot([victim]);
     let present = network.committee(A).keys();
     network
@@ -539,7 +539,9 @@ fn governance_goes_on_though_its_only_snapshots_are_by_keys_that_have_just_left(
     network.wait(secs(60));
 
     network.meddle(move |_, _, message| match message {
-        PeerMessage::Agreement(Agreement::Certificate(it)) => it.statement.epoch == committee.epoch || !it.is_final(),
+        PeerMessage::Consensus(ConsensusMessage::Certificate(it)) => {
+            it.statement.epoch == committee.epoch || !it.is_final()
+        }
         PeerMessage::CatchUp(CatchUp::Final(run)) => run.certificate.statement.epoch == committee.epoch,
         _ => true,
     });
@@ -550,7 +552,7 @@ fn governance_goes_on_though_its_only_snapshots_are_by_keys_that_have_just_left(
 
     for is_cut_off in [true, false] {
         network.meddle(move |from, to, message| match message {
-            PeerMessage::Oversight(Oversight::Bulletin(_)) => true,
+            PeerMessage::Membership(Membership::Bulletin(_)) => true,
             _ if liars.contains(&from) => false,
             PeerMessage::CatchUp(_) if is_cut_off => to != straggler,
             // As if the blocks that it lacks had been pruned.

@@ -3,7 +3,7 @@
 use crate::network::{A, B, GOV, Network, Setting, millis, secs};
 use crate::shifted;
 use governance::Cause;
-use protocol::wire::{Oversight, PeerMessage};
+use protocol::wire::{Membership, PeerMessage};
 use protocol::*;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -21,7 +21,7 @@ fn suspend_governance_and_replay(
     let (governors, (overhear, overheard)) = (network.committee(GOV).keys(), mpsc::channel());
     let suspended: Vec<_> = governors[2..].iter().map(|&key| (key, network.machine(key).validator.take())).collect();
     network.meddle(move |from, _, message| {
-        if let PeerMessage::Oversight(Oversight::Health(report)) = message
+        if let PeerMessage::Membership(Membership::Health(report)) = message
             && !governors.contains(&from)
             && is_kept(&report.health)
         {
@@ -46,7 +46,7 @@ fn suspend_governance_and_replay(
         let (then, leader) = (shifted(network.now().time, behind_ms), network.leader(GOV));
         for report in kept.extract_if(.., |it| it.health.time <= then) {
             let from = report.health.validator;
-            network.give(leader, Input::Message(from, PeerMessage::Oversight(Oversight::Health(report))), millis(0));
+            network.give(leader, Input::Message(from, PeerMessage::Membership(Membership::Health(report))), millis(0));
         }
         watch(network);
     }
@@ -148,7 +148,7 @@ fn a_validator_that_came_back_while_governance_was_suspended_keeps_its_seat() {
         let mut network = settled_network(1);
         let victim = network.committee(A).key(Seat::new(4));
         network.meddle(|_, _, message| {
-            !matches!(message, PeerMessage::Oversight(Oversight::Health(it)) if it.health.directory_version > 0)
+            !matches!(message, PeerMessage::Membership(Membership::Health(it)) if it.health.directory_version > 0)
         });
         network.kill([victim]);
         network.until("it asks", |network| network.state().directory().version > 0);
@@ -213,7 +213,7 @@ fn a_leader_gets_no_standby_dismissed_by_a_governance_that_is_7_s_behind() {
     network.wait(secs(20));
     let liar = network.leader(GOV);
     network.meddle(move |_, to, message| {
-        let PeerMessage::Oversight(Oversight::Health(report)) = message else { return true };
+        let PeerMessage::Membership(Membership::Health(report)) = message else { return true };
         to != liar || !matches!(report.health.condition, Condition::Following { .. })
     });
     network.order(Action::Replace { validator, standby: None });
@@ -243,7 +243,7 @@ fn let_two_say_all_are_ahead(network: &mut Network) {
     let liars = [1, 2].map(|seat| network.committee(GOV).key(Seat::new(seat)));
     let (keys, id) = (liars.map(|it| network.machine(it).key.clone()), network.committee(GOV).scope.network);
     network.meddle(move |_, _, message| {
-        if let PeerMessage::Oversight(Oversight::Health(report)) = message
+        if let PeerMessage::Membership(Membership::Health(report)) = message
             && let Some(liar) = liars.iter().position(|&it| it == report.health.validator)
             && let Condition::Seated(observed) = &mut report.health.condition
         {
@@ -371,7 +371,7 @@ fn a_validator_that_came_back_while_all_reports_took_30_s_keeps_its_seat() {
         let (governors, victim) = (network.committee(GOV).keys(), network.committee(A).key(Seat::new(4)));
         let (delay, delayed) = mpsc::channel();
         network.meddle(move |from, to, message| match message {
-            PeerMessage::Oversight(Oversight::Health(report)) if !governors.contains(&from) => {
+            PeerMessage::Membership(Membership::Health(report)) if !governors.contains(&from) => {
                 delay.send((to, report.clone())).unwrap();
                 false
             }
@@ -393,7 +393,7 @@ fn a_validator_that_came_back_while_all_reports_took_30_s_keeps_its_seat() {
             let then = shifted(network.now().time, -30_000);
             for (to, report) in on_the_way.extract_if(.., |(_, it)| it.health.time <= then) {
                 let from = report.health.validator;
-                network.give(to, Input::Message(from, PeerMessage::Oversight(Oversight::Health(report))), millis(0));
+                network.give(to, Input::Message(from, PeerMessage::Membership(Membership::Health(report))), millis(0));
             }
             if network.state().directory().version > 0 && step == *asked_in.get_or_insert(step) + 15 {
                 assert_eq!(network.causes(), []);
@@ -414,8 +414,8 @@ fn network_among_liars() -> Network {
     assert_eq!(network.leader(GOV), governors[0]);
     network.meddle(move |from, _, message| match message {
         PeerMessage::Relay(_) => !governors.contains(&from),
-        PeerMessage::Oversight(Oversight::Bulletin(_)) => !governors[..2].contains(&from),
-        PeerMessage::Oversight(Oversight::Health(_)) => !members[..2].contains(&from),
+        PeerMessage::Membership(Membership::Bulletin(_)) => !governors[..2].contains(&from),
+        PeerMessage::Membership(Membership::Health(_)) => !members[..2].contains(&from),
         _ => true,
     });
     network

@@ -4,7 +4,7 @@ use crate::network::{A, GOV, Network, Setting, millis, secs, standby};
 use crate::oversight::{leave_out, report};
 use crate::shifted;
 use crate::silences::Silences;
-use protocol::wire::{Oversight, PeerMessage};
+use protocol::wire::{Membership, PeerMessage};
 use protocol::*;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -44,7 +44,7 @@ fn a_shard_is_heard_though_governances_leader_lets_its_reports_expire_in_the_fol
     let mut silences = Silences::begin(&mut network, GOV, move |from, to, message| {
         match message {
             _ if to != leader => {}
-            PeerMessage::Oversight(Oversight::Health(_)) if *hides.borrow() && hidden.contains(&from) => {
+            PeerMessage::Membership(Membership::Health(_)) if *hides.borrow() && hidden.contains(&from) => {
                 leave_out(message)
             }
             PeerMessage::Forward(entries) => entries.retain(|entry| {

@@ -1,7 +1,7 @@
 //! L3: a leader that keeps falling silent, and then speaks after all, raises its followers' timeout to nearly a second.
 
 use crate::network::{Network, millis};
-use protocol::wire::{Agreement, PeerMessage};
+use protocol::wire::{ConsensusMessage, PeerMessage};
 use protocol::{PublicKey, ShardId};
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -9,9 +9,9 @@ use validator::Input;
 
 /// It speaks for this long, and then is silent, each time a little longer.
 pub const SPEAKS_MS: u32 = 20;
-const LONGEST_SILENCE_MS: u32 = 365;
+const MAX_SILENCE_MS: u32 = 365;
 /// From one time that it speaks to the next, in the end.
-pub const TURN_MS: u32 = SPEAKS_MS + LONGEST_SILENCE_MS;
+pub const TURN_MS: u32 = SPEAKS_MS + MAX_SILENCE_MS;
 
 pub struct Silences {
     leader: PublicKey,
@@ -30,9 +30,9 @@ impl Silences {
         let (leader, unsent) = (network.leader(shard), Rc::<RefCell<Vec<_>>>::default());
         let kept = unsent.clone();
         network.meddle(move |from, to, message| match message {
-            PeerMessage::Agreement(said) if from == leader => {
+            PeerMessage::Consensus(said) if from == leader => {
                 // An echo would show how late it is.
-                if let Agreement::Heartbeat(heartbeat) = said {
+                if let ConsensusMessage::Heartbeat(heartbeat) = said {
                     heartbeat.echo = None;
                 }
                 kept.borrow_mut().push((to, message.clone()));
@@ -47,7 +47,7 @@ impl Silences {
     pub fn tick(&mut self, network: &mut Network) {
         self.elapsed_ms += 1;
         if self.elapsed_ms == SPEAKS_MS + self.silence_ms {
-            (self.elapsed_ms, self.silence_ms) = (0, LONGEST_SILENCE_MS.min(self.silence_ms + 80));
+            (self.elapsed_ms, self.silence_ms) = (0, MAX_SILENCE_MS.min(self.silence_ms + 80));
         }
         if self.elapsed_ms < SPEAKS_MS {
             for (to, message) in self.unsent.take() {

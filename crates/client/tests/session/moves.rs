@@ -36,7 +36,7 @@ fn a_read_follows_a_hint_only_from_three() {
     let (mut stage, account) = (Stage::new(), account_in(B));
     stage.connect(C);
     let op = stage.read(account, &ReadToken::default());
-    for seat in 0..BACKING {
+    for seat in 0..WEAK_QUORUM {
         let read = stage.sent().into_iter().find(|sent| matches!(sent.request, Request::Read { .. })).unwrap();
         assert_eq!((read.shard, read.seat), (B, seat));
         stage.reply(B, seat, Reply::Refused { ticket: read.ticket(), why: Refusal::Moved(C) });

@@ -6,7 +6,7 @@
 
 use super::Replica;
 use crate::{Blocks, Note};
-use protocol::wire::{Agreement, Proposal};
+use protocol::wire::{ConsensusMessage, Proposal};
 use protocol::{Equivocation, Kind, SEATS, Seat, Statement, Verified};
 use std::collections::BTreeSet;
 
@@ -51,7 +51,7 @@ impl Replica {
         if (self.evidence.equivocations[seat.index()].is_none() || self.is_relapse(seat, &proof.ballots[0].statement))
             && let Ok(proof) = proof.verify(&self.committee, &*self.verifier)
         {
-            self.send(self.others(), Agreement::Equivocation(Equivocation::clone(&proof)));
+            self.send(self.others(), ConsensusMessage::Equivocation(Equivocation::clone(&proof)));
             self.ready.notes.push(Note::Caught(Box::new(proof.clone())));
             self.evidence.equivocations[seat.index()] = Some(proof);
             self.evidence.barred.insert(seat);
@@ -91,7 +91,7 @@ impl Replica {
             self.evidence.forgers.insert(leader);
             self.evidence.barred.insert(leader);
             self.ready.notes.push(Note::CaughtForging(leader, proposed.block.height));
-            self.send(self.others().filter(|&seat| seat != leader), Agreement::Forgery(proposal));
+            self.send(self.others().filter(|&seat| seat != leader), ConsensusMessage::Forgery(proposal));
         }
     }
 

@@ -11,12 +11,12 @@
 
 use super::Replica;
 use crate::{Blocks, Held, choose_adoption};
-use protocol::wire::{Agreement, MusterAnswer};
+use protocol::wire::{ConsensusMessage, MusterAnswer};
 use protocol::{Moment, QUORUM, SEATS, Seat, View, WINDOW};
 use std::time::Duration;
 
 /// Lets the other answers to a call come in before the next, and keeps a liar from prompting calls without end.
-const SHORTEST_ROUND: Duration = Duration::from_millis(10);
+const MIN_ROUND: Duration = Duration::from_millis(10);
 /// For so long after a peer has made us begin again, the others are not blamed for the answers that this has voided.
 const GRACE: Duration = Duration::from_secs(2);
 
@@ -52,7 +52,7 @@ impl Muster {
     }
 
     pub fn call_soon(&mut self, now: Moment) {
-        self.due = self.due.min(now + SHORTEST_ROUND);
+        self.due = self.due.min(now + MIN_ROUND);
     }
 
     pub fn must_leave(&self, view: View) -> bool {
@@ -100,7 +100,7 @@ impl Replica {
         let (lock, tail) = (voting.lock().cloned(), voting.tail().to_vec());
         let answer = MusterAnswer { nonce, process, is_lost, epoch, view, lock, tail };
         self.show_view([from]);
-        self.send_after_sync([from], Agreement::MusterAnswer(answer));
+        self.send_after_sync([from], ConsensusMessage::MusterAnswer(answer));
     }
 
     pub(super) fn on_muster_answer(&mut self, from: Seat, mut answer: MusterAnswer, now: Moment) {
@@ -136,7 +136,7 @@ impl Replica {
             moment.take_if(|then| now.since(*then) > GRACE);
         }
         if now >= self.muster.due {
-            self.send(self.others(), Agreement::MusterCall { nonce: self.muster.nonce });
+            self.send(self.others(), ConsensusMessage::MusterCall { nonce: self.muster.nonce });
             self.muster.due = now + self.resend_interval();
         }
         // If five own to a lost disk, there may be a final block that nobody remembers.

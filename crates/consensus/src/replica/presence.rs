@@ -5,13 +5,13 @@ use crate::peers::GOSSIP_INTERVAL;
 use crate::restart::RollCall;
 use crate::voting::Token;
 use crate::{Blocks, Note, VotingState};
-use protocol::wire::{Agreement, Heartbeat, RollAnswer, Standing};
+use protocol::wire::{ConsensusMessage, Heartbeat, RollAnswer, ValidatorState};
 use protocol::{Height, Moment, PublicKey, Rejoin, Seat};
 use std::time::Duration;
 
 /// A validator that has stopped voting waits this long for the view to change, and then ends the epoch instead.
-const LONGEST_STOP: Duration = Duration::from_secs(2);
-const LONGEST_RESEND_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_STOP: Duration = Duration::from_secs(2);
+const MAX_RESEND_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Presence {
     phase: Phase,
@@ -20,7 +20,7 @@ pub(super) struct Presence {
     /// R3: the second is new in this process. The first is the one that the disk held or that a seating has brought, if any.
     rejoin_nonce: [Token; 2],
     stopped_since: Option<Moment>,
-    noted: Option<Standing>,
+    noted: Option<ValidatorState>,
     /// Since when we have been taking part, and running without a stall of our own.
     pub active_since: Moment,
     /// When we were due to run next.
@@ -79,15 +79,15 @@ impl Presence {
 }
 
 impl Replica {
-    pub fn standing(&self) -> Standing {
+    pub fn standing(&self) -> ValidatorState {
         match self.presence.phase {
-            _ if self.seat.is_none() => Standing::Unseated,
-            _ if self.voting.is_recovering() => Standing::Recovering,
-            _ if self.voting.halted().is_some() => Standing::Halted,
-            _ if self.voting.is_in_doubt() => Standing::InDoubt,
-            Phase::Asking(_) => Standing::Asking,
-            Phase::Done if self.is_in_step() => Standing::Active,
-            Phase::CatchingUp(_) | Phase::Done => Standing::CatchingUp,
+            _ if self.seat.is_none() => ValidatorState::Unseated,
+            _ if self.voting.is_recovering() => ValidatorState::Recovering,
+            _ if self.voting.halted().is_some() => ValidatorState::Halted,
+            _ if self.voting.is_in_doubt() => ValidatorState::InDoubt,
+            Phase::Asking(_) => ValidatorState::Asking,
+            Phase::Done if self.is_in_step() => ValidatorState::Active,
+            Phase::CatchingUp(_) | Phase::Done => ValidatorState::CatchingUp,
         }
     }
 
@@ -97,13 +97,13 @@ impl Replica {
 
     pub(super) fn update_standing(&mut self, blocks: &impl Blocks, now: Moment) {
         match self.standing() {
-            Standing::Asking => self.call_roll(now),
-            Standing::Recovering => self.look_for_rejoin(blocks),
-            Standing::InDoubt => {
+            ValidatorState::Asking => self.call_roll(now),
+            ValidatorState::Recovering => self.look_for_rejoin(blocks),
+            ValidatorState::InDoubt => {
                 self.look_for_rejoin(blocks);
                 self.call_roll(now);
             }
-            Standing::Active if self.voting.rests_on_muster() => self.look_for_rejoin(blocks),
+            ValidatorState::Active if self.voting.rests_on_muster() => self.look_for_rejoin(blocks),
             _ => {}
         }
         // Those who named the target may have lost it since.
@@ -115,7 +115,7 @@ impl Replica {
 
         let standing = self.standing();
         if self.presence.noted.replace(standing) != Some(standing) {
-            self.ready.notes.push(Note::Standing(standing));
+            self.ready.notes.push(Note::ValidatorState(standing));
             self.presence.greet(now);
             self.presence.active_since = now;
             self.watchdog.reset(now);
@@ -138,7 +138,7 @@ impl Replica {
         } else if now >= self.presence.roll_call_due {
             let silent: Vec<_> =
                 self.others().filter(|&seat| !roll_call.has_answered(&self.committee.key(seat))).collect();
-            self.send(silent, Agreement::RollCall { nonce: roll_call.nonce() });
+            self.send(silent, ConsensusMessage::RollCall { nonce: roll_call.nonce() });
             self.presence.roll_call_due = now + self.resend_interval();
         }
     }
@@ -154,7 +154,7 @@ impl Replica {
         let (ballots, report) = self.witness.seen_of(from);
         let certificates = blocks.tip_certificate().into_iter().chain(self.voting.lock()).cloned().collect();
         let answer = RollAnswer { nonce, ballots, report, final_height: blocks.tip().height, certificates };
-        self.send([from], Agreement::RollAnswer(answer));
+        self.send([from], ConsensusMessage::RollAnswer(answer));
     }
 
     pub(super) fn on_roll_answer(&mut self, from: Seat, answer: RollAnswer, blocks: &impl Blocks, now: Moment) {
@@ -202,13 +202,13 @@ impl Replica {
 
     /// Whether we need the epoch to end: to recover (R3, R6), or to vote again in a view that will not change (S2).
     pub fn needs_rejoin(&self, now: Moment) -> bool {
-        let stuck = self.presence.stopped_since.is_some_and(|since| now.since(since) > LONGEST_STOP);
+        let stuck = self.presence.stopped_since.is_some_and(|since| now.since(since) > MAX_STOP);
         self.awaits_clearing() || self.is_active() && stuck
     }
 
     /// R3, R6: whether it takes a rejoin to clear us, now or for the next keys.
     pub fn awaits_clearing(&self) -> bool {
-        matches!(self.standing(), Standing::Recovering | Standing::InDoubt)
+        matches!(self.standing(), ValidatorState::Recovering | ValidatorState::InDoubt)
             || self.is_active() && self.voting.rests_on_muster()
     }
 
@@ -236,7 +236,7 @@ impl Replica {
             sent_at: now,
             echo: self.peers.echo(seat, self.is_leader(), now),
         };
-        self.send([seat], Agreement::Heartbeat(heartbeat));
+        self.send([seat], ConsensusMessage::Heartbeat(heartbeat));
     }
 
     pub(super) fn on_heartbeat(&mut self, from: Seat, heartbeat: &Heartbeat, blocks: &impl Blocks, now: Moment) {
@@ -267,11 +267,11 @@ impl Replica {
 
     /// L4: how long an unanswered message waits before it is sent again.
     pub fn resend_interval(&self) -> Duration {
-        (self.timeout() / 2).min(LONGEST_RESEND_INTERVAL)
+        (self.timeout() / 2).min(MAX_RESEND_INTERVAL)
     }
 
     pub(super) fn presence_deadline(&self) -> Moment {
-        let asking = self.standing() == Standing::Asking;
+        let asking = self.standing() == ValidatorState::Asking;
         self.heartbeat_due().min(if asking { self.presence.roll_call_due } else { Moment::NEVER })
     }
 }

@@ -3,10 +3,10 @@
 use super::Replica;
 use crate::tally::Tally;
 use crate::{Blocks, Note, Reason, choose_start};
-use protocol::wire::Agreement;
+use protocol::wire::ConsensusMessage;
 use protocol::{
-    AlreadyChecked, BACKING, BlockId, Kind, Moment, QUORUM, Report, SEATS, Seat, Signature, Statement, Suspect,
-    Verified, ViewProof,
+    AlreadyChecked, BlockId, Kind, Moment, QUORUM, Report, SEATS, Seat, Signature, Statement, Suspect, Verified,
+    ViewProof, WEAK_QUORUM,
 };
 
 #[derive(Default)]
@@ -60,7 +60,7 @@ impl Replica {
             return self.muster.must_leave(self.voting.view()).then_some(Reason::Mustering);
         }
         let (leader, leading) = (self.leader(), self.is_leader());
-        if self.suspects(now).filter(|&(seat, _)| Some(seat) != self.seat).count() >= BACKING {
+        if self.suspects(now).filter(|&(seat, _)| Some(seat) != self.seat).count() >= WEAK_QUORUM {
             self.change.conviction.get_or_insert(self.change.suspecting.unwrap_or(Reason::Joined));
         }
         let overdue = self.watchdog.verdict(leading, now);
@@ -93,10 +93,10 @@ impl Replica {
         let seat = self.seat.expect("only a seated validator is active");
         self.change.suspect_due = now + self.resend_interval();
         if !self.change.is_on_disk {
-            return self.send_after_sync([seat], Agreement::Suspect(suspect));
+            return self.send_after_sync([seat], ConsensusMessage::Suspect(suspect));
         }
         self.change.suspects[seat.index()] = Some((suspect.signature, now + self.timeout() * 2));
-        self.send(self.others(), Agreement::Suspect(suspect));
+        self.send(self.others(), ConsensusMessage::Suspect(suspect));
     }
 
     fn suspects(&self, now: Moment) -> impl Iterator<Item = (Seat, Signature)> {
@@ -126,7 +126,7 @@ impl Replica {
     /// L2: brings whoever is behind to our view.
     pub(super) fn show_view(&mut self, to: impl IntoIterator<Item = Seat>) {
         if let Some(proof) = self.voting.view_proof() {
-            self.send(to, Agreement::ViewProof(proof));
+            self.send(to, ConsensusMessage::ViewProof(proof));
         }
     }
 
@@ -193,7 +193,7 @@ impl Replica {
         let (Some(seat), None) = (self.seat, self.change.start) else { return };
         if let Some((claim, lock)) = self.voting.report() {
             let signature = self.key.sign(&claim.digest(&self.committee.scope));
-            self.send_after_sync([self.leader()], Agreement::Report(Report { seat, claim, signature, lock }));
+            self.send_after_sync([self.leader()], ConsensusMessage::Report(Report { seat, claim, signature, lock }));
         }
     }
 
@@ -221,7 +221,7 @@ impl Replica {
             return;
         }
         let reports = self.change.new_view.get_or_insert_with(|| Box::new(reports.map(Verified::into_inner)));
-        let message = Agreement::NewView(reports.clone());
+        let message = ConsensusMessage::NewView(reports.clone());
         self.send(self.others(), message);
     }
 

@@ -45,7 +45,7 @@ async fn patiently<S: Send + 'static, T: Send + 'static>(
 ) -> Result<(T, S), archive::Error> {
     let deadline = Instant::now() + patience;
     loop {
-        let give_up = deadline.max(Instant::now() + archive::LEAST_PATIENCE);
+        let give_up = deadline.max(Instant::now() + archive::MIN_PATIENCE);
         let attempt = async move {
             let turn = QUERIES.acquire().await;
             let left = give_up.saturating_duration_since(Instant::now());

@@ -15,7 +15,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 
-const MOST_INTRODUCTIONS: usize = 64;
+const MAX_INTRODUCTIONS: usize = 64;
 /// Before another shard is asked for its copy of the directory.
 const TURN: Duration = Duration::from_millis(500);
 const FETCH_PAUSE: Duration = Duration::from_millis(25);
@@ -179,7 +179,7 @@ pub async fn committees(
         members: introduction.committee().keys().iter().map(ToString::to_string).collect(),
     };
     let found = introductions(&gateway, shard, Epoch(after), patience).await.map_err(shard_problem)?;
-    Ok(Json(Introductions { introductions: found.iter().take(MOST_INTRODUCTIONS).map(show).collect() }))
+    Ok(Json(Introductions { introductions: found.iter().take(MAX_INTRODUCTIONS).map(show).collect() }))
 }
 
 /// From the cheapest source that has any. Only the archive can have those of a shard that has retired.

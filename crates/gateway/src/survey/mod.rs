@@ -28,7 +28,7 @@ const PATIENCE: Duration = Duration::from_millis(900);
 const FIRST_PATIENCE: Duration = Duration::from_secs(3);
 /// Validators report to governance no more often.
 const GOVERNANCE_EVERY: u64 = 2;
-const MOST_SAMPLES: usize = 300;
+const MAX_SAMPLES: usize = 300;
 /// With nobody looking for this long, the watching stops.
 const LINGER: Duration = Duration::from_secs(600);
 
@@ -107,7 +107,7 @@ impl Survey {
             let shards: Vec<_> = shards.collect();
             if round > 0 {
                 samples.push_back(Sample::new(&shards, &waited, span));
-                samples.drain(..samples.len().saturating_sub(MOST_SAMPLES));
+                samples.drain(..samples.len().saturating_sub(MAX_SAMPLES));
             }
             let governance = governed.as_ref().map(|(state, _)| Governance::new(state, current.is_some()));
             let overview = Overview::new(shards, governance, samples.iter().cloned().collect());

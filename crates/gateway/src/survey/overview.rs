@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 /// Governance's figures are not shown once they are older than this.
 pub(super) const CURRENT: Duration = Duration::from_secs(7);
-const MOST_DECISIONS: usize = 50;
+const MAX_DECISIONS: usize = 50;
 
 /// For people to look at. It carries no proof.
 #[derive(Serialize, ToSchema)]
@@ -94,7 +94,7 @@ impl Governance {
             acts: decision.outcome.iter().flatten().map(ToString::to_string).collect(),
             refused: decision.outcome.as_ref().err().map(ToString::to_string),
         };
-        let decisions = state.decisions().rev().take(MOST_DECISIONS).map(show).collect();
+        let decisions = state.decisions().rev().take(MAX_DECISIONS).map(show).collect();
         Self { answering, paused: state.policy().paused, spares: state.spares().len(), decisions }
     }
 }

@@ -2,8 +2,8 @@
 
 use crate::json::{self, Number};
 use archive::calendar;
-use protocol::wire::{Leadership, Standing, Status};
-use protocol::{BACKING, Committee, Directory, Height, QUORUM, Seat, Time};
+use protocol::wire::{Leadership, Status, ValidatorState};
+use protocol::{Committee, Directory, Height, QUORUM, Seat, Time, WEAK_QUORUM};
 use serde::Serialize;
 use std::time::{Duration, Instant};
 use utoipa::ToSchema;
@@ -111,7 +111,7 @@ impl Track {
     fn believed<T: Ord>(&self, figure: impl Fn(&Status) -> T) -> Option<T> {
         let mut figures: Vec<_> = self.statuses.iter().flatten().map(figure).collect();
         figures.sort_unstable();
-        figures.into_iter().nth_back(BACKING - 1)
+        figures.into_iter().nth_back(WEAK_QUORUM - 1)
     }
 
     fn leadership(&self) -> Option<Leadership> {
@@ -148,10 +148,10 @@ impl Track {
         let Some(status) = &self.statuses[seat.index()] else { return SeatState::Down };
         let lag = self.believed(|status| status.final_time).unwrap_or_default().since(status.final_time);
         match status.standing {
-            Standing::Halted => SeatState::Halted,
-            Standing::Active if lag >= BEHIND_AFTER => SeatState::CatchingUp,
-            Standing::Active if self.leadership().is_some_and(|it| it.leader == seat) => SeatState::Leader,
-            Standing::Active => SeatState::Following,
+            ValidatorState::Halted => SeatState::Halted,
+            ValidatorState::Active if lag >= BEHIND_AFTER => SeatState::CatchingUp,
+            ValidatorState::Active if self.leadership().is_some_and(|it| it.leader == seat) => SeatState::Leader,
+            ValidatorState::Active => SeatState::Following,
             _ => SeatState::CatchingUp,
         }
     }
@@ -194,7 +194,7 @@ mod tests {
             process: protocol::Process { build: protocol::BuildId::UNKNOWN, id: protocol::ProcessId([1; 8]) },
             shard: ShardId(0),
             seat: None,
-            standing: Standing::Active,
+            standing: ValidatorState::Active,
             leadership: Leadership { epoch: Epoch(0), view: View(1), leader: Seat::new(1) },
             final_height: Height(10 * second),
             final_time: Time(0) + Duration::from_secs(second),
@@ -226,8 +226,8 @@ mod tests {
             let mut statuses = round(second, 0);
             statuses[0] = None;
             statuses[2] = round(1, 0).remove(0);
-            statuses[3].as_mut().unwrap().standing = Standing::Recovering;
-            statuses[4].as_mut().unwrap().standing = Standing::Halted;
+            statuses[3].as_mut().unwrap().standing = ValidatorState::Recovering;
+            statuses[4].as_mut().unwrap().standing = ValidatorState::Halted;
             statuses
         });
         assert_eq!(seats, [Down, Leader, CatchingUp, CatchingUp, Halted, Following, Following]);

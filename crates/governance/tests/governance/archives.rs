@@ -44,7 +44,7 @@ fn a_drain_is_done_only_once_three_say_that_the_archives_have_the_last_blocks() 
     empty(&mut bench, Action::Drain { shard: B }, |_| ());
     assert!(!bench.state.is_done(1));
 
-    bench.run(1, |_, seat, seen| seen.archived = if seat.index() < BACKING { LAST } else { Height(0) });
+    bench.run(1, |_, seat, seen| seen.archived = if seat.index() < WEAK_QUORUM { LAST } else { Height(0) });
     assert!(bench.state.is_done(1));
     bench.run(9, |_, _, seen| stall_b(seen));
     bench.command(Action::Retire { shard: B });

@@ -10,7 +10,7 @@ use protocol::{Committee, Hash, Height, PublicKey, Warrant};
 use std::collections::{HashMap, HashSet};
 
 /// A majority of the five that are sure to be honest.
-const LEAST_WITNESSES: usize = 3;
+const MIN_WITNESSES: usize = 3;
 
 #[derive(Default)]
 pub struct Witnesses {
@@ -70,7 +70,7 @@ pub fn check(
         })?;
     }
     for (log, heard) in logs.iter().zip(heard) {
-        if heard.len() < LEAST_WITNESSES {
+        if heard.len() < MIN_WITNESSES {
             findings.void(format!("only {} honest validators of shard {} gave their hashes", heard.len(), log.shard));
         }
     }

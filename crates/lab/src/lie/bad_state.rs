@@ -2,8 +2,10 @@
 //! heights and receipts for whoever asks.
 
 use super::{Stage, Tactic, forgery};
-use protocol::wire::{Agreement, CatchUp, FinalRun, Leadership, PeerMessage, Reply};
-use protocol::{Amount, Ballot, Block, Entry, Epoch, Hash, Height, Kind, Moment, Outcome, Seat, Statement, View};
+use protocol::wire::{CatchUp, ConsensusMessage, FinalRun, Leadership, PeerMessage, Reply};
+use protocol::{
+    Amount, Block, Entry, Epoch, Hash, Height, Kind, Moment, Outcome, Seat, SignedStatement, Statement, View,
+};
 use std::sync::Arc;
 use std::time::Duration;
 use validator::Output;
@@ -13,7 +15,7 @@ pub struct BadState;
 impl Tactic for BadState {
     fn say(&mut self, mut output: Output, stage: &mut Stage) -> Option<Output> {
         match &mut output {
-            Output::Send(to, PeerMessage::Agreement(message)) if to.iter().any(|key| !stage.is_ours(key)) => {
+            Output::Send(to, PeerMessage::Consensus(message)) if to.iter().any(|key| !stage.is_ours(key)) => {
                 spoil_agreement(message, stage);
             }
             Output::Send(_, PeerMessage::CatchUp(message)) => spoil_catch_up(message, stage),
@@ -32,22 +34,22 @@ impl Tactic for BadState {
     }
 }
 
-fn spoil_agreement(message: &mut Agreement, stage: &mut Stage) {
+fn spoil_agreement(message: &mut ConsensusMessage, stage: &mut Stage) {
     match message {
-        Agreement::Proposal(proposal) if !stage.one_in(3) => {
+        ConsensusMessage::Proposal(proposal) if !stage.one_in(3) => {
             let block = spoil_block(&proposal.block, stage);
             // Under the good block's signature, a bad body could be taken for that block's.
             *proposal = stage.propose_instead(proposal, block);
         }
-        Agreement::Ballot(ballot) if stage.rng.bool() => ballot.signature.0[7] ^= 1,
-        Agreement::Certificate(certificate) if stage.one_in(4) => match stage.rng.u8(..3) {
+        ConsensusMessage::SignedStatement(ballot) if stage.rng.bool() => ballot.signature.0[7] ^= 1,
+        ConsensusMessage::Certificate(certificate) if stage.one_in(4) => match stage.rng.u8(..3) {
             0 => certificate.statement.kind = Kind::Commit,
             1 => certificate.statement.view = View(far(certificate.statement.view.0, stage)),
             _ => certificate.statement.block.height = Height(far(certificate.block().height.0, stage)),
         },
-        Agreement::Report(report) => *report = forgery::report(report, |_| None, stage),
-        Agreement::NewView(reports) if stage.one_in(3) => reports[0] = reports[1].clone(),
-        Agreement::Heartbeat(heartbeat) => match stage.rng.u8(..6) {
+        ConsensusMessage::Report(report) => *report = forgery::report(report, |_| None, stage),
+        ConsensusMessage::NewView(reports) if stage.one_in(3) => reports[0] = reports[1].clone(),
+        ConsensusMessage::Heartbeat(heartbeat) => match stage.rng.u8(..6) {
             0 => heartbeat.view = View(far(heartbeat.view.0, stage)),
             1 => heartbeat.epoch = Epoch(far(heartbeat.epoch.0, stage)),
             2 => (heartbeat.echo, heartbeat.sent_at) = (Some(Moment(0)), Moment(u64::MAX)),
@@ -55,10 +57,10 @@ fn spoil_agreement(message: &mut Agreement, stage: &mut Stage) {
             3 => heartbeat.proposal.iter_mut().for_each(|ballot| ballot.statement.block.hash = Hash::ZERO),
             _ => heartbeat.final_height = Height(far(heartbeat.final_height.0, stage)),
         },
-        Agreement::RollAnswer(answer) => {
+        ConsensusMessage::RollAnswer(answer) => {
             let Leadership { epoch, view, .. } = stage.leadership();
             let statement = Statement { kind: Kind::Vote, epoch: epoch.next(), view, block: stage.chain().origin() };
-            answer.ballots = vec![Ballot { statement, ..stage.sign(statement) }];
+            answer.ballots = vec![SignedStatement { statement, ..stage.sign(statement) }];
             answer.final_height = Height(far(answer.final_height.0, stage));
         }
         _ => {}

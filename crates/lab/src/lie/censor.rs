@@ -3,7 +3,7 @@
 //! or it leaves the block that ends one unfinished, so that its successor must finish it and hand the lead back (L1).
 
 use super::{Stage, Tactic, forgery};
-use protocol::wire::{Agreement, Leadership, PeerMessage, Refusal, Relay, Reply, Request};
+use protocol::wire::{ConsensusMessage, Leadership, PeerMessage, Refusal, Relay, Reply, Request};
 use protocol::{BlockId, Entry, Moment, Seat, SignedTransfer};
 use std::time::Duration;
 use validator::{Input, Output};
@@ -40,7 +40,7 @@ impl Tactic for Censor {
                 stage.send(vec![*from], PeerMessage::Relay(Relay::Leadership(hint)));
                 return None;
             }
-            Input::Message(_, PeerMessage::Agreement(Agreement::Ballot(ballot)))
+            Input::Message(_, PeerMessage::Consensus(ConsensusMessage::SignedStatement(ballot)))
                 if Some(ballot.statement.block) == self.end
                     && *self.leaves_ends_unfinished.get_or_insert_with(|| stage.rng.bool()) =>
             {
@@ -52,7 +52,7 @@ impl Tactic for Censor {
     }
 
     fn say(&mut self, output: Output, _: &mut Stage) -> Option<Output> {
-        if let Output::Send(_, PeerMessage::Agreement(Agreement::Proposal(proposal))) = &output
+        if let Output::Send(_, PeerMessage::Consensus(ConsensusMessage::Proposal(proposal))) = &output
             && proposal.block.header.successor.is_some()
         {
             self.end = Some(proposal.ballot.statement.block);

@@ -2,7 +2,7 @@
 //! an old disk to go unnoticed (R4).
 
 use super::{Stage, Tactic};
-use protocol::wire::{Agreement, PeerMessage};
+use protocol::wire::{ConsensusMessage, PeerMessage};
 use protocol::{AlreadyChecked, Kind, QUORUM, Report, Statement};
 use validator::{Input, Output};
 
@@ -10,46 +10,46 @@ pub struct Collusion;
 
 impl Tactic for Collusion {
     fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
-        let Input::Message(from, PeerMessage::Agreement(message)) = &input else { return Some(input) };
+        let Input::Message(from, PeerMessage::Consensus(message)) = &input else { return Some(input) };
         let wanted = match message {
             _ if accuses_us(message, stage) => return None,
             _ if !stage.is_ours(from) => None,
-            Agreement::Proposal(proposal) => Some(Statement { kind: Kind::Vote, ..proposal.ballot.statement }),
-            Agreement::Certificate(lock) if !lock.is_final() => {
+            ConsensusMessage::Proposal(proposal) => Some(Statement { kind: Kind::Vote, ..proposal.ballot.statement }),
+            ConsensusMessage::Certificate(lock) if !lock.is_final() => {
                 Some(Statement { kind: Kind::Commit, ..lock.statement })
             }
-            Agreement::NewView(reports) => opening(reports, stage),
+            ConsensusMessage::NewView(reports) => opening(reports, stage),
             _ => None,
         };
         if let Some(statement) = wanted {
-            stage.tell(vec![*from], Agreement::Ballot(stage.sign(statement)));
+            stage.tell(vec![*from], ConsensusMessage::SignedStatement(stage.sign(statement)));
         }
         Some(input)
     }
 
     fn say(&mut self, mut output: Output, stage: &mut Stage) -> Option<Output> {
-        let Output::Send(_, PeerMessage::Agreement(message)) = &mut output else { return Some(output) };
+        let Output::Send(_, PeerMessage::Consensus(message)) = &mut output else { return Some(output) };
         let we_lead = stage.is_ours(&stage.leader());
         match message {
-            Agreement::Suspect(_) if we_lead => return None,
+            ConsensusMessage::Suspect(_) if we_lead => return None,
             _ if accuses_us(message, stage) => return None,
-            Agreement::Heartbeat(heartbeat) if we_lead => heartbeat.proposal = None,
+            ConsensusMessage::Heartbeat(heartbeat) if we_lead => heartbeat.proposal = None,
             // A proposal is not synced, so it must not count against the asker's disk (R1).
-            Agreement::RollAnswer(answer) => {
+            ConsensusMessage::RollAnswer(answer) => {
                 answer.ballots.retain(|ballot| ballot.statement.kind == Kind::Propose);
                 answer.report = None;
             }
-            Agreement::MusterAnswer(answer) => (answer.lock, answer.tail) = Default::default(),
+            ConsensusMessage::MusterAnswer(answer) => (answer.lock, answer.tail) = Default::default(),
             _ => {}
         }
         Some(output)
     }
 }
 
-fn accuses_us(message: &Agreement, stage: &Stage) -> bool {
+fn accuses_us(message: &ConsensusMessage, stage: &Stage) -> bool {
     let accused = match message {
-        Agreement::Equivocation(proof) => proof.seat,
-        Agreement::Forgery(proposal) => stage.committee().leader(proposal.ballot.statement.view),
+        ConsensusMessage::Equivocation(proof) => proof.seat,
+        ConsensusMessage::Forgery(proposal) => stage.committee().leader(proposal.ballot.statement.view),
         _ => return false,
     };
     stage.is_ours(&stage.committee().key(accused))

@@ -4,13 +4,13 @@
 use super::rounds::Rounds;
 use super::{Stage, Tactic, forgery};
 use chain::Executed;
-use protocol::wire::{Agreement, Leadership, PeerMessage, Proposal};
+use protocol::wire::{ConsensusMessage, Leadership, PeerMessage, Proposal};
 use protocol::{AlreadyChecked, BlockId, Kind, Moment, PublicKey, Statement};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use validator::{Input, Output};
 
-const MOST_REMEMBERED: usize = 64;
+const MAX_REMEMBERED: usize = 64;
 
 #[derive(Default)]
 pub struct Equivocate {
@@ -32,16 +32,16 @@ impl Tactic for Equivocate {
     }
 
     fn say(&mut self, mut output: Output, stage: &mut Stage) -> Option<Output> {
-        let Output::Send(to, PeerMessage::Agreement(Agreement::Proposal(proposal))) = &mut output else {
+        let Output::Send(to, PeerMessage::Consensus(ConsensusMessage::Proposal(proposal))) = &mut output else {
             return Some(output);
         };
         self.follow_view(stage);
         if let Some(rival) = self.rival_of(proposal, stage) {
             let misled = to.iter().filter(|key| self.misled.contains(key) || stage.is_ours(key));
-            stage.tell(misled.copied().collect(), Agreement::Proposal(rival.clone()));
+            stage.tell(misled.copied().collect(), ConsensusMessage::Proposal(rival.clone()));
             // Now and then everyone gets both, in case someone will vote twice.
             if stage.one_in(12) {
-                stage.tell(to.clone(), Agreement::Proposal(std::mem::replace(proposal, rival)));
+                stage.tell(to.clone(), ConsensusMessage::Proposal(std::mem::replace(proposal, rival)));
             } else {
                 to.retain(|key| !self.misled.contains(key));
             }
@@ -88,7 +88,7 @@ impl Equivocate {
         self.rival = Some(executed);
         self.rounds.begin(Statement { kind: Kind::Vote, ..rival.ballot.statement }, stage);
         self.rivals.insert(honest.ballot.statement.block, rival.clone());
-        if self.rivals.len() > MOST_REMEMBERED {
+        if self.rivals.len() > MAX_REMEMBERED {
             self.rivals.pop_first();
         }
         Some(rival)

@@ -3,13 +3,13 @@
 
 use super::rounds::Rounds;
 use super::{Stage, Tactic, collusion, forgery};
-use protocol::wire::{Agreement, PeerMessage};
+use protocol::wire::{ConsensusMessage, PeerMessage};
 use protocol::{BlockId, Hash, Moment, PublicKey, QUORUM, Report};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use validator::{Input, Output};
 
-const MOST_BLOCKS: usize = 64;
+const MAX_BLOCKS: usize = 64;
 /// For the last reports, which may know less than the first five.
 const WAIT_FOR_REPORTS: Duration = Duration::from_millis(30);
 
@@ -27,13 +27,13 @@ impl Tactic for FalseStart {
     fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
         self.rounds.hear(&input, stage);
         match &input {
-            Input::Message(_, PeerMessage::Agreement(Agreement::Proposal(proposal))) => {
+            Input::Message(_, PeerMessage::Consensus(ConsensusMessage::Proposal(proposal))) => {
                 self.parents.insert(proposal.ballot.statement.block, proposal.block.header.parent);
-                if self.parents.len() > MOST_BLOCKS {
+                if self.parents.len() > MAX_BLOCKS {
                     self.parents.pop_first();
                 }
             }
-            Input::Message(_, PeerMessage::Agreement(Agreement::Report(report))) => {
+            Input::Message(_, PeerMessage::Consensus(ConsensusMessage::Report(report))) => {
                 self.reports.retain(|held| held.seat != report.seat);
                 self.reports.push(report.clone());
             }
@@ -44,12 +44,12 @@ impl Tactic for FalseStart {
 
     fn say(&mut self, output: Output, stage: &mut Stage) -> Option<Output> {
         match output {
-            Output::Send(to, PeerMessage::Agreement(Agreement::NewView(reports))) => {
+            Output::Send(to, PeerMessage::Consensus(ConsensusMessage::NewView(reports))) => {
                 self.held = Some((stage.now.moment + WAIT_FOR_REPORTS, to, reports));
             }
-            Output::Send(to, PeerMessage::Agreement(Agreement::Report(report))) => {
+            Output::Send(to, PeerMessage::Consensus(ConsensusMessage::Report(report))) => {
                 let forged = self.forge(&report, stage);
-                stage.tell(to, Agreement::Report(forged));
+                stage.tell(to, ConsensusMessage::Report(forged));
             }
             other => return Some(other),
         }
@@ -61,10 +61,10 @@ impl Tactic for FalseStart {
         if let Some(least) = self.least_knowing(&honest, stage) {
             let count = stage.rng.usize(2..=6);
             let misled = [stage.some_honest(count), stage.accomplices.clone()].concat();
-            stage.tell(misled, Agreement::NewView(least));
+            stage.tell(misled, ConsensusMessage::NewView(least));
         }
         // The misled get this too, in case one of them will open twice.
-        stage.tell(to, Agreement::NewView(honest));
+        stage.tell(to, ConsensusMessage::NewView(honest));
     }
 
     fn deadline(&self) -> Moment {

@@ -3,7 +3,7 @@
 
 use super::{Stage, Tactic, forgery};
 use protocol::merkle::{Frontier, Log};
-use protocol::wire::{Agreement, PeerMessage, Proposal, Relay, Reply, Request};
+use protocol::wire::{ConsensusMessage, PeerMessage, Proposal, Relay, Reply, Request};
 use protocol::{
     Address, AlreadyChecked, Amount, Anchor, Credit, CreditRoute, Entry, Generation, Hash, Header, Link, Moment,
     Outcome, Position, PublicKey, Record, Settlement, ShardId, Slice, StreamCounts, StreamEntry, Transfer, codec,
@@ -11,7 +11,7 @@ use protocol::{
 use std::time::Duration;
 use validator::{Input, Output};
 
-const MOST_KEPT: usize = 16;
+const MAX_KEPT: usize = 16;
 
 #[derive(Default)]
 pub struct ForgeCredit {
@@ -27,7 +27,7 @@ impl Tactic for ForgeCredit {
                 self.keep(stage.honest(), PeerMessage::Forward(vec![Entry::Slice(slice.clone())]), stage);
             }
             // X2: neither is final: the one not yet, the other never.
-            Input::Message(_, PeerMessage::Agreement(Agreement::Proposal(proposal))) if stage.one_in(4) => {
+            Input::Message(_, PeerMessage::Consensus(ConsensusMessage::Proposal(proposal))) if stage.one_in(4) => {
                 let (header, proposed) = (&proposal.block.header, proposal.ballot.statement);
                 for block in [header.id(), protocol::BlockId { hash: header.body, ..header.id() }] {
                     let attestation = protocol::Attestation { block, reached: (proposed.epoch, proposed.view) };
@@ -53,7 +53,7 @@ impl Tactic for ForgeCredit {
                     _ => {}
                 }
             }
-            Output::Send(_, PeerMessage::Agreement(Agreement::Proposal(proposal))) if stage.one_in(4) => {
+            Output::Send(_, PeerMessage::Consensus(ConsensusMessage::Proposal(proposal))) if stage.one_in(4) => {
                 *proposal = with_invented_slice(proposal, stage).unwrap_or_else(|| proposal.clone());
             }
             _ => {}
@@ -75,8 +75,8 @@ impl Tactic for ForgeCredit {
 
 impl ForgeCredit {
     fn keep(&mut self, to: Vec<PublicKey>, message: PeerMessage, stage: &mut Stage) {
-        if self.kept.len() >= MOST_KEPT {
-            self.kept.swap_remove(stage.rng.usize(..MOST_KEPT));
+        if self.kept.len() >= MAX_KEPT {
+            self.kept.swap_remove(stage.rng.usize(..MAX_KEPT));
         }
         self.kept.push((to, message));
     }

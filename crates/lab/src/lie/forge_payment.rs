@@ -3,7 +3,7 @@
 
 use super::rounds::Rounds;
 use super::{Stage, Tactic, forgery};
-use protocol::wire::{Agreement, PeerMessage, Proposal};
+use protocol::wire::{ConsensusMessage, PeerMessage, Proposal};
 use protocol::{Address, AlreadyChecked, Entry, Kind, Moment, Statement, Transfer};
 use std::time::Duration;
 use validator::{Input, Output};
@@ -21,7 +21,7 @@ impl Tactic for ForgePayment {
     }
 
     fn say(&mut self, mut output: Output, stage: &mut Stage) -> Option<Output> {
-        if let Output::Send(_, PeerMessage::Agreement(Agreement::Proposal(proposal))) = &mut output
+        if let Output::Send(_, PeerMessage::Consensus(ConsensusMessage::Proposal(proposal))) = &mut output
             && let Some(forged) = with_theft(proposal, stage)
         {
             self.rounds.begin(Statement { kind: Kind::Vote, ..forged.ballot.statement }, stage);

@@ -1,7 +1,7 @@
 //! Things that several tactics forge.
 
 use super::Stage;
-use protocol::wire::{Agreement, PeerMessage};
+use protocol::wire::{ConsensusMessage, PeerMessage};
 use protocol::{
     AttestedHeader, Certificate, Domain, Entry, FinalHeader, Hash, Header, Kind, QUORUM, Rejoin, Report, SEATS, Seat,
     Signature, Statement, Suspect, View, WINDOW,
@@ -56,7 +56,7 @@ pub fn report(honest: &Report, rival: impl Fn(&Hash) -> Option<Hash>, stage: &mu
 pub fn suspect_honest_leader(stage: &mut Stage) {
     if !stage.is_ours(&stage.leader()) {
         let suspect = Suspect::sign(stage.committee(), stage.leadership().view, &stage.key);
-        stage.tell(stage.honest(), Agreement::Suspect(suspect));
+        stage.tell(stage.honest(), ConsensusMessage::Suspect(suspect));
     }
 }
 

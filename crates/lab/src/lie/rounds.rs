@@ -1,12 +1,12 @@
 //! Rounds of voting that the validator inside knows nothing of.
 
 use super::Stage;
-use protocol::wire::{Agreement, PeerMessage};
+use protocol::wire::{ConsensusMessage, PeerMessage};
 use protocol::{Certificate, Kind, QUORUM, Seat, Signature, Statement};
 use std::collections::{BTreeMap, VecDeque};
 use validator::Input;
 
-const MOST_ROUNDS: usize = 64;
+const MAX_ROUNDS: usize = 64;
 
 #[derive(Default)]
 pub struct Rounds(VecDeque<(Statement, BTreeMap<Seat, Signature>)>);
@@ -16,7 +16,7 @@ impl Rounds {
     pub fn begin(&mut self, statement: Statement, stage: &Stage) {
         if self.0.iter().all(|(other, _)| *other != statement) {
             let ours = stage.validator.replica().seat().map(|seat| (seat, stage.sign(statement).signature));
-            self.0.truncate(MOST_ROUNDS - 1);
+            self.0.truncate(MAX_ROUNDS - 1);
             self.0.push_front((statement, ours.into_iter().collect()));
         }
     }
@@ -24,7 +24,9 @@ impl Rounds {
     /// Hands each certificate to some and not to others. The validator inside learns only what it must to stay in the
     /// game.
     pub fn hear(&mut self, input: &Input, stage: &mut Stage) {
-        let Input::Message(from, PeerMessage::Agreement(Agreement::Ballot(ballot))) = input else { return };
+        let Input::Message(from, PeerMessage::Consensus(ConsensusMessage::SignedStatement(ballot))) = input else {
+            return;
+        };
         let (statement, Some(seat)) = (ballot.statement, stage.committee().seat_of(from)) else { return };
         let Some((_, signatures)) = self.0.iter_mut().find(|(other, _)| *other == statement) else { return };
         if signatures.insert(seat, ballot.signature).is_some() || signatures.len() < QUORUM {
@@ -37,8 +39,8 @@ impl Rounds {
             self.begin(Statement { kind: Kind::Commit, ..statement }, stage);
         }
         if certificate.is_final() || statement.kind == Kind::Open {
-            stage.whisper(PeerMessage::Agreement(Agreement::Certificate(certificate.clone())));
+            stage.whisper(PeerMessage::Consensus(ConsensusMessage::Certificate(certificate.clone())));
         }
-        stage.tell(to, Agreement::Certificate(certificate));
+        stage.tell(to, ConsensusMessage::Certificate(certificate));
     }
 }

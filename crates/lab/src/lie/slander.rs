@@ -2,7 +2,7 @@
 //! every shard is stalled, slow and overloaded (G4).
 
 use super::{Stage, Tactic};
-use protocol::wire::{Oversight, PeerMessage};
+use protocol::wire::{Membership, PeerMessage};
 use protocol::{Condition, HOT_BUCKETS, SEATS};
 use validator::Output;
 
@@ -10,7 +10,7 @@ pub struct Slander;
 
 impl Tactic for Slander {
     fn say(&mut self, mut output: Output, stage: &mut Stage) -> Option<Output> {
-        if let Output::Send(_, PeerMessage::Oversight(Oversight::Health(signed))) = &mut output
+        if let Output::Send(_, PeerMessage::Membership(Membership::Health(signed))) = &mut output
             && let Condition::Seated(observed) = &mut signed.health.condition
         {
             let directory = stage.chain().directory();

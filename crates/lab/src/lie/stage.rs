@@ -3,8 +3,8 @@
 use super::Memory;
 use chain::Chain;
 use fastrand::Rng;
-use protocol::wire::{Agreement, Leadership, PeerMessage, Proposal, Reply};
-use protocol::{Ballot, Block, Committee, Kind, Moment, Now, PublicKey, SecretKey, Statement, Time};
+use protocol::wire::{ConsensusMessage, Leadership, PeerMessage, Proposal, Reply};
+use protocol::{Block, Committee, Kind, Moment, Now, PublicKey, SecretKey, SignedStatement, Statement, Time};
 use std::sync::Arc;
 use std::time::Duration;
 use validator::{ClientId, Core, Input, Output, Validator};
@@ -71,7 +71,7 @@ impl Stage {
         is_due
     }
 
-    pub fn sign(&self, statement: Statement) -> Ballot {
+    pub fn sign(&self, statement: Statement) -> SignedStatement {
         statement.sign(&self.committee().scope, &self.key)
     }
 
@@ -87,8 +87,8 @@ impl Stage {
         }
     }
 
-    pub fn tell(&mut self, to: Vec<PublicKey>, message: Agreement) {
-        self.send(to, PeerMessage::Agreement(message));
+    pub fn tell(&mut self, to: Vec<PublicKey>, message: ConsensusMessage) {
+        self.send(to, PeerMessage::Consensus(message));
     }
 
     pub fn reply(&mut self, client: ClientId, reply: Reply) {

@@ -8,7 +8,7 @@ use protocol::{Address, Amount, Reading};
 use std::collections::BTreeMap;
 use validator::Input;
 
-const MOST_KEPT: usize = 4096;
+const MAX_KEPT: usize = 4096;
 
 #[derive(Default)]
 pub struct StaleRead {
@@ -39,7 +39,7 @@ impl Tactic for StaleRead {
 impl StaleRead {
     fn keep(&mut self, account: Option<Address>, stage: &Stage) {
         if let Ok(reading) = stage.chain().read(account.as_ref()) {
-            if self.kept.len() >= MOST_KEPT {
+            if self.kept.len() >= MAX_KEPT {
                 self.kept.pop_first();
             }
             self.kept.insert(account, reading);

@@ -3,14 +3,14 @@
 //! another shard for slices without end, only to keep them from its own.
 
 use super::{Stage, Tactic, forgery};
-use protocol::wire::{Agreement, CatchUp, FinalRun, PeerMessage, Relay, Reply};
+use protocol::wire::{CatchUp, ConsensusMessage, FinalRun, PeerMessage, Relay, Reply};
 use protocol::{Certificate, Height, Kind, Moment, PublicKey, ShardId};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use validator::{Input, Output};
 
-const MOST_HOARDED: usize = 32;
-const MOST_CERTIFICATES: usize = 4096;
+const MAX_HOARDED: usize = 32;
+const MAX_CERTIFICATES: usize = 4096;
 /// Just soon enough to count as an answer.
 const DRIP_DELAY: Duration = Duration::from_millis(600);
 
@@ -35,7 +35,7 @@ impl Tactic for Withhold {
     fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
         if let Some(tip) = stage.chain().final_header() {
             self.certificates.entry(tip.header.height).or_insert_with(|| tip.certificate.clone());
-            if self.certificates.len() > MOST_CERTIFICATES {
+            if self.certificates.len() > MAX_CERTIFICATES {
                 self.certificates.pop_first();
             }
         }
@@ -49,28 +49,33 @@ impl Tactic for Withhold {
             _ => return Some(output),
         };
         let favoured: &[PublicKey] = match message {
-            PeerMessage::Oversight(_) => return Some(output),
-            PeerMessage::Agreement(message) => match message {
-                Agreement::Proposal(_) | Agreement::NewView(_) => &self.proposals_to,
-                Agreement::Certificate(opened) if opened.statement.kind == Kind::Open => &self.proposals_to,
-                Agreement::Certificate(certificate) => {
-                    self.hoard.truncate(MOST_HOARDED - 1);
+            PeerMessage::Membership(_) => return Some(output),
+            PeerMessage::Consensus(message) => match message {
+                ConsensusMessage::Proposal(_) | ConsensusMessage::NewView(_) => &self.proposals_to,
+                ConsensusMessage::Certificate(opened) if opened.statement.kind == Kind::Open => &self.proposals_to,
+                ConsensusMessage::Certificate(certificate) => {
+                    self.hoard.truncate(MAX_HOARDED - 1);
                     self.hoard.push_front(certificate.clone());
                     if certificate.is_final() { &self.finality_to } else { &self.locks_to }
                 }
-                Agreement::Ballot(_) if self.votes => return Some(output),
-                Agreement::Heartbeat(heartbeat) if stage.is_ours(&stage.leader()) || self.locks_to.is_empty() => {
+                ConsensusMessage::SignedStatement(_) if self.votes => return Some(output),
+                ConsensusMessage::Heartbeat(heartbeat)
+                    if stage.is_ours(&stage.leader()) || self.locks_to.is_empty() =>
+                {
                     heartbeat.final_height = Height(0);
                     return Some(output);
                 }
-                Agreement::Heartbeat(_) | Agreement::Report(_) | Agreement::Suspect(_) | Agreement::RollCall { .. } => {
+                ConsensusMessage::Heartbeat(_)
+                | ConsensusMessage::Report(_)
+                | ConsensusMessage::Suspect(_)
+                | ConsensusMessage::RollCall { .. } => {
                     return Some(output);
                 }
                 _ => &[],
             },
             PeerMessage::CatchUp(CatchUp::Final(run)) if !stage.validator.replica().is_leader() => {
                 self.shorten(run);
-                self.drips.truncate(MOST_HOARDED);
+                self.drips.truncate(MAX_HOARDED);
                 self.drips.push_back((stage.now.moment + DRIP_DELAY, output));
                 return None;
             }
@@ -109,7 +114,7 @@ impl Tactic for Withhold {
             let is_late = |it: &Certificate| (it.statement.epoch, it.statement.view) < (current.epoch, current.view);
             if let Some(late) = self.hoard.iter().rposition(is_late).and_then(|at| self.hoard.remove(at)) {
                 let to = stage.some_honest(1);
-                stage.tell(to, Agreement::Certificate(late));
+                stage.tell(to, ConsensusMessage::Certificate(late));
             }
         }
     }

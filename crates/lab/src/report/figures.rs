@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, HashMap};
 
 const WINDOW_US: u64 = 5_000_000;
 /// The plots have at most this many points, a round time apart.
-const MOST_BINS: u64 = 150;
+const MAX_BINS: u64 = 150;
 const BIN_MS: [u64; 9] = [100, 250, 500, 1_000, 2_000, 5_000, 10_000, 30_000, 60_000];
 
 /// A distinct transfer, with the first answer to any of its sendings that told its outcome.
@@ -186,7 +186,7 @@ pub struct Bin {
 /// Returns the width of a bin too.
 pub fn over_time(fares: &[Fare], cursors: &Cursors, span_us: u64) -> (u64, Vec<Bin>) {
     let end_us = fares.par_iter().filter_map(Fare::receipt_us).max().unwrap_or(0).max(span_us);
-    let bin_ms = BIN_MS.into_iter().find(|ms| end_us / (ms * 1000) <= MOST_BINS).unwrap_or(end_us / 1000 / MOST_BINS);
+    let bin_ms = BIN_MS.into_iter().find(|ms| end_us / (ms * 1000) <= MAX_BINS).unwrap_or(end_us / 1000 / MAX_BINS);
     let bin_us = bin_ms * 1000;
     let mut receipts = vec![(0, 0); (end_us / bin_us) as usize + 1];
     for (fare, at_us) in fares.iter().filter_map(|fare| Some((fare, fare.receipt_us()?))) {

@@ -15,8 +15,8 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, mpsc};
 
-const LONGEST_WAIT: Duration = Duration::from_secs(30);
-const MOST_REMEMBERED: usize = 4096;
+const MAX_WAIT: Duration = Duration::from_secs(30);
+const MAX_REMEMBERED: usize = 4096;
 
 /// They are killed when this is dropped.
 #[derive(Default)]
@@ -142,7 +142,7 @@ impl Connections {
         let request = format!(
             "{path}?wait_ms={} HTTP/1.1\r\nHost: lab\r\nAuthorization: Bearer {}\r\nRead-Token: {seen}\r\n\
              Content-Length: {}\r\n\r\n{body}",
-            patience.min(LONGEST_WAIT).as_millis(),
+            patience.min(MAX_WAIT).as_millis(),
             self.token,
             body.len()
         );
@@ -208,7 +208,7 @@ struct Remembering(Option<Mutex<HashSet<Vec<Check>>>>);
 impl Verifier for Remembering {
     fn all_valid(&self, checks: &[Check]) -> bool {
         let Some(mut known) = self.0.as_ref().map(lock) else { return Zip215.all_valid(checks) };
-        if known.len() >= MOST_REMEMBERED {
+        if known.len() >= MAX_REMEMBERED {
             known.clear();
         }
         known.contains(checks) || (Zip215.all_valid(checks) && known.insert(checks.to_vec()))

@@ -1,7 +1,7 @@
 //! What the observer knows of one shard just now.
 
 use crate::report::{Newcomer, ShardFindings};
-use protocol::wire::{Standing, Status};
+use protocol::wire::{Status, ValidatorState};
 use protocol::{
     Bucket, Certificate, Committee, Height, Order, Parcel, PublicKey, SEATS, Seat, ShardId, Slice, StreamEntry,
     Strength, Time, View,
@@ -59,7 +59,7 @@ impl Scene {
     }
 
     pub fn is_active(&self, seat: Seat) -> bool {
-        self.statuses[seat.index()].as_ref().is_some_and(|status| status.standing == Standing::Active)
+        self.statuses[seat.index()].as_ref().is_some_and(|status| status.standing == ValidatorState::Active)
     }
 
     pub fn is_faulted(&self, seat: Seat) -> bool {

@@ -14,7 +14,7 @@ use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 /// A thread whose seed has panicked is never freed, so a campaign does not go on for ever.
-const MOST_FAILURES: usize = 100;
+const MAX_FAILURES: usize = 100;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -150,7 +150,7 @@ impl Campaign {
         };
         (0..threads.max(1)).for_each(|_| spawn());
         let mut campaign = Self::default();
-        while campaign.seeds < seeds.end - seeds.start && campaign.failures.len() < MOST_FAILURES {
+        while campaign.seeds < seeds.end - seeds.start && campaign.failures.len() < MAX_FAILURES {
             let (seed, run): (u64, Run) = received.recv().expect("a sender is kept here");
             if run.violation.as_ref().is_some_and(|violation| violation.invariant == "panic") {
                 spawn();

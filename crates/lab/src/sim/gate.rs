@@ -18,7 +18,7 @@ use validator::ClientId;
 const DIAL_PATIENCE: Duration = ms(1000);
 /// As in the client's shell, the pause doubles with each failure.
 const FIRST_REDIAL_PAUSE: Duration = ms(10);
-const LONGEST_REDIAL_PAUSE: Duration = ms(500);
+const MAX_REDIAL_PAUSE: Duration = ms(500);
 
 pub struct Gate {
     pub session: Session,
@@ -101,7 +101,7 @@ impl World {
         self.gates[index].session.handle_link_down(key, now);
         self.set_gate_alarm(index);
         let next_pause = self.gates[index].redial_pauses.entry(key).or_insert(FIRST_REDIAL_PAUSE);
-        let pause = std::mem::replace(next_pause, LONGEST_REDIAL_PAUSE.min(*next_pause * 2));
+        let pause = std::mem::replace(next_pause, MAX_REDIAL_PAUSE.min(*next_pause * 2));
         self.agenda.after(pause, move |world| {
             if world.gates[index].links.get(&key) == Some(&Link::Down) {
                 world.dial(index, key);

@@ -4,7 +4,7 @@ use super::machine::{Machine, Role};
 use super::mix::ms;
 use super::network::{Packet, Party};
 use super::world::World;
-use protocol::wire::{Agreement, MAX_FRAME_BYTES, PeerMessage, Reply};
+use protocol::wire::{ConsensusMessage, MAX_FRAME_BYTES, PeerMessage, Reply};
 use protocol::{Moment, PublicKey};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -127,7 +127,7 @@ impl World {
         }
         if let Packet::Peer { mut message, .. } = packet {
             // Or the roll call would expose each twin as an old disk, and they would stop being twins.
-            if let PeerMessage::Agreement(Agreement::RollAnswer(answer)) = &mut message
+            if let PeerMessage::Consensus(ConsensusMessage::RollAnswer(answer)) = &mut message
                 && (role == Role::Twin || self.mix.has_many_old_disks)
             {
                 (answer.ballots, answer.report) = Default::default();

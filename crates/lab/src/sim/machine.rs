@@ -12,15 +12,15 @@ use super::world::World;
 use crate::lie::{Liar, Memory};
 use crate::workload::Lie;
 use node::Bookmark;
-use protocol::wire::Standing;
+use protocol::wire::ValidatorState;
 use protocol::{Genesis, Moment, Now, PublicKey, Seat, SecretKey, ShardId, Time, fixtures};
 use std::time::Duration;
 use store::MemoryDisk;
 use validator::{Acquaintances, Config, Core, Crowding, Event, Input, Output, Setup, Validator};
 
 /// As in the node's loop.
-const SHORTEST_REST: Duration = ms(1);
-const LONGEST_REST: Duration = ms(12);
+const MIN_REST: Duration = ms(1);
+const MAX_REST: Duration = ms(12);
 
 /// The standbys that follow no shard yet count as one of their own, so that faults hit them too.
 pub const SPARE: ShardId = ShardId(u16::MAX - 1);
@@ -282,8 +282,8 @@ impl World {
 
         let Machine { process: Some(process), alarm, .. } = &mut self.machines[index] else { return };
         let deadline = Moment(process.began.0.saturating_add(process.core.deadline().0));
-        if deadline.since(now) > SHORTEST_REST && process.core.can_rest() && !process.storage.is_syncing() {
-            process.rests_until = deadline.min(now + LONGEST_REST);
+        if deadline.since(now) > MIN_REST && process.core.can_rest() && !process.storage.is_syncing() {
+            process.rests_until = deadline.min(now + MAX_REST);
         }
         alarm.set(deadline.max(now + Duration::from_micros(1)), party, &mut self.agenda);
     }
@@ -301,7 +301,7 @@ impl World {
         }
         let outputs = process.core.poll(now);
         let validator = process.core.validator();
-        if who.shard == SPARE && validator.status().standing != Standing::Standby {
+        if who.shard == SPARE && validator.status().standing != ValidatorState::Standby {
             who.shard = validator.chain().shard();
             self.checks.observe(Seen::TookUp(who));
         }

@@ -7,7 +7,7 @@ use clap::ValueEnum;
 use client::{Done, Payment, Unknown};
 use consensus::{Note, Reason};
 use governance::{Act, Cause};
-use protocol::wire::{Agreement, CatchUp, PeerMessage, Refusal, Standing};
+use protocol::wire::{CatchUp, ConsensusMessage, PeerMessage, Refusal, ValidatorState};
 use protocol::{AlreadyChecked, BlockId, Entry, Epoch, Height, Kind, QUORUM, Report, ShardId, View};
 use std::collections::{BTreeMap, BTreeSet};
 use validator::{Event, Input, Output, Validator};
@@ -131,7 +131,7 @@ pub struct Marks {
 
 #[derive(Default)]
 struct Watched {
-    standing: Option<Standing>,
+    standing: Option<ValidatorState>,
     is_open: bool,
     is_harmed: bool,
     origin: Option<BlockId>,
@@ -221,19 +221,21 @@ impl Marks {
 
     fn event(&mut self, who: &Who, event: &Event) {
         let mark = match event {
-            Event::Agreement(Note::EnteredView(_)) => Mark::ViewChange,
-            Event::Agreement(Note::CaughtForging(..)) => Mark::ForgerCaught,
-            Event::Agreement(Note::Caught(_)) => Mark::EquivocatorCaught,
-            Event::Agreement(Note::Suspected(_, Reason::Censors)) => Mark::CensorSuspected,
+            Event::Consensus(Note::EnteredView(_)) => Mark::ViewChange,
+            Event::Consensus(Note::CaughtForging(..)) => Mark::ForgerCaught,
+            Event::Consensus(Note::Caught(_)) => Mark::EquivocatorCaught,
+            Event::Consensus(Note::Suspected(_, Reason::Censors)) => Mark::CensorSuspected,
             Event::InstalledSnapshot(_) => Mark::SnapshotInstalled,
             Event::BadSnapshot { .. } => Mark::BadSnapshotRefused,
-            Event::Agreement(Note::Standing(standing)) => {
+            Event::Consensus(Note::ValidatorState(standing)) => {
                 let watched = self.machines.entry(who.machine).or_default();
-                let was_harmed = *standing == Standing::Active && std::mem::take(&mut watched.is_harmed);
+                let was_harmed = *standing == ValidatorState::Active && std::mem::take(&mut watched.is_harmed);
                 match (watched.standing.replace(*standing), standing) {
-                    (Some(Standing::Asking | Standing::InDoubt), Standing::Recovering) => Mark::OldDiskDetected,
-                    (Some(Standing::Recovering), Standing::Active) => Mark::Rejoined,
-                    (Some(Standing::InDoubt), _) if was_harmed => Mark::OldDiskCleared,
+                    (Some(ValidatorState::Asking | ValidatorState::InDoubt), ValidatorState::Recovering) => {
+                        Mark::OldDiskDetected
+                    }
+                    (Some(ValidatorState::Recovering), ValidatorState::Active) => Mark::Rejoined,
+                    (Some(ValidatorState::InDoubt), _) if was_harmed => Mark::OldDiskCleared,
                     _ if was_harmed => Mark::OldDiskUndetected,
                     _ => return,
                 }
@@ -245,8 +247,8 @@ impl Marks {
 
     fn sent(&mut self, who: &Who, message: &PeerMessage, truth: &Truth) {
         match message {
-            PeerMessage::Agreement(Agreement::NewView(reports)) => drop(self.new_view(who, reports, truth)),
-            PeerMessage::Agreement(Agreement::Ballot(ballot)) => {
+            PeerMessage::Consensus(ConsensusMessage::NewView(reports)) => drop(self.new_view(who, reports, truth)),
+            PeerMessage::Consensus(ConsensusMessage::SignedStatement(ballot)) => {
                 let it = ballot.statement;
                 let height = if it.kind == Kind::Open { Height(0) } else { it.block.height };
                 let first = *self.ballots.entry((who.shard, it.epoch, it.view, it.kind, height)).or_insert(it.block);
@@ -257,7 +259,7 @@ impl Marks {
                 let watched = &self.machines[&who.machine];
                 self.mark(
                     Mark::RejoinDuringViewChange,
-                    watched.standing == Some(Standing::Recovering) && !watched.is_open,
+                    watched.standing == Some(ValidatorState::Recovering) && !watched.is_open,
                 );
             }
             PeerMessage::CatchUp(CatchUp::Branch(blocks)) => self.mark(Mark::BranchFetched, !blocks.is_empty()),

@@ -7,14 +7,14 @@ use super::machine::{Machine, Role};
 use super::mix::ms;
 use super::service::Service;
 use super::world::World;
-use protocol::wire::Standing;
+use protocol::wire::ValidatorState;
 use protocol::{Epoch, Height, Introduction, Moment, ShardId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use validator::Input;
 
 /// For each of the two phases. The longest timeout is 32 times the base, and two liars in a row may each use it up.
-pub const LONGEST_RECOVERY: Duration = ms(60_000);
+pub const MAX_RECOVERY: Duration = ms(60_000);
 const LULL_TRAFFIC: Duration = ms(700);
 const LOOK_EVERY: Duration = ms(100);
 
@@ -79,7 +79,7 @@ impl World {
                 self.service = Service::default();
                 self.await_service(outset.0);
             }
-            Some(lack) if waited > LONGEST_RECOVERY => self.give_up("recovery", waited, lack),
+            Some(lack) if waited > MAX_RECOVERY => self.give_up("recovery", waited, lack),
             Some(_) => self.agenda.after(LOOK_EVERY, |world| world.await_recovery(outset)),
         }
     }
@@ -90,7 +90,7 @@ impl World {
         match self.try_service() {
             None if self.phase == Phase::Lull => self.begin_calm(),
             None => self.close(),
-            Some(lack) if waited > LONGEST_RECOVERY => self.give_up("service", waited, lack),
+            Some(lack) if waited > MAX_RECOVERY => self.give_up("service", waited, lack),
             Some(_) => self.agenda.after(LOOK_EVERY / 4, move |world| world.await_service(began)),
         }
     }
@@ -149,7 +149,7 @@ impl World {
                 return Some("still lists dependencies (Q5)".into());
             }
             let status = validator.status();
-            if status.standing != Standing::Active || status.final_height <= outset || status.backlog > 0 {
+            if status.standing != ValidatorState::Active || status.final_height <= outset || status.backlog > 0 {
                 return Some(format!("waits for {}: {status:?}", self.trace.names(&[machine.who.machine])));
             }
             // X5: it would attest nothing, which goes unseen while five others do.

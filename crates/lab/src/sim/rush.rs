@@ -26,9 +26,9 @@ const PAYEES: ShardId = ShardId(1);
 /// L3: two liars in a row are borne for 2.5 and 5 s. Only the fares after this are judged.
 const GRACE: Duration = ms(10_000);
 /// So many of those, in percent, must have a receipt within a second.
-const LEAST_SERVED: usize = 95;
+const MIN_SERVED: usize = 95;
 /// X3: for a credit to land.
-const LONGEST_CREDIT: Duration = ms(25_000);
+const MAX_CREDIT: Duration = ms(25_000);
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -69,7 +69,7 @@ impl Plan {
         liars.extend((!trickles && rng.u8(..3) == 0).then(|| (PAYEES, 1, vec![Trick::RepeatCredits])));
         Some(Self {
             fares_per_second: if is_full { FULL_RATE } else { 100 },
-            length: if trickles { LONGEST_CREDIT + ms(5000) } else { GRACE + ms(3000) },
+            length: if trickles { MAX_CREDIT + ms(5000) } else { GRACE + ms(3000) },
             liars,
             skews_dates,
         })
@@ -187,15 +187,14 @@ impl World {
             let all = world.members(shard).filter_map(|it| it.validator()).map(|it| it.chain().tip().counts(peer));
             all.max_by_key(|counts| counts.sent + counts.received).unwrap_or_default()
         };
-        if self.now() + LONGEST_CREDIT <= end {
+        if self.now() + MAX_CREDIT <= end {
             let sent = counts(self, PAYERS, PAYEES).sent;
-            self.agenda.after(LONGEST_CREDIT, move |world| {
+            self.agenda.after(MAX_CREDIT, move |world| {
                 let landed = counts(world, PAYEES, PAYERS).received;
                 if landed < sent {
-                    world.checks.fail(
-                        "share",
-                        format!("{landed} credits have landed of {sent} that are {LONGEST_CREDIT:?} old"),
-                    );
+                    world
+                        .checks
+                        .fail("share", format!("{landed} credits have landed of {sent} that are {MAX_CREDIT:?} old"));
                 }
             });
             self.agenda.after(ms(1000), move |world| world.keep_expecting_credits(end));
@@ -204,7 +203,7 @@ impl World {
 
     fn judge_rush(&mut self) {
         let Rush { judged, served, .. } = self.rush;
-        if served * 100 < judged * LEAST_SERVED {
+        if served * 100 < judged * MIN_SERVED {
             self.checks.fail("share", format!("{served} of the last {judged} fares had a receipt within a second"));
         }
         // G4: a dry run, which needs a standby that governance has heard from.

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// Several times what the largest mix needs, so more means that messages are answering each other without end.
-const MOST_STEPS: u64 = 20_000_000;
+const MAX_STEPS: u64 = 20_000_000;
 
 pub struct World {
     pub mix: Mix,
@@ -102,8 +102,8 @@ impl World {
             self.step(event);
             watch(&mut self);
             steps += 1;
-            if steps > MOST_STEPS {
-                self.checks.fail("progress", format!("the run has not ended after {MOST_STEPS} steps"));
+            if steps > MAX_STEPS {
+                self.checks.fail("progress", format!("the run has not ended after {MAX_STEPS} steps"));
             }
         }
         self.checks.marks.read_books(&self.checks.truth);

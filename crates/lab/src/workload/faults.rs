@@ -3,7 +3,7 @@
 use super::table::{self, parse};
 use anyhow::{Result, anyhow, bail, ensure};
 use clap::ValueEnum;
-use protocol::{BACKING, SEATS, Seat, ShardId};
+use protocol::{SEATS, Seat, ShardId, WEAK_QUORUM};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::path::Path;
@@ -152,7 +152,7 @@ impl Fault {
         match self.action {
             Action::Replace => named * self.shards.list(count).len(),
             Action::AddShard => SEATS,
-            Action::Rescue => SEATS - BACKING,
+            Action::Rescue => SEATS - WEAK_QUORUM,
             _ => 0,
         }
     }

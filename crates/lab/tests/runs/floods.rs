@@ -4,7 +4,7 @@
 use crate::siege::{Load, Siege, seat};
 use fleet::{Derived, ValidatorId};
 use net::{Event, Links, Remote};
-use protocol::wire::{Agreement, CatchUp, PartId, PeerMessage, Relay, Reply, Request};
+use protocol::wire::{CatchUp, ConsensusMessage, PartId, PeerMessage, Relay, Reply, Request};
 use protocol::*;
 use std::collections::VecDeque;
 use std::io::Write;
@@ -14,7 +14,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, thread};
 
 /// A validator of this small network needs about a tenth of it.
-const MOST_MEMORY_MB: u64 = 400;
+const MAX_MEMORY_MB: u64 = 400;
 const FIRST_PART: PartId = PartId { height: Height(0), index: 0 };
 
 /// The leader at the start, and a follower.
@@ -98,7 +98,7 @@ fn assert_memory_stayed_bounded(siege: &Siege) {
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
         let megabytes = peak.trim().trim_end_matches(" kB").parse::<u64>().unwrap() / 1024;
         println!("{id} took at most {megabytes} MB");
-        assert!(megabytes < MOST_MEMORY_MB, "{id} took {megabytes} MB");
+        assert!(megabytes < MAX_MEMORY_MB, "{id} took {megabytes} MB");
     }
 }
 
@@ -167,12 +167,12 @@ fn riders_are_served_while_two_members_and_a_neighbour_flood_their_shard() {
         let (view, signatures) = (View(u64::MAX - number), signatures.clone());
         let statement = Statement { kind: Kind::Vote, epoch, view, block };
         let agreement = [
-            Agreement::ViewProof(ViewProof::Suspected { epoch, left: view, signatures: signatures.clone() }),
-            Agreement::Certificate(Certificate { statement, signatures }),
-            Agreement::Ballot(Ballot { statement, signature }),
-            Agreement::Suspect(Suspect { epoch, view, signature }),
-            Agreement::Suspect(Suspect { epoch, view: View(0), signature }),
-            Agreement::RollCall { nonce: [0; 16] },
+            ConsensusMessage::ViewProof(ViewProof::Suspected { epoch, left: view, signatures: signatures.clone() }),
+            ConsensusMessage::Certificate(Certificate { statement, signatures }),
+            ConsensusMessage::SignedStatement(SignedStatement { statement, signature }),
+            ConsensusMessage::Suspect(Suspect { epoch, view, signature }),
+            ConsensusMessage::Suspect(Suspect { epoch, view: View(0), signature }),
+            ConsensusMessage::RollCall { nonce: [0; 16] },
         ];
         let part = PartId { height: Height(number), index: 1 };
         let catch_up = [CatchUp::WantPart(FIRST_PART), CatchUp::WantPart(part), CatchUp::WantFinal { from }];
@@ -180,7 +180,7 @@ fn riders_are_served_while_two_members_and_a_neighbour_flood_their_shard() {
             PeerMessage::Forward(fares.iter().cloned().map(Entry::Transfer).collect()),
             PeerMessage::Relay(Relay::WantSlice { from: u64::MAX, known: epoch }),
         ];
-        agreement.map(PeerMessage::Agreement).into_iter().chain(catch_up.map(PeerMessage::CatchUp)).chain(others)
+        agreement.map(PeerMessage::Consensus).into_iter().chain(catch_up.map(PeerMessage::CatchUp)).chain(others)
     });
     let frames: Vec<_> = lies.map(|lie| codec::encode(&lie)).collect();
     let liars = [seat(5), seat(6), ValidatorId::Seated(ShardId(1), Seat::new(6))];

@@ -3,7 +3,7 @@
 use crate::rig::{LAB, Rig, assert_all_paid, expect_exit};
 use client::{Client, ReadToken, Subject};
 use fleet::{Accounts, Endpoints, Exit, Network, Plan, Supervisor, Tuning, ValidatorId};
-use protocol::wire::{Standing, Status};
+use protocol::wire::{Status, ValidatorState};
 use protocol::{Seat, ShardId};
 use rustix::process::Signal;
 use std::fs;
@@ -107,7 +107,9 @@ impl Siege {
     }
 
     pub fn wait_until_active(&self, id: ValidatorId) {
-        eventually(&format!("{id} takes part"), || self.status(id).is_some_and(|it| it.standing == Standing::Active));
+        eventually(&format!("{id} takes part"), || {
+            self.status(id).is_some_and(|it| it.standing == ValidatorState::Active)
+        });
     }
 
     pub fn log(&self, id: ValidatorId) -> String {

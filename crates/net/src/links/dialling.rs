@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 /// A closed port costs little to try, and a validator that is back should be reached at once.
-const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+const MAX_PAUSE: Duration = Duration::from_millis(100);
 /// A refusal costs both sides a whole handshake.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 
@@ -78,7 +78,7 @@ impl Links {
                 Ok(link) => self.adopt(link, key, Role::Validator),
                 Err(_) if !peer.links.is_empty() => {}
                 Err(why) => {
-                    let doubled = (2 * peer.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+                    let doubled = (2 * peer.pause).clamp(FIRST_PAUSE, MAX_PAUSE);
                     peer.back_off(if why.is_refusal() { PAUSE_AFTER_REFUSAL } else { doubled });
                     peer.waiting = Vec::new();
                     self.notices.push_back(Event::Down(Remote::Validator(key), why));

@@ -45,7 +45,7 @@ impl Counters {
         match output {
             Output::Reply(_, Reply::Settled { settlements, .. }) => self.receipts += settlements.len() as u64,
             Output::Reply(_, Reply::NotTaken { why, .. }) => self.refusals[reason(why)] += 1,
-            Output::Event(Event::Agreement(Note::Caught(_) | Note::CaughtForging(..))) => self.liars += 1,
+            Output::Event(Event::Consensus(Note::Caught(_) | Note::CaughtForging(..))) => self.liars += 1,
             Output::Write(..) if self.unsynced_since.is_none() => self.unsynced_since = Some(Instant::now()),
             _ => {}
         }

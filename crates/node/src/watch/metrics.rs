@@ -3,12 +3,12 @@
 use super::counters::{Counters, REASONS};
 use governance::{Governance, Verdict};
 use monitor::Sheet;
-use protocol::wire::{Standing, Status};
+use protocol::wire::{Status, ValidatorState};
 use protocol::{Committee, Seat, ShardId, Time};
 use validator::Validator;
 
-const STANDINGS: [Standing; 8] = {
-    use Standing::*;
+const STANDINGS: [ValidatorState; 8] = {
+    use ValidatorState::*;
     [Asking, CatchingUp, Recovering, Active, Unseated, Standby, Halted, InDoubt]
 };
 
@@ -33,7 +33,7 @@ struct Governing {
 impl Vitals {
     pub fn take(validator: &Validator, counters: &Counters) -> Self {
         let status = validator.status();
-        let state = validator.chain().governance().filter(|_| status.standing == Standing::Active);
+        let state = validator.chain().governance().filter(|_| status.standing == ValidatorState::Active);
         let governing = state.map(|state| Governing::of(state));
         Self { status, counters: counters.clone(), governing }
     }
@@ -41,7 +41,7 @@ impl Vitals {
     pub fn write(&self, sheet: &mut Sheet) {
         let standings = STANDINGS.map(|standing| (standing.word(), f64::from(standing == self.status.standing)));
         sheet.gauges("ridgeline_standing", "1 for what the validator is now", "standing", standings);
-        if self.status.standing != Standing::Standby {
+        if self.status.standing != ValidatorState::Standby {
             sheet.label_all("shard", self.status.shard);
             self.write_agreement(sheet);
             self.write_work(sheet);

@@ -9,7 +9,7 @@ use crate::Waker;
 use counters::Counters;
 use metrics::Vitals;
 use monitor::{Sheet, Subject};
-use protocol::wire::Standing;
+use protocol::wire::ValidatorState;
 use protocol::{Moment, Now, Time};
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 use validator::{Core, Input, Output, Validator};
 
-const MOST_QUESTIONS: usize = 16;
+const MAX_QUESTIONS: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Q4: as old as a header that a client refuses.
 const STALE_AFTER: Duration = Duration::from_secs(10);
@@ -44,7 +44,7 @@ impl Watch {
     }
 
     pub fn attach(&self, validator: Validator, waker: Waker) -> Watched {
-        let (ask, questions) = sync_channel(MOST_QUESTIONS);
+        let (ask, questions) = sync_channel(MAX_QUESTIONS);
         assert!(self.asking.set((ask, waker)).is_ok(), "a process has one validator");
         Watched { validator, counters: Counters::new(), questions }
     }
@@ -73,16 +73,18 @@ impl Subject for Watch {
         let now = Time::from(SystemTime::now());
         let age = now.since(status.final_time);
         match status.standing {
-            Standing::Standby => Ok(()),
-            Standing::Active | Standing::Unseated if status.final_height.0 == 0 => Err("no block is final yet".into()),
-            Standing::Active | Standing::Unseated if age > STALE_AFTER => {
+            ValidatorState::Standby => Ok(()),
+            ValidatorState::Active | ValidatorState::Unseated if status.final_height.0 == 0 => {
+                Err("no block is final yet".into())
+            }
+            ValidatorState::Active | ValidatorState::Unseated if age > STALE_AFTER => {
                 Err(format!("its last final block is {} s old", age.as_secs()))
             }
-            Standing::Active | Standing::Unseated if status.final_time.is_in_future(now) => Err(format!(
+            ValidatorState::Active | ValidatorState::Unseated if status.final_time.is_in_future(now) => Err(format!(
                 "its last final block is dated {} s ahead of its clock",
                 status.final_time.since(now).as_secs()
             )),
-            Standing::Active | Standing::Unseated => Ok(()),
+            ValidatorState::Active | ValidatorState::Unseated => Ok(()),
             other => Err(format!("it is {}", other.word())),
         }
     }

@@ -1,7 +1,7 @@
 //! R3, N3: what a validator makes of a disk whose old records are harmed, and of the snapshot that it starts from.
 
 use chain::Chain;
-use protocol::wire::{Archived, Request, Standing};
+use protocol::wire::{Archived, Request, ValidatorState};
 use protocol::{AlreadyChecked, Amount, Genesis, Hash, Height, Moment, Now, Opening, Seat, ShardId, Zip215, fixtures};
 use ridgeline_node::{Error, Recovered, format, recover};
 use std::io;
@@ -62,7 +62,7 @@ fn finalize_a_block(chain: &mut Chain) {
     chain.finalize(&certificate.verify(chain.committee(), &AlreadyChecked).unwrap());
 }
 
-fn standing(disk: impl Disk) -> Result<Standing, String> {
+fn standing(disk: impl Disk) -> Result<ValidatorState, String> {
     start(disk).map(|(validator, _)| validator.status().standing).map_err(|why| why.to_string())
 }
 
@@ -70,22 +70,22 @@ fn standing(disk: impl Disk) -> Result<Standing, String> {
 fn a_flipped_bit_in_an_old_batch_does_not_cost_a_validator_its_vote() {
     let disk = used_disk();
     disk.flip_bit(OLDEST, 3 * 8 * PAGE_BYTES as u64 + 800);
-    assert_eq!(standing(disk), Ok(Standing::Asking));
+    assert_eq!(standing(disk), Ok(ValidatorState::Asking));
 }
 
 #[test]
 fn a_missing_oldest_segment_does_not_cost_a_validator_its_vote() {
     let disk = used_disk();
     disk.remove(OLDEST).unwrap();
-    assert_eq!(standing(disk), Ok(Standing::Asking));
+    assert_eq!(standing(disk), Ok(ValidatorState::Asking));
 }
 
 #[test]
 fn control_a_missing_newest_segment_does() {
     let disk = used_disk();
-    assert_eq!(standing(disk.copy()), Ok(Standing::Asking));
+    assert_eq!(standing(disk.copy()), Ok(ValidatorState::Asking));
     disk.remove(NEWEST).unwrap();
-    assert_eq!(standing(disk), Ok(Standing::Recovering));
+    assert_eq!(standing(disk), Ok(ValidatorState::Recovering));
 }
 
 #[test]
@@ -94,17 +94,17 @@ fn control_so_does_an_older_copy_of_the_newest_segments_pages() {
     let (file, mut page) = (disk.open(NEWEST).unwrap(), [Page::ZERO]);
     file.read(1, &mut page).unwrap();
     file.write(7, &page).unwrap();
-    assert_eq!(standing(disk), Ok(Standing::Recovering));
+    assert_eq!(standing(disk), Ok(ValidatorState::Recovering));
 }
 
 #[test]
 fn a_bad_sector_in_an_old_batch_does_not_keep_a_validator_from_starting() {
-    assert_eq!(standing(BadSector { inner: used_disk(), file: OLDEST, page: 3 }), Ok(Standing::Asking));
+    assert_eq!(standing(BadSector { inner: used_disk(), file: OLDEST, page: 3 }), Ok(ValidatorState::Asking));
 }
 
 #[test]
 fn nor_does_one_where_no_batch_can_have_been_written_yet() {
-    assert_eq!(standing(BadSector { inner: used_disk(), file: SPARE, page: 3 }), Ok(Standing::Asking));
+    assert_eq!(standing(BadSector { inner: used_disk(), file: SPARE, page: 3 }), Ok(ValidatorState::Asking));
 }
 
 #[test]

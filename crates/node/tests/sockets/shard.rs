@@ -2,7 +2,7 @@
 
 use client::{Client, Payment, ReadToken};
 use protocol::fixtures::{self, access_key, address, wallet};
-use protocol::wire::{Standing, Status};
+use protocol::wire::{Status, ValidatorState};
 use protocol::{Amount, Genesis, Member, Placement, SEATS, Seat, ShardId, Time};
 use ridgeline_node::{DATA_FOLDER, Error, NodeConfig, Options, Waker};
 use std::net::{Ipv4Addr, TcpListener};
@@ -144,7 +144,7 @@ impl Shard {
 
     /// How many rejoins there have been, once this seat takes part.
     pub async fn epoch_when_active(&self, seat: usize) -> u64 {
-        self.status_when(seat, |status| status.standing == Standing::Active).await.leadership.epoch.0
+        self.status_when(seat, |status| status.standing == ValidatorState::Active).await.leadership.epoch.0
     }
 }
 

@@ -157,7 +157,7 @@ pub struct Leadership {
 /// What a validator may do, by the restart rules.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum Standing {
+pub enum ValidatorState {
     /// R1: waiting to hear what its peers have seen it sign.
     Asking,
     /// R2: its disk is intact, and it is fetching what it missed.
@@ -175,7 +175,7 @@ pub enum Standing {
     InDoubt,
 }
 
-impl Standing {
+impl ValidatorState {
     pub fn word(self) -> &'static str {
         match self {
             Self::Asking => "asking",
@@ -197,7 +197,7 @@ pub struct Status {
     pub process: Process,
     pub shard: ShardId,
     pub seat: Option<Seat>,
-    pub standing: Standing,
+    pub standing: ValidatorState,
     pub leadership: Leadership,
     pub final_height: Height,
     pub final_time: Time,
@@ -219,6 +219,6 @@ pub struct Status {
 impl Status {
     /// Whether it takes part in agreement, and has a final header to answer reads with.
     pub fn is_ready(&self) -> bool {
-        self.standing == Standing::Active && self.final_height > Height(0)
+        self.standing == ValidatorState::Active && self.final_height > Height(0)
     }
 }

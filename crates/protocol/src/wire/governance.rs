@@ -5,7 +5,7 @@ use crate::{Bulletin, Epoch, Introduction, ShardId, SignedHealth};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Oversight {
+pub enum Membership {
     /// G4: to a validator of governance, best to its leader.
     Health(Box<SignedHealth>),
     /// The answer to that.

@@ -6,9 +6,9 @@ mod governance;
 mod peer;
 
 pub use archived::Archived;
-pub use client::{Leadership, Refusal, Reply, Request, Standing, Status};
-pub use governance::Oversight;
-pub use peer::{Agreement, CatchUp, Heartbeat, MusterAnswer, PeerMessage, Proposal, Relay, RollAnswer, Word};
+pub use client::{Leadership, Refusal, Reply, Request, Status, ValidatorState};
+pub use governance::Membership;
+pub use peer::{CatchUp, ConsensusMessage, Heartbeat, MusterAnswer, PeerMessage, Proposal, Relay, RollAnswer, Word};
 
 use crate::{Block, Certificate, Height};
 use borsh::{BorshDeserialize, BorshSerialize};

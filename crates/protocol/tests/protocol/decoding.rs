@@ -3,7 +3,7 @@
 use crate::samples::{self, PEER, committee};
 use crate::vectors::{peer_messages, replies, requests};
 use borsh::{BorshDeserialize, BorshSerialize};
-use ridgeline_protocol::wire::{Agreement, PeerMessage, Relay, Reply, Request};
+use ridgeline_protocol::wire::{ConsensusMessage, PeerMessage, Relay, Reply, Request};
 use ridgeline_protocol::*;
 
 const MUTANTS_PER_SAMPLE: usize = 2000;
@@ -82,15 +82,15 @@ fn replies_from_a_liar() {
 fn messages_from_a_lying_peer() {
     let (committee, origin) = (committee(0), samples::genesis().origin(samples::SHARD));
     fuzz(peer_messages(), |message| match message {
-        PeerMessage::Agreement(Agreement::Proposal(proposal)) => _ = proposal.block.header.parent_id(),
-        PeerMessage::Agreement(Agreement::Certificate(certificate)) => {
+        PeerMessage::Consensus(ConsensusMessage::Proposal(proposal)) => _ = proposal.block.header.parent_id(),
+        PeerMessage::Consensus(ConsensusMessage::Certificate(certificate)) => {
             _ = (committee.leader(certificate.statement.view), certificate.checks(&committee));
         }
-        PeerMessage::Agreement(Agreement::ViewProof(proof)) => {
+        PeerMessage::Consensus(ConsensusMessage::ViewProof(proof)) => {
             _ = (proof.view(), proof.verify(&committee, &AlreadyChecked))
         }
-        PeerMessage::Agreement(Agreement::Report(report)) => _ = report.checks(&committee, origin),
-        PeerMessage::Agreement(Agreement::Equivocation(proof)) => _ = proof.verify(&committee, &AlreadyChecked),
+        PeerMessage::Consensus(ConsensusMessage::Report(report)) => _ = report.checks(&committee, origin),
+        PeerMessage::Consensus(ConsensusMessage::Equivocation(proof)) => _ = proof.verify(&committee, &AlreadyChecked),
         PeerMessage::Relay(Relay::Slice(slice)) => _ = (slice.span(), slice.checks(PEER, &committee)),
         _ => {}
     });

@@ -40,8 +40,8 @@ fn the_largest_slices_fit_a_block() {
     let mut closed = ClosedExpiries::default();
     (0..1000).map(|it| Time(it * 1_000_000_000)).for_each(|time| closed.close(time..=time, time));
     let parcels = [
-        Parcel::Accounts(vec![(fixtures::address(0), Amount(1)); Parcel::MOST_ACCOUNTS]),
-        Parcel::Memory(vec![samples::settlement(); Parcel::MOST_SETTLEMENTS]),
+        Parcel::Accounts(vec![(fixtures::address(0), Amount(1)); Parcel::MAX_ACCOUNTS]),
+        Parcel::Memory(vec![samples::settlement(); Parcel::MAX_SETTLEMENTS]),
         Parcel::Title { closed, steady_time: Time(0), buckets: vec![(Bucket::new(0), owners); 1024] },
     ];
     // Ten times Tollway's shards, with all the standbys and access keys that governance lists, and no two buckets alike.

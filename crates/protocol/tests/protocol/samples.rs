@@ -128,7 +128,7 @@ pub fn statement(kind: Kind, view: u64) -> Statement {
     Statement { kind, epoch: Epoch(0), view: View(view), block: header().id() }
 }
 
-pub fn ballot(kind: Kind) -> Ballot {
+pub fn ballot(kind: Kind) -> SignedStatement {
     statement(kind, 2).sign(&committee(0).scope, &key(2))
 }
 

@@ -4,7 +4,7 @@
 use crate::outbox::Outbox;
 use chain::Chain;
 use protocol::wire::{CatchUp, FinalRun, PeerMessage, Word};
-use protocol::{BACKING, BlockId, Certificate, Committee, Moment, PublicKey};
+use protocol::{BlockId, Certificate, Committee, Moment, PublicKey, WEAK_QUORUM};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -61,7 +61,7 @@ impl Inquiry {
             if question.doubted.block() == block {
                 question.holders.insert(from);
             }
-            successors.keys().iter().filter(|key| question.holders.contains(key)).count() >= BACKING
+            successors.keys().iter().filter(|key| question.holders.contains(key)).count() >= WEAK_QUORUM
         };
         self.0.extract_if(.., is_confirmed).map(|(_, question)| question.doubted).collect()
     }

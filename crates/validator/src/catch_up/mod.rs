@@ -8,15 +8,15 @@ mod waking;
 pub use inquiry::{Doubted, word_on};
 
 use crate::Event;
-use crate::block_tree::BlockTree;
 use crate::outbox::Outbox;
+use crate::storage::block_tree::BlockTree;
 use chain::{BadSnapshot, Chain, Restore};
 use consensus::{Blocks, Replica};
 use inquiry::Inquiry;
 use protocol::wire::{self, FinalRun, PartId, PeerMessage, SnapshotPart};
 use protocol::{
-    BACKING, Block, BlockId, Committee, Directory, FAULTS, Height, Moment, Now, PublicKey, SEATS, Seat, ShardId,
-    Verifier, WINDOW, codec,
+    Block, BlockId, Committee, Directory, FAULTS, Height, Moment, Now, PublicKey, SEATS, Seat, ShardId, Verifier,
+    WEAK_QUORUM, WINDOW, codec,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ use std::time::Duration;
 use straggling::Straggling;
 
 /// A block further above the tip than this is reached from below, by final runs.
-const LONGEST_BRANCH: u64 = 4 * WINDOW as u64;
+const MAX_BRANCH: u64 = 4 * WINDOW as u64;
 /// A peer's word that it is ahead counts only if the leader has not brought us there within this time.
 const HEARSAY_DELAY: Duration = Duration::from_millis(150);
 /// A working shard makes a block every second (L1). Only when agreement has brought us none for longer than that is the
@@ -37,7 +37,7 @@ const UNREACHABLE_PAUSE: Duration = Duration::from_millis(50);
 const PARTS_IN_FLIGHT: u32 = 4;
 /// An honest peer sends this fast, some 8 MB a second, unless the network is slow. One that does not loses its turn.
 const FAIR_PACE_PER_BYTE: Duration = Duration::from_nanos(125);
-const MOST_SLOWDOWNS: u32 = 12;
+const MAX_SLOWDOWNS: u32 = 12;
 /// Long enough to hear it from every peer, while two keep us waiting.
 const GONE_BELIEVED_FOR: Duration = Duration::from_secs(10);
 /// With a tip that has not moved for this long, every peer has been asked for blocks, and a snapshot wastes nothing.
@@ -167,7 +167,7 @@ impl CatchUp {
     ) {
         let tip = blocks.tip().height;
         self.deadline = Moment::NEVER;
-        self.wanted = blocks.wanted().filter(|wanted| wanted.height.0 <= tip.0 + LONGEST_BRANCH);
+        self.wanted = blocks.wanted().filter(|wanted| wanted.height.0 <= tip.0 + MAX_BRANCH);
         if blocks.is_paused() {
             return;
         }
@@ -186,7 +186,7 @@ impl CatchUp {
         let is_outsider = replica.seat().is_none()
             || contacts.committee.epoch > replica.committee().epoch
             || Seat::all().any(|seat| contacts.is_newcomer(seat, replica));
-        let certain = blocks.wanted() != self.wanted || replica.known_final().0 > tip.0 + LONGEST_BRANCH || is_outsider;
+        let certain = blocks.wanted() != self.wanted || replica.known_final().0 > tip.0 + MAX_BRANCH || is_outsider;
         let from = match self.hearsay {
             _ if certain || self.snapshot.is_some() || !blocks.chain().has_state() => now,
             Some((_, believed_at)) => {
@@ -231,7 +231,7 @@ impl CatchUp {
             return self.parts.due;
         }
         if let Some(Fetch::Parts { .. }) = self.snapshot.take() {
-            self.slowdowns = MOST_SLOWDOWNS.min(self.slowdowns + 1);
+            self.slowdowns = MAX_SLOWDOWNS.min(self.slowdowns + 1);
         }
         // One peer's word could be a lie that costs us a whole snapshot. But in a stalled shard, fewer than three may
         // be left who are ahead of us (G5), as in a muster (R6). And nobody marks governance, or any shard while governance is down.
@@ -430,7 +430,8 @@ impl CatchUp {
         if let Some(seat) = committee.seat_of(&from) {
             self.offers[seat.index()] = Some((from, block));
         }
-        Seat::all().filter(|&seat| self.offers[seat.index()] == Some((committee.key(seat), block))).count() >= BACKING
+        Seat::all().filter(|&seat| self.offers[seat.index()] == Some((committee.key(seat), block))).count()
+            >= WEAK_QUORUM
     }
 
     pub fn deadline(&self) -> Moment {

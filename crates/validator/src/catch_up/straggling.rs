@@ -7,7 +7,7 @@ use super::waking::Waking;
 use crate::{Crowding, Restraint};
 use chain::Executed;
 use consensus::Replica;
-use protocol::wire::Agreement;
+use protocol::wire::ConsensusMessage;
 use protocol::{Height, Moment, Now, PublicKey, WINDOW};
 use std::time::Duration;
 
@@ -18,15 +18,15 @@ const TIME_BEHIND: Duration = Duration::from_millis(350);
 const OVERSLEPT: Duration = Duration::from_millis(150);
 /// Peers tell their heights once a second.
 const MOVING_FOR: Duration = Duration::from_millis(1500);
-const LONGEST_FIRST_REST: Duration = Duration::from_secs(3);
+const MAX_FIRST_REST: Duration = Duration::from_secs(3);
 /// At their longest, these rests are about fifteen times as long as the work.
 const REST_PER_BYTE_OF_BLOCKS: Duration = Duration::from_nanos(2000);
 const REST_PER_BYTE_OF_SNAPSHOT: Duration = Duration::from_nanos(400);
-const LONGEST_REST_AFTER_PARTS: Duration = Duration::from_millis(500);
+const MAX_REST_AFTER_PARTS: Duration = Duration::from_millis(500);
 /// We skim blocks at least this many times as fast as they were made, which costs about as much as voting on them would...
-const LEAST_SPEED: f64 = 3.0;
+const MIN_SPEED: f64 = 3.0;
 /// ...or this many if our disk was lost, since a shard that came to need us could then no longer let us in (R4)...
-const LEAST_SPEED_RECOVERING: f64 = 4.0;
+const MIN_SPEED_RECOVERING: f64 = 4.0;
 /// ...and once more for each such span that we are behind.
 const LAG_PER_SPEED: Duration = Duration::from_secs(60);
 
@@ -69,7 +69,7 @@ impl Straggling {
             self.rests_until = Moment(0);
         } else if !was_straggler && !is_fetching {
             // Those who come back together should not all begin together. Their heights are as good as dice.
-            let longest = self.restraint.rest(LONGEST_FIRST_REST.min(lag / 8));
+            let longest = self.restraint.rest(MAX_FIRST_REST.min(lag / 8));
             self.rests_until = now.moment + longest * (shard_at.0 % 16) as u32 / 16;
         }
     }
@@ -99,13 +99,13 @@ impl Straggling {
 
     /// Whether agreement is spared a message, because we are too far behind for it to be of any use.
     /// `leader` is its sender, if that leads.
-    pub fn ignores(&mut self, message: &Agreement, leader: Option<PublicKey>, now: Now) -> bool {
+    pub fn ignores(&mut self, message: &ConsensusMessage, leader: Option<PublicKey>, now: Now) -> bool {
         self.notice_waking(now.moment);
         let is_past = |height| self.is_straggler && self.is_long_past(height);
         let is_useless = match message {
-            Agreement::Proposal(proposal) => is_past(proposal.block.header.height),
-            Agreement::Certificate(certificate) if certificate.is_final() => is_past(certificate.block().height),
-            Agreement::Certificate(lock) => is_past(lock.block().height) || self.holds_back(now.moment),
+            ConsensusMessage::Proposal(proposal) => is_past(proposal.block.header.height),
+            ConsensusMessage::Certificate(certificate) if certificate.is_final() => is_past(certificate.block().height),
+            ConsensusMessage::Certificate(lock) => is_past(lock.block().height) || self.holds_back(now.moment),
             _ => false,
         };
         is_useless || leader.is_some_and(|leader| self.waking.takes(leader, message, now))
@@ -143,7 +143,7 @@ impl Straggling {
         asked_at: Moment,
         now: Moment,
     ) {
-        let least = if self.is_recovering { LEAST_SPEED_RECOVERING } else { LEAST_SPEED };
+        let least = if self.is_recovering { MIN_SPEED_RECOVERING } else { MIN_SPEED };
         // On a machine that is full even so, half of that.
         let least = least / (1.0 + self.crowding.map_or(0.0, Crowding::excess));
         let speed = least + lag.div_duration_f64(LAG_PER_SPEED);
@@ -159,7 +159,7 @@ impl Straggling {
         let rest = self.restraint.rest(REST_PER_BYTE_OF_SNAPSHOT.mul_f64(bytes as f64));
         // A liar that sends parts unasked must not have us rest for them all.
         let before = self.rests_until.max(now);
-        self.rests_until = (before + rest).min(now + LONGEST_REST_AFTER_PARTS).max(before);
+        self.rests_until = (before + rest).min(now + MAX_REST_AFTER_PARTS).max(before);
         self.rests_until.since(before)
     }
 

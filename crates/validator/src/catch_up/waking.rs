@@ -1,7 +1,7 @@
 //! L4: after a pause, the leader's link holds all that we missed. Verifying and voting on that would be wasted, so it is
 //! sifted first: the newest final certificate stands for all below it. See `journal/catching-up.md`.
 
-use protocol::wire::Agreement;
+use protocol::wire::ConsensusMessage;
 use protocol::{Moment, Now, PublicKey, Statement, WINDOW};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,14 +13,14 @@ const SETTLING: Duration = Duration::from_millis(20);
 const SPREAD: Duration = Duration::from_millis(60);
 /// To a clock that is ahead, every proposal is stale.
 const LONGEST: Duration = Duration::from_secs(1);
-const MOST_KEPT: usize = 4 * WINDOW;
+const MAX_KEPT: usize = 4 * WINDOW;
 
 #[derive(Default)]
 pub struct Waking {
     until: Moment,
     latest: Moment,
     settling: Duration,
-    kept: VecDeque<(PublicKey, Agreement)>,
+    kept: VecDeque<(PublicKey, ConsensusMessage)>,
 }
 
 impl Waking {
@@ -38,25 +38,25 @@ impl Waking {
     }
 
     /// Says whether it has taken this message of the leader's, which agreement then hears later or never.
-    pub fn takes(&mut self, leader: PublicKey, message: &Agreement, now: Now) -> bool {
+    pub fn takes(&mut self, leader: PublicKey, message: &ConsensusMessage, now: Now) -> bool {
         let Some(new) = statement(message).filter(|_| self.goes_on(now.moment)) else { return false };
-        let is_passed = |old: &Agreement| {
+        let is_passed = |old: &ConsensusMessage| {
             statement(old).is_some_and(|old| old.epoch == new.epoch && old.block.height <= new.block.height)
         };
         match message {
-            Agreement::Certificate(it) if it.is_final() => self.kept.retain(|(_, old)| !is_passed(old)),
-            Agreement::Proposal(it) if now.time.since(it.block.header.time) > STALE => {
+            ConsensusMessage::Certificate(it) if it.is_final() => self.kept.retain(|(_, old)| !is_passed(old)),
+            ConsensusMessage::Proposal(it) if now.time.since(it.block.header.time) > STALE => {
                 self.until = self.latest.min(now.moment + self.settling);
             }
             _ => {}
         }
-        self.kept.drain(..(self.kept.len() + 1).saturating_sub(MOST_KEPT));
+        self.kept.drain(..(self.kept.len() + 1).saturating_sub(MAX_KEPT));
         self.kept.push_back((leader, message.clone()));
         true
     }
 
     /// What is left for agreement to hear, once it is over.
-    pub fn release(&mut self, now: Moment) -> Option<(PublicKey, Agreement)> {
+    pub fn release(&mut self, now: Moment) -> Option<(PublicKey, ConsensusMessage)> {
         self.kept.pop_front_if(|_| now >= self.until)
     }
 
@@ -65,10 +65,10 @@ impl Waking {
     }
 }
 
-fn statement(message: &Agreement) -> Option<Statement> {
+fn statement(message: &ConsensusMessage) -> Option<Statement> {
     match message {
-        Agreement::Proposal(proposal) => Some(proposal.ballot.statement),
-        Agreement::Certificate(certificate) => Some(certificate.statement),
+        ConsensusMessage::Proposal(proposal) => Some(proposal.ballot.statement),
+        ConsensusMessage::Certificate(certificate) => Some(certificate.statement),
         _ => None,
     }
 }

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// While this many headers wait for signatures, no slice is made of another.
-const MOST_ROUNDS: usize = 32;
+const MAX_ROUNDS: usize = 32;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// Its slices are then lost, as they might be on a link (X3).
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
@@ -61,7 +61,7 @@ impl Attesting {
     }
 
     pub fn has_room(&self, chain: &Chain) -> bool {
-        self.rounds.len() < MOST_ROUNDS || self.covers_tip(chain)
+        self.rounds.len() < MAX_ROUNDS || self.covers_tip(chain)
     }
 
     pub fn waiting_for(&self, receiver: PublicKey) -> usize {
@@ -85,7 +85,7 @@ impl Attesting {
 
     pub fn on_request(&mut self, from: PublicKey, attestation: Attestation) {
         let asked = self.asked.entry(from).or_default();
-        if asked.len() < MOST_ROUNDS && !asked.contains(&attestation) {
+        if asked.len() < MAX_ROUNDS && !asked.contains(&attestation) {
             asked.push(attestation);
         }
     }

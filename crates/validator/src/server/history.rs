@@ -1,15 +1,14 @@
 //! Final blocks for those who ask: the latest from memory, and older ones from the log on disk.
 
-use crate::pieces::Piece;
-use crate::replay::Stored;
+use crate::storage::RUN_BYTES;
+use crate::storage::pieces::Piece;
+use crate::storage::record::Stored;
 use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
 use protocol::{Block, BlockId, Certificate, Height, codec};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-const LEAST_RECENT_BLOCKS: usize = 16;
-/// A run is no longer than this, unless its first certificate is further on.
-pub const RUN_BYTES: usize = 256 << 10;
+const MIN_RECENT_BLOCKS: usize = 16;
 
 #[derive(Default)]
 pub struct Recent {
@@ -41,7 +40,7 @@ impl Recent {
     /// Drops the oldest, but none that the log could not serve yet.
     pub fn trim(&mut self, on_disk: Height) {
         while self.bytes > self.most_bytes
-            && self.blocks.len() > LEAST_RECENT_BLOCKS
+            && self.blocks.len() > MIN_RECENT_BLOCKS
             && self.blocks[0].block.header.height <= on_disk
         {
             self.bytes -= self.blocks.pop_front().expect("there are several").bytes;
@@ -172,7 +171,7 @@ pub fn run_in_records(records: &[Vec<u8>], from: Height) -> Result<FinalRun, NoR
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::server::Holdings;
+    use crate::storage::holdings::Holdings;
     use protocol::{Header, fixtures};
 
     fn piece(first: u64, last: u64, certified: u64) -> Piece {

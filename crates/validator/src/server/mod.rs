@@ -2,20 +2,18 @@
 //! queued and paced, so that however much is asked, voting goes on.
 
 mod history;
-mod holdings;
 mod shelf;
 
-pub use history::RUN_BYTES;
-pub use holdings::Holdings;
-
-use crate::block_tree::BlockTree;
 use crate::outbox::Outbox;
+use crate::storage::RUN_BYTES;
+use crate::storage::block_tree::BlockTree;
+use crate::storage::holdings::Holdings;
 use crate::{ClientId, Output, ReadId};
 use chain::{Chain, Finalized};
 use consensus::Blocks;
 use history::{NoRun, Recent, Splice};
 use protocol::wire::{
-    Agreement, CatchUp, FinalRun, MAX_FRAME_BYTES, PartId, PeerMessage, Refusal, Reply, SnapshotPart,
+    CatchUp, ConsensusMessage, FinalRun, MAX_FRAME_BYTES, PartId, PeerMessage, Refusal, Reply, SnapshotPart,
 };
 use protocol::{BlockId, Certificate, Height, Moment, PublicKey, codec};
 use shelf::Shelf;
@@ -26,11 +24,11 @@ use std::time::Duration;
 const PAUSE_PER_BYTE: Duration = Duration::from_nanos(8);
 const BURST: Duration = Duration::from_millis(2);
 /// Of each lane, as are the reads.
-const MOST_JOBS: usize = 256;
-const MOST_JOBS_OF_ONE: usize = 16;
-const MOST_LOG_READS: usize = 4;
+const MAX_JOBS: usize = 256;
+const MAX_JOBS_OF_ONE: usize = 16;
+const MAX_LOG_READS: usize = 4;
 /// Room for the longest run, and for the abandoned blocks that dozens of failed views may have left in between.
-const LONGEST_READ_BYTES: usize = 16 * MAX_FRAME_BYTES;
+const MAX_READ_BYTES: usize = 16 * MAX_FRAME_BYTES;
 const BRANCH_BYTES: usize = 1 << 20;
 /// Taking a snapshot and cutting it into parts costs about as much as sending this.
 const NEW_SNAPSHOT_BYTES: usize = 2 << 20;
@@ -100,7 +98,7 @@ impl Server {
 
     pub fn ask(&mut self, asker: Asker, want: Want, out: &mut Outbox) {
         let jobs = &mut self.lanes[asker.lane()].jobs;
-        if jobs.len() >= MOST_JOBS || jobs.iter().filter(|(other, _)| other.is(asker)).count() >= MOST_JOBS_OF_ONE {
+        if jobs.len() >= MAX_JOBS || jobs.iter().filter(|(other, _)| other.is(asker)).count() >= MAX_JOBS_OF_ONE {
             return asker.refuse(Refusal::Busy, out);
         }
         jobs.push_back((asker, want));
@@ -177,11 +175,11 @@ impl Server {
         if from > blocks.tip().height {
             let early = &mut self.lanes[asker.lane()].early;
             early.retain(|(other, _)| !other.is(asker));
-            early.drain(..(early.len() + 1).saturating_sub(MOST_JOBS));
+            early.drain(..(early.len() + 1).saturating_sub(MAX_JOBS));
             early.push((asker, from));
         } else if let Some(run) = self.recent.run(from) {
             return asker.give_run(run, out);
-        } else if readers.clone().count() >= MOST_LOG_READS || readers.any(|other| other.is(asker)) {
+        } else if readers.clone().count() >= MAX_LOG_READS || readers.any(|other| other.is(asker)) {
             asker.refuse(Refusal::Busy, out);
         } else {
             self.read_log(Reading { asker, splice: Splice::new(from), max_bytes: RUN_BYTES }, out);
@@ -210,7 +208,7 @@ impl Server {
         } else {
             match history::run_in_records(records, from) {
                 Ok(run) => splice.add_run(run),
-                Err(NoRun::EndsTooSoon) if was_cut_short && max_bytes < LONGEST_READ_BYTES => {
+                Err(NoRun::EndsTooSoon) if was_cut_short && max_bytes < MAX_READ_BYTES => {
                     return self.read_on(Reading { asker, splice, max_bytes: 4 * max_bytes }, out);
                 }
                 Err(_) => {}
@@ -230,7 +228,7 @@ impl Server {
             // L4: we may have it from a snapshot, and be the only honest validator who does. Those who committed to
             // its block still hold that block, and lack only the certificate.
             if let (Asker::Peer { key, is_member: true }, Some(certificate)) = (asker, newest) {
-                out.send(key, PeerMessage::Agreement(Agreement::Certificate(certificate.clone())));
+                out.send(key, PeerMessage::Consensus(ConsensusMessage::Certificate(certificate.clone())));
             }
             asker.refuse(Refusal::Gone, out);
         }
@@ -269,7 +267,7 @@ impl Server {
 
     fn read_part(&mut self, asker: Asker, part: PartId, out: &mut Outbox) -> usize {
         let mut readers = self.reading_parts.values().map(|&(other, _)| other).filter(|it| it.lane() == asker.lane());
-        if readers.clone().count() >= MOST_LOG_READS || readers.any(|other| other.is(asker)) {
+        if readers.clone().count() >= MAX_LOG_READS || readers.any(|other| other.is(asker)) {
             asker.refuse(Refusal::Busy, out);
             return 0;
         }

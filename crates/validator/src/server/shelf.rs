@@ -8,11 +8,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// Each asker holds one at most, so two liars cannot hold them all.
-const MOST_HEIGHTS: usize = FAULTS + 1;
+const MAX_HEIGHTS: usize = FAULTS + 1;
 const FRESH: Duration = Duration::from_millis(500);
 const IDLE: Duration = Duration::from_secs(5);
 /// One that is this old makes room for a new one, even if it is in use.
-const LONGEST_CLAIM: Duration = Duration::from_secs(60);
+const MAX_CLAIM: Duration = Duration::from_secs(60);
 
 /// Oldest first.
 #[derive(Default)]
@@ -32,7 +32,7 @@ impl Shelf {
         let fresh = newest(self).filter(|&(_, taken_at)| now.since(taken_at) < FRESH);
         self.forget(to);
         if fresh.is_none() && self.is_full() {
-            self.0.retain(|loan| now.since(loan.used_at) < FRESH * 2 && now.since(loan.taken_at) < LONGEST_CLAIM);
+            self.0.retain(|loan| now.since(loan.used_at) < FRESH * 2 && now.since(loan.taken_at) < MAX_CLAIM);
         }
         let taken = (fresh.is_none() && !self.is_full()).then(|| chain.snapshot()).flatten();
         let is_new = taken.is_some();
@@ -42,7 +42,7 @@ impl Shelf {
     }
 
     fn is_full(&self) -> bool {
-        self.0.iter().map(|loan| loan.snapshot.height()).collect::<BTreeSet<_>>().len() >= MOST_HEIGHTS
+        self.0.iter().map(|loan| loan.snapshot.height()).collect::<BTreeSet<_>>().len() >= MAX_HEIGHTS
     }
 
     /// The snapshot of which this is a part, if it was lent to that asker.

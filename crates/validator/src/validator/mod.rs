@@ -1,35 +1,36 @@
 //! The parts put together. `handle` routes each input to its part; `poll` lets each do what has become possible.
 
+mod membership;
 mod messages;
-mod oversight;
 mod requests;
 mod rescue;
 mod standby;
 mod succession;
 
-use crate::backfill::Backfill;
-use crate::base::{self, Base};
-use crate::block_tree::BlockTree;
-use crate::budget::Budget;
 use crate::catch_up::{CatchUp, Contacts, Doubted};
+use crate::clients::ClientService;
 use crate::config::millis;
-use crate::desk::Desk;
-use crate::durability::Durability;
 use crate::forwarder::Forwarder;
+use crate::history::backfill::Backfill;
+use crate::history::base::{self, Base};
+use crate::history::retention::Retention;
+use crate::membership::roster::Known;
+use crate::membership::{Bulletins, Lookout, Reporter};
 use crate::outbox::Outbox;
-use crate::oversight::{Bulletins, Lookout, Reporter};
-use crate::pieces::Unwritten;
 use crate::proposer::{Proposer, Sources};
-use crate::rations::Rations;
+use crate::rations::PeerRateLimits;
 use crate::relay::Relay;
 use crate::replay::Found;
-use crate::retention::Retention;
-use crate::roster::Known;
-use crate::server::{Holdings, Server};
+use crate::server::Server;
+use crate::storage::block_tree::BlockTree;
+use crate::storage::budget::Budget;
+use crate::storage::durability::Durability;
+use crate::storage::holdings::Holdings;
+use crate::storage::pieces::Unwritten;
 use crate::{Core, Event, Input, Output, Setup};
 use chain::{Chain, Executed, MAX_OPTIONAL_REJOINS};
 use consensus::{Blocks, Note, Outgoing, Replica};
-use protocol::wire::{Leadership, PeerMessage, Standing, Status};
+use protocol::wire::{Leadership, PeerMessage, Status, ValidatorState};
 use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, Strength, Verifier};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -53,7 +54,7 @@ pub struct Validator {
     blocks: BlockTree,
     durability: Durability,
     retention: Retention,
-    desk: Desk,
+    clients: ClientService,
     proposer: Proposer,
     forwarder: Forwarder,
     relay: Relay,
@@ -64,7 +65,7 @@ pub struct Validator {
     budget: Budget,
     server: Server,
     known: Known,
-    rations: Rations,
+    rations: PeerRateLimits,
     reporter: Reporter,
     bulletins: Bulletins,
     lookout: Lookout,
@@ -93,10 +94,10 @@ impl Core for Validator {
             Input::Message(from, message) => self.on_message(from, message, now),
             Input::LinkUp(peer) => self.on_link(peer, true, now.moment),
             Input::LinkDown(peer) => self.on_link(peer, false, now.moment),
-            Input::Connected(client) => self.desk.connect(client, self.replica.leadership(), &mut self.out),
+            Input::Connected(client) => self.clients.connect(client, self.replica.leadership(), &mut self.out),
             Input::Request(client, request) => self.on_request(client, request, now),
             Input::Disconnected(client) => {
-                self.desk.disconnect(client);
+                self.clients.disconnect(client);
                 self.server.forget(client);
             }
             Input::Synced(write) => {
@@ -113,7 +114,7 @@ impl Core for Validator {
             }
             Input::SnapshotRead(read, bytes) => self.server.on_snapshot_read(read, bytes, &mut self.out),
             Input::DiskLow(low) => {
-                if std::mem::replace(&mut self.desk.disk_low, low) != low {
+                if std::mem::replace(&mut self.clients.disk_low, low) != low {
                     self.out.event(Event::DiskLow(low));
                 }
             }
@@ -150,13 +151,13 @@ impl Core for Validator {
         if self.is_standby() {
             return self.oversight_deadline();
         }
-        let Self { replica, blocks, desk, relay, .. } = self;
+        let Self { replica, blocks, clients, relay, .. } = self;
         let deadlines = [
             replica.deadline(),
-            self.proposer.deadline(replica, blocks, desk, relay),
-            self.forwarder.deadline(replica, desk),
+            self.proposer.deadline(replica, blocks, clients, relay),
+            self.forwarder.deadline(replica, clients),
             relay.deadline(),
-            desk.reads.deadline(),
+            clients.reads.deadline(),
             self.catch_up.deadline(),
             self.backfill.deadline(),
             self.pieces.deadline(),
@@ -171,7 +172,9 @@ impl Core for Validator {
 
     /// A leader between blocks, whose next one is already due at a set time.
     fn can_rest(&self) -> bool {
-        self.proposer.pacer.is_idle() && self.desk.pool.queued() > 0 && self.replica.next_parent(&self.blocks).is_some()
+        self.proposer.pacer.is_idle()
+            && self.clients.pool.queued() > 0
+            && self.replica.next_parent(&self.blocks).is_some()
     }
 }
 
@@ -208,7 +211,7 @@ impl Validator {
             lookout: Lookout::new(now.moment),
             durability: Durability::new(config.snapshot_every_bytes, logged_bytes, entropy[0]),
             retention,
-            desk: Desk::new(config.payer_rate),
+            clients: ClientService::new(config.payer_rate),
             proposer: Proposer::new(config),
             forwarder: Forwarder::new(config),
             relay: Relay::new(millis(config.slice_interval_ms)),
@@ -218,7 +221,7 @@ impl Validator {
             base: Base::default(),
             budget: Budget::default(),
             server: Server::new(config.recent_blocks_bytes),
-            rations: Rations::default(),
+            rations: PeerRateLimits::default(),
             leadership: None,
             follower_waits_until: now.moment,
             rejoin_due: now.moment,
@@ -262,17 +265,17 @@ impl Validator {
         self.replica.advance(&mut self.blocks, now);
         self.obtain_head();
         self.digest_final_blocks(now.moment);
-        self.desk.send_receipts(self.blocks.chain(), now.moment, &mut self.out);
+        self.clients.send_receipts(self.blocks.chain(), now.moment, &mut self.out);
 
         let leadership = self.replica.leadership();
         let before = self.leadership.replace(leadership);
         if before != Some(leadership) {
-            self.desk.announce(leadership, &mut self.out);
+            self.clients.announce(leadership, &mut self.out);
             let leads_on = before.is_some_and(|it| it.leader == leadership.leader && it.epoch < leadership.epoch);
             if leads_on && !self.replica.is_leader() {
                 self.forwarder.begin_epoch(&self.replica, self.blocks.chain(), now.moment);
             } else {
-                self.desk.pool.begin_view(self.replica.is_leader(), now.moment);
+                self.clients.pool.begin_view(self.replica.is_leader(), now.moment);
                 self.forwarder.begin_view(now.moment);
             }
             if !leads_on {
@@ -304,7 +307,7 @@ impl Validator {
                 _ => self.counters.commit_certificates += 1,
             }
             for block in &finalized.blocks {
-                self.desk.finalized(block);
+                self.clients.finalized(block);
                 self.relay.finalized(block, now);
                 self.reporter.finalized(block, now);
             }
@@ -315,8 +318,8 @@ impl Validator {
             }
         }
         self.proposer.pacer.finalized(self.blocks.tip().height, &self.replica, now);
-        self.forwarder.finalized(&self.desk, &self.replica, self.blocks.chain(), now);
-        self.desk.reads.retry(self.blocks.chain(), &mut self.out);
+        self.forwarder.finalized(&self.clients, &self.replica, self.blocks.chain(), now);
+        self.clients.reads.retry(self.blocks.chain(), &mut self.out);
         self.announce_decisions();
         if now < self.follower_waits_until {
             self.replica.announce_final();
@@ -329,7 +332,7 @@ impl Validator {
         for decision in state.decisions().filter(|decision| decision.number > logged) {
             self.out.event(Event::Decided(Box::new(decision.clone())));
         }
-        self.desk.docket.answer_decided(self.blocks.chain(), &mut self.out);
+        self.clients.docket.answer_decided(self.blocks.chain(), &mut self.out);
     }
 
     /// L5: the transfers of an abandoned block return to the pool.
@@ -339,7 +342,7 @@ impl Validator {
                 && let id = signed.transfer.id()
                 && self.blocks.chain().recall(&id).is_none()
             {
-                self.desk.pool.give_back(id, signed.clone(), now);
+                self.clients.pool.give_back(id, signed.clone(), now);
             }
         }
     }
@@ -372,10 +375,10 @@ impl Validator {
     /// A leader puts what waits in a block; a follower passes some of it on.
     fn feed_leader(&mut self, now: Now) {
         self.ask_to_rejoin(now);
-        let Self { replica, blocks, desk, relay, out, .. } = self;
+        let Self { replica, blocks, clients, relay, out, .. } = self;
         let verifier = &*self.verifier;
-        self.proposer.propose_if_due(replica, blocks, Sources { desk, relay, verifier }, now, out);
-        self.forwarder.advance(replica, blocks.chain(), desk, verifier, now, out);
+        self.proposer.propose_if_due(replica, blocks, Sources { clients, relay, verifier }, now, out);
+        self.forwarder.advance(replica, blocks.chain(), clients, verifier, now, out);
     }
 
     /// R3: everyone is asked, so that a leader who leaves the rejoin out is replaced.
@@ -410,12 +413,12 @@ impl Validator {
     fn send_and_write(&mut self, now: Moment) {
         let ready = self.replica.take_ready();
         for Outgoing { to, message } in ready.send.into_iter().filter(|outgoing| !outgoing.to.is_empty()) {
-            self.out.push(Output::Send(to, PeerMessage::Agreement(message)));
+            self.out.push(Output::Send(to, PeerMessage::Consensus(message)));
         }
         ready.doubted.into_iter().for_each(|it| self.catch_up.inquiry.open(Doubted::Certificate(it), now));
         for note in ready.notes {
             self.counters.view_changes += u64::from(matches!(note, Note::EnteredView(_)));
-            self.out.event(Event::Agreement(note));
+            self.out.event(Event::Consensus(note));
         }
         self.retention.take_unwritten().into_iter().for_each(|words| self.blocks.note_archived(words));
         let pieces = self.pieces.take_due(now);
@@ -442,7 +445,7 @@ impl Validator {
                 self.replica.handle(self.key, message, &mut self.blocks, now);
                 heard_ourselves = true;
             } else if !to.is_empty() {
-                self.out.push(Output::Send(to, PeerMessage::Agreement(message)));
+                self.out.push(Output::Send(to, PeerMessage::Consensus(message)));
             }
         }
         heard_ourselves
@@ -462,7 +465,7 @@ impl Validator {
 
     /// All that no fare waits for.
     fn do_chores(&mut self, now: Moment) {
-        let has_room = !self.desk.disk_low && !self.blocks.is_paused();
+        let has_room = !self.clients.disk_low && !self.blocks.is_paused();
         let unarchived = self.unarchived();
         let lacks_below = self.lacks_base_below();
         if lacks_below.is_none() && self.server.holdings.next_missing(*unarchived.start()) > *unarchived.end() {
@@ -470,11 +473,11 @@ impl Validator {
         }
         let lacks_below = lacks_below.filter(|_| has_room && self.durability.leads_to_tip());
         self.inquire(now);
-        let Self { replica, blocks, desk, relay, out, .. } = self;
+        let Self { replica, blocks, clients, relay, out, .. } = self;
         let chain = blocks.chain();
         relay.advance(replica, chain, now, out);
-        desk.reads.expire(now, out);
-        desk.reads.awaited().for_each(|peer| relay.hurry(peer, chain, now, out));
+        clients.reads.expire(now, out);
+        clients.reads.awaited().for_each(|peer| relay.hurry(peer, chain, now, out));
         let listed = blocks.successors.as_ref();
         let committee = listed.filter(|listed| listed.epoch > chain.committee().epoch).unwrap_or(chain.committee());
         let is_stalled = self.bulletins.directory(chain).is_stalled(chain.shard());
@@ -493,7 +496,7 @@ impl Validator {
         self.durability.snapshot_if_due(chain, now, out);
         if now >= self.sweep_due {
             self.sweep_due = now + SWEEP_INTERVAL;
-            desk.sweep(now, out);
+            clients.sweep(now, out);
         }
     }
 
@@ -519,9 +522,9 @@ impl Validator {
             shard: chain.shard(),
             seat: self.replica.seat(),
             standing: match self.replica.standing() {
-                _ if self.is_standby() => Standing::Standby,
-                Standing::Active if self.catch_up.straggling.is_straggler() || !self.durability.has_synced() => {
-                    Standing::CatchingUp
+                _ if self.is_standby() => ValidatorState::Standby,
+                ValidatorState::Active if self.catch_up.straggling.is_straggler() || !self.durability.has_synced() => {
+                    ValidatorState::CatchingUp
                 }
                 standing => standing,
             },
@@ -532,11 +535,11 @@ impl Validator {
             fast_certificates: self.counters.fast_certificates,
             commit_certificates: self.counters.commit_certificates,
             view_changes: self.counters.view_changes,
-            pool: self.desk.pool.len() as u64,
+            pool: self.clients.pool.len() as u64,
             backlog: chain.backlog(),
             waits_for: self.replica.waits_for(),
             refuses_transfers: chain.governance().is_none()
-                && (self.desk.disk_low
+                && (self.clients.disk_low
                     || chain.closed_expiries().contains(chain.tip().time() + protocol::DEFAULT_LIFETIME)),
         }
     }

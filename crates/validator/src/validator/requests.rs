@@ -2,13 +2,13 @@
 
 use super::Validator;
 use crate::ClientId;
-use crate::desk::{Read, Work, show_state};
+use crate::clients::{Read, Work, show_state};
 use crate::server::{Asker, Want};
-use protocol::wire::{Archived, PartId, Refusal, Reply, Request, Standing};
+use protocol::wire::{Archived, PartId, Refusal, Reply, Request, ValidatorState};
 use protocol::{Entry, Height, Moment, Now, SignedCommand, SignedTransfer, codec};
 
-const MOST_SUCCESSIONS: usize = 64;
-const MOST_HASHES: usize = 4096;
+const MAX_SUCCESSIONS: usize = 64;
+const MAX_HASHES: usize = 4096;
 
 impl Validator {
     pub(super) fn on_request(&mut self, client: ClientId, request: Request, now: Now) {
@@ -31,7 +31,7 @@ impl Validator {
             }
             Request::Successions { ticket, known } => {
                 let listing = |this: &Self| {
-                    let successions = this.chain().introductions(known, MOST_SUCCESSIONS);
+                    let successions = this.chain().introductions(known, MAX_SUCCESSIONS);
                     Ok(Reply::Successions { ticket, successions })
                 };
                 (ticket, self.list(client, listing, now.moment))
@@ -47,7 +47,7 @@ impl Validator {
                 let listing = |this: &Self| {
                     let from = from.max(this.chain().first_remembered());
                     let hashes = (from.0..u64::MAX).map_while(|height| this.chain().final_hash(Height(height)));
-                    Ok(Reply::Hashes { ticket, from, hashes: hashes.take(MOST_HASHES).collect() })
+                    Ok(Reply::Hashes { ticket, from, hashes: hashes.take(MAX_HASHES).collect() })
                 };
                 (ticket, self.list(client, listing, now.moment))
             }
@@ -61,7 +61,7 @@ impl Validator {
         let id = signed.transfer.id();
         let taken = self
             .ready(now.moment)
-            .and_then(|()| self.desk.pay(client, id, signed, self.blocks.chain(), &*self.verifier, now));
+            .and_then(|()| self.clients.pay(client, id, signed, self.blocks.chain(), &*self.verifier, now));
         if let Err(why) = taken {
             self.out.reply(client, Reply::NotTaken { id, why });
         } else if !self.replica.is_leader() && self.blocks.chain().recall(&id).is_some() {
@@ -77,10 +77,10 @@ impl Validator {
         now: Now,
     ) -> Result<(), Refusal> {
         self.ready(now.moment)?;
-        self.desk.afford(client, Work::Listing, now.moment)?;
-        self.desk.listings.charge(self.chain().governance().map_or(0, codec::encoded_len), now.moment);
+        self.clients.afford(client, Work::Listing, now.moment)?;
+        self.clients.listings.charge(self.chain().governance().map_or(0, codec::encoded_len), now.moment);
         match command.map(|signed| (signed.command.sequence, self.on_command(signed, now))) {
-            Some((sequence, true)) => self.desk.docket.wait(client, ticket, sequence, now.moment),
+            Some((sequence, true)) => self.clients.docket.wait(client, ticket, sequence, now.moment),
             _ => self.out.reply(client, show_state(ticket, self.blocks.chain())?),
         }
         Ok(())
@@ -91,7 +91,7 @@ impl Validator {
         let state = self.blocks.chain().governance();
         let authorized = state.is_some_and(|state| state.authorize(&signed, now.time, &*self.verifier).is_ok());
         if authorized && self.replica.is_leader() {
-            self.desk.docket.offer_command(*signed, now.moment);
+            self.clients.docket.offer_command(*signed, now.moment);
         } else if authorized {
             self.pass_on(Entry::Command(signed), now);
         }
@@ -100,8 +100,8 @@ impl Validator {
 
     fn on_read(&mut self, read: Read, now: Moment) -> Result<(), Refusal> {
         self.ready(now)?;
-        self.desk.afford(read.client, Work::Read, now)?;
-        self.desk.reads.ask(read, self.blocks.chain(), now, &mut self.out);
+        self.clients.afford(read.client, Work::Read, now)?;
+        self.clients.reads.ask(read, self.blocks.chain(), now, &mut self.out);
         Ok(())
     }
 
@@ -112,7 +112,7 @@ impl Validator {
     }
 
     fn on_archived(&mut self, client: ClientId, ticket: u64, word: &Archived, now: Moment) -> Result<(), Refusal> {
-        self.desk.afford(client, Work::Listing, now)?;
+        self.clients.afford(client, Work::Listing, now)?;
         self.retention.on_archived(word, &self.blocks.chain().committee().scope, &*self.verifier, &mut self.out)?;
         self.out.reply(client, Reply::Archived { ticket });
         if self.bulletins.directory(self.blocks.chain()).is_retired(self.chain().shard()) {
@@ -127,9 +127,9 @@ impl Validator {
         listing: impl FnOnce(&Self) -> Result<Reply, Refusal>,
         now: Moment,
     ) -> Result<(), Refusal> {
-        self.desk.afford(client, Work::Listing, now)?;
+        self.clients.afford(client, Work::Listing, now)?;
         let reply = listing(self)?;
-        self.desk.listings.charge(codec::encoded_len(&reply), now);
+        self.clients.listings.charge(codec::encoded_len(&reply), now);
         self.out.reply(client, reply);
         Ok(())
     }
@@ -137,6 +137,6 @@ impl Validator {
     /// R1: a validator that comes back catches up before it answers for a transfer or a balance.
     fn ready(&self, now: Moment) -> Result<(), Refusal> {
         let is_behind = !self.chain().has_state() || self.catch_up.straggling.is_behind(now);
-        if self.replica.standing() == Standing::Active && !is_behind { Ok(()) } else { Err(Refusal::NotReady) }
+        if self.replica.standing() == ValidatorState::Active && !is_behind { Ok(()) } else { Err(Refusal::NotReady) }
     }
 }

@@ -3,7 +3,7 @@
 
 use super::Validator;
 use crate::Event;
-use crate::block_tree::BlockTree;
+use crate::storage::block_tree::BlockTree;
 use chain::Chain;
 use protocol::{Charter, Committee, Now, PublicKey, QUORUM};
 

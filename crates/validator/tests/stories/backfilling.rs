@@ -1,7 +1,7 @@
 //! N3: the blocks that an archive lacks outlast every disk that first held them.
 
 use crate::stage::{Disk, SHARD, Shard, own_transfer};
-use protocol::wire::{Archived, CatchUp, FinalRun, PartId, PeerMessage, Reply, Request, Standing};
+use protocol::wire::{Archived, CatchUp, FinalRun, PartId, PeerMessage, Reply, Request, ValidatorState};
 use protocol::{Block, Height, SEATS, SecretKey, Zip215, codec, fixtures};
 use ridgeline_validator::{ClientId, Config, Input, Piece, Stored};
 use std::cell::Cell;
@@ -39,7 +39,7 @@ fn lose_disk(shard: &mut Shard, seat: usize, mut tamper: impl FnMut(usize, &mut 
         _ => Some(Duration::ZERO),
     });
     shard.restart(seat, Disk::default());
-    shard.wait_until("it has rejoined", |shard| shard.status(seat).standing == Standing::Active);
+    shard.wait_until("it has rejoined", |shard| shard.status(seat).standing == ValidatorState::Active);
     assert!(shard.snapshots_installed > installed);
     shard.wait(Duration::from_secs(5));
 }

@@ -3,7 +3,7 @@
 use crate::stage::{HONEST, Shard, key, own_transfer};
 use consensus::{Note, Reason};
 use protocol::Kind::Vote;
-use protocol::wire::{Agreement, PeerMessage, Request};
+use protocol::wire::{ConsensusMessage, PeerMessage, Request};
 use protocol::{Entry, Height, MAX_BLOCK_ENTRIES, SignedTransfer, Transfer, fixtures};
 use ridgeline_validator::{ClientId, Config, Input};
 use std::collections::BTreeSet;
@@ -146,7 +146,7 @@ fn stall_after_a_bad_spell(beat_every: Duration) -> Duration {
         shard.elapsed() - began
     };
     shard.set_network(|_, _, message| {
-        !matches!(message, PeerMessage::Agreement(Agreement::Proposal(_) | Agreement::NewView(_)))
+        !matches!(message, PeerMessage::Consensus(ConsensusMessage::Proposal(_) | ConsensusMessage::NewView(_)))
     });
     let spell = beat_until(&mut shard, Duration::from_millis(50), |shard| shard.status(2).leadership.view.0 >= 7);
     assert!(spell < Duration::from_secs(30));

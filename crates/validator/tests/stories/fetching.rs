@@ -2,7 +2,7 @@
 
 use crate::stage::{Block, HONEST, Shard, fare, key, neighbour, own_transfer};
 use protocol::Kind::{Commit, Vote};
-use protocol::wire::{Agreement, CatchUp, FinalRun, PeerMessage, Reply, Request};
+use protocol::wire::{CatchUp, ConsensusMessage, FinalRun, PeerMessage, Reply, Request};
 use protocol::{Certificate, Height, MAX_BLOCK_ENTRIES, Seat};
 use ridgeline_validator::{ClientId, Config, Input};
 use std::time::Duration;
@@ -93,7 +93,7 @@ fn a_snapshot_leaves_no_stretch_of_the_log_that_is_too_long_to_serve() {
     shard.meddling.logs_pruned = true;
     shard.set_network(|from, to, message| match message {
         PeerMessage::CatchUp(_) => from == 6 || to == 6,
-        _ => to == 6 && matches!(message, PeerMessage::Agreement(Agreement::Heartbeat(_))),
+        _ => to == 6 && matches!(message, PeerMessage::Consensus(ConsensusMessage::Heartbeat(_))),
     });
     shard.wait_until("it has a snapshot", |shard| shard.snapshots_installed == 1);
     shard.meddling.logs_pruned = false;
@@ -138,7 +138,7 @@ fn two_boasters_cannot_make_a_working_shard_fetch_anything() {
     for boast in [|_| u64::MAX, |height| height + 30] {
         let mut shard = Shard::honest();
         shard.tamper(move |from, _, message| {
-            if let (5 | 6, PeerMessage::Agreement(Agreement::Heartbeat(heartbeat))) = (from, message) {
+            if let (5 | 6, PeerMessage::Consensus(ConsensusMessage::Heartbeat(heartbeat))) = (from, message) {
                 heartbeat.final_height = Height(boast(heartbeat.final_height.0));
             }
             Some(Duration::ZERO)

@@ -2,7 +2,7 @@
 
 use crate::stage::{HONEST, SHARD, Shard, fare, key, neighbour};
 use protocol::Kind::{Commit, Vote};
-use protocol::wire::{Agreement, PeerMessage, Proposal, Refusal, Relay, Reply, Request};
+use protocol::wire::{ConsensusMessage, PeerMessage, Proposal, Refusal, Relay, Reply, Request};
 use protocol::{
     Block, Body, Certificate, ClosedExpiries, Entry, Epoch, Floor, Header, Height, Kind, MAX_BLOCK_BYTES, PublicKey,
     Seat,
@@ -36,12 +36,16 @@ fn endless_future_views_and_forged_suspicions_are_mostly_not_even_checked() {
     let signatures: Vec<_> = Seat::all().map(|seat| (seat, signature)).collect();
     let statement = Statement { kind: Vote, epoch: Epoch(0), view: View(u64::MAX), block: shard.origin().id() };
     let forgeries = [
-        Agreement::ViewProof(ViewProof::Suspected { epoch: Epoch(0), left: View(9), signatures: signatures.clone() }),
-        Agreement::Certificate(Certificate { statement, signatures }),
-        Agreement::Suspect(Suspect { epoch: Epoch(0), view: View(0), signature }),
+        ConsensusMessage::ViewProof(ViewProof::Suspected {
+            epoch: Epoch(0),
+            left: View(9),
+            signatures: signatures.clone(),
+        }),
+        ConsensusMessage::Certificate(Certificate { statement, signatures }),
+        ConsensusMessage::Suspect(Suspect { epoch: Epoch(0), view: View(0), signature }),
     ];
     for forgery in forgeries {
-        let checked = shard.flood(2, many(TURN, key(1), PeerMessage::Agreement(forgery)));
+        let checked = shard.flood(2, many(TURN, key(1), PeerMessage::Consensus(forgery)));
         assert!(checked < TURN / 3, "{checked} signatures");
     }
     assert_eq!(shard.status(2).leadership.view, View(0));
@@ -58,9 +62,9 @@ fn a_repeated_lock_does_not_make_a_validator_drop_its_own_vote() {
     let lock = Certificate { signatures: Vec::new(), ..shard.certificate(Vote, 0, &first) };
     let statement = Statement { kind: Kind::Propose, block: second.id(), ..lock.statement };
     let ballot = statement.sign(&fixtures::committee(SHARD).scope, &fixtures::validator_key(SHARD, Seat::new(0)));
-    let proposal = Agreement::Proposal(Proposal { ballot, block: second.block().unwrap().clone() });
-    let locks = many(5000, key(1), PeerMessage::Agreement(Agreement::Certificate(lock)));
-    shard.flood(2, locks.chain(many(1, key(0), PeerMessage::Agreement(proposal))));
+    let proposal = ConsensusMessage::Proposal(Proposal { ballot, block: second.block().unwrap().clone() });
+    let locks = many(5000, key(1), PeerMessage::Consensus(ConsensusMessage::Certificate(lock)));
+    shard.flood(2, locks.chain(many(1, key(0), PeerMessage::Consensus(proposal))));
 
     assert_eq!(shard.signers(Commit, 0, &first), [2], "the flood is answered");
     assert_eq!(shard.signers(Vote, 0, &second), [2]);
@@ -70,7 +74,7 @@ fn a_repeated_lock_does_not_make_a_validator_drop_its_own_vote() {
 fn roll_calls_are_not_answered_without_end() {
     let mut shard = Shard::with_two_liars();
     shard.meddling.sent.clear();
-    shard.flood(2, many(TURN, key(1), PeerMessage::Agreement(Agreement::RollCall { nonce: [0; 16] })));
+    shard.flood(2, many(TURN, key(1), PeerMessage::Consensus(ConsensusMessage::RollCall { nonce: [0; 16] })));
     assert!((1..TURN / 10).contains(&shard.meddling.sent.len()), "{} answers", shard.meddling.sent.len());
 }
 
@@ -82,10 +86,10 @@ fn proposals_too_large_for_a_block_are_not_kept() {
     let body = Body { proposer: Seat::new(0), entries: vec![Entry::Transfer(fare(0, 1)); 20_000] };
     let block = Arc::new(Block { header, body });
     let statement = Statement { kind: Kind::Propose, epoch: Epoch(0), view: View(0), block: block.header.id() };
-    let ballot = protocol::Ballot { statement, signature: Signature([0; 64]) };
+    let ballot = protocol::SignedStatement { statement, signature: Signature([0; 64]) };
 
-    let proposal = Agreement::Proposal(Proposal { ballot, block: block.clone() });
-    shard.flood(2, many(1, key(0), PeerMessage::Agreement(proposal)));
+    let proposal = ConsensusMessage::Proposal(Proposal { ballot, block: block.clone() });
+    shard.flood(2, many(1, key(0), PeerMessage::Consensus(proposal)));
 
     assert_eq!(Arc::strong_count(&block), 1);
 }

@@ -3,7 +3,7 @@
 use crate::stage::{HONEST, NOBODY, OPENING_BALANCE, SHARD, Shard, fare, key};
 use consensus::Note;
 use protocol::Kind::{Open, Vote};
-use protocol::wire::{Agreement, PeerMessage, Proposal};
+use protocol::wire::{ConsensusMessage, PeerMessage, Proposal};
 use protocol::{
     Amount, BlockId, Epoch, Equivocation, Hash, Height, MAX_BLOCK_BYTES, Seat, SignedTransfer, Statement, View, codec,
     fixtures,
@@ -31,7 +31,7 @@ fn convictions(shard: &Shard) -> Vec<Seat> {
 }
 
 fn accusation(accuser: usize, proposal: Proposal) -> Input {
-    Input::Message(key(accuser), PeerMessage::Agreement(Agreement::Forgery(proposal)))
+    Input::Message(key(accuser), PeerMessage::Consensus(ConsensusMessage::Forgery(proposal)))
 }
 
 #[test]
@@ -139,7 +139,7 @@ fn an_honest_leader_cannot_be_framed_and_false_accusations_are_heard_once() {
     let mut shard = Shard::honest();
     shard.submit(&fare(0, 10), [0]);
     let genuine = shard.meddling.sent.iter().rev().find_map(|(_, _, message)| match message {
-        PeerMessage::Agreement(Agreement::Proposal(proposal)) => Some(proposal.clone()),
+        PeerMessage::Consensus(ConsensusMessage::Proposal(proposal)) => Some(proposal.clone()),
         _ => None,
     });
     let genuine = genuine.expect("the fare was proposed");
@@ -181,7 +181,7 @@ fn validators_that_once_lied_lead_again_when_nobody_else_can() {
             statement.sign(&committee.scope, &fixtures::validator_key(SHARD, Seat::new(seat)))
         });
         let proof = Equivocation { seat: Seat::new(seat), ballots };
-        Input::Message(key(0), PeerMessage::Agreement(Agreement::Equivocation(proof)))
+        Input::Message(key(0), PeerMessage::Consensus(ConsensusMessage::Equivocation(proof)))
     };
     shard.flood(1, (1..7).map(proof_against));
     assert_eq!(shard.validator(3).replica().equivocations().count(), 6);
@@ -199,7 +199,7 @@ fn validators_that_once_lied_lead_again_when_nobody_else_can() {
 #[test]
 fn a_second_forgery_that_one_follower_sees_costs_its_leader_that_turn_too() {
     let mut shard = Shard::with_two_liars();
-    let is_accusation = |message: &PeerMessage| matches!(message, PeerMessage::Agreement(Agreement::Forgery(_)));
+    let is_accusation = |message: &PeerMessage| matches!(message, PeerMessage::Consensus(ConsensusMessage::Forgery(_)));
     shard.set_network(move |_, _, message| is_accusation(message));
     shard.propose(0, &shard.origin(), [theft()], HONEST);
     let first = shard.meddling.sent.iter().find(|(_, _, message)| is_accusation(message)).unwrap().2.clone();

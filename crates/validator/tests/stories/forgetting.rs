@@ -2,7 +2,7 @@
 
 use crate::stage::{Disk, HONEST, Shard, fare};
 use protocol::Kind::{self, Commit, Open, Vote};
-use protocol::wire::{Agreement, PeerMessage, Standing};
+use protocol::wire::{ConsensusMessage, PeerMessage, ValidatorState};
 use std::time::Duration;
 
 /// Seats 2, 3 and 4 commit to a block, and only a client sees the certificate. Seat 2 then comes back on `disk`.
@@ -27,7 +27,7 @@ fn a_validator_on_an_empty_disk_does_not_report() {
 
     shard.assert_one_history();
     assert!(shard.report(2, 1).is_none());
-    assert_eq!(shard.status(2).standing, Standing::Recovering);
+    assert_eq!(shard.status(2).standing, ValidatorState::Recovering);
 }
 
 #[test]
@@ -38,7 +38,7 @@ fn a_validator_on_an_old_disk_learns_so_from_its_peers() {
 
     shard.assert_one_history();
     assert!(shard.report(2, 1).is_none());
-    assert_eq!(shard.status(2).standing, Standing::Recovering);
+    assert_eq!(shard.status(2).standing, ValidatorState::Recovering);
 }
 
 #[test]
@@ -47,7 +47,7 @@ fn a_validator_that_reboots_on_an_old_disk_learns_so_from_its_peers() {
     let old = shard.disk(3);
     shard.heal();
     shard.reboot(3, old);
-    assert_eq!(shard.status(3).standing, Standing::Recovering);
+    assert_eq!(shard.status(3).standing, ValidatorState::Recovering);
 }
 
 #[test]
@@ -70,14 +70,14 @@ fn each_kind_of_signature_is_enough_to_expose_an_old_disk() {
         shard.kill(6);
         shard.heal();
         shard.tamper(move |_, _, message| {
-            if let PeerMessage::Agreement(Agreement::RollAnswer(answer)) = message {
+            if let PeerMessage::Consensus(ConsensusMessage::RollAnswer(answer)) = message {
                 answer.ballots.retain(|ballot| Some(ballot.statement.kind) == kind);
                 answer.report.take_if(|_| !report);
             }
             Some(Duration::ZERO)
         });
         shard.restore_with_memory(3, old);
-        shard.status(3).standing == Standing::Recovering
+        shard.status(3).standing == ValidatorState::Recovering
     };
 
     assert_eq!([Vote, Open, Commit].map(|kind| is_exposed_by(Some(kind), false)), [true; 3]);
@@ -94,7 +94,7 @@ fn a_restart_does_not_let_a_validator_open_a_view_twice() {
 
     shard.new_view(shard.five_reports(shard.forged_reports(1, None, &[&block]), [2, 3, 4]), [2, 3, 4]);
     shard.restart(2, shard.disk(2));
-    assert_eq!(shard.status(2).standing, Standing::Active);
+    assert_eq!(shard.status(2).standing, ValidatorState::Active);
     shard.new_view(shard.five_reports(shard.forged_reports(1, None, &[]), [2, 3, 4]), [2, 5, 6]);
 
     assert_eq!(shard.signers(Open, 1, &block), [2, 3, 4]);
@@ -121,11 +121,11 @@ fn after_a_rejoin_the_same_disk_is_trusted_again() {
     shard.heal();
 
     shard.restart(3, Disk::default());
-    shard.wait_until("it has rejoined", |shard| shard.status(3).standing == Standing::Active);
+    shard.wait_until("it has rejoined", |shard| shard.status(3).standing == ValidatorState::Active);
     let epoch = shard.status(3).leadership.epoch;
     shard.restart(3, shard.disk(3));
 
-    assert_eq!((shard.status(3).standing, shard.status(3).leadership.epoch), (Standing::Active, epoch));
+    assert_eq!((shard.status(3).standing, shard.status(3).leadership.epoch), (ValidatorState::Active, epoch));
 }
 
 /// The liars can show a receipt that no honest validator has heard of. The archive's "not found" goes by this height.

@@ -3,7 +3,7 @@
 use crate::stage::{HONEST, Shard, fare};
 use consensus::{Note, Reason};
 use protocol::Kind::Vote;
-use protocol::wire::{Agreement, PeerMessage};
+use protocol::wire::{ConsensusMessage, PeerMessage};
 use protocol::{DEFAULT_LIFETIME, Entry, Transfer, View, fixtures};
 use ridgeline_validator::Input;
 use std::time::Duration;
@@ -83,7 +83,7 @@ fn one_follower_with_a_bad_link_does_not_leave_alone() {
 #[test]
 fn a_restarted_leader_proposes_no_more_in_its_view() {
     let mut shard = Shard::honest();
-    shard.set_network(|_, _, message| !matches!(message, PeerMessage::Agreement(Agreement::Ballot(_))));
+    shard.set_network(|_, _, message| !matches!(message, PeerMessage::Consensus(ConsensusMessage::SignedStatement(_))));
     shard.wait(Duration::from_millis(50));
     shard.submit(&fare(0, 10), [0]);
 

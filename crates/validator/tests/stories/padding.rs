@@ -3,11 +3,11 @@
 
 use chain::Chain;
 use protocol::merkle::Log;
-use protocol::wire::{Agreement, Heartbeat, PeerMessage, Proposal, Relay, Request};
+use protocol::wire::{ConsensusMessage, Heartbeat, PeerMessage, Proposal, Relay, Request};
 use protocol::{
-    Address, AlreadyChecked, Amount, Ballot, Certificate, Entry, Epoch, Genesis, Height, Kind, MAX_BLOCK_BYTES,
-    MAX_SLICE_ENTRIES, Moment, Now, Placement, PublicKey, Rejoin, SEATS, Seat, ShardId, Signature, SignedTransfer,
-    Slice, Statement, Succession, Transfer, Verifier, View, Zip215, codec, fixtures,
+    Address, AlreadyChecked, Amount, Certificate, Entry, Epoch, Genesis, Height, Kind, MAX_BLOCK_BYTES,
+    MAX_SLICE_ENTRIES, Moment, Now, Placement, PublicKey, Rejoin, SEATS, Seat, ShardId, Signature, SignedStatement,
+    SignedTransfer, Slice, Statement, Succession, Transfer, Verifier, View, Zip215, codec, fixtures,
 };
 use ridgeline_validator::{ClientId, Config, Core, Input, Output, Setup, Validator};
 use std::collections::{BTreeMap, VecDeque};
@@ -65,7 +65,7 @@ struct World {
     /// What one follower has written to its log.
     logged_bytes: usize,
     /// Once the story speaks for the leader: the ballots that it is sent.
-    overheard: Option<Vec<(Seat, Ballot)>>,
+    overheard: Option<Vec<(Seat, SignedStatement)>>,
 }
 
 impl World {
@@ -104,8 +104,8 @@ impl World {
         self.deliver(messages.into_iter().map(|(from, it)| (LEADER, Input::Message(from, it))).collect());
     }
 
-    fn leader_says(&mut self, message: Agreement) {
-        let input = || Input::Message(key(VICTIM, LEADER), PeerMessage::Agreement(message.clone()));
+    fn leader_says(&mut self, message: ConsensusMessage) {
+        let input = || Input::Message(key(VICTIM, LEADER), PeerMessage::Consensus(message.clone()));
         self.deliver((1..SEATS).map(|seat| (seat, input())).collect());
     }
 
@@ -118,7 +118,9 @@ impl World {
                 for output in self.validators[seat].poll(now) {
                     match output {
                         _ if seat == LEADER && self.overheard.is_some() => {}
-                        Output::Send(_, PeerMessage::Agreement(Agreement::Ballot(it))) if self.overheard.is_some() => {
+                        Output::Send(_, PeerMessage::Consensus(ConsensusMessage::SignedStatement(it)))
+                            if self.overheard.is_some() =>
+                        {
                             self.overheard.iter_mut().for_each(|ballots| ballots.push((Seat::new(seat), it)));
                         }
                         Output::Send(recipients, message) => {
@@ -294,10 +296,10 @@ fn lead_with(
         let statement = Statement { kind: Kind::Vote, epoch: Epoch(0), view: View(0), block: block.header.id() };
         let ballot = Statement { kind: Kind::Propose, ..statement }.sign(&scope, &secret);
         world.overheard = Some(vec![(Seat::new(LEADER), statement.sign(&scope, &secret))]);
-        world.leader_says(Agreement::Proposal(Proposal { ballot, block }));
+        world.leader_says(ConsensusMessage::Proposal(Proposal { ballot, block }));
         let (epoch, view, final_height, sent_at) = (Epoch(0), View(0), Height(0), Moment(0));
         let beat = Heartbeat { epoch, view, final_height, active: true, proposal: None, sent_at, echo: None };
-        (1..bytes * 100 / bytes_per_second).for_each(|_| world.leader_says(Agreement::Heartbeat(beat.clone())));
+        (1..bytes * 100 / bytes_per_second).for_each(|_| world.leader_says(ConsensusMessage::Heartbeat(beat.clone())));
 
         let votes = world.overheard.iter().flatten().filter(|(_, ballot)| ballot.statement == statement);
         let votes: BTreeMap<_, _> = votes.map(|(seat, ballot)| (*seat, ballot.signature)).collect();
@@ -306,7 +308,7 @@ fn lead_with(
             break;
         }
         chain.finalize(&certificate.clone().verify(chain.committee(), &Zip215).unwrap());
-        world.leader_says(Agreement::Certificate(certificate));
+        world.leader_says(ConsensusMessage::Certificate(certificate));
     }
     (world.logged_bytes, world.validators[2].status().leadership.view == View(0))
 }

@@ -2,7 +2,7 @@
 
 use crate::stage::{Block, NOBODY, Shard, fare, key, own_transfer};
 use protocol::Kind::{Commit, Open, Vote};
-use protocol::wire::{Agreement, CatchUp, PeerMessage, Standing};
+use protocol::wire::{CatchUp, ConsensusMessage, PeerMessage, ValidatorState};
 use protocol::{Epoch, Height, View};
 use ridgeline_validator::{Config, Input};
 use std::time::Duration;
@@ -38,7 +38,7 @@ fn a_restart_just_after_a_snapshot_does_not_go_back_to_the_view_before_it() {
 
     shard.set_network(move |from, to, message| {
         let is_catching_up =
-            matches!(message, PeerMessage::CatchUp(_) | PeerMessage::Agreement(Agreement::Heartbeat(_)));
+            matches!(message, PeerMessage::CatchUp(_) | PeerMessage::Consensus(ConsensusMessage::Heartbeat(_)));
         is_catching_up && (from == restarted && to != 5 || to == restarted)
     });
     shard.wait_until("it has the snapshot", |shard| shard.status(restarted).final_height == head.id().height);
@@ -50,14 +50,14 @@ fn a_restart_just_after_a_snapshot_does_not_go_back_to_the_view_before_it() {
     shard.finalize(1, &end, ahead);
     assert_eq!(shard.status(2).leadership.epoch, Epoch(1));
     shard.tamper(|_, _, message| {
-        if let PeerMessage::Agreement(Agreement::RollAnswer(answer)) = message {
+        if let PeerMessage::Consensus(ConsensusMessage::RollAnswer(answer)) = message {
             (answer.certificates, answer.final_height) = (Vec::new(), Height(0));
         }
         Some(Duration::ZERO)
     });
     shard.restart(restarted, shard.disk(restarted));
     let status = shard.status(restarted);
-    assert_eq!((status.standing, status.final_height), (Standing::Active, head.id().height));
+    assert_eq!((status.standing, status.final_height), (ValidatorState::Active, head.id().height));
 
     // The first time a lock is taken, and the second time it is answered (L4).
     (0..2).for_each(|_| shard.show(Vote, 0, &abandoned, [restarted]));
@@ -107,7 +107,7 @@ fn leave_a_lock_above_a_run(shard: &mut Shard, transfers_a_block: u64) -> Block 
     shard.meddling.liars_withhold = true;
     // The run's certificate alone would spare the four any fetching, so that is lost too.
     let keeps_the_view = |_, _, message: &PeerMessage| {
-        !matches!(message, PeerMessage::Agreement(Agreement::Suspect(_) | Agreement::Certificate(_)))
+        !matches!(message, PeerMessage::Consensus(ConsensusMessage::Suspect(_) | ConsensusMessage::Certificate(_)))
     };
     shard.set_network(keeps_the_view);
     let mut run = shard.origin();
@@ -165,7 +165,7 @@ fn a_certificate_that_only_a_snapshot_holds_still_reaches_the_others() {
     shard.set_network(move |from, to, message| match message {
         PeerMessage::CatchUp(CatchUp::Part(_)) => from == doomed && to == jumper,
         PeerMessage::CatchUp(_) => from == jumper || to == jumper,
-        _ => to == jumper && matches!(message, PeerMessage::Agreement(Agreement::Heartbeat(_))),
+        _ => to == jumper && matches!(message, PeerMessage::Consensus(ConsensusMessage::Heartbeat(_))),
     });
     shard.wait_until("it has the snapshot", |shard| shard.status(jumper).final_height == end.id().height);
     assert_eq!((shard.snapshots_installed, shard.status(2).leadership.epoch), (1, Epoch(0)));

@@ -3,7 +3,7 @@
 use crate::stage::{Shard, fare, key};
 use consensus::{Note, Reason};
 use protocol::SEATS;
-use protocol::wire::{Agreement, PeerMessage};
+use protocol::wire::{ConsensusMessage, PeerMessage};
 use ridgeline_validator::{Config, Crowding, Input};
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -125,7 +125,9 @@ fn a_proposal_that_the_shard_was_waiting_for_gets_its_vote_after_a_pause_without
     let backlog = busy.pause(6, Duration::from_millis(380));
     let Busy { mut shard, .. } = busy;
     let (before, began) = (shard.settlements.len(), shard.elapsed());
-    shard.set_network(|_, to, message| to != 6 || !matches!(message, PeerMessage::Agreement(Agreement::Proposal(_))));
+    shard.set_network(|_, to, message| {
+        to != 6 || !matches!(message, PeerMessage::Consensus(ConsensusMessage::Proposal(_)))
+    });
 
     assert_eq!(shard.flood(6, backlog), 0, "it has noticed the pause");
     shard.wait_until("fares are final again", |shard| shard.settlements.len() > before);

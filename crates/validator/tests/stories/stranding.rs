@@ -1,7 +1,7 @@
 //! L4, R3: liars that sign nothing wrong, and only try to keep an honest validator from catching up.
 
 use crate::stage::{Disk, HONEST, Shard, fare, key};
-use protocol::wire::{Agreement, CatchUp, Heartbeat, PartId, PeerMessage, Reply, Request, Standing};
+use protocol::wire::{CatchUp, ConsensusMessage, Heartbeat, PartId, PeerMessage, Reply, Request, ValidatorState};
 use protocol::{Entry, Epoch, Height, Moment, Rejoin, Seat, View, fixtures};
 use ridgeline_validator::{ClientId, Config, Input};
 use std::time::Duration;
@@ -35,7 +35,7 @@ fn boasting_liars_cannot_hide_the_only_validator_that_is_ahead() {
     let mut shard = Shard::honest();
     shard.wait(Duration::from_millis(100));
     shard.tamper(|_, _, message| {
-        AT_ONCE.filter(|_| !matches!(message, PeerMessage::Agreement(Agreement::Certificate(_))))
+        AT_ONCE.filter(|_| !matches!(message, PeerMessage::Consensus(ConsensusMessage::Certificate(_))))
     });
     shard.flood(0, [rejoin(&shard, 6)]);
     assert_eq!([0, 1].map(|seat| shard.status(seat).leadership.epoch), [Epoch(1), Epoch(0)]);
@@ -43,7 +43,7 @@ fn boasting_liars_cannot_hide_the_only_validator_that_is_ahead() {
     shard.tamper(|from, _, _| AT_ONCE.filter(|_| from < 5));
     let (epoch, view, final_height, sent_at) = (Epoch(0), View(0), Height(u64::MAX), Moment(0));
     let boast = Heartbeat { epoch, view, final_height, active: true, proposal: None, sent_at, echo: None };
-    let boast = |liar| Input::Message(key(liar), PeerMessage::Agreement(Agreement::Heartbeat(boast.clone())));
+    let boast = |liar| Input::Message(key(liar), PeerMessage::Consensus(ConsensusMessage::Heartbeat(boast.clone())));
     for _ in 0..10 {
         (1..5).for_each(|seat| _ = shard.flood(seat, [5, 6].map(boast)));
         shard.wait(Duration::from_secs(1));
@@ -89,7 +89,7 @@ fn liars_that_never_answer_are_not_the_only_ones_asked_for_a_snapshot() {
         let mut shard = needing_a_snapshot(move |from, _, message| {
             AT_ONCE.filter(|_| !(liars.contains(&from) && matches!(message, PeerMessage::CatchUp(_))))
         });
-        shard.wait_until("it has rejoined", |shard| shard.status(6).standing == Standing::Active);
+        shard.wait_until("it has rejoined", |shard| shard.status(6).standing == ValidatorState::Active);
     }
 }
 
@@ -102,7 +102,7 @@ fn a_liar_that_dribbles_blocks_is_passed_over() {
     }
     let certificates: Vec<_> = (shard.meddling.sent.iter())
         .filter_map(|(_, _, message)| match message {
-            PeerMessage::Agreement(Agreement::Certificate(it)) if it.is_final() => Some(it.clone()),
+            PeerMessage::Consensus(ConsensusMessage::Certificate(it)) if it.is_final() => Some(it.clone()),
             _ => None,
         })
         .collect();
@@ -117,7 +117,7 @@ fn a_liar_that_dribbles_blocks_is_passed_over() {
     });
 
     shard.restart(6, Disk::default());
-    shard.wait_until("it has rejoined", |shard| shard.status(6).standing == Standing::Active);
+    shard.wait_until("it has rejoined", |shard| shard.status(6).standing == ValidatorState::Active);
 }
 
 #[test]
@@ -197,7 +197,7 @@ fn clients_cannot_crowd_out_a_peer_that_needs_a_block() {
 fn a_validator_without_state_survives_what_it_is_asked_to_pass_on() {
     let mut shard = Shard::with_two_liars();
     shard.restart_stateless(HONEST[0]);
-    assert_eq!(shard.status(HONEST[0]).standing, Standing::Active);
+    assert_eq!(shard.status(HONEST[0]).standing, ValidatorState::Active);
 
     shard.flood(HONEST[0], [rejoin(&shard, HONEST[1])]);
 }

@@ -3,19 +3,19 @@
 
 use chain::Snapshot;
 use fastrand::Rng;
-use protocol::wire::{Agreement, CatchUp, PeerMessage, Relay};
+use protocol::wire::{CatchUp, ConsensusMessage, PeerMessage, Relay};
 use protocol::{
-    Ballot, Block, BlockId, Certificate, Entry, Epoch, Height, PublicKey, Report, Seat, Signature, Statement, Suspect,
-    View, ViewProof,
+    Block, BlockId, Certificate, Entry, Epoch, Height, PublicKey, Report, Seat, Signature, SignedStatement, Statement,
+    Suspect, View, ViewProof,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-const MOST_KEPT: usize = 4096;
-const MOST_SNAPSHOTS: usize = 8;
+const MAX_KEPT: usize = 4096;
+const MAX_SNAPSHOTS: usize = 8;
 
 /// The newest so many things of one kind.
-pub struct Pile<T, const MOST: usize = MOST_KEPT>(VecDeque<T>);
+pub struct Pile<T, const MOST: usize = MAX_KEPT>(VecDeque<T>);
 
 impl<T, const MOST: usize> Default for Pile<T, MOST> {
     fn default() -> Self {
@@ -63,24 +63,24 @@ pub struct Memory {
     pub entries: Pile<Entry>,
     pub reports: Pile<Report>,
     pub suspects: Pile<(Seat, Suspect)>,
-    pub snapshots: Pile<Snapshot, MOST_SNAPSHOTS>,
+    pub snapshots: Pile<Snapshot, MAX_SNAPSHOTS>,
     pub peers: BTreeMap<PublicKey, Whereabouts>,
 }
 
 impl Memory {
     /// `seat` is the sender's, if it is in our committee.
     pub fn hear(&mut self, from: PublicKey, seat: Option<Seat>, message: &PeerMessage) {
-        if let (Some(seat), PeerMessage::Agreement(message)) = (seat, message) {
+        if let (Some(seat), PeerMessage::Consensus(message)) = (seat, message) {
             let peer = self.peers.entry(from).or_default();
             match message {
-                Agreement::Heartbeat(it) => {
+                ConsensusMessage::Heartbeat(it) => {
                     (peer.epoch, peer.view, peer.final_height) = (it.epoch, it.view, it.final_height)
                 }
-                Agreement::RollCall { nonce } => (peer.roll_call, peer.muster_call) = (*nonce, None),
-                Agreement::MusterCall { nonce } => peer.muster_call = Some(*nonce),
-                Agreement::Suspect(suspect) => self.suspects.push((seat, *suspect)),
-                Agreement::Ballot(ballot) => self.keep_signature(seat, *ballot),
-                Agreement::Proposal(proposal) => self.keep_signature(seat, proposal.ballot),
+                ConsensusMessage::RollCall { nonce } => (peer.roll_call, peer.muster_call) = (*nonce, None),
+                ConsensusMessage::MusterCall { nonce } => peer.muster_call = Some(*nonce),
+                ConsensusMessage::Suspect(suspect) => self.suspects.push((seat, *suspect)),
+                ConsensusMessage::SignedStatement(ballot) => self.keep_signature(seat, *ballot),
+                ConsensusMessage::Proposal(proposal) => self.keep_signature(seat, proposal.ballot),
                 _ => {}
             }
         }
@@ -90,8 +90,8 @@ impl Memory {
     pub fn say(&mut self, to: &[PublicKey], message: &PeerMessage) {
         match message {
             // They would crowd out all the rest, and the moves make better ones.
-            PeerMessage::Agreement(Agreement::Heartbeat(_)) | PeerMessage::CatchUp(CatchUp::Part(_)) => return,
-            PeerMessage::Agreement(message) => self.take_apart(message),
+            PeerMessage::Consensus(ConsensusMessage::Heartbeat(_)) | PeerMessage::CatchUp(CatchUp::Part(_)) => return,
+            PeerMessage::Consensus(message) => self.take_apart(message),
             PeerMessage::Forward(entries) => entries.iter().for_each(|entry| self.entries.push(entry.clone())),
             PeerMessage::Relay(Relay::Slice(slice)) => self.entries.push(Entry::Slice(slice.clone())),
             PeerMessage::CatchUp(CatchUp::Branch(blocks)) => blocks.iter().for_each(|block| self.keep_block(block)),
@@ -104,13 +104,15 @@ impl Memory {
         self.messages.push((to.to_vec(), message.clone()));
     }
 
-    fn take_apart(&mut self, message: &Agreement) {
+    fn take_apart(&mut self, message: &ConsensusMessage) {
         match message {
-            Agreement::Proposal(proposal) => self.keep_block(&proposal.block),
-            Agreement::Certificate(it) | Agreement::ViewProof(ViewProof::Certified(it)) => self.keep_certificate(it),
-            Agreement::Report(report) => self.keep_report(report),
-            Agreement::NewView(reports) => reports.iter().for_each(|report| self.keep_report(report)),
-            Agreement::RollAnswer(answer) => answer.certificates.iter().for_each(|it| self.keep_certificate(it)),
+            ConsensusMessage::Proposal(proposal) => self.keep_block(&proposal.block),
+            ConsensusMessage::Certificate(it) | ConsensusMessage::ViewProof(ViewProof::Certified(it)) => {
+                self.keep_certificate(it)
+            }
+            ConsensusMessage::Report(report) => self.keep_report(report),
+            ConsensusMessage::NewView(reports) => reports.iter().for_each(|report| self.keep_report(report)),
+            ConsensusMessage::RollAnswer(answer) => answer.certificates.iter().for_each(|it| self.keep_certificate(it)),
             _ => {}
         }
     }
@@ -119,7 +121,7 @@ impl Memory {
         if self.blocks.insert(block.header.id(), block.clone()).is_none() {
             block.body.entries.iter().take(4).for_each(|entry| self.entries.push(entry.clone()));
         }
-        if self.blocks.len() > MOST_KEPT {
+        if self.blocks.len() > MAX_KEPT {
             self.blocks.pop_first();
         }
     }
@@ -131,13 +133,13 @@ impl Memory {
 
     fn keep_certificate(&mut self, certificate: &Certificate) {
         for &(seat, signature) in &certificate.signatures {
-            self.keep_signature(seat, Ballot { statement: certificate.statement, signature });
+            self.keep_signature(seat, SignedStatement { statement: certificate.statement, signature });
         }
     }
 
-    fn keep_signature(&mut self, seat: Seat, Ballot { statement, signature }: Ballot) {
+    fn keep_signature(&mut self, seat: Seat, SignedStatement { statement, signature }: SignedStatement) {
         if !self.signatures.contains_key(&statement) {
-            self.statements.0.get(MOST_KEPT - 1).map(|oldest| self.signatures.remove(oldest));
+            self.statements.0.get(MAX_KEPT - 1).map(|oldest| self.signatures.remove(oldest));
             self.statements.push(statement);
         }
         self.signatures.entry(statement).or_default().insert(seat, signature);

@@ -17,14 +17,14 @@ use super::{Stage, Tactic};
 use fastrand::Rng;
 use mood::{Mood, Topic};
 use moves::{Drafts, Turn};
-use protocol::wire::{Agreement, PeerMessage, Request};
+use protocol::wire::{ConsensusMessage, PeerMessage, Request};
 use protocol::{Entry, FAULTS, Moment, PublicKey, QUORUM, Statement};
 use std::collections::BTreeMap;
 use validator::{Input, Output};
 
 /// Between two moves of its own. An answer may be answered, so without a limit the messages would multiply.
-const MOST_REACTIONS: u32 = 8;
-const MOST_DELAYED: usize = 1024;
+const MAX_REACTIONS: u32 = 8;
+const MAX_DELAYED: usize = 1024;
 
 #[derive(Default)]
 pub struct Random {
@@ -48,7 +48,9 @@ impl Tactic for Random {
             Input::Message(from, message) => {
                 let seat = stage.committee().seat_of(from);
                 let ballot = match (message, seat) {
-                    (PeerMessage::Agreement(Agreement::Ballot(it)), Some(seat)) => Some((it.statement, seat)),
+                    (PeerMessage::Consensus(ConsensusMessage::SignedStatement(it)), Some(seat)) => {
+                        Some((it.statement, seat))
+                    }
                     _ => None,
                 };
                 let news = ballot.filter(|(statement, seat)| stage.memory.signature(statement, *seat).is_none());
@@ -91,7 +93,10 @@ impl Tactic for Random {
             let may_tell =
                 stage.now.moment > Moment(0) || stage.accomplices.iter().all(|&key| key > stage.key.public());
             if may_tell && !stage.one_in(4) {
-                stage.tell(stage.accomplices.clone(), Agreement::RollCall { nonce: u128::from(seed).to_le_bytes() });
+                stage.tell(
+                    stage.accomplices.clone(),
+                    ConsensusMessage::RollCall { nonce: u128::from(seed).to_le_bytes() },
+                );
             }
         }
         while let Some(entry) = self.delayed.first_entry().filter(|it| *it.key() <= stage.now.moment) {
@@ -125,7 +130,7 @@ impl Random {
         let topic = Topic::of(message);
         let answer = stage.rng.choice(topic.answers()).copied().filter(|&it| self.mood.habit(it).replaces);
         let is_free = answer.is_some() && topic.is_question();
-        if !is_free && (self.reactions >= MOST_REACTIONS || answer.is_none() && !stage.one_in(self.mood.calm.max(1))) {
+        if !is_free && (self.reactions >= MAX_REACTIONS || answer.is_none() && !stage.one_in(self.mood.calm.max(1))) {
             return false;
         }
         self.reactions += u32::from(!is_free);
@@ -174,7 +179,7 @@ impl Random {
             let mut to: Vec<_> = signers.iter().map(|&(seat, _)| stage.committee().key(seat)).collect();
             to.retain(|key| !stage.is_ours(key) && !stage.one_in(8));
             if let Some(certificate) = moves::complete(statement, stage).filter(|it| it.signatures.len() == QUORUM) {
-                self.send_move(to, PeerMessage::Agreement(Agreement::Certificate(certificate)), stage);
+                self.send_move(to, PeerMessage::Consensus(ConsensusMessage::Certificate(certificate)), stage);
             }
         }
     }
@@ -182,7 +187,7 @@ impl Random {
     fn deliver(&mut self, to: Vec<PublicKey>, message: PeerMessage, stage: &mut Stage) {
         let habit = self.mood.habit(Topic::of(&message));
         let (shunned, favoured): (Vec<_>, Vec<_>) = to.into_iter().partition(|key| habit.shuns.contains(key));
-        if let Some(delay) = habit.delay.filter(|_| !shunned.is_empty() && self.delayed.len() < MOST_DELAYED) {
+        if let Some(delay) = habit.delay.filter(|_| !shunned.is_empty() && self.delayed.len() < MAX_DELAYED) {
             self.delayed.insert(stage.now.moment + delay.mul_f64(stage.rng.f64()), (shunned, message.clone()));
         }
         stage.send(favoured, message);
@@ -191,21 +196,21 @@ impl Random {
 
 /// Accomplices are mostly in the same mood. Its seed passes between them as a roll call with a short nonce.
 fn shared_mood(input: &Input, stage: &Stage) -> Option<u64> {
-    let Input::Message(from, PeerMessage::Agreement(Agreement::RollCall { nonce })) = input else { return None };
+    let Input::Message(from, PeerMessage::Consensus(ConsensusMessage::RollCall { nonce })) = input else { return None };
     u64::try_from(u128::from_le_bytes(*nonce)).ok().filter(|_| stage.is_ours(from))
 }
 
 /// Signatures pass between accomplices as certificates that may be short of a quorum, and come back with one more.
 fn collude(from: PublicKey, message: &PeerMessage, stage: &mut Stage) {
     match message {
-        PeerMessage::Agreement(Agreement::Ballot(ballot)) if !stage.is_ours(&from) => {
+        PeerMessage::Consensus(ConsensusMessage::SignedStatement(ballot)) if !stage.is_ours(&from) => {
             let gathered = stage.memory.certificate(ballot.statement);
             if gathered.signatures.len() >= FAULTS {
-                stage.tell(stage.accomplices.clone(), Agreement::Certificate(gathered));
+                stage.tell(stage.accomplices.clone(), ConsensusMessage::Certificate(gathered));
             }
         }
-        PeerMessage::Agreement(Agreement::Certificate(it)) if stage.is_ours(&from) && !it.is_final() => {
-            stage.tell(vec![from], Agreement::Ballot(stage.sign(it.statement)));
+        PeerMessage::Consensus(ConsensusMessage::Certificate(it)) if stage.is_ours(&from) && !it.is_final() => {
+            stage.tell(vec![from], ConsensusMessage::SignedStatement(stage.sign(it.statement)));
         }
         _ => {}
     }

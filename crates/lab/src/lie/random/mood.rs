@@ -1,7 +1,7 @@
 //! How the random liar behaves for a while. Like a seed's mix, a mood leaves most things alone and leans on a few.
 
 use crate::lie::Stage;
-use protocol::wire::{Agreement, CatchUp, PeerMessage};
+use protocol::wire::{CatchUp, ConsensusMessage, PeerMessage};
 use protocol::{FAULTS, Kind, PublicKey, SEATS};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Topic {
     Proposal,
-    Ballot,
+    SignedStatement,
     Lock,
     Finality,
     Suspect,
@@ -36,26 +36,53 @@ impl Topic {
     pub const ALL: [Self; 21] = {
         use Topic::*;
         [
-            Proposal, Ballot, Lock, Finality, Suspect, ViewProof, Report, NewView, Accusation, Heartbeat, RollCall,
-            RollAnswer, Forward, WantFinal, WantBranch, WantPart, Run, Branch, Part, Gone, Other,
+            Proposal,
+            SignedStatement,
+            Lock,
+            Finality,
+            Suspect,
+            ViewProof,
+            Report,
+            NewView,
+            Accusation,
+            Heartbeat,
+            RollCall,
+            RollAnswer,
+            Forward,
+            WantFinal,
+            WantBranch,
+            WantPart,
+            Run,
+            Branch,
+            Part,
+            Gone,
+            Other,
         ]
     };
 
     pub fn of(message: &PeerMessage) -> Self {
         match message {
-            PeerMessage::Agreement(Agreement::Proposal(_)) => Self::Proposal,
-            PeerMessage::Agreement(Agreement::Ballot(_)) => Self::Ballot,
-            PeerMessage::Agreement(Agreement::Certificate(it)) if it.is_final() => Self::Finality,
-            PeerMessage::Agreement(Agreement::Certificate(it)) if it.statement.kind == Kind::Open => Self::NewView,
-            PeerMessage::Agreement(Agreement::Certificate(_)) => Self::Lock,
-            PeerMessage::Agreement(Agreement::Suspect(_)) => Self::Suspect,
-            PeerMessage::Agreement(Agreement::ViewProof(_)) => Self::ViewProof,
-            PeerMessage::Agreement(Agreement::Report(_)) => Self::Report,
-            PeerMessage::Agreement(Agreement::NewView(_)) => Self::NewView,
-            PeerMessage::Agreement(Agreement::Equivocation(_) | Agreement::Forgery(_)) => Self::Accusation,
-            PeerMessage::Agreement(Agreement::Heartbeat(_)) => Self::Heartbeat,
-            PeerMessage::Agreement(Agreement::RollCall { .. } | Agreement::MusterCall { .. }) => Self::RollCall,
-            PeerMessage::Agreement(Agreement::RollAnswer(_) | Agreement::MusterAnswer(_)) => Self::RollAnswer,
+            PeerMessage::Consensus(ConsensusMessage::Proposal(_)) => Self::Proposal,
+            PeerMessage::Consensus(ConsensusMessage::SignedStatement(_)) => Self::SignedStatement,
+            PeerMessage::Consensus(ConsensusMessage::Certificate(it)) if it.is_final() => Self::Finality,
+            PeerMessage::Consensus(ConsensusMessage::Certificate(it)) if it.statement.kind == Kind::Open => {
+                Self::NewView
+            }
+            PeerMessage::Consensus(ConsensusMessage::Certificate(_)) => Self::Lock,
+            PeerMessage::Consensus(ConsensusMessage::Suspect(_)) => Self::Suspect,
+            PeerMessage::Consensus(ConsensusMessage::ViewProof(_)) => Self::ViewProof,
+            PeerMessage::Consensus(ConsensusMessage::Report(_)) => Self::Report,
+            PeerMessage::Consensus(ConsensusMessage::NewView(_)) => Self::NewView,
+            PeerMessage::Consensus(ConsensusMessage::Equivocation(_) | ConsensusMessage::Forgery(_)) => {
+                Self::Accusation
+            }
+            PeerMessage::Consensus(ConsensusMessage::Heartbeat(_)) => Self::Heartbeat,
+            PeerMessage::Consensus(ConsensusMessage::RollCall { .. } | ConsensusMessage::MusterCall { .. }) => {
+                Self::RollCall
+            }
+            PeerMessage::Consensus(ConsensusMessage::RollAnswer(_) | ConsensusMessage::MusterAnswer(_)) => {
+                Self::RollAnswer
+            }
             PeerMessage::Forward(_) => Self::Forward,
             PeerMessage::CatchUp(CatchUp::WantFinal { .. }) => Self::WantFinal,
             PeerMessage::CatchUp(CatchUp::WantBranch { .. }) => Self::WantBranch,
@@ -71,8 +98,8 @@ impl Topic {
     /// What the protocol may send after hearing this.
     pub fn answers(self) -> &'static [Self] {
         match self {
-            Self::Proposal | Self::Lock | Self::NewView => &[Self::Ballot],
-            Self::Ballot => &[Self::Lock, Self::Finality, Self::Proposal],
+            Self::Proposal | Self::Lock | Self::NewView => &[Self::SignedStatement],
+            Self::SignedStatement => &[Self::Lock, Self::Finality, Self::Proposal],
             Self::Suspect => &[Self::Suspect, Self::ViewProof],
             Self::ViewProof => &[Self::Report],
             Self::Report => &[Self::NewView],

@@ -6,18 +6,18 @@ use super::mood::{Mood, Topic};
 use crate::lie::Stage;
 use chain::Executed;
 use protocol::wire::{
-    Agreement, CatchUp, FinalRun, Heartbeat, Leadership, MusterAnswer, PartId, PeerMessage, Proposal, RollAnswer,
-    SnapshotPart,
+    CatchUp, ConsensusMessage, FinalRun, Heartbeat, Leadership, MusterAnswer, PartId, PeerMessage, Proposal,
+    RollAnswer, SnapshotPart,
 };
 use protocol::{
-    AlreadyChecked, Ballot, Block, BlockId, Certificate, Entry, Equivocation, Height, Kind, PublicKey, QUORUM, Rejoin,
-    Report, ReportClaim, SEATS, Seat, Statement, Suspect, View, ViewProof, WINDOW,
+    AlreadyChecked, Block, BlockId, Certificate, Entry, Equivocation, Height, Kind, PublicKey, QUORUM, Rejoin, Report,
+    ReportClaim, SEATS, Seat, SignedStatement, Statement, Suspect, View, ViewProof, WINDOW,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-const LONGEST_RUN: usize = 64;
+const MAX_RUN: usize = 64;
 
 /// The last block that it has made by itself, and the tip that it was made on.
 #[derive(Default)]
@@ -42,25 +42,25 @@ impl Turn<'_> {
 
     pub fn compose(&mut self, topic: Topic) -> Option<PeerMessage> {
         let agreement = match topic {
-            Topic::Proposal => Agreement::Proposal(self.proposal()?),
-            Topic::Ballot => Agreement::Ballot(self.ballot()?),
-            Topic::Lock => Agreement::Certificate(self.certificate(Some(false), |_| true)?),
-            Topic::Finality => Agreement::Certificate(self.certificate(Some(true), |_| true)?),
-            Topic::Suspect => Agreement::Suspect(self.suspect()),
-            Topic::ViewProof => Agreement::ViewProof(self.view_proof()?),
-            Topic::Report => Agreement::Report(self.report()?),
+            Topic::Proposal => ConsensusMessage::Proposal(self.proposal()?),
+            Topic::SignedStatement => ConsensusMessage::SignedStatement(self.ballot()?),
+            Topic::Lock => ConsensusMessage::Certificate(self.certificate(Some(false), |_| true)?),
+            Topic::Finality => ConsensusMessage::Certificate(self.certificate(Some(true), |_| true)?),
+            Topic::Suspect => ConsensusMessage::Suspect(self.suspect()),
+            Topic::ViewProof => ConsensusMessage::ViewProof(self.view_proof()?),
+            Topic::Report => ConsensusMessage::Report(self.report()?),
             Topic::NewView => self.new_view()?,
             Topic::Accusation => self.accusation()?,
-            Topic::Heartbeat => Agreement::Heartbeat(self.heartbeat()),
-            Topic::RollCall => Agreement::RollCall { nonce: self.stage.rng.u128(..).to_le_bytes() },
+            Topic::Heartbeat => ConsensusMessage::Heartbeat(self.heartbeat()),
+            Topic::RollCall => ConsensusMessage::RollCall { nonce: self.stage.rng.u128(..).to_le_bytes() },
             Topic::RollAnswer => match self.peer_stands().muster_call {
-                Some(nonce) => Agreement::MusterAnswer(self.muster_answer(nonce)?),
-                None => Agreement::RollAnswer(self.roll_answer()?),
+                Some(nonce) => ConsensusMessage::MusterAnswer(self.muster_answer(nonce)?),
+                None => ConsensusMessage::RollAnswer(self.roll_answer()?),
             },
             Topic::Forward => return Some(PeerMessage::Forward(self.entries())),
             _ => return self.catch_up(topic).map(PeerMessage::CatchUp),
         };
-        Some(PeerMessage::Agreement(agreement))
+        Some(PeerMessage::Consensus(agreement))
     }
 
     fn catch_up(&mut self, topic: Topic) -> Option<CatchUp> {
@@ -125,9 +125,9 @@ impl Turn<'_> {
 
     fn cued(&self) -> Option<Statement> {
         match self.cue? {
-            PeerMessage::Agreement(Agreement::Ballot(ballot)) => Some(ballot.statement),
-            PeerMessage::Agreement(Agreement::Proposal(proposal)) => Some(proposal.ballot.statement),
-            PeerMessage::Agreement(Agreement::Certificate(certificate)) => Some(certificate.statement),
+            PeerMessage::Consensus(ConsensusMessage::SignedStatement(ballot)) => Some(ballot.statement),
+            PeerMessage::Consensus(ConsensusMessage::Proposal(proposal)) => Some(proposal.ballot.statement),
+            PeerMessage::Consensus(ConsensusMessage::Certificate(certificate)) => Some(certificate.statement),
             _ => None,
         }
     }
@@ -153,7 +153,7 @@ impl Turn<'_> {
         Some(certificate)
     }
 
-    fn ballot(&mut self) -> Option<Ballot> {
+    fn ballot(&mut self) -> Option<SignedStatement> {
         let kind = self.stage.rng.choice([Kind::Vote, Kind::Vote, Kind::Open, Kind::Commit])?;
         let statement = Statement { kind, ..self.statement(|_| true)? };
         let view = if self.stage.one_in(4) { self.view() } else { statement.view };
@@ -178,7 +178,7 @@ impl Turn<'_> {
     fn new_block(&mut self, seat: Seat) -> Option<Arc<Block>> {
         let (entries, goes_on, early) = (self.entries(), self.stage.rng.bool(), self.stage.rng.u64(..3000));
         let drawn = match self.cue {
-            Some(PeerMessage::Agreement(Agreement::Proposal(replaced))) => replaced.block.header.parent,
+            Some(PeerMessage::Consensus(ConsensusMessage::Proposal(replaced))) => replaced.block.header.parent,
             _ => self.statement(|_| true)?.block.hash,
         };
         let (chain, tip) = (self.stage.chain(), self.stage.chain().tip());
@@ -240,9 +240,9 @@ impl Turn<'_> {
     }
 
     /// Ours and any four other reports of this view, or else the certificate that opens it.
-    fn new_view(&mut self) -> Option<Agreement> {
+    fn new_view(&mut self) -> Option<ConsensusMessage> {
         if self.cued().is_some_and(|it| it.kind == Kind::Open) {
-            return self.certificate(Some(false), |it| it.kind == Kind::Open).map(Agreement::Certificate);
+            return self.certificate(Some(false), |it| it.kind == Kind::Open).map(ConsensusMessage::Certificate);
         }
         let ours = self.report()?;
         let is_alike = |it: &&Report| (it.claim.epoch, it.claim.view) == (ours.claim.epoch, ours.claim.view);
@@ -250,24 +250,24 @@ impl Turn<'_> {
         let mut reports: Vec<_> = BTreeMap::from_iter(others.map(|it| (it.seat, it))).into_values().cloned().collect();
         self.stage.rng.shuffle(&mut reports);
         reports.insert(0, ours);
-        Some(Agreement::NewView(Box::new(reports.first_chunk()?.clone())))
+        Some(ConsensusMessage::NewView(Box::new(reports.first_chunk()?.clone())))
     }
 
     /// Something that an honest member has really signed.
-    fn ballot_of(&mut self, seat: Seat) -> Option<Ballot> {
+    fn ballot_of(&mut self, seat: Seat) -> Option<SignedStatement> {
         let Stage { memory, rng, .. } = self.stage;
         let statement = *memory.statements.draw(rng, |it| memory.signature(it, seat).is_some())?;
-        Some(Ballot { statement, signature: memory.signature(&statement, seat)? })
+        Some(SignedStatement { statement, signature: memory.signature(&statement, seat)? })
     }
 
     /// It would frame an honest member, if anyone took it for proof.
-    fn accusation(&mut self) -> Option<Agreement> {
+    fn accusation(&mut self) -> Option<ConsensusMessage> {
         let seat = self.stage.committee().seat_of(&self.peer)?;
         let ballot = self.ballot_of(seat)?;
         Some(if self.stage.rng.bool() {
-            Agreement::Equivocation(Equivocation { seat, ballots: [ballot, self.ballot_of(seat)?] })
+            ConsensusMessage::Equivocation(Equivocation { seat, ballots: [ballot, self.ballot_of(seat)?] })
         } else {
-            Agreement::Forgery(Proposal {
+            ConsensusMessage::Forgery(Proposal {
                 ballot,
                 block: self.stage.memory.blocks.get(&ballot.statement.block)?.clone(),
             })
@@ -302,7 +302,7 @@ impl Turn<'_> {
             Some(PeerMessage::CatchUp(CatchUp::WantFinal { from })) => *from,
             _ => Height(self.peer_stands().final_height.0.saturating_add(1)),
         };
-        let is_in_reach = |it: &Statement| it.block.height.0.wrapping_sub(from.0) < LONGEST_RUN as u64;
+        let is_in_reach = |it: &Statement| it.block.height.0.wrapping_sub(from.0) < MAX_RUN as u64;
         let is_final = !self.stage.one_in(4);
         let certificate = self.certificate(Some(is_final), is_in_reach)?;
         let ancestry = self.stage.memory.ancestry(certificate.block()).take_while(|it| it.header.height >= from);

@@ -5,7 +5,7 @@
 
 use super::{Stage, Tactic};
 use chain::Chain;
-use protocol::wire::{Agreement, Heartbeat, Leadership, PeerMessage, Proposal, Relay, Request};
+use protocol::wire::{ConsensusMessage, Heartbeat, Leadership, PeerMessage, Proposal, Relay, Request};
 use protocol::{
     AlreadyChecked, Certificate, Entry, Height, Kind, Moment, PublicKey, QUORUM, Seat, Signature, Statement,
 };
@@ -33,9 +33,9 @@ struct Lead {
     lessons: Vec<Duration>,
     turn_ends: Moment,
     /// Of this turn.
-    proposals: Vec<Agreement>,
-    locks: Vec<Agreement>,
-    finals: Vec<Agreement>,
+    proposals: Vec<ConsensusMessage>,
+    locks: Vec<ConsensusMessage>,
+    finals: Vec<ConsensusMessage>,
     round: Option<(Statement, BTreeMap<Seat, Signature>)>,
 }
 
@@ -64,7 +64,7 @@ impl Tactic for Bury {
         match (&input, &mut self.lead) {
             (Input::Request(_, Request::Pay(_)) | Input::Message(_, PeerMessage::Forward(_)), _) => None,
             (Input::Message(_, PeerMessage::Relay(_) | PeerMessage::CatchUp(_)), Some(_)) => None,
-            (Input::Message(from, PeerMessage::Agreement(Agreement::Ballot(ballot))), Some(lead)) => {
+            (Input::Message(from, PeerMessage::Consensus(ConsensusMessage::SignedStatement(ballot))), Some(lead)) => {
                 let (statement, signatures) = lead.round.as_mut()?;
                 if *statement == ballot.statement {
                     signatures.insert(stage.committee().seat_of(from)?, ballot.signature);
@@ -77,8 +77,8 @@ impl Tactic for Bury {
     }
 
     fn say(&mut self, output: Output, _: &mut Stage) -> Option<Output> {
-        let Output::Send(_, PeerMessage::Agreement(message)) = &output else { return Some(output) };
-        (self.lead.is_none() || matches!(message, Agreement::RollAnswer(_))).then_some(output)
+        let Output::Send(_, PeerMessage::Consensus(message)) = &output else { return Some(output) };
+        (self.lead.is_none() || matches!(message, ConsensusMessage::RollAnswer(_))).then_some(output)
     }
 
     fn scheme(&mut self, stage: &mut Stage) {
@@ -137,12 +137,12 @@ impl Lead {
         let executed = draft.finish();
         let block = self.chain.insert(executed).block().expect("it was just made").clone();
         let statement = Statement { kind: Kind::Propose, epoch, view, block: block.header.id() };
-        let proposal = Agreement::Proposal(Proposal { ballot: stage.sign(statement), block });
+        let proposal = ConsensusMessage::Proposal(Proposal { ballot: stage.sign(statement), block });
         self.proposals.push(proposal.clone());
         self.begin_round(Statement { kind: Kind::Vote, ..statement }, proposal, stage);
     }
 
-    fn begin_round(&mut self, statement: Statement, call: Agreement, stage: &mut Stage) {
+    fn begin_round(&mut self, statement: Statement, call: ConsensusMessage, stage: &mut Stage) {
         self.round = Some((statement, [(self.leadership.leader, stage.sign(statement).signature)].into()));
         stage.tell(self.followers[..4].to_vec(), call);
     }
@@ -152,7 +152,7 @@ impl Lead {
             return;
         };
         let certificate = Certificate { statement, signatures: signatures.into_iter().collect() };
-        let message = Agreement::Certificate(certificate.clone());
+        let message = ConsensusMessage::Certificate(certificate.clone());
         if certificate.is_final() {
             self.chain.finalize(&certificate.verify(self.chain.committee(), &AlreadyChecked).expect("five signed it"));
             self.finals.push(message);
@@ -176,6 +176,6 @@ impl Lead {
         let (Leadership { epoch, view, .. }, sent_at) = (self.leadership, stage.now.moment);
         let beat =
             Heartbeat { epoch, view, final_height: Height(0), active: true, proposal: None, sent_at, echo: None };
-        stage.tell(self.followers.clone(), Agreement::Heartbeat(beat));
+        stage.tell(self.followers.clone(), ConsensusMessage::Heartbeat(beat));
     }
 }

@@ -5,7 +5,7 @@ mod bury;
 mod trickle;
 
 use super::{Stage, Tactic, forgery};
-use protocol::wire::{Agreement, Oversight, PeerMessage, Refusal, Reply, Request};
+use protocol::wire::{ConsensusMessage, Membership, PeerMessage, Refusal, Reply, Request};
 use protocol::{BlockId, Committee, Condition, Moment, PublicKey, Statement, Suspect};
 use std::time::Duration;
 use validator::{Input, Output};
@@ -79,13 +79,13 @@ struct HandOver {
 impl Tactic for HandOver {
     fn say(&mut self, mut output: Output, stage: &mut Stage) -> Option<Output> {
         match (&mut output, &self.ending) {
-            (Output::Send(_, PeerMessage::Agreement(Agreement::Proposal(it))), _)
+            (Output::Send(_, PeerMessage::Consensus(ConsensusMessage::Proposal(it))), _)
                 if it.block.header.successor.is_some() =>
             {
                 let count = stage.rng.usize(..=5);
                 self.ending = Some((it.block.header.id(), stage.some_honest(count)));
             }
-            (Output::Send(to, PeerMessage::Agreement(Agreement::Certificate(it))), Some((end, kept_from)))
+            (Output::Send(to, PeerMessage::Consensus(ConsensusMessage::Certificate(it))), Some((end, kept_from)))
                 if it.block() == *end =>
             {
                 to.retain(|key| !kept_from.contains(key));
@@ -93,7 +93,7 @@ impl Tactic for HandOver {
                 let committee = Committee { epoch, ..stage.committee().clone() };
                 if stage.is_ours(&committee.key(stage.leadership().leader.after(1))) {
                     let suspect = Suspect::sign(&committee, view, &stage.key);
-                    stage.tell(kept_from.clone(), Agreement::Suspect(suspect));
+                    stage.tell(kept_from.clone(), ConsensusMessage::Suspect(suspect));
                 }
             }
             _ => {}
@@ -123,10 +123,10 @@ struct HideReports;
 impl Tactic for HideReports {
     fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
         match &input {
-            Input::Message(from, PeerMessage::Oversight(Oversight::Health(report)))
+            Input::Message(from, PeerMessage::Membership(Membership::Health(report)))
                 if !matches!(report.health.condition, Condition::Seated { .. }) =>
             {
-                stage.send(vec![*from], PeerMessage::Oversight(Oversight::Heard(stage.leadership())));
+                stage.send(vec![*from], PeerMessage::Membership(Membership::Heard(stage.leadership())));
                 None
             }
             _ => Some(input),

@@ -6,11 +6,11 @@ use protocol::BlockId;
 use std::collections::BTreeMap;
 
 #[derive(Default)]
-pub struct Agreement {
+pub struct AgreementCheck {
     tips: BTreeMap<usize, BlockId>,
 }
 
-impl Checker for Agreement {
+impl Checker for AgreementCheck {
     fn observe(&mut self, seen: Seen, truth: &mut Truth) -> Verdict {
         let (Seen::Started(who, validator) | Seen::Polled { who, validator, .. }) = seen else { return Ok(()) };
         let (chain, tip) = (validator.chain(), validator.chain().tip().id());

@@ -336,8 +336,8 @@ impl Books {
         let memory: Arc<BTreeSet<_>> = Arc::new(self.memories[&shard].needed().filter(moves).collect());
         let left_out = self.fates.iter().filter(|(id, _)| moves(id) && !memory.contains(id));
         let forgotten = left_out.map(|(_, fate)| fate.expiry).collect();
-        let sizes = (0..memory.len()).step_by(Parcel::MOST_SETTLEMENTS).map(|done| memory.len() - done);
-        let memories = sizes.map(|left| Item::Memory(left.min(Parcel::MOST_SETTLEMENTS), memory.clone()));
+        let sizes = (0..memory.len()).step_by(Parcel::MAX_SETTLEMENTS).map(|done| memory.len() - done);
+        let memories = sizes.map(|left| Item::Memory(left.min(Parcel::MAX_SETTLEMENTS), memory.clone()));
         let accounts = (!funded.is_empty()).then_some(Item::Accounts(funded));
         let title = Item::Title(run, forgotten, self.memories[&shard].steady_time(), balances);
         for item in accounts.into_iter().chain(memories).chain([title]) {

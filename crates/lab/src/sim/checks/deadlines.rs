@@ -8,7 +8,7 @@ use validator::Core;
 
 const AT_ONCE: Duration = Duration::from_micros(100);
 /// Other work may take a few polls: each block of a full window takes one.
-const MOST_IN_A_ROW: u32 = 20;
+const MAX_IN_A_ROW: u32 = 20;
 
 #[derive(Default)]
 pub struct Deadlines(BTreeMap<usize, Streak>);
@@ -30,8 +30,6 @@ impl Checker for Deadlines {
         let streak = self.0.entry(who.machine).or_insert(Streak { polls: 0, smallest_pool: pool });
         streak.polls += u32::from(pool >= streak.smallest_pool);
         streak.smallest_pool = streak.smallest_pool.min(pool);
-        ensure(streak.polls <= MOST_IN_A_ROW, || {
-            format!("{who:?} spins: at {now:?}, due at {:?}", validator.deadline())
-        })
+        ensure(streak.polls <= MAX_IN_A_ROW, || format!("{who:?} spins: at {now:?}, due at {:?}", validator.deadline()))
     }
 }

@@ -3,7 +3,7 @@
 
 use super::{Checker, Seen, Truth, Verdict, ensure};
 use consensus::{Mark, Marks};
-use protocol::wire::Agreement;
+use protocol::wire::ConsensusMessage;
 use protocol::{BlockId, Epoch, Height, Kind, Statement, View, codec};
 use std::collections::{BTreeMap, BTreeSet};
 use validator::{Input, Output, Stored, WriteId};
@@ -48,11 +48,11 @@ impl Checker for Durability {
         let Some((who, message)) = seen.honest_message() else { return Ok(()) };
         let disk = &self.0[&who.machine];
         let holds = match message {
-            Agreement::Ballot(ballot) => disk.bears_out(&ballot.statement),
-            Agreement::Report(report) => disk.marks.report >= Some(Mark::of_report(&report.claim)),
-            Agreement::Suspect(suspect) => disk.view >= (suspect.epoch, suspect.view),
-            Agreement::MusterAnswer(answer) => disk.view >= (answer.epoch, answer.view),
-            Agreement::Certificate(certificate) if !disk.was_harmed => {
+            ConsensusMessage::SignedStatement(ballot) => disk.bears_out(&ballot.statement),
+            ConsensusMessage::Report(report) => disk.marks.report >= Some(Mark::of_report(&report.claim)),
+            ConsensusMessage::Suspect(suspect) => disk.view >= (suspect.epoch, suspect.view),
+            ConsensusMessage::MusterAnswer(answer) => disk.view >= (answer.epoch, answer.view),
+            ConsensusMessage::Certificate(certificate) if !disk.was_harmed => {
                 let seat = truth.committee(who.shard, certificate.statement.epoch).and_then(|it| it.seat_of(&who.key));
                 let has_signed = certificate.signatures.iter().any(|&(signer, _)| Some(signer) == seat);
                 !has_signed || disk.bears_out(&certificate.statement)

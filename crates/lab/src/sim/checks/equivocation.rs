@@ -2,7 +2,7 @@
 //! view, one report and one start for each view, and nothing for a view that it has reported out of (S4).
 
 use super::{Checker, Seen, Truth, Verdict, ensure};
-use protocol::wire::Agreement;
+use protocol::wire::ConsensusMessage;
 use protocol::{Epoch, Hash, Height, Kind, View, fixtures};
 use std::collections::BTreeMap;
 
@@ -26,12 +26,13 @@ impl Checker for Equivocation {
         }
         let Some((who, message)) = seen.honest_message() else { return Ok(()) };
         let (occasion, word) = match message {
-            Agreement::Proposal(protocol::wire::Proposal { ballot, .. }) | Agreement::Ballot(ballot) => {
+            ConsensusMessage::Proposal(protocol::wire::Proposal { ballot, .. })
+            | ConsensusMessage::SignedStatement(ballot) => {
                 let it = ballot.statement;
                 let height = if it.kind == Kind::Open { Height(0) } else { it.block.height };
                 ((it.epoch, it.view, Some(it.kind), height), it.block.hash)
             }
-            Agreement::Report(report) => {
+            ConsensusMessage::Report(report) => {
                 let scope = protocol::Scope { network: fixtures::NETWORK, shard: who.shard };
                 ((report.claim.epoch, report.claim.view, None, Height(0)), report.claim.digest(&scope))
             }

@@ -4,7 +4,7 @@
 
 use super::{Checker, Seen, Truth, Verdict, ensure};
 use crate::sim::machine::Role;
-use protocol::wire::{Agreement, PeerMessage, Relay};
+use protocol::wire::{ConsensusMessage, PeerMessage, Relay};
 use protocol::{Hash, Kind, QUORUM, SEATS, Seat, ShardId, Statement};
 use std::collections::{BTreeMap, HashMap};
 use validator::Output;
@@ -27,11 +27,11 @@ impl Checker for Forks {
             return ensure(is_final, || format!("{who:?} attests {block:?}, which is not final"));
         }
         match seen.honest_message() {
-            Some((who, Agreement::Ballot(ballot))) => {
+            Some((who, ConsensusMessage::SignedStatement(ballot))) => {
                 self.add(who.shard, ballot.statement, |_, key| key == who.key, truth)
             }
             // A leader's own signature leaves only in its certificates.
-            Some((who, Agreement::Certificate(it))) => self.add(
+            Some((who, ConsensusMessage::Certificate(it))) => self.add(
                 who.shard,
                 it.statement,
                 |seat, _| it.signatures.iter().any(|&(signer, _)| signer == seat),

@@ -6,7 +6,7 @@
 
 use super::{Checker, Seen, Truth, Verdict, ensure};
 use crate::sim::machine::Role;
-use protocol::wire::{Agreement, PeerMessage};
+use protocol::wire::{ConsensusMessage, PeerMessage};
 use protocol::{BlockId, Hash, Height, Statement};
 use std::collections::BTreeMap;
 use validator::{Event, Input, Output, Validator};
@@ -59,7 +59,7 @@ impl Checker for Locks {
             Seen::Input(who, Input::SnapshotSaved(height)) => {
                 self.of(who.machine).unsaved.take_if(|unsaved| *unsaved <= *height);
             }
-            Seen::Output(who, Output::Send(_, PeerMessage::Agreement(Agreement::Ballot(_)))) => {
+            Seen::Output(who, Output::Send(_, PeerMessage::Consensus(ConsensusMessage::SignedStatement(_)))) => {
                 let holder = self.of(who.machine);
                 holder.may_lack_state &= !holder.holds;
             }

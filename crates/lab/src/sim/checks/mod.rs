@@ -25,7 +25,7 @@ use super::marks::Marks;
 use super::memo::Memo;
 use super::riders::Errand;
 use client::{Done, Governed};
-use protocol::wire::{Agreement, PeerMessage};
+use protocol::wire::{ConsensusMessage, PeerMessage};
 use protocol::{Command, Moment, ShardId, SignedCommand};
 use std::fmt;
 use std::sync::Arc;
@@ -62,8 +62,8 @@ pub enum Seen<'a> {
 
 impl<'a> Seen<'a> {
     /// A message of agreement from an honest validator.
-    pub fn honest_message(self) -> Option<(&'a Who, &'a Agreement)> {
-        let Self::Output(who, Output::Send(_, PeerMessage::Agreement(message))) = self else { return None };
+    pub fn honest_message(self) -> Option<(&'a Who, &'a ConsensusMessage)> {
+        let Self::Output(who, Output::Send(_, PeerMessage::Consensus(message))) = self else { return None };
         (who.role == Role::Honest).then_some((who, message))
     }
 }
@@ -102,7 +102,7 @@ pub struct Checks {
 impl Checks {
     pub fn new(cast: &Cast, machines: &[Machine], verifier: Arc<Memo>) -> Self {
         let checkers: Vec<(_, Box<dyn Checker>)> = vec![
-            ("agreement", Box::<agreement::Agreement>::default()),
+            ("agreement", Box::<agreement::AgreementCheck>::default()),
             ("forks", Box::<forks::Forks>::default()),
             ("money", Box::<money::Money>::default()),
             ("receipts", Box::new(receipts::Receipts)),

@@ -7,7 +7,7 @@
 
 use super::{Checker, Seen, Truth, Verdict};
 use protocol::Height;
-use protocol::wire::{Agreement, Proposal};
+use protocol::wire::{ConsensusMessage, Proposal};
 use std::collections::{BTreeMap, VecDeque};
 use validator::{Event, Input, Output, WriteId};
 
@@ -49,8 +49,10 @@ impl Checker for OwnLog {
             }
             _ => {}
         }
-        let Some((who, Agreement::Ballot(ballot) | Agreement::Proposal(Proposal { ballot, .. }))) =
-            seen.honest_message()
+        let Some((
+            who,
+            ConsensusMessage::SignedStatement(ballot) | ConsensusMessage::Proposal(Proposal { ballot, .. }),
+        )) = seen.honest_message()
         else {
             return Ok(());
         };

@@ -4,7 +4,7 @@
 use super::{Checker, Seen, Truth, Verdict, ensure};
 use crate::sim::machine::Role;
 use consensus::{Note, VotingState};
-use protocol::wire::{Agreement, Oversight, PeerMessage, Standing};
+use protocol::wire::{ConsensusMessage, Membership, PeerMessage, ValidatorState};
 use protocol::{BlockId, Height, codec};
 use std::collections::BTreeMap;
 use validator::{Event, Input, Output, Stored, Validator, WriteId};
@@ -52,10 +52,10 @@ impl Checker for Restarts {
                 };
                 saved.unsynced.extend(decoded.filter(counts).map(|stored| (*id, stored)));
             }
-            Seen::Output(_, Output::Send(_, PeerMessage::Agreement(Agreement::Ballot(ballot)))) => {
+            Seen::Output(_, Output::Send(_, PeerMessage::Consensus(ConsensusMessage::SignedStatement(ballot)))) => {
                 saved.signed = Some(ballot.statement.block);
             }
-            Seen::Output(_, Output::Send(_, PeerMessage::Oversight(Oversight::Health(report)))) => {
+            Seen::Output(_, Output::Send(_, PeerMessage::Membership(Membership::Health(report)))) => {
                 let (told, halted) =
                     (report.health.testimony.as_ref(), saved.voting.as_ref().and_then(|it| it.halted()));
                 ensure(told.is_none_or(|testimony| Some(testimony.halt) <= halted), || {
@@ -63,7 +63,7 @@ impl Checker for Restarts {
                 })?;
             }
             Seen::Output(_, Output::Event(Event::InstalledSnapshot(height))) => saved.installed = Some(*height),
-            Seen::Output(_, Output::Event(Event::Agreement(Note::Standing(Standing::Recovering)))) => {
+            Seen::Output(_, Output::Event(Event::Consensus(Note::ValidatorState(ValidatorState::Recovering)))) => {
                 ensure(saved.was_harmed, || format!("{who:?} takes its disk for lost, and nothing has harmed it"))?;
             }
             _ => {}
@@ -98,7 +98,7 @@ impl Saved {
             })?;
         }
         // A standby puts its voting state to use only when it has found its shard again.
-        if validator.status().standing == Standing::Standby {
+        if validator.status().standing == ValidatorState::Standby {
             return Ok(());
         }
         if let Some(saved) = &self.voting {

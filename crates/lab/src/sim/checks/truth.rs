@@ -6,7 +6,7 @@ use crate::sim::cast::Cast;
 use crate::sim::machine::{Machine, Role};
 use crate::sim::memo::Memo;
 use governance::{Decision, Governance};
-use protocol::wire::{Agreement, PeerMessage};
+use protocol::wire::{ConsensusMessage, PeerMessage};
 use protocol::{
     Block, BlockId, Committee, Entry, Epoch, FinalHeader, Genesis, Hash, Height, PublicKey, ShardId, Strength, Time,
 };
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use validator::Output;
 
-const MOST_SHARDS: usize = 16;
+const MAX_SHARDS: usize = 16;
 
 pub struct Truth {
     pub genesis: Arc<Genesis>,
@@ -49,12 +49,12 @@ impl Truth {
             traitors: machines.iter().filter(|it| it.who.role != Role::Honest).map(|it| it.who.key).collect(),
             blocks: HashMap::new(),
             committees: BTreeMap::new(),
-            logs: (0..=MOST_SHARDS).map(ShardId::from_slot).map(log).collect(),
+            logs: (0..=MAX_SHARDS).map(ShardId::from_slot).map(log).collect(),
         }
     }
 
     pub fn catalogue(&mut self, output: &Output) {
-        if let Output::Send(_, PeerMessage::Agreement(Agreement::Proposal(proposal))) = output
+        if let Output::Send(_, PeerMessage::Consensus(ConsensusMessage::Proposal(proposal))) = output
             && let (block, hash) = (&proposal.block, proposal.block.header.hash())
             && !self.blocks.contains_key(&hash)
             && block.body.hash() == block.header.body

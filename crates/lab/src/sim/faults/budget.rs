@@ -5,7 +5,7 @@ use crate::sim::machine::{Machine, Role, SPARE};
 use crate::sim::world::World;
 use consensus::Note;
 use protocol::FAULTS;
-use protocol::wire::{Agreement, PeerMessage, Standing};
+use protocol::wire::{ConsensusMessage, PeerMessage, ValidatorState};
 use std::collections::BTreeSet;
 use validator::{Event, Output};
 
@@ -29,12 +29,20 @@ impl Taint {
     /// R6: where there are reboots no harm goes unnoticed, so whoever is cleared and signs again remembers enough.
     pub fn follow(&mut self, output: &Output, has_reboots: bool, is_cleared: bool) {
         *self = match (*self, output) {
-            (_, Output::Send(_, PeerMessage::Agreement(Agreement::Ballot(_)))) if has_reboots && is_cleared => {
+            (_, Output::Send(_, PeerMessage::Consensus(ConsensusMessage::SignedStatement(_))))
+                if has_reboots && is_cleared =>
+            {
                 Self::Clean
             }
-            (Self::Harmed, Output::Event(Event::Agreement(Note::Standing(Standing::Recovering)))) => Self::Recovering,
-            (Self::Recovering, Output::Event(Event::Agreement(Note::Standing(Standing::Active)))) => Self::Rejoined,
-            (Self::Rejoined, Output::Send(_, PeerMessage::Agreement(Agreement::Ballot(_)))) if !has_reboots => {
+            (Self::Harmed, Output::Event(Event::Consensus(Note::ValidatorState(ValidatorState::Recovering)))) => {
+                Self::Recovering
+            }
+            (Self::Recovering, Output::Event(Event::Consensus(Note::ValidatorState(ValidatorState::Active)))) => {
+                Self::Rejoined
+            }
+            (Self::Rejoined, Output::Send(_, PeerMessage::Consensus(ConsensusMessage::SignedStatement(_))))
+                if !has_reboots =>
+            {
                 Self::Clean
             }
             (unchanged, _) => unchanged,

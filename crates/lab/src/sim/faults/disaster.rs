@@ -6,7 +6,7 @@ use crate::sim::machine::{Fate, Machine};
 use crate::sim::mix::{ms, pick};
 use crate::sim::network::{Class, Effect, Obstacle, Parties};
 use crate::sim::world::World;
-use protocol::{BACKING, Height, PublicKey, Receipt, ShardId, Strength};
+use protocol::{Height, PublicKey, Receipt, ShardId, Strength, WEAK_QUORUM};
 
 /// For how long it waits for a receipt that only its client has seen.
 const SUSPENSE: std::time::Duration = ms(300);
@@ -60,7 +60,7 @@ impl World {
         // Those who know most go first.
         survivors.sort_by_key(|machine| height(machine));
         survivors.truncate(pick(&mut rng, &[3, 4]));
-        if survivors.len() < BACKING {
+        if survivors.len() < WEAK_QUORUM {
             return;
         }
         let hid_a_fare = survivors.iter().all(|machine| height(machine).is_some() && height(machine) < fast_receipt);

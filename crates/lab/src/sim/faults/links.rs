@@ -4,7 +4,7 @@ use crate::sim::checks::Seen;
 use crate::sim::mix::{ms, pick, span};
 use crate::sim::network::{Class, Effect, Obstacle, Parties};
 use crate::sim::world::World;
-use protocol::{BACKING, Moment, SEATS, ShardId};
+use protocol::{Moment, SEATS, ShardId, WEAK_QUORUM};
 use std::time::Duration;
 
 const LOSE_ALL: Effect = Effect::Lose { percent: 100 };
@@ -83,7 +83,7 @@ impl World {
     /// G4: all that three members send is late, until the lull. No quorum can do without them.
     pub fn lag(&mut self, shard: ShardId, delay: Duration) {
         let mut slow: Vec<_> = self.members(shard).map(|machine| machine.who.machine).collect();
-        slow.drain(..slow.len() - BACKING);
+        slow.drain(..slow.len() - WEAK_QUORUM);
         self.tell_of(&slow, format_args!("slow by {delay:?}"));
         self.checks.observe(Seen::Struck(shard));
         let (from, effect) = (Parties::machines(slow), Effect::Delay(delay));

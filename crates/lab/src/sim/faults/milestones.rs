@@ -24,9 +24,9 @@ impl Milestone {
 
     pub fn of(event: &Event) -> Option<Self> {
         match event {
-            Event::Agreement(Note::EnteredView(_)) => Some(Self::EnteredView),
-            Event::Agreement(Note::BeganEpoch(_)) => Some(Self::BeganEpoch),
-            Event::Agreement(Note::Standing(_)) | Event::TookUp(_) => Some(Self::ChangedStanding),
+            Event::Consensus(Note::EnteredView(_)) => Some(Self::EnteredView),
+            Event::Consensus(Note::BeganEpoch(_)) => Some(Self::BeganEpoch),
+            Event::Consensus(Note::ValidatorState(_)) | Event::TookUp(_) => Some(Self::ChangedStanding),
             Event::InstalledSnapshot(_) => Some(Self::InstalledSnapshot),
             _ => None,
         }

@@ -6,7 +6,7 @@ use crate::sim::marks::Mark;
 use crate::sim::mix::{ms, pick, span};
 use crate::sim::network::{Class, Effect, Obstacle, Packet, Parties};
 use crate::sim::world::World;
-use protocol::wire::{Agreement, PeerMessage, Relay};
+use protocol::wire::{ConsensusMessage, PeerMessage, Relay};
 use protocol::{Change, Entry, Order, ShardId, Slice, StreamEntry};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,7 +87,7 @@ impl World {
         match packet {
             _ if self.storm.order_ambushes.is_empty() => {}
             Packet::Peer { message: PeerMessage::Relay(Relay::Slice(slice)), .. } => self.watch_slice(slice, false),
-            Packet::Peer { message: PeerMessage::Agreement(Agreement::Proposal(proposal)), .. } => {
+            Packet::Peer { message: PeerMessage::Consensus(ConsensusMessage::Proposal(proposal)), .. } => {
                 for entry in &proposal.block.body.entries {
                     if let Entry::Slice(slice) = entry {
                         self.watch_slice(slice, true);

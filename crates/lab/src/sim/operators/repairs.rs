@@ -10,7 +10,7 @@ use governance::{Refused, Role};
 use protocol::{Action, FAULTS, PublicKey, ShardId};
 
 /// So that all fit into a set of parties.
-const MOST_MACHINES: usize = 120;
+const MAX_MACHINES: usize = 120;
 /// During the storm, operators may dismiss every standby that they hire. A rescue afterwards takes four at most.
 const KEPT_FOR_AFTER_THE_STORM: usize = 12;
 
@@ -26,7 +26,7 @@ impl World {
         let number = waiting.unwrap_or(hired.count());
         if waiting.is_none() {
             let kept = if self.phase == Phase::Storm { KEPT_FOR_AFTER_THE_STORM } else { 0 };
-            (self.machines.len() + kept < MOST_MACHINES).then(|| self.install(standby(number).0))?;
+            (self.machines.len() + kept < MAX_MACHINES).then(|| self.install(standby(number).0))?;
         }
         Some(Action::AddStandby { member: standby(number).1, site: None })
     }

@@ -10,7 +10,7 @@ use crate::sim::recovery::Phase;
 use crate::sim::storage::Storage;
 use crate::sim::world::World;
 use node::Word;
-use protocol::wire::Standing;
+use protocol::wire::ValidatorState;
 use protocol::{FAULTS, QUORUM};
 
 impl World {
@@ -43,11 +43,11 @@ impl World {
         let liars = seats.iter().filter(|it| lies(it)).count();
         let is_whole = liars == 0 && standings.iter().all(Option::is_some);
         match replica.standing() {
-            Standing::InDoubt if self.phase != Phase::Storm && machine.taint == Taint::Clean => {
-                (!is_whole && count(Standing::Active) < QUORUM + liars).then_some(Word::Current)
+            ValidatorState::InDoubt if self.phase != Phase::Storm && machine.taint == Taint::Clean => {
+                (!is_whole && count(ValidatorState::Active) < QUORUM + liars).then_some(Word::Current)
             }
-            Standing::Recovering if self.mix.has_many_old_disks && !replica.is_mustering() => {
-                (count(Standing::Recovering) + liars > FAULTS).then_some(Word::Muster)
+            ValidatorState::Recovering if self.mix.has_many_old_disks && !replica.is_mustering() => {
+                (count(ValidatorState::Recovering) + liars > FAULTS).then_some(Word::Muster)
             }
             _ => None,
         }

@@ -10,7 +10,7 @@ use crate::sim::world::World;
 use crate::sim::{Detail, Mark, run};
 use crate::workload::Lie;
 use consensus::VotingState;
-use protocol::wire::Standing;
+use protocol::wire::ValidatorState;
 use protocol::{Action, Epoch, Height, Moment, Seat, ShardId, View};
 use std::time::Duration;
 use store::MemoryDisk;
@@ -45,7 +45,7 @@ fn rejoins_within_the_storm(mix: Mix, lost_at: Duration, active_at: Duration) {
         world.riders.last_tap = Moment(0);
         world.cut(Parties::ALL, Parties::ALL, Some(Class::Relay));
         world.agenda.after(active_at, move |world| {
-            assert_eq!(world.machines[victim].validator().unwrap().status().standing, Standing::Active);
+            assert_eq!(world.machines[victim].validator().unwrap().status().standing, ValidatorState::Active);
         });
     });
 }

@@ -11,7 +11,7 @@ use crate::sim::world::World;
 use crate::workload::Lie;
 use client::{Done, Governed, Payment, ReadToken};
 use governance::Governance;
-use protocol::wire::{Agreement, CatchUp, MAX_FRAME_BYTES, PartId, PeerMessage, Proposal, SnapshotPart};
+use protocol::wire::{CatchUp, ConsensusMessage, MAX_FRAME_BYTES, PartId, PeerMessage, Proposal, SnapshotPart};
 use protocol::{Action, Block, Entry, Parcel, StreamEntry, Transfer};
 use protocol::{AlreadyChecked, Certificate, Epoch, Now, QUORUM, Signature, View};
 use protocol::{Amount, BlockId, Hash, Height, Invalid, Kind, Moment, Seat, ShardId, Statement, fixtures};
@@ -44,7 +44,7 @@ fn plant_ballot(world: &mut World, forge: fn(Statement) -> Statement) {
     let lock = machine.validator().unwrap().replica().voting().lock().unwrap().statement;
     let ballot =
         forge(Statement { kind: Kind::Vote, ..lock }).sign(&world.cast.genesis.scope(ShardId(0)), &machine.key);
-    let output = Output::Send(Vec::new(), PeerMessage::Agreement(Agreement::Ballot(ballot)));
+    let output = Output::Send(Vec::new(), PeerMessage::Consensus(ConsensusMessage::SignedStatement(ballot)));
     world.checks.observe(Seen::Output(&machine.who, &output));
 }
 
@@ -87,7 +87,7 @@ fn plant_rival(world: &mut World) {
     let block = machine.validator().unwrap().chain().tip().block().unwrap().clone();
     let statement = Statement { kind: Kind::Propose, epoch: Epoch(0), view: View(1), block: RIVAL };
     let ballot = statement.sign(&world.cast.genesis.scope(ShardId(0)), &machine.key);
-    let message = PeerMessage::Agreement(Agreement::Proposal(Proposal { ballot, block }));
+    let message = PeerMessage::Consensus(ConsensusMessage::Proposal(Proposal { ballot, block }));
     world.checks.observe(Seen::Output(&machine.who, &Output::Send(Vec::new(), message)));
 }
 

@@ -1,7 +1,7 @@
 //! What every story must end with.
 
 use super::{Block, Shard};
-use protocol::wire::{Agreement, PeerMessage};
+use protocol::wire::{ConsensusMessage, PeerMessage};
 use protocol::{BlockId, Hash, Height};
 use std::collections::BTreeSet;
 
@@ -21,7 +21,7 @@ impl Shard {
 
     /// Checked for every ballot of every story.
     pub(super) fn assert_agrees_with_own_log(&self, seat: usize, message: &PeerMessage) {
-        if let PeerMessage::Agreement(Agreement::Ballot(ballot)) = message {
+        if let PeerMessage::Consensus(ConsensusMessage::SignedStatement(ballot)) = message {
             let BlockId { height, hash } = ballot.statement.block;
             let is_rival = self.validator(seat).chain().final_hash(height).is_some_and(|ours| ours != hash);
             assert!(!is_rival, "seat {seat} signs {:?} against its own final log", ballot.statement);

@@ -5,6 +5,7 @@ mod leaps;
 mod load;
 mod lookout;
 mod reporter;
+pub mod roster;
 
 pub use bulletins::Bulletins;
 pub use leaps::Leaps;

@@ -2,12 +2,12 @@
 //! also keeps a **base**: a snapshot that the archives have passed, with every block after it. One that lacks a base
 //! asks all its peers for theirs, and tries the newest first, since a liar may have kept the shard's whole past.
 //!
-//! The blocks are [backfilled](crate::backfill) first, and their hashes vouch for the snapshot, whatever keys signed it.
+//! The blocks are [backfilled](crate::history::backfill) first, and their hashes vouch for the snapshot, whatever keys signed it.
 //! They do not vouch for its warrants, so we put our own in.
 
 use crate::catch_up::Contacts;
 use crate::outbox::Outbox;
-use crate::server::Holdings;
+use crate::storage::holdings::Holdings;
 use chain::{Chain, Restore, Snapshot};
 use protocol::wire::{CatchUp, PartId, PeerMessage, SnapshotPart};
 use protocol::{Height, Moment, PublicKey, Verifier};
@@ -16,13 +16,13 @@ use std::time::Duration;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 /// After a restart, the first question goes out before any link is up.
-const MOST_ASKED: u32 = 3;
+const MAX_ASKED: u32 = 3;
 /// About 10 MB a second, as for a backfill.
 const PAUSE_PER_BYTE: Duration = Duration::from_nanos(100);
 /// A peer that sends under 100 KB a second is given up.
-const LONGEST_PER_BYTE: Duration = Duration::from_micros(10);
+const MAX_PER_BYTE: Duration = Duration::from_micros(10);
 /// An honest base is a snapshot or so below the archives' height, and those blocks take under a minute.
-const LONGEST_LINKING: Duration = Duration::from_secs(180);
+const MAX_LINKING: Duration = Duration::from_secs(180);
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -102,7 +102,7 @@ impl Base {
             stage if now < self.due => stage,
             Stage::Resting => self.ask_all(contacts, now, out),
             Stage::Fetching(offer, limit, false) => self.ask_for_part(offer, limit, now, out),
-            Stage::Asking(peers, asked) if asked < MOST_ASKED => self.ask(peers, asked, now, out),
+            Stage::Asking(peers, asked) if asked < MAX_ASKED => self.ask(peers, asked, now, out),
             Stage::Asking(..) | Stage::Fetching(..) => self.try_newest(archived, passes, now),
         };
     }
@@ -123,7 +123,7 @@ impl Base {
     fn try_newest(&mut self, archived: Height, passes: u64, now: Moment) -> Stage {
         self.offers.retain(|offer| offer.restore.height() <= archived);
         self.offers.sort_by_key(|offer| offer.restore.height());
-        self.due = now + LONGEST_LINKING;
+        self.due = now + MAX_LINKING;
         Stage::Linking(self.offers.pop(), passes)
     }
 
@@ -162,7 +162,7 @@ impl Base {
                 match offer.restore.next_part() {
                     None => offer.restore.finish().ok()?.with_warrants(chain, |_| None)?.snapshot().map(Stage::Fetched),
                     _ if offer.restore.has_outgrown(chain.lineage()) => None,
-                    _ => Some(Stage::Fetching(offer, limit + LONGEST_PER_BYTE * bytes, false)),
+                    _ => Some(Stage::Fetching(offer, limit + MAX_PER_BYTE * bytes, false)),
                 }
             }),
             unasked => Some(unasked),

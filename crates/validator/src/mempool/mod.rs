@@ -19,25 +19,25 @@ const KEPT_FOR_OTHER_KEYS: usize = CAPACITY / 8;
 /// L3: how many entries each follower may have with the leader at once.
 pub const FORWARDING_QUOTA: usize = 16;
 /// A leader that has kept a connection's transfers waiting this long is overloaded, and says so.
-const LONGEST_QUEUE: Duration = Duration::from_millis(250);
+const MAX_QUEUE: Duration = Duration::from_millis(250);
 const SHORT_QUEUE: usize = 256;
 /// A payer that comes again within this time is a busy one, and goes after the riders of its access key.
 const RIDERS_GAP: Duration = Duration::from_millis(10);
 /// A busy payer may run this far ahead of its rate at once; its further transfers wait, but no longer than the second.
 const PAYER_BURST: Duration = Duration::from_millis(20);
-const LONGEST_PAYER_DELAY: Duration = Duration::from_secs(2);
+const MAX_PAYER_DELAY: Duration = Duration::from_secs(2);
 /// For an access key with fewer than this many of them waiting, the limits on busy payers' transfers are twice as high.
 const FEW_DELAYED: usize = 1024;
 /// On a congested shard, a busy payer's rate falls to this fraction of the setting at the least.
-const MOST_THROTTLED: u32 = 8;
+const MAX_THROTTLED: u32 = 8;
 /// All the payers of a connection who cannot pay share this fraction of one payer's rate.
 const UNFUNDED_SHARE: u32 = 4;
-const LONGEST_STAY: Duration = Duration::from_secs(10);
-const MOST_WAITERS: usize = 8;
+const MAX_STAY: Duration = Duration::from_secs(10);
+const MAX_WAITERS: usize = 8;
 /// One forgery has a whole batch checked again, signature by signature.
 const FORGER_SHUNNED_FOR: Duration = Duration::from_secs(10);
 
-pub struct Pool {
+pub struct Mempool {
     /// Only ever looked up, or walked in a way that does not depend on its order.
     pending: HashMap<TransferId, Pending>,
     forwarded: Rotation,
@@ -78,7 +78,7 @@ pub struct Taken {
     pub forged: Vec<(TransferId, Pending)>,
 }
 
-impl Pool {
+impl Mempool {
     pub fn new(payer_rate: u32) -> Self {
         let payer_spacing = Duration::from_secs(1) / payer_rate.max(1);
         Self {
@@ -117,7 +117,7 @@ impl Pool {
         let waiters = &mut self.entry(id, transfer, now).waiters;
         if !waiters.contains(&client) {
             // A client that reconnects again and again leaves its old connections behind.
-            waiters.drain(..(waiters.len() + 1).saturating_sub(MOST_WAITERS));
+            waiters.drain(..(waiters.len() + 1).saturating_sub(MAX_WAITERS));
             waiters.push(client);
         }
         true
@@ -125,7 +125,7 @@ impl Pool {
 
     fn has_room(&self, source: Source, now: Moment) -> bool {
         let (queued, since) = self.ready.backlog(source).unwrap_or((0, now));
-        let overloaded = self.leading_since.is_some_and(|leading| now.since(since.max(leading)) > LONGEST_QUEUE);
+        let overloaded = self.leading_since.is_some_and(|leading| now.since(since.max(leading)) > MAX_QUEUE);
         let within_share = self.len() < CAPACITY / 2 || queued * self.ready.turns_per_turn_of(source) < CAPACITY / 2;
         let kept = if self.ready.len_of_key(source) < KEPT_FOR_OTHER_KEYS { 0 } else { KEPT_FOR_OTHER_KEYS };
         self.len() + kept < CAPACITY && within_share && !(overloaded && queued > SHORT_QUEUE)
@@ -137,7 +137,7 @@ impl Pool {
         let (is_rider, turn) = (*used_until + RIDERS_GAP <= now, now.max(*used_until - PAYER_BURST));
         let has_few = self.delayed.get(&client.key()).is_none_or(|own| own.len() < FEW_DELAYED);
         let crowd = self.delayed.values().map(BTreeSet::len).sum::<usize>() / if has_few { 2 } else { 1 };
-        let longest = if crowd < CAPACITY / 4 { LONGEST_PAYER_DELAY } else { Duration::ZERO };
+        let longest = if crowd < CAPACITY / 4 { MAX_PAYER_DELAY } else { Duration::ZERO };
         if turn.since(now) > longest || !is_rider && crowd >= CAPACITY / 3 {
             return Turn::TooFar;
         }
@@ -148,7 +148,7 @@ impl Pool {
     /// With each block: busy payers give way quickly while the shard is congested, and slowly get their rate back.
     pub fn throttle(&mut self, congested: bool) {
         let spacing = if congested { self.payer_spacing * 5 / 4 } else { self.payer_spacing * 15 / 16 };
-        self.payer_spacing = spacing.clamp(self.least_payer_spacing, self.least_payer_spacing * MOST_THROTTLED);
+        self.payer_spacing = spacing.clamp(self.least_payer_spacing, self.least_payer_spacing * MAX_THROTTLED);
     }
 
     fn entry(&mut self, id: TransferId, transfer: SignedTransfer, now: Moment) -> &mut Pending {
@@ -256,8 +256,7 @@ impl Pool {
     /// Clears away what is no longer needed, and gives up on transfers that have stayed too long. Clients resend.
     pub fn sweep(&mut self, now: Moment) -> Vec<(TransferId, Pending)> {
         self.allowances.retain(|_, used_until| *used_until + RIDERS_GAP > now);
-        let mut dropped: Vec<_> =
-            self.pending.extract_if(|_, pending| now.since(pending.came_at) > LONGEST_STAY).collect();
+        let mut dropped: Vec<_> = self.pending.extract_if(|_, pending| now.since(pending.came_at) > MAX_STAY).collect();
         dropped.sort_unstable_by_key(|&(id, _)| id);
         let waits = |id: &TransferId| self.pending.get(id).is_some_and(|pending| !pending.taken);
         self.ready.retain(waits);
@@ -300,7 +299,7 @@ mod tests {
     /// What a connection has sent stays when it closes, so the limit on a key's connections does not bound its queues.
     #[test]
     fn ever_new_connections_of_one_key_take_neither_all_places_nor_all_turns() {
-        let (mut pool, mut fare) = (Pool::new(5000), fixtures::transfer(0, 0, 1, 0));
+        let (mut pool, mut fare) = (Mempool::new(5000), fixtures::transfer(0, 0, 1, 0));
         let mut offer = |key: u64, connection: u64, number: u64| {
             fare.transfer.payer.0.0[..8].copy_from_slice(&number.to_le_bytes());
             let (client, id) = (ClientId(key << CONNECTION_BITS | connection), fare.transfer.id());
@@ -316,7 +315,7 @@ mod tests {
     }
 
     /// Offers fares of one connection, each under an id of its own, and returns those that got in.
-    fn offer(pool: &mut Pool, key: u64, connection: u64, payers: impl Iterator<Item = u64>, funded: bool) -> Ids {
+    fn offer(pool: &mut Mempool, key: u64, connection: u64, payers: impl Iterator<Item = u64>, funded: bool) -> Ids {
         let (client, mut fare) = (ClientId(key << CONNECTION_BITS | connection), fixtures::transfer(0, 0, 1, 0));
         let offer = |payer: u64| {
             fare.transfer.payer.0.0[..8].copy_from_slice(&payer.to_le_bytes());
@@ -329,14 +328,14 @@ mod tests {
 
     type Ids = BTreeSet<TransferId>;
 
-    fn taken_of(ids: &Ids, pool: &mut Pool, most: usize) -> usize {
+    fn taken_of(ids: &Ids, pool: &mut Mempool, most: usize) -> usize {
         pool.take(most, &AlreadyChecked, Moment(3_000_000)).good.iter().filter(|(id, _)| ids.contains(id)).count()
     }
 
     #[test]
     fn busy_payers_and_those_who_cannot_pay_wait_for_no_riders_of_another_key() {
         for funded in [true, false] {
-            let mut pool = Pool::new(5000);
+            let mut pool = Mempool::new(5000);
             offer(&mut pool, 1, 0, 1..5000, true);
             let honest = offer(&mut pool, 2, 1, std::iter::repeat_n(0, 100), funded);
             assert_eq!(taken_of(&honest, &mut pool, 200), 100);
@@ -345,7 +344,7 @@ mod tests {
 
     #[test]
     fn the_busy_payers_of_one_key_take_neither_all_places_nor_all_turns_of_anothers() {
-        let mut pool = Pool::new(5000);
+        let mut pool = Mempool::new(5000);
         let stolen = offer(&mut pool, 1, 0, (0..30_000).map(|number| 1 + number / 50), true);
         assert!(stolen.len() > CAPACITY / 3);
         let honest = offer(&mut pool, 2, 1, std::iter::repeat_n(0, 500), true);
@@ -355,7 +354,7 @@ mod tests {
 
     #[test]
     fn a_busy_payer_goes_after_the_riders_of_its_own_key() {
-        let mut pool = Pool::new(5000);
+        let mut pool = Mempool::new(5000);
         let busy = offer(&mut pool, 1, 0, std::iter::repeat_n(0, 100), true);
         offer(&mut pool, 1, 1, 1..=100, true);
         assert_eq!(taken_of(&busy, &mut pool, 101), 1);

@@ -6,7 +6,7 @@ use consensus::Replica;
 use protocol::{Moment, Now};
 use std::time::Duration;
 
-const LONGEST_LEAP: Duration = Duration::from_secs(2);
+const MAX_LEAP: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Leaps {
@@ -24,9 +24,9 @@ impl Leaps {
             return false;
         }
         let gain = self.oldest.map_or(Duration::ZERO, |oldest| time.since(oldest.time + now.since(oldest.moment)));
-        if gain.is_zero() || gain > LONGEST_LEAP {
+        if gain.is_zero() || gain > MAX_LEAP {
             self.oldest = Some(Now { time, moment: now });
         }
-        gain > LONGEST_LEAP
+        gain > MAX_LEAP
     }
 }

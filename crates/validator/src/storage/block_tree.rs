@@ -1,10 +1,10 @@
 //! The blocks as agreement sees them: the chain, those at hand that are not executed yet, and what of all this still
 //! has to be written down.
 
-use crate::budget::Expense;
 use crate::intake::Intake;
-use crate::pieces::Piece;
-use crate::replay::Stored;
+use crate::storage::budget::Expense;
+use crate::storage::pieces::Piece;
+use crate::storage::record::Stored;
 use chain::{Chain, Executed, Finalized};
 use consensus::Blocks;
 use protocol::wire::{Archived, FinalRun, MAX_RUN_BLOCKS, MAX_RUN_BYTES};
@@ -15,8 +15,8 @@ use protocol::{
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-const MOST_PROPOSED: usize = 4 * WINDOW;
-const MOST_FETCHED: usize = 16 * WINDOW;
+const MAX_PROPOSED: usize = 4 * WINDOW;
+const MAX_FETCHED: usize = 16 * WINDOW;
 /// L1: no block is proposed or voted for on top of this many bytes that are not final. That leaves room below
 /// [`MAX_HELD_BYTES`] for the block itself.
 const MAX_UNFINAL_BYTES: usize = 3 * MAX_BLOCK_BYTES;
@@ -147,9 +147,9 @@ impl BlockTree {
         let fits = block.is_within_limits();
         // One far above the tip would never be cleared away, and would push out those that we need.
         let above_tip = block.header.height.0.saturating_sub(self.tip().height.0);
-        if fits && (1..=2 * MOST_PROPOSED as u64).contains(&above_tip) {
+        if fits && (1..=2 * MAX_PROPOSED as u64).contains(&above_tip) {
             self.proposed.insert(block.header.id(), block.clone());
-            if self.proposed.len() > MOST_PROPOSED {
+            if self.proposed.len() > MAX_PROPOSED {
                 self.proposed.pop_first();
             }
         }
@@ -159,13 +159,13 @@ impl BlockTree {
     /// Keeps as much of a branch, newest first, as is really the wanted block and its ancestors above the tip.
     pub fn keep_branch(&mut self, mut wanted: BlockId, branch: Vec<Arc<Block>>) -> bool {
         let (tip, above_ours) = (wanted, wanted.height.0.saturating_sub(self.tip().height.0));
-        for block in branch.into_iter().take(above_ours.min(MOST_FETCHED as u64 / 2) as usize) {
+        for block in branch.into_iter().take(above_ours.min(MAX_FETCHED as u64 / 2) as usize) {
             if block.header.id() != wanted || block.body.hash() != block.header.body {
                 break;
             }
             let parent = block.header.parent_id();
             self.fetched.insert(wanted, block);
-            if self.fetched.len() > MOST_FETCHED {
+            if self.fetched.len() > MAX_FETCHED {
                 self.fetched.pop_last();
             }
             wanted = parent;

@@ -9,9 +9,9 @@ pub use docket::show_state;
 pub use reads::Read;
 
 use crate::ClientId;
+use crate::mempool::{Mempool, Pending, Taken};
 use crate::outbox::Outbox;
-use crate::pool::{Pending, Pool, Taken};
-use allowance::{Allowance, Listings};
+use allowance::{ClientRateLimit, Listings};
 use chain::{Chain, Executed, Rejected};
 use docket::Docket;
 use protocol::wire::{Leadership, Refusal, Reply};
@@ -19,11 +19,11 @@ use protocol::{Height, Invalid, Moment, Now, SignedTransfer, TransferId, Verifie
 use reads::Reads;
 use std::collections::BTreeMap;
 
-pub struct Desk {
-    pub pool: Pool,
+pub struct ClientService {
+    pub pool: Mempool,
     pub reads: Reads,
     pub docket: Docket,
-    clients: BTreeMap<ClientId, Allowance>,
+    clients: BTreeMap<ClientId, ClientRateLimit>,
     pub listings: Listings,
     /// The records that each client is owed of each block. They go out together, under one certificate.
     owed: BTreeMap<(Height, ClientId), Vec<u32>>,
@@ -31,14 +31,14 @@ pub struct Desk {
     pub disk_low: bool,
 }
 
-impl Desk {
+impl ClientService {
     pub fn new(payer_rate: u32) -> Self {
         let (reads, clients, listings, owed) = Default::default();
-        Self { pool: Pool::new(payer_rate), reads, docket: Docket::new(), clients, listings, owed, disk_low: false }
+        Self { pool: Mempool::new(payer_rate), reads, docket: Docket::new(), clients, listings, owed, disk_low: false }
     }
 
     pub fn connect(&mut self, client: ClientId, leadership: Leadership, out: &mut Outbox) {
-        self.clients.insert(client, Allowance::default());
+        self.clients.insert(client, ClientRateLimit::default());
         out.reply(client, Reply::Leadership(leadership));
     }
 
@@ -59,7 +59,7 @@ impl Desk {
         self.allowance(client, now).map(|allowance| allowance.charge(work, now))
     }
 
-    fn allowance(&mut self, client: ClientId, now: Moment) -> Result<&mut Allowance, Refusal> {
+    fn allowance(&mut self, client: ClientId, now: Moment) -> Result<&mut ClientRateLimit, Refusal> {
         self.clients.get_mut(&client).filter(|allowance| !allowance.is_spent(now)).ok_or(Refusal::Busy)
     }
 

@@ -8,10 +8,10 @@ use protocol::{Address, Floor, Height, Moment, ShardId};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
+const MAX_WAIT: Duration = Duration::from_secs(1);
 /// Reads that came together are turned away together, instead of waking us once each.
 const EXPIRY_SLACK: Duration = Duration::from_millis(10);
-const MOST_WAITING: usize = 4096;
+const MAX_WAITING: usize = 4096;
 /// Once half of the places are taken, a connection gets no more than this.
 const SHARE: usize = 16;
 
@@ -53,18 +53,18 @@ impl Reads {
             return read.answer(chain, out);
         }
         let within_share = self.places.get(&read.client).is_none_or(|&places| places < SHARE);
-        let most = if within_share { MOST_WAITING } else { MOST_WAITING / 2 };
+        let most = if within_share { MAX_WAITING } else { MAX_WAITING / 2 };
         if self.waiting.len() >= most || read.floor.counts.len() > 2 * counts.len() {
             return read.refuse(Refusal::Busy, out);
         }
         for (peer, least) in &read.floor.counts {
             if counts.get(peer.slot()).is_some_and(|ours| ours.received < least.received) {
                 let (most, until) = self.awaited.entry(*peer).or_default();
-                (*most, *until) = (least.received.max(*most), now + LONGEST_WAIT);
+                (*most, *until) = (least.received.max(*most), now + MAX_WAIT);
             }
         }
         *self.places.entry(read.client).or_default() += 1;
-        self.waiting.push_back((read, now + LONGEST_WAIT));
+        self.waiting.push_back((read, now + MAX_WAIT));
     }
 
     /// The tip has moved.

@@ -3,10 +3,10 @@
 use crate::outbox::Outbox;
 use crate::{Acquaintances, Config};
 use chain::{Chain, KeyChanges};
-use protocol::wire::{Oversight, PeerMessage};
+use protocol::wire::{Membership, PeerMessage};
 use protocol::{
-    AlreadyChecked, BACKING, Bulletin, Charter, Committee, Committees, Directory, Epoch, Introduction, Member, Moment,
-    PublicKey, QUORUM, SEATS, Seat, ShardId, Verified, Verifier, Warrant, is_full_page, take_page,
+    AlreadyChecked, Bulletin, Charter, Committee, Committees, Directory, Epoch, Introduction, Member, Moment,
+    PublicKey, QUORUM, SEATS, Seat, ShardId, Verified, Verifier, WEAK_QUORUM, Warrant, is_full_page, take_page,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -14,11 +14,11 @@ use std::time::Duration;
 const ASK_INTERVAL: Duration = Duration::from_millis(500);
 /// The validator that we report to is asked as a rule, since there is a link to it. But it may be keeping quiet.
 const ANOTHER_ONE_IN: u64 = 3;
-const MOST_AWAITED: usize = 4;
+const MAX_AWAITED: usize = 4;
 /// Between two answers to retired keys. Eight may be connected, so each is answered before it asks again.
 const LINE_INTERVAL: Duration = Duration::from_micros(62_500);
 /// Pages are taken from so many at once, so that two liars cannot keep an honest sender out.
-const MOST_PAGING: usize = BACKING;
+const MAX_PAGING: usize = WEAK_QUORUM;
 const PAGE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What one sender's pages have shown. It counts for nothing until its bulletin comes.
@@ -199,7 +199,7 @@ impl Bulletins {
         self.paging.retain(|_, paging| now < paging.until);
         for (&to, Paging { shard, committees, version, is_awaited, .. }) in &mut self.paging {
             let known = [*shard, ShardId::GOVERNANCE].map(|shard| committees.latest_epoch(shard));
-            out.send(to, PeerMessage::Oversight(Oversight::WantBulletin { version: *version, known }));
+            out.send(to, PeerMessage::Membership(Membership::WantBulletin { version: *version, known }));
             *is_awaited = true;
         }
     }
@@ -207,14 +207,14 @@ impl Bulletins {
     fn send_question(&mut self, to: PublicKey, version: u64, out: &mut Outbox) {
         if !self.paging.contains_key(&to) {
             self.awaited.push_front((to, version));
-            self.awaited.truncate(MOST_AWAITED);
+            self.awaited.truncate(MAX_AWAITED);
             out.send(to, self.question(version));
         }
     }
 
     fn question(&self, version: u64) -> PeerMessage {
         let governance = self.committees.as_ref().map_or(Epoch(0), |it| it.latest_epoch(ShardId::GOVERNANCE));
-        PeerMessage::Oversight(Oversight::WantBulletin { version, known: [Epoch(0), governance] })
+        PeerMessage::Membership(Membership::WantBulletin { version, known: [Epoch(0), governance] })
     }
 
     /// If it owes an answer: the version that it was asked for, and the committees from which the answer goes on. They are
@@ -241,7 +241,7 @@ impl Bulletins {
             return;
         }
         let Some((version, mut committees)) = self.take_question(from, chain) else { return };
-        if self.paging.len() < MOST_PAGING
+        if self.paging.len() < MAX_PAGING
             && is_full_page(page)
             && committees.admit_page(shard, page, Some(self.directory(chain)), verifier).is_ok()
         {
@@ -351,11 +351,11 @@ impl Bulletins {
         self.answered_at.insert(to, now);
         let page = take_page(&mut chain.lineage().unfold(known[0], known[1]));
         let answer = if is_full_page(&page) {
-            Oversight::Page(chain.shard(), page)
+            Membership::Page(chain.shard(), page)
         } else {
-            Oversight::Bulletin(Box::new(chain.bulletin_with(page).expect("it has a final header")))
+            Membership::Bulletin(Box::new(chain.bulletin_with(page).expect("it has a final header")))
         };
-        out.send(to, PeerMessage::Oversight(answer));
+        out.send(to, PeerMessage::Membership(answer));
     }
 
     pub fn deadline(&self) -> Moment {

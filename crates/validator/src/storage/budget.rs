@@ -1,6 +1,6 @@
 //! N3: how much of the disk a backfill may spend on blocks that no archive needs.
 //!
-//! They are not worth a refused transfer. A very old [base](crate::base) may be the last one, or a liar's way to fill
+//! They are not worth a refused transfer. A very old [base](crate::history::base) may be the last one, or a liar's way to fill
 //! the disk, and the two look the same. So it is followed as far as there is room to spare.
 
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -8,14 +8,14 @@ use super::millis_since;
 use crate::Output;
 use crate::outbox::Outbox;
 use governance::{Governance, Role};
-use protocol::wire::{Oversight, PeerMessage};
-use protocol::{BACKING, CLOCK_TOLERANCE, Directory, Health, Moment, Now, PublicKey, SEATS, Seat, ShardId};
+use protocol::wire::{Membership, PeerMessage};
+use protocol::{CLOCK_TOLERANCE, Directory, Health, Moment, Now, PublicKey, SEATS, Seat, ShardId, WEAK_QUORUM};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// So that a report stays within its size.
-const MOST_NAMED: usize = 256;
+const MAX_NAMED: usize = 256;
 /// Longer than a challenge is open, so a kept answer counts for nothing by then.
 const AHEAD_FOR: Duration = Duration::from_secs(45);
 
@@ -53,7 +53,7 @@ impl Lookout {
         self.ahead.retain(|_, &mut (_, at)| now.since(at) < AHEAD_FOR);
         let lead = |key| self.ahead.get(&key).map_or(0, |&(seconds, _)| seconds);
         let shards = directory.sitting().map(|committee| (committee.shard(), committee.keys().map(lead)));
-        shards.filter(|(_, leads)| *leads != [0; SEATS]).take((MOST_NAMED - silent) / 2).collect()
+        shards.filter(|(_, leads)| *leads != [0; SEATS]).take((MAX_NAMED - silent) / 2).collect()
     }
 
     pub fn on_beating(&mut self, shard: ShardId, seat: Seat, now: Moment) {
@@ -81,7 +81,7 @@ impl Lookout {
             let missed = self.missed.entry(shard).or_insert(before.remove(&shard).unwrap_or(fresh));
             if now >= missed.probe_due {
                 missed.probe_due = now + PROBE_INTERVAL;
-                out.push(Output::Send(committee.keys().into(), PeerMessage::Oversight(Oversight::Probe)));
+                out.push(Output::Send(committee.keys().into(), PeerMessage::Membership(Membership::Probe)));
             }
             if is_well {
                 missed.beating_at = [now; SEATS];
@@ -89,8 +89,8 @@ impl Lookout {
             }
             let mut beating_at = missed.beating_at;
             beating_at.sort_unstable();
-            let silent_ms = millis_since(beating_at[SEATS - BACKING], now);
-            if silent_ms >= policy.stalled_after_ms && silent.len() < MOST_NAMED {
+            let silent_ms = millis_since(beating_at[SEATS - WEAK_QUORUM], now);
+            if silent_ms >= policy.stalled_after_ms && silent.len() < MAX_NAMED {
                 silent.push((shard, silent_ms));
             }
         }

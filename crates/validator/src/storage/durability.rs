@@ -1,8 +1,8 @@
 //! S7 and N3: what is written when, and which messages wait for it.
 
-use crate::block_tree::BlockTree;
 use crate::outbox::Outbox;
-use crate::replay::Stored;
+use crate::storage::block_tree::BlockTree;
+use crate::storage::record::Stored;
 use crate::{LogRecord, Output, WriteId};
 use chain::{Chain, Snapshot};
 use consensus::{Outgoing, VotingState};
@@ -11,10 +11,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// What no message waits for shares the next vote's sync, unless it has waited this long or has grown this large.
-const LONGEST_UNWRITTEN: Duration = Duration::from_secs(2);
-const MOST_UNWRITTEN_BYTES: usize = 1 << 20;
-const MOST_UNSYNCED_BYTES: usize = 32 << 20;
-const MOST_HELD: usize = 4096;
+const MAX_UNWRITTEN: Duration = Duration::from_secs(2);
+const MAX_UNWRITTEN_BYTES: usize = 1 << 20;
+const MAX_UNSYNCED_BYTES: usize = 32 << 20;
+const MAX_HELD: usize = 4096;
 const SNAPSHOT_RETRY: Duration = Duration::from_secs(5);
 
 pub struct Durability {
@@ -89,9 +89,9 @@ impl Durability {
         self.unwritten.extend(blocks.take_unwritten().map(|stored| stored.to_record()));
         let mut bytes: usize = self.unwritten.iter().map(|record| record.bytes.len()).sum();
         if bytes > 0 {
-            self.write_due = self.write_due.min(now + LONGEST_UNWRITTEN);
+            self.write_due = self.write_due.min(now + MAX_UNWRITTEN);
         }
-        let needed = forced || !waiting.is_empty() || now >= self.write_due || bytes > MOST_UNWRITTEN_BYTES;
+        let needed = forced || !waiting.is_empty() || now >= self.write_due || bytes > MAX_UNWRITTEN_BYTES;
         if needed && (bytes > 0 || self.written.as_ref() != Some(voting)) {
             let state = Stored::Voting(Box::new(voting.clone())).to_record();
             bytes += state.bytes.len();
@@ -105,7 +105,7 @@ impl Durability {
             (self.written, self.write_due) = (Some(voting.clone()), Moment::NEVER);
             out.push(Output::Write(self.issued, std::mem::take(&mut self.unwritten)));
         }
-        let room = MOST_HELD.saturating_sub(self.held.len());
+        let room = MAX_HELD.saturating_sub(self.held.len());
         self.held.extend(waiting.into_iter().take(room).map(|message| (self.issued, message)));
     }
 
@@ -158,7 +158,7 @@ impl Durability {
     }
 
     pub fn is_backed_up(&self) -> bool {
-        self.unsynced.iter().map(|unsynced| unsynced.bytes).sum::<usize>() > MOST_UNSYNCED_BYTES
+        self.unsynced.iter().map(|unsynced| unsynced.bytes).sum::<usize>() > MAX_UNSYNCED_BYTES
     }
 
     pub fn jumped_to(&mut self, height: Height) {

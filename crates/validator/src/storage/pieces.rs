@@ -2,13 +2,13 @@
 //!
 //! A liar may give one new block at a time. So pieces wait a moment, to share a write and a certificate.
 
-use crate::server::RUN_BYTES;
+use crate::storage::RUN_BYTES;
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Block, Certificate, Height, Moment, codec};
 use std::sync::Arc;
 use std::time::Duration;
 
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
+const MAX_WAIT: Duration = Duration::from_secs(1);
 
 /// Consecutive blocks of a run, at least one. The rest, up to the certificate's block, is in the same write or an earlier one.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -44,7 +44,7 @@ impl Unwritten {
             piece.blocks.extend(above.blocks);
         }
         self.pieces.push(piece);
-        self.due = Some(self.deadline().min(if self.bytes < RUN_BYTES { now + LONGEST_WAIT } else { now }));
+        self.due = Some(self.deadline().min(if self.bytes < RUN_BYTES { now + MAX_WAIT } else { now }));
     }
 
     pub fn hurry(&mut self, now: Moment) {

@@ -7,7 +7,7 @@
 //! archives have said is stored by the write that lets blocks go, or after a restart those would pass for a hole.
 
 use crate::outbox::Outbox;
-use crate::server::Holdings;
+use crate::storage::holdings::Holdings;
 use crate::{Config, Event, Output};
 use protocol::wire::{Archived, PartId, Refusal};
 use protocol::{Directory, Height, Invalid, PublicKey, Scope, ShardId, Verifier};

@@ -8,9 +8,9 @@ use protocol::{Entry, Moment, PublicKey, SignedCommand, SignedHealth, Verifier, 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-const MOST_COMMANDS: usize = 8;
-const MOST_WAITING: usize = 64;
-const LONGEST_WAIT: Duration = Duration::from_secs(5);
+const MAX_COMMANDS: usize = 8;
+const MAX_WAITING: usize = 64;
+const MAX_WAIT: Duration = Duration::from_secs(5);
 
 pub struct Docket {
     commands: Vec<SignedCommand>,
@@ -34,7 +34,7 @@ impl Docket {
 
     /// It must have been authorized.
     pub fn offer_command(&mut self, command: SignedCommand, now: Moment) {
-        if self.commands.len() < MOST_COMMANDS && self.commands.iter().all(|held| held.command != command.command) {
+        if self.commands.len() < MAX_COMMANDS && self.commands.iter().all(|held| held.command != command.command) {
             self.commands.push(command);
             self.ready_at = self.ready_at.min(now);
         }
@@ -64,8 +64,8 @@ impl Docket {
 
     pub fn wait(&mut self, client: ClientId, ticket: u64, sequence: u64, now: Moment) {
         self.waiting.retain(|it| it.until > now && (it.client, it.ticket) != (client, ticket));
-        self.waiting.push_front(Waiting { client, ticket, sequence, until: now + LONGEST_WAIT });
-        self.waiting.truncate(MOST_WAITING);
+        self.waiting.push_front(Waiting { client, ticket, sequence, until: now + MAX_WAIT });
+        self.waiting.truncate(MAX_WAITING);
     }
 
     /// The tip has moved.

@@ -1,5 +1,7 @@
 //! M7: how much of our time one client may take with work that makes no block.
 
+use flow::TokenBucket;
+use flow::tuning::RATE_LIMIT_BURST as BURST;
 use protocol::Moment;
 use std::time::Duration;
 
@@ -18,21 +20,19 @@ pub enum Work {
     Listing,
 }
 
-const BURST: Duration = Duration::from_millis(500);
-
 #[derive(Default)]
-pub struct Allowance {
-    used_until: Moment,
+pub struct ClientRateLimit {
+    bucket: TokenBucket,
 }
 
-impl Allowance {
+impl ClientRateLimit {
     pub fn is_spent(&self, now: Moment) -> bool {
-        self.used_until.since(now) > BURST
+        self.bucket.debt(now) > BURST
     }
 
     /// Whether its holder has asked for nothing of late.
     fn is_untouched(&self, now: Moment) -> bool {
-        self.used_until <= now
+        self.bucket.is_full(now)
     }
 
     pub fn charge(&mut self, work: Work, now: Moment) {
@@ -43,23 +43,24 @@ impl Allowance {
             Work::Listing => 1_000,
             Work::Forgery => 20_000,
         };
-        self.used_until = (self.used_until.max(now) + Duration::from_micros(micros)).min(now + BURST * 10);
+        self.bucket.charge(Duration::from_micros(micros), now);
+        self.bucket.cap_debt(BURST * 10, now);
     }
 }
 
 /// What all clients together get of listings, since connections are cheap: 16 MB at once, and twice that a second.
 #[derive(Default)]
 pub struct Listings {
-    used_until: Moment,
+    bucket: TokenBucket,
 }
 
 impl Listings {
     /// The second half is kept for clients that have asked for nothing of late.
-    pub fn have_room_for(&self, client: &Allowance, now: Moment) -> bool {
-        self.used_until.since(now) <= if client.is_untouched(now) { BURST } else { BURST / 2 }
+    pub fn have_room_for(&self, client: &ClientRateLimit, now: Moment) -> bool {
+        self.bucket.debt(now) <= if client.is_untouched(now) { BURST } else { BURST / 2 }
     }
 
     pub fn charge(&mut self, bytes: usize, now: Moment) {
-        self.used_until = self.used_until.max(now) + Duration::from_nanos(10_000 + 32 * bytes as u64);
+        self.bucket.charge(Duration::from_nanos(10_000 + 32 * bytes as u64), now);
     }
 }

@@ -6,8 +6,8 @@ use chain::{Chain, Executed};
 use consensus::Replica;
 use protocol::wire::Leadership;
 use protocol::{
-    BACKING, Caught, Committee, Condition, Entry, FAULTS, Health, Moment, Observations, PublicKey, SEATS, Seat,
-    SecretKey, ShardId, SignedHealth,
+    Caught, Committee, Condition, Entry, FAULTS, Health, Moment, Observations, PublicKey, SEATS, Seat, SecretKey,
+    ShardId, SignedHealth, WEAK_QUORUM,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -219,7 +219,7 @@ impl Reporter {
             && self.absent_since.is_empty()
             && health.observations().is_some_and(is_easy);
         // So it hears the challenge that takes its shard's mark off, even if it has not heard of the mark.
-        let is_probed = self.probes.iter().flatten().filter(|&&(at, _)| now.since(at) < PULSE).count() >= BACKING;
+        let is_probed = self.probes.iter().flatten().filter(|&&(at, _)| now.since(at) < PULSE).count() >= WEAK_QUORUM;
         self.is_troubled = (!is_routine || is_probed) && health.observations().is_some();
         // A new directory may be a challenge. But a move makes many, so they at most double the reports. And one comes
         // with every change of seats, when peers are missed for a moment, which governance need not hear.
@@ -294,7 +294,7 @@ impl Reporter {
     /// If three miss our reports, our target may be answering them and throwing them away.
     pub fn on_probe(&mut self, from: Seat, governance: &Committee, now: Moment) {
         self.probes[from.index()] = Some((now, true));
-        if self.probes.iter().flatten().filter(|&&(at, _)| now.since(at) < self.interval).count() == BACKING {
+        if self.probes.iter().flatten().filter(|&&(at, _)| now.since(at) < self.interval).count() == WEAK_QUORUM {
             self.target = Some(self.target_in(governance).after(1));
         }
     }

@@ -9,10 +9,12 @@
 
 use crate::catch_up::Contacts;
 use crate::outbox::Outbox;
-use crate::server::Holdings;
+use crate::storage::holdings::Holdings;
 use chain::Chain;
 use protocol::wire::{CatchUp, FinalRun, MAX_RUN_BLOCKS, MAX_RUN_BYTES, PeerMessage};
-use protocol::{BACKING, Block, BlockId, Epoch, FAULTS, FinalHeader, Height, Introduction, Lineage, Moment, PublicKey};
+use protocol::{
+    Block, BlockId, Epoch, FAULTS, FinalHeader, Height, Introduction, Lineage, Moment, PublicKey, WEAK_QUORUM,
+};
 use protocol::{Verifier, codec};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -21,11 +23,11 @@ use std::time::Duration;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 /// In one pass, a peer is asked until it has failed to answer this many times in a row...
-const MOST_MISSES: u32 = 3;
+const MAX_MISSES: u32 = 3;
 /// ...or has named this many holes of its own.
-const MOST_HOLES: u32 = 32;
+const MAX_HOLES: u32 = 32;
 /// So many answers in a row that stop short of a hole's top count as silence.
-const MOST_SHORT: u32 = 32;
+const MAX_SHORT: u32 = 32;
 /// About 10 MB a second, which share the votes' syncs.
 const PAUSE_PER_BYTE: Duration = Duration::from_nanos(100);
 const BETWEEN_PASSES: Duration = Duration::from_secs(10);
@@ -70,7 +72,7 @@ impl Peer {
 
     fn fell_short(&mut self, run_length: u64) {
         (self.run_length, self.short) = (Some(run_length), self.short + 1);
-        self.misses = if self.short < MOST_SHORT { 0 } else { MOST_MISSES };
+        self.misses = if self.short < MAX_SHORT { 0 } else { MAX_MISSES };
     }
 }
 
@@ -119,13 +121,13 @@ impl Backfill {
             peer.offer.take_if(|run| missing(run.blocks[0].header.height) != Some(run.blocks[0].header.height));
         }
 
-        let willing = self.peers.iter().filter(|(_, peer)| peer.misses < MOST_MISSES && peer.holes < MOST_HOLES);
+        let willing = self.peers.iter().filter(|(_, peer)| peer.misses < MAX_MISSES && peer.holes < MAX_HOLES);
         let downward = willing.clone().filter_map(|(&key, peer)| {
             let top = holdings.hole_tops(needed).find(|top| !peer.lacks.contains(top))?;
             let from = top.next().0.saturating_sub(peer.run_length.unwrap_or(MAX_RUN_BLOCKS as u64));
             Some((peer.waited, key, missing(Height(from))?, Some(top)))
         });
-        let silent = self.peers.values().filter(|peer| peer.misses >= MOST_MISSES).count();
+        let silent = self.peers.values().filter(|peer| peer.misses >= MAX_MISSES).count();
         let upward = willing.filter(|(_, peer)| peer.offer.is_none() && silent <= FAULTS);
         let upward = upward.filter_map(|(&key, peer)| Some((peer.waited, key, missing(peer.from)?, None)));
         if let Some((_, peer, from, top)) = downward.min().or_else(|| upward.min()) {
@@ -165,7 +167,7 @@ impl Backfill {
         };
         let ends = offers.clone().map(|(key, run)| (run.certificate.block(), key));
         let (_, key) =
-            ends.filter(|&(last, _)| offers.clone().filter(|(_, run)| has(run, last)).count() >= BACKING).max()?;
+            ends.filter(|&(last, _)| offers.clone().filter(|(_, run)| has(run, last)).count() >= WEAK_QUORUM).max()?;
         self.peers.get_mut(&key)?.offer.take()
     }
 
@@ -200,7 +202,7 @@ impl Backfill {
         if is_genuine && is_short {
             peer.fell_short((length * 3 / 4).max(1));
         } else if !is_genuine || is_ours == Some(false) {
-            peer.misses = MOST_MISSES;
+            peer.misses = MAX_MISSES;
         } else {
             (peer.run_length, peer.short, peer.misses) = (Some(length), 0, 0);
             *(if is_ours.is_some() { &mut kept } else { &mut peer.offer }) = Some(run);
@@ -211,7 +213,7 @@ impl Backfill {
 
     /// Its last run does not fit the budget, so it is asked no more in this pass.
     pub fn turn_down(&mut self, peer: PublicKey) {
-        self.peers.entry(peer).and_modify(|peer| peer.misses = MOST_MISSES);
+        self.peers.entry(peer).and_modify(|peer| peer.misses = MAX_MISSES);
     }
 
     pub fn on_lacking(&mut self, from: PublicKey, height: Height, next: Height, now: Moment) {

@@ -2,7 +2,7 @@
 
 use super::Validator;
 use crate::{Event, Output};
-use protocol::wire::{Oversight, PeerMessage};
+use protocol::wire::{Membership, PeerMessage};
 use protocol::{
     CLOCK_TOLERANCE, Committee, Condition, Directory, Entry, Health, Member, Moment, Now, Observations, PublicKey,
     Seated, ShardId, SignedHealth,
@@ -17,16 +17,16 @@ const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(12);
 const REPORTS_WAIT_FOR: Duration = Duration::from_millis(200);
 
 impl Validator {
-    pub(super) fn on_oversight(&mut self, from: PublicKey, message: Oversight, now: Now) {
+    pub(super) fn on_oversight(&mut self, from: PublicKey, message: Membership, now: Now) {
         let governance = self.governance_committee().clone();
         match (message, governance.seat_of(&from)) {
-            (Oversight::Health(report), _) if report.health.validator == from => self.on_health(report, now),
-            (Oversight::Heard(hint), Some(seat)) => self.reporter.on_heard(seat, hint, &governance, now.moment),
-            (Oversight::Probe, Some(seat)) => self.reporter.on_probe(seat, &governance, now.moment),
-            (Oversight::WantBulletin { version, known }, _) => {
+            (Membership::Health(report), _) if report.health.validator == from => self.on_health(report, now),
+            (Membership::Heard(hint), Some(seat)) => self.reporter.on_heard(seat, hint, &governance, now.moment),
+            (Membership::Probe, Some(seat)) => self.reporter.on_probe(seat, &governance, now.moment),
+            (Membership::WantBulletin { version, known }, _) => {
                 self.bulletins.answer(from, (version, known), self.blocks.chain(), now.moment, &mut self.out);
             }
-            (Oversight::Bulletin(bulletin), _) => {
+            (Membership::Bulletin(bulletin), _) => {
                 let known = (self.blocks.chain(), &self.setup.config.acquaintances);
                 let is_new_witness = self.bulletins.note_witness(from, &bulletin);
                 if self.bulletins.on_bulletin(from, *bulletin, known, &*self.verifier) || is_new_witness {
@@ -34,22 +34,22 @@ impl Validator {
                     self.heed_directory();
                 }
             }
-            (Oversight::Page(shard, page), _) => {
+            (Membership::Page(shard, page), _) => {
                 self.bulletins.on_page(from, (shard, &page), self.blocks.chain(), &*self.verifier, now.moment);
             }
-            (Oversight::AmSpare(nonce), _) => {
+            (Membership::AmSpare(nonce), _) => {
                 if self.blocks.chain().governance().is_some_and(|state| state.is_spare_since(&from, nonce)) {
-                    self.out.send(from, PeerMessage::Oversight(Oversight::StillSpare(nonce)));
+                    self.out.send(from, PeerMessage::Membership(Membership::StillSpare(nonce)));
                 }
             }
-            (Oversight::StillSpare(nonce), Some(_)) => self.on_still_spare(from, nonce, &governance),
-            (Oversight::Health(_) | Oversight::Heard(_) | Oversight::Probe | Oversight::StillSpare(_), _) => {}
+            (Membership::StillSpare(nonce), Some(_)) => self.on_still_spare(from, nonce, &governance),
+            (Membership::Health(_) | Membership::Heard(_) | Membership::Probe | Membership::StillSpare(_), _) => {}
         }
     }
 
     /// G3: its key may have been stolen. It gets the proof that it has left, in its turn, and no more.
     pub(super) fn on_departed(&mut self, from: PublicKey, message: PeerMessage) {
-        if let PeerMessage::Oversight(Oversight::WantBulletin { version, known }) = message {
+        if let PeerMessage::Membership(Membership::WantBulletin { version, known }) = message {
             self.bulletins.join_line(from, (version, known));
         }
     }
@@ -61,7 +61,7 @@ impl Validator {
             let governance = self.replica.committee();
             self.reporter.on_heard(self.reporter.target_in(governance), leadership, governance, now.moment);
         } else {
-            self.out.send(health.validator, PeerMessage::Oversight(Oversight::Heard(leadership)));
+            self.out.send(health.validator, PeerMessage::Membership(Membership::Heard(leadership)));
         }
         if let Some((shard, seat)) = state.directory().seat_of(&health.validator) {
             self.lookout.on_report(health, now);
@@ -93,7 +93,7 @@ impl Validator {
         if chain.governance().is_some_and(|state| state.would_hear(&report.health, now.time, chain.closed_expiries()))
             && report.checks(chain.genesis().network).is_ok_and(|checks| self.verifier.all_valid(&checks))
         {
-            self.desk.docket.offer_report(report, now.moment + wait);
+            self.clients.docket.offer_report(report, now.moment + wait);
         }
     }
 
@@ -115,7 +115,7 @@ impl Validator {
             self.bulletins.ask_for_pages(now.moment, &mut self.out);
             self.bulletins.ask_for_witnesses(&mut self.out);
             if let Some(nonce) = self.unanswered_nonce() {
-                let asked = PeerMessage::Oversight(Oversight::AmSpare(nonce));
+                let asked = PeerMessage::Membership(Membership::AmSpare(nonce));
                 self.out.push(Output::Send(self.governance_committee().keys().into(), asked));
             }
             if self.needs_bulletins(now.moment) {
@@ -229,7 +229,7 @@ impl Validator {
         if to.extract_if(.., |key| *key == self.key).count() > 0 {
             self.on_health(report.clone(), now);
         }
-        self.out.push(Output::Send(to, PeerMessage::Oversight(Oversight::Health(report))));
+        self.out.push(Output::Send(to, PeerMessage::Membership(Membership::Health(report))));
     }
 
     /// After any change of the newest directory that we know, or of the chain itself.

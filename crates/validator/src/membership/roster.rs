@@ -1,6 +1,6 @@
 //! N1: which validators and clients this one knows, by the certified state.
 
-use crate::oversight::Bulletins;
+use crate::membership::Bulletins;
 use crate::{Config, Roster};
 use chain::{Chain, Executed};
 use protocol::{Entry, Member, PublicKey, Seat, ShardId};

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A rate over a shorter time would be mostly noise.
-const SHORTEST_WINDOW: Duration = Duration::from_secs(1);
+const MIN_WINDOW: Duration = Duration::from_secs(1);
 /// A bucket stands out if it has one part in this many of the load.
 const HOT_SHARE: u32 = 50;
 
@@ -33,7 +33,7 @@ impl Load {
 
     pub fn close_window(&mut self, now: Moment) {
         let window = now.since(*self.since.get_or_insert(now));
-        if window >= SHORTEST_WINDOW {
+        if window >= MIN_WINDOW {
             let per_second =
                 |count: u64| u32::try_from(u128::from(count) * 1000 / window.as_millis()).unwrap_or(u32::MAX);
             let counted = std::mem::take(&mut self.counted);

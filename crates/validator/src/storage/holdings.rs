@@ -1,7 +1,7 @@
 //! N3: which final blocks the log holds. A snapshot that was fetched leaves a hole below it, and so does damage.
 
-use crate::pieces::Piece;
-use crate::replay::Stored;
+use crate::storage::pieces::Piece;
+use crate::storage::record::Stored;
 use protocol::wire::MAX_RUN_BLOCKS;
 use protocol::{BlockId, Hash, Height};
 use std::collections::BTreeMap;

@@ -1,0 +1,5 @@
+//! N3: keeps blocks for the archives. No fare waits for any of it.
+
+pub mod backfill;
+pub mod base;
+pub mod retention;
