@@ -1,7 +1,8 @@
 use governance::BadCommand;
 use ledger::BadPiece;
 use ledger::opening::OpeningError;
-use protocol::codec::{Malformed, VERSION};
+use protocol::codec::Malformed;
+use protocol::version::SNAPSHOT_LAYOUT;
 use protocol::wire::Refusal;
 use protocol::{Invalid, ShardId};
 
@@ -80,7 +81,7 @@ pub enum BadOpening {
 /// The remedy is always to get the snapshot from somewhere else.
 #[derive(Debug, thiserror::Error)]
 pub enum BadSnapshot {
-    #[error("the snapshot has format version {0}, and this build reads version {VERSION}")]
+    #[error("the snapshot has format version {0}, and this build reads version {SNAPSHOT_LAYOUT}")]
     Version(u16),
     #[error("the snapshot holds a {0}")]
     Malformed(#[from] Malformed),

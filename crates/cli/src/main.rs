@@ -40,9 +40,10 @@ use terminal::{Code, Terminal};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// N4: builds of one format version can share a network, and each other's files.
+/// N4: builds of one link version can share a network. The format is the version of the rules.
 static VERSION: LazyLock<String> = LazyLock::new(|| {
-    format!("{} (format {}) build {}", env!("CARGO_PKG_VERSION"), protocol::codec::VERSION, monitor::build_id())
+    use protocol::version::{LINK_VERSION, RULES_VERSION};
+    format!("{} (format {RULES_VERSION}) link {LINK_VERSION} build {}", env!("CARGO_PKG_VERSION"), monitor::build_id())
 });
 
 const AFTER_HELP: &str = "\

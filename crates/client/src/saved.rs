@@ -5,7 +5,8 @@
 //! and any client's [`Checkpoint`](crate::Checkpoint) has them.
 
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
-use protocol::codec::{self, VERSION};
+use protocol::codec;
+use protocol::version::RECEIPT_LAYOUT;
 use protocol::{
     Address, Amount, Committees, Epoch, Genesis, Hash, Height, Introduction, Invalid, NetworkId, Receipt, ShardId,
     Strength, Time, TransferId, Verified, View, Zip215,
@@ -94,7 +95,7 @@ impl Summary {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadReceipt {
-    #[error("the receipt has format version {0}, and this build reads version {VERSION}")]
+    #[error("the receipt has format version {0}, and this build reads version {RECEIPT_LAYOUT}")]
     Version(u16),
     #[error("the receipt's proof is damaged: {0}")]
     Malformed(String),
@@ -131,7 +132,7 @@ impl SavedReceipt {
         let needs_epoch = left_out.last().map(|introduction| introduction.committee().epoch);
         let proof = ReceiptProof { receipt: (**receipt).clone(), introductions: carried.to_vec() };
         let proof = BASE64.encode(codec::encode(&proof));
-        Self { version: VERSION, summary: Summary::of(receipt), proof, needs_epoch }
+        Self { version: RECEIPT_LAYOUT, summary: Summary::of(receipt), proof, needs_epoch }
     }
 
     /// Checks the proof, and that the summary says exactly what is proven.
@@ -146,7 +147,7 @@ impl SavedReceipt {
         network: NetworkId,
         committees: &mut Committees,
     ) -> Result<Verified<Receipt>, BadReceipt> {
-        if self.version != VERSION {
+        if self.version != RECEIPT_LAYOUT {
             return Err(BadReceipt::Version(self.version));
         }
         let bytes = BASE64.decode(&self.proof).map_err(|error| BadReceipt::Malformed(error.to_string()))?;

@@ -10,7 +10,7 @@ use crate::progress::Meter;
 use crate::{Endpoints, Government, Network, OnProgress, Size, Step, ValidatorId};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use node::{NodeConfig, StoreConfig, ValidatorConfig};
-use protocol::codec::VERSION;
+use protocol::version::RULES_VERSION;
 use protocol::{
     Bucket, Committee, Constitution, Directory, Epoch, Genesis, Member, NetworkId, Opening, Placement, PublicKey,
     SEATS, Scope, Seat, ShardId, Time,
@@ -236,7 +236,7 @@ fn genesis(accounts: &Accounts, openings: Vec<Opening>, founding: Founding) -> R
     };
     let derived_keys = matches!(accounts, Accounts::Derived { .. });
     let time = Time(0) + UNIX_EPOCH.elapsed().context("this machine's clock is set before 1970")?;
-    Ok(Genesis { version: VERSION, network, derived_keys, time, openings, directory, constitution })
+    Ok(Genesis { version: RULES_VERSION, network, derived_keys, time, openings, directory, constitution })
 }
 
 fn write_synced(path: &Path, bytes: &[u8]) -> Result<()> {

@@ -5,7 +5,7 @@
 
 use crate::accounts::by_place;
 use crate::{Account, Accounts, Holding, Ledger};
-use protocol::codec::VERSION;
+use protocol::version::OPENING_LAYOUT;
 use protocol::{Address, Amount, Bucket, Opening, Owners, Placement, PublicKey, ShardId};
 use triomphe::Arc;
 
@@ -16,7 +16,7 @@ const ACCOUNT_BYTES: usize = 40;
 pub enum OpeningError {
     #[error("it is not a file of opening balances, or it is cut short; copy it again from the network's folder")]
     Format,
-    #[error("it has format version {0}, and this build reads version {VERSION}")]
+    #[error("it has format version {0}, and this build reads version {OPENING_LAYOUT}")]
     Version(u16),
     #[error("the account {0} is listed twice, or out of order")]
     Repeated(Address),
@@ -42,7 +42,7 @@ pub fn write(
     let (_, summary) = build(placement, shard, sorted.iter().copied(), || ())?;
     let mut file = Vec::with_capacity(MAGIC.len() + 2 + ACCOUNT_BYTES * sorted.len());
     file.extend(MAGIC);
-    file.extend(VERSION.to_le_bytes());
+    file.extend(OPENING_LAYOUT.to_le_bytes());
     for (account, balance) in sorted {
         file.extend(account.address.0.0);
         file.extend(balance.0.to_le_bytes());
@@ -67,7 +67,7 @@ pub fn read(
 /// What a file lists, unchecked.
 pub fn balances(file: &[u8]) -> Result<impl ExactSizeIterator<Item = (Address, Amount)>, OpeningError> {
     let (version, rest) = file.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or(OpeningError::Format)?;
-    if u16::from_le_bytes(*version) != VERSION {
+    if u16::from_le_bytes(*version) != OPENING_LAYOUT {
         return Err(OpeningError::Version(u16::from_le_bytes(*version)));
     }
     let (accounts, []) = rest.as_chunks::<ACCOUNT_BYTES>() else { return Err(OpeningError::Format) };

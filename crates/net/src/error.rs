@@ -1,4 +1,5 @@
-use protocol::codec::{Malformed, VERSION};
+use protocol::codec::Malformed;
+use protocol::version::LINK_VERSION;
 use protocol::{NetworkId, PublicKey};
 use std::io;
 
@@ -15,7 +16,7 @@ pub enum LinkError {
     Tls(#[from] rustls::Error),
     #[error("the other side does not speak Ridgeline's protocol; check the address")]
     NotRidgeline,
-    #[error("the other side speaks format version {0}, and this build version {VERSION}; upgrade the older one")]
+    #[error("the other side speaks link version {0}, and this build version {LINK_VERSION}; upgrade the older one")]
     Version(u16),
     #[error("the other side is in network {theirs}, and this one in {ours}; check that both have the same genesis")]
     Network { ours: NetworkId, theirs: NetworkId },

@@ -141,7 +141,7 @@ mod tests {
     use protocol::fixtures::{NETWORK, wallet};
     use tokio::net::TcpListener;
 
-    const NEXT_VERSION: &[u8] = b"ridgeline\x05\x00a fixture's net.c";
+    const NEXT_VERSION: &[u8] = b"ridgeline\x06\x00a fixture's net.c";
 
     async fn listening() -> (Identity, TcpListener, Member) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -204,8 +204,8 @@ mod tests {
 
         let (heard, answered) = tokio::join!(newer, answering);
 
-        assert_eq!(&heard, b"ridgeline\x04\x00a fixture's net.m");
-        assert!(matches!(answered, Err(LinkError::Version(5))));
+        assert_eq!(&heard, b"ridgeline\x05\x00a fixture's net.m");
+        assert!(matches!(answered, Err(LinkError::Version(6))));
     }
 
     #[tokio::test]
@@ -220,6 +220,6 @@ mod tests {
 
         let (dialled, ()) = tokio::join!(client.dial(&member), newer);
 
-        assert!(dialled.err().unwrap().to_string().contains("format version 5, and this build version 4"));
+        assert!(dialled.err().unwrap().to_string().contains("link version 6, and this build version 5"));
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::LinkError;
 use protocol::NetworkId;
-use protocol::codec::VERSION;
+use protocol::version::LINK_VERSION;
 
 const MAGIC: &[u8] = b"ridgeline";
 pub(crate) const HELLO_BYTES: usize = MAGIC.len() + 2 + 16 + 1;
@@ -36,7 +36,7 @@ const WORDS: [(u8, Word); 6] = [
 
 pub(crate) fn encode(network: NetworkId, word: Word) -> Vec<u8> {
     let (letter, _) = WORDS.into_iter().find(|&(_, known)| known == word).expect("every word has a letter");
-    [MAGIC, &VERSION.to_le_bytes(), &network.0, &[letter]].concat()
+    [MAGIC, &LINK_VERSION.to_le_bytes(), &network.0, &[letter]].concat()
 }
 
 pub(crate) fn decode(hello: &[u8; HELLO_BYTES], ours: NetworkId) -> Result<Word, LinkError> {
@@ -44,7 +44,7 @@ pub(crate) fn decode(hello: &[u8; HELLO_BYTES], ours: NetworkId) -> Result<Word,
         return Err(LinkError::NotRidgeline);
     };
     let version = u16::from_le_bytes([low, high]);
-    if version != VERSION {
+    if version != LINK_VERSION {
         return Err(LinkError::Version(version));
     }
     let theirs = NetworkId(network.try_into().expect("a hello has a fixed length"));
@@ -61,7 +61,12 @@ mod tests {
 
     #[test]
     fn the_layout_is_pinned() {
-        assert_eq!(encode(NETWORK, Word::Iam(Role::Client)), b"ridgeline\x04\x00a fixture's net.c");
-        assert_eq!(decode(b"ridgeline\x04\x00a fixture's net.w", NETWORK).unwrap(), Word::Welcome);
+        assert_eq!(encode(NETWORK, Word::Iam(Role::Client)), b"ridgeline\x05\x00a fixture's net.c");
+        assert_eq!(decode(b"ridgeline\x05\x00a fixture's net.w", NETWORK).unwrap(), Word::Welcome);
+    }
+
+    #[test]
+    fn link_version_4_is_not_spoken() {
+        assert!(matches!(decode(b"ridgeline\x04\x00a fixture's net.c", NETWORK), Err(LinkError::Version(4))));
     }
 }

@@ -9,7 +9,7 @@
 
 use crate::folder::{OLD_COPY_FILE, OWNER_PREFIX, lock_data, read_json, read_opening};
 use crate::{DATA_FOLDER, Error, KEY_FILE, NodeConfig, key_file};
-use protocol::codec::VERSION;
+use protocol::version::BACKUP_LAYOUT;
 use protocol::{Height, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -60,7 +60,7 @@ pub fn back_up(folder: &Path, to: &Path) -> Result<Backup, Error> {
             );
             return Err(Error::invalid("data folder", &data, why));
         }
-        let backup = Backup { version: VERSION, validator, height, time, bytes };
+        let backup = Backup { version: BACKUP_LAYOUT, validator, height, time, bytes };
         let manifest = serde_json::to_vec_pretty(&backup).expect("a manifest is JSON");
         write(&manifest[..], &to.join(MANIFEST_FILE))?;
         Ok(backup)
@@ -70,7 +70,7 @@ pub fn back_up(folder: &Path, to: &Path) -> Result<Backup, Error> {
 
 /// Only onto a disk without a log: any disk of its own is worth more to a shard than a copy from the past.
 pub fn restore(from: &Path, folder: &Path) -> Result<Backup, Error> {
-    let backup: Backup = read_json("read the backup's manifest", "backup", &from.join(MANIFEST_FILE))?;
+    let backup: Backup = read_json("read the backup's manifest", "backup", BACKUP_LAYOUT, &from.join(MANIFEST_FILE))?;
     let (config, key) = (NodeConfig::load(folder)?, key_file::read(&folder.join(KEY_FILE))?.public());
     if backup.validator != key {
         return Err(Error::AnothersBackup { path: from.to_owned(), owner: backup.validator });

@@ -1,5 +1,4 @@
 use protocol::PublicKey;
-use protocol::codec::VERSION;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -33,10 +32,10 @@ pub enum Error {
     #[error("{} belongs to another user, and each has its own bookmarks; run this as the validator's user", .0.display())]
     AnothersBookmark(PathBuf),
     #[error(
-        "the {what} {} has format version {found}, and this build reads version {VERSION}; run the build that wrote it",
+        "the {what} {} has format version {found}, and this build reads version {known}; run the build that wrote it",
         path.display()
     )]
-    Version { what: &'static str, path: PathBuf, found: u64 },
+    Version { what: &'static str, path: PathBuf, found: u64, known: u16 },
     #[error("{0}")]
     Monitor(monitor::CannotListen),
     #[error("{0}")]

@@ -3,7 +3,7 @@
 use crate::bookmark::{self, BookmarkFile};
 use crate::{Error, NodeConfig, key_file};
 use chain::Chain;
-use protocol::codec::VERSION;
+use protocol::version::RULES_VERSION;
 use protocol::{Genesis, PublicKey, ShardId};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::fs::{self, File};
@@ -98,7 +98,7 @@ pub(crate) fn lock_data(folder: &Path, key: PublicKey) -> Result<Folder, Error> 
 }
 
 pub fn read_genesis(path: &Path) -> Result<Genesis, Error> {
-    let genesis: Genesis = read_json("read the genesis", "genesis", path)?;
+    let genesis: Genesis = read_json("read the genesis", "genesis", RULES_VERSION, path)?;
     genesis.validate().map_err(|why| Error::invalid("genesis", path, why))?;
     Ok(genesis)
 }
@@ -107,6 +107,7 @@ pub fn read_genesis(path: &Path) -> Result<Genesis, Error> {
 pub(crate) fn read_json<T: DeserializeOwned>(
     reading: &'static str,
     what: &'static str,
+    known: u16,
     path: &Path,
 ) -> Result<T, Error> {
     #[derive(Deserialize)]
@@ -115,8 +116,8 @@ pub(crate) fn read_json<T: DeserializeOwned>(
     }
     let text = fs::read(path).map_err(Error::file(reading, path))?;
     match serde_json::from_slice(&text) {
-        Ok(Versioned { version }) if version != u64::from(VERSION) => {
-            Err(Error::Version { what, path: path.to_owned(), found: version })
+        Ok(Versioned { version }) if version != u64::from(known) => {
+            Err(Error::Version { what, path: path.to_owned(), found: version, known })
         }
         _ => serde_json::from_slice(&text).map_err(|why| Error::invalid(what, path, protocol::gist(why))),
     }

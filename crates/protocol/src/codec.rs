@@ -2,9 +2,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The version of every format in this crate. Links and data folders of another version are refused.
-pub const VERSION: u16 = 4;
-
 /// Bytes that are not the canonical encoding of what they should be.
 #[derive(Debug, thiserror::Error)]
 #[error("malformed {what}: {source}")]

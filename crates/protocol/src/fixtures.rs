@@ -1,6 +1,6 @@
 //! Keys, committees, certificates and transfers for tests, all derived from public labels.
 
-use crate::codec::VERSION;
+use crate::version::RULES_VERSION;
 use crate::*;
 use std::time::Duration;
 
@@ -68,7 +68,15 @@ pub fn genesis(openings: Vec<Opening>) -> Genesis {
     };
     let operators = Operators { keys: (0..3).map(|number| operator_key(number).public()).collect(), threshold: 2 };
     let constitution = Constitution { operators, ..Constitution::default() };
-    Genesis { version: VERSION, network: NETWORK, derived_keys: true, time: START, openings, directory, constitution }
+    Genesis {
+        version: RULES_VERSION,
+        network: NETWORK,
+        derived_keys: true,
+        time: START,
+        openings,
+        directory,
+        constitution,
+    }
 }
 
 /// `statement` under the signatures of `seats`, in the order given.

@@ -1,6 +1,6 @@
 //! The one thing that a client or a validator takes on trust.
 
-use crate::codec::VERSION;
+use crate::version::RULES_VERSION;
 use crate::{
     Amount, BlockId, Constitution, Directory, Domain, Epoch, Generation, Hash, Height, NetworkId, Operators, PublicKey,
     Scope, ShardId, Time,
@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
+    /// Of the rules at height 0.
     pub version: u16,
     pub network: NetworkId,
     /// Whether the accounts' keys are derived from public labels, so that anyone can spend from them.
@@ -35,7 +36,7 @@ pub struct Opening {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("it has format version {0}, and this build reads version {VERSION}")]
+    #[error("it has format version {0}, and this build reads version {RULES_VERSION}")]
     Version(u16),
     #[error("its directory is not of version 0")]
     Changed,
@@ -56,7 +57,7 @@ pub enum GenesisError {
 impl Genesis {
     pub fn validate(&self) -> Result<(), GenesisError> {
         let directory = &self.directory;
-        if self.version != VERSION {
+        if self.version != RULES_VERSION {
             return Err(GenesisError::Version(self.version));
         }
         // Every change adds 1 to it, so a high one would overflow some day.

@@ -38,6 +38,7 @@ mod stream;
 mod time;
 mod transfer;
 mod verifier;
+pub mod version;
 mod view_change;
 pub mod wire;
 

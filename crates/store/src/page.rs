@@ -5,7 +5,7 @@
 //! |---|---|
 //! | 0..4 | CRC-32 of the rest of the page |
 //! | 4..6 | `RL` in the log, `RE` in its end mark, `RS` in a snapshot |
-//! | 6..8 | format version. Up to here, the layout is the same in every version |
+//! | 6..8 | the number of the layout. Up to here, all layouts are the same |
 //! | 8..16 | the number in the file's name |
 //! | 16..24 | the batch's number. In the end mark, how many the log has had |
 //! | 24..32 | its **claim** of which other batches there are: in the log the first, in a snapshot how many |
@@ -17,7 +17,7 @@
 
 use crate::error::Doing;
 use crate::{DiskFile, Error, PAGE_BYTES, Page};
-use protocol::codec::VERSION;
+use protocol::version::PAGE_LAYOUT;
 use std::mem;
 use std::ops::Range;
 
@@ -50,7 +50,7 @@ pub(crate) fn pack(home: Home, label: Label, bytes: &[u8]) -> Vec<Page> {
     for (index, Page(page)) in (0u32..).zip(&mut pages) {
         let piece = pieces.next().unwrap_or_default();
         page[4..6].copy_from_slice(&home.magic);
-        page[6..8].copy_from_slice(&VERSION.to_le_bytes());
+        page[6..8].copy_from_slice(&PAGE_LAYOUT.to_le_bytes());
         page[8..16].copy_from_slice(&home.number.to_le_bytes());
         page[16..24].copy_from_slice(&label.batch.to_le_bytes());
         page[24..32].copy_from_slice(&label.claim.to_le_bytes());
@@ -129,7 +129,7 @@ impl<F: DiskFile> Scan<F> {
             return Ok(None);
         }
         let version = u16::from_le_bytes(field(page, 6));
-        if version != VERSION {
+        if version != PAGE_LAYOUT {
             return Err(Error::Version { file: self.name.clone(), found: version });
         }
         if u64::from_le_bytes(field(page, 8)) != self.home.number {

@@ -1,7 +1,7 @@
 //! Damage, reading, retention and the format.
 
 use protocol::Height;
-use protocol::codec::VERSION;
+use protocol::version::PAGE_LAYOUT;
 use protocol::wire::MAX_RUN_BLOCKS;
 use ridgeline_store::{
     Config, Disk, DiskFile, Error, FileKind, Folder, Log, MemoryDisk, PAGE_BYTES, Page, SnapshotReader, SnapshotWriter,
@@ -517,7 +517,7 @@ fn the_formats_are_pinned() {
 
 #[test]
 fn another_version_is_refused_and_left_alone() {
-    for other in [VERSION - 1, VERSION + 1] {
+    for other in [PAGE_LAYOUT - 1, PAGE_LAYOUT + 1] {
         let disk = disk_with(0..1);
         let mut page = first_page(&disk, &segment(0));
         page.0[6..8].copy_from_slice(&other.to_le_bytes());
@@ -528,7 +528,8 @@ fn another_version_is_refused_and_left_alone() {
 
         let error = Log::open(disk.clone(), config(), |_, _| {}).err().unwrap();
 
-        let expected = format!("log-000000000000 has format version {other}, and this build reads version {VERSION}");
+        let expected =
+            format!("log-000000000000 has format version {other}, and this build reads version {PAGE_LAYOUT}");
         assert!(error.to_string().starts_with(&expected), "{error}");
         assert_eq!(disk.changes(), changes);
     }

@@ -21,8 +21,9 @@ use crate::state::State;
 use crate::{Acknowledged, Chain};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Cutting, Outline, Piece};
-use protocol::codec::{VERSION, encode, encoded_len};
+use protocol::codec::{encode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
+use protocol::version::SNAPSHOT_LAYOUT;
 use protocol::{
     Committee, Directory, Epoch, FinalHeader, Header, Height, Introduction, Link, Record, ShardId, StateRoots,
     StreamEntry, is_full_page, take_page,
@@ -216,7 +217,7 @@ impl Snapshot {
         let Taken { state, roots, .. } = &*self.0;
         let peers = state.streams.peers().map(|peer| (peer.link.clone(), peer.committee.clone(), peer.acknowledged));
         Head {
-            version: VERSION,
+            version: SNAPSHOT_LAYOUT,
             parts: self.parts(),
             introductions: self.0.pages[0].clone(),
             tip: self.0.tip.clone(),

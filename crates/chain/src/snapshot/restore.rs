@@ -12,8 +12,9 @@ use crate::streams::{Peer, Streams};
 use crate::{BadSnapshot, Chain, Executed};
 use governance::Governance;
 use ledger::{Import, Version};
-use protocol::codec::{VERSION, decode, encoded_len};
+use protocol::codec::{decode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
+use protocol::version::SNAPSHOT_LAYOUT;
 use protocol::{
     Committee, Committees, Directory, Epoch, FinalHeader, Genesis, Hash, Header, Height, Introduction, Invalid,
     Lineage, Link, Record, ShardId, StateRoots, StreamCounts, StreamEntry, Verifier, Zip215, is_full_page,
@@ -343,8 +344,8 @@ impl Restore {
 
 impl Head {
     fn decode(part_0: &[u8]) -> Result<Self, BadSnapshot> {
-        let version = decode(part_0.get(..size_of_val(&VERSION)).unwrap_or_default())?;
-        if version == VERSION { Ok(decode(part_0)?) } else { Err(BadSnapshot::Version(version)) }
+        let version = decode(part_0.get(..size_of_val(&SNAPSHOT_LAYOUT)).unwrap_or_default())?;
+        if version == SNAPSHOT_LAYOUT { Ok(decode(part_0)?) } else { Err(BadSnapshot::Version(version)) }
     }
 
     /// M5: height 0 has no signers, but whoever starts there must believe the first keys for the blocks that follow.

@@ -28,7 +28,7 @@ fn from_the_future(bytes: &mut Vec<u8>) {
 #[test]
 fn a_genesis_opening_log_snapshot_or_backup_of_another_version_is_refused_and_left_alone() {
     let rig = Rig::stopped(1, |_| ());
-    rig.shell.says("--version", 0, "(format 4)");
+    rig.shell.says("--version", 0, "(format 4) link 5 build ");
     let node = format!("node {FOLDER}");
     refused_with(&rig, "network/genesis.json", from_the_future, &[&node, "status", "gateway", "archive"]);
 

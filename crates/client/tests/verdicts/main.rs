@@ -121,7 +121,12 @@ fn receipts_get_their_verdicts() {
     judge("receipts", |case| {
         let (mut committees, receipt) = (committees(case)?, decode::<Receipt>(&case["bytes"])?);
         let proof = BASE64.encode(codec::encode(&(&receipt, Vec::<Introduction>::new())));
-        let saved = SavedReceipt { version: codec::VERSION, summary: Summary::of(&receipt), proof, needs_epoch: None };
+        let saved = SavedReceipt {
+            version: protocol::version::RECEIPT_LAYOUT,
+            summary: Summary::of(&receipt),
+            proof,
+            needs_epoch: None,
+        };
         match saved.verify_knowing(genesis().network, &mut committees) {
             Err(BadReceipt::Invalid(why)) => Err(why.into()),
             Err(BadReceipt::RetiredKeys(_)) => Ok(()),

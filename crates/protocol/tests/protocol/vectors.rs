@@ -1,7 +1,7 @@
 //! N4: `vectors.json` pins every format and hash, for this crate and for implementations in other languages.
 //!
-//! A change to it breaks every running network, and so needs a new `codec::VERSION`. To write the file anew, run this
-//! test with `UPDATE_VECTORS=1`.
+//! What it holds may only be added to: a change would void what networks and clients have stored. To write the file
+//! anew, run this test with `UPDATE_VECTORS=1`.
 
 use crate::governance::{command, founding, health};
 use crate::merkle::leaves;
@@ -237,7 +237,7 @@ fn vectors() -> Value {
             "A directory's hash is the inner node over its hash under domain 7 and the root of the log of its charters.",
             "The `receipts` verify against `genesis`, and prove `transfer`.",
         ],
-        "version": codec::VERSION,
+        "version": ridgeline_protocol::version::RULES_VERSION,
         "accounts": [account(0), account(1)],
         "small_order_keys": small_order_encodings().iter().map(hex::encode).collect::<Vec<_>>(),
         "transfer": {
