@@ -12,6 +12,8 @@ mod false_start;
 mod forge_credit;
 mod forge_payment;
 mod forgery;
+mod idle;
+mod junk;
 mod random;
 mod rounds;
 mod slander;
@@ -61,6 +63,11 @@ fn tactics(lie: Lie) -> Vec<Box<dyn Tactic>> {
         Lie::Random => Box::<random::Random>::default(),
         Lie::Slander => Box::new(slander::Slander),
         Lie::StaleRead => Box::<stale_read::StaleRead>::default(),
+        Lie::Starve => Box::new(idle::ServeOnlyFollowers { says_busy: false }),
+        Lie::Junk => Box::<junk::Junk>::default(),
+        Lie::HoldSlices => Box::new(idle::HoldSlices),
+        Lie::Busy => Box::new(idle::ServeOnlyFollowers { says_busy: true }),
+        Lie::Mute => Box::new(idle::Mute),
     };
     match lie {
         Lie::Equivocate | Lie::Withhold | Lie::ForgeCredit | Lie::ForgePayment => {
@@ -68,6 +75,9 @@ fn tactics(lie: Lie) -> Vec<Box<dyn Tactic>> {
         }
         // It sends most messages by itself, so they must have passed the collusion by then.
         Lie::Random => vec![Box::new(Collusion), own],
+        Lie::Busy => vec![own, Box::new(idle::RefuseReads), Box::new(Collusion)],
+        // To collude would be to vote.
+        Lie::Mute => vec![own],
         _ => vec![own, Box::new(Collusion)],
     }
 }

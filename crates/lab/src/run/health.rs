@@ -14,6 +14,8 @@ pub struct Health {
     pub cut: bool,
     pub delayed: bool,
     pub has_wrong_clock: bool,
+    pub has_slow_disk: bool,
+    pub throttled: bool,
     pub lie: Option<Lie>,
     /// Its disk was saved, and it has not been restarted since.
     pub saved: bool,
@@ -21,7 +23,7 @@ pub struct Health {
 
 impl Health {
     pub fn is_faulted(&self) -> bool {
-        self.dead || self.paused || self.cut || self.delayed || self.has_wrong_clock || self.lie.is_some()
+        self.dead || REMEDIES.iter().any(|&remedy| self.is_restored_by(remedy) == Some(true))
     }
 
     pub fn note(&mut self, action: Action) {
@@ -36,6 +38,8 @@ impl Health {
             Action::Heal => self.cut = false,
             Action::Delay { ms } => self.delayed = ms > 0,
             Action::Clock { ms } => self.has_wrong_clock = ms != 0,
+            Action::SlowDisk { ms } => self.has_slow_disk = ms > 0,
+            Action::Throttle { kbit_per_s } => self.throttled = kbit_per_s > 0,
             Action::Lie(lie) => self.lie = lie,
             _ => {}
         }
@@ -49,6 +53,8 @@ impl Health {
             Action::Heal => Some(self.cut),
             Action::Delay { ms: 0 } => Some(self.delayed),
             Action::Clock { ms: 0 } => Some(self.has_wrong_clock),
+            Action::SlowDisk { ms: 0 } => Some(self.has_slow_disk),
+            Action::Throttle { kbit_per_s: 0 } => Some(self.throttled),
             Action::Lie(None) => Some(self.lie.is_some()),
             _ => None,
         }
@@ -56,11 +62,13 @@ impl Health {
 }
 
 /// Between them they end every fault.
-pub const REMEDIES: [Action; 6] = [
+pub const REMEDIES: [Action; 8] = [
     Action::Lie(None),
     Action::Heal,
     Action::Delay { ms: 0 },
     Action::Clock { ms: 0 },
+    Action::SlowDisk { ms: 0 },
+    Action::Throttle { kbit_per_s: 0 },
     Action::Resume,
     Action::Restart(Disk::Intact),
 ];

@@ -141,8 +141,9 @@ impl Mix {
         let copies = |fault| std::iter::repeat_n(fault, if rng.u8(..100) < share { pick(rng, &[1, 1, 4]) } else { 0 });
         let strands = |fault: &&Fault| forgetful && ["stay_away", "lose"].contains(&fault.name);
         let faults = FAULTS.iter().flat_map(copies).chain(FAULTS.iter().filter(strands)).collect();
-        // Slander is no attack on agreement.
-        let lies: Vec<_> = Lie::value_variants().iter().copied().filter(|&lie| lie != Lie::Slander).collect();
+        // Slander and bad service are no attacks on agreement.
+        let attacks = |lie: &Lie| *lie != Lie::Slander && !lie.only_serves_badly();
+        let lies: Vec<_> = Lie::value_variants().iter().copied().filter(attacks).collect();
         let favoured: &[Lie] = if forgetful {
             &[Lie::BadState]
         } else {

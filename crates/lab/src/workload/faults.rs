@@ -35,6 +35,14 @@ pub enum Action {
     Clock {
         ms: i64,
     },
+    /// Added to each of its syncs. Zero removes it.
+    SlowDisk {
+        ms: u64,
+    },
+    /// Caps what it sends, to validators and clients together. Zero removes it.
+    Throttle {
+        kbit_per_s: u64,
+    },
     /// None is `honest`.
     Lie(Option<Lie>),
     Replace,
@@ -124,6 +132,23 @@ pub enum Lie {
     StaleRead,
     Slander,
     Random,
+    /// Serves only what followers forward.
+    Starve,
+    /// Fills blocks with transfers that cannot pay.
+    Junk,
+    /// Sends no slices.
+    HoldSlices,
+    /// Tells every client `busy`.
+    Busy,
+    /// Sends heartbeats, and never votes.
+    Mute,
+}
+
+impl Lie {
+    /// Whether it signs nothing false, and can cost only time.
+    pub fn only_serves_badly(self) -> bool {
+        matches!(self, Self::Starve | Self::Junk | Self::HoldSlices | Self::Busy | Self::Mute)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -218,6 +243,11 @@ fn parse_action(action: &str, arg: &str) -> Result<Action> {
         ("await", _) => Action::Await(parse_word(action, arg)?),
         ("delay", _) => Action::Delay { ms: parse("arg", arg)? },
         ("clock", _) => Action::Clock { ms: parse("arg", arg)? },
+        ("slow-disk", _) => Action::SlowDisk { ms: parse("arg", arg)? },
+        ("throttle", _) => match parse::<f64>("arg", arg)? {
+            mbit_per_s @ (0.0 | 0.001..=1e6) => Action::Throttle { kbit_per_s: (mbit_per_s * 1e3).round() as u64 },
+            _ => bail!("arg is `{arg}`: throttle takes Mbit/s from 0.001 to 1000000, or 0 to remove it"),
+        },
         ("lie", "honest") => Action::Lie(None),
         ("lie", _) => match Lie::from_str(arg, false) {
             Ok(lie) => Action::Lie(Some(lie)),
@@ -236,7 +266,8 @@ fn parse_action(action: &str, arg: &str) -> Result<Action> {
         _ if !arg.is_empty() && parse_action(action, "").is_ok() => bail!("arg is `{arg}`, but {action} takes none"),
         _ => bail!(
             "action is `{action}`: give kill, restart, destroy, save-disk, pause, resume, isolate, split, gag, heal, \
-             delay, clock, lie, replace, move, add-shard, drain, refill, retire, rescue, forge, await or stop"
+             delay, clock, slow-disk, throttle, lie, replace, move, add-shard, drain, refill, retire, rescue, forge, \
+             await or stop"
         ),
     })
 }
@@ -297,6 +328,8 @@ impl fmt::Display for Action {
             Self::Lie(Some(lie)) => return write!(f, "lie {lie}"),
             Self::Delay { ms } => return write!(f, "delay {ms} ms"),
             Self::Clock { ms } => return write!(f, "clock {ms:+} ms"),
+            Self::SlowDisk { ms } => return write!(f, "slow-disk {ms} ms"),
+            Self::Throttle { kbit_per_s } => return write!(f, "throttle {} Mbit/s", *kbit_per_s as f64 / 1e3),
             Self::Move { percent, to: None } => return write!(f, "move {percent}%"),
             Self::Move { percent, to: Some(to) } => return write!(f, "move {percent}% to shard {to}"),
             Self::Destroy => "destroy",

@@ -2,6 +2,7 @@
 
 mod account;
 mod faults;
+mod sites;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -10,6 +11,7 @@ mod traffic;
 
 pub use account::{Account, MERCHANT_OPENING, Population, WALLET_OPENING};
 pub use faults::{Action, Cue, Disk, Fault, Forgery, Lie, Shards, Targets, read_faults};
+pub use sites::{Party, Sites};
 pub use trace::{Op, Row, read_trace};
 pub use traffic::Traffic;
 

@@ -1,5 +1,6 @@
 use super::*;
 use protocol::{Amount, Seat, ShardId};
+use std::time::Duration;
 
 const TRACE: &str = "at_us,op,from,to,amount\n";
 const FAULTS: &str = "at_ms,action,shard,validators,arg\n";
@@ -48,11 +49,14 @@ fn errors_name_the_line_and_the_remedy() {
         (
             "",
             "0,lie,0,leader,fib\n",
-            "equivocate, withhold, censor, bad-state, forge-credit, forge-payment, stale-read, slander, random or honest",
+            "equivocate, withhold, censor, bad-state, forge-credit, forge-payment, stale-read, slander, random, \
+             starve, junk, hold-slices, busy, mute or honest",
         ),
         ("", "0,add-shard,gov,,\n1,retire,2,,\n2,retire,3,,\n", "line 4: there is no shard 3"),
         ("", "0,drain,0,,5\n", "drain takes none"),
         ("", "0,await,0,,godot\n", "await takes one of decided, done, stalled"),
+        ("", "0,throttle,0,leader,-1\n", "throttle takes Mbit/s"),
+        ("", "0,throttle,0,leader,NaN\n", "throttle takes Mbit/s"),
         ("", "0,delay,0,leader,\n", "arg is ``"),
     ] {
         let error = format!("{:#}", read(trace, faults).unwrap_err());
@@ -76,4 +80,36 @@ fn built_in_traffic_is_poisson_and_zipf_with_two_percent_reads() {
     assert!(workload.rows.is_sorted_by_key(|row| row.at_us));
     assert!(workload.rows.iter().zip(0..).all(|(row, number)| row.original == number));
     assert_eq!(workload.rows, traffic.generate(population).unwrap().rows);
+}
+
+fn sites(rows: &str) -> Result<Sites> {
+    let file = tempfile::NamedTempFile::new()?;
+    fs::write(&file, format!("from,to,rtt_ms\n{rows}"))?;
+    Sites::read(file.path())
+}
+
+#[test]
+fn seats_and_gates_are_dealt_round_the_sites() {
+    let sites = sites("north,south,20\nwest,north,60\nsouth,west,41\nwest,west,2\n").unwrap();
+    let seat = |index| Party::Seat(Seat::new(index));
+
+    assert_eq!(sites.one_way(seat(0), seat(4)), Duration::from_millis(10));
+    assert_eq!(sites.one_way(Party::Gate(2), seat(1)), Duration::from_micros(20_500));
+    assert_eq!(sites.one_way(seat(0), seat(3)), Duration::ZERO);
+    assert_eq!(sites.one_way(seat(5), Party::Standby(2)), Duration::from_millis(1));
+    assert_eq!(sites.longest_round_trip(), Duration::from_millis(60));
+}
+
+#[test]
+fn a_file_of_sites_has_each_pair_once() {
+    for (rows, expected) in [
+        ("", "names no site"),
+        ("a,b,20\na,c,20\n", "no row for b and c"),
+        ("a,b,20\nb,a,30\n", "line 3: b and a have a row already"),
+        ("a,b,-1\n", "rtt_ms is `-1`"),
+        ("a,b,1\nc,d,1\ne,f,1\ng,h,1\n", "more sites than the 7 seats"),
+    ] {
+        let error = format!("{:#}", sites(rows).unwrap_err());
+        assert!(error.contains(expected), "{error}");
+    }
 }

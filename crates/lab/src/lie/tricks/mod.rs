@@ -4,8 +4,9 @@
 mod bury;
 mod trickle;
 
+use super::idle::ServeOnlyFollowers;
 use super::{Stage, Tactic, forgery};
-use protocol::wire::{ConsensusMessage, Membership, PeerMessage, Refusal, Reply, Request};
+use protocol::wire::{ConsensusMessage, Membership, PeerMessage, Refusal, Reply};
 use protocol::{BlockId, Committee, Condition, Moment, PublicKey, Statement, Suspect};
 use std::time::Duration;
 use validator::{Input, Output};
@@ -42,20 +43,6 @@ impl Trick {
             Self::EndEpochs => Box::<EndEpochs>::default(),
             Self::HideReports => Box::new(HideReports),
         }
-    }
-}
-
-struct ServeOnlyFollowers {
-    says_busy: bool,
-}
-
-impl Tactic for ServeOnlyFollowers {
-    fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
-        let Input::Request(client, Request::Pay(signed)) = &input else { return Some(input) };
-        if self.says_busy {
-            stage.reply(*client, Reply::NotTaken { id: signed.transfer.id(), why: Refusal::Busy });
-        }
-        None
     }
 }
 

@@ -1,0 +1,50 @@
+//! Lies that sign nothing false, and only leave work undone.
+
+use super::{Stage, Tactic};
+use protocol::wire::{ConsensusMessage, PeerMessage, Refusal, Relay, Reply, Request};
+use validator::{Input, Output};
+
+/// Takes fares from its followers alone. Clients are told `Busy`, or nothing.
+pub struct ServeOnlyFollowers {
+    pub says_busy: bool,
+}
+
+impl Tactic for ServeOnlyFollowers {
+    fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
+        let Input::Request(client, Request::Pay(signed)) = &input else { return Some(input) };
+        if self.says_busy {
+            stage.reply(*client, Reply::NotTaken { id: signed.transfer.id(), why: Refusal::Busy });
+        }
+        None
+    }
+}
+
+/// Tells every reader `Busy`.
+pub struct RefuseReads;
+
+impl Tactic for RefuseReads {
+    fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
+        let Input::Request(client, Request::Read { ticket, .. }) = input else { return Some(input) };
+        stage.reply(client, Reply::Refused { ticket, why: Refusal::Busy });
+        None
+    }
+}
+
+/// Sends no slices, so its shard's credits wait for another sender (X3).
+pub struct HoldSlices;
+
+impl Tactic for HoldSlices {
+    fn say(&mut self, output: Output, _: &mut Stage) -> Option<Output> {
+        (!matches!(output, Output::Send(_, PeerMessage::Relay(Relay::Slice(_) | Relay::Preview(_))))).then_some(output)
+    }
+}
+
+/// Looks alive by its heartbeats, and takes no other part in agreement.
+pub struct Mute;
+
+impl Tactic for Mute {
+    fn say(&mut self, output: Output, _: &mut Stage) -> Option<Output> {
+        let Output::Send(_, PeerMessage::Consensus(message)) = &output else { return Some(output) };
+        matches!(message, ConsensusMessage::Heartbeat(_)).then_some(output)
+    }
+}
