@@ -160,6 +160,7 @@ fn make_all_keys(dir: &Path, plan: &Plan, places: &[Place], progress: OnProgress
         node::key_file::write(&dir.join(file), &key)?;
         access_keys.push(key.public());
     }
+    access_keys.extend(&plan.government.access_keys);
 
     let site = |(member, place): (&Member, &Place)| Some((member.key, place.site.clone()?));
     let constitution = Constitution {

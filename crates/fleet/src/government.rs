@@ -14,6 +14,8 @@ pub struct Government {
     pub policy: Policy,
     /// N3: the keys of the archives for which validators keep blocks.
     pub archives: Vec<PublicKey>,
+    /// N1: access keys, besides the two that are made with the network.
+    pub access_keys: Vec<PublicKey>,
 }
 
 #[derive(Clone, Debug)]
@@ -26,7 +28,13 @@ pub enum OperatorKeys {
 
 impl Default for Government {
     fn default() -> Self {
-        Self { operators: OperatorKeys::Made(3), threshold: 2, policy: Policy::default(), archives: Vec::new() }
+        Self {
+            operators: OperatorKeys::Made(3),
+            threshold: 2,
+            policy: Policy::default(),
+            archives: Vec::new(),
+            access_keys: Vec::new(),
+        }
     }
 }
 

@@ -181,6 +181,7 @@ impl Topology {
             threshold: self.threshold,
             policy: self.policy.clone(),
             archives: keys(&self.archive_keys),
+            ..Government::default()
         }
     }
 

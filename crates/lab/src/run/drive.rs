@@ -141,7 +141,8 @@ impl Run<'_> {
         let Self { options, workload, access, recorder, testbed, .. } = *self;
         let Options { verify_each, tick_us, .. } = *options;
         let threads = options.threads.map_or_else(|| gates::threads_for(workload, rows, options), usize::from);
-        let hands = gates::deal(workload, rows, cards.book, &access.genesis.directory, threads);
+        let hands = gates::deal(workload, rows, cards.book, access, threads);
+        let threads = hands.len();
         let (patience, counts) = (options.patience(), Counts::default());
         let front = testbed.map(|testbed| testbed.start_gateways(options.gateways)).transpose()?.flatten();
         let front =
@@ -151,11 +152,12 @@ impl Run<'_> {
         let clock = thread::scope(|scope| {
             let (starter, start) = watch::channel(None);
             let (warming, warm) = mpsc::channel();
-            let play = |taps| {
+            let play = |(taps, site)| {
                 let (gates, warming, start) = (&gates, warming.clone(), start.clone());
-                named(scope, "gates", move || gates.play(taps, warming, start))
+                named(scope, "gates", move || gates.play(site, taps, warming, start))
             };
-            let playing = hands.iter().map(Vec::as_slice).map(play).collect::<Result<Vec<_>>>()?;
+            let playing = hands.iter().map(Vec::as_slice).zip((0..access.keys.len()).cycle());
+            let playing = playing.map(play).collect::<Result<Vec<_>>>()?;
             drop(warming);
             {
                 let _step = Step::new("connecting the gates");

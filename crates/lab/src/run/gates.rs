@@ -13,7 +13,7 @@ use crate::report::{Answer, GateFindings, Proven, Word};
 use crate::workload::{Account, Op, Row, Workload};
 use anyhow::{Context, Result};
 use client::{Client, Done, Lane, Operation, Payment, ReadToken, Subject, Unknown};
-use protocol::{Bucket, Directory, Outcome, ShardId};
+use protocol::{Bucket, Outcome, ShardId};
 use rayon::prelude::*;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -58,18 +58,19 @@ pub fn threads_for(workload: &Workload, rows: &[u32], options: &Options) -> usiz
 }
 
 /// Gives each client to one thread, and where there are shards enough each shard too: then only one thread has to
-/// verify its certificates.
-pub fn deal(workload: &Workload, rows: &[u32], book: &Book, directory: &Directory, threads: usize) -> Vec<Vec<Tap>> {
-    let shards = usize::from(workload.population.shards);
+/// verify its certificates. Each site has threads of its own, and riders of every shard: thread `n` is in site `n % sites`.
+pub fn deal(workload: &Workload, rows: &[u32], book: &Book, access: &Access, threads: usize) -> Vec<Vec<Tap>> {
+    let (shards, sites) = (usize::from(workload.population.shards), access.keys.len());
+    let (directory, threads) = (&access.genesis.directory, threads.div_ceil(sites));
     let place = |&number: &u32| {
         let row = &workload.rows[number as usize];
         let bucket = book.address(row.from).bucket();
         let home = directory.placement.route(bucket).shard;
         let shard = if row.op == Op::Read { directory.shard_of(&book.address(row.to)) } else { home };
         let spread = if shards >= threads { home.0.into() } else { usize::from(book.address(row.from).0.0[0]) };
-        (spread % threads, Tap { row: number, shard, bucket })
+        (spread % threads * sites + workload.population.index(row.from) % sites, Tap { row: number, shard, bucket })
     };
-    let mut hands = vec![Vec::new(); threads];
+    let mut hands = vec![Vec::new(); threads * sites];
     for (thread, tap) in rows.par_iter().map(place).collect::<Vec<_>>() {
         hands[thread].push(tap);
     }
@@ -103,12 +104,13 @@ impl Gates<'_> {
     /// One thread's life. It drops `warming` once it has its links, and then waits for the clock.
     pub fn play(
         &self,
+        site: usize,
         taps: &[Tap],
         warming: mpsc::Sender<()>,
         mut start: watch::Receiver<Option<Clock>>,
     ) -> Result<GateFindings> {
         runtime()?.block_on(async {
-            let client = self.access.client(self.verify_each);
+            let client = self.access.client_in(site, self.verify_each);
             let readers = self.readers(taps);
             warm_up(&client, taps.iter().map(|tap| tap.shard).collect()).await?;
             let (way, mut results) = match &self.front {

@@ -264,6 +264,12 @@ impl<'a> Injector<'a> {
             Action::Delay { ms } => each
                 .try_for_each(|victim| testbed.steer(victim.id, |it| it.impairments.delay = Duration::from_millis(ms))),
             Action::Clock { ms } => each.try_for_each(|victim| testbed.steer(victim.id, |it| it.clock_offset_ms = ms)),
+            Action::SlowDisk { ms } => each.try_for_each(|victim| {
+                testbed.steer(victim.id, |it| it.impairments.slow_disk = Duration::from_millis(ms))
+            }),
+            Action::Throttle { kbit_per_s } => {
+                each.try_for_each(|victim| testbed.steer(victim.id, |it| it.impairments.kbit_per_s = kbit_per_s))
+            }
             Action::Lie(_) => each.try_for_each(|victim| self.brief_liars(victim)),
             _ => unreachable!("`apply` sees to the rows that hit no process"),
         }

@@ -30,7 +30,8 @@ pub use options::{Options, Share};
 
 use crate::record::{Derived, Funding, Recorder, Setup};
 use crate::report::{Findings, Report, RunSetup};
-use crate::workload::{MERCHANT_OPENING, WALLET_OPENING, Workload};
+use crate::workload::{MERCHANT_OPENING, Sites, WALLET_OPENING, Workload};
+use crate::wrapped::access_key_of_site;
 use anyhow::{Context, Result, ensure};
 use client::Client;
 use fleet::Network;
@@ -45,6 +46,7 @@ use testbed::Testbed;
 /// Returns the report, or nothing if this was one of several parts. An error means that the run is void.
 pub fn run(options: &Options, teardown: &Teardown) -> Result<Option<Report>> {
     let elsewhere = options.network.as_ref().map(Network::open).transpose()?;
+    let sites = options.load_sites()?;
     let workload = {
         let _step = Step::new("preparing the workload");
         options.load_workload(elsewhere.as_ref().map(|network| network.genesis().openings.len() as u16))?
@@ -55,13 +57,13 @@ pub fn run(options: &Options, teardown: &Teardown) -> Result<Option<Report>> {
     folder::claim(&options.out)?;
 
     let findings = match &elsewhere {
-        Some(network) => record(options, &workload, network, None),
+        Some(network) => record(options, &workload, &sites, network, None),
         None => {
             teardown.plan().data = (!options.keep_data).then(|| options.out.clone());
-            let findings = Testbed::create(options, &workload).map(Arc::new).and_then(|testbed| {
+            let findings = Testbed::create(options, &workload, &sites).map(Arc::new).and_then(|testbed| {
                 teardown.plan().testbed = Some(Arc::clone(&testbed));
                 testbed.start()?;
-                record(options, &workload, testbed.network(), Some(&testbed))
+                record(options, &workload, &sites, testbed.network(), Some(&testbed))
             });
             teardown.carry_out();
             findings
@@ -91,7 +93,13 @@ fn check_fit(network: &Network, workload: &Workload, out: &Path) -> Result<()> {
 }
 
 /// All that needs the network to be running.
-fn record(options: &Options, workload: &Workload, network: &Network, testbed: Option<&Testbed>) -> Result<Findings> {
+fn record(
+    options: &Options,
+    workload: &Workload,
+    sites: &Sites,
+    network: &Network,
+    testbed: Option<&Testbed>,
+) -> Result<Findings> {
     let (population, share) = (workload.population, options.share());
     let genesis = network.genesis();
     let derived = |label: &str, count: u32, balance| Derived { label: label.into(), count: count.into(), balance };
@@ -103,7 +111,8 @@ fn record(options: &Options, workload: &Workload, network: &Network, testbed: Op
     Setup { genesis: Genesis::clone(genesis), funding, parts: share.count }.write(&options.out)?;
     let recorder = Recorder::create(&options.out, share.index)?;
     let busy_patience = Duration::from_millis(options.busy_patience_ms);
-    let access = Access { genesis: Arc::clone(genesis), key: network.access_key()?, busy_patience };
+    let keys = std::iter::once(network.access_key()?).chain((1..sites.count()).map(access_key_of_site)).collect();
+    let access = Access { genesis: Arc::clone(genesis), keys, busy_patience };
 
     let setup = RunSetup {
         shards: population.shards,
@@ -112,7 +121,7 @@ fn record(options: &Options, workload: &Workload, network: &Network, testbed: Op
         validator_processes: network.validators().len() as u64,
         wrapped_processes: testbed.map_or(0, Testbed::wrapped) as u64,
         cores: cores() as u64,
-        rtt_ms: options.rtt_ms,
+        rtt_ms: sites.longest_round_trip().as_secs_f64() * 1e3,
         build: testbed.map_or("elsewhere".into(), |testbed| testbed.build.clone()),
         verify_each: options.verify_each,
         seed: options.seed,
@@ -166,13 +175,19 @@ impl Teardown {
 /// All that a client needs.
 struct Access {
     genesis: Arc<Genesis>,
-    key: SecretKey,
+    /// One for each site.
+    keys: Vec<SecretKey>,
     busy_patience: Duration,
 }
 
 impl Access {
-    /// On the current runtime. It plays many gates, so it has no limit on pending requests: that would close the loop.
+    /// In the first site, on the current runtime.
     fn client(&self, verify_each: bool) -> Client {
+        self.client_in(0, verify_each)
+    }
+
+    /// It plays many gates, so it has no limit on pending requests: that would close the loop.
+    fn client_in(&self, site: usize, verify_each: bool) -> Client {
         let options = client::Options {
             verify_each,
             check_signatures: false,
@@ -181,7 +196,7 @@ impl Access {
             stalled_patience: Duration::MAX,
             ..Default::default()
         };
-        Client::new(&self.genesis, self.key.clone(), options)
+        Client::new(&self.genesis, self.keys[site].clone(), options)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The command line of `ridgeline-lab run`.
 
-use crate::workload::{Population, Traffic, Workload, read_faults};
-use anyhow::{Context, Result, ensure};
+use crate::workload::{Population, Sites, Traffic, Workload, read_faults};
+use anyhow::{Result, ensure};
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -62,6 +62,9 @@ pub struct Options {
     /// The round trip to add to every link, clients' included
     #[arg(long, value_name = "MS", default_value_t = 0.0, help_heading = "Validators")]
     pub rtt_ms: f64,
+    /// A file of `from,to,rtt_ms` with a round trip for each pair of sites. Seats and gates are dealt round the sites
+    #[arg(long, value_name = "FILE", help_heading = "Validators", conflicts_with = "rtt_ms")]
+    pub sites: Option<PathBuf>,
     /// Spare validators, besides one for each seat of a `replace`, seven for each `add-shard` and four for each `rescue`
     #[arg(long, value_name = "N", default_value_t = 0, help_heading = "Validators")]
     pub standbys: usize,
@@ -80,7 +83,7 @@ pub struct Options {
 
     /// Drive the running network of this folder (its genesis and access key) instead of making one
     #[arg(long, value_name = "DIR", help_heading = "Other machines")]
-    #[arg(conflicts_with_all = ["faults", "rtt_ms", "standbys", "settings", "policy", "node", "keep_data"])]
+    #[arg(conflicts_with_all = ["faults", "rtt_ms", "sites", "standbys", "settings", "policy", "node", "keep_data"])]
     pub network: Option<PathBuf>,
     /// Play only this share of the clients, such as 0/4; `merge` then checks and reports on all the parts
     #[arg(long, value_name = "I/N", help_heading = "Other machines", requires_all = ["network", "start_at"])]
@@ -117,8 +120,8 @@ impl Options {
         Duration::from_millis(self.patience_ms)
     }
 
-    pub fn round_trip(&self) -> Result<Duration> {
-        Duration::try_from_secs_f64(self.rtt_ms / 1e3).context("--rtt-ms must be zero or more")
+    pub fn load_sites(&self) -> Result<Sites> {
+        Sites::choose(self.sites.as_deref(), self.rtt_ms)
     }
 
     /// `shards` is that of a network that is already running.

@@ -4,8 +4,8 @@ use super::gateways::{Front, Gateways};
 use super::meter::Meter;
 use super::progress::following;
 use super::{Options, folder, settings};
-use crate::workload::{Action, Targets, Workload};
-use crate::wrapped::{Conditions, Impairments};
+use crate::workload::{Action, Sites, Targets, Workload};
+use crate::wrapped::{Conditions, access_key_of_site};
 use anyhow::{Context, Result, ensure};
 use fleet::{Accounts, Endpoints, Government, Network, Plan, Supervisor, Tuning, ValidatorId};
 use protocol::{Seat, SecretKey};
@@ -52,7 +52,7 @@ pub struct Testbed {
 
 impl Testbed {
     /// Makes the network's folder. Nothing runs yet.
-    pub fn create(options: &Options, workload: &Workload) -> Result<Self> {
+    pub fn create(options: &Options, workload: &Workload, sites: &Sites) -> Result<Self> {
         let population = workload.population;
         let mut plan = Plan {
             shards: population.shards.into(),
@@ -62,6 +62,7 @@ impl Testbed {
             config: Tuning::default(),
             government: Government::default(),
         };
+        plan.government.access_keys.extend((1..sites.count()).map(|site| access_key_of_site(site).public()));
         for setting in &options.policy {
             fleet::set_policy(&mut plan.government.policy, setting).with_context(|| format!("--policy {setting}"))?;
         }
@@ -76,16 +77,17 @@ impl Testbed {
             "{} is missing: build it with `cargo build --release`, or name another with --node",
             plain.display()
         );
-        let one_way = options.round_trip()? / 2;
         let network = following(|progress| Network::create(folder::network(&options.out), &plan, progress))?;
 
         let everyone = network.validators();
-        let wrapped =
-            if one_way.is_zero() { need_wrapping(workload, &everyone) } else { everyone.iter().copied().collect() };
+        let wrapped = if sites.longest_round_trip().is_zero() {
+            need_wrapping(workload, &everyone)
+        } else {
+            everyone.iter().copied().collect()
+        };
         let name = |path: &PathBuf| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let build = name(if wrapped.is_empty() { &plain } else { &own });
-        let impairments = Impairments { one_way, ..Impairments::default() };
-        let conditions = Conditions { impairments, ..Conditions::default() };
+        let conditions = Conditions { sites: sites.clone(), ..Conditions::default() };
         let reins = wrapped.into_iter().map(|id| (id, Rein { conditions: conditions.clone(), pipe: None }));
         let reins: Arc<Reins> = Arc::new(Mutex::new(reins.collect()));
         let (held, program) = (Arc::clone(&reins), plain.clone());
@@ -150,7 +152,7 @@ impl Testbed {
     }
 }
 
-/// Whoever a delay, a cut, a wrong clock or a lie might hit. A wrapper cuts both ways, so the other end can stay plain.
+/// Whoever a delay, a cut, a slow disk, a wrong clock or a lie might hit. A wrapper cuts both ways, so the other end can stay plain.
 fn need_wrapping(workload: &Workload, everyone: &[ValidatorId]) -> BTreeSet<ValidatorId> {
     let is_steered = |action| {
         matches!(
@@ -160,6 +162,8 @@ fn need_wrapping(workload: &Workload, everyone: &[ValidatorId]) -> BTreeSet<Vali
                 | Action::Gag
                 | Action::Delay { .. }
                 | Action::Clock { .. }
+                | Action::SlowDisk { .. }
+                | Action::Throttle { .. }
                 | Action::Lie(_)
         )
     };

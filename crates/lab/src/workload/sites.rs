@@ -38,6 +38,12 @@ impl Sites {
         Self { one_way: vec![vec![round_trip / 2]] }
     }
 
+    /// By the options `--sites` and `--rtt-ms`.
+    pub fn choose(file: Option<&Path>, rtt_ms: f64) -> Result<Self> {
+        let round_trip = Duration::try_from_secs_f64(rtt_ms / 1e3).context("--rtt-ms must be zero or more")?;
+        file.map_or_else(|| Ok(Self::uniform(round_trip)), Self::read)
+    }
+
     /// Reads `from,to,rtt_ms`, with a row for each pair. A site is no distance from itself, unless a row says so.
     pub fn read(path: &Path) -> Result<Self> {
         let (mut names, mut pairs) = (Vec::<String>::new(), BTreeMap::new());

@@ -1,19 +1,22 @@
-//! A bad network around one validator. Its sockets stay open throughout, so nobody is told that anything is wrong.
+//! A bad network and a slow disk around one validator. Its sockets stay open throughout, so nobody is told that
+//! anything is wrong.
 
+use super::distances::Distances;
+use super::wires::{Uplink, Wires};
 use protocol::wire::Reply;
 use protocol::{Moment, Now, PublicKey, Strength};
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
 use std::time::Duration;
 use validator::{Core, Input, Output};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Impairments {
-    /// Half of every link's round trip. Each validator delays what it sends; clients are not wrapped, so it delays
-    /// what it hears from them as well.
-    pub one_way: Duration,
     /// Added to all that it sends.
     pub delay: Duration,
+    /// Added to each sync. The node's loop waits for its syncs, so the validator hears and does nothing meanwhile.
+    pub slow_disk: Duration,
+    /// The most that it sends, to all together. Zero is no limit.
+    pub kbit_per_s: u64,
     /// Nothing passes, either way.
     pub isolated: bool,
     /// Nothing passes between it and these.
@@ -36,27 +39,37 @@ impl Impairments {
 pub struct Impaired<C> {
     core: C,
     impairments: Impairments,
-    arriving: Wire<Input>,
-    leaving: Wire<Output>,
+    /// Each validator delays what it sends. Clients are not wrapped, so it delays what it hears from them as well.
+    distances: Distances,
+    arriving: Wires<Input>,
+    uplink: Uplink,
+    leaving: Wires<Output>,
     /// Links that opened or closed behind a cut. The validator learns of them when it heals.
     unnoticed: Vec<Input>,
+    /// When the slow sync that is under way began, and the inputs that wait for its end.
+    syncing: Option<(Moment, Vec<Input>)>,
     /// Gagged, and that moment has come.
     is_mute: bool,
 }
 
 impl<C: Core> Impaired<C> {
-    pub fn new(core: C) -> Self {
-        let (arriving, leaving) = (Wire(VecDeque::new()), Wire(VecDeque::new()));
-        Self { core, impairments: Impairments::default(), arriving, leaving, unnoticed: Vec::new(), is_mute: false }
+    pub fn new(core: C, distances: Distances) -> Self {
+        let (impairments, arriving, uplink, leaving, unnoticed, syncing) = Default::default();
+        Self { core, impairments, distances, arriving, uplink, leaving, unnoticed, syncing, is_mute: false }
     }
 
     pub fn set(&mut self, impairments: Impairments) {
         self.is_mute &= impairments.gagged;
         // Or what a long delay holds back would go on blocking the link after the delay was removed.
         self.leaving.hasten(self.impairments.delay.saturating_sub(impairments.delay));
+        self.uplink.kbit_per_s = impairments.kbit_per_s;
         self.impairments = impairments;
         for input in std::mem::take(&mut self.unnoticed) {
-            if self.is_cut(&input) { self.unnoticed.push(input) } else { self.arriving.put(Moment(0), input) }
+            if self.is_cut(&input) {
+                self.unnoticed.push(input);
+            } else {
+                self.arriving.put(self.distances.of_sender(&input), Moment(0), input);
+            }
         }
     }
 
@@ -74,7 +87,32 @@ impl<C: Core> Impaired<C> {
 
     fn deliver_arrivals(&mut self, now: Now) {
         while let Some(input) = self.arriving.take(now.moment) {
-            self.core.handle(input, now);
+            self.deliver(input, now);
+        }
+    }
+
+    fn deliver(&mut self, input: Input, now: Now) {
+        match &mut self.syncing {
+            Some((_, waiting)) => waiting.push(input),
+            None if matches!(input, Input::Synced(_)) && !self.impairments.slow_disk.is_zero() => {
+                self.syncing = Some((now.moment, vec![input]));
+            }
+            None => self.core.handle(input, now),
+        }
+    }
+
+    /// What the validator has to say, unless it is still waiting for its disk.
+    fn poll_core(&mut self, now: Now) -> Vec<Output> {
+        let slow_disk = self.impairments.slow_disk;
+        if let Some((_, waiting)) = self.syncing.take_if(|(began, _)| *began + slow_disk <= now.moment) {
+            waiting.into_iter().for_each(|input| self.core.handle(input, now));
+        }
+        if self.syncing.is_some() { Vec::new() } else { self.core.poll(now) }
+    }
+
+    fn put_on_wires(&mut self, output: Output, sent: Moment) {
+        for (one_way, output) in self.distances.split(output) {
+            self.leaving.put(one_way, sent + self.impairments.delay, output);
         }
     }
 }
@@ -89,18 +127,17 @@ impl<C: Core> Core for Impaired<C> {
             | Input::Connected(_)
             | Input::Request(..)
             | Input::Disconnected(_) => {
-                self.arriving.put(now.moment + self.impairments.one_way, input);
+                self.arriving.put(self.distances.of_sender(&input), now.moment, input);
                 self.deliver_arrivals(now);
             }
-            _ => self.core.handle(input, now),
+            _ => self.deliver(input, now),
         }
     }
 
     fn poll(&mut self, now: Now) -> Vec<Output> {
         self.deliver_arrivals(now);
-        let due = now.moment + self.impairments.one_way + self.impairments.delay;
         let mut outputs = Vec::new();
-        let said = self.core.poll(now);
+        let said = self.poll_core(now);
         self.is_mute |= self.impairments.gagged && said.iter().any(is_fast_receipt);
         for output in said {
             match output {
@@ -108,50 +145,33 @@ impl<C: Core> Core for Impaired<C> {
                 Output::Send(mut peers, message) => {
                     peers.retain(|peer| self.impairments.reaches(peer));
                     if !peers.is_empty() {
-                        self.leaving.put(due, Output::Send(peers, message));
+                        self.uplink.put(Output::Send(peers, message), now.moment);
                     }
                 }
                 Output::Reply(..) if self.impairments.isolated => {}
-                Output::Reply(..) => self.leaving.put(due, output),
+                Output::Reply(..) => self.uplink.put(output, now.moment),
                 _ => outputs.push(output),
             }
+        }
+        while let Some(output) = self.uplink.take(now.moment) {
+            self.put_on_wires(output, now.moment);
         }
         outputs.extend(std::iter::from_fn(|| self.leaving.take(now.moment)));
         outputs
     }
 
     fn deadline(&self) -> Moment {
-        self.core.deadline().min(self.arriving.next_due()).min(self.leaving.next_due())
+        let own = self.syncing.as_ref().map_or(self.core.deadline(), |(began, _)| *began + self.impairments.slow_disk);
+        own.min(self.arriving.next_due()).min(self.uplink.next_due()).min(self.leaving.next_due())
     }
 
     /// An input's delay runs from when it is handed over, so resting would lengthen it.
     fn can_rest(&self) -> bool {
-        self.impairments.one_way.is_zero() && self.core.can_rest()
+        self.distances.are_all_zero() && self.core.can_rest()
     }
 }
 
 fn is_fast_receipt(output: &Output) -> bool {
     let Output::Reply(_, Reply::Settled { anchor, .. }) = output else { return false };
     anchor.ancestor.is_none() && anchor.certified.certificate.strength() == Some(Strength::Fast)
-}
-
-/// What is on its way, bounded by the traffic of one delay. Nothing overtakes, even when the delay shrinks.
-struct Wire<T>(VecDeque<(Moment, T)>);
-
-impl<T> Wire<T> {
-    fn put(&mut self, due: Moment, item: T) {
-        self.0.push_back((due, item));
-    }
-
-    fn hasten(&mut self, by: Duration) {
-        self.0.iter_mut().for_each(|(due, _)| *due = *due - by);
-    }
-
-    fn next_due(&self) -> Moment {
-        self.0.front().map_or(Moment::NEVER, |&(due, _)| due)
-    }
-
-    fn take(&mut self, now: Moment) -> Option<T> {
-        if self.next_due() <= now { self.0.pop_front().map(|(_, item)| item) } else { None }
-    }
 }

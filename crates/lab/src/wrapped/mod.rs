@@ -1,14 +1,17 @@
 //! The same node as `ridgeline node`, inside the lab's binary, with wrappers around its validator that a run steers
 //! over standard input: one line of JSON with the [`Conditions`] at the start, and one for each change.
 
+mod distances;
 mod impaired;
 #[cfg(test)]
 mod tests;
+mod wires;
 
+pub use distances::{Distances, access_key_of_site};
 pub use impaired::{Impaired, Impairments};
 
 use crate::lie::Liar;
-use crate::workload::Lie;
+use crate::workload::{Lie, Sites};
 use anyhow::{Context, Result};
 use protocol::{Moment, Now, PublicKey, Time};
 use serde::{Deserialize, Serialize};
@@ -19,6 +22,8 @@ use validator::{Core, Input, Output};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conditions {
+    /// The same for the whole run.
+    pub sites: Sites,
     pub impairments: Impairments,
     /// Added to the calendar clock that the validator is given.
     pub clock_offset_ms: i64,
@@ -42,8 +47,9 @@ pub fn run_steered(folder: &Path) -> Result<()> {
                 }
             }
         });
-        let mut steered =
-            Steered { core: Impaired::new(Liar::new(validator, key, fastrand::u64(..))), clock_offset_ms: 0, changes };
+        let distances = Distances::new(&first.sites, &validator.chain().genesis().directory, key.public());
+        let core = Impaired::new(Liar::new(validator, key, fastrand::u64(..)), distances);
+        let mut steered = Steered { core, clock_offset_ms: 0, changes };
         steered.obey(first);
         steered
     })?;

@@ -37,7 +37,7 @@ impl Core for Echo {
 }
 
 fn impaired(impairments: Impairments) -> Impaired<Echo> {
-    let mut core = Impaired::new(Echo::default());
+    let mut core = Impaired::new(Echo::default(), Distances::default());
     core.set(impairments);
     core
 }
@@ -56,7 +56,7 @@ fn request() -> Input {
 
 #[test]
 fn a_client_pays_the_whole_round_trip_and_the_disk_none_of_it() {
-    let mut core = impaired(Impairments { one_way: Duration::from_millis(10), ..Impairments::default() });
+    let mut core = Impaired::new(Echo::default(), Distances::uniform(Duration::from_millis(10)));
     core.handle(request(), at(0));
     core.handle(Input::Synced(WriteId(1)), at(0));
 
@@ -100,4 +100,29 @@ fn an_isolated_validator_loses_messages_for_good_and_learns_of_closed_links_once
 
     assert!(core.poll(at(1)).is_empty());
     assert_eq!(core.inner_mut().links_lost, 1);
+}
+
+#[test]
+fn a_slow_sync_holds_up_all_that_arrives_meanwhile() {
+    let mut core = impaired(Impairments { slow_disk: Duration::from_millis(40), ..Impairments::default() });
+    core.handle(Input::Synced(WriteId(1)), at(0));
+    core.handle(request(), at(5));
+
+    assert!(core.poll(at(39)).is_empty());
+    assert_eq!(core.deadline(), at(40).moment);
+    assert!(matches!(core.poll(at(40))[..], [Output::Write(..), Output::Reply(..)]));
+}
+
+#[test]
+fn a_throttle_counts_each_copy_and_lets_its_queue_go_when_it_is_removed() {
+    let Input::Message(_, sent) = message(NEAR, 1) else { unreachable!() };
+    let a_copy_in_10_ms = protocol::codec::encode(&sent).len() as u64 * 8 / 10;
+    let mut core = impaired(Impairments { kbit_per_s: a_copy_in_10_ms, ..Impairments::default() });
+    (1..=3).for_each(|number| core.handle(message(NEAR, number), at(0)));
+
+    assert_eq!([0, 9, 10, 19, 35].map(|ms| core.poll(at(ms)).len()), [0, 0, 1, 0, 2]);
+
+    core.set(Impairments::default());
+
+    assert_eq!(core.poll(at(36)).len(), 3);
 }
