@@ -204,6 +204,7 @@ def _raise(bounds, key, value):
 class Token:
     def __init__(self):
         self.heights, self.sent, self.received, self.directory_version = {}, {}, {}, 0
+        self.credits = []
 
     def _note(self, header):
         self.directory_version = max(self.directory_version, header.directory_version)
@@ -216,6 +217,16 @@ class Token:
         self._note(anchored(receipt))
         if settlement.outcome == PAID and (route := settlement.route).position is not None:
             _raise(self.received, (route.shard, settlement.shard), route.position + 1)
+            stream = receipt.transfer.payee, settlement.shard, route.shard
+            self._add_credit(stream, route.position, anchored(receipt).time)
+
+    def _add_credit(self, stream, position, time):
+        if any(known == stream and at >= position for known, at, _ in self.credits):
+            return
+        credits = [it for it in self.credits if it[0] != stream] + [(stream, position, time)]
+        credits.sort(key=lambda it: (-it[2], it[0][1:], it[1]))
+        too_many = [it for it in credits if it[0][0] == stream[0]][4:]
+        self.credits = [it for it in credits if it not in too_many][:16]
 
     def add_reading(self, reading):
         header = reading.at.header
@@ -245,4 +256,6 @@ class Token:
         for bounds in self.sent, self.received:
             encoded += encode_list("HHQ", [(*pair, bound) for pair, bound in sorted(bounds.items())])
         encoded += struct.pack("<Q", self.directory_version)
-        return "seen1." + base64.urlsafe_b64encode(encoded).decode().rstrip("=")
+        if self.credits:
+            encoded += encode_list("32sHHQQ?", [(*stream, at, time, False) for stream, at, time in self.credits])
+        return ("seen2." if self.credits else "seen1.") + base64.urlsafe_b64encode(encoded).decode().rstrip("=")

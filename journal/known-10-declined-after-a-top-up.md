@@ -1,11 +1,26 @@
 # Declined with a top-up's receipt in hand (known-10)
 
-**How it shows.** A top-up is final in its payer's shard. The rider taps before the credit has reached the rider's shard, and is declined.
+**How it showed.** A top-up is final in its payer's shard. The rider taps before the credit has reached the rider's shard, and is
+declined for good. With no fault at all, up to 38 of 40 such taps were declined, though each carried the top-up's read token: the
+gateway demanded the token, and ignored it.
 
-**Why it is open.** The decline is true of the rider's shard, and moves no money. That shard receives the same messages whether or not a debit has become final
-elsewhere. To tell, it would have to hear from every other shard before each decline, and any stalled shard would hold those up; or a fare would have to
-carry the rider's read token, which a card does not have.
+**The wrong guess.** This page used to say that nothing could be done, since a card has no token. That is true of cards only. An app,
+the command and the SDK all have one.
 
-**What wallets do.** They read their balance with the top-up's token before they call it usable. [gateway.md](../docs/gateway.md#paying), cli.md and the SDK's README say so.
+| Option | Verdict |
+|---|---|
+| The shard hears from every other shard before it declines | any stalled shard would hold up every decline |
+| Every fare waits until its shard covers the whole token | a gate's token has credits from all shards, so one stalled shard would stop every rider |
+| The fare carries a floor to the validators | saves one round trip after a top-up, for a new queue on the path of every fare. It would also need Q3's visits after a move |
+| **The token remembers its latest credits by payee, and such a payer's balance is read first** | chosen (Q6). A read already follows a credit through moves, and other fares pay a scan of at most 16 entries |
 
-**Tests.** `crates/client/tests/governed/top_ups.rs`: the decline is expected to fail, and the advice passes.
+Three details came out of building it:
+
+- A credit that has landed is marked, not removed. The command merges tokens into a file, and a removed credit would come back.
+- A payee has at most 4 of the 16 places. Otherwise a kiosk's fares to one merchant, from 48 shards, would push out a top-up.
+- A transfer that has expired does not wait. It cannot be declined, and its shard soon forgets it, after which a gate bars the card.
+
+**What stays.** A card's fare, at a gate that has not seen the top-up, can still be declined.
+
+**Tests.** `top_ups.rs` in `crates/cli/tests/processes/`, `crates/client/tests/session/` and `crates/client/tests/governed/`; the SDK's
+`pay.test.ts` and `network.test.ts`.

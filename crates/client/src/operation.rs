@@ -159,6 +159,8 @@ pub enum Unknown {
     Overloaded,
     #[error("this client has stopped")]
     Stopped,
+    #[error("no proof came that a top-up has reached the payer's shard, so the transfer was held back this time")]
+    AwaitingCredit,
 }
 
 impl Operation {

@@ -90,7 +90,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Seen {
 pub(crate) struct SeenHeader {
     /// The `read_token` of the last answer, or `none` from a client that has seen nothing. The answer then includes all
     /// that the token has seen final.
-    #[param(rename = "Read-Token", pattern = "^(none|seen1\\.[A-Za-z0-9_-]+)$", example = "none")]
+    #[param(rename = "Read-Token", pattern = "^(none|seen[12]\\.[A-Za-z0-9_-]+)$", example = "none")]
     token: String,
 }
 

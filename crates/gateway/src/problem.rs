@@ -91,6 +91,8 @@ enum Reason {
     Unreachable,
     TimedOut,
     Stalled,
+    /// The read token has seen a credit to the payer that its shard has not shown yet. This request was not passed on.
+    AwaitingCredit,
     Other,
 }
 
@@ -137,6 +139,7 @@ impl From<Unknown> for Problem {
             Unknown::Unreachable(_) => Reason::Unreachable,
             Unknown::TimedOut => Reason::TimedOut,
             Unknown::Stalled(_) => Reason::Stalled,
+            Unknown::AwaitingCredit => Reason::AwaitingCredit,
             _ => Reason::Other,
         };
         let mut problem = Self::new(Kind::Unknown, unknown);

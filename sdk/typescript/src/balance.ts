@@ -49,6 +49,7 @@ export class BalanceRead {
       // Only a shard that is added lengthens a token, so that is when to find out which others have retired.
       if (reading.counts.length > this.trust.directory.committees.length) await this.trust.fetchDirectory(gateway);
       this.seen.observeReading(reading);
+      this.seen.markLanded(this.account, this.#token);
       this.seen.forgetRetired(this.trust.governancesDirectory);
       return { balance: balanceIn(proof), reading };
     }

@@ -13,6 +13,7 @@ import {
   expiryOf,
   type Fare,
   isPastGrace,
+  millisOf,
   SignedTransfer,
   signTransfer,
   transferId,
@@ -99,14 +100,19 @@ export class Client {
 
   /**
    * Sends the same bytes until it has a verified receipt, or patience is over. It may be called any number of times
-   * for one transfer, at any age: the money moves at most once.
+   * for one transfer, at any age: the money moves at most once. If the read token has seen a top-up of the payer, the
+   * gateway holds the transfer back until that has arrived.
    */
   async pay(signed: SignedTransfer, patience: Patience = {}): Promise<Payment> {
     try {
       verifyTransfer(signed, this.genesis.network);
-      const receipt = await this.#persist(patience, (gateway) => this.#settle(signed, gateway));
+      const { payer, expiry } = signed.transfer;
+      const awaited = this.readToken.awaitedBy(payer);
+      const receipt = await this.#persist(patience, (gateway) => this.#settle(signed, awaited, gateway));
       if (receipt === null)
         return { outcome: "never-executed", detail: "the trusted gateway says that no shard ran it" };
+      // Q6: a gateway waits only with a transfer that has not expired.
+      if (awaited && this.#now() < millisOf(expiry)) this.readToken.markLanded(payer, awaited);
       this.readToken.observeReceipt(receipt);
       const isNews = receipt.anchor.certified.header.directoryVersion > this.#trust.directory.version;
       if (isNews) this.#followDirectory(DIRECTORY_INTERVAL_MS);
@@ -170,12 +176,15 @@ export class Client {
   }
 
   /** The gateway's status and `outcome` are never looked at: only a receipt says what happened. Null if it never ran. */
-  async #settle(signed: SignedTransfer, gateway: Gateway): Promise<Receipt | null> {
+  async #settle(signed: SignedTransfer, awaited: ReadToken | undefined, gateway: Gateway): Promise<Receipt | null> {
     const { transfer } = signed;
     const [id, isForgotten] = [transferId(transfer), isPastGrace(transfer, this.#now())];
     const answer = isForgotten
       ? await gateway.ask(`/v1/transfers/${id}?expiry=${expiryOf(transfer)}`)
-      : await gateway.ask("/v1/transfers", { body: encode(SignedTransfer, signed) });
+      : await gateway.ask("/v1/transfers", {
+          body: encode(SignedTransfer, signed),
+          readToken: awaited?.toString() ?? "none",
+        });
     if (isForgotten && answer.isProblem("not-found")) {
       if (gateway.isTrusted) return null;
       throw new Unknown("not-in-archive", "a gateway says that it was never executed, and nothing proves that");

@@ -57,6 +57,8 @@ export class DemoAccount extends Error {
 export type Reason =
   | "busy"
   | "stalled"
+  /** A top-up that the read token has seen has not reached the payer's shard, so the gateway held the transfer back. */
+  | "awaiting-credit"
   | "too-early"
   | "timed-out"
   | "unreachable"

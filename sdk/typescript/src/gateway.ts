@@ -20,7 +20,7 @@ const LISTINGS = /^\/v1\/(genesis|directory|shards\/\w+\/committees)\b/;
 const STRAGGLERS_MS = 250;
 
 /** One validator can choose among these. Whether a transfer is past its grace, our own clock says. */
-const GATEWAY_REASONS: Reason[] = ["busy", "too-early", "unreachable", "timed-out", "stalled"];
+const GATEWAY_REASONS: Reason[] = ["busy", "too-early", "unreachable", "timed-out", "stalled", "awaiting-credit"];
 /** Asking again would change nothing. */
 const LASTING_REASONS: Reason[] = ["unauthorized", "not-in-archive"];
 
@@ -120,7 +120,7 @@ export class Gateway {
     const { bearer, fetch = globalThis.fetch } = this.options;
     const headers = {
       ...(bearer && { authorization: `Bearer ${bearer}` }),
-      // The client keeps its own token, and never takes the gateway's. So only a read needs to send it.
+      // The client keeps its own token, and never takes the gateway's. So only a read, or a fare after a top-up, sends it.
       "read-token": readToken ?? "none",
       ...(body && { "content-type": "application/json" }),
     };

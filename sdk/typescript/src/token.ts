@@ -1,14 +1,18 @@
 // Q2, Q5: all that a client has seen final, in brief, so that no later read can leave any of it out.
 
 import { base64urlnopad } from "@scure/base";
-import { converted, decode, encode, list, pair, struct, u64 } from "./borsh.js";
+import type { Address } from "./account.js";
+import { converted, decode, encode, list, pair, struct, u64, type Value } from "./borsh.js";
 import { type Header, Shard, shardAt, slotOf } from "./certificate.js";
+import { Credit, withCredit } from "./credits.js";
 import type { Directory } from "./directory.js";
 import { ensure, parsing } from "./errors.js";
 import type { Reading } from "./reading.js";
 import { anchoredHeader, type Receipt } from "./receipt.js";
 
+/** Of a token that remembers no credit, and of one that does. */
 const PREFIX = "seen1.";
+const PREFIX_WITH_CREDITS = "seen2.";
 
 /** A shard and its peer as one number, which sorts as the pair does. */
 const link = (shard: number, peer: number) => shard * 0x10000 + peer;
@@ -21,6 +25,7 @@ const Encoded = struct({
   received: list(pair(Link, u64)),
   directoryVersion: u64,
 });
+const WithCredits = pair(Encoded, list(Credit));
 const TABLES = ["heights", "sent", "received"] as const;
 
 /** Lower bounds, with zeros left out. */
@@ -38,29 +43,36 @@ class Least extends Map<number, bigint> {
   }
 }
 
-/** It holds nothing secret, and needs no signature: a false token can only hold up its own reader. */
+/** It needs no signature: a false token can only hold up its own holder. It names the payees of its latest credits. */
 export class ReadToken {
   readonly #least = { heights: new Least(), sent: new Least(), received: new Least() };
   #directoryVersion = 0n;
+  #credits: Credit[] = [];
 
   static parse(text: string): ReadToken {
-    const damaged = `not a read token, or only part of one: those start with ${PREFIX} Copy it again from its source`;
-    ensure(text.startsWith(PREFIX), "Malformed", damaged);
-    const encoded = parsing(damaged, () => decode(Encoded, base64urlnopad.decode(text.slice(PREFIX.length))));
+    const damaged = `not a read token, or only part of one: those start with ${PREFIX} or ${PREFIX_WITH_CREDITS} Copy it again from its source`;
+    ensure(text.startsWith(PREFIX) || text.startsWith(PREFIX_WITH_CREDITS), "Malformed", damaged);
+    const [bounds, credits] = parsing(damaged, (): Value<typeof WithCredits> => {
+      const bytes = base64urlnopad.decode(text.slice(PREFIX.length));
+      return text.startsWith(PREFIX) ? [decode(Encoded, bytes), []] : decode(WithCredits, bytes);
+    });
     const token = new ReadToken();
-    token.#raiseAll(encoded, encoded.directoryVersion);
+    token.#raiseAll(bounds, bounds.directoryVersion);
+    token.#addCredits(credits);
     return token;
   }
 
   toString(): string {
     const { heights, sent, received } = this.#least;
-    const bytes = encode(Encoded, {
+    const bounds = {
       heights: heights.sorted(),
       sent: sent.sorted(),
       received: received.sorted(),
       directoryVersion: this.#directoryVersion,
-    });
-    return PREFIX + base64urlnopad.encode(bytes);
+    };
+    return this.#credits.length === 0
+      ? PREFIX + base64urlnopad.encode(encode(Encoded, bounds))
+      : PREFIX_WITH_CREDITS + base64urlnopad.encode(encode(WithCredits, [bounds, this.#credits]));
   }
 
   toJSON(): string {
@@ -70,16 +82,35 @@ export class ReadToken {
   /** Adds all that `other` has seen. */
   merge(other: ReadToken): this {
     this.#raiseAll(other.#least, other.#directoryVersion);
+    this.#addCredits(other.#credits);
     return this;
   }
 
-  /** It must be verified. From now on, reads show its debit and its credit. */
+  /** It must be verified. From now on, reads show its debit and its credit, and the payee's fares wait for the credit. */
   observeReceipt(receipt: Receipt): void {
     const { position, outcome } = receipt.settlement;
     this.#least.heights.raise(position.shard, position.height);
     this.observeCauses(anchoredHeader(receipt));
-    if (outcome.kind === "paid" && outcome.position !== null)
-      this.#least.received.raise(link(outcome.shard, position.shard), outcome.position + 1n);
+    if (outcome.kind !== "paid" || outcome.position === null) return;
+    const [from, to, { payee }, { time }] = [position.shard, outcome.shard, receipt.transfer, anchoredHeader(receipt)];
+    this.#least.received.raise(link(to, from), outcome.position + 1n);
+    this.#addCredits([{ payee, from, to, position: outcome.position, time, hasLanded: false }]);
+  }
+
+  /** Q6: the token that goes with a fare of this payer's, or none if the fare need not wait. It names nobody else. */
+  awaitedBy(payer: Address): ReadToken | undefined {
+    const credits = this.#credits.filter((it) => it.payee === payer && !it.hasLanded);
+    if (credits.length === 0) return undefined;
+    const token = new ReadToken();
+    const received = credits.map(({ from, to, position }): [number, bigint] => [link(to, from), position + 1n]);
+    token.#raiseAll({ heights: this.#least.heights, sent: [], received }, this.#directoryVersion);
+    token.#credits = credits;
+    return token;
+  }
+
+  /** Q6: the account has received all the credits to it that `earlier` had seen. */
+  markLanded(account: Address, earlier: ReadToken): void {
+    this.#addCredits(earlier.#credits.filter((it) => it.payee === account).map((it) => ({ ...it, hasLanded: true })));
   }
 
   /** It must be verified. From now on, reads show the other half of every debit and credit that it reflects. */
@@ -134,6 +165,10 @@ export class ReadToken {
 
   #observeDirectory(version: bigint): void {
     if (version > this.#directoryVersion) this.#directoryVersion = version;
+  }
+
+  #addCredits(credits: Credit[]): void {
+    this.#credits = credits.reduce(withCredit, this.#credits);
   }
 
   #raiseAll(tables: Record<(typeof TABLES)[number], Iterable<[number, bigint]>>, directoryVersion: bigint): void {

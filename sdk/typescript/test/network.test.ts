@@ -85,6 +85,18 @@ test("whoever holds the token sees the credit on the other shard at once", async
   assert.equal(await balance(fresh, new Client(client.genesis, { ...options, readToken })), 200n);
 });
 
+test("a tap right after a top-up from another shard is never declined", async () => {
+  const rider = new Wallet(Wallet.newSeed());
+  const treasuries = [walletOf(0), walletOf(1)];
+  for (let round = 0; round < 10; round++) {
+    for (const treasury of treasuries) {
+      await pay(treasury, rider.address, 250n);
+      await pay(rider, treasury.address, 250n);
+    }
+  }
+  assert.equal(client.readToken.awaitedBy(rider.address), undefined);
+});
+
 test("fares and balances stay exact while a seat changes hands, a shard is founded and another retires", async () => {
   const [riders, merchant] = [[walletOf(0), walletOf(1)], walletOf(0).address];
   const early = await pay(walletOf(0), riders[0]?.address ?? "", 1n);

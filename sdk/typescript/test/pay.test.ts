@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { base64 } from "@scure/base";
 import { addressOf } from "../src/account.js";
-import { Client, DemoAccount, genesisHash, type Payment, Receipt, Wallet } from "../src/index.js";
+import { Client, DemoAccount, genesisHash, type Payment, ReadToken, Receipt, Wallet } from "../src/index.js";
 import { PATIENT } from "./processes.js";
 import { VERDICTS } from "./repository.js";
 import { FARE, GENESIS, json, NOW, problem, receipt, stage } from "./stage.js";
@@ -59,6 +59,21 @@ test("a true receipt of another fare opens nothing, and leaves the token alone",
   const another = await client.sign(Wallet.demo(GENESIS, "wallet", 0), { to: payee, amount });
   assert.equal(word(await client.pay(another, ONCE)), "unknown: bad-answer");
   assert.equal(client.readToken.toString(), before);
+});
+
+test("a fare carries the credits to its payer that the token has seen, and no other fare does", async () => {
+  const topUp = ReadToken.parse(VERDICTS.tokens[0].token);
+  const { payer, payee } = FARE.transfer;
+  const held = () => problem(504, "unknown", { outcome: "unknown", reason: "awaiting-credit" });
+  const { client, calls } = stage(held, { readToken: topUp });
+  const wallets = [0, 1, 2, 3].map((number) => Wallet.demo(GENESIS, "wallet", number));
+  const tap = await client.sign(wallets.find((it) => it.address === payee) as Wallet, { to: payer, amount: 1n });
+  assert.equal(word(await client.pay(tap, ONCE)), "unknown: awaiting-credit");
+  await client.pay(FARE, ONCE);
+  assert.deepEqual(
+    calls.map((call) => call.token.toString()),
+    [topUp.toString(), new ReadToken().toString()],
+  );
 });
 
 test("what is invalid is never sent", async () => {

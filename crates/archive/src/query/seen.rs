@@ -14,8 +14,8 @@ impl Archive {
         &self,
         shown: impl IntoIterator<Item = &'a ArchivedTransfer>,
     ) -> Result<ReadToken, Error> {
-        let last = last_of_each_stream(shown);
-        self.database.with(|sql| token_of(sql, &last))
+        let shown = Vec::from_iter(shown);
+        self.database.with(|sql| token_of(sql, &shown))
     }
 
     pub fn token_of_movements(&self, account: Address, shown: &[Movement]) -> Result<ReadToken, Error> {
@@ -28,7 +28,7 @@ impl Archive {
 
 impl Account<'_> {
     pub fn token_of(&mut self, shown: &[Movement]) -> Result<ReadToken, Error> {
-        let mut token = token_of(self.sql, &last_of_each_stream(shown.iter().filter_map(Movement::transfer)))?;
+        let mut token = token_of(self.sql, &Vec::from_iter(shown.iter().filter_map(Movement::transfer)))?;
         // A credit that is listed without its transfer has no receipt here. It is among those that the owners have applied.
         if shown.iter().any(|movement| movement.transfer().is_none()) {
             for progress in self.coverage.shards.iter().filter(|progress| self.was_in(progress.shard)) {
@@ -42,9 +42,9 @@ impl Account<'_> {
 }
 
 /// A shard's later transfer to the same shard stands for its earlier ones.
-fn last_of_each_stream<'a>(shown: impl IntoIterator<Item = &'a ArchivedTransfer>) -> Vec<Settlement> {
+fn last_of_each_stream(shown: &[&ArchivedTransfer]) -> Vec<Settlement> {
     let (mut last, place) = (BTreeMap::new(), |it: &Settlement| (it.position.height, it.position.index));
-    for &ArchivedTransfer { settlement, .. } in shown {
+    for &&ArchivedTransfer { settlement, .. } in shown {
         let receiver = if let Outcome::Paid(credit) = settlement.outcome { Some(credit.shard) } else { None };
         let kept = last.entry((settlement.position.shard, receiver)).or_insert(settlement);
         if place(kept) < place(&settlement) {
@@ -54,14 +54,15 @@ fn last_of_each_stream<'a>(shown: impl IntoIterator<Item = &'a ArchivedTransfer>
     last.into_values().collect()
 }
 
-fn token_of(sql: &mut dyn Connection, settlements: &[Settlement]) -> Result<ReadToken, Error> {
+fn token_of(sql: &mut dyn Connection, shown: &[&ArchivedTransfer]) -> Result<ReadToken, Error> {
     let mut token = ReadToken::default();
-    for settlement in settlements {
+    for settlement in &last_of_each_stream(shown) {
         let Position { shard, height, .. } = settlement.position;
         let row =
             sql.query("SELECT anchor FROM blocks WHERE shard = $1 AND height = $2", &values![shard, height])?.pop();
         let mut row = row.ok_or_else(|| Error::Damaged(format!("block {height} of shard {shard}: it is missing")))?;
         token.observe_settlement(settlement, codec::decode::<Anchor>(&row.bytes()?)?.header());
     }
+    shown.iter().for_each(|it| token.observe_payee(it.transfer.payee, &it.settlement, it.time));
     Ok(token)
 }

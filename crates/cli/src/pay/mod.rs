@@ -12,7 +12,7 @@ use crate::saving::save_new;
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use archive::{Absence, Archive, calendar};
-use client::{Payment, SavedReceipt, Unknown};
+use client::{Payment, ReadToken, SavedReceipt, Unknown};
 use protocol::wire::Refusal;
 use protocol::{
     Address, Amount, DEFAULT_LIFETIME, GRACE, Invalid, MAX_LIFETIME, Outcome, Receipt, Reference, SignedTransfer, Time,
@@ -146,16 +146,18 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     if let Some(Ok(code)) = archive.as_ref().map(|archive| sending.ask_archive(archive, Duration::ZERO)) {
         return Ok(code);
     }
+    // If it is damaged, no new transfer gets this far, and no outcome of an old one is shown.
+    let mut token = gate.token().unwrap_or_default();
     let sent_at = std::time::Instant::now();
     let sent = gate.connected(async |client| {
         let payment = tokio::select! {
             biased;
             Ok(()) = tokio::signal::ctrl_c() => Payment::Unknown(Unknown::Stopped),
-            payment = client.pay(signed, gate.patience) => payment,
+            payment = client.pay_after(signed, &mut token, gate.patience) => payment,
         };
         match payment {
             Payment::Paid(receipt) | Payment::Declined(receipt) | Payment::Expired(receipt) => {
-                Ok(sending.settled(&receipt, client.save(&receipt).await.map_err(Into::into)))
+                Ok(sending.settled(&receipt, &token, client.save(&receipt).await.map_err(Into::into)))
             }
             Payment::Invalid(why) => Ok(invalid(why, terminal)),
             Payment::Unknown(why) => Err((why, explain(why, &client).await)),
@@ -199,7 +201,7 @@ impl Sending<'_> {
         let (id, absence, token) = (self.transfer.id(), Absence::Expired(self.transfer.expiry), self.gate.token()?);
         let find = || archive.transfer(id, absence.clone(), &token)?.map(|it| archive.receipt(&it)).transpose();
         if let Some((receipt, committees)) = patiently(patience, find)? {
-            return Ok(self.settled(&receipt, Ok(SavedReceipt::whole(&receipt, &committees))));
+            return Ok(self.settled(&receipt, &token, Ok(SavedReceipt::whole(&receipt, &committees))));
         }
         let text = "never executed: no shard has run this transfer, and none can any more. No money moved, so you may pay \
                     again.\nThat is the archive's word: there is no receipt.";
@@ -212,8 +214,10 @@ impl Sending<'_> {
         drop(fs::remove_file(self.gate.unsettled_file(self.transfer.id())));
     }
 
-    fn settled(&self, receipt: &Verified<Receipt>, saved: Result<SavedReceipt>) -> Code {
-        if let Err(why) = self.gate.remember_receipt(receipt) {
+    fn settled(&self, receipt: &Verified<Receipt>, seen: &ReadToken, saved: Result<SavedReceipt>) -> Code {
+        let mut seen = seen.clone();
+        seen.observe_receipt(receipt);
+        if let Err(why) = self.gate.remember(&seen, &self.gate.genesis().directory) {
             return self
                 .unknown(&format!("{why:#}"), "Mend that first, so that a later balance includes the transfer.");
         }

@@ -29,6 +29,7 @@ mod rolling;
 mod service;
 mod shards;
 mod shell;
+mod top_ups;
 mod up;
 mod versions;
 mod waits;

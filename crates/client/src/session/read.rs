@@ -113,6 +113,7 @@ impl Session {
             _ => {
                 let mut token = std::mem::take(&mut self.reader(op).token);
                 token.observe_reading(&reading);
+                reading.account.iter().for_each(|proof| token.mark_landed(proof.account));
                 token.forget_retired(&self.vouched.directory);
                 self.end_query(op);
                 self.finish(op, Done::Read(Ok(Box::new(Read { reading, token }))));

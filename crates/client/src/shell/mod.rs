@@ -4,6 +4,7 @@ mod connector;
 mod contact;
 mod driver;
 mod folders;
+mod top_ups;
 
 pub use connector::Connector;
 pub use folders::lock_folder;
@@ -84,6 +85,8 @@ impl Client {
         let _ = self.commands.try_send(Command::Visit(Box::new(connect)));
     }
 
+    /// Sends it at once. A wallet, which may hold the receipt of a top-up, calls [`Self::pay_after`].
+    ///
     /// Dropping the future does not call the transfer back.
     pub async fn pay(&self, transfer: SignedTransfer, patience: Duration) -> Payment {
         match self.run(Operation::Pay(transfer), patience).await {

@@ -4,7 +4,7 @@ use crate::gate::{MERCHANTS, RIDERS, address};
 use crate::network::{A, B, Network, Setting, secs};
 use protocol::wire::PeerMessage;
 use protocol::{Outcome, Transfer, fixtures};
-use ridgeline_client::{Done, Operation};
+use ridgeline_client::{Done, Operation, Subject};
 
 fn pay(network: &mut Network, payer: u64, payee: u64, amount: u64) -> Outcome {
     let expiry = network.now().time + secs(30);
@@ -30,13 +30,15 @@ fn top_up(network: &mut Network) -> u64 {
 fn a_rider_who_holds_the_receipt_of_a_top_up_is_not_declined_for_want_of_it() {
     let mut network = Network::start(Setting::paused(2, 0));
     let rider = top_up(&mut network);
-    let fare = pay(&mut network, rider, RIDERS.start, 250);
-    fixtures::expected_failure("known-10", "250 is Declined", || {
-        assert!(matches!(fare, Outcome::Paid(_)), "3 s after the receipt for 1,000, 250 is {fare:?}");
-    });
+    let awaited = network.gate.token.awaited_by(address(rider)).unwrap();
+    let wait = Operation::Read(Subject::Account(address(rider)), awaited);
+    assert!(matches!(network.perform(wait.clone()), Done::Read(Err(_))));
+    network.meddle(|_, _, _| true);
+    assert!(matches!(network.perform(wait), Done::Read(Ok(_))));
+    assert!(matches!(pay(&mut network, rider, RIDERS.start, 250), Outcome::Paid(_)));
 }
 
-/// What wallets are told to do.
+/// A card carries no read token, so this is when its app may call the top-up usable.
 #[test]
 fn a_top_up_can_be_spent_once_a_balance_shows_it() {
     let mut network = Network::start(Setting::paused(2, 0));

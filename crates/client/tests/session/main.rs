@@ -10,3 +10,4 @@ mod receipts;
 mod saved;
 mod stage;
 mod superseded;
+mod top_ups;

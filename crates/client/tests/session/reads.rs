@@ -321,7 +321,7 @@ fn a_token_travels_as_text_and_no_part_of_one_passes_for_a_token() {
     assert_eq!(text.parse(), Ok(token.clone()));
     assert_eq!(serde_json::from_value::<ReadToken>(serde_json::to_value(&token).unwrap()).unwrap(), token);
     assert!((0..text.len()).all(|len| text[..len].parse::<ReadToken>() == Err(BadToken)));
-    assert_eq!(token_after_paying(B, 1).to_string().len(), 62);
+    assert_eq!(token_after_paying(B, 1).to_string().len(), 138);
 }
 
 /// A validator closes the link on a request that is too large, and at a gateway that link carries everybody's reads.

@@ -9,7 +9,7 @@ use crate::problem::{Kind, Problem};
 use archive::{Absence, calendar};
 use axum::Json;
 use axum::extract::State;
-use client::{Payment, Unknown};
+use client::{Payment, ReadToken, Unknown};
 use protocol::{Invalid, SignedTransfer};
 use serde::Deserialize;
 use std::sync::Arc;
@@ -26,7 +26,8 @@ pub struct Submission {
 /// Pay, or learn what became of a transfer that was sent before
 ///
 /// Only `paid` is a success, so a gate that opens on 200 opens only for money. The same bytes may be sent any number of
-/// times, to any gateway: the money moves at most once. Scope: `pay`.
+/// times, to any gateway: the money moves at most once. If the read token has seen a top-up of the payer, the transfer
+/// waits for its credit. Scope: `pay`.
 #[utoipa::path(post, path = "/v1/transfers", tag = "pay", security(("token" = [])), params(Wait, SeenHeader),
     request_body = Submission,
     responses(
@@ -41,15 +42,15 @@ pub async fn submit(
     State(gateway): State<Arc<Gateway>>,
     caller: Caller,
     Patience(patience): Patience,
-    Seen(token): Seen,
+    Seen(mut token): Seen,
     Body(submission): Body<Submission>,
 ) -> Result<Json<Settled>, Problem> {
     caller.require(Scope::Pay)?;
     let signed: SignedTransfer = submission.bytes.decode().map_err(|why| Problem::malformed("bytes", why))?;
-    let unpaid = |kind, detail, receipt| Problem::new(kind, detail).with_receipt(Settled::new(receipt, token.clone()));
     let counted = gateway.counters.begin();
-    let payment = pay(&gateway, &caller, signed, patience).await;
+    let payment = pay(&gateway, &caller, signed, &mut token, patience).await;
     counted.end(&payment);
+    let unpaid = |kind, detail, receipt| Problem::new(kind, detail).with_receipt(Settled::new(receipt, token.clone()));
     match &payment {
         Payment::Paid(receipt) => Ok(Json(Settled::new(receipt, token))),
         Payment::Declined(receipt) => Err(unpaid(Kind::Declined, "the payer had too little", receipt)),
@@ -59,7 +60,13 @@ pub async fn submit(
     }
 }
 
-async fn pay(gateway: &Gateway, caller: &Caller, signed: SignedTransfer, patience: Duration) -> Payment {
+async fn pay(
+    gateway: &Gateway,
+    caller: &Caller,
+    signed: SignedTransfer,
+    token: &mut ReadToken,
+    patience: Duration,
+) -> Payment {
     if let Err(invalid) = signed.transfer.check_form(gateway.genesis.network) {
         return Payment::Invalid(invalid);
     }
@@ -68,6 +75,10 @@ async fn pay(gateway: &Gateway, caller: &Caller, signed: SignedTransfer, patienc
     };
     match gateway.signatures.holds(signed.check()).await {
         Some(true) => {
+            let patience = match gateway.reader.await_credits(&signed.transfer, token, patience).await {
+                Ok(left) => left,
+                Err(why) => return Payment::Unknown(why),
+            };
             // A fare goes on after its caller has hung up, so it must go on counting too.
             let payer = gateway.payer.clone();
             let paying = tokio::spawn(async move {

@@ -1,15 +1,21 @@
 //! Q2, Q5: all that a client has seen final, in brief, so that no later read can leave any of it out.
 
+mod credits;
+
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
+use credits::{Credit, Credits};
 use protocol::{
-    Directory, Floor, Header, Height, Outcome, Reading, Receipt, Settlement, ShardId, StreamCounts, Verified, codec,
+    Address, Directory, Floor, Header, Height, Outcome, Reading, Receipt, Settlement, ShardId, StreamCounts, Time,
+    Verified, codec,
 };
 use std::fmt;
 
+/// Of a token that remembers no credit, and of one that does.
 const PREFIX: &str = "seen1.";
+const PREFIX_WITH_CREDITS: &str = "seen2.";
 
-/// It holds nothing secret, and needs no signature: a false token can only hold up its own reader.
+/// It needs no signature: a false token can only hold up its own holder. It names the payees of its latest credits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReadToken {
     heights: Least<ShardId, Height>,
@@ -18,15 +24,51 @@ pub struct ReadToken {
     /// By shard and peer: how much of the peer's stream the shard must have applied.
     received: Least<(ShardId, ShardId), u64>,
     directory_version: u64,
+    /// The text has them after the rest, if there are any.
+    #[borsh(skip)]
+    credits: Credits,
 }
 
 impl ReadToken {
-    /// From now on, reads show this transfer's debit and its credit.
+    /// From now on, reads show this transfer's debit and its credit, and the payee's fares wait for the credit.
     pub fn observe_receipt(&mut self, receipt: &Verified<Receipt>) {
         self.observe_settlement(&receipt.settlement, receipt.anchor.header());
+        self.observe_payee(receipt.transfer.payee, &receipt.settlement, receipt.anchor.header().time);
     }
 
-    /// As [`Self::observe_receipt`], for an archive, which has verified the block of that header.
+    /// Q6: remembers whom the credit of a settlement is for. The token must have observed the settlement, or a later one
+    /// of the same stream.
+    pub fn observe_payee(&mut self, payee: Address, settlement: &Settlement, time: Time) {
+        if let Outcome::Paid(route) = settlement.outcome
+            && let Some(position) = route.position
+        {
+            let (from, to) = (settlement.position.shard, route.shard);
+            self.credits.add(Credit { payee, from, to, position, time, has_landed: false });
+        }
+    }
+
+    /// Q6: the token with which to read the payer's balance before its fare is sent, or none if the fare need not wait.
+    /// It asks for no credit but the payer's own. Heights are final already, so they wait for no other shard.
+    pub fn awaited_by(&self, payer: Address) -> Option<Self> {
+        let mut received = Least::default();
+        for credit in self.credits.on_the_way_to(payer) {
+            received.raise((credit.to, credit.from), credit.position.saturating_add(1));
+        }
+        let directory_version = self.directory_version;
+        (!received.0.is_empty()).then(|| Self {
+            heights: self.heights.clone(),
+            received,
+            directory_version,
+            ..Self::default()
+        })
+    }
+
+    /// Q6: a balance of the account has included all the credits to it that the token has seen.
+    pub(crate) fn mark_landed(&mut self, account: Address) {
+        self.credits.mark_landed(account);
+    }
+
+    /// What [`Self::observe_receipt`] does for reads. It is for an archive, which has verified the block of that header.
     pub fn observe_settlement(&mut self, settlement: &Settlement, header: &Header) {
         let shard = settlement.position.shard;
         self.heights.raise(shard, settlement.position.height);
@@ -70,6 +112,7 @@ impl ReadToken {
         self.heights.merge(&other.heights);
         self.sent.merge(&other.sent);
         self.received.merge(&other.received);
+        self.credits.merge(&other.credits);
         self.directory_version = self.directory_version.max(other.directory_version);
     }
 
@@ -166,12 +209,18 @@ impl Least<(ShardId, ShardId), u64> {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("not a read token, or only part of one: those start with `{PREFIX}`. Copy it again from its source")]
+#[error(
+    "not a read token, or only part of one: those start with `{PREFIX}` or `{PREFIX_WITH_CREDITS}`. Copy it again from its source"
+)]
 pub struct BadToken;
 
 impl fmt::Display for ReadToken {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{PREFIX}{}", BASE64.encode(codec::encode(self)))
+        if self.credits.is_empty() {
+            write!(f, "{PREFIX}{}", BASE64.encode(codec::encode(self)))
+        } else {
+            write!(f, "{PREFIX_WITH_CREDITS}{}", BASE64.encode(codec::encode(&(self, &self.credits))))
+        }
     }
 }
 
@@ -179,10 +228,16 @@ impl std::str::FromStr for ReadToken {
     type Err = BadToken;
 
     fn from_str(text: &str) -> Result<Self, BadToken> {
-        let bytes = BASE64.decode(text.strip_prefix(PREFIX).ok_or(BadToken)?).map_err(|_| BadToken)?;
+        let (prefix, encoded) = text.split_at_checked(PREFIX.len()).ok_or(BadToken)?;
+        let bytes = BASE64.decode(encoded).map_err(|_| BadToken)?;
+        let decoded = match prefix {
+            PREFIX => codec::decode(&bytes),
+            PREFIX_WITH_CREDITS => codec::decode(&bytes).map(|(bounds, credits)| Self { credits, ..bounds }),
+            _ => return Err(BadToken),
+        };
         // Merging puts the entries in order, whatever order they came in.
         let mut token = Self::default();
-        token.merge(&codec::decode(&bytes).map_err(|_| BadToken)?);
+        token.merge(&decoded.map_err(|_| BadToken)?);
         Ok(token)
     }
 }

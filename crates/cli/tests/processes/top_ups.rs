@@ -1,0 +1,83 @@
+//! Q6: whoever has seen a top-up as final is not declined for want of it.
+
+use crate::rig::{DEADLINE, Rig, SHARD, now, seats_of};
+use crate::service::{Service, gateway};
+use client::{Payment, ReadToken, Unknown};
+use fleet::Derived::{self, Merchant, Wallet};
+use protocol::{ShardId, Transfer};
+use std::time::Duration;
+
+const RIDERS_SHARD: ShardId = ShardId(1);
+/// A wallet opens with 10,000.
+const DEAR: u64 = 10_250;
+
+fn cast(rig: &Rig) -> (Derived, impl Iterator<Item = Derived>) {
+    let treasury = (0..).map(Merchant).find(|&it| rig.shard_of(it) == SHARD).unwrap();
+    (treasury, (0..).map(Wallet).filter(|&it| rig.shard_of(it) == RIDERS_SHARD))
+}
+
+#[test]
+fn a_tap_right_after_a_top_up_is_never_declined() {
+    let rig = Rig::start(2);
+    let (_gateway, newcomer) = gateway(&rig, "--anonymous pay");
+    let (treasury, mut riders) = cast(&rig);
+    let rider = riders.next().unwrap();
+    let mut app = newcomer.having_seen(&newcomer.pay(&rig.fare(rider, treasury, 10_000)));
+    for round in 0..40 {
+        app = app.having_seen(&app.pay(&rig.fare(treasury, rider, 250)));
+        let tap = app.pay(&rig.fare(rider, treasury, 250));
+        assert_eq!(tap.status, 200, "round {round}: {}", tap.text);
+        app = app.having_seen(&tap);
+    }
+}
+
+#[test]
+fn while_a_top_up_is_on_its_way_only_its_payees_fares_are_held_back() {
+    let rig = Rig::start(2);
+    let (treasury, mut riders) = cast(&rig);
+    let [by_gateway, by_list, by_command, by_client, bystander] = [(); 5].map(|()| riders.next().unwrap());
+    let fare = |rider, amount, expiry| Transfer { expiry, ..rig.transfer(rider, treasury, amount) }.sign(&rider.key());
+    let _archive = Service::start(&rig, "archive");
+    let (_gateway, newcomer) = gateway(&rig, "--anonymous pay,history:all --archive network/archive.sqlite");
+
+    // The two shards are never up together, so the riders' cannot learn of the credits.
+    rig.kill(seats_of(RIDERS_SHARD));
+    let app = newcomer.having_seen(&newcomer.pay(&rig.fare(treasury, by_gateway, 250)));
+    let history = format!("/v1/accounts/{}/history", treasury.address());
+    let is_archived = newcomer.having_seen(&newcomer.pay(&rig.fare(treasury, by_list, 250))).get_patiently(&history);
+    assert_eq!(is_archived.status, 200);
+    let reader = newcomer.having_seen(&newcomer.get_patiently(&history));
+    rig.shell.json(&format!("pay --from {treasury} --to {by_command} --amount 250 --timeout 100"), 0);
+    let mut token = ReadToken::default();
+    let top_up = rig.block_on(rig.client.pay_after(rig.fare(treasury, by_client, 250), &mut token, DEADLINE));
+    assert_eq!(top_up.word(), "paid");
+    rig.kill(seats_of(SHARD));
+    rig.restart(seats_of(RIDERS_SHARD));
+    rig.wait_ready();
+
+    let later = now() + Duration::from_secs(110);
+    let small = fare(bystander, 1, later);
+    assert_eq!(app.pay(&small).status, 200);
+    assert_eq!(rig.block_on(rig.client.pay_after(small, &mut token, DEADLINE)).word(), "paid");
+    rig.shell.json(&format!("pay --from {bystander} --to {treasury} --amount 2 --timeout 100"), 0);
+    let expired = fare(by_gateway, 1, now() - Duration::from_secs(15));
+    assert_eq!(app.pay(&expired).kind(), (410, "expired"), "what cannot be declined is settled at once");
+
+    let held = [(&app, fare(by_gateway, DEAR, later)), (&reader, fare(by_list, DEAR, later))];
+    for (caller, fare) in &held {
+        let answer = caller.submit(fare, 700);
+        assert_eq!((answer.kind(), &answer.json["reason"]), ((504, "unknown"), &"awaiting-credit".into()));
+    }
+    let order = format!("pay --from {by_command} --to {treasury} --amount {DEAR} --expires-in 110");
+    let unknown = rig.shell.json(&format!("{order} --timeout 0.7"), 6);
+    let dear = fare(by_client, DEAR, later);
+    let payment = rig.block_on(rig.client.pay_after(dear.clone(), &mut token, Duration::from_millis(700)));
+    assert_eq!(payment, Payment::Unknown(Unknown::AwaitingCredit));
+
+    // Had any been sent, it would have been declined for good.
+    rig.restart(seats_of(SHARD));
+    held.iter().for_each(|(caller, fare)| assert_eq!(caller.pay(fare).status, 200));
+    rig.shell.json(&format!("pay --resend {} --timeout 100", unknown["transfer_file"].as_str().unwrap()), 0);
+    assert_eq!(rig.block_on(rig.client.pay_after(dear, &mut token, DEADLINE)).word(), "paid");
+    assert_eq!(token.awaited_by(by_client.address()), None, "the next fare would wait again");
+}

@@ -1,0 +1,46 @@
+//! Q6: a fare waits for the credits to its payer that the read token has seen, so that it is not declined for want of them.
+
+use crate::{Client, Payment, ReadToken, Unknown};
+use protocol::wire::Refusal;
+use protocol::{SignedTransfer, Time, Transfer, Zip215};
+use std::time::{Duration, SystemTime};
+use tokio::time::Instant;
+
+/// A transfer that expired this long ago has expired by its shard's clock too (Q4), and can no longer be declined.
+const CLOCK_ERROR: Duration = Duration::from_secs(10);
+
+impl Client {
+    /// As [`Self::pay`], after every top-up of the payer's that `token` remembers. If one does not reach the payer's
+    /// shard in time, the outcome is unknown and nothing is sent. Adds the receipt to the token.
+    pub async fn pay_after(&self, signed: SignedTransfer, token: &mut ReadToken, patience: Duration) -> Payment {
+        let patience = match self.await_credits(&signed.transfer, token, patience).await {
+            Ok(left) => left,
+            Err(why) => {
+                let network = signed.transfer.network;
+                return signed.verify(network, &Zip215).map_or_else(Payment::Invalid, |_| Payment::Unknown(why));
+            }
+        };
+        let payment = self.pay(signed, patience).await;
+        payment.receipt().inspect(|receipt| token.observe_receipt(receipt));
+        payment
+    }
+
+    /// The first half of [`Self::pay_after`]. Returns what is left of `patience`.
+    pub async fn await_credits(
+        &self,
+        transfer: &Transfer,
+        token: &mut ReadToken,
+        patience: Duration,
+    ) -> Result<Duration, Unknown> {
+        // An expired transfer is sent at once: its shard can say what became of it only until its grace ends.
+        let may_be_declined = |_: &ReadToken| Time::from(SystemTime::now()) <= transfer.expiry + CLOCK_ERROR;
+        let Some(mut awaited) = token.awaited_by(transfer.payer).filter(may_be_declined) else { return Ok(patience) };
+        let began = Instant::now();
+        self.balance(transfer.payer, &mut awaited, patience).await.map_err(|why| match why {
+            Unknown::TimedOut | Unknown::Refused(Refusal::Behind) => Unknown::AwaitingCredit,
+            other => other,
+        })?;
+        token.mark_landed(transfer.payer);
+        Ok(patience.saturating_sub(began.elapsed()))
+    }
+}
