@@ -150,7 +150,7 @@ fn genesis(topology: &Topology, args: GenesisArgs, terminal: &Terminal) -> Resul
     let mut introduced = Vec::new();
     for path in &args.keys {
         let read = || -> Result<Vec<Introduced>> {
-            Ok(serde_json::Deserializer::from_slice(&fs::read(path)?).into_iter().collect::<Result<_, _>>()?)
+            Ok(serde_json::Deserializer::from_str(&input::read_text(path)?).into_iter().collect::<Result<_, _>>()?)
         };
         introduced.extend(read().with_context(|| format!("{} is not what `deploy keys` prints", path.display()))?);
     }

@@ -66,7 +66,7 @@ impl Gate {
 
     pub fn token(&self) -> Result<ReadToken> {
         let path = self.token_file();
-        let token = match fs::read_to_string(&path) {
+        let token = match input::read_text(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(ReadToken::default()),
             text => text.map_err(anyhow::Error::from).and_then(|text| {
                 let token = text.lines().next().unwrap_or_default();

@@ -22,5 +22,5 @@ pub fn write_synced(mut file: File, text: &str) -> io::Result<()> {
 
 /// The parser's complaint quotes the file, which may be a stranger's.
 pub fn parse<T: serde::de::DeserializeOwned>(json: &[u8]) -> anyhow::Result<T> {
-    serde_json::from_slice(json).map_err(|why| anyhow::anyhow!(protocol::gist(why)))
+    serde_json::from_str(&input::text(json)?).map_err(|why| anyhow::anyhow!(protocol::gist(why)))
 }

@@ -3,15 +3,20 @@
 use crate::progress::Meter;
 use crate::{Derived, OnProgress, Step};
 use anyhow::{Context, Result, bail, ensure};
-use protocol::{Address, Amount, Placement};
+use input::{Layout, Table};
+use protocol::{Address, Amount, Placement, gist};
 use rayon::prelude::*;
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io;
 use std::path::Path;
 
 const DERIVED_AT_ONCE: usize = 16_384;
 const LINES_AT_ONCE: usize = 262_144;
 const MISTAKES_SHOWN: usize = 10;
+const LAYOUT: Layout<2> = Layout {
+    columns: ["address", "balance"],
+    is_data: |cell| cell.to_ascii_lowercase().contains("toll1") || input::whole_number(cell).is_ok(),
+};
 
 /// Distinct accounts, none of them empty, whose total fits in 64 bits (M1).
 pub(crate) struct Balances {
@@ -42,7 +47,7 @@ impl Balances {
         Ok(Self { batches: batches.collect() })
     }
 
-    /// Lines of `address,balance`. A heading, blank lines and `#` comments are passed over.
+    /// A table of addresses and balances. Every row is read, or the file is refused by its lines.
     pub fn read(path: &Path, shards: usize, progress: OnProgress) -> Result<Self> {
         let (mut rows, mut mistakes) = read_rows(path, progress)?;
         let mut supply = Amount::ZERO;
@@ -83,55 +88,64 @@ fn by_shard(accounts: impl Iterator<Item = (Address, Amount)>, shards: usize) ->
 }
 
 struct Row {
-    line: usize,
+    line: u64,
     address: Address,
     balance: Amount,
 }
 
 /// A line's number, and what is wrong with it.
-type Mistake = (usize, String);
+type Mistake = (u64, String);
 
 fn read_rows(path: &Path, progress: OnProgress) -> Result<(Vec<Row>, Vec<Mistake>)> {
     let unreadable = || format!("cannot read the balances in {}", path.display());
     let file = File::open(path).with_context(unreadable)?;
     let meter = Meter::start(Step::ReadingBalances, file.metadata().with_context(unreadable)?.len(), progress);
-    let mut lines = (1..).zip(BufReader::new(file).split(b'\n'));
+    let mut table = Table::new(file, LAYOUT).with_context(unreadable)?;
     let (mut rows, mut mistakes) = (Vec::new(), Vec::new());
-    loop {
-        let batch = lines.by_ref().take(LINES_AT_ONCE).map(|(line, bytes)| Ok((line, bytes?)));
-        let batch: Vec<(usize, Vec<u8>)> = batch.collect::<std::io::Result<_>>().with_context(unreadable)?;
-        if batch.is_empty() {
-            return Ok((rows, mistakes));
-        }
-        let parse = |(line, bytes): &(usize, Vec<u8>)| {
-            parse_row(*line, &String::from_utf8_lossy(bytes)).map_err(|why| (*line, why)).transpose()
-        };
-        for parsed in batch.par_iter().filter_map(parse).collect::<Vec<_>>() {
+    let mut batch = read_batch(&mut table, &meter).with_context(unreadable)?;
+    while !batch.is_empty() {
+        // Checking addresses takes most of the time, and every core. The next batch is read meanwhile.
+        let parse = |(line, cells)| parse_row(line, cells).map_err(|why| (line, why));
+        let (next, parsed) =
+            rayon::join(|| read_batch(&mut table, &meter), || batch.into_par_iter().map(parse).collect::<Vec<_>>());
+        for parsed in parsed {
             match parsed {
                 Ok(row) => rows.push(row),
                 Err(mistake) => mistakes.push(mistake),
             }
         }
-        meter.add(batch.iter().map(|(_, bytes)| bytes.len() as u64 + 1).sum());
+        batch = next.with_context(unreadable)?;
     }
+    Ok((rows, mistakes))
 }
 
-fn parse_row(line: usize, text: &str) -> Result<Option<Row>, String> {
-    // Spreadsheets begin their exports with a byte order mark.
-    let text = text.trim_start_matches('\u{feff}').trim();
-    if text.is_empty() || text.starts_with('#') {
-        return Ok(None);
+/// A row's address and balance, or why they cannot be told.
+type Cells = Result<[String; 2], String>;
+
+fn read_batch(table: &mut Table<File, 2>, meter: &Meter) -> io::Result<Vec<(u64, Cells)>> {
+    let (mut batch, before) = (Vec::new(), table.bytes_read());
+    while batch.len() < LINES_AT_ONCE
+        && let Some(row) = table.next_row()?
+    {
+        batch.push((row.line, row.cells.map(|cells| cells.map(String::from))));
     }
-    let (address, balance) = text.split_once(',').ok_or("expected `address,balance`")?;
-    let (address, balance) = (address.trim(), balance.trim());
-    if address.eq_ignore_ascii_case("address") {
-        return Ok(None);
+    meter.add(table.bytes_read() - before);
+    Ok(batch)
+}
+
+fn parse_row(line: u64, cells: Cells) -> Result<Row, String> {
+    let [address, balance] = cells?;
+    if address.is_empty() || balance.is_empty() {
+        return Err("expected `address,balance`".into());
     }
-    let address = address.parse::<Address>().map_err(|why| why.to_string())?;
-    match balance.parse() {
+    let address = address.parse::<Address>().map_err(|why| match address.get(..5) {
+        Some(start) if start.eq_ignore_ascii_case("toll1") => why.to_string(),
+        _ => format!("`{:.40}` is not an address: those start with `toll1`", gist(&address)),
+    })?;
+    match input::whole_number(&balance) {
         Ok(0) => Err("the balance is zero; leave the account out, and its first credit will create it".into()),
-        Ok(units) => Ok(Some(Row { line, address, balance: Amount(units) })),
-        Err(_) => Err(format!("the balance `{balance:.40}` is not a whole number of units from 1 to {}", u64::MAX)),
+        Ok(units) => Ok(Row { line, address, balance: Amount(units) }),
+        Err(why) => Err(format!("the balance `{:.40}` {why}, as minor units", gist(&balance))),
     }
 }
 

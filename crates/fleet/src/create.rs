@@ -1,7 +1,7 @@
 //! Making a network's folder.
 
 use crate::balances::Balances;
-use crate::endpoints::{Place, is_endpoint};
+use crate::endpoints::Place;
 use crate::network::{
     ACCESS_KEY_FILE, GENESIS_FILE, MEMBER_FILE, OPENINGS_FOLDER, OPERATORS_ACCESS_KEY_FILE, VALIDATORS_FOLDER,
     opening_file,
@@ -9,6 +9,7 @@ use crate::network::{
 use crate::progress::Meter;
 use crate::{Endpoints, Government, Network, OnProgress, Size, Step, ValidatorId};
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use node::contacts::is_endpoint;
 use node::{NodeConfig, StoreConfig, ValidatorConfig};
 use protocol::version::RULES_VERSION;
 use protocol::{

@@ -1,12 +1,13 @@
 //! Where the validators of a new network listen.
 
 use anyhow::{Context, Result, bail, ensure};
+use node::contacts::{is_endpoint, is_host};
 use std::collections::HashMap;
 use std::net::{Ipv6Addr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{io, thread};
 use tokio::net::TcpSocket;
 
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
@@ -52,16 +53,15 @@ impl Endpoints {
 }
 
 fn read_list(path: &Path, count: usize) -> Result<Vec<Place>> {
-    let text = fs::read_to_string(path)?;
+    let text = input::read_text(path)?;
     let mut lines_of = HashMap::new();
     let mut endpoints = Vec::new();
-    for (line, text) in (1..).zip(text.lines()) {
-        let text = text.split('#').next().unwrap_or_default().trim();
+    for (line, text) in input::entries(&text) {
         let mut words = text.split_whitespace();
         let (Some(endpoint), site) = (words.next(), words.next()) else { continue };
         let well_formed = is_endpoint(endpoint) && words.next().is_none();
         ensure!(well_formed, "line {line}: expected `host:port`, perhaps with a site after it, and found `{text}`");
-        if let Some(first) = lines_of.insert(endpoint, line) {
+        if let Some(first) = lines_of.insert(endpoint.to_ascii_lowercase(), line) {
             bail!("line {line}: {endpoint} is already on line {first}");
         }
         endpoints.push(Place { endpoint: endpoint.into(), site: site.map(String::from) });
@@ -72,18 +72,6 @@ fn read_list(path: &Path, count: usize) -> Result<Vec<Place>> {
         "it has {found}, and needs {count}: 7 for governance, 7 for each shard, 1 for each standby"
     );
     Ok(endpoints)
-}
-
-pub(crate) fn is_endpoint(text: &str) -> bool {
-    let is_port = |port: &str| port.parse::<u16>().is_ok_and(|port| port > 0);
-    text.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && is_port(port))
-}
-
-fn is_host(host: &str) -> bool {
-    match host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
-        Some(ip) => ip.parse::<Ipv6Addr>().is_ok(),
-        None => !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || ".-_".contains(c)),
-    }
 }
 
 /// Whether a validator could listen there now. It binds without listening, so it is never in that validator's way.

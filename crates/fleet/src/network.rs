@@ -13,14 +13,13 @@
 //! ```
 
 use crate::Size;
-use crate::endpoints::is_endpoint;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use client::Connector;
 use protocol::{Genesis, Member, PublicKey, Seat, SecretKey, ShardId};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fmt, fs, io};
+use std::{fmt, fs};
 
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
 pub(crate) const ACCESS_KEY_FILE: &str = "access.key";
@@ -29,7 +28,6 @@ pub(crate) const OPENINGS_FOLDER: &str = "openings";
 pub(crate) const VALIDATORS_FOLDER: &str = "validators";
 pub(crate) const OPERATORS_FOLDER: &str = "operators";
 pub(crate) const MEMBER_FILE: &str = "member.json";
-const CONTACTS_FILE: &str = "contacts";
 const LOG_FILE: &str = "node.log";
 
 pub(crate) fn opening_file(shard: ShardId) -> PathBuf {
@@ -100,7 +98,7 @@ impl Network {
     pub fn refresh(&mut self) {
         let read = |folder: fs::DirEntry| {
             let number = folder.file_name().to_str()?.strip_prefix("standby-")?.parse().ok()?;
-            let member = serde_json::from_slice(&fs::read(folder.path().join(MEMBER_FILE)).ok()?).ok()?;
+            let member = serde_json::from_str(&input::read_text(folder.path().join(MEMBER_FILE)).ok()?).ok()?;
             (number >= self.genesis.directory.standbys.len()).then_some((number, member))
         };
         self.later =
@@ -135,7 +133,10 @@ impl Network {
             genesis: self.genesis.clone(),
             access_key: self.access_key()?,
             checkpoint_file,
-            contacts: self.contacts()?,
+            contacts: node::contacts::read(&self.dir)
+                .into_iter()
+                .collect::<Result<_, _>>()
+                .map_err(anyhow::Error::msg)?,
         })
     }
 
@@ -146,26 +147,6 @@ impl Network {
 
     fn checkpoint_in(&self, folder: &Path) -> PathBuf {
         folder.join(format!("checkpoint-{:.8}", self.genesis.network))
-    }
-
-    fn contacts(&self) -> Result<Vec<Member>> {
-        let path = self.dir.join(CONTACTS_FILE);
-        let text = match fs::read_to_string(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            text => text.with_context(|| format!("cannot read {}", path.display()))?,
-        };
-        let parse = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
-            [key, endpoint] if is_endpoint(endpoint) => {
-                Some(Member { key: key.parse().ok()?, endpoint: endpoint.into() })
-            }
-            _ => None,
-        };
-        let lines =
-            (1..).zip(text.lines().map(str::trim)).filter(|(_, line)| !line.is_empty() && !line.starts_with('#'));
-        let flaw = |number| {
-            format!("line {number} of {} is not `KEY HOST:PORT`, as `ridgeline contacts` prints it", path.display())
-        };
-        lines.map(|(number, line)| parse(line).with_context(|| flaw(number))).collect()
     }
 
     /// Those that are kept in this folder: none, if the operators keep their own.

@@ -52,7 +52,7 @@ impl<'a> Meter<'a> {
 
     pub fn add(&self, more: u64) {
         let mut progress = self.progress.lock().expect("no callback has panicked");
-        progress.done += more;
+        progress.done = progress.total.min(progress.done + more);
         (self.report)(*progress);
     }
 }

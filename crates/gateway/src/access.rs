@@ -99,9 +99,9 @@ pub struct BadTokens {
 impl Tokens {
     /// A file that does not exist holds none.
     pub fn load(path: &Path) -> Result<Self, BadTokens> {
-        let loaded = match fs::read(path) {
+        let loaded = match input::read_text(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
-            bytes => bytes.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+            text => text.and_then(|text| Ok(serde_json::from_str(&text)?)),
         };
         loaded.map_err(|why| BadTokens { path: path.into(), why })
     }

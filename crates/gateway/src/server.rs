@@ -50,9 +50,10 @@ impl Tls {
     /// Both are PEM files. The first holds the server's certificate, and then any that vouch for it.
     pub fn load(certificates: &Path, key: &Path) -> Result<Self, BadTls> {
         let bad = |path: &Path, why: &dyn ToString| BadTls { path: path.into(), why: why.to_string() };
-        let chain = CertificateDer::pem_file_iter(certificates).and_then(Iterator::collect);
+        let read = |path| input::read_text(path).map_err(|why| bad(path, &why));
+        let chain: Result<_, _> = CertificateDer::pem_slice_iter(read(certificates)?.as_bytes()).collect();
         let chain = chain.map_err(|why| bad(certificates, &why))?;
-        let key = PrivateKeyDer::from_pem_file(key).map_err(|why| bad(key, &why))?;
+        let key = PrivateKeyDer::from_pem_slice(read(key)?.as_bytes()).map_err(|why| bad(key, &why))?;
         let mut config = ServerConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()))
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))

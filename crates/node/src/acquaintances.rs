@@ -1,7 +1,6 @@
 //! G3: whom a validator asks for the directory when those whom its disk names are gone. The file also shows a
 //! validator that it was once listed, and which keys of governance and of its own shard it may believe.
 
-use protocol::Member;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
@@ -73,15 +72,6 @@ fn write(folder: &Path, acquaintances: &Acquaintances) -> io::Result<()> {
     file.sync_all()?;
     fs::rename(folder.join(UNFINISHED_FILE), folder.join(FILE))?;
     File::open(folder)?.sync_all()
-}
-
-/// From the file that `ridgeline contacts` prints, beside the genesis. A line that makes no sense is passed over.
-pub(crate) fn read_contacts(genesis: &Path) -> Vec<Member> {
-    let parse = |line: &str| {
-        let (key, endpoint) = line.trim().split_once(char::is_whitespace)?;
-        Some(Member { key: key.parse().ok()?, endpoint: endpoint.trim().into() })
-    };
-    fs::read_to_string(genesis.with_file_name("contacts")).unwrap_or_default().lines().filter_map(parse).collect()
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 use crate::{CONFIG_FILE, Error};
 use protocol::ShardId;
 use serde::{Deserialize, Serialize};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -53,7 +53,7 @@ impl NodeConfig {
 
     pub fn load(folder: &Path) -> Result<Self, Error> {
         let path = folder.join(CONFIG_FILE);
-        let text = fs::read_to_string(&path).map_err(Error::file("read the validator's config", &path))?;
+        let text = input::read_text(&path).map_err(Error::file("read the validator's config", &path))?;
         let config: Self = toml::from_str(&text).map_err(|why| Error::invalid("config", &path, why))?;
         config.check().map_err(|why| Error::invalid("config", &path, why))?;
         Ok(config)

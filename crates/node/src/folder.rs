@@ -114,12 +114,12 @@ pub(crate) fn read_json<T: DeserializeOwned>(
     struct Versioned {
         version: u64,
     }
-    let text = fs::read(path).map_err(Error::file(reading, path))?;
-    match serde_json::from_slice(&text) {
+    let text = input::read_text(path).map_err(Error::file(reading, path))?;
+    match serde_json::from_str(&text) {
         Ok(Versioned { version }) if version != u64::from(known) => {
             Err(Error::Version { what, path: path.to_owned(), found: version, known })
         }
-        _ => serde_json::from_slice(&text).map_err(|why| Error::invalid(what, path, protocol::gist(why))),
+        _ => serde_json::from_str(&text).map_err(|why| Error::invalid(what, path, protocol::gist(why))),
     }
 }
 

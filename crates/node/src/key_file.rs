@@ -55,8 +55,8 @@ pub fn read(path: &Path) -> Result<SecretKey, Error> {
     Ok(key)
 }
 
-fn parse(text: &[u8]) -> Option<SecretKey> {
-    let KeyFile { public, secret } = serde_json::from_slice(text).ok()?;
+fn parse(bytes: &[u8]) -> Option<SecretKey> {
+    let KeyFile { public, secret } = serde_json::from_str(&input::text(bytes).ok()?).ok()?;
     let mut seed = [0; 32];
     hex::decode_to_slice(secret, &mut seed).ok()?;
     Some(SecretKey::from_seed(seed)).filter(|key| key.public() == public)

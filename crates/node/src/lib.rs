@@ -17,6 +17,7 @@ mod breather;
 mod chores;
 mod clock;
 mod config;
+pub mod contacts;
 mod crowding;
 mod error;
 mod events;

@@ -51,7 +51,9 @@ pub fn run_with<C: Core>(
 ) -> Result<(), Error> {
     let mut config = NodeConfig::load(folder)?;
     config.validator.acquaintances = acquaintances::read(folder);
-    config.validator.contacts.extend(acquaintances::read_contacts(&folder.join(&config.genesis)));
+    // Contacts are only a help, so a bad one must not keep a validator down.
+    let contacts = crate::contacts::read(&folder.join(&config.genesis).with_file_name("")).into_iter();
+    config.validator.contacts.extend(contacts.filter_map(|it| it.inspect_err(|why| tracing::warn!("{why}")).ok()));
     if folder.join(RETIRED_FILE).exists() {
         erase_key(folder)?;
         tracing::info!("this validator is retired, and its key erased; its folder can be deleted");

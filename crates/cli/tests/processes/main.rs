@@ -26,6 +26,7 @@ mod reboots;
 mod retirements;
 mod rig;
 mod rolling;
+mod saved_files;
 mod service;
 mod shards;
 mod shell;

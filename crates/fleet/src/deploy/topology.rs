@@ -1,13 +1,12 @@
 //! The topology file. It holds nothing secret.
 
 use super::placement::{Crowding, Post, place};
-use crate::endpoints::is_endpoint;
 use crate::{Derived, Government, OperatorKeys};
 use anyhow::{Context, Result, ensure};
+use node::contacts::is_endpoint;
 use protocol::{Address, Bucket, FAULTS, Policy, PublicKey, SEATS};
 use serde::Deserialize;
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::Path;
 
 const EXAMPLE: &str = include_str!("../../../../deploy/topology.toml");
@@ -91,7 +90,7 @@ impl Host {
 
 impl Topology {
     pub fn read(path: &Path) -> Result<Self> {
-        let read = || Self::parse(fs::read_to_string(path)?);
+        let read = || Self::parse(input::read_text(path)?);
         read().with_context(|| format!("cannot use the topology in {}", path.display()))
     }
 

@@ -2,7 +2,6 @@
 
 use super::{Answer, Word};
 use rayon::prelude::*;
-use std::fmt::{self, Write as _};
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
@@ -14,31 +13,24 @@ const ROWS_IN_MEMORY: usize = 1 << 20;
 pub fn write(path: &Path, answers: &[Answer]) -> io::Result<()> {
     let mut file = File::create(path)?;
     file.write_all(HEADER.as_bytes())?;
-    let text = |answers: &[Answer]| {
-        let mut text = String::new();
-        answers.iter().try_for_each(|answer| row(&mut text, answer)).expect("a string takes anything");
-        text
-    };
     for answers in answers.chunks(ROWS_IN_MEMORY) {
-        let texts: Vec<_> = answers.par_chunks(ROWS_PER_TASK).map(text).collect();
-        texts.iter().try_for_each(|text| file.write_all(text.as_bytes()))?;
+        let texts: Vec<_> = answers.par_chunks(ROWS_PER_TASK).map(rows).collect::<io::Result<_>>()?;
+        texts.iter().try_for_each(|text| file.write_all(text))?;
     }
     Ok(())
 }
 
-fn row(text: &mut String, answer: &Answer) -> fmt::Result {
-    let Answer { row, op, at_us, ended_us, word, shard, .. } = *answer;
-    let answered_us = OrEmpty((word != Word::Unknown).then_some(ended_us));
-    write!(text, "{row},{},{at_us},{answered_us},{word},{shard},", op.word())?;
-    let Some(proven) = answer.proven else { return writeln!(text, ",,,,,") };
-    let (index, certificate) = (OrEmpty(proven.index), if proven.is_fast { "fast" } else { "commit" });
-    writeln!(text, "{},{},{},{index},{certificate},{}", proven.epoch, proven.view, proven.height, proven.balance)
-}
-
-struct OrEmpty<T>(Option<T>);
-
-impl<T: fmt::Display> fmt::Display for OrEmpty<T> {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.0.as_ref().map_or(Ok(()), |value| value.fmt(f))
+fn rows(answers: &[Answer]) -> io::Result<Vec<u8>> {
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    for &Answer { row, op, at_us, ended_us, word, shard, proven, .. } in answers {
+        writer.serialize((
+            (row, op.word(), at_us, (word != Word::Unknown).then_some(ended_us)),
+            (word.to_string(), shard.to_string()),
+            (proven.map(|it| it.epoch), proven.map(|it| it.view), proven.map(|it| it.height)),
+            proven.and_then(|it| it.index),
+            proven.map(|it| if it.is_fast { "fast" } else { "commit" }),
+            proven.map(|it| it.balance),
+        ))?;
     }
+    writer.into_inner().map_err(csv::IntoInnerError::into_error)
 }

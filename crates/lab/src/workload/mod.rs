@@ -16,8 +16,8 @@ pub use trace::{Op, Row, read_trace};
 pub use traffic::Traffic;
 
 use anyhow::{Context, Result};
+use std::fmt;
 use std::path::Path;
-use std::{fmt, fs};
 
 #[derive(Clone, Debug)]
 pub struct Workload {
@@ -35,7 +35,7 @@ impl Workload {
     pub fn read(folder: &Path) -> Result<Self> {
         let path = folder.join("genesis.json");
         let read = || -> Result<Population> {
-            let population: Population = serde_json::from_str(&fs::read_to_string(&path)?)?;
+            let population: Population = serde_json::from_str(&input::read_text(&path)?)?;
             population.validate()?;
             Ok(population)
         };

@@ -1,47 +1,35 @@
-//! The plain CSV of workload files: a header, commas, and no quoting.
+//! The CSV of workload files.
 
 use anyhow::{Context, Result, anyhow, ensure};
+use input::{Layout, Row, Table};
 use std::fmt::Display;
 use std::fs::File;
-use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::str::FromStr;
 
-/// Hands each row's fields to `take`. Fields missing at the end are empty. Errors name the file and the line.
+/// Hands each row's fields to `take`, in lower case. Missing fields are empty. Errors name the file and the line.
 pub fn read<const N: usize>(
     path: &Path,
-    columns: [&str; N],
+    columns: [&'static str; N],
     mut take: impl FnMut([&str; N]) -> Result<()>,
 ) -> Result<()> {
-    let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
-    let mut reader = BufReader::with_capacity(1 << 20, file);
-    let mut line = String::new();
-    for number in 1u64.. {
-        line.clear();
-        let mut step = || -> Result<bool> {
-            let more = reader.read_line(&mut line)? > 0;
-            if number == 1 {
-                let is_header = split(line.trim_start_matches('\u{feff}')).is_ok_and(|fields| fields == columns);
-                ensure!(is_header, "the first line must be `{}`", columns.join(","));
-            } else if !line.trim_ascii().is_empty() {
-                take(split(&line)?)?;
-            }
-            Ok(more)
-        };
-        if !step().with_context(|| format!("{}, line {number}", path.display()))? {
-            break;
-        }
+    let reading = || format!("reading {}", path.display());
+    // Every row has a number.
+    let layout = Layout { columns, is_data: |cell| cell.parse::<f64>().is_ok() };
+    let mut table = File::open(path).and_then(|file| Table::new(file, layout)).with_context(reading)?;
+    ensure!(table.has_heading(), "{}, line 1: the first line must be `{}`", path.display(), columns.join(","));
+    while let Some(Row { line, cells }) = table.next_row().with_context(reading)? {
+        let taken = cells.map_err(anyhow::Error::msg).and_then(|mut cells| {
+            let capitalized = cells.iter_mut().filter(|cell| cell.bytes().any(|it| it.is_ascii_uppercase()));
+            capitalized.for_each(|cell| cell.to_mut().make_ascii_lowercase());
+            take(cells.each_ref().map(|cell| &**cell))
+        });
+        taken.with_context(|| format!("{}, line {line}", path.display()))?;
     }
     Ok(())
 }
 
-fn split<const N: usize>(line: &str) -> Result<[&str; N]> {
-    let mut parts = line.split(',').map(str::trim_ascii);
-    let fields = std::array::from_fn(|_| parts.next().unwrap_or_default());
-    ensure!(parts.next().is_none(), "there are more than {N} fields");
-    Ok(fields)
-}
-
 pub fn parse<T: FromStr<Err: Display>>(column: &str, text: &str) -> Result<T> {
-    text.parse().map_err(|why| anyhow!("{column} is `{text}`: {why}"))
+    let grouped = |why| input::whole_number(text).ok().and_then(|number| number.to_string().parse().ok()).ok_or(why);
+    text.parse().or_else(grouped).map_err(|why| anyhow!("{column} is `{text}`: {why}"))
 }

@@ -1,5 +1,6 @@
 use super::*;
 use protocol::{Amount, Seat, ShardId};
+use std::fs;
 use std::time::Duration;
 
 const TRACE: &str = "at_us,op,from,to,amount\n";
@@ -34,6 +35,22 @@ fn faults_of_one_time_keep_their_order() {
     );
     assert_eq!(faults[0].targets, Targets::Seats(vec![Seat::new(0), Seat::new(3)]));
     assert_eq!(faults[0].shards.list(2), [ShardId::GOVERNANCE, ShardId(0), ShardId(1)]);
+}
+
+#[test]
+fn a_workload_from_a_spreadsheet_is_the_same_workload() {
+    let clean = read("1000,pay,w1,m0,250\n", "5,kill,0,leader,\n").unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    for (name, text) in [
+        ("genesis.json", r#"{"shards": 2, "wallets": 10, "merchants": 3}"#),
+        ("trace.csv", "Monday;;\rOp;At_us;From;To;Amount;Note\r\"Pay\";1 000;W1;m0;250;first\r;;;;;\r"),
+        ("faults.csv", "at_ms\taction\tshard\tvalidators\targ\r\n# once\r\n5\tKILL\t0\tleader\r\n"),
+    ] {
+        let bytes: Vec<_> = format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+        fs::write(folder.path().join(name), bytes).unwrap();
+    }
+    let saved = Workload::read(folder.path()).unwrap();
+    assert_eq!((saved.rows, saved.faults), (clean.rows, clean.faults));
 }
 
 #[test]

@@ -1,0 +1,71 @@
+//! Files as editors and spreadsheets save them give the same results as clean ones.
+
+use crate::rig::Rig;
+use crate::shell::Shell;
+use fleet::{Derived, Network};
+use std::fs;
+
+/// As Windows PowerShell's `>` writes it.
+pub fn save_as_utf16(shell: &Shell, name: &str) {
+    let text = format!("\u{feff}{}", shell.read(name).replace('\n', "\r\n"));
+    fs::write(shell.path(name), text.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>()).unwrap();
+}
+
+#[test]
+fn every_row_of_opening_balances_is_read_or_the_file_is_refused() {
+    let shell = Shell::new();
+    let [a, b] = ["a", "b"].map(|name| shell.json(&format!("keygen {name}.key"), 0)["address"].clone());
+    let (a, b) = (a.as_str().unwrap(), b.as_str().unwrap());
+    let files = [
+        format!("address,balance\r{a},1000\r\n{b},2500\n"),
+        format!("Opening balances,\r\n\"address\",\"balance\"\r\n\"{a}\",\"1000\"\r\n{b},2500\r\n,\r\n"),
+        format!("Name;Balance;Address\nDepot;1 000;{}\nKiosk;2500;{b}\n", a.to_uppercase()),
+    ];
+    for (number, file) in files.iter().enumerate() {
+        shell.write("saved.csv", file);
+        shell.json(&format!("init --dir {number} --balances saved.csv --ignore-size"), 0);
+        assert_eq!(Network::open(shell.path(&number.to_string())).unwrap().genesis().supply().0, 3500, "{file}");
+    }
+    for (row, complaint) in [
+        ("#N/A,700".into(), "line 3: `#N/A` is not an address"),
+        (format!("{b},\"2,500\""), "line 3: the balance `2,500` is ambiguous"),
+        (format!("{b},2,500"), "line 3: there are more than 2 fields"),
+        (format!("{b},25.00"), "line 3: the balance `25.00` is not a whole number"),
+    ] {
+        shell.write("saved.csv", &format!("address,balance\n{a},1000\n{row}\n"));
+        shell.refuses("init --balances saved.csv --ignore-size", 1, complaint);
+    }
+}
+
+#[test]
+fn files_that_windows_has_saved_again_still_work() {
+    let rig = Rig::start(1);
+    let shell = &rig.shell;
+    let paid = shell.json("pay --from w0 --to m0 --amount 7 --receipt fare.json --save-transfer sent.json", 0);
+    shell.json("token add gate --scope pay", 0);
+    shell.events("admin pause --draft draft.json", 0);
+    let member = rig.network.member(crate::rig::seat(0));
+    shell.write(
+        "network/contacts",
+        &format!("{}\t{} # seat 0\n", member.key.to_string().to_uppercase(), member.endpoint),
+    );
+    shell.write("topology.toml", include_str!("../../../../deploy/topology.toml"));
+    node::key_file::write(&shell.path("w0.key"), &Derived::Wallet(0).key()).unwrap();
+    let folder = "network/validators/shard-0-seat-0";
+    let (plan, config) = (shell.json("deploy plan", 0), node::NodeConfig::load(&shell.path(folder)).unwrap());
+
+    let in_network = ["genesis.json", "access.key", "contacts", "tokens.json"].map(|name| format!("network/{name}"));
+    let others = ["fare.json", "sent.json", "draft.json", "topology.toml", "w0.key", &format!("{folder}/node.toml")];
+    in_network.iter().map(String::as_str).chain(others).for_each(|name| save_as_utf16(shell, name));
+
+    assert_eq!(shell.json("verify fare.json", 0)["id"], paid["id"]);
+    assert_eq!(shell.json("pay --resend sent.json", 0)["id"], paid["id"]);
+    assert_eq!(shell.json("pay --from w0.key --to m0 --amount 8", 0)["payer"], paid["payer"]);
+    assert_eq!(shell.json("token list", 0)["name"], "gate");
+    assert_eq!(shell.json("admin show draft.json", 0)["event"], "file");
+    assert_eq!(shell.json("deploy plan", 0), plan);
+    assert_eq!(node::NodeConfig::load(&shell.path(folder)).unwrap().listen, config.listen);
+
+    shell.write("network/contacts", "# ours\n\nledger-1.example:7000\n");
+    shell.says("balance w0", 1, "line 3 of network/contacts is not");
+}

@@ -1,0 +1,10 @@
+//! Files that a person may save or type. Each gives the same result as a clean one or, where it is ambiguous, an error
+//! that names the cause and the line. Nothing is dropped in silence.
+
+mod number;
+mod table;
+mod text;
+
+pub use number::whole_number;
+pub use table::{Layout, Row, Table};
+pub use text::{entries, read_text, text};

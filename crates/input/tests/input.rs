@@ -1,0 +1,105 @@
+//! Each form of a file gives the result of a clean one, or an error with its cause and line.
+
+use ridgeline_input::{Layout, Row, Table, entries, text, whole_number};
+use std::io::Read;
+
+const LAYOUT: Layout<2> = Layout {
+    columns: ["address", "balance"],
+    is_data: |cell| cell.starts_with("toll1") || cell.parse::<u64>().is_ok(),
+};
+
+fn utf16(text: &str, bytes: fn(u16) -> [u8; 2]) -> Vec<u8> {
+    text.encode_utf16().flat_map(bytes).collect()
+}
+
+/// Each row as `LINE: CELL=CELL`, or `LINE: WHY`.
+fn rows(source: impl Read) -> Vec<String> {
+    let mut table = match Table::new(source, LAYOUT) {
+        Ok(table) => table,
+        Err(why) => return vec![why.to_string()],
+    };
+    let mut rows = Vec::new();
+    while let Some(Row { line, cells }) = table.next_row().unwrap() {
+        rows.push(format!("{line}: {}", cells.map_or_else(|why| why, |cells| cells.join("="))));
+    }
+    rows
+}
+
+#[test]
+fn tables_are_read_as_they_are_saved() {
+    for (file, [first, second]) in [
+        ("toll1a,10\ntoll1b,25", [1, 2]),
+        ("toll1a;10\n\n\ntoll1b;25\n", [1, 4]),
+        ("address,balance\rtoll1a,10\r\ntoll1b,25\r", [2, 3]),
+        ("\u{feff}\"Address\",\"BALANCE\"\r\n\r\n\"toll1a\", \"10\"\r\n,\r\n toll1b\u{a0},25,\r\n,\r\n", [3, 5]),
+        ("sep=;\nOpening balances, 2027;\n\naddress;balance\ntoll1a;10\ntoll1b;25\n", [5, 6]),
+        ("address\tamount\ntoll1a\t10\ntoll1b\t25\n", [2, 3]),
+        (",name,balance,address\n0,\"Depot,\nnorth\",10,toll1a\n# shops\n1,Kiosk,25,toll1b\n", [2, 5]),
+        ("# a; b\n#address,balance\n####\ntoll1a,10\n#toll1c,7\n# old, 7\ntoll1b,25\n", [4, 7]),
+        ("toll1a,10\n\u{feff}address,balance\ntoll1b,25\naddress,balance\n", [1, 3]),
+    ] {
+        let expected = [format!("{first}: toll1a=10"), format!("{second}: toll1b=25")];
+        assert_eq!(rows(file.as_bytes()), expected, "{file:?}");
+        let marked = format!("\u{feff}{}", file.trim_start_matches('\u{feff}'));
+        assert_eq!(rows(&*utf16(&marked, u16::to_le_bytes)), expected, "{file:?}");
+        assert_eq!(rows(&*utf16(&marked, u16::to_be_bytes)), expected, "{file:?}");
+    }
+    assert_eq!(rows(&b"address,balance,name\ntoll1a,10,Z\xfcrich\n"[..]), ["2: toll1a=10"]);
+}
+
+#[test]
+fn no_row_is_dropped_in_silence() {
+    for (file, expected) in [
+        ("address,balance\n#N/A,700\n", "2: #N/A=700"),
+        ("address,balance\n#####,#¡REF!\n", "2: #####=#¡REF!"),
+        ("address,balance\n#Error,700\n", "2: #Error=700"),
+        ("#NV;700\naddress;balance\n", "1: #NV=700"),
+        ("address,700\n", "1: address=700"),
+        ("address,balance,name\n,,Depot\n", "2: ="),
+        ("name,address,balance\n#1 depot,toll1a,10\n", "2: this may be a comment or a row"),
+        ("address,balance,name\n\ntoll1a,10,\"Depot\ntoll1b,25,Kiosk", "3: a quote opens here"),
+        ("address,balance,name\ntoll1a,10,\"Depot\ntoll1b,25,5\" screen\n", "2: a quote opens here"),
+        ("toll1a,1,000\n", "1: there are more than 2 fields"),
+        ("address,balance,\ntoll1a,1,500\n", "2: there are more than 2 fields"),
+        ("address,balance,name\ntoll1a,1,000\n", "2: `1,000` may be one number or two"),
+        ("address,balance,name\ntoll1a,1,500,\n", "2: `1,500` may be one number or two"),
+        ("address,balance,Balance\ntoll1a,1,2\n", "line 1: the heading has `balance` twice"),
+        ("Title\naddress,debit,credit\ntoll1a,1,2\n", "line 2: the heading has no column `balance`"),
+        ("PK\u{3}\u{4}\0\0", "line 1: this is not UTF-8 text"),
+    ] {
+        let rows = rows(file.as_bytes());
+        assert!(rows.len() == 1 && rows[0].starts_with(expected), "{file:?}: {rows:?}");
+    }
+}
+
+#[test]
+fn lines_are_counted_across_buffers() {
+    let file: String = (0..40_000).map(|number| format!("toll1{number},1\r\n")).collect();
+    let expected: Vec<_> = (0..40_000).map(|number| format!("{}: toll1{number}=1", number + 1)).collect();
+    assert!(rows(file.as_bytes()) == expected);
+    assert_eq!(text(b"one\r".chain(&b"\n"[..]).chain(&b"two"[..])).unwrap(), "one\ntwo");
+}
+
+#[test]
+fn text_is_decoded_or_refused_by_its_line() {
+    let saved = "\u{feff}Zürich\r\n\u{feff}b\rc\n";
+    for bytes in [saved.into(), utf16(saved, u16::to_le_bytes), utf16(saved, u16::to_be_bytes)] {
+        assert_eq!(text(&*bytes).unwrap(), "Zürich\nb\nc\n");
+    }
+    assert!(text(&b"a\r\nZ\xfcrich"[..]).unwrap_err().to_string().starts_with("line 2: this is not UTF-8"));
+    assert!(text(&*utf16("a", u16::to_le_bytes)).unwrap_err().to_string().starts_with("line 1: this is not UTF-8"));
+    assert_eq!(entries("# list\n\n a b # why\nc").collect::<Vec<_>>(), [(3, "a b"), (4, "c")]);
+}
+
+#[test]
+fn numbers_are_read_only_where_they_have_one_meaning() {
+    for text in ["1234567", "+1234567", "1,234,567", "1.234.567", "1 234 567", "1\u{202f}234\u{202f}567", "1'234'567"] {
+        assert_eq!(whole_number(text), Ok(1_234_567), "{text}");
+    }
+    for text in ["1,000", "1.000"] {
+        assert!(whole_number(text).unwrap_err().contains("ambiguous"));
+    }
+    for text in ["", "10.00", "1,000.000", "1.23E+11", "-5", "€5", "12 34", "18446744073709551616"] {
+        assert!(whole_number(text).unwrap_err().contains("not a whole number"), "{text}");
+    }
+}
