@@ -42,6 +42,8 @@ enum Command {
     },
     /// Play seeds of the deterministic simulator; one seed replays exactly
     Sim(lab::sim::Options),
+    /// Play a load and its faults on a virtual clock: exact waits, whatever else the machine is doing
+    Virtual(Box<lab::sim::timed::Options>),
     /// Read a workload folder and say what is in it, without running it
     Describe { workload: PathBuf },
     /// As `ridgeline node`. A run starts these itself.
@@ -78,6 +80,15 @@ fn carry_out(command: Command) -> Result<ExitCode> {
         }
         Command::Merge { out, parts } => return Ok(present(&lab::run::merge(&out, &parts)?, &out)),
         Command::Sim(options) => return Ok(lab::sim::command(options)),
+        Command::Virtual(options) => {
+            let figures = lab::sim::timed::play(&options)?;
+            if options.json {
+                println!("{}", serde_json::to_string_pretty(&figures)?)
+            } else {
+                println!("{figures}")
+            }
+            return Ok(ExitCode::from(figures.verdict as u8));
+        }
         Command::Describe { workload } => println!("{}", Workload::read(&workload)?),
         Command::Node { folder, steered } => {
             node::log_to_stderr();

@@ -4,8 +4,7 @@
 use super::clock::calendar;
 use super::progress::Step;
 use crate::workload::{Account, Op, Workload};
-use fleet::Derived;
-use protocol::{Address, DEFAULT_LIFETIME, NetworkId, PublicKey, SecretKey, Signature, SignedTransfer, Time, Transfer};
+use protocol::{Address, DEFAULT_LIFETIME, NetworkId, PublicKey, Signature, SignedTransfer, Time, Transfer};
 use rayon::prelude::*;
 use std::time::{Duration, Instant};
 
@@ -13,11 +12,6 @@ use std::time::{Duration, Instant};
 const SAMPLE: usize = 10_000;
 /// Of work for one core between updates of the progress bar.
 const CHUNK: usize = 1024;
-
-fn key(account: Account) -> SecretKey {
-    let number = account.number().into();
-    if account.is_merchant() { Derived::Merchant(number) } else { Derived::Wallet(number) }.key()
-}
 
 /// The addresses of every account that the workload names, and of a sample of the rest.
 pub struct Book<'a> {
@@ -42,7 +36,7 @@ impl<'a> Book<'a> {
         let mut keys = vec![[0; 32]; population.size()];
         keys.par_chunks_mut(CHUNK).enumerate().for_each(|(chunk, keys)| {
             for (index, slot) in (chunk * CHUNK..).zip(keys.iter_mut()).filter(|&(index, _)| wanted[index]) {
-                *slot = key(population.account(index)).public().0;
+                *slot = population.account(index).key().public().0;
             }
             step.advance(keys.len() as u64);
         });
@@ -109,7 +103,7 @@ impl<'a> Cards<'a> {
     }
 
     fn signature(&self, row: u32) -> Signature {
-        self.transfer(row).sign(&key(self.book.workload.rows[row as usize].from)).signature
+        self.transfer(row).sign(&self.book.workload.rows[row as usize].from.key()).signature
     }
 
     fn transfer(&self, number: u32) -> Transfer {

@@ -62,11 +62,11 @@ impl Run<'_> {
             let operating = named(scope, "operator", || operator.serve())?;
             let watching = is_first_part.then(|| named(scope, "observer", || observer.watch())).transpose()?;
             let rows = gates::rows_of(workload, options.share());
-            let book = Book::derive(workload, options.seed);
+            let book = Book::derive(workload, options.load.seed);
             let cards = self.sign(&book, &rows)?;
 
             let mut injector =
-                testbed.map(|testbed| Injector::new(testbed, &observer, &operator, recorder, options.seed));
+                testbed.map(|testbed| Injector::new(testbed, &observer, &operator, recorder, options.load.seed));
             let (clock, sent) = self.offer_load(&rows, &cards, injector.as_mut(), &mut findings)?;
             findings.ended = calendar();
             if let Some(injector) = &mut injector {
@@ -139,11 +139,11 @@ impl Run<'_> {
         findings: &mut Findings,
     ) -> Result<(Clock, usize)> {
         let Self { options, workload, access, recorder, testbed, .. } = *self;
-        let Options { verify_each, tick_us, .. } = *options;
+        let (verify_each, tick_us) = (options.load.verify_each, options.tick_us);
         let threads = options.threads.map_or_else(|| gates::threads_for(workload, rows, options), usize::from);
         let hands = gates::deal(workload, rows, cards.book, access, threads);
         let threads = hands.len();
-        let (patience, counts) = (options.patience(), Counts::default());
+        let (patience, counts) = (options.load.patience(), Counts::default());
         let front = testbed.map(|testbed| testbed.start_gateways(options.gateways)).transpose()?.flatten();
         let front =
             front.map(|it| (it, (usize::from(options.gateways) * usize::from(options.gates)).div_ceil(threads)));
@@ -201,7 +201,7 @@ impl Run<'_> {
     fn await_other_parts(&self, clock: &Clock, observer: &Observer) {
         if self.options.share().count > 1 {
             let _step = Step::new("waiting for the other parts");
-            clock.sleep_until(self.workload.span_us + (self.options.patience() + QUIET).as_micros() as u64);
+            clock.sleep_until(self.workload.span_us + (self.options.load.patience() + QUIET).as_micros() as u64);
             let is_quiet = |shard| calendar().since(observer.scene(shard).last_transfer) > QUIET;
             eventually(10 * RECOVERY_PATIENCE, || observer.shards().all(is_quiet));
         }

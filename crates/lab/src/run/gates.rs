@@ -52,7 +52,7 @@ pub fn threads_for(workload: &Workload, rows: &[u32], options: &Options) -> usiz
     let second = |row: &u32| workload.rows[*row as usize].at_us / 1_000_000;
     let peak = rows.chunk_by(|a, b| second(a) == second(b)).map(<[u32]>::len).max().unwrap_or(0);
     let fare_us =
-        FARE_US + CERTIFICATE_US * usize::from(options.verify_each) + HTTP_US * usize::from(options.gateways > 0);
+        FARE_US + CERTIFICATE_US * usize::from(options.load.verify_each) + HTTP_US * usize::from(options.gateways > 0);
     let work_us = peak * fare_us + usize::from(workload.population.shards) * BLOCKS_PER_S * CERTIFICATE_US;
     work_us.div_ceil(THREAD_US_PER_S).clamp(1, super::cores())
 }

@@ -82,6 +82,12 @@ pub struct Lineup {
 }
 
 impl Lineup {
+    /// Whether the row is to stop a leader that is down already.
+    pub fn awaits_leader(&self, targets: &Targets, action: Action) -> bool {
+        let Health { dead, paused, .. } = self.health[self.leader.index()];
+        *targets == Targets::Leader && (action == Action::Kill && dead || action == Action::Pause && (dead || paused))
+    }
+
     /// `first` is where the search for a follower begins.
     pub fn choose(&self, targets: &Targets, action: Action, first: Seat) -> Result<Vec<Seat>> {
         match targets {

@@ -16,7 +16,7 @@ use crate::workload::{Action, Cue, Disk, Fault, Shards, Targets};
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use fleet::ValidatorId;
-use protocol::{Action as Command, PublicKey, SEATS, Seat, ShardId};
+use protocol::{PublicKey, SEATS, Seat, ShardId};
 use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
 use std::thread;
@@ -105,33 +105,10 @@ impl<'a> Injector<'a> {
 
     /// None for a row that is no command.
     fn wishes(&mut self, action: Action, shards: &[ShardId], victims: &[Victim]) -> Option<Vec<Wish>> {
-        let for_each = |wish: &dyn Fn(ShardId) -> Wish| {
-            shards
-                .iter()
-                .copied()
-                .filter(|&shard| shard != ShardId::GOVERNANCE || shards.len() == 1)
-                .map(wish)
-                .collect()
-        };
         if matches!(action, Action::Move { .. } | Action::Drain | Action::Retire) {
             self.before_move = Marks::take(self.observer);
         }
-        Some(match action {
-            Action::Replace => {
-                victims.iter().map(|it| Wish::Command(Command::Replace { validator: it.key, standby: None })).collect()
-            }
-            Action::Move { percent, to } => for_each(&|from| Wish::Move { from, to, percent }),
-            Action::AddShard => vec![Wish::Command(Command::AddShard { standbys: Vec::new() })],
-            Action::Drain => for_each(&|shard| Wish::Command(Command::Drain { shard })),
-            Action::Refill => for_each(&|shard| Wish::Command(Command::Refill { shard })),
-            Action::Retire => for_each(&|shard| Wish::Command(Command::Retire { shard })),
-            Action::Rescue => for_each(&|shard| {
-                let survivors = victims.iter().filter(|it| it.shard == shard).map(|it| it.key).collect();
-                Wish::Command(Command::Rescue { shard, survivors })
-            }),
-            Action::Forge(forgery) => for_each(&|shard| Wish::Forge(forgery, shard)),
-            _ => return None,
-        })
+        Wish::of(action, shards, &Vec::from_iter(victims.iter().map(|it| (it.shard, it.key))))
     }
 
     fn await_cue(&self, cue: Cue, shards: &[ShardId]) -> Result<()> {
@@ -206,13 +183,7 @@ impl<'a> Injector<'a> {
                 let active = std::array::from_fn(|seat| scene.is_active(Seat::new(seat)));
                 Lineup { health: table.map(|it| self.health_of(it)), leader: scene.leader(), active }
             };
-            let leader = lineup.health[lineup.leader.index()];
-            let is_down = match fault.action {
-                Action::Kill => leader.dead,
-                Action::Pause => leader.dead || leader.paused,
-                _ => false,
-            };
-            if fault.targets != Targets::Leader || !is_down {
+            if !lineup.awaits_leader(&fault.targets, fault.action) {
                 let seats = lineup.choose(&fault.targets, fault.action, Seat::new(self.rng.usize(..SEATS)))?;
                 return Ok(seats.into_iter().map(|seat| table[seat.index()]).collect());
             }

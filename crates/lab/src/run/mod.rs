@@ -25,8 +25,12 @@ mod settings;
 mod testbed;
 mod timeline;
 
+pub(crate) use cues::is_idle;
+pub(crate) use health::{Health, Lineup};
 pub use merge::merge;
+pub(crate) use operator::Wish;
 pub use options::{Options, Share};
+pub(crate) use settings::changed as with_settings;
 
 use crate::record::{Derived, Funding, Recorder, Setup};
 use crate::report::{Findings, Report, RunSetup};
@@ -110,7 +114,7 @@ fn record(
     let funding = Funding { derived, listed: Vec::new() };
     Setup { genesis: Genesis::clone(genesis), funding, parts: share.count }.write(&options.out)?;
     let recorder = Recorder::create(&options.out, share.index)?;
-    let busy_patience = Duration::from_millis(options.busy_patience_ms);
+    let busy_patience = Duration::from_millis(options.load.busy_patience_ms);
     let keys = std::iter::once(network.access_key()?).chain((1..sites.count()).map(access_key_of_site)).collect();
     let access = Access { genesis: Arc::clone(genesis), keys, busy_patience };
 
@@ -123,10 +127,10 @@ fn record(
         cores: cores() as u64,
         rtt_ms: sites.longest_round_trip().as_secs_f64() * 1e3,
         build: testbed.map_or("elsewhere".into(), |testbed| testbed.build.clone()),
-        verify_each: options.verify_each,
-        seed: options.seed,
+        verify_each: options.load.verify_each,
+        seed: options.load.seed,
         seconds: workload.span_us as f64 / 1e6,
-        patience_ms: options.patience_ms,
+        patience_ms: options.load.patience_ms,
         parts: share.count,
         settings: testbed.map(|testbed| testbed.settings.clone()).unwrap_or_default(),
     };

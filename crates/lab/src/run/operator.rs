@@ -3,11 +3,11 @@
 //! It has a thread of its own, so that a command which must wait, for a leader or a standby, holds no fault up.
 
 use super::{Access, runtime};
-use crate::workload::Forgery;
+use crate::workload::{self, Forgery};
 use anyhow::{Result, anyhow, bail};
 use client::{Client, CommandError};
 use governance::{Governance, Refused};
-use protocol::{Action, SecretKey, ShardId, SignedCommand};
+use protocol::{Action, PublicKey, SecretKey, ShardId, SignedCommand};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, mpsc};
 use std::time::{Duration, Instant};
@@ -28,6 +28,42 @@ pub enum Wish {
     },
     /// To drain the shard, unless it is a replay.
     Forge(Forgery, ShardId),
+}
+
+impl Wish {
+    /// None for a row that is no command.
+    pub fn of(row: workload::Action, shards: &[ShardId], named: &[(ShardId, PublicKey)]) -> Option<Vec<Self>> {
+        use workload::Action as Row;
+        let meant = shards.iter().copied().filter(|&shard| shard != ShardId::GOVERNANCE || shards.len() == 1);
+        let for_each = |wish: &dyn Fn(ShardId) -> Self| meant.clone().map(wish).collect();
+        Some(match row {
+            Row::Replace => {
+                named.iter().map(|it| Self::Command(Action::Replace { validator: it.1, standby: None })).collect()
+            }
+            Row::Move { percent, to } => for_each(&|from| Self::Move { from, to, percent }),
+            Row::AddShard => vec![Self::Command(Action::AddShard { standbys: Vec::new() })],
+            Row::Drain => for_each(&|shard| Self::Command(Action::Drain { shard })),
+            Row::Refill => for_each(&|shard| Self::Command(Action::Refill { shard })),
+            Row::Retire => for_each(&|shard| Self::Command(Action::Retire { shard })),
+            Row::Rescue => for_each(&|shard| {
+                let survivors = named.iter().filter(|it| it.0 == shard).map(|it| it.1).collect();
+                Self::Command(Action::Rescue { shard, survivors })
+            }),
+            Row::Forge(forgery) => for_each(&|shard| Self::Forge(forgery, shard)),
+            _ => return None,
+        })
+    }
+
+    pub fn action(&self, state: &Governance) -> Action {
+        match *self {
+            Self::Command(ref action) => action.clone(),
+            Self::Move { from, to, percent } => {
+                let held = state.directory().placement.count_of(from) as u32;
+                Action::Move { from, to, buckets: (held * u32::from(percent)).div_ceil(100) }
+            }
+            Self::Forge(_, shard) => Action::Drain { shard },
+        }
+    }
 }
 
 pub struct Operator<'a> {
@@ -135,20 +171,13 @@ impl<'a> Operator<'a> {
 
     /// None if there is nothing left to do.
     fn draft(&self, wish: &Wish, state: &Governance, last: &Option<SignedCommand>) -> Result<Option<SignedCommand>> {
-        let mut keys = &self.keys[..];
-        let action = match *wish {
-            Wish::Command(ref action) => action.clone(),
-            Wish::Move { from, to, percent } => {
-                let held = state.directory().placement.count_of(from) as u32;
-                Action::Move { from, to, buckets: (held * u32::from(percent)).div_ceil(100) }
-            }
+        let keys = match *wish {
             Wish::Forge(Forgery::Replayed, _) if last.is_some() => return Ok(last.clone()),
             Wish::Forge(Forgery::Replayed, _) => bail!("there has been no command to replay"),
-            Wish::Forge(_, shard) => {
-                keys = &keys[..state.operators().threshold as usize - 1];
-                Action::Drain { shard }
-            }
+            Wish::Forge(..) => &self.keys[..state.operators().threshold as usize - 1],
+            _ => &self.keys[..],
         };
+        let action = wish.action(state);
         match state.plan(&action) {
             // The policy has replaced it already.
             Err(Refused::NoSuchValidator(_)) => return Ok(None),

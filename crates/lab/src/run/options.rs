@@ -1,10 +1,9 @@
 //! The command line of `ridgeline-lab run`.
 
-use crate::workload::{Population, Sites, Traffic, Workload, read_faults};
+use crate::workload::{Load, Sites, Workload};
 use anyhow::{Result, ensure};
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::time::Duration;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -12,36 +11,8 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     pub out: PathBuf,
 
-    /// Ledger shards, besides governance [default: 4]
-    #[arg(long, value_name = "N", help_heading = "Load")]
-    pub shards: Option<u16>,
-    /// [default: 100000]
-    #[arg(long, value_name = "N", help_heading = "Load")]
-    pub wallets: Option<u32>,
-    /// [default: 9000]
-    #[arg(long, value_name = "N", help_heading = "Load")]
-    pub merchants: Option<u32>,
-    /// Fares a second [default: 1250 for each shard]
-    #[arg(long, value_name = "PER_S", help_heading = "Load", conflicts_with = "workload")]
-    pub rate: Option<f64>,
-    /// For how long load is offered [default: 10]
-    #[arg(long, value_name = "T", help_heading = "Load", conflicts_with = "workload")]
-    pub seconds: Option<f64>,
-    /// Fixes the built-in traffic, which followers are hit, and which bits are flipped
-    #[arg(long, value_name = "S", default_value_t = 1, help_heading = "Load")]
-    pub seed: u64,
-    /// A folder with genesis.json, trace.csv and perhaps faults.csv, in place of the built-in traffic
-    #[arg(long, value_name = "DIR", help_heading = "Load")]
-    pub workload: Option<PathBuf>,
-    /// Verify the certificate for every fare, as separate gates would
-    #[arg(long, help_heading = "Load")]
-    pub verify_each: bool,
-    /// How long a client tries before it calls the outcome unknown
-    #[arg(long, value_name = "MS", default_value_t = 35_000, help_heading = "Load")]
-    pub patience_ms: u64,
-    /// The same, once the shard has turned the fare away as busy
-    #[arg(long, value_name = "MS", default_value_t = 1_000, help_heading = "Load")]
-    pub busy_patience_ms: u64,
+    #[command(flatten)]
+    pub load: Load,
     /// Threads that play the gates [default: by the peak rate]
     #[arg(long, value_name = "N", help_heading = "Load", value_parser = clap::value_parser!(u16).range(1..))]
     pub threads: Option<u16>,
@@ -116,39 +87,18 @@ impl Options {
         self.part.unwrap_or(Share { index: 0, count: 1 })
     }
 
-    pub fn patience(&self) -> Duration {
-        Duration::from_millis(self.patience_ms)
-    }
-
     pub fn load_sites(&self) -> Result<Sites> {
         Sites::choose(self.sites.as_deref(), self.rtt_ms)
     }
 
     /// `shards` is that of a network that is already running.
     pub fn load_workload(&self, shards: Option<u16>) -> Result<Workload> {
-        let mut workload = match &self.workload {
-            Some(folder) => Workload::read(folder)?,
-            None => {
-                let shards = self.shards.or(shards).unwrap_or(4);
-                let (wallets, merchants) = (self.wallets.unwrap_or(100_000), self.merchants.unwrap_or(9_000));
-                let pays_per_s = self.rate.unwrap_or(1250.0 * f64::from(shards));
-                let traffic = Traffic { pays_per_s, seconds: self.seconds.unwrap_or(10.0), seed: self.seed };
-                traffic.generate(Population { shards, wallets, merchants })?
-            }
-        };
-        let population = workload.population;
-        let agrees = self.shards.is_none_or(|shards| shards == population.shards)
-            && self.wallets.is_none_or(|wallets| wallets == population.wallets)
-            && self.merchants.is_none_or(|merchants| merchants == population.merchants);
-        ensure!(agrees, "--shards, --wallets or --merchants contradicts the workload's genesis.json: leave it out");
-        if let Some(path) = &self.faults {
-            workload.faults = read_faults(path, population.shards)?;
-        }
+        let workload = self.load.workload(shards, self.faults.as_deref())?;
         ensure!(self.gateways == 0 || workload.faults.is_empty(), "a run with --gateways can have no faults");
         Ok(workload)
     }
 
     pub fn standbys_for(&self, workload: &Workload) -> usize {
-        self.standbys + workload.faults.iter().map(|fault| fault.standbys(workload.population.shards)).sum::<usize>()
+        self.standbys + workload.standbys()
     }
 }

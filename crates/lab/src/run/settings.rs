@@ -12,7 +12,11 @@ pub fn tuning(settings: &[String], size: Size, machine: &Machine) -> Result<Tuni
     let mut tuning = Tuning::for_machine(machine, size.shards);
     tuning.validator.snapshot_every_bytes = (machine.disk_bytes / LOG_SHARE_OF_DISK / size.validators() as u64)
         .min(node::ValidatorConfig::default().snapshot_every_bytes);
-    let mut tree = describe(&tuning);
+    changed(&tuning, settings)
+}
+
+pub fn changed(tuning: &Tuning, settings: &[String]) -> Result<Tuning> {
+    let mut tree = describe(tuning);
     for setting in settings {
         set(&mut tree, setting).with_context(|| format!("--set {setting}"))?;
     }

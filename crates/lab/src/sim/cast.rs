@@ -3,7 +3,7 @@
 
 use super::government::Government;
 use chain::Chain;
-use protocol::{Address, Amount, Genesis, Member, Placement, Policy, SecretKey, ShardId, fixtures};
+use protocol::{Address, Amount, Genesis, Member, Placement, SecretKey, ShardId, fixtures};
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ pub fn standby(number: usize) -> (SecretKey, Member) {
 }
 
 impl Cast {
-    pub fn of(shards: usize, Government { standbys, policy, .. }: &Government) -> Rc<Self> {
+    pub fn of(shards: usize, government @ Government { standbys, policy, .. }: &Government) -> Rc<Self> {
         thread_local!(static MADE: RefCell<Vec<Rc<Cast>>> = RefCell::default());
         let fits = |cast: &Rc<Self>| {
             let Genesis { openings, directory, constitution, .. } = &*cast.genesis;
@@ -32,7 +32,7 @@ impl Cast {
         };
         MADE.with_borrow_mut(|made| {
             if !made.iter().any(fits) {
-                made.push(Rc::new(Self::make(shards, *standbys, policy.clone())));
+                made.push(Rc::new(Self::make(shards, government)));
             }
             let cast = made.iter().find(|cast| fits(cast)).expect("it was just made");
             // A ledger leads on to its later versions until it is wanted whole. No seed may see those of the last.
@@ -41,9 +41,12 @@ impl Cast {
         })
     }
 
-    fn make(shards: usize, standbys: usize, policy: Policy) -> Self {
+    fn make(shards: usize, government: &Government) -> Self {
         let account = |number| (fixtures::wallet(number), Amount([10_000, 1_000_000, 300, 0][number as usize % 4]));
-        let accounts: Vec<_> = (0..(ACCOUNTS_PER_SHARD * shards) as u64).map(account).collect();
+        Self::with_accounts(shards, government, (0..(ACCOUNTS_PER_SHARD * shards) as u64).map(account).collect())
+    }
+
+    pub fn with_accounts(shards: usize, government: &Government, accounts: Vec<(SecretKey, Amount)>) -> Self {
         let placement = Placement::even(shards);
         let open = |shard| {
             let all = accounts.iter().map(|(key, balance)| (Address(key.public()), *balance));
@@ -53,8 +56,8 @@ impl Cast {
         };
         let (files, openings): (Vec<_>, Vec<_>) = (0..shards as u16).map(ShardId).map(open).unzip();
         let mut genesis = fixtures::genesis(openings);
-        genesis.constitution.policy = policy;
-        genesis.directory.standbys = (0..standbys).map(|number| standby(number).1).collect();
+        genesis.constitution.policy = government.policy.clone();
+        genesis.directory.standbys = (0..government.standbys).map(|number| standby(number).1).collect();
         let genesis = Arc::new(genesis);
         let chain =
             |(shard, file): (_, Vec<u8>)| Chain::from_genesis(genesis.clone(), shard, &file).expect("it is our own");

@@ -7,9 +7,8 @@ use super::mix::ms;
 use super::network::{Packet, Party};
 use super::world::World;
 use client::{Done, OpId, Operation, Output, Session};
-use fastrand::Rng;
 use protocol::wire::MAX_REQUEST_BYTES;
-use protocol::{Genesis, Now, PublicKey, SignedCommand};
+use protocol::{Genesis, Moment, Now, PublicKey, SignedCommand};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +23,8 @@ pub struct Gate {
     pub session: Session,
     /// Those that are under way.
     pub commands: BTreeMap<OpId, SignedCommand>,
+    /// On the virtual clock: when it has checked all that it was sent.
+    pub busy_until: Moment,
     links: BTreeMap<PublicKey, Link>,
     redial_pauses: BTreeMap<PublicKey, Duration>,
     dials: u64,
@@ -38,11 +39,11 @@ enum Link {
 }
 
 impl Gate {
-    pub fn new(genesis: &Genesis, verifier: Arc<Memo>, rng: &mut Rng) -> Self {
-        let options = client::Options { verify_each: rng.bool(), check_signatures: rng.bool(), ..Default::default() };
+    pub fn new(genesis: &Genesis, verifier: Arc<Memo>, options: client::Options) -> Self {
         Self {
             session: Session::new(genesis, options, verifier),
             commands: BTreeMap::new(),
+            busy_until: Moment(0),
             links: BTreeMap::new(),
             redial_pauses: BTreeMap::new(),
             dials: 0,
@@ -73,7 +74,9 @@ impl World {
                     gate.redial_pauses.remove(&key);
                     gate.session.handle_link_up(key, now);
                 }
+                let checks = self.verifier.checks();
                 gate.session.handle_reply(key, reply, now);
+                self.charge_gate(index, checks);
                 self.set_gate_alarm(index);
             }
             Packet::HangUp(client) if client == current => self.lose_link(index, key),
@@ -119,7 +122,9 @@ impl World {
         if !self.gates[index].alarm.rings(now.moment) {
             return;
         }
+        let checks = self.verifier.checks();
         let outputs = self.gates[index].session.poll(now);
+        self.charge_gate(index, checks);
         if self.gates[index].session.deadline() <= now.moment {
             self.checks.fail("deadlines", format!("gate {index} is due again as soon as it has been polled"));
         }
@@ -142,6 +147,7 @@ impl World {
                     let signed = self.gates[index].commands.remove(&op).expect("an operation ends once");
                     self.hear_of_command(index, signed, answer);
                 }
+                Output::Done(op, done) if self.timed.is_some() => self.time_answer(index, op, done),
                 Output::Done(op, done) => self.hear_answer(index, op, done),
             }
         }

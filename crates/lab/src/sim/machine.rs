@@ -263,13 +263,23 @@ impl World {
     /// The node's loop. A process is polled only when it has input or its deadline has come, so a forgotten deadline
     /// shows.
     pub fn wake_machine(&mut self, index: usize) {
+        let now = self.now();
+        if self.machines[index].alarm.rings(now) {
+            self.run_machine(index);
+        }
+    }
+
+    pub fn run_machine(&mut self, index: usize) {
         let (party, now, machine) = (Party::Machine(index), self.now(), &mut self.machines[index]);
-        let rings = machine.alarm.rings(now);
         let is_blocked = |process: &Process| process.paused || self.mix.syncs_block && process.storage.is_syncing();
-        let Some(process) = machine.process.as_mut().filter(|it| rings && !is_blocked(it)) else { return };
+        let Some(process) = machine.process.as_mut().filter(|it| !is_blocked(it)) else { return };
         if now < process.rests_until {
             return machine.alarm.set(process.rests_until, party, &mut self.agenda);
         }
+        if !self.claim_processor(index) {
+            return;
+        }
+        let process = self.machines[index].process.as_mut().expect("it is running");
         // After a sync the node polls once before it reads its sockets, however long they have waited.
         let mut inputs = std::mem::take(&mut process.inbox);
         let synced: Vec<_> =
@@ -279,18 +289,20 @@ impl World {
         }
         self.take_turn(index, inputs);
         self.begin_batch(index);
+        let busy_until = self.release_processor(index);
 
         let Machine { process: Some(process), alarm, .. } = &mut self.machines[index] else { return };
         let deadline = Moment(process.began.0.saturating_add(process.core.deadline().0));
         if deadline.since(now) > MIN_REST && process.core.can_rest() && !process.storage.is_syncing() {
             process.rests_until = deadline.min(now + MAX_REST);
         }
+        process.rests_until = process.rests_until.max(busy_until);
         alarm.set(deadline.max(now + Duration::from_micros(1)), party, &mut self.agenda);
     }
 
     fn take_turn(&mut self, index: usize, inputs: Vec<Input>) {
         let Some(began) = self.machines[index].process.as_ref().map(|process| process.began) else { return };
-        let (now, had_input) = (self.clocks(index, began), !inputs.is_empty());
+        let (now, had_input, turn) = (self.clocks(index, began), !inputs.is_empty(), self.begin_turn(&inputs));
         let Machine { who, process: Some(process), .. } = &mut self.machines[index] else { return };
         if !had_input && now.moment > Moment(0) && process.core.deadline() > now.moment {
             return;
@@ -300,6 +312,10 @@ impl World {
             process.core.handle(input, now);
         }
         let outputs = process.core.poll(now);
+        if let Some(turn) = turn {
+            self.end_turn(index, turn, &outputs);
+        }
+        let Machine { who, process: Some(process), .. } = &mut self.machines[index] else { return };
         let validator = process.core.validator();
         if who.shard == SPARE && validator.status().standing != ValidatorState::Standby {
             who.shard = validator.chain().shard();

@@ -77,6 +77,36 @@ pub const fn ms(count: u64) -> Duration {
 }
 
 impl Mix {
+    /// Nothing goes wrong, and nothing is drawn.
+    pub fn fair_weather(shards: usize, storm: Duration) -> Self {
+        Self {
+            seed: 0,
+            shards,
+            gates: 1,
+            storm,
+            between_faults: storm,
+            faults: Vec::new(),
+            has_straggler: false,
+            has_reboots: true,
+            has_many_old_disks: false,
+            fatal_milestones: Vec::new(),
+            traitors: Vec::new(),
+            liars_rush: false,
+            lies: vec![None],
+            between_taps: ms(40),
+            largest_burst: 1,
+            one_way: ms(1),
+            disk_sync: ms(1),
+            syncs_block: true,
+            snapshot_time: ms(1),
+            has_crowds: false,
+            wake_up: Duration::from_micros(50),
+            government: Government::idle(),
+            validator: Default::default(),
+            store: Default::default(),
+        }
+    }
+
     pub fn draw(seed: u64) -> Self {
         let mix = Self::ungoverned(seed);
         match Self::chance_of_government(seed) {

@@ -26,6 +26,7 @@ mod service;
 mod storage;
 #[cfg(test)]
 mod tests;
+pub mod timed;
 mod trace;
 mod world;
 

@@ -162,8 +162,13 @@ impl World {
         (calm && truth.last_fast(shard) <= outset).then(|| "has made no certificate of all seven".into())
     }
 
-    /// X6: the validators' own ledgers, added up afresh, hold the supply.
     fn close(&mut self) {
+        self.add_up_the_supply();
+        self.phase = Phase::Over;
+    }
+
+    /// X6: the validators' own ledgers, added up afresh, hold the supply.
+    pub fn add_up_the_supply(&mut self) {
         let newest =
             |shard| self.members(shard).filter_map(|it| it.validator()).max_by_key(|it| it.status().final_height);
         let chains = self.shards().filter_map(newest).map(|validator| validator.chain());
@@ -179,6 +184,5 @@ impl World {
         if held + sent != supply + received {
             self.checks.fail("money", format!("{held} is held, {sent} sent and {received} received, of {supply}"));
         }
-        self.phase = Phase::Over;
     }
 }

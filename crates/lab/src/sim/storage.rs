@@ -11,6 +11,7 @@ use chain::{Chain, Snapshot};
 use fastrand::Rng;
 use node::{Bookmark, LogEnd, Recovered};
 use protocol::{Height, Now, ShardId};
+use std::time::Duration;
 use store::{Chore, ChoreDone, Log, MemoryDisk, SnapshotWriter};
 use validator::{Input, LogRecord, Output, Setup, Validator, WriteId};
 
@@ -170,8 +171,13 @@ impl World {
 
     /// Takes up to the time of so many syncs. Nothing comes of it if the process has ended by then.
     fn after_syncs(&mut self, index: usize, syncs: u32, then: impl FnOnce(&mut Self) + 'static) {
-        let (life, slowness) = (self.machines[index].life, self.storage(index).map_or(1, |storage| storage.slowness));
+        let slowness = self.storage(index).map_or(1, |storage| storage.slowness);
         let delay = span(&mut self.rng, self.mix.disk_sync / 2, self.mix.disk_sync * syncs) * slowness;
+        self.in_this_life(index, delay, then);
+    }
+
+    fn in_this_life(&mut self, index: usize, delay: Duration, then: impl FnOnce(&mut Self) + 'static) {
+        let life = self.machines[index].life;
         self.agenda.after(delay, move |world| {
             if world.machines[index].life == life && world.storage(index).is_some() {
                 then(world);
@@ -183,7 +189,11 @@ impl World {
     pub fn begin_batch(&mut self, index: usize) {
         if let Some(storage) = self.storage(index).filter(|it| it.writing.is_none() && it.waiting.is_some()) {
             storage.writing = storage.waiting.take();
-            self.after_syncs(index, 2, move |world| world.finish_batch(index));
+            let finish = move |world: &mut Self| world.finish_batch(index);
+            match self.exact_sync(index) {
+                Some(delay) => self.in_this_life(index, delay, finish),
+                None => self.after_syncs(index, 2, finish),
+            }
         }
     }
 

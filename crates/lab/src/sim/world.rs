@@ -15,6 +15,7 @@ use super::recovery::Phase;
 use super::riders::Riders;
 use super::rush::Rush;
 use super::service::Service;
+use super::timed::Timed;
 use super::trace::{Detail, Trace};
 use fastrand::Rng;
 use protocol::{Directory, Moment, PublicKey, ShardId, Time};
@@ -49,16 +50,24 @@ pub struct World {
     pub longest_recovery: Duration,
     pub checks: Checks,
     pub trace: Trace,
+    /// On the virtual clock, it takes the place of the storm, the riders and the drawn delays.
+    pub timed: Option<Box<Timed>>,
 }
 
 impl World {
     pub fn new(mix: Mix, detail: Detail) -> Self {
         let cast = Cast::of(mix.shards, &mix.government);
+        Self::with_cast(mix, cast, detail)
+    }
+
+    pub fn with_cast(mix: Mix, cast: Rc<Cast>, detail: Detail) -> Self {
         let (verifier, mut rng) = (Arc::<Memo>::default(), Rng::with_seed(mix.seed));
         let machines = Machine::all(&mix, &cast.genesis);
         let mut holders = BTreeMap::<_, Vec<_>>::new();
         machines.iter().for_each(|machine| holders.entry(machine.who.key).or_default().push(machine.who.machine));
-        let gates = (0..mix.gates).map(|_| Gate::new(&cast.genesis, verifier.clone(), &mut rng)).collect();
+        let mut options =
+            || client::Options { verify_each: rng.bool(), check_signatures: rng.bool(), ..Default::default() };
+        let gates = (0..mix.gates).map(|_| Gate::new(&cast.genesis, verifier.clone(), options())).collect();
         let rushing = machines.iter().filter(|it| mix.liars_rush && it.who.role == Role::Liar);
         Self {
             agenda: Agenda::default(),
@@ -73,6 +82,7 @@ impl World {
             longest_recovery: Duration::ZERO,
             checks: Checks::new(&cast, &machines, verifier.clone()),
             trace: Trace::new(detail, &mix, &machines),
+            timed: None,
             mix,
             cast,
             rng,
@@ -123,7 +133,7 @@ impl World {
         }
     }
 
-    fn step(&mut self, event: Event) {
+    pub fn step(&mut self, event: Event) {
         match event {
             Event::Arrival { from, to, packet } => {
                 self.trace.packet(self.now(), from, to, &packet);
@@ -167,7 +177,10 @@ impl World {
         let (class, packet) = (packet.class(), Box::new(packet));
         self.spring_ambush(from, class);
         self.spring_order_ambush(&packet);
-        let [first, echo] = self.network.arrivals(from, to, class, self.agenda.now(), &mut self.rng);
+        let [first, echo] = match self.timed {
+            Some(_) => [self.exact_arrival(from, to, &packet), None],
+            None => self.network.arrivals(from, to, class, self.agenda.now(), &mut self.rng),
+        };
         if let Some(at) = echo {
             self.agenda.plan(at, Event::Arrival { from, to, packet: packet.clone() });
         }

@@ -2,7 +2,8 @@
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Amount, Bucket};
+use fleet::Derived;
+use protocol::{Amount, Bucket, SecretKey};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -32,6 +33,11 @@ impl Account {
     /// Among the accounts of its kind.
     pub fn number(self) -> u32 {
         self.0 & !Self::MERCHANT
+    }
+
+    pub fn key(self) -> SecretKey {
+        let number = self.number().into();
+        if self.is_merchant() { Derived::Merchant(number) } else { Derived::Wallet(number) }.key()
     }
 
     pub fn opening(self) -> Amount {

@@ -2,6 +2,7 @@
 
 mod account;
 mod faults;
+mod load;
 mod sites;
 mod table;
 #[cfg(test)]
@@ -11,6 +12,7 @@ mod traffic;
 
 pub use account::{Account, MERCHANT_OPENING, Population, WALLET_OPENING};
 pub use faults::{Action, Cue, Disk, Fault, Forgery, Lie, Shards, Targets, read_faults};
+pub use load::Load;
 pub use sites::{Party, Sites};
 pub use trace::{Op, Row, read_trace};
 pub use traffic::Traffic;
@@ -45,6 +47,11 @@ impl Workload {
         let faults = if path.exists() { read_faults(&path, population.shards)? } else { Vec::new() };
         let span_us = rows.last().map_or(0, |row| row.at_us);
         Ok(Self { population, rows, faults, span_us })
+    }
+
+    /// How many its faults may take.
+    pub fn standbys(&self) -> usize {
+        self.faults.iter().map(|fault| fault.standbys(self.population.shards)).sum()
     }
 
     pub fn count(&self, op: Op) -> usize {

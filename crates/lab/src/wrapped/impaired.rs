@@ -171,7 +171,7 @@ impl<C: Core> Core for Impaired<C> {
     }
 }
 
-fn is_fast_receipt(output: &Output) -> bool {
+pub fn is_fast_receipt(output: &Output) -> bool {
     let Output::Reply(_, Reply::Settled { anchor, .. }) = output else { return false };
     anchor.ancestor.is_none() && anchor.certified.certificate.strength() == Some(Strength::Fast)
 }

@@ -8,7 +8,7 @@ mod tests;
 mod wires;
 
 pub use distances::{Distances, access_key_of_site};
-pub use impaired::{Impaired, Impairments};
+pub use impaired::{Impaired, Impairments, is_fast_receipt};
 
 use crate::lie::Liar;
 use crate::workload::{Lie, Sites};

@@ -183,6 +183,9 @@ impl Books {
         let (payer, payee, expiry) = (transfer.payer, transfer.payee, transfer.expiry);
         let verified = signed.clone().verify(self.genesis.network, &*self.verifier);
         verified.map_err(|why| format!("{id:?} is invalid: {why}"))?;
+        // A liar may make up payers. They have nothing.
+        let life = vec![Holding { shard, from: Height(0), balance: Some(Amount::ZERO) }];
+        self.accounts.entry(payer).or_insert(Account { owners: vec![shard], life });
         let (_, before) =
             self.holding(&payer, shard, height).ok_or(format!("{id:?} is from another shard's account"))?;
         ensure(time <= expiry + GRACE, || format!("{id:?} executes after its grace"))?;

@@ -17,7 +17,7 @@ pub mod retirements;
 mod slander;
 mod truth;
 
-pub use truth::Truth;
+pub use truth::{MAX_SHARDS, Truth};
 
 use super::cast::Cast;
 use super::machine::{Machine, Role, Who};
@@ -104,7 +104,7 @@ impl Checks {
         let checkers: Vec<(_, Box<dyn Checker>)> = vec![
             ("agreement", Box::<agreement::AgreementCheck>::default()),
             ("forks", Box::<forks::Forks>::default()),
-            ("money", Box::<money::Money>::default()),
+            ("money", Box::new(money::Money::new(cast.accounts.len()))),
             ("receipts", Box::new(receipts::Receipts)),
             ("reads", Box::<reads::Reads>::default()),
             ("commands", Box::<commands::Commands>::default()),

@@ -6,16 +6,26 @@ use super::{Checker, Seen, Truth, Verdict, ensure};
 use protocol::{Height, ShardId};
 use std::collections::BTreeMap;
 
-#[derive(Default)]
+/// With more accounts than this, only some heights are checked, so that the work for each height stays the same.
+const ACCOUNTS_A_HEIGHT: usize = 64;
+
 pub struct Money {
-    checked: BTreeMap<usize, Height>,
+    every: u64,
+    checked: BTreeMap<usize, u64>,
+}
+
+impl Money {
+    pub fn new(accounts: usize) -> Self {
+        Self { every: accounts.div_ceil(ACCOUNTS_A_HEIGHT).max(1) as u64, checked: BTreeMap::new() }
+    }
 }
 
 impl Checker for Money {
     fn observe(&mut self, seen: Seen, truth: &mut Truth) -> Verdict {
         let (Seen::Started(who, validator) | Seen::Polled { who, validator, .. }) = seen else { return Ok(()) };
         let (chain, height, books) = (validator.chain(), validator.chain().tip().id().height, &truth.books);
-        let is_checked = |it: &mut Self| it.checked.insert(who.machine, height) == Some(height);
+        let step = height.0 / self.every;
+        let is_checked = |it: &mut Self| it.checked.insert(who.machine, step) == Some(step);
         if !chain.has_state() || is_checked(self) && matches!(seen, Seen::Polled { .. }) {
             return Ok(());
         }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use validator::Output;
 
-const MAX_SHARDS: usize = 16;
+pub const MAX_SHARDS: usize = 16;
 
 pub struct Truth {
     pub genesis: Arc<Genesis>,

@@ -92,9 +92,12 @@ fn roll_back_within(world: &mut World, victim: usize, most: usize) {
 
 /// Flips a bit of a page that is in use, or removes a whole file.
 pub fn corrupt(world: &mut World, victim: usize) {
-    if !take_out(world, victim, "its disk is damaged") {
-        return;
+    if take_out(world, victim, "its disk is damaged") {
+        damage(world, victim);
     }
+}
+
+pub fn damage(world: &mut World, victim: usize) {
     let disk = world.machines[victim].disk.clone();
     let Some(name) = world.rng.choice(disk.list().expect("listing never fails")) else { return };
     let file = disk.open(&name).expect("it was listed");

@@ -14,32 +14,7 @@ use std::time::Duration;
 pub const GOV: ShardId = ShardId::GOVERNANCE;
 
 pub fn fair_weather(shards: usize, storm: Duration) -> Mix {
-    Mix {
-        seed: 0,
-        shards,
-        gates: 1,
-        storm,
-        between_faults: storm,
-        faults: Vec::new(),
-        has_straggler: false,
-        has_reboots: true,
-        has_many_old_disks: false,
-        fatal_milestones: Vec::new(),
-        traitors: Vec::new(),
-        liars_rush: false,
-        lies: vec![None],
-        between_taps: ms(40),
-        largest_burst: 1,
-        one_way: ms(1),
-        disk_sync: ms(1),
-        syncs_block: true,
-        snapshot_time: ms(1),
-        has_crowds: false,
-        wake_up: Duration::from_micros(50),
-        government: Government::idle(),
-        validator: Default::default(),
-        store: Default::default(),
-    }
+    Mix::fair_weather(shards, storm)
 }
 
 /// With the default policy at work.

@@ -1,0 +1,205 @@
+//! The workload's rows, each begun on schedule, and how long each waited.
+
+use super::LOAD_BEGINS;
+use super::processors::SIGNATURE_CHECK;
+use crate::report::Wait;
+use crate::sim::checks::Seen;
+use crate::sim::mix::ms;
+use crate::sim::network::Party;
+use crate::sim::riders::{Errand, Wish};
+use crate::sim::world::World;
+use crate::workload::{Account, Op, Row, Workload};
+use client::{Done, OpId, Operation, Payment, ReadToken, Subject};
+use protocol::{Amount, DEFAULT_LIFETIME, Moment, SecretKey, ShardId, Strength, Time, Transfer};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Credits are timed to within this.
+const LOOK_EVERY: Duration = ms(2);
+
+pub struct Taps {
+    rows: Vec<Row>,
+    /// Sorted. An account's place here is its number in the cast.
+    accounts: Vec<Account>,
+    patience: Duration,
+    begun: usize,
+    /// By gate. Each with its row.
+    under_way: BTreeMap<(usize, OpId), (usize, Errand)>,
+    /// By sender, receiver and place in their stream. Each with when its receipt came, and its row.
+    credits_due: BTreeMap<(ShardId, ShardId), BTreeMap<u64, (Moment, usize)>>,
+    pub ended: Vec<Ended>,
+    pub credits: Vec<(Moment, Wait)>,
+}
+
+pub struct Ended {
+    pub op: Op,
+    pub tapped: Moment,
+    pub wait: Wait,
+    pub outcome: &'static str,
+    pub is_fast: bool,
+}
+
+fn named(workload: &Workload) -> Vec<Account> {
+    BTreeSet::from_iter(workload.rows.iter().flat_map(|row| [row.from, row.to])).into_iter().collect()
+}
+
+/// Only those that the workload names exist.
+pub fn accounts(workload: &Workload) -> Vec<(SecretKey, Amount)> {
+    named(workload).into_iter().map(|account| (account.key(), account.opening())).collect()
+}
+
+impl Taps {
+    pub fn new(workload: Workload, patience: Duration) -> Self {
+        let (begun, under_way, credits_due, ended, credits) = Default::default();
+        Self {
+            accounts: named(&workload),
+            rows: workload.rows,
+            patience,
+            begun,
+            under_way,
+            credits_due,
+            ended,
+            credits,
+        }
+    }
+
+    pub fn have_ended(&self) -> bool {
+        self.begun == self.rows.len() && self.under_way.is_empty()
+    }
+
+    pub fn await_credits(&self) -> bool {
+        self.credits_due.values().any(|due| !due.is_empty())
+    }
+
+    /// The taps of the credits that have not landed.
+    pub fn lost_credits(&self) -> impl Iterator<Item = Moment> {
+        self.credits_due.values().flat_map(BTreeMap::values).map(|&(_, row)| self.tapped(row))
+    }
+
+    pub fn stop(&mut self) {
+        self.rows.truncate(self.begun);
+    }
+
+    fn tapped(&self, row: usize) -> Moment {
+        LOAD_BEGINS + Duration::from_micros(self.rows[row].at_us)
+    }
+
+    fn number(&self, account: Account) -> usize {
+        self.accounts.binary_search(&account).expect("the workload names it")
+    }
+}
+
+impl World {
+    pub(super) fn begin_taps(&mut self) {
+        self.agenda.after(ms(500), |world| {
+            for gate in 0..world.gates.len() {
+                for shard in 0..world.mix.shards {
+                    let warm_up = Operation::Read(Subject::Counts(ShardId(shard as u16)), ReadToken::default());
+                    world.operate(gate, warm_up, ms(1500));
+                }
+            }
+        });
+        self.tap_on_schedule();
+        self.keep_timing_credits();
+    }
+
+    fn tap_on_schedule(&mut self) {
+        let now = self.now();
+        while let taps = &mut self.timed().taps
+            && taps.begun < taps.rows.len()
+        {
+            let (row, due) = (taps.begun, taps.tapped(taps.begun));
+            if due > now {
+                return self.agenda.after(due.since(now), Self::tap_on_schedule);
+            }
+            taps.begun += 1;
+            self.begin_row(row);
+        }
+    }
+
+    fn begin_row(&mut self, number: usize) {
+        let taps = &self.timed().taps;
+        let (row, patience) = (taps.rows[number], taps.patience);
+        let (rider, other, signed_at) =
+            (taps.number(row.from), taps.number(row.to), taps.tapped(row.original as usize));
+        let (wish, operation) = if row.op == Op::Read {
+            let (account, token) = (self.cast.address(other), self.riders.tokens[rider].clone());
+            (Wish::Read(account), Operation::Read(Subject::Account(account), token))
+        } else {
+            let transfer = Transfer {
+                network: self.cast.genesis.network,
+                payer: self.cast.address(rider),
+                payee: self.cast.address(other),
+                amount: row.amount,
+                nonce: u128::from(row.original).to_le_bytes(),
+                reference: Default::default(),
+                expiry: Time(self.calendar.0 + signed_at.0) + DEFAULT_LIFETIME,
+            };
+            let signed = transfer.sign(&self.cast.accounts[rider].0);
+            (Wish::Pay(Box::new(signed.clone())), Operation::Pay(signed))
+        };
+        let (errand, gate) = (Errand { rider, wish }, self.rng.usize(..self.gates.len()));
+        self.checks.observe(Seen::Asked(number as u64, &errand));
+        let op = self.operate(gate, operation, patience);
+        self.timed().taps.under_way.insert((gate, op), (number, errand));
+    }
+
+    /// A gateway checks one signature after another, and an answer waits for those before it.
+    pub fn charge_gate(&mut self, gate: usize, checks_before: u64) {
+        let (now, checks) = (self.now(), self.verifier.checks() - checks_before);
+        self.counts().into_iter().for_each(|counts| counts.gateway_checks += checks);
+        let busy_until = &mut self.gates[gate].busy_until;
+        *busy_until = now.max(*busy_until) + SIGNATURE_CHECK * checks as u32;
+    }
+
+    pub fn time_answer(&mut self, gate: usize, op: OpId, done: Done) {
+        let now = self.now().max(self.gates[gate].busy_until);
+        // Otherwise it was a warm-up.
+        let Some((row, errand)) = self.timed().taps.under_way.remove(&(gate, op)) else { return };
+        self.checks.observe(Seen::Answered(row as u64, &errand, &done));
+        let token = &mut self.riders.tokens[errand.rider];
+        let (outcome, receipt) = match &done {
+            Done::Pay(payment) => (payment.word(), payment.receipt()),
+            Done::Read(Ok(read)) => {
+                token.merge(&read.token);
+                ("read", None)
+            }
+            _ => ("unknown", None),
+        };
+        receipt.inspect(|receipt| token.observe_receipt(receipt));
+        if matches!(done, Done::Pay(Payment::Unknown(_)) | Done::Read(Err(_))) {
+            self.trace.answer(now, Party::Gate(gate), &errand, &done);
+        }
+        let fate = receipt.and_then(|it| self.checks.truth.books.fate(&it.transfer.id())).copied();
+        let taps = &mut self.timed().taps;
+        let (op, tapped) = (taps.rows[row].op, taps.tapped(row));
+        if let Some(fate) = fate.filter(|fate| op == Op::Pay && fate.outcome == "paid") {
+            match fate.credit {
+                Some((to, place)) => {
+                    taps.credits_due.entry((fate.position.shard, to)).or_default().insert(place, (now, row));
+                }
+                None => taps.credits.push((tapped, Wait(0))),
+            }
+        }
+        taps.ended.push(Ended {
+            op,
+            tapped,
+            wait: if outcome == "unknown" { Wait::FOR_EVER } else { Wait(now.0 - tapped.0) },
+            outcome,
+            is_fast: receipt.is_some_and(|it| it.anchor.certified.certificate.strength() == Some(Strength::Fast)),
+        });
+    }
+
+    fn keep_timing_credits(&mut self) {
+        let (now, books) = (self.now(), &self.checks.truth.books);
+        let taps = &mut self.timed.as_mut().expect("the run is timed").taps;
+        let landed = taps
+            .credits_due
+            .iter_mut()
+            .flat_map(|(&(from, to), due)| due.extract_if(..books.stream(from, to).landed.len() as u64, |_, _| true));
+        for (_, (receipted, row)) in Vec::from_iter(landed) {
+            taps.credits.push((taps.tapped(row), Wait(now.0.saturating_sub(receipted.0))));
+        }
+        self.agenda.after(LOOK_EVERY, Self::keep_timing_credits);
+    }
+}

@@ -1,0 +1,69 @@
+//! The options that say what load is offered, and how its clients behave.
+
+use super::{Population, Traffic, Workload, read_faults};
+use anyhow::{Result, ensure};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Load {
+    /// Ledger shards, besides governance [default: 4]
+    #[arg(long, value_name = "N", help_heading = "Load")]
+    pub shards: Option<u16>,
+    /// [default: 100000]
+    #[arg(long, value_name = "N", help_heading = "Load")]
+    pub wallets: Option<u32>,
+    /// [default: 9000]
+    #[arg(long, value_name = "N", help_heading = "Load")]
+    pub merchants: Option<u32>,
+    /// Fares a second [default: 1250 for each shard]
+    #[arg(long, value_name = "PER_S", help_heading = "Load", conflicts_with = "workload")]
+    pub rate: Option<f64>,
+    /// For how long load is offered [default: 10]
+    #[arg(long, value_name = "T", help_heading = "Load", conflicts_with = "workload")]
+    pub seconds: Option<f64>,
+    /// Fixes the built-in traffic, which followers are hit, and which bits are flipped
+    #[arg(long, value_name = "S", default_value_t = 1, help_heading = "Load")]
+    pub seed: u64,
+    /// A folder with genesis.json, trace.csv and perhaps faults.csv, in place of the built-in traffic
+    #[arg(long, value_name = "DIR", help_heading = "Load")]
+    pub workload: Option<PathBuf>,
+    /// Verify the certificate for every fare, as separate gates would
+    #[arg(long, help_heading = "Load")]
+    pub verify_each: bool,
+    /// How long a client tries before it calls the outcome unknown
+    #[arg(long, value_name = "MS", default_value_t = 35_000, help_heading = "Load")]
+    pub patience_ms: u64,
+    /// The same, once the shard has turned the fare away as busy
+    #[arg(long, value_name = "MS", default_value_t = 1_000, help_heading = "Load")]
+    pub busy_patience_ms: u64,
+}
+
+impl Load {
+    pub fn patience(&self) -> Duration {
+        Duration::from_millis(self.patience_ms)
+    }
+
+    /// `shards` is that of a network that is already running, and `faults` takes the place of the workload's own.
+    pub fn workload(&self, shards: Option<u16>, faults: Option<&Path>) -> Result<Workload> {
+        let mut workload = match &self.workload {
+            Some(folder) => Workload::read(folder)?,
+            None => {
+                let shards = self.shards.or(shards).unwrap_or(4);
+                let (wallets, merchants) = (self.wallets.unwrap_or(100_000), self.merchants.unwrap_or(9_000));
+                let pays_per_s = self.rate.unwrap_or(1250.0 * f64::from(shards));
+                let traffic = Traffic { pays_per_s, seconds: self.seconds.unwrap_or(10.0), seed: self.seed };
+                traffic.generate(Population { shards, wallets, merchants })?
+            }
+        };
+        let population = workload.population;
+        let agrees = self.shards.is_none_or(|shards| shards == population.shards)
+            && self.wallets.is_none_or(|wallets| wallets == population.wallets)
+            && self.merchants.is_none_or(|merchants| merchants == population.merchants);
+        ensure!(agrees, "--shards, --wallets or --merchants contradicts the workload's genesis.json: leave it out");
+        if let Some(path) = faults {
+            workload.faults = read_faults(path, population.shards)?;
+        }
+        Ok(workload)
+    }
+}
