@@ -1,6 +1,6 @@
 # Needs Linux, the Rust toolchain, a C compiler and make; and for the SDK and the console, Node.js. See README.md.
 
-.PHONY: build console demo test test-web lint model independent campaign long-life soak fuzz fuzz-gateway licences components test-deploy clean
+.PHONY: build console demo test test-web lint lint-rust lint-python model independent campaign long-life soak fuzz fuzz-gateway licences components test-deploy clean
 
 build:
 	cargo build --release --locked
@@ -29,10 +29,23 @@ test-web: console
 	npm test --silent --workspace sdk/typescript
 	CHROMIUM=$$(scripts/chromium.sh) npm test --silent --workspace web
 
-lint: components
+lint: lint-rust lint-python
+
+lint-rust: components
 	python3 -B model/quotations.py
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+# Tests need no types. Scripts in different folders may share a name, so mypy takes one at a time.
+lint-python: target/lint/installed
+	target/lint/bin/ruff check --config ruff.toml
+	target/lint/bin/ruff check --config ruff.toml --show-files | grep '\.py$$' | grep -vE '/(test_[^/]*|[^/]*_test|conftest)\.py$$|^$(CURDIR)/independent/' \
+		| xargs -d '\n' -n 1 target/lint/bin/mypy --config-file .config/mypy.ini --no-error-summary
+
+target/lint/installed: scripts/lint-requirements.txt
+	python3 -m venv target/lint
+	target/lint/bin/pip install --quiet --requirement $<
+	touch $@
 
 # Proves the safety rules with an SMT solver. Needs Python 3 with venv. Every step: make model MODEL=--verbose
 model: target/model/installed
