@@ -79,6 +79,19 @@ mod tests {
     use super::*;
     use protocol::{Hash, ShardId, fixtures};
 
+    /// A new field would void its checksum, and nothing else would show that.
+    #[test]
+    fn the_file_of_a_stored_network_is_read() {
+        const PACKED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../cli/tests/stored/format-4.tar.xz");
+        let (folder, validator) = (tempfile::tempdir().unwrap(), "network/validators/shard-0-seat-1");
+        let mut tar = std::process::Command::new("tar");
+        assert!(tar.args(["-xf", PACKED, validator]).current_dir(&folder).status().unwrap().success());
+
+        let found = read(&folder.path().join(validator));
+
+        assert!(found.committee.is_some() && found.handover.is_some() && !found.validators.is_empty(), "{found:?}");
+    }
+
     #[test]
     fn a_file_with_one_wrong_bit_names_nobody() {
         let (folder, validators) = (tempfile::tempdir().unwrap(), fixtures::committee(ShardId::GOVERNANCE).members);

@@ -23,7 +23,7 @@ const [OLD_AFTER_MS, MOMENT_MS] = [2 * REFRESH_AFTER_MS, 300];
 /** What a false succession or a false copy makes of a true answer. */
 const DOUBTS: Verdict[] = ["UnknownCommittee", "OutsideEpoch", "RetiredKeys"];
 
-const Checkpoint = struct({ introductions: list(Introduction), directory: option(pair(Directory, Reading)) });
+export const Checkpoint = struct({ introductions: list(Introduction), directory: option(pair(Directory, Reading)) });
 
 export interface Clock {
   now: () => number;

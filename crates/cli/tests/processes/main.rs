@@ -30,6 +30,7 @@ mod saved_files;
 mod service;
 mod shards;
 mod shell;
+mod stored;
 mod top_ups;
 mod up;
 mod versions;

@@ -75,9 +75,8 @@ pub struct Answer {
 /// Starts a gateway with those options, and returns a caller that has no bearer token, and has seen nothing.
 pub fn gateway(rig: &Rig, options: &str) -> (Service, Caller) {
     let service = Service::start(rig, &format!("gateway --listen 127.0.0.1:0 {options}"));
-    let url = service.json()["url"].as_str().unwrap().into();
-    let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().into();
-    (service, Caller { url, agent, headers: vec![("Read-Token", "none".into())] })
+    let caller = Caller::of(&service);
+    (service, caller)
 }
 
 pub fn add_token(rig: &Rig, name: &str, scopes: &str) -> String {
@@ -89,6 +88,13 @@ pub fn decode<T: borsh::BorshDeserialize>(json: &Value) -> T {
 }
 
 impl Caller {
+    /// Of a gateway that has just been started with `--json`.
+    pub fn of(gateway: &Service) -> Self {
+        let url = gateway.json()["url"].as_str().unwrap().into();
+        let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().into();
+        Self { url, agent, headers: vec![("Read-Token", "none".into())] }
+    }
+
     pub fn with(&self, header: &'static str, value: impl ToString) -> Self {
         let others = self.headers.iter().filter(|(name, _)| *name != header).cloned();
         Self { headers: others.chain([(header, value.to_string())]).collect(), ..self.clone() }

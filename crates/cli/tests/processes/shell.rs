@@ -2,6 +2,7 @@
 
 use serde_json::Value;
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -9,15 +10,19 @@ use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_ridgeline");
 
-pub struct Shell(TempDir);
+pub struct Shell {
+    folder: TempDir,
+    /// Added to the environment of every command.
+    pub env: Vec<(&'static str, OsString)>,
+}
 
 impl Shell {
     pub fn new() -> Self {
-        Self(TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap())
+        Self { folder: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), env: Vec::new() }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
+        self.folder.path().join(name)
     }
 
     pub fn read(&self, name: &str) -> String {
@@ -31,14 +36,14 @@ impl Shell {
     /// `line` is split at its spaces.
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(BINARY);
-        command.args(line.split_whitespace()).current_dir(&self.0).stdin(Stdio::null());
+        command.args(line.split_whitespace()).current_dir(&self.folder).envs(self.env.clone()).stdin(Stdio::null());
         command.env_remove("RIDGELINE_DIR").env_remove("RIDGELINE_STATE").env_remove("RIDGELINE_ARCHIVE");
         command
     }
 
     /// Runs a command that must exit with `code`, and returns its standard output and its standard error.
     #[track_caller]
-    fn run(&self, line: &str, code: i32) -> [String; 2] {
+    pub fn run(&self, line: &str, code: i32) -> [String; 2] {
         let output = self.command(line).output().unwrap();
         let [out, err] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
         assert_eq!(output.status.code(), Some(code), "ridgeline {line}\n{out}{err}");
@@ -67,9 +72,9 @@ impl Shell {
     /// As [`Self::says`], and no file is made, changed or removed.
     #[track_caller]
     pub fn refuses(&self, line: &str, code: i32, phrase: &str) {
-        let before = contents(self.0.path());
+        let before = contents(self.folder.path());
         self.says(line, code, phrase);
-        assert!(contents(self.0.path()) == before, "ridgeline {line} changed files");
+        assert!(contents(self.folder.path()) == before, "ridgeline {line} changed files");
     }
 }
 

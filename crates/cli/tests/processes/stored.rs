@@ -1,0 +1,191 @@
+//! N4: every build opens the network that an earlier release wrote, and killed with work under way.
+//!
+//! `tests/stored/make.py` says what happened to it. Its clocks stood in 2020, and no bookmark is left. When one of these
+//! tests fails, the build has lost something that users have stored: mend the build, and never the stored network.
+
+use crate::rig::{DEADLINE, eventually};
+use crate::service::{Caller, Service};
+use crate::shell::{Shell, private_host};
+use archive::fixtures::Postgres;
+use serde_json::{Map, Value, json};
+use std::fs;
+use std::process::Command;
+
+const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
+const WAIT_S: u64 = DEADLINE.as_secs();
+
+struct Stored {
+    shell: Shell,
+    /// What the release said before it was killed, and the balances by the script's own count.
+    expected: Value,
+}
+
+impl Stored {
+    fn unpack() -> Self {
+        let mut shell = Shell::new();
+        let succeed = |command: &mut Command| assert!(command.current_dir(STORED).status().unwrap().success());
+        succeed(Command::new("tar").args(["--no-same-owner", "-xf", "format-4.tar.xz", "-C"]).arg(shell.path("")));
+        succeed(Command::new("cc").args(["-shared", "-fPIC", "elsewhere.c", "-o"]).arg(shell.path("elsewhere.so")));
+        shell.env = vec![
+            ("LD_PRELOAD", shell.path("elsewhere.so").into()),
+            ("STORED_HOST", private_host().into()),
+            (node::MEMORY_VARIABLE, shell.path("bookmarks").into()),
+        ];
+        Self { expected: serde_json::from_str(&shell.read("expected.json")).unwrap(), shell }
+    }
+
+    fn each(&self, name: &str) -> &Map<String, Value> {
+        self.expected[name].as_object().filter(|it| !it.is_empty()).unwrap()
+    }
+
+    fn text(&self, name: &str) -> &str {
+        self.expected[name].as_str().unwrap()
+    }
+
+    /// The file of the fare that was sent while its shard had no quorum.
+    fn unsettled(&self) -> String {
+        let file = fs::read_dir(self.shell.path("network/client/unsettled")).unwrap().next().unwrap();
+        file.unwrap().file_name().into_string().unwrap()
+    }
+
+    fn start(&self, line: &str) -> Service {
+        Service::spawn(self.shell.command(line).arg("--json"))
+    }
+
+    /// Every validator that still has its key. No operator says a word.
+    fn start_validators(&self) -> Vec<Service> {
+        let folders = fs::read_dir(self.shell.path("network/validators")).unwrap().map(|it| it.unwrap().path());
+        let keyed = folders.filter(|folder| folder.join(node::KEY_FILE).exists());
+        keyed.map(|folder| Service::spawn(self.shell.command("node").arg(folder))).collect()
+    }
+
+    fn let_the_orders_finish(&self) {
+        let (shell, mut status) = (&self.shell, Value::Null);
+        assert_eq!(self.expected["orders"].as_array().unwrap().len(), 3);
+        eventually("the orders are done, and every shard is whole", || {
+            status = serde_json::from_slice(&shell.command("status --json").output().unwrap().stdout).unwrap();
+            println!("{}", status["governance"]["orders"]);
+            status["governance"]["orders"] == json!([])
+                && status["shards"].as_array().unwrap().iter().all(|shard| shard["ready"] == 7)
+        });
+
+        // Done, and not called off.
+        let of = |shard: usize| &status["shards"][1 + shard];
+        let seat = |shard, seat: usize| of(shard)["members"][seat]["folder"].as_str().unwrap();
+        assert_eq!([0, 1, 2].map(|shard| of(shard)["buckets"].clone()), [1310, 10705, 4369]);
+        assert!(seat(1, 3).ends_with("standby-1"), "{}", of(1));
+        assert!((4..7).all(|lost| seat(2, lost).contains("standby")), "{}", of(2));
+    }
+
+    fn read_the_balances(&self) {
+        let gateway = self.start("gateway --listen 127.0.0.1:0");
+        let caller = Caller::of(&gateway).with("Read-Token", self.shell.read("sdk/read-token"));
+        let balance = |token: &str, account: &str| {
+            caller.bearing(&self.shell.read(token)).get_patiently(&format!("/v1/accounts/{account}/balance"))
+        };
+        for (account, due) in self.each("balances") {
+            assert_eq!(balance("books.token", account).json["balance"], due.to_string(), "{account}");
+        }
+        assert_eq!(balance("gate.token", self.text("alice")).status, 403);
+    }
+
+    /// It must have what the release put in it, and go on from there without a gap.
+    fn read_the_archive(&self, database: &str, new_fare: &Value) {
+        let ask = |line: &str, code| self.shell.json(&format!("{line} --database {database} --timeout {WAIT_S}"), code);
+        assert_eq!(ask(&format!("lookup {}", new_fare["id"].as_str().unwrap()), 0)["amount"], new_fare["amount"]);
+        assert_keeps(&ask("history m0 --limit 100", 0)["items"], &self.expected["history"]["items"]);
+
+        let line = format!("statement m0 {} --database {database} --timeout {WAIT_S}", self.text("day"));
+        let [statement, _] = self.shell.run(&line, 0);
+        // The last line said `so far`, and the day has closed since.
+        let but_the_last = |text: &str| text.lines().rev().skip(1).map(String::from).collect::<Vec<_>>();
+        assert_eq!(but_the_last(&statement), but_the_last(self.text("statement")));
+
+        for (name, said) in self.each("receipts") {
+            assert_keeps(&ask(&format!("verify receipts/{name}.json --online"), exit_code(said)), said);
+            let again = ask(&format!("pay --resend transfers/{name}.json"), exit_code(said));
+            assert_eq!((&again["id"], &again["height"]), (&said["id"], &said["height"]));
+        }
+    }
+}
+
+fn exit_code(receipt: &Value) -> i32 {
+    if receipt["outcome"] == "declined" { 3 } else { 0 }
+}
+
+/// A later build may say more than the release did, but nothing else.
+#[track_caller]
+fn assert_keeps(now: &Value, then: &Value) {
+    match (now, then) {
+        (Value::Object(_), Value::Object(then)) => then.iter().for_each(|(name, then)| assert_keeps(&now[name], then)),
+        (Value::Array(now), Value::Array(then)) if now.len() == then.len() => {
+            now.iter().zip(then).for_each(|(now, then)| assert_keeps(now, then))
+        }
+        _ => assert_eq!(now, then),
+    }
+}
+
+#[test]
+fn it_finishes_its_orders_takes_fares_and_has_all_its_money_and_history() {
+    let (stored, postgres) = (Stored::unpack(), Postgres::start());
+    let shell = &stored.shell;
+    postgres.execute(&shell.read("postgres.sql"));
+    let _validators = stored.start_validators();
+    let _archives = [
+        stored.start("archive --sign-after 1"),
+        stored.start(&format!("archive --sign-after 1 --key postgres.key --database {}", postgres.url())),
+    ];
+
+    stored.let_the_orders_finish();
+    stored.read_the_balances();
+
+    // The wallets are in all three shards.
+    let pay = |from: &str, to| shell.json(&format!("pay --from {from} --to {to} --amount 7 --timeout {WAIT_S}"), 0);
+    (0..24).for_each(|wallet| drop(pay(&format!("w{wallet}"), stored.text("alice"))));
+    let fare = pay("alice.key", "m1");
+    assert_eq!(shell.json(&format!("balance {} --timeout {WAIT_S}", stored.text("alice")), 0)["balance"], 900 + 23 * 7);
+    assert_eq!(shell.json(&format!("audit --timeout {WAIT_S}"), 0)["outcome"], "balanced");
+    shell.events(&format!("admin set-policy step_bytes=400000 --timeout {WAIT_S}"), 0);
+
+    stored.read_the_archive("network/archive.sqlite", &fare);
+    stored.read_the_archive(&postgres.url(), &fare);
+    let resend = format!("pay --resend network/client/unsettled/{} --timeout {WAIT_S}", stored.unsettled());
+    assert_eq!(shell.json(&resend, 0)["amount"], 5);
+}
+
+/// One at a time, since in a running shard the peers would make up for a file that is no longer read.
+#[test]
+fn each_disk_and_the_backup_yield_the_height_that_they_did() {
+    let stored = Stored::unpack();
+    for (name, height) in stored.each("heights") {
+        let copy = stored.shell.json(&format!("backup network/validators/{name} backups/new-{name}"), 0);
+        assert_eq!(&copy["height"], height, "{name}");
+    }
+
+    let manifest: Value = serde_json::from_str(&stored.shell.read("backups/shard-1-seat-0/backup.json")).unwrap();
+    fs::remove_dir_all(stored.shell.path("network/validators/shard-1-seat-0/data")).unwrap();
+    let restored = stored.shell.json("restore backups/shard-1-seat-0 network/validators/shard-1-seat-0", 0);
+    assert_eq!(restored["height"], manifest["height"]);
+}
+
+#[test]
+fn its_receipts_verify_from_the_genesis_alone() {
+    let stored = Stored::unpack();
+    fs::create_dir(stored.shell.path("stranger")).unwrap();
+    fs::copy(stored.shell.path("network/genesis.json"), stored.shell.path("stranger/genesis.json")).unwrap();
+    for (name, said) in stored.each("receipts") {
+        let verify = format!("verify receipts/{name}.json --dir stranger --state state-{name}");
+        assert_keeps(&stored.shell.json(&verify, exit_code(said)), said);
+    }
+}
+
+#[test]
+fn its_client_remembers_which_keys_have_left_and_what_it_has_ordered() {
+    let stored = Stored::unpack();
+    let shell = &stored.shell;
+
+    assert_eq!(shell.json("verify receipts/old-keys.json", 6)["outcome"], "unknown");
+    assert_eq!(shell.json("verify receipts/new-keys.json", 0)["outcome"], "paid");
+    shell.says(&format!("pay --from {} --to m1 --amount 5", stored.text("stranded")), 1, &stored.unsettled());
+    shell.says("admin show drain.json", 0, "shard 1");
+}
