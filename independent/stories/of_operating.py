@@ -160,7 +160,7 @@ def third_seat(network):
     broken = {"P4 a third seat changes unheard": [code] * (code == 0 or network.seats("0")[2] is not old[2])}
     if code not in (0, 6):
         raise Unfit(f"the third replacement exits with {code}")
-    until("governance goes on without it", lambda: network.run("admin go-on-without 1")[0] == 0)
+    until("governance goes on without it", lambda: network.run("admin go-on-without 1 --vouch")[0] == 0)
     broken["P48 the order does not go on"] = [2] * (not wait_for(lambda: network.seats("0")[2] is not old[2], 90))
     for validator in down:
         validator.start()

@@ -168,7 +168,7 @@ def stand_still(network, shards):
     network.load()
     seats = network.seats("0")
     kill_at_once(seats)
-    until("governance goes on without it", lambda: network.run("admin go-on-without 0")[0] == 0)
+    until("governance goes on without it", lambda: network.run("admin go-on-without 0 --vouch")[0] == 0)
     for seat in range(7):
         until("a seat of governance is replaced", lambda: network.run(f"admin replace gov/{seat}")[0] == 0)
     old = [it for name, it in network.validators.items() if name.startswith("shard-gov")]

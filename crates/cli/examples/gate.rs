@@ -10,7 +10,7 @@
 //! ```text
 //! unsettled/CARD        the card's signed fare, from before it is sent until it is settled
 //! owed/CARD-PRICE-ID    a paid fare, until the barrier has opened for it
-//! receipts/ID           every receipt
+//! receipts/ID           every receipt, as `ridgeline verify` and the SDK read it
 //! directory             who sits where, as governance last proved it, so that the gate can start while that is down
 //! ```
 //!
@@ -84,7 +84,7 @@ fn main() -> Result<()> {
     let Ok([url, genesis, state, merchant]) = <[String; 4]>::try_from(Vec::from_iter(std::env::args().skip(1))) else {
         bail!("usage: gate GATEWAY_URL GENESIS_FILE STATE_FOLDER MERCHANT_ADDRESS");
     };
-    let genesis: Genesis = serde_json::from_slice(&fs::read(genesis)?)?;
+    let genesis: Genesis = serde_json::from_str(&input::read_text(genesis)?)?;
     let limit = Some(Duration::from_millis(2 * WAIT_MS));
     let directory_file = Path::new(&state).join("directory");
     let mut gate = Gate {
@@ -223,7 +223,8 @@ impl Gate {
         });
         let Ok(receipt) = verified.inspect_err(|why| complain(file, fare, why)) else { return Ok(None) };
         if let Some(receipt) = &receipt {
-            save(&self.receipts.join(id.to_string()), &codec::encode(&**receipt))?;
+            let file = serde_json::to_vec_pretty(&client::SavedReceipt::new(receipt, &self.committees))?;
+            save(&self.receipts.join(id.to_string()), &file)?;
         }
         // A tap or the operator may have settled it while the answer was on its way.
         if load(file).ok().as_ref() != Some(fare) {

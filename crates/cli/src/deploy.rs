@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use fleet::deploy::{self, Crowding, Introduced, Part, Topology};
 use fleet::{Accounts, Network};
-use protocol::{FAULTS, PublicKey, ShardId};
+use protocol::{FAULTS, PublicKey};
 use serde_json::json;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -172,11 +172,11 @@ fn describe(network: &Network, next: &str, terminal: &Terminal) {
     if genesis.derived_keys {
         terminal.warn(DEMO_KEYS);
     }
-    let (fingerprint, supply) = (genesis.origin(ShardId::GOVERNANCE).hash, genesis.supply());
+    let (fingerprint, supply) = (gateway::genesis_hash(genesis), genesis.supply());
     terminal.result(
-        json!({ "network": genesis.network, "fingerprint": fingerprint, "supply": supply }),
+        json!({ "network": genesis.network, "genesis": fingerprint, "fingerprint": fingerprint, "supply": supply }),
         format!(
-            "Network {}\n  supply       {}\n  fingerprint  {fingerprint}\n{next}",
+            "Network {}\n  supply       {}\n  fingerprint  {fingerprint}  (the genesis hash, which clients pin)\n{next}",
             genesis.network,
             grouped(supply.0)
         ),

@@ -28,6 +28,7 @@ mod status;
 mod terminal;
 mod token;
 mod up;
+mod verify;
 mod vouch;
 
 use clap::{Parser, Subcommand};
@@ -85,7 +86,7 @@ enum Command {
     Address(keys::AddressArgs),
     Pay(pay::Args),
     Balance(balance::Args),
-    Verify(receipt::Args),
+    Verify(verify::Args),
     Status(status::Args),
     Audit(audit::Args),
     Admin(Box<admin::Args>),
@@ -137,7 +138,7 @@ fn main() -> ExitCode {
         Command::Address(args) => keys::show(args, &terminal),
         Command::Pay(args) => pay::run(args, &terminal),
         Command::Balance(args) => balance::run(args, &terminal),
-        Command::Verify(args) => receipt::run(args, &terminal),
+        Command::Verify(args) => verify::run(args, &terminal),
         Command::Status(args) => status::run(args, &terminal),
         Command::Audit(args) => audit::run(args, &terminal),
         Command::Admin(args) => admin::run(*args, &terminal),

@@ -135,6 +135,17 @@ impl SavedReceipt {
         Self { version: RECEIPT_LAYOUT, summary: Summary::of(receipt), proof, needs_epoch }
     }
 
+    /// From a receipt's bare bytes, which carry no introductions. If `committees` ends before its keys, it says so and is
+    /// not taken for a forgery.
+    pub fn of_bare(receipt: Receipt, committees: &Committees) -> Self {
+        let header = &receipt.anchor.certified.header;
+        let latest = committees.lineage(header.shard).map(|lineage| lineage.latest());
+        let is_later = latest.is_none_or(|latest| latest.epoch < header.epoch && latest.signers() != header.signers);
+        let (summary, needs_epoch) = (Summary::of(&receipt), is_later.then_some(header.epoch));
+        let proof = BASE64.encode(codec::encode(&ReceiptProof { receipt, introductions: Vec::new() }));
+        Self { version: RECEIPT_LAYOUT, summary, proof, needs_epoch }
+    }
+
     /// Checks the proof, and that the summary says exactly what is proven.
     pub fn verify(&self, genesis: &Genesis) -> Result<Verified<Receipt>, BadReceipt> {
         self.verify_knowing(genesis.network, &mut Committees::new(genesis))

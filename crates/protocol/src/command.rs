@@ -193,7 +193,11 @@ impl fmt::Display for Action {
             Self::RemoveArchive { key } => {
                 write!(f, "keep no more blocks for the archive {key}. What it lacks may be lost to it for good")
             }
-            Self::GoOnWithout { shard } => write!(f, "let keys leave without waiting for {shard:?} to hear of it"),
+            Self::GoOnWithout { shard } => write!(
+                f,
+                "let keys leave without waiting for {shard:?} to hear of it. By signing I vouch that it is out of touch, \
+                 and that the keys that leave will be destroyed before it is back. If that is not so, they can make money"
+            ),
             Self::Abandon { shard } => {
                 write!(f, "retire {shard:?} for good, and give up those of its blocks that the archives lack")
             }

@@ -7,7 +7,7 @@
 //
 //     unsettled/CARD        the card's signed fare, from before it is sent until it is settled
 //     owed/CARD-PRICE-ID    a paid fare, until the barrier has opened for it
-//     receipts/ID           every receipt
+//     receipts/ID           every receipt, as `ridgeline verify` and `client.verify` read it
 //     checkpoint            who sits where, so that the gate can start while governance is down
 //
 // RIDGELINE_TRUSTED_GATEWAY is the URL of a gateway whose "never executed" settles a fare. By default there is none.
@@ -23,7 +23,6 @@ import {
   expiryOf,
   genesisFromJson,
   isPastGrace,
-  Receipt,
   SignedTransfer,
   type Signer,
   transferId,
@@ -133,7 +132,7 @@ async function settle(file: string, fare: SignedTransfer, isOurs = () => true): 
     console.error(`${file} is unsettled (id ${id}, expiry ${expiryOf(fare.transfer)}): ${payment.detail}`);
     return null;
   }
-  if ("receipt" in payment) save(join(receipts, id), encode(Receipt, payment.receipt));
+  if ("receipt" in payment) save(join(receipts, id), client.save(payment.receipt));
   // A tap or the operator may have settled it while the answer was on its way.
   if (!isOurs() || read(file)?.signature !== fare.signature) return null;
   if (payment.outcome === "paid") {
@@ -180,7 +179,7 @@ function say(line: string): Promise<void> {
 }
 
 /** Whole or not at all, and safe from a power cut when it returns. */
-function save(file: string, bytes: Uint8Array): void {
+function save(file: string, bytes: Uint8Array | string): void {
   fs.writeFileSync(`${file}.new`, bytes, { flush: true });
   fs.renameSync(`${file}.new`, file);
   sync(dirname(file));

@@ -2,12 +2,13 @@
 
 import { type Address, parseAddress } from "./account.js";
 import { type Balance, BalanceRead } from "./balance.js";
-import { decode, encode, type Hex } from "./borsh.js";
+import { encode, type Hex } from "./borsh.js";
 import type { Directory } from "./directory.js";
 import { ensure, Invalid, type Reason, Unknown, type Verdict } from "./errors.js";
 import { type Gateway, type GatewayOptions, Gateways, type Patience } from "./gateway.js";
 import { type Genesis, genesisFromBytes, genesisHash } from "./genesis.js";
-import { Receipt } from "./receipt.js";
+import type { Receipt } from "./receipt.js";
+import { parseReceipt } from "./saved.js";
 import { ReadToken } from "./token.js";
 import {
   expiryOf,
@@ -130,13 +131,18 @@ export class Client {
     return this.#persist(patience, (gateway) => read.attempt(gateway));
   }
 
+  /** The text of a file that `verify` and `ridgeline verify` read, for a receipt that this client has returned. */
+  save(receipt: Receipt): string {
+    return this.#trust.save(receipt);
+  }
+
   /**
-   * A receipt from anywhere, as bytes. Throws `Invalid` if it is forged. Throws `Unknown` if governance cannot be heard,
+   * A receipt file from anywhere. Throws `Invalid` if it is forged. Throws `Unknown` if governance cannot be heard,
    * if it names a later committee than any gateway knows, or if its keys have retired and no archive ties it to its
    * shard's history. See for yourself what it proves, and of which transfer.
    */
-  async verify(receipt: Uint8Array, patience: Patience = {}): Promise<Receipt> {
-    const decoded = decode(Receipt, receipt);
+  async verify(file: Uint8Array | string, patience: Patience = {}): Promise<Receipt> {
+    const decoded = parseReceipt(file).receipt;
     await this.#gateways.persist(patience, (gateway) => this.#trust.hearGovernance(gateway));
     await this.#gateways.persist(patience, (gateway) =>
       this.#trust.requireSigners(decoded.anchor.certified.header, gateway),

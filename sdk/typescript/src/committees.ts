@@ -64,6 +64,13 @@ export class Committees {
     return [...this.#lineages.values()].flat().flatMap(({ introduction }) => introduction ?? []);
   }
 
+  /** The introductions that lead from the genesis to the shard's keys of `epoch`, each with the epoch that it begins. */
+  pathTo(shard: number, epoch: bigint): { epoch: bigint; introduction: Introduction }[] {
+    return (this.#lineages.get(shard) ?? []).flatMap(({ committee, introduction }) =>
+      introduction && committee.epoch <= epoch ? [{ epoch: committee.epoch, introduction }] : [],
+    );
+  }
+
   /** Whether the shard's lineage leads to the keys of `known`. */
   reaches(known: Committee): boolean {
     const then = this.#termAt(known.scope.shard, known.epoch);

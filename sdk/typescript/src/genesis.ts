@@ -37,7 +37,7 @@ function ensureVersion(version: unknown): void {
   ensure(version === VERSION, "Malformed", `the genesis has format version ${version}, and this SDK reads ${VERSION}`);
 }
 
-/** What pins a genesis. `ridgeline gateway` prints it when it starts. */
+/** What pins a genesis. `ridgeline deploy` and `ridgeline gateway` print it. */
 export function genesisHash(bytes: Uint8Array): Hex {
   return bytesToHex(sha256(bytes));
 }
@@ -71,7 +71,7 @@ interface GenesisFile {
 /** From the text of a network's `genesis.json`, which the caller trusts. */
 export function genesisFromJson(text: string): Genesis {
   const damaged = "this is not a network's genesis.json, or it is damaged";
-  const file: GenesisFile = parsing(damaged, () => ({ ...JSON.parse(text) }));
+  const file: GenesisFile = parsing(damaged, () => ({ ...JSON.parse(text.trim()) }));
   ensureVersion(file.version);
   return parsing(damaged, () => ({
     network: decode(Network, encode(Network, file.network)),

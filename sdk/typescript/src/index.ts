@@ -13,6 +13,7 @@ export { type Genesis, genesisFromBytes, genesisFromJson, genesisHash } from "./
 export { Proof } from "./hash.js";
 export { Reading, verifyReading } from "./reading.js";
 export { anchoredHeader, Receipt, verifyInHistory, verifyReceipt } from "./receipt.js";
+export { formatReceipt, parseReceipt, type SavedReceipt } from "./saved.js";
 export { ReadToken } from "./token.js";
 export {
   expiryOf,

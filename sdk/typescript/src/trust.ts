@@ -14,6 +14,7 @@ import type { Genesis } from "./genesis.js";
 import { Proof } from "./hash.js";
 import { Reading, verifyReading } from "./reading.js";
 import { anchoredHeader, Receipt, verifyInHistory, verifyReceipt } from "./receipt.js";
+import { formatReceipt } from "./saved.js";
 import { millisOf } from "./transfer.js";
 
 /** A client that is in use asks governance this often even without news, which a thief would hide. */
@@ -153,6 +154,10 @@ export class Trust {
         "it is of an epoch whose keys have left, and its committee is not the known one",
       );
     }
+  }
+
+  save(receipt: Receipt): string {
+    return formatReceipt(receipt, this.#committees);
   }
 
   verifyReceipt(receipt: Receipt): void {

@@ -156,7 +156,7 @@ test("a rider pays once, through unknown outcomes and restarts", async (context)
 
   const committees = new sdk.Committees(client.genesis.directory.committees);
   for (const name of readdirSync(join(network.folder, "gate/receipts"))) {
-    const receipt = sdk.decode(sdk.Receipt, readFileSync(join(network.folder, "gate/receipts", name)));
+    const { receipt } = sdk.parseReceipt(readFileSync(join(network.folder, "gate/receipts", name)));
     sdk.verifyReceipt(receipt, client.genesis.network, committees);
     client.readToken.observeReceipt(receipt);
   }

@@ -1,6 +1,8 @@
 // The SDK against real validators and a real gateway, while the network changes under it.
 
 import assert from "node:assert/strict";
+import { copyFileSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { bucketOf } from "../src/account.js";
 import { routeOf } from "../src/directory.js";
@@ -77,6 +79,28 @@ test("each outcome is told apart, and a resend gets the same settlement", async 
   await assert.rejects(stranger.balance(to, PATIENT), { reason: "unauthorized" });
 });
 
+test("the command line and the SDK write the same receipt file, and read each other's", async () => {
+  const file = (name: string) => join(network.folder, name);
+  // It is declined, and its amount does not fit a double.
+  await network
+    .run('pay --from w999 --to m0 --amount 18446744073709551615 --reference "é":1 --receipt cli.json')
+    .catch(String);
+  const text = readFileSync(file("cli.json"), "utf8");
+  const receipt = await client.verify(readFileSync(file("cli.json")), PATIENT);
+  assert.equal(client.save(receipt), text);
+  assert.deepEqual(await client.verify(`\ufeff${text.replaceAll("\n", "\r\n")}`, PATIENT), receipt);
+  for (const altered of [text.replace("551615", "551614"), text.replace('"outcome"', '"outcome": "paid", "outcome"')]) {
+    await assert.rejects(client.verify(altered, PATIENT), /altered/);
+  }
+  await assert.rejects(client.verify(network.genesisJson, PATIENT), /not a receipt file/);
+
+  const paid = await pay(Wallet.demo(GENESIS, "wallet", 998), receipt.transfer.payee, 5n);
+  for (const saved of [client.save(paid), encode(Receipt, paid)]) {
+    writeFileSync(file("sdk.json"), saved);
+    assert.equal((await network.run<{ id: string }>("verify sdk.json")).id, paid.settlement.id);
+  }
+});
+
 test("whoever holds the token sees the credit on the other shard at once", async () => {
   const fresh = new Wallet(Wallet.newSeed()).address;
   assert.equal(await balance(fresh), 0n);
@@ -140,4 +164,16 @@ test("fares and balances stay exact while a seat changes hands, a shard is found
   assert.notEqual(reading.at.header.shard, 0);
   assert.equal(early.anchor.certified.header.shard, 0);
   for (const old of [early, byOldKeys]) assert.deepEqual(await client.verify(encode(Receipt, old), PATIENT), old);
+
+  // Shard 2 was founded by a warrant. A file carries that, and bare bytes need the network or a checkpoint.
+  const late = await pay(riders[1] as Wallet, merchant, 1n);
+  const stranger = join(network.folder, "stranger");
+  mkdirSync(stranger);
+  for (const name of ["genesis.json", "access.key"])
+    copyFileSync(join(network.folder, "network", name), join(stranger, name));
+  writeFileSync(join(stranger, "late.json"), client.save(late));
+  writeFileSync(join(stranger, "late.bin"), encode(Receipt, late));
+  await network.run("verify stranger/late.json --dir stranger --offline");
+  await assert.rejects(network.run("verify stranger/late.bin --dir stranger --offline"), { code: 6 });
+  await network.run("verify stranger/late.bin --dir stranger --online --timeout 100");
 });

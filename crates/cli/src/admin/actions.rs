@@ -64,7 +64,7 @@ pub enum Wish {
     /// Replace validators, and rescue or retire shards, without waiting for a shard that is out of touch, until it is back
     ///
     /// No key leaves, by a replacement, a rescue or a retirement, until every shard has heard that it must not count that key.
-    /// The keys that have left could otherwise make money through that shard. This takes that risk.
+    /// The keys that have left could otherwise make money through that shard. This takes that risk, so it needs --vouch.
     /// Destroy those keys before the shard comes back.
     GoOnWithout {
         /// Its number

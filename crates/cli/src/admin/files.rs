@@ -22,7 +22,7 @@ pub struct SignArgs {
     /// An operator's key file; may be repeated
     #[arg(long = "key", value_name = "FILE", required = true)]
     keys: Vec<PathBuf>,
-    /// Needed for a rescue: you vouch for what its sentence says
+    /// Needed for a rescue, and for go-on-without: you vouch for what its sentence says
     #[arg(long)]
     vouch: bool,
 }
@@ -65,10 +65,10 @@ pub fn show(args: &ShowArgs, terminal: &Terminal) -> Result<Code> {
     Ok(present(&read(std::slice::from_ref(&args.file))?, &args.file, terminal))
 }
 
-/// G5: nobody signs a rescue in passing.
+/// G5: nobody signs in passing what rests on their word.
 pub fn sign_with(signed: &mut SignedCommand, keys: &[SecretKey], vouches: bool) -> Result<()> {
     let action = &signed.command.action;
-    let needs_vouching = matches!(action, Action::Rescue { .. }) && !keys.is_empty();
+    let needs_vouching = matches!(action, Action::Rescue { .. } | Action::GoOnWithout { .. }) && !keys.is_empty();
     ensure!(
         vouches || !needs_vouching,
         "nothing was signed. It says: {action}.\nIf you do vouch for that, add --vouch"

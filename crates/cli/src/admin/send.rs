@@ -39,7 +39,7 @@ pub struct How {
     /// Return once it is decided, without following the work
     #[arg(long)]
     no_wait: bool,
-    /// Needed to sign a rescue: you vouch for what its sentence says
+    /// Needed to sign a rescue, or go-on-without: you vouch for what its sentence says
     #[arg(long)]
     vouch: bool,
 }

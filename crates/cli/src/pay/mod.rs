@@ -38,8 +38,9 @@ Exit codes: 0 paid, 3 declined, 4 expired, 5 invalid, 6 unknown, 9 never execute
 /// transfer again with --resend, which can never pay twice. A shard forgets a transfer a minute after its expiry, so
 /// --resend also asks the archive, if there is one.
 ///
-/// An order is its payer, payee, amount and reference, and is paid once, however often it is run. To pay the same
-/// again, give it a --reference of its own.
+/// An order is its payer, payee, amount and reference, and is paid once from one --state folder, however often it is
+/// run. Only that folder remembers it: from another folder or machine it is paid again, so take its saved transfer there and
+/// use --resend. To pay the same again, give it a --reference of its own.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {

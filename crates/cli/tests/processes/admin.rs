@@ -211,8 +211,8 @@ fn old_receipts_outlast_all_seven_seats_and_the_old_keys_prove_nothing_new() {
     rig.replace_client();
     books.pay_until_all_seven_sign(&rig);
     rig.shell.says("status --shard 0 --wait 100", 0, "north");
-    assert_eq!(rig.shell.json("verify old.json --dir elsewhere", 0)["outcome"], "paid");
-    rig.shell.says("verify old.json", 6, "Check it with --online");
+    assert_eq!(rig.shell.json("verify old.json --dir elsewhere --offline", 0)["outcome"], "paid");
+    rig.shell.says("verify old.json --offline", 6, "Check it with --online");
     let committees = rig.block_on(rig.client.committees()).unwrap();
     assert!(Receipt::clone(&old).verify(&committees, &Zip215).is_ok());
 
@@ -327,7 +327,8 @@ fn a_rescue_that_waits_for_another_shard_says_so_and_does_not_succeed() {
     eventually("the dry run warns", || shows(&format!("{rescue} --dry-run"), "shard 1 is not seen to run"));
     rig.shell.says(&format!("{rescue} --vouch --timeout 10"), 6, "unknown");
     eventually("status names the shard", || shows("status", "waiting for shard 1 to hear of the halt"));
-    admin(&rig, "go-on-without 1");
+    rig.shell.says("admin go-on-without 1", 1, "add --vouch");
+    admin(&rig, "go-on-without 1 --vouch");
     eventually("it is rescued", || {
         let state = rig.block_on(rig.client.governance(DEADLINE)).unwrap().state;
         state.rescues().is_empty() && state.totals().seats_replaced == 3

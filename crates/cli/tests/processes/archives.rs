@@ -318,7 +318,7 @@ fn an_archive_goes_on_from_a_gap_that_holds_a_rescue() {
         });
         let later = rig.pay(&rig.fares(1))[0].receipt().unwrap().settlement.id;
         rig.shell.json(&format!("lookup {later} --receipt {later}.json --timeout 100"), 0);
-        rig.shell.json(&format!("verify {later}.json"), 0);
+        rig.shell.json(&format!("verify {later}.json --offline"), 0);
         archive.stop();
     }
 }

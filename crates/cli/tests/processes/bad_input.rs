@@ -35,6 +35,7 @@ fn bad_payments_are_refused_before_anything_is_saved_or_sent() {
         shell.refuses(&format!("pay --from w0 --to m0 --amount {amount}"), 2, "whole number");
     }
     shell.refuses(&format!("pay --from w0 --to m0 --amount 1 --reference {}", "x".repeat(33)), 2, "at most 32 bytes");
+    shell.says("pay --help", 0, "paid once from one --state folder");
     shell.refuses("pay --from w0 --to m0", 2, "--amount");
     shell.refuses("pay --from missing.key --to m0 --amount 1", 1, "missing.key");
     shell.refuses(&format!("pay --from {address} --to m0 --amount 1"), 1, "key file");

@@ -56,8 +56,8 @@ fn commands_gateways_and_archives_start_from_their_checkpoints_or_from_contacts(
     let receipt = rig.pay(&[rig.fare(Wallet(2), Merchant(2), 1)])[0].receipt().unwrap().clone();
     let saved = SavedReceipt::within(3000, &receipt, &rig.block_on(rig.client.committees()).unwrap());
     shell.write("short.json", &serde_json::to_string(&saved).unwrap());
-    shell.says("verify short.json --dir newcomer", 6, "Copy the payer's checkpoint");
-    assert_eq!(shell.json("verify short.json", 0)["outcome"], "paid");
+    shell.says("verify short.json --dir newcomer --offline", 6, "Copy the payer's checkpoint");
+    assert_eq!(shell.json("verify short.json --offline", 0)["outcome"], "paid");
 
     let balance = |timeout| format!("balance w0 --dir newcomer --timeout {timeout}");
     shell.says(&balance(1), 6, "ridgeline contacts");

@@ -56,7 +56,12 @@ fn a_network_made_from_public_keys_alone_pays_and_outlasts_the_loss_of_a_site() 
     let keys = gather_keys(&desk, &hosts);
     assert_eq!((keys.len(), &keys), (15, &gather_keys(&desk, &hosts)), "a second run must make no new key");
     assert!(keys.iter().all(|key| key.as_object().unwrap().keys().eq(["endpoint", "key", "validator"])));
+    crate::saved_files::save_as_utf16(&desk, "all.keys");
     let fingerprint = desk.json("deploy genesis --balances balances.csv all.keys", 0)["fingerprint"].clone();
+    assert_eq!(
+        fingerprint,
+        gateway::genesis_hash(fleet::Network::open(desk.path("network")).unwrap().genesis()).to_string()
+    );
     let mut made: Vec<_> = fs::read_dir(desk.path("network")).unwrap().map(|it| it.unwrap().file_name()).collect();
     made.sort();
     assert_eq!(made, ["genesis.json", "openings"]);

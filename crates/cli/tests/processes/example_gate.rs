@@ -208,10 +208,9 @@ fn a_rider_pays_once_through_unknown_outcomes_and_restarts() {
     stopped.iter().for_each(|&id| rig.validators.resume(id).unwrap());
     assert_eq!([gate.0.line(), gate.0.line()], ["late: paid"; 2]);
     let mut seen = client::ReadToken::default();
-    let committees = protocol::Committees::new(rig.network.genesis());
     for file in fs::read_dir(rig.shell.path("gate/receipts")).unwrap() {
-        let receipt: Receipt = codec::decode(&fs::read(file.unwrap().path()).unwrap()).unwrap();
-        seen.observe_receipt(&receipt.verify(&committees, &protocol::Zip215).unwrap());
+        let saved: client::SavedReceipt = serde_json::from_slice(&fs::read(file.unwrap().path()).unwrap()).unwrap();
+        seen.observe_receipt(&saved.verify(rig.network.genesis()).unwrap());
     }
     let read =
         |wallet| rig.block_on(rig.client.balance(Wallet(wallet).address(), &mut seen.clone(), crate::rig::DEADLINE));

@@ -125,9 +125,18 @@ fn only_the_true_receipts_of_an_earlier_committee_are_found_in_the_history_that_
     save_true_and_forged_receipts(&rig);
     admin(&rig, "replace 0/3");
 
+    // A stranger's folder has no checkpoint, so only the network can tell it that the keys have left.
+    std::fs::create_dir(rig.shell.path("stranger")).unwrap();
+    for name in ["genesis.json", "access.key"] {
+        std::fs::copy(rig.shell.path("network").join(name), rig.shell.path("stranger").join(name)).unwrap();
+    }
+    let stranger = "verify forged.json --dir stranger --database network/archive.sqlite";
+    rig.shell.says(&format!("{stranger} --offline"), 0, "This rests on the genesis alone");
+    rig.shell.says(&format!("{stranger} --timeout 100"), 5, "not in that shard's history");
+
     assert_eq!(rig.shell.json("verify true.json --online --timeout 100", 0)["outcome"], "paid");
     for name in ["forged.json", "disguised.json"] {
-        rig.shell.says(&format!("verify {name}"), 6, "its keys have left shard 0");
+        rig.shell.says(&format!("verify {name} --offline"), 6, "its keys have left shard 0");
         rig.shell.says(&format!("verify {name} --online --timeout 100"), 5, "not in that shard's history");
     }
 }
@@ -247,6 +256,7 @@ fn keys_are_not_known_to_sit_until_both_governance_and_their_shard_have_made_ano
         let three = Vec::from_iter(seats_of(shard).take(3));
         rig.kill(three.clone());
         rig.shell.says("verify true.json --online --timeout 4", 6, "gave no answer");
+        rig.shell.says("verify true.json --timeout 4", 0, "checked offline");
         rig.restart(three);
     }
 }
@@ -283,7 +293,7 @@ fn only_the_true_receipts_of_a_retired_shard_are_found_in_its_history() {
     assert_eq!(rig.shell.json("verify true.json --online --timeout 100", 0)["outcome"], "paid");
     rig.shell.says("verify true.json --online --timeout 100 --database none.sqlite", 6, "have been retired");
     for name in ["forged.json", "disguised.json"] {
-        rig.shell.says(&format!("verify {name}"), 6, "its keys have left shard 0");
+        rig.shell.says(&format!("verify {name} --offline"), 6, "its keys have left shard 0");
         rig.shell.says(&format!("verify {name} --online --timeout 100"), 5, "not in that shard's history");
     }
 

@@ -235,6 +235,11 @@ impl Client {
         if before.is_some() && disputes_over().await? == before { answer } else { Err(Unknown::Refused(Refusal::Busy)) }
     }
 
+    /// The committees and the directory that it has verified.
+    pub async fn checkpoint(&self) -> Result<crate::Checkpoint, Unknown> {
+        self.visit(|driver| driver.session.checkpoint()).await
+    }
+
     /// Whether it has a directory from governance, itself or through a checkpoint.
     pub async fn has_heard_governance(&self) -> bool {
         self.visit(|driver| driver.session.has_heard_governance()).await.unwrap_or(false)

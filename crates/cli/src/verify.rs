@@ -1,0 +1,269 @@
+//! `ridgeline verify`.
+
+use crate::archive::DatabaseArg;
+use crate::connection::{connected, explain};
+use crate::gate::Gate;
+use crate::history::patiently;
+use crate::terminal::{Code, Terminal};
+use crate::{NetworkDir, fresh, receipt, seconds};
+use anyhow::{Context, Result};
+use archive::Archive;
+use client::{BadReceipt, Checkpoint, Client, Options, SavedReceipt};
+use fleet::Network;
+use protocol::{
+    Anchor, Committees, Directory, Header, Height, HistoryRoot, Invalid, Receipt, ShardId, Time, Verified, codec,
+};
+use serde_json::json;
+use std::path::PathBuf;
+use std::time::{Duration, Instant, SystemTime};
+
+/// A network that says nothing for this long is taken to be out of reach.
+const REACH_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Check a saved receipt
+///
+/// It exits as `pay` would have: 0 for paid, 3 for declined, 4 for expired; with 5 if the receipt proves nothing, and with 6
+/// if that cannot be told. It asks the network whether the receipt's keys still sit and, if they have left, finds its block in
+/// the archive.
+///
+/// If the network is out of reach, it goes by genesis.json and the checkpoint in the network's folder, and warns of that: if
+/// the receipt's keys have left since, it believes whoever holds three of them. So check a stranger's receipt with --online.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  ridgeline verify fare.json\n  ridgeline verify fare.json --online")]
+pub struct Args {
+    /// A receipt saved by `ridgeline pay --receipt`, by the SDK or by a gate
+    file: PathBuf,
+    /// Exit with 6 if the network does not answer
+    #[arg(long)]
+    online: bool,
+    /// Do not ask the network
+    #[arg(long, conflicts_with = "online")]
+    offline: bool,
+    /// How long to wait for the network, and for the archive to catch up with it
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds, conflicts_with = "offline")]
+    timeout: Duration,
+    /// Where the read token is kept, to which the receipt is added [default: `client` in the network's folder]
+    #[arg(long, value_name = "DIR", env = "RIDGELINE_STATE")]
+    state: Option<PathBuf>,
+    #[command(flatten)]
+    database: DatabaseArg,
+    #[command(flatten)]
+    network: NetworkDir,
+}
+
+/// Why a receipt is not shown.
+enum Doubt {
+    Invalid(String),
+    Unknown(String),
+    /// The network was not heard.
+    Unheard(String),
+    /// The committees that lead to its keys, of this shard, are not known here.
+    Unintroduced(ShardId, String),
+}
+
+/// What is known offline of the keys that signed a receipt.
+enum Keys {
+    MaySit,
+    HaveLeft,
+}
+
+pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
+    let network = Network::open(&args.network.dir)?;
+    let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
+    let offline = || verify_offline(&bytes, &network, stored_checkpoint(&network).as_ref());
+    let archive = Archive::new(args.database.location(&network), network.genesis().clone());
+    let verdict = match offline() {
+        Err(forged @ Doubt::Invalid(_)) => Err(forged),
+        _ if args.offline => Err(Doubt::Unheard("--offline was given".into())),
+        first => {
+            let reach = (!args.online).then_some(REACH_PATIENCE.min(args.timeout));
+            verify_online(first, &bytes, &network, &archive, reach, args.timeout)
+        }
+    };
+    let verdict =
+        match verdict {
+            // Anew, since the part of the network that did answer may have told of a change of keys.
+            Err(Doubt::Unheard(why)) if !args.online => offline().and_then(|(receipt, keys)| match keys {
+                Keys::MaySit => {
+                    terminal.warn(format!(
+                    "checked offline ({why}). This rests on {} alone: if the receipt's keys have left since, whoever \
+                     holds three of them could have forged it",
+                    if stored_checkpoint(&network).is_some() { "the genesis and the checkpoint" } else { "the genesis" }
+                ));
+                    Ok(receipt)
+                }
+                Keys::HaveLeft => Err(Doubt::Unknown(format!(
+                    "its keys have left shard {}, so anyone may hold them by now. Check it with --online ({why})",
+                    receipt.anchor.certified.header.shard
+                ))),
+            }),
+            verdict => verdict,
+        };
+    let gate = Gate::of(network, args.state, args.timeout);
+    let verdict = verdict.and_then(|receipt| {
+        let doubt = |why| Doubt::Unknown(format!("{why:#}. Mend that, or name another folder with --state"));
+        gate.remember_receipt(&receipt).map(|()| receipt).map_err(doubt)
+    });
+    let (outcome, code, summary, why) = match verdict {
+        Ok(receipt) => return Ok(receipt::show(&receipt, gate.genesis(), terminal)),
+        Err(Doubt::Invalid(why)) => ("invalid", Code::Invalid, "proves nothing", why),
+        Err(Doubt::Unknown(why) | Doubt::Unheard(why) | Doubt::Unintroduced(_, why)) => {
+            ("unknown", Code::Unknown, "could not be checked", why)
+        }
+    };
+    let text = format!("{outcome}: {} {summary}: {why}", args.file.display());
+    terminal.result(json!({ "outcome": outcome, "reason": why }), text);
+    Ok(code)
+}
+
+fn stored_checkpoint(network: &Network) -> Option<Checkpoint> {
+    codec::decode(&std::fs::read(network.checkpoint_file()).ok()?).ok()
+}
+
+/// A receipt file, or a receipt's bare bytes.
+fn parse(bytes: &[u8], committees: &Committees) -> Result<SavedReceipt, Doubt> {
+    match codec::decode(bytes) {
+        Ok(receipt) => Ok(SavedReceipt::of_bare(receipt, committees)),
+        Err(_) => crate::saving::parse(bytes).map_err(|why| Doubt::Invalid(format!("it is not a receipt: {why}"))),
+    }
+}
+
+/// By the genesis, and by whatever verifies of the checkpoint, if there is one.
+fn verify_offline(
+    bytes: &[u8],
+    network: &Network,
+    checkpoint: Option<&Checkpoint>,
+) -> Result<(Verified<Receipt>, Keys), Doubt> {
+    let (genesis, path) = (network.genesis(), network.checkpoint_file());
+    let mut committees = checkpoint.map_or_else(|| Committees::new(genesis), |it| it.committees(genesis));
+    let saved = parse(bytes, &committees)?;
+    let receipt = match saved.verify_knowing(genesis.network, &mut committees) {
+        Ok(receipt) => receipt,
+        Err(BadReceipt::RetiredKeys(receipt)) => return Ok((*receipt, Keys::HaveLeft)),
+        Err(why @ BadReceipt::NeedsCheckpoint(shard, _)) => {
+            return Err(Doubt::Unintroduced(
+                shard,
+                format!(
+                    "{why}. Copy the payer's checkpoint to {}, or get a whole receipt with `ridgeline lookup --receipt`",
+                    path.display()
+                ),
+            ));
+        }
+        // If it verifies from the genesis, keys that have left forged either it or the checkpoint's successions.
+        Err(why) => {
+            use Invalid::{OutsideEpoch, RetiredKeys, UnknownCommittee, WrongCommittee};
+            let is_about_keys = matches!(
+                why,
+                BadReceipt::Invalid(UnknownCommittee(..) | WrongCommittee | OutsideEpoch(_) | RetiredKeys(_))
+            );
+            return match saved.verify(genesis) {
+                Ok(receipt) => Ok((receipt, Keys::HaveLeft)),
+                Err(BadReceipt::NeedsCheckpoint(..)) if is_about_keys => Err(Doubt::Unknown(format!(
+                    "it does not follow from the committees in {}, and either may be forged: get a whole receipt with \
+                     `ridgeline lookup --receipt`",
+                    path.display()
+                ))),
+                Err(_) => Err(Doubt::Invalid(why.to_string())),
+            };
+        }
+    };
+    // The directory tells of changes in shards whose successions this client has never fetched.
+    let header = &receipt.anchor.certified.header;
+    let lineage = committees.lineage(header.shard).expect("it has just vouched for the header");
+    let mut directories = checkpoint.into_iter().flat_map(|it| it.directory.iter().chain(&it.copy));
+    let is_damaged = |directory: &Directory| directory.committees.is_empty();
+    let may_sit = directories.all(|(it, _)| is_damaged(it) || lineage.require_present_keys(header, it).is_ok());
+    Ok((receipt, if may_sit { Keys::MaySit } else { Keys::HaveLeft }))
+}
+
+/// Goes on from what was found `offline`. With `reach`, it gives up that soon on a network that says nothing.
+fn verify_online(
+    offline: Result<(Verified<Receipt>, Keys), Doubt>,
+    bytes: &[u8],
+    network: &Network,
+    archive: &Archive,
+    reach: Option<Duration>,
+    patience: Duration,
+) -> Result<Verified<Receipt>, Doubt> {
+    let deadline = Instant::now() + patience;
+    let asked = connected(network, Options::default(), async |client| {
+        if let Some(reach) = reach
+            && let Err(why) = client.governance(reach).await
+        {
+            return Err(unheard("governance", why, &client).await);
+        }
+        let (receipt, _) = match offline {
+            Err(Doubt::Unintroduced(shard, _)) => {
+                learn_committees(shard, &client, deadline).await?;
+                verify_offline(bytes, network, client.checkpoint().await.ok().as_ref())?
+            }
+            offline => offline?,
+        };
+        let history = history_for(&receipt.anchor.certified.header, &client, deadline).await?;
+        Ok((receipt, history))
+    });
+    let (receipt, history) = asked.map_err(|why| Doubt::Unheard(format!("{why:#}")))??;
+    history.map_or(Ok(()), |history| find_in_history(&receipt.anchor, history, archive, deadline)).map(|()| receipt)
+}
+
+/// A client learns a shard's committees by reading from it, once governance has told it where the shard is.
+async fn learn_committees(shard: ShardId, client: &Client, deadline: Instant) -> Result<(), Doubt> {
+    let state = match fresh::governance(client, time_until(deadline)).await {
+        Ok(state) => state,
+        Err(why) => return Err(unheard("governance", why, client).await),
+    };
+    if state.directory().sitting().any(|committee| committee.shard() == shard)
+        && let Err(why) = fresh::header_after(Time(0), client, shard, time_until(deadline)).await
+    {
+        return Err(unheard("its shard", why, client).await);
+    }
+    Ok(())
+}
+
+async fn unheard(who: &str, why: client::Unknown, client: &Client) -> Doubt {
+    Doubt::Unheard(format!("{who} gave no answer: {}", explain(why, client).await))
+}
+
+/// M5: a header by keys that no longer sit counts only if it is in its shard's true history.
+fn find_in_history(anchor: &Anchor, history: HistoryRoot, archive: &Archive, deadline: Instant) -> Result<(), Doubt> {
+    // The signers choose all that their ancestor's header says, its shard too.
+    let (signed, header) = (&anchor.certified.header, anchor.header());
+    let retired = Invalid::RetiredKeys(signed.shard);
+    let proof = patiently(time_until(deadline), || archive.prove_block(signed.shard, header.height, history.height));
+    let proof = proof.map_err(|why| Doubt::Unknown(format!("{retired}, and {why}")))?;
+    if proof.is_some_and(|proof| history.includes(header, &proof).is_ok()) {
+        return Ok(());
+    }
+    Err(Doubt::Invalid(format!("{retired}, and its block is not in that shard's history")))
+}
+
+fn time_until(deadline: Instant) -> Duration {
+    deadline.saturating_duration_since(Instant::now())
+}
+
+/// The one in the shard's retirement notice, or else under its present keys. None if those are the header's own.
+async fn history_for(signed: &Header, client: &Client, deadline: Instant) -> Result<Option<HistoryRoot>, Doubt> {
+    let shard = signed.shard;
+    // Only a header that is younger than this command shows which keys sit. If our clock is behind, it must also be
+    // younger than the receipt, or its history could end before a true block.
+    let now = Time::from(SystemTime::now());
+    let after = if signed.time.is_in_future(now) { now } else { now.max(signed.time) };
+    let directory = match fresh::governance_after(now, client, time_until(deadline)).await {
+        Ok(state) => state.directory().clone(),
+        Err(why) => return Err(unheard("governance", why, client).await),
+    };
+    if let Some(notice) = directory.retirement(shard) {
+        return Ok(Some(notice.history));
+    }
+    // The directory may still list these keys, since governance hears of a change only after the shard has made it.
+    let present = match fresh::header_after(after, client, shard, time_until(deadline)).await {
+        Ok(header) => header,
+        Err(why) => return Err(unheard("its shard", why, client).await),
+    };
+    if present.signers != signed.signers && present.height <= signed.height && signed.time > after {
+        let why = "it is dated ahead of this machine's clock, and its shard has not shown a block as late";
+        return Err(Doubt::Unknown(why.into()));
+    }
+    let history = HistoryRoot { height: Height(present.height.0.saturating_sub(1)), root: present.history };
+    Ok((present.signers != signed.signers).then_some(history))
+}
