@@ -111,6 +111,7 @@ class Network:
         self.out, self.folder, self.binaries, self.record = out, out / "network", binaries, record
         self.host = "127." + ".".join(str(random.SystemRandom().randint(2, 250)) for _ in range(3))
         self.validators, self.gateways, self.archive = {}, [], None
+        self.second_archive = None
         self.urls = [f"http://{self.host}:{8080 + n}" for n in range(GATEWAYS)]
 
     async def command(self, *arguments, limit=150):
@@ -181,11 +182,15 @@ class Network:
             self.validators[validator.key] = validator
         ridgeline, within = self.binaries / "ridgeline", ["--dir", self.folder]
         self.archive = Process("archive", [ridgeline, "archive", *within], self.out / "archive.log", self.record)
+        # A real network lists two. No client asks the second.
+        second = ["--key", self.folder / "archives/archive-2.key", "--database", self.folder / "archive-2.sqlite"]
+        command = [ridgeline, "archive", *within, *second]
+        self.second_archive = Process("archive-2", command, self.out / "archive-2.log", self.record)
         for n, url in enumerate(self.urls):
             command = [ridgeline, "gateway", *within, "--listen", url.removeprefix("http://")]
             command += ["--anonymous", "pay,balance:all,history:all", "--archive", self.folder / "archive.sqlite"]
             self.gateways.append(Process(f"gateway-{n}", command, self.out / f"gateway-{n}.log", self.record))
-        for process in [*self.validators.values(), self.archive]:
+        for process in [*self.validators.values(), self.archive, self.second_archive]:
             process.start()
         await self.command("status", "--wait", 60)
         await asyncio.sleep(1)
@@ -193,7 +198,7 @@ class Network:
             gateway.start()
 
     def processes(self):
-        return [*self.validators.values(), *self.gateways, *filter(None, [self.archive])]
+        return [*self.validators.values(), *self.gateways, *filter(None, [self.archive, self.second_archive])]
 
     def stop(self):
         for process in self.processes():

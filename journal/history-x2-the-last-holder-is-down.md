@@ -19,3 +19,6 @@ empty until the standby has them, or the archive has signed past them or is remo
 the state. Only making no block final before an archive has it would prevent that, and then no fare could be paid while an archive is down.
 `unarchived_blocks_outlast_seven_disks_that_are_lost_before_any_copy_is_made` is expected to fail. Reports count for five seconds, so disks
 that are lost just as the seat changes are not noticed.
+
+**Later.** The six disks could be lost in turn by an operator who did all right, since each validator showed as ready as soon as it voted. Now it is
+[ready only once it has backfilled](two-archives.md).

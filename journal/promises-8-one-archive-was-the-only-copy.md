@@ -13,6 +13,5 @@ for both. The runbook restores one from the other.
 
 **What it cost.** A second database. Either archive, when it is down, makes validators keep their logs.
 
-**Open: a lone archive.** Its signature exists so that validators may drop blocks, and their disks are finite. Once they have, its database is the
-only copy, and nothing can compute a block again. `a_lone_archive_that_loses_its_database_can_fetch_its_history_again` is an expected failure.
-`init --archive`, which is for one machine, makes a lone archive.
+**A lone archive** stayed open at first: once validators had dropped what it signed for, its database was the only copy. Now a real network
+[drops nothing until two hold it](two-archives.md), and `a_lone_archive_that_loses_its_database_can_fetch_its_history_again` passes.

@@ -1,4 +1,5 @@
-# It needs the secret `gateway`, with genesis.json, access.key, tokens.json, tls.crt and tls.key.
+# It needs the secret `gateway`, with genesis.json, access.key, tokens.json, tls.crt and tls.key. For history, add `database`:
+# a postgres:// URL with a role of its own, which may only read. A gateway faces the public, so never give it an archive's role.
 apiVersion: v1
 kind: Service
 metadata: { name: gateway, namespace: ${namespace} }
@@ -76,7 +77,7 @@ spec:
           env:
             - name: RIDGELINE_ARCHIVE
               valueFrom:
-                secretKeyRef: { name: archive, key: database, optional: true }
+                secretKeyRef: { name: gateway, key: database, optional: true }
           ports:
             - { name: https, containerPort: 8443 }
             - { name: monitor, containerPort: 8444 }

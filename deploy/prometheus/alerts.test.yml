@@ -428,3 +428,17 @@ tests:
             exp_annotations:
               summary: Shard 1 waits for seat 6, or for an operator's word. 1 of its validators say so, and two may lie
               runbook: docs/runbooks.md#a-shard-waits-after-a-reboot
+
+  - interval: 1m
+    input_series:
+      - { series: 'ridgeline_missing_archives{shard="1", instance="1-0"}', values: 0x9 1x50 }
+      - { series: 'ridgeline_missing_archives{shard="gov", instance="gov-0"}', values: 0x60 }
+    alert_rule_test:
+      - { alertname: TooFewArchives, eval_time: 14m }
+      - alertname: TooFewArchives
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: Fewer than two archives are listed, so validators keep every block, and their disks will fill
+              runbook: docs/runbooks.md#too-few-archives-are-listed

@@ -220,3 +220,10 @@ groups:
         annotations:
           summary: "The archive {{ $labels.instance }} is behind, and validators keep their logs for it"
           runbook: docs/runbooks.md#an-archive-is-behind
+      - alert: TooFewArchives
+        expr: max(ridgeline_missing_archives) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Fewer than two archives are listed, so validators keep every block, and their disks will fill"
+          runbook: docs/runbooks.md#too-few-archives-are-listed

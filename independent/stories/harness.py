@@ -17,7 +17,7 @@ import time
 
 from riders import BASE_PORT, Client
 from telling import Unfit, until
-from wire import MERCHANTS, WALLETS
+from wire import MERCHANTS, WALLETS, Account
 
 ANSWER_S = 60
 RELEASE = os.path.abspath(os.path.join(os.environ.get("CARGO_TARGET_DIR", "target"), "release"))
@@ -165,9 +165,15 @@ class Network:
     def must(self, line):
         return self.run(line, code=0)[1]
 
-    def start(self, shards, standbys=0, paused=True, archive=False, gateways=1, steered=False, **settings):
+    def start(self, shards, standbys=0, paused=True, archive=False, gateways=1, steered=False, real=False, **settings):
         self.steered, self.settings = steered, settings
-        sizes = f"--shards {shards} --standbys {standbys} --wallets {WALLETS} --merchants {MERCHANTS} --ignore-size"
+        accounts = f"--wallets {WALLETS} --merchants {MERCHANTS}"
+        if real:
+            names = [f"w{n}" for n in range(WALLETS)] + [f"m{n}" for n in range(MERCHANTS)]
+            with open(os.path.join(self.folder, "balances.csv"), "w") as file:
+                file.writelines(f"{Account(it).address},{10_000 if it[0] == 'w' else 10**8}\n" for it in names)
+            accounts = "--balances balances.csv"
+        sizes = f"--shards {shards} --standbys {standbys} {accounts} --ignore-size"
         policy = f"--policy paused={str(paused).lower()} --policy step_bytes=100000"
         self.must(f"init {sizes} {policy} --host {self.host} --base-port {BASE_PORT}" + " --archive" * archive)
         with open(os.path.join(self.folder, "network", "genesis.json")) as file:
@@ -177,7 +183,7 @@ class Network:
         until("every validator is ready", self.is_whole)
         if archive:
             self.archive = Process(self, "archive", [RIDGELINE, "archive"]).start()
-            until("the archive answers", lambda: self.run("history m0 --timeout 1")[0] == 0)
+            until("the archive answers", lambda: self.run(f"history {Account('m0').address} --timeout 1")[0] == 0)
         for n in range(gateways):
             command = [RIDGELINE, "gateway", "--listen", f"{self.host}:{BASE_PORT + 900 + n}"]
             command += ["--anonymous", "pay,balance:all,history:all"] + [

@@ -6,7 +6,7 @@ import time
 
 from harness import kill_at_once
 from riders import Client
-from telling import expected_failure, story, until, wait_for
+from telling import story, until, wait_for
 
 
 def check_history(network, rider, fare, when):
@@ -45,20 +45,20 @@ def new_seats_behind_the_archive(network):
     return check_history(network, rider, fare, "while it was down")
 
 
-@expected_failure("promises-8", "before it lost its disk is still")
+@story
 def archive_with_empty_disk(network):
-    """The archive comes back without its database, after validators have dropped what it had signed for."""
-    return check_history(network, *lose_the_archives_disk(network), "before it lost its disk")
+    """On a real network, the only archive that runs comes back without its database, after it has signed for its blocks."""
+    return check_history(network, *lose_the_archives_disk(network, real=True), "before it lost its disk")
 
 
-def lose_the_archives_disk(network, *options):
+def lose_the_archives_disk(network, *options, real=False):
     short = {
         "retain_bytes": 100_000,
         "segment_bytes": 65_536,
         "snapshot_every_bytes": 100_000,
         "recent_blocks_bytes": 100_000,
     }
-    network.start(1, archive=True, **short)
+    network.start(1, archive=True, real=real, **short)
     network.load(12, 0.02)
     rider = Client(network, "rider")
     fare = rider.pay("w100", "m0", 5)

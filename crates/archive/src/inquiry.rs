@@ -193,6 +193,7 @@ mod tests {
             backlog: 0,
             refuses_transfers: false,
             waits_for: Vec::new(),
+            is_backfilling: false,
         };
         Some(Reply::Status { ticket, status })
     }

@@ -6,7 +6,8 @@ use crate::keys::public_key;
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Result, anyhow};
 use fleet::{Accounts, Endpoints, Government, Machine, Network, OperatorKeys, Plan, Size, Tuning};
-use protocol::PublicKey;
+use protocol::archives::{self, MIN_ARCHIVES, WAIVER};
+use protocol::{PublicKey, SecretKey};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
@@ -20,7 +21,8 @@ Examples:
 /// Make a new network's folder: its genesis, its opening balances, and a folder for each validator
 ///
 /// Each shard has seven validators, and governance seven more. Without --balances it is a demo network, whose accounts
-/// w0, w1… and m0, m1… have keys that anyone can work out. The folder must be absent or empty.
+/// w0, w1… and m0, m1… have keys that anyone can work out. A real one gets two archives, which `ridgeline up` runs, and no
+/// block is dropped until both have it. The folder must be absent or empty.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -61,9 +63,14 @@ pub struct Args {
     /// A setting of governance's policy, such as dead_after_ms=60000; may be repeated. See docs/runbooks.md
     #[arg(long, value_name = "NAME=VALUE")]
     policy: Vec<String>,
-    /// Make a key for an archive, and have the validators keep every block until that archive has it
+    /// Make archive.key, for an archive that you run yourself, and have the validators keep every block until it has it.
+    /// On a real network it is the first of the two
     #[arg(long)]
     archive: bool,
+    /// Make no archives for `up` to run, and let validators drop blocks that fewer than two hold. Receipts and statements
+    /// may then be lost for good
+    #[arg(long, requires = "balances")]
+    lose_history: bool,
     /// Take fewer shards and wallets if this machine is too small for those asked for
     #[arg(long)]
     fit: bool,
@@ -117,10 +124,19 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     if !args.ignore_size && args.endpoints.is_none() {
         require_room(plan.size(), dir)?;
     }
-    let archive_key = args.archive.then(node::key_file::generate);
-    plan.government.archives.extend(archive_key.iter().map(protocol::SecretKey::public));
+    let keeps_history = args.balances.is_some() && !args.lose_history;
+    let count = if keeps_history { MIN_ARCHIVES } else { args.archive.into() };
+    let archive_keys: Vec<_> = (0..count).map(|_| node::key_file::generate()).collect();
+    plan.government.archives.extend(archive_keys.iter().map(SecretKey::public));
+    plan.government.archives.extend(args.lose_history.then_some(*WAIVER));
     let network = Network::create(dir, &plan, &terminal.fleet_progress())?;
-    archive_key.iter().try_for_each(|key| node::key_file::write(&dir.join(crate::archive::KEY_FILE), key))?;
+    for (number, key) in (1..).zip(&archive_keys) {
+        if number == 1 && args.archive {
+            node::key_file::write(&dir.join(crate::archive::KEY_FILE), key)?;
+        } else {
+            network.add_archive(number, key)?;
+        }
+    }
     if args.endpoints.is_some() {
         terminal.warn("every validator's key is on this machine. `ridgeline deploy` makes each on its own host");
     }
@@ -149,6 +165,15 @@ fn describe(network: &Network, plan: &Plan, terminal: &Terminal) {
         OperatorKeys::Made(_) => format!(", whose keys are all in {dir}/operators"),
         OperatorKeys::Given(_) => String::new(),
     };
+    let archives = archives::without_waiver(&genesis.directory.archives);
+    let history = match archives.len() {
+        0 => "no archive: old blocks are dropped, with their receipts",
+        1 => "one archive, which you run with `ridgeline archive`",
+        _ if network.dir().join(crate::archive::KEY_FILE).exists() => {
+            "two archives: you run one with `ridgeline archive`, and `up` the other, from its key in archives/"
+        }
+        _ => "two archives, which `up` runs from their keys in archives/",
+    };
     let json = json!({
         "dir": dir.to_string(),
         "network": genesis.network,
@@ -156,6 +181,7 @@ fn describe(network: &Network, plan: &Plan, terminal: &Terminal) {
         "validators": size.validators(),
         "standbys": size.standbys,
         "operators": operators,
+        "archives": archives,
         "accounts": size.accounts,
         "supply": genesis.supply(),
         "derived_keys": genesis.derived_keys,
@@ -167,6 +193,7 @@ fn describe(network: &Network, plan: &Plan, terminal: &Terminal) {
         format!("  operators   any {} of {}{keys}", operators.threshold, operators.keys.len()),
         format!("  accounts    {accounts}"),
         format!("  supply      {}", grouped(genesis.supply().0)),
+        format!("  history     {history}"),
         format!("Start it with: ridgeline up --dir {dir}"),
     ];
     terminal.result(json, lines.join("\n"));

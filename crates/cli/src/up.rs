@@ -5,10 +5,12 @@ use crate::accounts::DEMO_KEYS;
 use crate::init::require_room;
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result, ensure};
-use fleet::{Network, Supervisor, ValidatorId};
+use fleet::{Network, RunningArchives, Supervisor, ValidatorId};
 use serde_json::json;
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -21,11 +23,12 @@ Examples:
   ridgeline up
   ridgeline up --dir /srv/tollway --host ledger-3.example     this machine's part of a larger network";
 
-/// Run a network's validators, each as its own process, until Ctrl-C
+/// Run a network's validators and archives, each as its own process, until Ctrl-C
 ///
 /// They resume from their folders, and log to node.log there. If one dies, the others go on, and it can be started
 /// again with `ridgeline node`. A standby that `ridgeline standby` makes meanwhile is started too, and a validator that
-/// governance has retired is not. None of those started here outlives this command, however it ends.
+/// governance has retired is not. Each key in the folder's archives/ gets an archive on SQLite, which is started again if
+/// it dies. None of those started here outlives this command, however it ends.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -58,20 +61,25 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 
     let started = Instant::now();
     supervisor.start_these(&ids, &terminal.fleet_progress())?;
-    let is_stopping = stop_on_signal(supervisor.clone())?;
+    let archives = Arc::new(Mutex::new(RunningArchives::start(&network, &this_program()?)?));
+    let is_stopping = stop_on_signal(supervisor.clone(), archives.clone())?;
 
     while let Err(why) = supervisor.wait_ready(REMINDER_INTERVAL, &terminal.fleet_progress()) {
         terminal.warn(format!("{why:#}"));
     }
     let (ready, seconds) = (supervisor.running().len(), started.elapsed().as_secs_f64());
     if ready > 0 {
-        let text = format!("{ready} validators are ready, after {seconds:.1} s. Ctrl-C stops them.");
-        terminal.result(json!({ "event": "ready", "seconds": seconds, "pids": pids(&supervisor) }), text);
+        let mut lines = vec![format!("{ready} validators are ready, after {seconds:.1} s. Ctrl-C stops them.")];
+        lines.extend(network.archives()?.iter().map(|it| format!("Archiving into {}.", it.database.display())));
+        let archives = json!(BTreeMap::from_iter(lock(&archives).pids()));
+        let json = json!({ "event": "ready", "seconds": seconds, "pids": pids(&supervisor), "archives": archives });
+        terminal.result(json, lines.join("\n"));
     }
-    watch(&supervisor, args.host.as_deref(), ids, &is_stopping, terminal);
+    watch(&supervisor, &archives, args.host.as_deref(), ids, &is_stopping, terminal);
 
     ensure!(is_stopping.load(SeqCst), "every validator has stopped");
     // A standby may have been started after the others were stopped.
+    lock(&archives).stop();
     supervisor.stop_all();
     terminal.result(json!({ "event": "stopped" }), "All stopped. `ridgeline up` resumes from the same folders.");
     Ok(Code::Done)
@@ -79,8 +87,23 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 
 /// Its validators are this program's `ridgeline node`.
 pub fn supervise(network: Network) -> Result<Supervisor> {
-    let binary = std::env::current_exe().context("cannot find the file of this program, to run validators with")?;
+    let binary = this_program()?;
     Supervisor::new(network, move |_, folder| fleet::node_command(&binary, folder))
+}
+
+fn this_program() -> Result<PathBuf> {
+    std::env::current_exe().context("cannot find the file of this program, to run validators with")
+}
+
+fn lock(archives: &Mutex<RunningArchives>) -> MutexGuard<'_, RunningArchives> {
+    archives.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn tend(archives: &Mutex<RunningArchives>, terminal: &Terminal) {
+    for exit in lock(archives).tend().inspect_err(|why| terminal.warn(format!("{why:#}"))).into_iter().flatten() {
+        let json = json!({ "event": "archive-exited", "archive": exit.name, "status": exit.status.to_string() });
+        terminal.result(json, exit);
+    }
 }
 
 fn chosen(network: &Network, host: Option<&str>) -> Vec<ValidatorId> {
@@ -96,6 +119,7 @@ fn pids(supervisor: &Supervisor) -> serde_json::Map<String, serde_json::Value> {
 /// Reports the validators that die or retire, and starts new standbys, until none is left or it is told to stop.
 fn watch(
     supervisor: &Supervisor,
+    archives: &Mutex<RunningArchives>,
     host: Option<&str>,
     started: Vec<ValidatorId>,
     is_stopping: &AtomicBool,
@@ -105,6 +129,7 @@ fn watch(
     // By key, since the name of a folder that was deleted is used again.
     let mut started: Vec<_> = started.into_iter().map(|id| network.member(id).key).collect();
     while !supervisor.running().is_empty() && !is_stopping.load(SeqCst) {
+        tend(archives, terminal);
         network.refresh();
         for id in network.validators().into_iter().skip(network.size().validators()) {
             if started.contains(&network.member(id).key) || !chosen(&network, host).contains(&id) {
@@ -136,12 +161,13 @@ fn watch(
     }
 }
 
-/// The flag is set before the validators are stopped.
-fn stop_on_signal(supervisor: Arc<Supervisor>) -> Result<Arc<AtomicBool>> {
+/// The flag is set before anything is stopped. The archives go first, while their questions are still answered.
+fn stop_on_signal(supervisor: Arc<Supervisor>, archives: Arc<Mutex<RunningArchives>>) -> Result<Arc<AtomicBool>> {
     let is_stopping = Arc::<AtomicBool>::default();
     let asked = is_stopping.clone();
     fleet::on_stop_signal(move || {
         asked.store(true, SeqCst);
+        lock(&archives).stop();
         supervisor.stop_all();
     })?;
     Ok(is_stopping)

@@ -3,12 +3,14 @@
 //! Every call blocks, and none minds being made beside a tokio runtime. Nothing here prints: long steps report to a
 //! callback.
 
+mod archives;
 mod balances;
 mod create;
 pub mod deploy;
 mod derived;
 mod endpoints;
 mod government;
+mod group;
 mod machine;
 mod network;
 mod progress;
@@ -16,6 +18,7 @@ mod signals;
 mod supervisor;
 mod survey;
 
+pub use archives::{ArchiveExit, LocalArchive, RunningArchives};
 pub use create::{Accounts, Plan, Tuning};
 pub use derived::Derived;
 pub use endpoints::Endpoints;

@@ -1,5 +1,6 @@
 //! Runs each validator as its own process, and leaves none behind.
 
+use crate::group::{Group, last_words};
 use crate::progress::Meter;
 use crate::survey::Surveyor;
 use crate::{Network, OnProgress, Progress, Step, ValidatorId, endpoints, machine};
@@ -8,9 +9,6 @@ use protocol::Time;
 use protocol::wire::Status;
 use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{Read, Seek, SeekFrom};
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -21,8 +19,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STATUS_PATIENCE: Duration = Duration::from_millis(500);
 /// Between SIGTERM and SIGKILL.
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
-const LAST_WORDS_BYTES: u64 = 2048;
-const LAST_WORDS_LINES: usize = 6;
 
 /// `binary node folder`.
 pub fn node_command(binary: &Path, folder: &Path) -> Command {
@@ -54,9 +50,7 @@ pub struct Supervisor {
     command: Launcher,
     running: Mutex<BTreeMap<ValidatorId, Child>>,
     retired: Mutex<Vec<ValidatorId>>,
-    /// Leads the validators' process group, and kills all of it when its input closes: that is, when this process
-    /// ends in any way, SIGKILL included. A group of their own also keeps a terminal's Ctrl-C from reaching them.
-    watchdog: Child,
+    group: Group,
 }
 
 impl Supervisor {
@@ -66,15 +60,8 @@ impl Supervisor {
         command: impl Fn(ValidatorId, &Path) -> Command + Send + Sync + 'static,
     ) -> Result<Self> {
         machine::allow_all_open_files()?;
-        let watchdog = Command::new("/bin/sh")
-            .args(["-c", "trap '' HUP INT TERM; read _; kill -KILL 0", "ridgeline-watchdog"])
-            .stdin(Stdio::piped())
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .process_group(0)
-            .spawn()
-            .context("cannot start /bin/sh, which stops the validators if this process is killed")?;
-        Ok(Self { network, command: Box::new(command), running: Mutex::default(), retired: Mutex::default(), watchdog })
+        let group = Group::new()?;
+        Ok(Self { network, command: Box::new(command), running: Mutex::default(), retired: Mutex::default(), group })
     }
 
     pub fn network(&self) -> &Network {
@@ -117,22 +104,17 @@ impl Supervisor {
         }
         // A spawn takes milliseconds on a busy machine, and others may want to start theirs meanwhile.
         drop(running);
-        let path = self.network.log(id);
-        let log = File::options().create(true).append(true).open(&path);
-        let log = log.with_context(|| format!("cannot open {}", path.display()))?;
-        let mut command = (self.command)(id, &self.network.folder(id));
-        command.stdout(log.try_clone()?).stderr(log).process_group(self.watchdog.id() as i32);
-        let child = command.spawn().with_context(|| format!("cannot start {id} with {command:?}"))?;
+        let child = self.group.spawn(id, (self.command)(id, &self.network.folder(id)), &self.network.log(id))?;
         self.children().insert(id, child);
         Ok(())
     }
 
-    /// Waits until every running validator with a seat [is ready](Status::is_ready), and has a final block that was
+    /// Waits until every running validator with a seat [takes part](Status::takes_part), and has a final block that was
     /// made during the wait: until then, a shard that was stopped whole may not have made its last blocks final again.
     /// Fails as soon as one exits.
     pub fn wait_ready(&self, timeout: Duration, progress: OnProgress) -> Result<()> {
         let since = Time::from(SystemTime::now());
-        let is_current = |status: &Status| status.is_ready() && status.final_time >= since;
+        let is_current = |status: &Status| status.takes_part() && status.final_time >= since;
         let started = Instant::now();
         let surveyor = Surveyor::new(&self.network)?;
         let mut awaited = self.running();
@@ -211,18 +193,7 @@ impl Supervisor {
     /// Asks every process to stop, kills those that do not, and returns when all are gone.
     pub fn stop_all(&self) {
         let mut running = self.children();
-        for child in running.values() {
-            for signal in [Signal::TERM, Signal::CONT] {
-                let _ = kill_process(Pid::from_child(child), signal);
-            }
-        }
-        let started = Instant::now();
-        for mut child in std::mem::take(&mut *running).into_values() {
-            while matches!(child.try_wait(), Ok(None)) && started.elapsed() < STOP_PATIENCE {
-                thread::sleep(Duration::from_millis(2));
-            }
-            let _ = child.kill().and_then(|()| child.wait());
-        }
+        Group::stop(std::mem::take(&mut *running).into_values().collect(), STOP_PATIENCE);
     }
 
     fn signal(&self, id: ValidatorId, signal: Signal) -> Result<()> {
@@ -240,17 +211,5 @@ impl Supervisor {
 impl Drop for Supervisor {
     fn drop(&mut self) {
         self.stop_all();
-        // Waiting closes its input first.
-        let _ = self.watchdog.wait();
     }
-}
-
-fn last_words(log: &Path) -> std::io::Result<String> {
-    let mut file = File::open(log)?;
-    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LAST_WORDS_BYTES)))?;
-    let mut bytes = Vec::new();
-    file.read_to_end(&mut bytes)?;
-    let text = String::from_utf8_lossy(&bytes);
-    let lines: Vec<_> = text.lines().collect();
-    Ok(lines[lines.len().saturating_sub(LAST_WORDS_LINES)..].join("\n"))
 }

@@ -108,6 +108,11 @@ fn the_example_has_two_whole_archives_and_a_topology_with_fewer_is_warned_of() {
     }
 
     let one = format!("archive_keys = ['{}']", Address(SecretKey::derived("archive", 0).public()));
-    assert!(topology(1, &[2; 4], &one).unwrap().archive_warning().unwrap().contains("only one archive"));
-    assert!(topology(1, &[2; 4], "").unwrap().archive_warning().unwrap().contains("will be lost"));
+    for too_few in [&one, ""] {
+        assert!(topology(1, &[2; 4], too_few).unwrap().archive_warning().unwrap().contains("will keep every block"));
+    }
+    assert_eq!(topology(1, &[2; 4], "lose_history = true").unwrap().archive_warning(), None);
+
+    let gateway = file(&clustered, "gateway.yaml");
+    assert!(gateway.contains("{ name: gateway, key: database") && !gateway.contains("name: archive"));
 }

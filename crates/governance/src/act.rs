@@ -2,6 +2,7 @@
 
 use crate::{Governance, Role};
 use borsh::{BorshDeserialize, BorshSerialize};
+use protocol::archives;
 use protocol::{BlockId, Change, Epoch, Member, Operators, Policy, PublicKey, Run, SEATS, Seat, ShardId};
 use std::fmt;
 
@@ -104,6 +105,13 @@ impl fmt::Display for Act {
             Self::Dismiss(key) => write!(f, "dismiss the standby {key:?}, and retire its key"),
             Self::SetSite(key, site) => write!(f, "put {key:?} in site {site}"),
             Self::SetAccessKeys(keys) => write!(f, "let clients connect with the access keys {keys:?}, and no others"),
+            Self::SetArchives(keys) if keys.contains(&archives::WAIVER) => {
+                write!(
+                    f,
+                    "keep blocks only for the archives {:?}, however few they are",
+                    archives::without_waiver(keys)
+                )
+            }
             Self::SetArchives(keys) => write!(f, "keep every block for the archives {keys:?}, and no others"),
             Self::GoOnWithout(shard) => {
                 write!(f, "let keys leave without waiting for {shard:?}, which may then go on believing them")

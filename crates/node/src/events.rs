@@ -18,6 +18,7 @@ pub(crate) fn log(what: &Event) {
         Event::DiskLow(true) => ("disk-low", None, None),
         Event::DiskLow(false) => ("disk-has-room", None, None),
         Event::ArchiveBehind { has, .. } => ("archive-behind", None, Some(*has)),
+        Event::TooFewArchives => ("too-few-archives", None, None),
         Event::TookUp(_) => ("took-up-shard", None, None),
         Event::Retired => ("retired", None, None),
         Event::Decided(_) => ("decided", None, None),

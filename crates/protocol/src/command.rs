@@ -1,5 +1,6 @@
 //! G1: what operators tell governance to do. A command needs a threshold of their keys, and counts only once.
 
+use crate::archives::WAIVER;
 use crate::error::require;
 use crate::quoting::quoted;
 use crate::{
@@ -189,6 +190,10 @@ impl fmt::Display for Action {
             }
             Self::GrantAccess { key } => write!(f, "let clients connect with the access key {key}"),
             Self::RevokeAccess { key } => write!(f, "revoke the access key {key}"),
+            Self::AddArchive { key } if *key == *WAIVER => f.write_str(
+                "let validators drop blocks that fewer than two archives hold. Receipts and statements may be lost for good",
+            ),
+            Self::RemoveArchive { key } if *key == *WAIVER => f.write_str("keep every block until two archives have it"),
             Self::AddArchive { key } => write!(f, "keep every block until the archive {key} has it"),
             Self::RemoveArchive { key } => {
                 write!(f, "keep no more blocks for the archive {key}. What it lacks may be lost to it for good")

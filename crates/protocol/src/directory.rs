@@ -21,7 +21,8 @@ pub struct Directory {
     pub standbys: Vec<Member>,
     /// N1: the keys with which clients may connect.
     pub access_keys: Vec<PublicKey>,
-    /// N3: the archives for which every validator keeps its shard's blocks.
+    /// N3: the archives for which every validator keeps its shard's blocks, and perhaps the
+    /// [waiver](crate::archives::WAIVER).
     pub archives: Vec<PublicKey>,
     /// A genesis has none, and only a genesis is kept as JSON.
     #[serde(skip)]

@@ -4,6 +4,7 @@
 //! `docs/system.md` (M, X, Q, G, N).
 
 mod address;
+pub mod archives;
 mod attestation;
 mod block;
 mod block_time;

@@ -33,6 +33,11 @@ pub struct Config {
     pub archives: Vec<PublicKey>,
     /// Listed archives that it does not wait for. It is for disks that are too full for the shard to hear of a removal.
     pub ignored_archives: Vec<PublicKey>,
+    /// N3: it drops blocks that fewer than two archives hold, as after `ridgeline admin lose-history`. That saves the
+    /// disk and risks the history, so it is off. It is for disks that are too full for the shard to hear of that command.
+    /// See journal/two-archives.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub lose_history: bool,
     /// G4: how often it reports to governance when there is no news. Keep it under half of the policy's
     /// `report_life_ms`.
     pub report_interval_ms: u32,
@@ -58,6 +63,7 @@ impl Default for Config {
             recent_blocks_bytes: 2 << 20,
             archives: Vec::new(),
             ignored_archives: Vec::new(),
+            lose_history: false,
             report_interval_ms: 2_000,
             contacts: Vec::new(),
             acquaintances: Default::default(),

@@ -24,6 +24,8 @@ pub enum Event {
         archive: PublicKey,
         has: Height,
     },
+    /// N3: no block leaves the log.
+    TooFewArchives,
     TookUp(ShardId),
     Retired,
     /// In governance.
@@ -42,6 +44,7 @@ impl Event {
             ) | Self::BadSnapshot { .. }
                 | Self::DiskLow(true)
                 | Self::ArchiveBehind { .. }
+                | Self::TooFewArchives
         )
     }
 }
@@ -88,6 +91,7 @@ impl fmt::Display for Event {
                 "keeping the log above height {has} for the archive {archive:?}, which is far behind or down; \
                  if the disk fills, transfers are refused"
             ),
+            Self::TooFewArchives => f.write_str(protocol::archives::TOO_FEW),
             Self::DiskLow(true) => f.write_str("the disk is nearly full; refusing new transfers until space is freed"),
             Self::DiskLow(false) => f.write_str("the disk has room again"),
         }

@@ -2,7 +2,7 @@
 
 use super::notice::{Finding, Notice};
 use super::salvage::{Salvage, is_silence};
-use super::signing::Signing;
+use super::signing::{self, Signing};
 use super::source::Source;
 use super::{Shared, Stop};
 use crate::{Error, IfMissing, Indexer, calendar};
@@ -394,7 +394,7 @@ impl<'a> Follower<'a> {
     }
 
     fn remind(&mut self) -> Result<(), Error> {
-        let Shared { settings, database, genesis, .. } = self.shared;
+        let Shared { settings, database, genesis, client, runtime } = self.shared;
         let Some(key) = &settings.key else { return Ok(()) };
         // G2: the checkpoint may be of a thief's blocks, and validators must keep the true ones at those heights.
         if !self.has_ended && self.end().is_some() {
@@ -408,6 +408,8 @@ impl<'a> Follower<'a> {
             } else if Indexer::checkpoint_height(database, self.shard)? < height {
                 return Err(Error::Rewound(self.shard));
             }
+            let Ok(directory) = runtime.block_on(client.governances_directory()) else { return Ok(()) };
+            signing::claim(database, &settings.database, key.public(), &directory.archives)?;
             self.source.tell(Archived::sign(&genesis.scope(self.shard), height, key));
         }
         Ok(())

@@ -1,9 +1,13 @@
 //! N3: what the archive signs for, and when. Its word lets validators drop blocks and cannot be taken back. So it waits
 //! until the database has held those blocks for a while, and a restore or a failover that goes back by less loses nothing.
+//! And only one key signs for a database, or validators would count one copy as two.
 
-use protocol::Height;
+use crate::sql::{Connection, Durability, values};
+use crate::{Database, Error, Location};
+use protocol::{Height, PublicKey};
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 /// A validator that has restarted, or was down, must hear it again.
 const REMINDER_INTERVAL: Duration = Duration::from_secs(30);
@@ -34,4 +38,52 @@ impl Signing {
             self.settled
         })
     }
+}
+
+/// Makes `key` the one that signs for this database, unless another does. A key that governance lists takes over from one
+/// that it does not, which is how an archive's key is changed.
+///
+/// A copy of a database is another database, and brings the original's claim along. So a claim is for a [`place`].
+pub(super) fn claim(database: &Database, at: &Location, key: PublicKey, listed: &[PublicKey]) -> Result<(), Error> {
+    database.transaction(Durability::Synced, |sql| {
+        if let Location::Postgres(_) = at {
+            sql.query("SET LOCAL client_min_messages = warning", &[])?;
+            sql.query("SELECT 1::bigint FROM pg_advisory_xact_lock(hashtext('ridgeline signers'))", &[])?;
+        }
+        sql.query("CREATE TABLE IF NOT EXISTS signers (place BYTEA NOT NULL PRIMARY KEY, signer BYTEA NOT NULL)", &[])?;
+        let place = place(sql, at)?;
+        let claimed = sql.query("SELECT signer FROM signers WHERE place = $1", &values![place.clone()])?.pop();
+        match claimed.map(|mut row| row.array().map(PublicKey)).transpose()? {
+            Some(signer) if signer == key => Ok(()),
+            Some(signer) if listed.contains(&signer) || !listed.contains(&key) => Err(Error::Unfit(format!(
+                "the archive {signer} signs for it, and two keys on one database are only one copy of the history. Give \
+                 the archive {key} a database of its own, which may begin as a copy of this one. To change this \
+                 archive's key instead, first `ridgeline admin add-archive` the new key and `remove-archive` the old"
+            ))),
+            _ => {
+                let upsert = "INSERT INTO signers VALUES ($1, $2) ON CONFLICT (place) DO UPDATE SET signer = $2";
+                sql.query(upsert, &values![place, key.0]).map(drop)
+            }
+        }
+    })
+}
+
+/// What is the same under every name of a database, and differs in a copy of it.
+fn place(sql: &mut dyn Connection, at: &Location) -> Result<Vec<u8>, Error> {
+    let place = match at {
+        Location::Sqlite(path) => {
+            let file = std::fs::metadata(path).map_err(|why| Error::Database(format!("{}: {why}", path.display())))?;
+            // Another machine may use the same inode. The device's number can change with a reboot.
+            let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+            format!("inode {}, made at {}", file.ino(), born.as_nanos())
+        }
+        Location::Postgres(_) => {
+            let query = "SELECT system_identifier, oid::bigint FROM pg_control_system(), pg_database
+                         WHERE datname = current_database()";
+            let row = sql.query(query, &[])?.pop();
+            let mut row = row.ok_or_else(|| Error::Database("PostgreSQL does not list it".into()))?;
+            format!("cluster {}, database {}", row.number()?, row.number()?)
+        }
+    };
+    Ok(place.into_bytes())
 }

@@ -4,6 +4,7 @@ use super::names::Names;
 use super::send::How;
 use crate::keys::public_key;
 use anyhow::{Result, ensure};
+use protocol::archives::WAIVER;
 use protocol::{Action, Address, Bucket, Member, Operators, PublicKey, Run, SEATS, ShardId};
 
 #[derive(clap::Subcommand)]
@@ -169,6 +170,8 @@ pub enum Wish {
         how: How,
     },
     /// Keep no more blocks for an archive. What it lacks may be lost to it for good
+    ///
+    /// A real network must be left with two, unless the operators have said `lose-history`.
     RemoveArchive {
         /// As `ridgeline admin settings` lists it
         #[arg(value_parser = public_key)]
@@ -176,6 +179,13 @@ pub enum Wish {
         #[command(flatten)]
         how: How,
     },
+    /// Let validators drop blocks that fewer than two archives hold. Receipts and statements may be lost for good
+    ///
+    /// They still wait for the archives that are listed. Without this, a real network that lists fewer than two keeps every
+    /// block, until its disks are full.
+    LoseHistory(How),
+    /// Undo `lose-history`: from now on, keep every block until two archives have it
+    KeepHistory(How),
     /// Stop governance from replacing validators and moving load unprompted
     ///
     /// It still marks shards as stalled, obeys commands, and finishes what is under way.
@@ -243,6 +253,8 @@ impl Wish {
             Self::Retire { shard, lose_history: true, how } => (Action::Abandon { shard }, how),
             Self::AddArchive { key, how } => (Action::AddArchive { key }, how),
             Self::RemoveArchive { key, how } => (Action::RemoveArchive { key }, how),
+            Self::LoseHistory(how) => (Action::AddArchive { key: *WAIVER }, how),
+            Self::KeepHistory(how) => (Action::RemoveArchive { key: *WAIVER }, how),
             Self::AddStandby { key, endpoint, site, how } => {
                 (Action::AddStandby { member: Member { key, endpoint }, site }, how)
             }

@@ -3,6 +3,7 @@
 use crate::terminal::{Code, Terminal};
 use anyhow::Result;
 use governance::{Act, Cause, Decision, Governance};
+use protocol::archives::{WAIVER, without_waiver};
 use protocol::{Caught, PublicKey, ShardId, Time, codec};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -117,11 +118,15 @@ pub fn settings(state: &Governance, terminal: &Terminal) -> Result<Code> {
     lines.extend(listed(&operators.keys));
     lines.push("Access keys".into());
     lines.extend(listed(access_keys));
-    let archives = &state.directory().archives;
+    let loses_history = state.directory().archives.contains(&WAIVER);
+    let archives = without_waiver(&state.directory().archives);
     lines.push("Archives".into());
-    lines.extend(listed(archives));
+    lines.extend(listed(&archives));
+    lines.extend(
+        loses_history.then(|| "  and they are enough, however few: the operators have said `lose-history`".into()),
+    );
     let next = state.next_sequence();
-    let json = json!({ "policy": policy, "operators": operators, "access_keys": access_keys, "archives": archives, "next_command": next });
+    let json = json!({ "policy": policy, "operators": operators, "access_keys": access_keys, "archives": archives, "lose_history": loses_history, "next_command": next });
     terminal.answer(json, lines.join("\n"))
 }
 

@@ -4,6 +4,7 @@ mod actions;
 mod decisions;
 mod files;
 mod follow;
+mod history;
 mod names;
 mod send;
 

@@ -1,6 +1,6 @@
 //! A command's way: its plan, its signatures, governance's decision.
 
-use super::{Admin, decisions, files, read_keys};
+use super::{Admin, decisions, files, history, read_keys};
 use crate::saving::save_new;
 use crate::seconds;
 use crate::terminal::Code;
@@ -116,12 +116,16 @@ impl Admin<'_> {
     }
 
     fn show_plan(&self, action: &Action, state: &Governance) -> Code {
+        let of_history = match history::judge(action, self.network.genesis(), &state.directory().archives) {
+            Ok(warning) => warning.map(String::from),
+            Err(why) => return self.refuse(why),
+        };
         let plan = match state.plan(action) {
             Ok(plan) => plan,
             Err(why) => return self.refuse(silence(&why, state).unwrap_or_else(|| why.to_string())),
         };
         let acts: Vec<_> = plan.acts.iter().map(ToString::to_string).collect();
-        let warnings: Vec<_> = plan.warnings.iter().map(ToString::to_string).collect();
+        let warnings: Vec<_> = plan.warnings.iter().map(ToString::to_string).chain(of_history).collect();
         let mut lines = vec![format!("Command: {action}."), "Plan:".into()];
         lines.extend(acts.iter().map(|act| format!("  {act}")));
         lines.extend(warnings.iter().map(|warning| format!("Mind: {warning}.")));

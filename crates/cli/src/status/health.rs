@@ -28,13 +28,13 @@ impl Health {
         let verdict = shard.assessed.as_ref().map_or("", |it| it.verdict.as_str());
         let (offset_s, makes_blocks) = (shard.time_offset_s.unwrap_or_default(), shard.fast_share.is_some());
         match verdict {
-            _ if shard.ready < QUORUM => Self::NoQuorum,
+            _ if shard.taking_part() < QUORUM => Self::NoQuorum,
             _ if offset_s > MAX_OFFSET_S || (offset_s < -MAX_OFFSET_S && makes_blocks) => Self::WrongTime,
             _ if offset_s < -MAX_OFFSET_S || verdict == "stalled" => Self::Stalled,
             _ if shard.is_refusing() => Self::Refusing,
             "slow" => Self::Slow,
             "overloaded" => Self::Overloaded,
-            _ if shard.ready < SEATS => Self::TwoRounds,
+            _ if shard.taking_part() < SEATS => Self::TwoRounds,
             _ => Self::Well,
         }
     }
@@ -44,7 +44,12 @@ impl Shard {
     /// By its validators' word alone. Governance's verdict lags, and is missing while governance is down.
     pub fn takes_transfers(&self) -> bool {
         let is_on_time = self.time_offset_s.is_some_and(|offset_s| offset_s.abs() <= MAX_OFFSET_S);
-        self.ready >= QUORUM && is_on_time && !self.is_refusing()
+        self.taking_part() >= QUORUM && is_on_time && !self.is_refusing()
+    }
+
+    /// One that backfills is not ready, but it votes.
+    fn taking_part(&self) -> usize {
+        self.validators.iter().flatten().filter(|status| status.takes_part()).count()
     }
 
     fn is_refusing(&self) -> bool {
@@ -54,7 +59,7 @@ impl Shard {
 
 /// Of the third-latest time that the ready validators give. Five or more are ready, so it lies between two honest ones.
 pub fn time_offset_s(validators: &[Option<Status>], now: Time) -> Option<i64> {
-    let mut times: Vec<_> = validators.iter().flatten().filter(|it| it.is_ready()).map(|it| it.final_time).collect();
+    let mut times: Vec<_> = validators.iter().flatten().filter(|it| it.takes_part()).map(|it| it.final_time).collect();
     times.sort_unstable();
     let time = times.into_iter().nth_back(WEAK_QUORUM - 1)?;
     Some(time.since(now).as_secs() as i64 - now.since(time).as_secs() as i64)
@@ -110,6 +115,7 @@ mod tests {
             signed_height: Default::default(),
             refuses_transfers: false,
             waits_for: Vec::new(),
+            is_backfilling: false,
         };
         let mut validators = vec![Some(status); SEATS];
         validators.iter_mut().flatten().take(count).for_each(amend);
@@ -154,6 +160,12 @@ mod tests {
             (it.standing, it.waits_for) = (ValidatorState::InDoubt, vec![Seat::new(6)]);
         }
         assert!(shard.muster().unwrap().contains("a muster waits for seat 6:"));
+    }
+
+    #[test]
+    fn validators_that_backfill_are_not_ready_and_still_make_a_quorum() {
+        let shard = shard("well", 3, |it| it.is_backfilling = true);
+        assert_eq!((shard.ready, Health::of(&shard), shard.takes_transfers()), (4, Health::Well, true));
     }
 
     #[test]

@@ -80,6 +80,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         lines.push(format!("Nobody answers. To start it: ridgeline up --dir {}", network.dir().display()));
         lines.push(CONTACTS_HINT.into());
     }
+    lines.extend((survey.missing_archives > 0).then(|| format!("HISTORY: {}.", protocol::archives::TOO_FEW)));
     let is_empty = |it: &&survey::Shard| it.shard != ShardId::GOVERNANCE && it.buckets == 0 && !it.takes_transfers();
     lines.extend(survey.shards.iter().filter(is_empty).map(|it| crate::orders::way_past_empty_shard(it.shard)));
     let waited_in_vain = !args.wait.is_zero() && survey.shards.iter().any(|shard| shard.ready < SEATS);

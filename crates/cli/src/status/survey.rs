@@ -19,6 +19,8 @@ const SAMPLE: Duration = Duration::from_millis(1100);
 pub struct Survey {
     pub network: NetworkId,
     pub derived_keys: bool,
+    /// N3: how many more must be listed before validators drop any block.
+    pub missing_archives: usize,
     pub shards: Vec<Shard>,
     /// None while it does not answer.
     pub governance: Option<Overview>,
@@ -119,6 +121,7 @@ impl Survey {
         Ok(Self {
             network: network.genesis().network,
             derived_keys: network.genesis().derived_keys,
+            missing_archives: protocol::archives::missing(network.genesis(), &directory.archives),
             shards: shards.collect(),
             governance: state.as_ref().map(|state| Overview::of(state, name)),
         })

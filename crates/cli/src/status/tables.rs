@@ -117,7 +117,8 @@ pub fn by_validator(survey: &Survey) -> Vec<String> {
         let absence = if absent_ms > 0 { format!(", absent {} s", absent_ms / 1000) } else { String::new() };
         let standing = status.as_ref().map_or("no answer", |status| status.standing.word());
         cells.push(status.as_ref().map_or("-".into(), |status| status.process.build.to_string()));
-        cells.push(format!("{standing}{absence}"));
+        let backfill = if status.as_ref().is_some_and(|it| it.is_backfilling) { ", backfilling" } else { "" };
+        cells.push(format!("{standing}{backfill}{absence}"));
         cells.extend(status.iter().flat_map(|Status { final_height, leadership, pool, backlog, .. }| {
             [final_height.0, leadership.epoch.0, leadership.view.0, leadership.leader.index() as u64, *pool, *backlog]
                 .map(grouped)

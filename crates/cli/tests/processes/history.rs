@@ -4,16 +4,16 @@ use crate::admin::{self, admin};
 use crate::archives::{assert_archived, has_first_block, short_log};
 use crate::rig::{DEADLINE, Rig, SHARD, eventually, seat, seats_of, supervise};
 use crate::service::Service;
-use client::{Payment, Question};
+use client::Payment;
 use fleet::{Network, Tuning, ValidatorId};
 use node::NodeConfig;
-use protocol::{Height, SecretKey, ShardId};
+use protocol::{SecretKey, ShardId};
 use std::time::Duration;
 use std::{fs, thread};
 
-const DATABASE: &str = "network/archive.sqlite";
+pub const DATABASE: &str = "network/archive.sqlite";
 
-fn key(number: u64) -> SecretKey {
+pub fn key(number: u64) -> SecretKey {
     SecretKey::derived("archive", number)
 }
 
@@ -29,13 +29,13 @@ fn start(shards: usize, standbys: usize, archives: u64, tune: fn(&mut Tuning)) -
 }
 
 /// "Not found" is said only once every shard is archived up to now.
-fn wait_for_archive(rig: &Rig, database: &str) {
+pub fn wait_for_archive(rig: &Rig, database: &str) {
     let line = format!("lookup {} --timeout 30 --database {database}", "0".repeat(64));
     eventually("the archive is up to date", || rig.shell.command(&line).output().unwrap().status.code() == Some(9));
 }
 
 /// Of a database that nobody has open.
-fn replace_database(rig: &Rig, database: &str, copy_of: Option<&str>) {
+pub fn replace_database(rig: &Rig, database: &str, copy_of: Option<&str>) {
     for suffix in ["", "-wal", "-shm"] {
         let path = |name| rig.shell.path(&format!("{name}{suffix}"));
         let _ = fs::remove_file(path(database));
@@ -45,7 +45,7 @@ fn replace_database(rig: &Rig, database: &str, copy_of: Option<&str>) {
     }
 }
 
-fn pay_until_first_block_is_gone(rig: &Rig, payments: &mut Vec<Payment>) {
+pub fn pay_until_first_block_is_gone(rig: &Rig, payments: &mut Vec<Payment>) {
     eventually("the first block is gone", || {
         payments.extend(rig.pay(&rig.further_fares(200)));
         seats_of(SHARD).all(|id| !has_first_block(rig, id))
@@ -202,18 +202,4 @@ fn an_archive_that_loses_its_database_is_restored_from_the_other() {
     payments.extend((0..10).flat_map(|_| rig.pay(&rig.further_fares(200))));
     let _first = start("");
     assert_archived(&rig, DATABASE, &payments);
-}
-
-/// Nobody else has the blocks that it has signed for. Only validators that kept every block for ever could help.
-#[test]
-fn a_lone_archive_that_loses_its_database_can_fetch_its_history_again() {
-    protocol::fixtures::expected_failure("promises-8", "no validator has the first block", || {
-        let rig = start(1, 0, 1, short_log);
-        let archive = Service::start(&rig, "archive --checkpoint-every 100000 --sign-after 0");
-        pay_until_first_block_is_gone(&rig, &mut Vec::new());
-        drop(archive);
-        replace_database(&rig, DATABASE, None);
-        let has_it = |id| rig.ask(id, Question::Blocks(Height(1))).is_ok();
-        assert!(seats_of(SHARD).any(has_it), "no validator has the first block");
-    });
 }

@@ -32,6 +32,7 @@ mod shards;
 mod shell;
 mod stored;
 mod top_ups;
+mod two_archives;
 mod up;
 mod versions;
 mod waits;

@@ -12,6 +12,7 @@ struct Up {
     process: Child,
     events: Receiver<Value>,
     pids: Value,
+    archives: Value,
 }
 
 impl Up {
@@ -26,8 +27,9 @@ impl Up {
         std::thread::spawn(move || {
             lines.map_while(Result::ok).try_for_each(|line| sender.send(serde_json::from_str(&line).unwrap()))
         });
-        let mut up = Self { process, events, pids: Value::Null };
-        up.pids = up.expect("ready")["pids"].clone();
+        let mut up = Self { process, events, pids: Value::Null, archives: Value::Null };
+        let ready = up.expect("ready");
+        (up.pids, up.archives) = (ready["pids"].clone(), ready["archives"].clone());
         assert_eq!(up.living(), count);
         up
     }
@@ -42,11 +44,14 @@ impl Up {
         kill_process(Pid::from_raw(self.pids[validator].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
     }
 
-    /// A process that has ended and that nobody has reaped has no command line.
     fn living(&self) -> usize {
-        let lives = |pid: &&Value| std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty());
-        self.pids.as_object().unwrap().values().filter(lives).count()
+        self.pids.as_object().unwrap().values().filter(|pid| lives(pid)).count()
     }
+}
+
+/// A process that has ended and that nobody has reaped has no command line.
+fn lives(pid: &Value) -> bool {
+    std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty())
 }
 
 impl Drop for Up {
@@ -82,6 +87,28 @@ fn up_outlasts_a_killed_validator_stops_on_ctrl_c_and_resumes() {
 
     let _up = Up::start(&shell);
     assert_eq!(shell.json(&format!("balance {bob} --timeout 100 --state stranger"), 0)["balance"], 200);
+}
+
+#[test]
+fn up_keeps_a_real_networks_history_in_two_archives_and_starts_a_dead_one_again() {
+    let shell = Shell::new();
+    let [alice, bob] = ["alice", "bob"].map(|name| shell.json(&format!("keygen {name}.key"), 0)["address"].clone());
+    let [alice, bob] = [&alice, &bob].map(|address| address.as_str().unwrap());
+    shell.write("balances.csv", &format!("{alice},1000\n"));
+    shell.json(&format!("init --balances balances.csv --host {} --ignore-size", private_host()), 0);
+    let mut up = Up::start(&shell);
+
+    kill_process(Pid::from_raw(up.archives["archive-2"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
+    assert_eq!(up.expect("archive-exited")["archive"], "archive-2");
+    let paid = shell.json(&format!("pay --from alice.key --to {bob} --amount 100 --timeout 100"), 0);
+    for database in ["", "--database network/archive-2.sqlite"] {
+        let lookup = format!("lookup {} {database}", paid["id"].as_str().unwrap());
+        eventually("it is archived", || shell.command(&lookup).output().unwrap().status.success());
+    }
+
+    assert!(lives(&up.archives["archive"]));
+    up.process.kill().unwrap();
+    eventually("the archive is gone", || !lives(&up.archives["archive"]));
 }
 
 #[test]

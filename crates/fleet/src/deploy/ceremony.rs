@@ -77,7 +77,7 @@ pub fn assemble(
         standbys: topology.standbys.into(),
         members,
         access_keys: keys(&topology.access_keys),
-        archives: keys(&topology.archive_keys),
+        archives: topology.listed_archives(),
         constitution,
     };
     create::in_new_folder(dir, topology.shards.into(), accounts, progress, || Ok(founding))
@@ -149,7 +149,10 @@ pub fn check(topology: &Topology, part: &Part, dir: &Path) -> Result<Network> {
         directory.access_keys == keys(&topology.access_keys),
         "the genesis has other access keys than the topology"
     );
-    ensure!(directory.archives == keys(&topology.archive_keys), "the genesis has other archives than the topology");
+    ensure!(
+        directory.archives == topology.listed_archives(),
+        "the genesis has other archives or another `lose_history` than the topology"
+    );
 
     for &Post { id, .. } in part.posts(topology)? {
         let ours = node::key_file::read(&network.folder(id).join(node::KEY_FILE))?.public();

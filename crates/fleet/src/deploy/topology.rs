@@ -4,6 +4,7 @@ use super::placement::{Crowding, Post, place};
 use crate::{Derived, Government, OperatorKeys};
 use anyhow::{Context, Result, ensure};
 use node::contacts::is_endpoint;
+use protocol::archives::{MIN_ARCHIVES, WAIVER};
 use protocol::{Address, Bucket, FAULTS, Policy, PublicKey, SEATS};
 use serde::Deserialize;
 use std::collections::BTreeSet;
@@ -23,6 +24,9 @@ pub struct Topology {
     /// N3: validators keep their logs for these.
     #[serde(default)]
     pub(super) archive_keys: Vec<Address>,
+    /// Let validators drop blocks that fewer than two archives hold.
+    #[serde(default)]
+    lose_history: bool,
     #[serde(default)]
     pub(super) policy: Policy,
     /// A host's validators take the ports from here up...
@@ -155,15 +159,18 @@ impl Topology {
         (0..count.min(hosts.len())).map(|first| hosts.iter().copied().skip(first).step_by(count).collect()).collect()
     }
 
+    /// As the genesis lists them.
+    pub(super) fn listed_archives(&self) -> Vec<PublicKey> {
+        keys(&self.archive_keys).into_iter().chain(self.lose_history.then_some(*WAIVER)).collect()
+    }
+
     /// What could lose history, or fill the validators' disks.
     pub fn archive_warning(&self) -> Option<&'static str> {
         match (self.archive_keys.len(), self.archives().len()) {
-            (0, _) => Some(
-                "`archive_keys` is empty, so validators keep no history for anyone: receipts and statements will be lost",
-            ),
-            (1, _) => Some(
-                "there is only one archive, so its database will be the only copy of all receipts and statements. List a \
-                 second key in `archive_keys`, and give that archive a database of its own",
+            (..MIN_ARCHIVES, _) if !self.lose_history => Some(
+                "`archive_keys` has fewer than two keys, so the validators of a real network will keep every block, and \
+                 refuse transfers once their disks fill. List two, each for a database of its own, or accept that \
+                 history can be lost with `lose_history = true`",
             ),
             (keys, run) if run < keys => Some(
                 "fewer hosts run an archive than `archive_keys` has keys. Run the others yourself, or the validators' disks \
@@ -179,7 +186,7 @@ impl Topology {
             operators,
             threshold: self.threshold,
             policy: self.policy.clone(),
-            archives: keys(&self.archive_keys),
+            archives: self.listed_archives(),
             ..Government::default()
         }
     }

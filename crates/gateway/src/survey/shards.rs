@@ -206,6 +206,7 @@ mod tests {
             signed_height: Default::default(),
             refuses_transfers: false,
             waits_for: Vec::new(),
+            is_backfilling: false,
         };
         vec![Some(status); Seat::COUNT]
     }

@@ -15,6 +15,7 @@ const STANDINGS: [ValidatorState; 8] = {
 /// Taken on the loop, so it is a plain copy; the monitor's thread makes text of it.
 pub(super) struct Vitals {
     pub status: Status,
+    missing_archives: usize,
     counters: Counters,
     governing: Option<Governing>,
 }
@@ -35,7 +36,7 @@ impl Vitals {
         let status = validator.status();
         let state = validator.chain().governance().filter(|_| status.standing == ValidatorState::Active);
         let governing = state.map(|state| Governing::of(state));
-        Self { status, counters: counters.clone(), governing }
+        Self { status, missing_archives: validator.missing_archives(), counters: counters.clone(), governing }
     }
 
     pub fn write(&self, sheet: &mut Sheet) {
@@ -91,6 +92,10 @@ impl Vitals {
             "1 while it refuses transfers for lack of space",
             f64::from(counters.disk_low),
         );
+        let help = "How many more archives must be listed before it drops any block";
+        sheet.gauge("ridgeline_missing_archives", help, self.missing_archives as f64);
+        let help = "1 while it fetches older blocks that the archives still need";
+        sheet.gauge("ridgeline_backfilling", help, f64::from(status.is_backfilling));
         sheet.counter("ridgeline_failed_snapshots_total", "Snapshots not saved", counters.failed_snapshots as f64);
     }
 }

@@ -84,6 +84,9 @@ impl Subject for Watch {
                 "its last final block is dated {} s ahead of its clock",
                 status.final_time.since(now).as_secs()
             )),
+            ValidatorState::Active | ValidatorState::Unseated if status.is_backfilling => {
+                Err("it is backfilling: it lacks older blocks that the archives still need".into())
+            }
             ValidatorState::Active | ValidatorState::Unseated => Ok(()),
             other => Err(format!("it is {}", other.word())),
         }

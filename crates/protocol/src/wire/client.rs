@@ -214,11 +214,18 @@ pub struct Status {
     pub refuses_transfers: bool,
     /// R6: the seats that hold up its muster, if it is calling one. Its own means that too few will leave its view.
     pub waits_for: Vec<Seat>,
+    /// N3: it is still fetching older blocks that the archives lack, or their base.
+    pub is_backfilling: bool,
 }
 
 impl Status {
     /// Whether it takes part in agreement, and has a final header to answer reads with.
-    pub fn is_ready(&self) -> bool {
+    pub fn takes_part(&self) -> bool {
         self.standing == ValidatorState::Active && self.final_height > Height(0)
+    }
+
+    /// Whether it also holds its copy of the shard's history, so that an operator may go on to the next disk.
+    pub fn is_ready(&self) -> bool {
+        self.takes_part() && !self.is_backfilling
     }
 }

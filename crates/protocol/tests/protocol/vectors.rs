@@ -70,6 +70,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         backlog: 15,
         refuses_transfers: false,
         waits_for: vec![Seat::new(4)],
+        is_backfilling: false,
     };
     let (counts_only, directory) = (Box::new(Reading { account: None, ..reading() }), Box::new(genesis().directory));
     vec![

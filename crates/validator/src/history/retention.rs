@@ -1,4 +1,5 @@
-//! N3: how much of the log may go: what a snapshot covers, and every archive has.
+//! N3: how much of the log may go: what a snapshot covers, and every archive has. While a real network has too few
+//! archives, nothing goes: each one that is missing counts as one that has no block yet.
 //!
 //! Blocks are of no use without a state to execute them on, and an archive may lose its own. So the log goes only up to
 //! a snapshot that the archives have passed, and that snapshot and all later ones stay.
@@ -9,6 +10,8 @@
 use crate::outbox::Outbox;
 use crate::storage::holdings::Holdings;
 use crate::{Config, Event, Output};
+use chain::Chain;
+use protocol::archives;
 use protocol::wire::{Archived, PartId, Refusal};
 use protocol::{Directory, Height, Invalid, PublicKey, Scope, ShardId, Verifier};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +23,7 @@ const FAR_BEHIND: usize = 4;
 pub struct Retention {
     /// Each with its latest word.
     archives: BTreeMap<PublicKey, Option<Archived>>,
+    missing: usize,
     /// The heights of those on the disk.
     snapshots: BTreeSet<Height>,
     released: Height,
@@ -38,17 +42,35 @@ impl Retention {
     }
 
     /// Governance has no transfers, and so no archive follows it.
-    pub fn heed(&mut self, shard: ShardId, directory: &Directory, config: &Config, out: &mut Outbox) {
-        let is_awaited = |key: &&PublicKey| shard != ShardId::GOVERNANCE && !config.ignored_archives.contains(key);
-        let keys = directory.archives.iter().chain(&config.archives).filter(is_awaited);
-        let archives = keys.map(|&key| (key, self.archives.get(&key).copied().flatten())).collect();
-        if std::mem::replace(&mut self.archives, archives) != self.archives {
+    pub fn heed(&mut self, chain: &Chain, directory: &Directory, config: &Config, out: &mut Outbox) {
+        if chain.shard() == ShardId::GOVERNANCE {
+            return;
+        }
+        let listed = Vec::from_iter(BTreeSet::from_iter(directory.archives.iter().chain(&config.archives).copied()));
+        // To ignore an archive is the operator's own choice, so it does not go missing.
+        let missing = if config.lose_history { 0 } else { archives::missing(chain.genesis(), &listed) };
+        let awaited =
+            archives::without_waiver(&listed).into_iter().filter(|key| !config.ignored_archives.contains(key));
+        let archives = awaited.map(|key| (key, self.archives.get(&key).copied().flatten())).collect();
+        if (&archives, missing) != (&self.archives, self.missing) {
+            if missing > self.missing {
+                out.event(Event::TooFewArchives);
+            }
+            (self.archives, self.missing) = (archives, missing);
             self.prune(out);
         }
     }
 
+    /// How many more archives must be listed before any block goes.
+    pub fn missing(&self) -> usize {
+        self.missing
+    }
+
     pub fn on_snapshot_saved(&mut self, height: Height, out: &mut Outbox) {
         self.snapshots.insert(height);
+        if self.missing > 0 {
+            out.event(Event::TooFewArchives);
+        }
         let far_behind = self.snapshots.iter().copied().nth_back(FAR_BEHIND - 1);
         for (archive, has) in self.heights().filter(|&(_, has)| Some(has) < far_behind) {
             out.event(Event::ArchiveBehind { archive, has });
@@ -91,7 +113,8 @@ impl Retention {
 
     /// No archive needs a block up to this height.
     pub fn archived(&self) -> Height {
-        self.heights().map(|(_, has)| has).min().unwrap_or(Height(u64::MAX))
+        let of_missing = (self.missing > 0).then_some(Height(0));
+        self.heights().map(|(_, has)| has).chain(of_missing).min().unwrap_or(Height(u64::MAX))
     }
 
     /// The log need not have kept a block up to this height. An archive that is listed later does not bring them back.

@@ -163,10 +163,7 @@ impl Validator {
             let is_current = is_recent || directory.is_stalled(chain.shard());
             let is_stored = self.durability.has_synced() && self.durability.leads_to_tip();
             let caught_up = chain.final_header().is_some() && is_current && is_stored;
-            let is_backfilling = self.backfill.is_busy(&self.unarchived(), &self.server.holdings)
-                || self.has_past_in_memory_only()
-                || (self.lacks_base_below().is_some() && !self.base.has_tried_all());
-            return Some(if caught_up && is_backfilling {
+            return Some(if caught_up && self.is_backfilling() {
                 Condition::Backfilling
             } else {
                 Condition::Following { caught_up }
@@ -198,6 +195,13 @@ impl Validator {
             members: committee.keys(),
             proof: proof.clone(),
         })
+    }
+
+    /// N3: whether its disk lacks something that the archives may need, and that it may still get.
+    pub(super) fn is_backfilling(&self) -> bool {
+        self.backfill.is_busy(&self.unarchived(), &self.server.holdings)
+            || self.has_past_in_memory_only()
+            || (self.lacks_base_below().is_some() && !self.base.has_tried_all())
     }
 
     /// N3: unarchived blocks that were backfilled, and that a crash would lose.
@@ -247,7 +251,7 @@ impl Validator {
         for halt in halts.filter(|halt| self.standby.is_none() && halt.number > chain.charter_number()) {
             self.replica.halt(halt.number);
         }
-        self.retention.heed(chain.shard(), directory, &self.setup.config, &mut self.out);
+        self.retention.heed(chain, directory, &self.setup.config, &mut self.out);
         // N3: when a whole shard retires, nobody else is left to give the archives its last blocks.
         let last = directory.retirement(chain.shard()).map(|notice| notice.history.height);
         // They ask and tell only its last committee.

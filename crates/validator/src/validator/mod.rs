@@ -508,6 +508,11 @@ impl Validator {
         &self.replica
     }
 
+    /// N3: how many more archives must be listed before it drops any block.
+    pub fn missing_archives(&self) -> usize {
+        self.retention.missing()
+    }
+
     /// Names the program in its status and its health reports.
     pub fn with_build(mut self, build: BuildId) -> Self {
         self.process.build = build;
@@ -538,6 +543,7 @@ impl Validator {
             pool: self.clients.pool.len() as u64,
             backlog: chain.backlog(),
             waits_for: self.replica.waits_for(),
+            is_backfilling: self.is_backfilling(),
             refuses_transfers: chain.governance().is_none()
                 && (self.clients.disk_low
                     || chain.closed_expiries().contains(chain.tip().time() + protocol::DEFAULT_LIFETIME)),

@@ -287,3 +287,16 @@ fn lose_all_disks_in_turn(shard: &mut Shard) {
         lose_disk(shard, seat, move |_, it| !(matches!(it, CatchUp::Past(_)) && std::mem::take(&mut is_first)));
     }
 }
+
+#[test]
+fn a_validator_that_votes_again_is_ready_only_once_it_has_backfilled() {
+    let (mut shard, is_withheld) = (busy_shard(), Rc::new(Cell::new(true)));
+    let withholds = is_withheld.clone();
+    lose_disk(&mut shard, 6, move |_, message| !(withholds.get() && matches!(message, CatchUp::Past(_))));
+    assert!(shard.status(6).takes_part() && !shard.status(6).is_ready());
+    assert!((0..6).all(|seat| shard.status(seat).is_ready()));
+
+    is_withheld.set(false);
+    shard.wait_until("it is ready", |shard| shard.status(6).is_ready());
+    assert!(run_from(&mut shard, 6, Height(1)).is_some());
+}

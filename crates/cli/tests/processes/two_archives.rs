@@ -1,0 +1,179 @@
+//! N3: no block of a real network goes until two separate archives hold it, unless its operators say so.
+
+use crate::admin::{self, admin};
+use crate::archives::{assert_archived, has_first_block, short_log};
+use crate::history::{DATABASE, key, pay_until_first_block_is_gone, replace_database, wait_for_archive};
+use crate::rig::{MERCHANTS, Rig, SHARD, WALLETS, eventually, seat, seats_of};
+use crate::service::Service;
+use crate::shell::Shell;
+use archive::fixtures::Postgres;
+use client::Payment;
+use fleet::{Accounts, Derived};
+use node::NodeConfig;
+use protocol::archives::WAIVER;
+use serde_json::json;
+use std::fs;
+
+/// A real network, whose genesis lists that many archives. `0.key` to `2.key` hold archives' keys.
+fn start(archives: u64) -> Rig {
+    let desk = Shell::new();
+    let accounts = (0..WALLETS).map(Derived::Wallet).chain((0..MERCHANTS).map(Derived::Merchant));
+    desk.write("balances.csv", &accounts.map(|it| format!("{},100000\n", it.address())).collect::<String>());
+    let rig = admin::start_planned(1, 0, |plan| {
+        plan.accounts = Accounts::Csv(desk.path("balances.csv"));
+        plan.government.archives = (0..archives).map(|number| key(number).public()).collect();
+        short_log(&mut plan.config);
+    });
+    (0..3).for_each(|number| node::key_file::write(&rig.shell.path(&format!("{number}.key")), &key(number)).unwrap());
+    rig
+}
+
+fn archive(number: u64, database: &str) -> String {
+    format!("archive --checkpoint-every 50000 --sign-after 0 --key {number}.key --database {database}")
+}
+
+fn logged(rig: &Rig, id: fleet::ValidatorId, phrase: &str) -> usize {
+    fs::read_to_string(rig.network.log(id)).unwrap().matches(phrase).count()
+}
+
+/// By then a validator that waits for nobody has dropped its first block.
+fn pay_for_several_snapshots(rig: &Rig) -> Vec<Payment> {
+    let saved = || seats_of(SHARD).map(|id| logged(rig, id, "saved the snapshot"));
+    let (before, mut payments) = (Vec::from_iter(saved()), Vec::new());
+    eventually("each has saved several snapshots", || {
+        payments.extend(rig.pay(&rig.further_fares(200)));
+        saved().zip(&before).all(|(now, before)| now >= before + 4)
+    });
+    payments
+}
+
+#[track_caller]
+fn assert_nothing_is_dropped(rig: &Rig) {
+    assert!(seats_of(SHARD).all(|id| has_first_block(rig, id)), "a block has gone that two archives do not hold");
+}
+
+#[test]
+fn a_network_without_archives_keeps_every_block_and_says_so_until_its_operators_give_history_up() {
+    let rig = start(0);
+    assert!(logged(&rig, seat(0), "ridgeline admin add-archive") > 0, "it says so at once");
+    rig.shell.says("status --wait 100", 0, "fewer than two archives are listed");
+    pay_for_several_snapshots(&rig);
+    assert_nothing_is_dropped(&rig);
+
+    // As for a disk that is too full to hear of a command.
+    rig.kill([seat(6)]);
+    let (folder, mut config) = (rig.network.folder(seat(6)), NodeConfig::load(&rig.network.folder(seat(6))).unwrap());
+    config.validator.lose_history = true;
+    config.save(&folder).unwrap();
+    rig.restart([seat(6)]);
+    eventually("that one drops its blocks", || {
+        drop(rig.pay(&rig.further_fares(200)));
+        !has_first_block(&rig, seat(6))
+    });
+
+    admin(&rig, "lose-history");
+    pay_until_first_block_is_gone(&rig, &mut Vec::new());
+    assert_eq!(rig.shell.json("status --wait 100", 0)["missing_archives"], 0);
+    let settings = rig.shell.json("admin settings", 0);
+    assert_eq!((&settings["archives"], &settings["lose_history"]), (&json!([]), &json!(true)));
+
+    rig.shell.says("admin keep-history", 0, "Mind: fewer than two archives");
+    assert_eq!(rig.shell.json("status --wait 100", 0)["missing_archives"], 2);
+}
+
+#[test]
+fn a_lone_archive_that_loses_its_database_can_fetch_its_history_again() {
+    let rig = start(1);
+    let first = Service::start(&rig, &archive(0, DATABASE));
+    let mut payments = pay_for_several_snapshots(&rig);
+    wait_for_archive(&rig, DATABASE);
+    payments.extend(pay_for_several_snapshots(&rig));
+    assert_nothing_is_dropped(&rig);
+    drop(first);
+    replace_database(&rig, DATABASE, None);
+
+    let _first = Service::start(&rig, &archive(0, DATABASE));
+    assert_archived(&rig, DATABASE, &payments);
+
+    admin(&rig, &format!("add-archive {}", key(1).public()));
+    let _second = Service::start(&rig, &archive(1, "second.sqlite"));
+    pay_until_first_block_is_gone(&rig, &mut payments);
+    assert_archived(&rig, "second.sqlite", &payments);
+}
+
+#[test]
+fn the_last_two_archives_are_not_removed_without_a_word() {
+    let rig = start(3);
+    let remove = |number| format!("remove-archive {}", key(number).public());
+    admin(&rig, &remove(2));
+    rig.shell.says(&format!("admin {}", remove(1)), 8, "ridgeline admin lose-history");
+    assert_eq!(rig.shell.json("admin settings", 0)["archives"], json!([key(0).public(), key(1).public()]));
+
+    rig.shell.says("admin lose-history", 0, "may be lost for good");
+    rig.shell.says("admin lose-history", 8, "said so already");
+    rig.shell.says(&format!("admin {}", remove(1)), 0, "the only copy");
+    rig.shell.says(&format!("admin {}", remove(0)), 0, "this is the last archive");
+}
+
+/// `alias` is another name of `database`, and `copy` makes a copy of it, and names that.
+fn one_key_signs_for_a_database(rig: &Rig, database: &str, alias: &str, copy: impl FnOnce() -> String) {
+    let first = Service::start(rig, &archive(0, database));
+    let mut payments = pay_for_several_snapshots(rig);
+    wait_for_archive(rig, database);
+    rig.shell.says(&archive(1, alias), 1, "a database of its own");
+    first.stop();
+    rig.shell.says(&archive(1, alias), 1, "a database of its own");
+    assert_nothing_is_dropped(rig);
+
+    let _second = Service::start(rig, &archive(1, &copy()));
+    admin(rig, &format!("add-archive {}", key(2).public()));
+    admin(rig, &format!("remove-archive {}", key(0).public()));
+    let mut with_new_key = Service::start(rig, &archive(2, database));
+    pay_until_first_block_is_gone(rig, &mut payments);
+    assert!(with_new_key.child.try_wait().unwrap().is_none());
+    rig.shell.says(&archive(0, database), 1, "a database of its own");
+}
+
+#[test]
+fn two_keys_cannot_share_a_file_but_a_copy_is_separate_and_a_key_can_be_changed() {
+    let rig = start(2);
+    std::os::unix::fs::symlink(rig.shell.path(DATABASE), rig.shell.path("alias.sqlite")).unwrap();
+    one_key_signs_for_a_database(&rig, DATABASE, "alias.sqlite", || {
+        replace_database(&rig, "copy.sqlite", Some(DATABASE));
+        "copy.sqlite".into()
+    });
+}
+
+#[test]
+fn two_keys_cannot_share_a_postgres_database_but_a_copy_is_separate_and_a_key_can_be_changed() {
+    let (rig, server) = (start(2), Postgres::start());
+    server.execute("CREATE ROLE archive LOGIN");
+    server.execute("CREATE DATABASE one OWNER archive");
+    let url = |user, name| server.url().replace("ridgeline@/postgres", &format!("{user}@/{name}"));
+    one_key_signs_for_a_database(&rig, &url("archive", "one"), &url("ridgeline", "one"), || {
+        server.execute("CREATE DATABASE two OWNER archive TEMPLATE one");
+        url("archive", "two")
+    });
+}
+
+#[test]
+fn init_lists_two_archives_for_a_real_network_unless_it_is_told_to_lose_history() {
+    let shell = Shell::new();
+    shell.write("balances.csv", &format!("{},1000\n", protocol::Address(key(9).public())));
+    let real = "--balances balances.csv";
+    // The keys that are listed, whether the waiver is among them, those that `up` runs, and whether one is the operator's.
+    for (dir, options, expected) in [
+        ("real", real.to_owned(), (2, false, 2, false)),
+        ("own", format!("{real} --archive"), (2, false, 1, true)),
+        ("lossy", format!("{real} --lose-history"), (1, true, 0, false)),
+        ("demo", "--wallets 10".into(), (0, false, 0, false)),
+        ("demo-with-one", "--wallets 10 --archive".into(), (1, false, 0, true)),
+    ] {
+        shell.json(&format!("init {options} --dir {dir} --ignore-size"), 0);
+        let network = fleet::Network::open(shell.path(dir)).unwrap();
+        let (listed, run) = (&network.genesis().directory.archives, network.archives().unwrap());
+        let has_own = network.dir().join("archive.key").exists();
+        assert_eq!((listed.len(), listed.contains(&WAIVER), run.len(), has_own), expected, "{options}");
+        assert!(run.iter().all(|it| listed.contains(&node::key_file::read(&it.key_file).unwrap().public())));
+    }
+}

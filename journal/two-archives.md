@@ -1,0 +1,57 @@
+# No block goes until two separate archives hold it
+
+**The problem.** A real network with default settings lost its history. `init --balances` listed no archive, so validators dropped their logs at
+each snapshot. With one archive, its database was soon the only copy: the story `archive-with-empty-disk` was an expected failure. An independent
+review found three more ways: two keys could sign for one database, `remove-archive` took the last archive like any other, and a validator
+with an empty disk showed as ready before it had backfilled, which told the operator to go on to the next disk.
+
+**The rule.** On a network whose keys are not derived, each archive short of two counts as one that has signed for nothing. Everything else
+follows from what was there: nothing is pruned, new validators backfill, and a retired shard's validators stay. The price is disks that fill,
+and then refused transfers. That can be mended with one command, and lost history cannot. So `status`, the log (at the start and at each
+snapshot) and an alert say it from the first minute.
+
+## Where the choice to do without is kept
+
+| Option | Why, or why not |
+|---|---|
+| A field of the genesis or the policy | Changes a stored format, and the hash of every genesis that omits it |
+| A setting in `node.toml` alone | 343 files and restarts at rush hour's size. A standby made later would not know, and `status` could not tell |
+| **A reserved key in the directory's list of archives** | Chosen. It is signed like any command, reaches every validator, can be in a genesis, and governance's rules stay as they are |
+
+The setting exists too, since a validator whose disk is full cannot hear of a command. The guard on `remove-archive` is in the command, and not in
+governance, whose rules must replay old logs. Going round it loses nothing: the validators then keep every block.
+
+## Telling one database from two
+
+| Option | Why, or why not |
+|---|---|
+| A lock while an archive runs | Two keys that take turns both sign |
+| The database names its key | Refuses the runbook's restore, which starts a copy of the other's database under its own key |
+| **The database names its key for a place** | Chosen. The place is the inode and time of birth, or PostgreSQL's system identifier and database. A copy has another |
+
+The claim is checked before every signature, so a name that comes to point at the other's server is caught too. A listed key takes over from one that is no longer
+listed, or no key could ever be changed.
+
+## Which archives `up` runs
+
+The first idea was `archive.key`. But an existing network may use that key with PostgreSQL. A second archive with the same key, on SQLite, would
+sign for blocks that the first lacks. So `up` runs only the keys in `archives/`, which no earlier network has.
+
+## Ready
+
+A new value of `standing` would have shown a shard with three backfilling validators as without a quorum, although they vote. So it is a
+flag of its own. `ready`, `/ready`, `status --wait` and `roll` wait for it, and the shard's health does not.
+
+## What failed
+
+The first claim on PostgreSQL selected a 32-bit `1`, which the archive's rows cannot hold. The archive took that for a database that was away,
+and never signed. Only the test against a real server showed it.
+
+## What remains
+
+- Two databases on one disk or server count as two. That is so for the two that `up` runs.
+- One key that is run on two databases is not noticed.
+- While some block is known to nobody, as on a network that dropped history before it had archives, a validator that restarts is ready only once all six peers
+  have said that they lack it too.
+
+**Tests.** `two_archives.rs` and `up.rs` among the tests on processes, and `a_validator_that_votes_again_is_ready_only_once_it_has_backfilled`.
