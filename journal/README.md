@@ -97,6 +97,7 @@ The fixes needed formats [2](format-2.md), [3](format-3.md) and [4](format-4.md)
 - [History left with the validators that were replaced (archive-3, promises-2)](archive-3-history-left-with-the-validators.md)
 - [One liar made the audit call true books unbalanced (archive-4)](archive-4-a-hidden-shard.md)
 - [A writer that froze locked its standby out (archive-5)](archive-5-a-frozen-writer.md)
+- [A restored SQLite archive got the lost one's log (restore-1)](restore-1-a-stale-log.md)
 - [A silent database hung everything that used it (archive-6, clients-19)](archive-6-every-wait-on-the-database.md)
 - [Two slow validators starved the archive (archive-7)](archive-7-slow-validators.md)
 - [One liar stopped an archive that was behind a rescue (archive-8)](archive-8-a-run-across-epochs.md)
@@ -166,7 +167,7 @@ The fixes needed formats [2](format-2.md), [3](format-3.md) and [4](format-4.md)
 - [One flipped bit in SQLite said "never executed" of a paid fare (clients-x32)](clients-x32-a-flipped-bit-denied-a-fare.md)
 - [A lost entry of the archive's index denied a paid fare (clients-x33)](clients-x33-silent-damage-to-the-archive.md)
 - [One flipped bit in an archive's record of how much it holds denied a paid fare (clients-x34)](clients-x34-damage-to-the-archives-other-tables.md)
-- [Silent damage to an archive's database can drop a line from a list (clients-x35)](clients-x35-a-list-can-lack-a-damaged-line.md)
+- [Silent damage to an archive's database dropped a line from a list (clients-x35)](clients-x35-a-list-can-lack-a-damaged-line.md)
 - [A silent database hung `pay --resend` and look-ups (clients-19)](clients-19-resend-hung-on-the-database.md)
 - [What expired in an outage can still run, once, if clocks go back (clocks-x1)](clocks-x1-expired-and-run-once.md)
 - [Reports of an outage can be heard later, if governance's clocks are behind (clocks-x2)](clocks-x2-old-reports.md)

@@ -1,6 +1,6 @@
-# Silent damage to an archive's database can drop a line from a list (clients-x35)
+# Silent damage to an archive's database dropped a line from a list (clients-x35)
 
-Open. A fix was tried, and it made writing too slow. One small part of it was kept.
+Fixed at the second attempt, by [checking when reading](#the-second-attempt-check-when-reading). The first made writing too slow.
 
 **How it shows.** A bit flips in the database, or the disk loses a write. A history, a feed, a statement or a search by reference then lacks a line or shows a wrong one, and nothing says so.
 
@@ -44,4 +44,34 @@ A movement's own amount and balance are not covered. In the row for `transfers` 
 Damage to both copies of an id still denies a fare. Receipts are verified.
 The table `committees` has no seal, so a look-up without an expiry could count the word of keys that have left. Damage to `forwards`, `owners` and `blocks` was not tried.
 
-**Tests.** In `crates/archive/tests/archive/damage.rs`, `a_list_lacks_no_line_whose_row_is_lost` is expected to fail. `a_list_shows_no_transfer_that_differs_from_its_id` fails without the check that was kept.
+## The second attempt: check when reading
+
+An independent review changed one row, and `history` showed +4,318 for a fare of 222. It deleted the newest, and the statement ended without it. Both exited with 0.
+
+The first attempt looked for a second copy inside the database. But the ledger is redundant already: a movement repeats its transfer's amount,
+and each balance repeats the one before. Only the two ends of that chain hang free, and both can be tied to something outside the database.
+
+| Check (`query/checks.rs`) | Finds |
+|---|---|
+| A movement's amount, side and place are its transfer's. A credit's transfer names its place in the stream | a changed amount; a changed row of `streams` |
+| A credit lacks its transfer only if some shard has a gap, or blocks in doubt | a lost row of `streams` or `transfers`. This is the third rule above, made narrower |
+| Each balance follows from the last, unless a gap may lie between. A page reads one row on the other side of its cursor | a lost or changed row, also between two pages |
+| The oldest follows from the opening balance, by a binary search in `openings/` | lost first rows, or all rows |
+| The newest meets a balance that the validators prove, at a height no lower than the archive's | lost last rows, as after a lost write |
+| A checksum on each page (`sql/sqlite/checksums.rs`; PostgreSQL's own) | a flipped bit in a time or an index, which no rule above sees |
+
+**The newest row.** The archive's own checkpoint holds proven balances, but is up to ten minutes old, and the newest rows are the ones at risk.
+A table of last balances is the scattered write that failed before. So the reader asks the validators. If the two balances are equal, that is all.
+If not, it waits for the archive to show either a later movement that follows, or the proof's height without one, which is damage.
+To refuse lists while the validators are down would make the archive useless just when it is wanted, so such an answer is marked `unchecked`.
+
+**SQLite's checksums.** The bundled SQLite lacks the checksum extension, so this is a VFS of our own, and the archive's only unsafe code.
+The first plan was to put the checksum on every page that is written. It was dropped on paper: SQLite sums a frame of the log before the VFS sees it, so a changed frame would be thrown away after a crash.
+Pages therefore get theirs on the way to the main file. But any `sqlite3` that opens a crashed database moves the log there without our layer, and a look at an archive must not damage it.
+So zero means "no checksum", and a page is cleared as it is read. The price is that pages in the log, and those moved by other programs, rest on the other checks alone.
+
+**A wrong guess.** We expected no sound test to notice the new checks. Two did: a thief's row that is joined to a true credit of another amount is now refused as damage, before the archive has heard of the retirement.
+
+**What stays.** A lost write to the index by reference can hide a transfer from that search. Lost rows whose amounts cancel out are not noticed.
+
+**Tests.** `checked_lists.rs` and `checksums.rs` in `crates/archive/tests/archive/`, and `crates/cli/tests/processes/archive_damage.rs` with real validators.

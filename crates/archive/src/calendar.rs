@@ -29,8 +29,10 @@ pub fn day(date: &str, zone: &str) -> Result<Range<Time>, String> {
         name => TimeZone::get(name).map_err(|_| "expected a time zone such as UTC or Europe/Oslo")?,
     };
     let midnight = |date: Date| date.to_zoned_datetime(zone.clone()).map(|zoned| from_stamp(zoned.timestamp()));
+    // The parser would take 27-01-08 for a day of the year 27.
+    let has_whole_year = date.split('-').next().is_some_and(|year| year.len() == 4);
     let span = Date::strptime("%Y-%m-%d", date).and_then(|date| Ok(midnight(date)?..midnight(date.tomorrow()?)?));
-    span.map_err(|_| "expected a day such as 2027-01-31".into())
+    span.ok().filter(|_| has_whole_year).ok_or_else(|| "expected a day as YYYY-MM-DD, such as 2027-01-31".into())
 }
 
 fn from_stamp(stamp: Timestamp) -> Time {

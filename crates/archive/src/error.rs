@@ -21,6 +21,8 @@ pub enum Error {
     /// The answer may be in blocks that the archive will never have.
     #[error("the archive cannot tell: it lacks shard {shard} from {} to {}", show(*from), show(*until))]
     Gap { shard: ShardId, from: Time, until: Time },
+    #[error("there is no statement of that day: {0}")]
+    NoSuchDay(String),
     #[error("the archive's database has failed: {0}")]
     Database(String),
     #[error("cannot use this database: {0}")]

@@ -39,7 +39,13 @@ impl Postgres {
         chown(&folder, user, user).expect("it is ours");
 
         let server = Self { folder, programs, user };
-        succeed(server.program("initdb").args(["--username=ridgeline", "--auth=trust", "--no-sync", "--no-locale"]));
+        succeed(server.program("initdb").args([
+            "--username=ridgeline",
+            "--auth=trust",
+            "--no-sync",
+            "--no-locale",
+            "--data-checksums",
+        ]));
         server.restart();
         server
     }
@@ -70,6 +76,13 @@ impl Postgres {
     /// Cleanly: nothing is lost.
     pub fn stop(&self) {
         succeed(self.program("pg_ctl").args(["stop", "--mode=fast", "--timeout=120"]));
+    }
+
+    /// As a cluster is that was made without them.
+    pub fn turn_off_checksums(&self) {
+        self.stop();
+        succeed(self.program("pg_checksums").args(["--disable", "--no-sync"]));
+        self.restart();
     }
 
     pub fn socket(&self) -> PathBuf {

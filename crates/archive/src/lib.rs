@@ -22,7 +22,10 @@ pub use error::Error;
 pub use follow::{Settings, Share, follow};
 pub use inquiry::{Inquiry, Witnesses};
 pub use progress::Progress;
-pub use query::{Absence, Archive, ArchivedTransfer, Cursor, Direction, Freshness, Movement, Origin, Page, Statement};
+pub use query::{
+    Absence, Archive, ArchivedTransfer, Cursor, Direction, Freshness, Line, Movement, Newest, Origin, PROOF_PATIENCE,
+    Page, ProvenBalance, Statement, to_csv,
+};
 pub use scribe::{IfMissing, Indexer};
-pub use sql::{Database, Location, MIN_PATIENCE, within};
+pub use sql::{Database, Location, MIN_PATIENCE, restore, within};
 pub use watch::Watch;

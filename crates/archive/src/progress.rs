@@ -264,6 +264,13 @@ impl Coverage {
         self.in_doubt().filter(|it| matter(it.shard)).try_for_each(|it| it.require(span.end <= it.start_of_gap()))
     }
 
+    /// Whether a shard that `matters` has a gap that begins after one of these heights, or blocks in doubt.
+    pub fn lacks_blocks_after(&self, heights: Range<u64>, matters: impl Fn(ShardId) -> bool) -> bool {
+        let gaps = self.gaps.iter().map(|gap| (gap.shard, gap.after));
+        let mut starts = gaps.chain(self.unproven.iter().map(|it| (it.mark.shard, it.mark.height)));
+        starts.any(|(shard, after)| matters(shard) && heights.contains(&after.0))
+    }
+
     /// M3: if a transfer with this expiry is not written, it never ran and never will. No clock appears in the argument:
     /// each bucket is with a shard that has closed the expiry, or on its way to one, and titles pass that on.
     pub fn require_closed(&self, expiry: Time) -> Result<(), Error> {

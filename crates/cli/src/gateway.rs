@@ -80,7 +80,9 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     if access.admits_nobody() {
         terminal.warn("nobody may use this gateway yet: make a token with `ridgeline token add`");
     }
-    let archive = args.archive.map(|location| Archive::new(location, genesis.clone()));
+    let archive = args
+        .archive
+        .map(|location| Archive::new(location, genesis.clone()).with_openings(|shard| network.opening(shard)));
     let pages = args.console.as_deref().map(Pages::load).transpose()?.unwrap_or_default();
 
     serve(async |stop| {

@@ -7,8 +7,8 @@ use crate::saving::save_new;
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Context, Result};
 use archive::{
-    Absence, Archive, ArchivedTransfer, Cursor, Direction, Error, Freshness, Inquiry, Movement, Page, Witnesses,
-    calendar,
+    Absence, Archive, ArchivedTransfer, Cursor, Direction, Error, Freshness, Inquiry, Movement, Newest, PROOF_PATIENCE,
+    Page, Witnesses, calendar, to_csv,
 };
 use client::{ReadToken, SavedReceipt};
 use protocol::{Reference, Time, TransferId};
@@ -20,6 +20,10 @@ use std::time::{Duration, Instant};
 use tokio::task::spawn_blocking;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How often a feed without news checks that it lacks none.
+const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+const UNCHECKED: &str = "the newest movement was not checked against a proven balance, since the validators did \
+                         not answer, or the archive lags";
 const OWN_FOLDER: &str = "name a folder for this client's own files with --state";
 
 #[derive(clap::Args)]
@@ -40,7 +44,7 @@ impl Reader {
     fn run(args: ReaderArgs, terminal: &Terminal, work: impl FnOnce(&Self) -> Result<Code>) -> Result<Code> {
         let gate = Gate::open(args.gate)?;
         let archive = Archive::new(args.database.location(&gate.network), gate.network.genesis().clone());
-        let reader = Self { archive, gate };
+        let reader = Self { archive: archive.with_openings(|shard| gate.network.opening(shard)), gate };
         work(&reader).or_else(|error| {
             let problem = match error.downcast_ref() {
                 Some(why) if why.is_too_soon() => "behind",
@@ -65,6 +69,18 @@ impl Reader {
             return Ok(());
         }
         self.gate.remember(seen, &self.gate.genesis().directory).context(OWN_FOLDER)
+    }
+
+    /// Whether the end of an answer is known to lack nothing. It is not if the validators are silent, or the archive lags.
+    fn check_end(&self, newest: Option<Newest>) -> Result<bool, Error> {
+        let (Some(newest), patience) = (newest, self.gate.patience.min(PROOF_PATIENCE)) else { return Ok(true) };
+        // What the archive has can be read without an access key.
+        let proof = self.gate.connected(async |client| newest.ask_validators(&client, patience).await);
+        let Ok(Some(proven)) = proof else { return Ok(false) };
+        match patiently(patience, || self.archive.check_newest(&newest, &proven)) {
+            Err(why) if why.is_too_soon() => Ok(false),
+            checked => checked.map(|()| true),
+        }
     }
 
     fn patiently<T>(&self, question: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
@@ -92,7 +108,7 @@ pub struct HistoryArgs {
     /// An address, or a demo account such as m0
     account: Account,
     /// Instead, the transfers to it that bear this reference, declined and expired ones too
-    #[arg(long, value_name = "TEXT")]
+    #[arg(long, value_name = "TEXT", value_parser = reference_to_find)]
     reference: Option<Reference>,
     /// Go on from where a page ended
     #[arg(long)]
@@ -103,6 +119,14 @@ pub struct HistoryArgs {
     reader: ReaderArgs,
 }
 
+fn reference_to_find(text: &str) -> Result<Reference, String> {
+    if text.is_empty() {
+        Err("it is empty, and transfers without one cannot be searched for".into())
+    } else {
+        text.parse()
+    }
+}
+
 pub fn history(args: HistoryArgs, terminal: &Terminal) -> Result<Code> {
     Reader::run(args.reader, terminal, |reader| {
         let Reader { archive, gate } = reader;
@@ -111,11 +135,12 @@ pub fn history(args: HistoryArgs, terminal: &Terminal) -> Result<Code> {
         if let Some(reference) = &args.reference {
             let page = reader.patiently(|| archive.by_reference(account, reference, before, limit, &token))?;
             reader.remember(&reader.patiently(|| archive.token_of_transfers(&page.items))?)?;
-            show_page(&page, describe_transfer, terminal)
+            show_page(&page, true, describe_transfer, terminal)
         } else {
             let page = reader.patiently(|| archive.history(account, before, limit, &token))?;
+            let is_checked = reader.check_end(page.newest)?;
             reader.remember(&reader.patiently(|| archive.token_of_movements(account, &page.items))?)?;
-            show_page(&page, describe, terminal)
+            show_page(&page, is_checked, describe, terminal)
         }
     })
 }
@@ -199,8 +224,9 @@ pub fn feed(args: FeedArgs, terminal: &Terminal) -> Result<Code> {
         let account = args.account.address(gate.genesis())?;
         let mut cursor = args.cursor.or(args.from.map(Cursor::before)).unwrap_or(Cursor::START);
         let (mut left, mut was_behind) = (args.count.unwrap_or(u64::MAX), None);
+        let mut next_check = Instant::now();
         while left > 0 {
-            let Page { items, freshness, .. } =
+            let Page { items, freshness, newest, .. } =
                 reader.patiently(|| archive.feed(account, cursor, left.min(1000) as u32))?;
             if was_behind.replace(freshness.is_behind()) != Some(freshness.is_behind()) {
                 warn_of(freshness, terminal);
@@ -211,7 +237,10 @@ pub fn feed(args: FeedArgs, terminal: &Terminal) -> Result<Code> {
                 terminal.stream(json, format!("{}  {text}", movement.cursor))?;
                 (cursor, left) = (movement.cursor, left - 1);
             }
-            if items.is_empty() {
+            if items.is_empty() && Instant::now() >= next_check {
+                reader.check_end(newest)?;
+                next_check = Instant::now() + CHECK_INTERVAL;
+            } else if items.is_empty() {
                 thread::sleep(POLL_INTERVAL);
             }
         }
@@ -220,6 +249,8 @@ pub fn feed(args: FeedArgs, terminal: &Terminal) -> Result<Code> {
 }
 
 /// Print a day's statement as CSV, from the opening balance to the closing one
+///
+/// With --json, each line is an object whose keys are the columns.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  ridgeline statement m0 2027-01-31 --zone Europe/Oslo > statement.csv")]
 pub struct StatementArgs {
@@ -239,22 +270,44 @@ pub fn statement(args: StatementArgs, terminal: &Terminal) -> Result<Code> {
     Reader::run(args.reader, terminal, |reader| {
         let (account, token) = (args.account.address(reader.gate.genesis())?, reader.gate.token()?);
         let mut statement = reader.patiently(|| reader.archive.statement(account, day.clone(), &token))?;
-        while let Some(piece) = reader.patiently(|| statement.next_piece())? {
+        if !reader.check_end(statement.newest())? {
+            terminal.warn(UNCHECKED);
+        }
+        while let Some(lines) = reader.patiently(|| statement.next_lines())? {
             reader.remember(statement.token())?;
-            stdout().write_all(piece.as_bytes())?;
+            if terminal.is_json() {
+                lines.iter().try_for_each(|line| terminal.stream(line, ""))?;
+            } else {
+                stdout().write_all(to_csv(&lines).as_bytes())?;
+            }
         }
         Ok(Code::Done)
     })
 }
 
-fn show_page<T>(page: &Page<T>, describe: impl Fn(&T) -> (Value, String), terminal: &Terminal) -> Result<Code> {
+fn show_page<T>(
+    page: &Page<T>,
+    is_checked: bool,
+    describe: impl Fn(&T) -> (Value, String),
+    terminal: &Terminal,
+) -> Result<Code> {
     let (items, mut lines): (Vec<_>, Vec<_>) = page.items.iter().map(describe).unzip();
     let (Freshness { as_of, whole_since }, next) = (page.freshness, page.next.map(|cursor| cursor.to_string()));
     lines.push(next.as_ref().map_or("There are no more.".into(), |next| format!("For more, add: --cursor {next}")));
     warn_of(page.freshness, terminal);
+    if !is_checked {
+        terminal.warn(UNCHECKED);
+    }
     let (as_of, whole_since, behind) =
         (calendar::show(as_of), whole_since.map(calendar::show), page.freshness.is_behind());
-    let json = json!({ "items": items, "next": next, "as_of": as_of, "whole_since": whole_since, "behind": behind });
+    let json = json!({
+        "items": items,
+        "next": next,
+        "as_of": as_of,
+        "whole_since": whole_since,
+        "behind": behind,
+        "unchecked": !is_checked,
+    });
     terminal.answer(json, lines.join("\n"))
 }
 

@@ -20,6 +20,7 @@ mod node;
 mod orders;
 mod pay;
 mod receipt;
+mod restore_archive;
 mod roll;
 mod saving;
 mod service;
@@ -101,6 +102,7 @@ enum Command {
     Gateway(gateway::Args),
     Token(token::Args),
     Archive(archive::Args),
+    RestoreArchive(restore_archive::Args),
     History(history::HistoryArgs),
     Lookup(history::LookupArgs),
     Feed(history::FeedArgs),
@@ -153,6 +155,7 @@ fn main() -> ExitCode {
         Command::Gateway(args) => gateway::run(args, &terminal),
         Command::Token(args) => token::run(args, &terminal),
         Command::Archive(args) => archive::run(args, &terminal),
+        Command::RestoreArchive(args) => restore_archive::run(args, &terminal),
         Command::History(args) => history::history(args, &terminal),
         Command::Lookup(args) => history::lookup(args, &terminal),
         Command::Feed(args) => history::feed(args, &terminal),

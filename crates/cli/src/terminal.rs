@@ -51,6 +51,10 @@ impl Terminal {
         Self { json, step: Mutex::default() }
     }
 
+    pub fn is_json(&self) -> bool {
+        self.json
+    }
+
     /// The same result, for a program and for a person.
     pub fn result(&self, json: impl Serialize, text: impl Display) {
         if let Err(why) = self.answer(json, text) {

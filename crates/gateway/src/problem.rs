@@ -154,6 +154,7 @@ impl From<archive::Error> for Problem {
             archive::Error::Behind { .. } | archive::Error::StillOpen(_) | archive::Error::Unheard(_) => {
                 Self::new(Kind::Behind, error)
             }
+            archive::Error::NoSuchDay(_) => Self::malformed("day", error),
             archive::Error::Gap { .. } => Self::new(Kind::Gap, error),
             _ => {
                 // It may name paths and hosts, which are the operator's business.

@@ -7,6 +7,7 @@ use crate::accounts::by_place;
 use crate::{Account, Accounts, Holding, Ledger};
 use protocol::version::OPENING_LAYOUT;
 use protocol::{Address, Amount, Bucket, Opening, Owners, Placement, PublicKey, ShardId};
+use std::cmp::Ordering;
 use triomphe::Arc;
 
 pub const MAGIC: &[u8; 16] = b"ridgeline-opens\n";
@@ -71,9 +72,29 @@ pub fn balances(file: &[u8]) -> Result<impl ExactSizeIterator<Item = (Address, A
         return Err(OpeningError::Version(u16::from_le_bytes(*version)));
     }
     let (accounts, []) = rest.as_chunks::<ACCOUNT_BYTES>() else { return Err(OpeningError::Format) };
-    Ok(accounts.iter().map(|&[key @ .., a, b, c, d, e, f, g, h]| {
-        (Address(PublicKey(key)), Amount(u64::from_le_bytes([a, b, c, d, e, f, g, h])))
-    }))
+    Ok(accounts.iter().map(decode))
+}
+
+/// The balance that a file of so many `bytes` lists for an account, unchecked. `read` fills a buffer from an offset, and is
+/// asked for a few accounts only.
+pub fn search<E>(address: Address, bytes: u64, read: impl Fn(&mut [u8], u64) -> Result<(), E>) -> Result<Amount, E> {
+    let (wanted, start) = (Account::new(address), MAGIC.len() as u64 + 2);
+    let mut left = 0..bytes.saturating_sub(start) / ACCOUNT_BYTES as u64;
+    while !left.is_empty() {
+        let (middle, mut entry) = (left.start.midpoint(left.end), [0; ACCOUNT_BYTES]);
+        read(&mut entry, start + middle * ACCOUNT_BYTES as u64)?;
+        let (found, balance) = decode(&entry);
+        match Account::new(found).cmp(&wanted) {
+            Ordering::Less => left.start = middle + 1,
+            Ordering::Equal => return Ok(balance),
+            Ordering::Greater => left.end = middle,
+        }
+    }
+    Ok(Amount::ZERO)
+}
+
+fn decode(&[key @ .., a, b, c, d, e, f, g, h]: &[u8; ACCOUNT_BYTES]) -> (Address, Amount) {
+    (Address(PublicKey(key)), Amount(u64::from_le_bytes([a, b, c, d, e, f, g, h])))
 }
 
 fn build(

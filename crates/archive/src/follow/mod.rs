@@ -119,6 +119,12 @@ pub async fn follow(connector: Connector, settings: Settings, until: impl Future
         };
         ended = ended.and(joined.expect("a follower does not panic"));
     }
+    // A log that stayed behind would be applied to any file that is put in the database's place. Readers may prevent this.
+    let database = shared.database.clone();
+    let empty_log = move || crate::within(Duration::ZERO, || database.with(|sql| sql.empty_log()));
+    if let Location::Sqlite(_) = shared.settings.database {
+        ended = ended.and(tokio::task::spawn_blocking(empty_log).await.expect("emptying the log does not panic"));
+    }
     ended
 }
 
@@ -126,7 +132,11 @@ pub async fn follow(connector: Connector, settings: Settings, until: impl Future
 async fn open(location: &Location, network: NetworkId) -> Result<Database, Error> {
     loop {
         let place = location.clone();
-        let opened = tokio::task::spawn_blocking(move || Database::for_writing(place, network));
+        let opened = tokio::task::spawn_blocking(move || {
+            let database = Database::for_writing(place, network)?;
+            database.warning()?.inspect(|warning| tracing::warn!("{warning}"));
+            Ok(database)
+        });
         match (opened.await.expect("opening does not panic"), location) {
             (Err(error @ Error::Database(_)), Location::Postgres(_)) => tracing::warn!("{error}; waiting for it"),
             (opened, _) => return opened,

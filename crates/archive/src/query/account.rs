@@ -3,12 +3,12 @@
 
 use super::owners::Owners;
 use super::transfers::COLUMNS;
-use super::{Archive, ArchivedTransfer, Cursor, Freshness, Page};
+use super::{Archive, ArchivedTransfer, Cursor, Freshness, Newest, Page};
 use crate::Error;
 use crate::progress::{Coverage, Progress};
 use crate::sql::{Connection, Row, Value, values};
 use client::ReadToken;
-use protocol::{Address, Amount, ShardId, Time};
+use protocol::{Address, Amount, Generation, Outcome, ShardId, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -73,9 +73,9 @@ pub(super) enum Walk {
 /// One account, as far as the archive has it without a hole.
 pub(super) struct Account<'a> {
     pub sql: &'a mut dyn Connection,
-    archive: &'a Archive,
+    pub archive: &'a Archive,
     pub coverage: &'a Coverage,
-    address: Address,
+    pub address: Address,
     owners: Owners,
 }
 
@@ -90,9 +90,9 @@ impl Archive {
     ) -> Result<Page<Movement>, Error> {
         self.account(account, |account| {
             account.require(token)?;
-            let items = account.movements(Walk::Before(before), limit)?;
+            let (items, newest) = account.page(Walk::Before(before), limit)?;
             let next = items.last().map(|last| last.cursor).filter(|_| items.len() == limit as usize);
-            Ok(Page { items, next, freshness: account.freshness() })
+            Ok(Page { items, next, freshness: account.freshness(), newest })
         })
     }
 
@@ -100,14 +100,16 @@ impl Archive {
     /// movement once. It has no last page.
     pub fn feed(&self, account: Address, after: Cursor, limit: u32) -> Result<Page<Movement>, Error> {
         self.account(account, |account| {
-            let (mut items, mut freshness) = (account.movements(Walk::After(after), limit)?, account.freshness());
+            let ((mut items, mut newest), mut freshness) =
+                (account.page(Walk::After(after), limit)?, account.freshness());
             // G2: what a shard in doubt did after its mark may be shown later, so no later owner's movement may pass it.
             let must_wait = |it: &Movement| matches!(it.origin, Origin::Awaited(_)) || account.may_follow_doubt(it);
             if let Some(awaited) = items.iter().position(must_wait) {
                 freshness.as_of = freshness.as_of.min(items[awaited].time());
                 items.truncate(awaited);
+                newest = None;
             }
-            Ok(Page { next: Some(items.last().map_or(after, |last| last.cursor)), items, freshness })
+            Ok(Page { next: Some(items.last().map_or(after, |last| last.cursor)), items, freshness, newest })
         })
     }
 
@@ -126,6 +128,10 @@ impl Archive {
 impl Account<'_> {
     pub fn owner(&self) -> Progress {
         self.coverage.of(self.owners.latest.shard)
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.owners.latest.generation
     }
 
     pub fn was_in(&self, shard: ShardId) -> bool {
@@ -183,16 +189,37 @@ impl Account<'_> {
     }
 
     pub fn movements(&mut self, walk: Walk, limit: u32) -> Result<Vec<Movement>, Error> {
-        let (cursor, beyond, order) = match walk {
-            Walk::After(cursor) if cursor.has_position() => (cursor, ">", "ASC"),
-            Walk::After(date) => (self.last_before(date.time())?, ">", "ASC"),
-            Walk::Before(cursor) if cursor.has_position() => (cursor, "<", "DESC"),
-            Walk::Before(date) => (self.last_before(date.time())?, "<=", "DESC"),
+        Ok(self.page(walk, limit)?.0)
+    }
+
+    /// They are checked against each other, and against the nearest on the other side of the cursor, so no loss hides between
+    /// two pages. With them comes the account's newest, if they reach that far.
+    pub fn page(&mut self, walk: Walk, limit: u32) -> Result<(Vec<Movement>, Option<Newest>), Error> {
+        let (Walk::After(given) | Walk::Before(given)) = walk;
+        let cursor = if given.has_position() { given } else { self.last_before(given.time())? };
+        let (below, above) = match walk {
+            Walk::Before(_) if given.has_position() => ("<", ">="),
+            _ => ("<=", ">"),
         };
+        let (most_older, most_newer) = if let Walk::After(_) = walk { (1, limit) } else { (limit, 1) };
+        // The newer first: whatever comes before a row that is written is written too.
+        let newer = self.rows(above, cursor, "ASC", most_newer)?;
+        let older = self.rows(below, cursor, "DESC", most_older)?;
+        self.check_balances(older.iter().rev().chain(&newer))?;
+        let reaches_oldest = older.len() < most_older as usize;
+        let opening = if reaches_oldest { self.check_oldest(older.last().or(newer.first()))? } else { None };
+        let last = newer.last().or(older.first()).map(|it| (it.cursor, it.balance));
+        let last =
+            last.or(opening.map(|balance| (Cursor::START, balance))).filter(|_| newer.len() < most_newer as usize);
+        let newest = last.map(|(cursor, balance)| self.newest(cursor, balance));
+        Ok((if let Walk::After(_) = walk { newer } else { older }, newest))
+    }
+
+    fn rows(&mut self, beyond: &str, cursor: Cursor, order: &str, limit: u32) -> Result<Vec<Movement>, Error> {
         let and_shown = self.coverage.and_shows("m");
         let query = format!(
             "SELECT m.time, m.generation, m.height, m.step, m.is_credit, m.amount, m.balance,
-                    m.sender, m.shard, m.position, {COLUMNS}
+                    m.entry, m.sender, m.shard, m.position, {COLUMNS}
              FROM movements m
              LEFT JOIN streams s ON s.shard = m.sender AND s.receiver = m.shard AND s.position = m.position
              LEFT JOIN transfers t ON t.shard = m.sender
@@ -210,17 +237,22 @@ impl Account<'_> {
         let cursor = Cursor::from_row(&mut row)?;
         let direction = if row.number()? == 0 { Direction::Debit } else { Direction::Credit };
         let (amount, balance) = (Amount(row.number()?), Amount(row.number()?));
-        let origin = match (row.shard()?, row.shard()?, row.number_or_null()?) {
-            (sender, receiver, Some(position)) if row.next_is_null() => self.trace(sender, receiver, position)?,
-            (sender, receiver, position) => {
+        let (entry, sender, receiver) = (row.number_or_null()?, row.shard()?, row.shard()?);
+        let origin = match row.number_or_null()? {
+            Some(position) if row.next_is_null() => self.trace(sender, receiver, position)?,
+            position => {
                 let archived = ArchivedTransfer::from_row(&mut row, self.archive.genesis.network)?;
-                match position.filter(|_| !self.coverage.shows(archived.settlement.position)) {
+                match position {
+                    Some(position) if self.coverage.shows(archived.settlement.position) => {
+                        sent_at(archived, sender, receiver, position)?
+                    }
                     Some(position) => self.trace(sender, receiver, position)?,
                     None => Origin::Known(Box::new(archived)),
                 }
             }
         };
-        Ok(Movement { cursor, direction, amount, balance, origin })
+        let movement = Movement { cursor, direction, amount, balance, origin };
+        self.check_transfer(&movement, entry.map(|entry| (receiver, entry))).map(|()| movement)
     }
 
     /// G2: follows a credit back through the old owners that sent it on.
@@ -244,9 +276,24 @@ impl Account<'_> {
         );
         match self.sql.query(&query, &place)?.pop() {
             Some(mut row) => {
-                Ok(Origin::Known(Box::new(ArchivedTransfer::from_row(&mut row, self.archive.genesis.network)?)))
+                sent_at(ArchivedTransfer::from_row(&mut row, self.archive.genesis.network)?, sender, receiver, position)
             }
-            None => Ok(Origin::Lost),
+            // Of any shard, since a thief's row may have led the way here.
+            None if self.coverage.lacks_blocks_after(0..u64::MAX, |_| true) => Ok(Origin::Lost),
+            None => Err(Error::Damaged(format!("it has lost the transfer of a credit to {}", self.address))),
         }
+    }
+}
+
+/// The transfer must itself name the place in a stream at which it was found.
+fn sent_at(archived: ArchivedTransfer, sender: ShardId, receiver: ShardId, position: u64) -> Result<Origin, Error> {
+    let settlement = archived.settlement;
+    match settlement.outcome {
+        Outcome::Paid(to)
+            if (settlement.position.shard, to.shard, to.position) == (sender, receiver, Some(position)) =>
+        {
+            Ok(Origin::Known(Box::new(archived)))
+        }
+        _ => Err(Error::Damaged(format!("the transfer {} is listed for another's credit", settlement.id))),
     }
 }

@@ -1,15 +1,19 @@
 //! What the archive answers. It says "not found" only of what it would have found; otherwise it says why it cannot tell.
 
 mod account;
+mod checks;
 mod cursor;
 mod owners;
 mod seen;
 mod statement;
+mod statement_lines;
 mod transfers;
 
 pub use account::{Direction, Movement, Origin};
+pub use checks::{Newest, PROOF_PATIENCE, ProvenBalance};
 pub use cursor::Cursor;
 pub use statement::Statement;
+pub use statement_lines::{Line, to_csv};
 pub use transfers::{Absence, ArchivedTransfer};
 
 use crate::progress::Coverage;
@@ -17,6 +21,7 @@ use crate::sql::{Connection, values};
 use crate::{Database, Error, Location, Progress, calendar, subtrees};
 use protocol::merkle::Proof;
 use protocol::{CLOCK_TOLERANCE, Committees, Epoch, Genesis, Height, Introduction, ShardId, Time, Zip215, codec};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +36,8 @@ const CLOSES_AFTER: Duration = CLOCK_TOLERANCE.saturating_mul(2);
 pub struct Archive {
     database: Arc<Database>,
     genesis: Arc<Genesis>,
+    /// The files of opening balances, by shard. They need not exist.
+    openings: Arc<[PathBuf]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +46,8 @@ pub struct Page<T> {
     /// Where to go on. None after the last page.
     pub next: Option<Cursor>,
     pub freshness: Freshness,
+    /// If the page reaches the end of an account's movements: what [`Archive::check_newest`] has yet to check.
+    pub newest: Option<Newest>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,7 +67,13 @@ impl Freshness {
 impl Archive {
     /// Connects when it is first asked, and again after a failure.
     pub fn new(location: Location, genesis: Arc<Genesis>) -> Self {
-        Self { database: Arc::new(Database::new(location, genesis.network, false)), genesis }
+        Self { database: Arc::new(Database::new(location, genesis.network, false)), genesis, openings: Arc::default() }
+    }
+
+    /// With these files, it also notices the loss of an account's first movements.
+    pub fn with_openings(self, file: impl Fn(ShardId) -> PathBuf) -> Self {
+        let shards = (1..=self.genesis.openings.len()).map(ShardId::from_slot);
+        Self { openings: shards.map(file).collect(), ..self }
     }
 
     /// Of each ledger shard.

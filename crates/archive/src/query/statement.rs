@@ -1,17 +1,18 @@
-//! A day's movements as CSV, between its opening and its closing balance.
+//! A day's movements, between its opening and its closing balance.
 //!
 //! Each line is checked against the one before: the balances are those of the certified state, so a statement that
 //! reaches its last line has reconciled, and one that lacked or repeated a movement would not reach it.
 
 use super::account::{Account, Walk};
-use super::{Archive, BEHIND_AFTER, CLOSES_AFTER, Cursor, Direction, Movement, Origin};
+use super::{Archive, BEHIND_AFTER, CLOSES_AFTER, Cursor, Direction, Line, Movement, Newest, Origin, to_csv};
 use crate::{Error, calendar};
 use client::ReadToken;
 use protocol::{Address, Amount, Time};
-use std::fmt::Write;
 use std::ops::Range;
+use std::time::Duration;
 
-const HEADING: &str = "time,kind,debit,credit,balance,counterparty,reference,transfer,paid_at\r\n";
+/// Tomorrow has begun in some zone, and a clerk may wait for it. A later day is a slip.
+const MAX_AHEAD: Duration = Duration::from_secs(86_400);
 const LINES_PER_PIECE: u32 = 4096;
 
 /// It is read a piece at a time, since a large merchant's day does not fit in memory.
@@ -33,12 +34,14 @@ pub struct Statement {
     credits: u128,
     ended: bool,
     token: ReadToken,
+    newest: Option<Newest>,
 }
 
 impl Archive {
     /// Of a day that is not over, it covers as much as the archive has, and all that the token has seen.
     pub fn statement(&self, address: Address, day: Range<Time>, token: &ReadToken) -> Result<Statement, Error> {
         self.account(address, |account| {
+            self.require_day(&day)?;
             account.require(token)?;
             let (owner, now) = (account.owner(), calendar::now());
             let is_over = owner.time.min(now) >= day.end + CLOSES_AFTER;
@@ -47,6 +50,7 @@ impl Archive {
             let is_closed = is_over && owner.passed >= day.end + CLOSES_AFTER;
             let end = if is_over { day.end } else { Time(owner.time.0 + 1).min(day.end) };
             let start = day.start.min(end);
+            let last = account.last_before(if is_over { end } else { Time::NEVER })?;
             Ok(Statement {
                 archive: self.clone(),
                 account: address,
@@ -54,7 +58,8 @@ impl Archive {
                 end,
                 last_line: if is_closed { "closing" } else { "so far" },
                 cursor: account.last_before(start)?,
-                last: account.last_before(if is_over { end } else { Time::NEVER })?,
+                last,
+                newest: account.page(Walk::After(last), 1)?.1,
                 begun: false,
                 balance: opening_balance(account, start..end)?,
                 debits: 0,
@@ -63,6 +68,17 @@ impl Archive {
                 token: ReadToken::default(),
             })
         })
+    }
+
+    fn require_day(&self, day: &Range<Time>) -> Result<(), Error> {
+        let (began, now) = (self.genesis.time, calendar::now());
+        if day.end <= began {
+            return Err(Error::NoSuchDay(format!("the network began later, at {}", calendar::show(began))));
+        }
+        if day.start > now + MAX_AHEAD {
+            return Err(Error::NoSuchDay(format!("it has not come yet. It is {} now", calendar::show(now))));
+        }
+        Ok(())
     }
 }
 
@@ -85,8 +101,18 @@ impl Statement {
         &self.token
     }
 
-    /// None after the last. A failed call changes nothing, so one that fails as behind can be made again.
+    /// If no movement follows the statement's last: what [`Archive::check_newest`] has yet to check.
+    pub fn newest(&self) -> Option<Newest> {
+        self.newest
+    }
+
+    /// The next lines, as CSV.
     pub fn next_piece(&mut self) -> Result<Option<String>, Error> {
+        Ok(self.next_lines()?.as_deref().map(to_csv))
+    }
+
+    /// None after the last. A failed call changes nothing, so one that fails as behind can be made again.
+    pub fn next_lines(&mut self) -> Result<Option<Vec<Line>>, Error> {
         if self.ended {
             return Ok(None);
         }
@@ -106,52 +132,27 @@ impl Statement {
                     account.coverage.of(shard).require(false)?;
                 }
                 if balance.replace(movement.balance) != Some(movement.balance_before()) {
-                    let (account, time) = (self.account, calendar::show(movement.time()));
-                    return Err(Error::Damaged(format!("the movements of {account} do not add up at {time}")));
+                    return Err(account.does_not_add_up(movement));
                 }
             }
             account.token_of(&movements).map(|token| (movements, token))
         })?;
         self.token.merge(&token);
 
-        let mut text = String::new();
-        let known = |balance: Option<Amount>| balance.map(|balance| balance.to_string()).unwrap_or_default();
+        let mut lines = Vec::new();
         if !std::mem::replace(&mut self.begun, true) {
-            text = format!("{HEADING}{},opening,,,{},,,,\r\n", calendar::show(self.start), known(self.balance));
+            lines.push(Line::opening(self.start, self.balance));
         }
-        movements.iter().for_each(|movement| self.list(movement, &mut text));
+        for movement in &movements {
+            (self.cursor, self.balance) = (movement.cursor, Some(movement.balance));
+            let total = if movement.direction == Direction::Debit { &mut self.debits } else { &mut self.credits };
+            *total += u128::from(movement.amount.0);
+            lines.push(Line::of(movement));
+        }
         if movements.len() < LINES_PER_PIECE as usize {
-            let Self { last_line, debits, credits, .. } = self;
-            let (time, balance) = (calendar::show(self.end), known(self.balance));
-            let _ = write!(text, "{time},{last_line},{debits},{credits},{balance},,,,\r\n");
+            lines.push(Line::last(self.end, self.last_line, self.debits, self.credits, self.balance));
             self.ended = true;
         }
-        Ok(Some(text))
+        Ok(Some(lines))
     }
-
-    fn list(&mut self, movement: &Movement, text: &mut String) {
-        let Movement { direction, amount, balance, .. } = *movement;
-        (self.cursor, self.balance) = (movement.cursor, Some(balance));
-        let (total, amounts) = match direction {
-            Direction::Debit => (&mut self.debits, format!("{amount},")),
-            Direction::Credit => (&mut self.credits, format!(",{amount}")),
-        };
-        *total += u128::from(amount.0);
-        let details = movement.transfer().map_or(",,,".into(), |archived| {
-            let transfer = &archived.transfer;
-            let other = if direction == Direction::Debit { transfer.payee } else { transfer.payer };
-            let (reference, paid_at) = (cell(transfer.reference.as_str()), calendar::show(archived.time));
-            format!("{other},{reference},{},{paid_at}", archived.settlement.id)
-        });
-        let _ =
-            write!(text, "{},{},{amounts},{balance},{details}\r\n", calendar::show(movement.time()), direction.word());
-    }
-}
-
-/// The payer chooses the reference, and must not get to choose a formula in the payee's spreadsheet. In many countries
-/// that begins a new cell at each semicolon, whatever quotes stand around it.
-fn cell(text: &str) -> String {
-    let is_risky = text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠', '\'']);
-    let printable = text.replace(char::is_control, "\u{fffd}").replace('"', "\"\"").replace(';', ";'");
-    format!("\"{}{printable}\"", if is_risky { "'" } else { "" })
 }

@@ -121,10 +121,14 @@ impl Archive {
             let (mut items, mut last) = (Vec::new(), None);
             for mut row in sql.query(&query, &parameters)? {
                 last = Some(Cursor::from_row(&mut row)?);
-                items.push(ArchivedTransfer::from_row(&mut row, self.genesis.network)?);
+                let found = ArchivedTransfer::from_row(&mut row, self.genesis.network)?;
+                if (found.transfer.payee, &found.transfer.reference) != (payee, reference) {
+                    return Err(Error::Damaged(format!("{} is listed under another reference", found.settlement.id)));
+                }
+                items.push(found);
             }
             let freshness = Freshness { as_of: coverage.slowest().time, whole_since: coverage.whole_since(|_| true) };
-            Ok(Page { next: last.filter(|_| items.len() == limit as usize), items, freshness })
+            Ok(Page { next: last.filter(|_| items.len() == limit as usize), items, freshness, newest: None })
         })
     }
 

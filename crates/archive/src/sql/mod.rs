@@ -6,11 +6,14 @@ mod sqlite;
 mod value;
 
 pub use deadline::{MIN_PATIENCE, within};
+pub use sqlite::restore;
 pub(crate) use value::{Row, Value, values};
 
 use crate::Error;
 use protocol::NetworkId;
+use sqlite::Stamp;
 use std::fmt;
+use std::fs::File;
 use std::path::PathBuf;
 use std::sync::{Condvar, Mutex};
 
@@ -65,6 +68,14 @@ pub(crate) trait Connection: Send {
     /// In a transaction: makes the tables unless they exist, and returns whether it did.
     fn create(&mut self, schema: &str) -> Result<bool, Error>;
 
+    /// How to get page checksums, if it has none.
+    fn advice_on_checksums(&mut self) -> Result<Option<String>, Error>;
+
+    /// Leaves all of a SQLite database in its main file.
+    fn empty_log(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// Fails if the database is a copy that is not finished, in which a missing row would pass for "never executed".
     fn require_whole(&mut self) -> Result<(), Error> {
         Ok(())
@@ -83,40 +94,75 @@ pub struct Database {
     writes: bool,
     pool: Mutex<Pool>,
     returned: Condvar,
+    /// A writer's, which keeps a restore from its SQLite file.
+    _lock: Option<File>,
 }
 
 struct Pool {
     idle: Vec<Box<dyn Connection>>,
     /// How many more may be in use.
     room: usize,
+    /// Of the file that the idle ones have open.
+    stamp: Option<Stamp>,
 }
 
 impl Database {
     /// Makes the tables if the database is empty.
     pub fn for_writing(location: Location, network: NetworkId) -> Result<Self, Error> {
-        let database = Self::new(location, network, true);
+        let lock = match &location {
+            Location::Sqlite(path) => {
+                sqlite::require_file_name(path)?;
+                Some(sqlite::lock(path, File::try_lock_shared)?)
+            }
+            Location::Postgres(_) => None,
+        };
+        let database = Self { _lock: lock, ..Self::new(location, network, true) };
         database.with(|_| Ok(()))?;
         Ok(database)
+    }
+
+    /// What to tell the operator, if the database has no page checksums.
+    pub fn warning(&self) -> Result<Option<String>, Error> {
+        let advice = self.with(|sql| sql.advice_on_checksums())?;
+        Ok(advice.map(|it| {
+            format!("the database has no page checksums, so some damage can go unnoticed. To get them, {it}")
+        }))
     }
 
     pub(crate) fn new(location: Location, network: NetworkId, writes: bool) -> Self {
         // SQLite has one writer at a time, and a queue is cheaper than its lock.
         let room = if writes && matches!(location, Location::Sqlite(_)) { 1 } else { MAX_CONNECTIONS };
-        Self { location, network, writes, pool: Mutex::new(Pool { idle: Vec::new(), room }), returned: Condvar::new() }
+        let pool = Mutex::new(Pool { idle: Vec::new(), room, stamp: None });
+        Self { location, network, writes, pool, returned: Condvar::new(), _lock: None }
+    }
+
+    /// A reader's connections to a file would go on showing it after another has taken its place, or been copied over it.
+    fn stamp(&self) -> Option<Stamp> {
+        match &self.location {
+            Location::Sqlite(path) if !self.writes => Stamp::of(path),
+            _ => None,
+        }
     }
 
     pub(crate) fn with<T>(&self, work: impl FnOnce(&mut dyn Connection) -> Result<T, Error>) -> Result<T, Error> {
         let lock = || self.pool.lock().expect("nothing panics under this lock");
-        let idle = {
+        let (idle, stamp) = {
             let waited = self.returned.wait_timeout_while(lock(), deadline::time_left(), |pool| pool.room == 0);
             let (mut pool, _) = waited.expect("as above");
             pool.room = pool.room.checked_sub(1).ok_or_else(Error::no_answer)?;
-            pool.idle.pop()
+            let stamp = self.stamp();
+            if std::mem::replace(&mut pool.stamp, stamp) != stamp {
+                pool.idle.clear();
+            }
+            (pool.idle.pop(), stamp)
         };
         let (result, connection) = match idle.map_or_else(|| self.connect(), Ok) {
             Ok(mut connection) => (connection.require_whole().and_then(|()| work(&mut *connection)), Some(connection)),
             Err(error) => (Err(error), None),
         };
+        let is_replaced = self.stamp().map(|it| it.file) != stamp.map(|it| it.file) && stamp.is_some();
+        let result =
+            if is_replaced { Err(Error::Database("it was replaced while it was read".into())) } else { result };
         // Closing it also rolls back what it had begun.
         let connection = connection.filter(|_| matches!(result, Ok(_) | Err(Error::Behind { .. } | Error::Gap { .. })));
         let mut pool = lock();
@@ -124,7 +170,8 @@ impl Database {
             // The others have probably failed too, and each might take as long to show it.
             pool.idle.clear();
         }
-        pool.idle.extend(connection);
+        let is_current = pool.stamp == stamp;
+        pool.idle.extend(connection.filter(|_| is_current));
         pool.room += 1;
         self.returned.notify_one();
         result
@@ -144,7 +191,7 @@ impl Database {
 
     fn connect(&self) -> Result<Box<dyn Connection>, Error> {
         let mut sql: Box<dyn Connection> = match &self.location {
-            Location::Sqlite(path) => Box::new(sqlite::open(path, self.writes)?),
+            Location::Sqlite(path) => Box::new(sqlite::open_file(path, self.writes)?),
             Location::Postgres(url) => Box::new(postgres::Postgres::connect(url, self.writes)?),
         };
         if self.writes {
@@ -154,15 +201,19 @@ impl Database {
             }
             sql.query("COMMIT", &[])?;
         }
-        let rows = sql.query("SELECT format, network FROM archive", &[])?;
-        let mut row = rows.into_iter().next().ok_or_else(|| Error::Damaged("it names no network".into()))?;
-        let (format, network) = (row.number()?, NetworkId(row.array()?));
-        if format != FORMAT {
-            return Err(Error::Unfit(format!("it has format {format}, and this build reads format {FORMAT}")));
-        }
-        if network != self.network {
-            return Err(Error::Unfit(format!("it is the archive of network {network}, not of {}", self.network)));
-        }
-        Ok(sql)
+        require_archive_of(self.network, &mut *sql).map(|()| sql)
     }
+}
+
+fn require_archive_of(expected: NetworkId, sql: &mut dyn Connection) -> Result<(), Error> {
+    let rows = sql.query("SELECT format, network FROM archive", &[])?;
+    let mut row = rows.into_iter().next().ok_or_else(|| Error::Damaged("it names no network".into()))?;
+    let (format, network) = (row.number()?, NetworkId(row.array()?));
+    if format != FORMAT {
+        return Err(Error::Unfit(format!("it has format {format}, and this build reads format {FORMAT}")));
+    }
+    if network != expected {
+        return Err(Error::Unfit(format!("it is the archive of network {network}, not of {expected}")));
+    }
+    Ok(())
 }

@@ -149,9 +149,21 @@ impl Connection for Postgres {
         let existing = "SELECT 1 FROM pg_tables WHERE tablename = 'archive' AND schemaname = current_schema()";
         let is_new = self.wait(self.client.query(existing, &[]))?.is_empty();
         if is_new {
+            if let Some(advice) = self.advice_on_checksums()? {
+                return Err(Error::Unfit(format!(
+                    "a new archive needs page checksums, which this server lacks: {advice}"
+                )));
+            }
             self.execute(schema)?;
         }
         Ok(is_new)
+    }
+
+    fn advice_on_checksums(&mut self) -> Result<Option<String>, Error> {
+        let is_off = !self.query("SELECT 1::bigint WHERE current_setting('data_checksums') = 'off'", &[])?.is_empty();
+        let advice =
+            "stop PostgreSQL and run `pg_checksums --enable`, or make its cluster with `initdb --data-checksums`";
+        Ok(is_off.then(|| advice.into()))
     }
 
     /// A restore may begin while a connection is open, so this is asked before each use.

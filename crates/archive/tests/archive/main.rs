@@ -1,6 +1,8 @@
 //! The archive against chains that the tests drive block by block, and against real databases of both kinds.
 
 mod answers;
+mod checked_lists;
+mod checksums;
 mod clocks;
 mod damage;
 mod denials;
@@ -8,6 +10,7 @@ mod gaps;
 mod hard_cases;
 mod misdated;
 mod model;
+mod restoring;
 mod retirements;
 mod salvage;
 mod world;

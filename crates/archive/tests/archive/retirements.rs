@@ -445,7 +445,8 @@ fn the_false_transfers_of_a_retired_shard_are_not_shown() {
             books.catch_up(&world, SHARDS);
             confirm(&books);
             let mut forged = world.clone();
-            let [lie, _] = [98, 99].map(|amount| forged.pay(rider, shop, amount, "forged"));
+            // Of the true amounts, or the credits would give them away.
+            let [lie, _] = [5, 7].map(|amount| forged.pay(rider, shop, amount, "forged"));
             world.pay(rider, shop, 5, "lost");
             outgrow(&mut world, &forged);
             let base = world.clone();
@@ -496,13 +497,13 @@ fn a_false_forward_names_no_payer() {
     books.catch_up(&forged, [RETIRING]);
     books.catch_up(&world, OTHERS);
     let names_other = |books: &Books| {
-        let credits = books.history(shop, &ReadToken::default()).unwrap();
-        credits.iter().filter_map(Movement::transfer).any(|it| it.transfer == other.transfer)
+        let credits = books.history(shop, &ReadToken::default());
+        credits.map(|it| it.iter().filter_map(Movement::transfer).any(|it| it.transfer == other.transfer))
     };
 
-    assert!(names_other(&books), "it has not heard yet");
+    assert!(matches!(names_other(&books), Err(Error::Damaged(_))), "it has not heard yet, and meets the false row");
     assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));
-    assert!(!names_other(&books));
+    assert_eq!(names_other(&books), Ok(false));
 }
 
 /// The archive has all the true blocks, and then goes on from a thief's state, in which the shard still has money.

@@ -25,7 +25,7 @@ pub fn day(date: &str) -> Range<Time> {
 #[derive(Clone)]
 pub struct World {
     pub genesis: Arc<Genesis>,
-    openings: Vec<Vec<u8>>,
+    pub openings: Vec<Vec<u8>>,
     /// By slot, as are the logs.
     chains: Vec<Chain>,
     logs: Vec<Vec<Arc<Block>>>,

@@ -2,7 +2,7 @@
 
 use crate::admin::{self, admin};
 use crate::rig::{Rig, SHARD, eventually, now, overlook_standstills, seats_of};
-use crate::service::{Caller, Service, add_token, decode, gateway};
+use crate::service::{Caller, Service, add_token, decode, gateway, needs_of};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use fleet::Derived::{Merchant, Wallet};
 use protocol::{
@@ -155,7 +155,7 @@ fn a_token_opens_only_its_scopes_and_only_until_it_is_removed() {
 
     let pages = [("balance", 504), ("history", 501), ("feed", 501), ("transfers", 501), ("statements/2027-01-01", 501)];
     for (page, when_allowed) in pages {
-        let path = |account| format!("/v1/accounts/{account}/{page}?wait_ms=0&reference=a");
+        let path = |account| format!("/v1/accounts/{account}/{page}?wait_ms=0{}", needs_of(page));
         assert_eq!(shop.get(&path(mine)).status, when_allowed);
         assert_eq!(shop.get(&path(theirs)).kind(), (403, "forbidden"));
         assert_eq!(nobody.get(&path(mine)).kind(), (401, "unauthorized"));
@@ -181,7 +181,7 @@ fn a_gate_can_look_up_its_own_old_fare_with_a_token_that_lists_no_riders() {
     let (gate, fare) = (nobody.bearing(&token), rig.fare(Wallet(0), Merchant(0), 250));
     assert_eq!(gate.pay(&fare).status, 200);
     for page in ["history", "feed", "transfers", "statements/2027-01-01", "balance"] {
-        assert_eq!(gate.get(&format!("/v1/accounts/{}/{page}?reference=a", fare.transfer.payee)).status, 403);
+        assert_eq!(gate.get(&format!("/v1/accounts/{}/{page}?{}", fare.transfer.payee, needs_of(page))).status, 403);
     }
     assert_eq!(nobody.get(&format!("/v1/transfers/{}", fare.transfer.id())).status, 401);
     let found = gate.get_patiently(&format!("/v1/transfers/{}", fare.transfer.id()));

@@ -197,7 +197,7 @@ fn an_archive_that_loses_its_database_is_restored_from_the_other() {
 
     wait_for_archive(&rig, "second.sqlite");
     second.stop();
-    replace_database(&rig, DATABASE, Some("second.sqlite"));
+    rig.shell.json("restore-archive second.sqlite", 0);
     let _second = start(of_second);
     payments.extend((0..10).flat_map(|_| rig.pay(&rig.further_fares(200))));
     let _first = start("");

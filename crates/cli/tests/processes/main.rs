@@ -3,6 +3,7 @@
 //! Nothing here is timed: every wait is for a condition, with a deadline that a loaded machine can meet.
 
 mod admin;
+mod archive_damage;
 mod archives;
 mod backups;
 mod bad_input;
@@ -21,6 +22,7 @@ mod hostile_peers;
 mod monitoring;
 mod old_keys_at_the_gate;
 mod paying_once;
+mod questions;
 mod read_tokens;
 mod reboots;
 mod retirements;

@@ -1,7 +1,7 @@
 //! Q2: a read includes every transfer that its client was shown as final, in whichever way.
 
 use crate::rig::{DEADLINE, Rig, SHARD, eventually, seats_of};
-use crate::service::{Service, gateway};
+use crate::service::{Service, gateway, needs_of};
 use crate::shell::BINARY;
 use client::{Checkpoint, ReadToken, Subject};
 use fleet::Derived::{Merchant, Wallet};
@@ -146,7 +146,9 @@ fn a_request_without_a_read_token_is_refused_and_told_what_to_send() {
     let pages =
         ["balance", "history", "feed", "transfers", "statements/2027-01-01"].map(|it| format!("accounts/{shop}/{it}"));
     let paths = pages.into_iter().chain(["shards/0/reading".into(), format!("transfers/{}", fare.transfer.id())]);
-    let ask = |path| [&forgetful, &newcomer].map(|caller| caller.get(&format!("/v1/{path}?wait_ms=0&reference=a")));
+    let ask = |path: String| {
+        [&forgetful, &newcomer].map(|caller| caller.get(&format!("/v1/{path}?wait_ms=0{}", needs_of(&path))))
+    };
     for [refused, taken] in paths.map(ask).chain([[forgetful.submit(&fare, 0), newcomer.submit(&fare, 0)]]) {
         assert_eq!(refused.kind(), (400, "malformed"));
         assert!(refused.text.contains("`Read-Token: none`"), "{}", refused.text);

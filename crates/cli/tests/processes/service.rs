@@ -79,6 +79,11 @@ pub fn gateway(rig: &Rig, options: &str) -> (Service, Caller) {
     (service, caller)
 }
 
+/// The query parameters without which that path is refused.
+pub fn needs_of(path: &str) -> &'static str {
+    if path.ends_with("transfers") { "&reference=a" } else { "" }
+}
+
 pub fn add_token(rig: &Rig, name: &str, scopes: &str) -> String {
     rig.shell.json(&format!("token add {name} --scope {scopes}"), 0)["token"].as_str().unwrap().into()
 }

@@ -5,7 +5,7 @@ use crate::access::{Caller, Scope};
 use crate::extract::{Path, Patience, Query, Seen, SeenHeader, Wait};
 use crate::json::{Address, Number, Time, Transfer};
 use crate::problem::{Kind, Problem};
-use archive::{Archive, Cursor, Direction, Page, Statement, calendar};
+use archive::{Archive, Cursor, Direction, Newest, PROOF_PATIENCE, Page, Statement, calendar};
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
@@ -58,6 +58,18 @@ async fn patiently<S: Send + 'static, T: Send + 'static>(
             Err(why) if why.is_too_soon() && Instant::now() + POLL_INTERVAL <= deadline => sleep(POLL_INTERVAL).await,
             answer => return answer.map(|answer| (answer, state)),
         }
+    }
+}
+
+/// Whether the end of an answer is known to lack nothing. It is not if the validators are silent, or the archive lags.
+async fn check_end(gateway: &Gateway, newest: Option<Newest>, patience: Duration) -> Result<bool, Problem> {
+    let (Some(newest), Some(archive)) = (newest, gateway.archive.clone()) else { return Ok(true) };
+    let patience = patience.min(PROOF_PATIENCE);
+    let proof = newest.ask_validators(&gateway.reader, patience.max(archive::MIN_PATIENCE));
+    let Some(proven) = proof.await else { return Ok(false) };
+    match patiently(move |()| archive.check_newest(&newest, &proven), (), patience).await {
+        Err(why) if why.is_too_soon() => Ok(false),
+        checked => Ok(checked.map(|_| true)?),
     }
 }
 
@@ -135,12 +147,19 @@ pub struct List<T> {
     whole_since: Option<Time>,
     /// Whether `as_of` is more than ten seconds ago.
     behind: bool,
+    /// Whether this page reaches the account's newest movement, and that could not be held against a balance which the
+    /// validators prove. Only then could a damaged archive lack later ones unnoticed.
+    unchecked: bool,
     /// The request's token, and this page.
     read_token: String,
 }
 
-fn list<A, T: for<'a> From<&'a A>>((page, mut seen): (Page<A>, ReadToken), token: &ReadToken) -> Json<List<T>> {
-    let Page { items, next, freshness } = page;
+fn list<A, T: for<'a> From<&'a A>>(
+    (page, mut seen): (Page<A>, ReadToken),
+    token: &ReadToken,
+    is_checked: bool,
+) -> Json<List<T>> {
+    let Page { items, next, freshness, .. } = page;
     seen.merge(token);
     Json(List {
         read_token: seen.to_string(),
@@ -149,6 +168,7 @@ fn list<A, T: for<'a> From<&'a A>>((page, mut seen): (Page<A>, ReadToken), token
         as_of: freshness.as_of.into(),
         whole_since: freshness.whole_since.map(Time::from),
         behind: freshness.is_behind(),
+        unchecked: !is_checked,
     })
 }
 
@@ -173,7 +193,10 @@ pub async fn history(
         let page = archive.history(account, cursor, limit, &floor)?;
         archive.token_of_movements(account, &page.items).map(|seen| (page, seen))
     };
-    Ok(list(ask_archive(&gateway, patience, question).await?, &token))
+    let started = Instant::now();
+    let (page, seen) = ask_archive(&gateway, patience, question).await?;
+    let is_checked = check_end(&gateway, page.newest, patience.saturating_sub(started.elapsed())).await?;
+    Ok(list((page, seen), &token, is_checked))
 }
 
 /// Follow an account's debits and credits, oldest first
@@ -200,8 +223,14 @@ pub async fn feed(
             archive.token_of_movements(account, &page.items).map(|seen| (page, seen))
         };
         let (page, seen) = ask_archive(&gateway, left, question).await?;
-        if !page.items.is_empty() || Instant::now() + POLL_INTERVAL > deadline {
-            return Ok(list((page, seen), &token));
+        // News is not held up for the validators: whoever goes on from it would meet any movement that is lost after it.
+        if !page.items.is_empty() {
+            let is_checked = page.newest.is_none();
+            return Ok(list((page, seen), &token, is_checked));
+        }
+        if Instant::now() + POLL_INTERVAL > deadline {
+            let is_checked = check_end(&gateway, page.newest, Duration::ZERO).await?;
+            return Ok(list((page, seen), &token, is_checked));
         }
         sleep(POLL_INTERVAL).await;
     }
@@ -238,7 +267,7 @@ pub async fn by_reference(
         let page = archive.by_reference(account, &reference, cursor, limit, &floor)?;
         archive.token_of_transfers(&page.items).map(|seen| (page, seen))
     };
-    Ok(list(ask_archive(&gateway, patience, question).await?, &token))
+    Ok(list(ask_archive(&gateway, patience, question).await?, &token, true))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -257,7 +286,8 @@ pub struct Zone {
     params(("address" = Address, Path), ("day" = String, Path, format = Date), Zone, Wait, SeenHeader),
     responses(
         (status = 200, description = "It reconciles", body = String, content_type = "text/csv",
-            headers(("Read-Token" = String, description = "The request's token, and this statement"))),
+            headers(("Read-Token" = String, description = "The request's token, and this statement"),
+                ("Unchecked" = bool, description = "As `unchecked` of a list"))),
         (status = 409, description = "`gap`: this archive never got some of that day's blocks"),
     ))]
 pub async fn statement(
@@ -280,6 +310,7 @@ pub async fn statement(
     // The first piece is all that most statements have, so their failures still get a status.
     let left = || patience.saturating_sub(started.elapsed());
     let (first, statement) = next_piece(statement, left()).await?.expect("a statement has a first piece");
+    let is_checked = check_end(&gateway, statement.newest(), left()).await?;
     // Q2: the token goes out before the lines, so the later pieces are read once for it, and again to be sent.
     let mut ahead = statement.clone();
     token.merge(ahead.token());
@@ -290,6 +321,7 @@ pub async fn statement(
     let headers = [
         (header::CONTENT_TYPE, "text/csv; charset=utf-8".into()),
         (HeaderName::from_static("read-token"), token.to_string()),
+        (HeaderName::from_static("unchecked"), (!is_checked).to_string()),
     ];
     let pieces = stream::iter([Ok(first)]).chain(stream::try_unfold(statement, move |it| next_piece(it, patience)));
     Ok((headers, Body::from_stream(pieces)))

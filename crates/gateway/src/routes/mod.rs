@@ -5,6 +5,7 @@ mod history;
 mod history_proofs;
 mod network;
 mod operate;
+mod parameters;
 mod transfers;
 
 use crate::Gateway;
@@ -52,10 +53,13 @@ fn api() -> OpenApiRouter<Arc<Gateway>> {
 
 pub(crate) fn router(gateway: Arc<Gateway>, origin: Option<HeaderValue>) -> Router {
     let document = axum::body::Bytes::from(openapi());
+    let (api, described) = api().split_for_parts();
+    let known = Arc::new(parameters::Known::of(&described));
+    let api = api.route_layer(middleware::from_fn_with_state(known, parameters::refuse_unknown));
     let router = gateway
         .pages
         .router()
-        .merge(api().with_state(gateway))
+        .merge(api.with_state(gateway))
         .route("/openapi.json", routing::get(([(header::CONTENT_TYPE, "application/json")], document)))
         .fallback(async || Problem::new(Kind::NoSuchRoute, "/openapi.json lists the paths"))
         .method_not_allowed_fallback(async || Problem::new(Kind::WrongMethod, "/openapi.json lists the methods"))
@@ -89,7 +93,9 @@ async fn allow(origin: HeaderValue, request: Request, next: Next) -> Response {
         next.run(request).await
     };
     response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
-    response.headers_mut().insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("read-token"));
+    response
+        .headers_mut()
+        .insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("read-token, unchecked"));
     response
 }
 

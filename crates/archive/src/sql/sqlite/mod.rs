@@ -1,9 +1,16 @@
+mod checksums;
+mod replacing;
+
+pub use replacing::restore;
+pub(super) use replacing::{Stamp, lock};
+
 use super::deadline::time_left;
 use super::value::mistyped;
 use super::{Connection, Durability, Row, Value};
 use crate::Error;
+use checksums::{CHECKSUM_BYTES, VFS};
 use rusqlite::types::{Assign, ValueRef};
-use rusqlite::{ErrorCode, OpenFlags, params_from_iter};
+use rusqlite::{ErrorCode, FileControl, MAIN_DB, OpenFlags, ffi, params_from_iter};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -15,11 +22,16 @@ const WRITER_SETTINGS: &str = "
     PRAGMA wal_autocheckpoint = 32768;
     PRAGMA journal_size_limit = 268435456;";
 
-pub(super) fn open(path: &Path, writes: bool) -> Result<rusqlite::Connection, Error> {
-    // N3: SQLite may take these for a database that ends with its connection, and the archive signs for what it writes.
+/// N3: SQLite may take these for a database that ends with its connection, and the archive signs for what it writes.
+pub(super) fn require_file_name(path: &Path) -> Result<(), Error> {
     if path.to_str().is_some_and(|name| name.is_empty() || name == ":memory:" || name.starts_with("file:")) {
         return Err(Error::Unfit(format!("`{}` is not the name of a file", path.display())));
     }
+    Ok(())
+}
+
+pub(super) fn open_file(path: &Path, writes: bool) -> Result<rusqlite::Connection, Error> {
+    require_file_name(path)?;
     if !writes && !path.exists() {
         return Err(Error::Database(format!("{} does not exist; `ridgeline archive` makes it", path.display())));
     }
@@ -31,7 +43,9 @@ pub(super) fn open(path: &Path, writes: bool) -> Result<rusqlite::Connection, Er
         drop(std::fs::File::options().write(true).create_new(true).mode(0o600).open(path));
     }
     let flags = if writes { OpenFlags::default() } else { OpenFlags::SQLITE_OPEN_READ_ONLY };
-    let connection = rusqlite::Connection::open_with_flags(path, flags)?;
+    let connection = rusqlite::Connection::open_with_flags_and_vfs(path, flags, *VFS)?;
+    // It counts only for a file that this connection fills: a new database, or a copy.
+    connection.file_control(Some(MAIN_DB), FileControl::ReserveBytes(&mut (CHECKSUM_BYTES as _)))?;
     // Another process may be writing a checkpoint.
     connection.busy_timeout(time_left())?;
     connection.set_prepared_statement_cache_capacity(64);
@@ -89,6 +103,17 @@ impl Connection for rusqlite::Connection {
         }
         Ok(is_new)
     }
+
+    fn advice_on_checksums(&mut self) -> Result<Option<String>, Error> {
+        let path = self.path().unwrap_or_default().to_owned();
+        Ok((!checksums::has_checksums(self)).then(|| {
+            format!("stop the archive, and run `ridgeline restore-archive FILE --database FILE` with {path} as both")
+        }))
+    }
+
+    fn empty_log(&mut self) -> Result<(), Error> {
+        self.query("PRAGMA wal_checkpoint(TRUNCATE)", &[]).map(drop)
+    }
 }
 
 impl rusqlite::ToSql for Value {
@@ -105,6 +130,12 @@ impl rusqlite::ToSql for Value {
 
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
-        Self::Database(error.to_string())
+        match error.sqlite_error() {
+            Some(why) if why.extended_code.get() == ffi::SQLITE_IOERR_DATA => {
+                Self::Damaged("a page differs from its checksum".into())
+            }
+            Some(ffi::Error { code: ErrorCode::DatabaseCorrupt, .. }) => Self::Damaged(error.to_string()),
+            _ => Self::Database(error.to_string()),
+        }
     }
 }

@@ -1,0 +1,163 @@
+//! A list is checked as it is read, so that a row which was changed or lost gives an error, and not a wrong list.
+//!
+//! Each movement agrees with its transfer, and its balance follows from the one before. The oldest follows from the opening
+//! balance, and the newest is held against one that the validators prove. None of this costs the writer anything.
+
+use super::account::{Account, Walk};
+use super::{Archive, Cursor, Direction, Movement};
+use crate::{Error, calendar};
+use client::{Client, ReadToken};
+use ledger::opening;
+use protocol::{Address, Amount, Height, Outcome, ShardId};
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::Duration;
+
+/// The longest that a list waits for the validators' proof, and then again for the archive to get as far.
+pub const PROOF_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The last movement that the archive has of an account, which an answer takes for the last that there was. If it has
+/// none, this is the opening balance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Newest {
+    account: Address,
+    cursor: Cursor,
+    balance: Amount,
+    /// How far the archive had the account's shard.
+    written: (ShardId, Height),
+}
+
+/// An account's balance after a final block.
+#[derive(Clone, Copy, Debug)]
+pub struct ProvenBalance {
+    pub shard: ShardId,
+    pub height: Height,
+    pub balance: Amount,
+}
+
+impl Newest {
+    /// The balance after a block that is no older than the answer. None if the validators do not give one in time.
+    pub async fn ask_validators(&self, client: &Client, patience: Duration) -> Option<ProvenBalance> {
+        let mut floor = ReadToken::default();
+        floor.observe_credits(self.written.0, self.written.1, &[]);
+        let read = client.balance(self.account, &mut floor, patience).await.ok()?;
+        let header = &read.reading.at.header;
+        Some(ProvenBalance { shard: header.shard, height: header.height, balance: read.balance() })
+    }
+}
+
+impl Archive {
+    /// Fails as damaged if a movement after the newest is lost, and as behind until the archive can tell.
+    pub fn check_newest(&self, newest: &Newest, proven: &ProvenBalance) -> Result<(), Error> {
+        if proven.balance == newest.balance {
+            return Ok(());
+        }
+        self.account(newest.account, |account| {
+            // A later one is checked against it as it is read.
+            if !account.movements(Walk::After(newest.cursor), 1)?.is_empty() {
+                return Ok(());
+            }
+            let owner = account.owner();
+            if [owner.shard, newest.written.0] != [proven.shard; 2] || owner.height < proven.height {
+                return Err(Error::Behind { shard: owner.shard, time: owner.time });
+            }
+            let rests_on_false_file = || newest.cursor == Cursor::START && !account.is_opening_file_true();
+            if account.may_lack_blocks(newest.cursor, None) || rests_on_false_file() {
+                return Ok(());
+            }
+            Err(Error::Damaged(format!(
+                "it has lost the newest movements of {}, whose balance is not the one that the validators prove",
+                newest.account
+            )))
+        })
+    }
+}
+
+impl Account<'_> {
+    pub fn newest(&self, cursor: Cursor, balance: Amount) -> Newest {
+        let owner = self.owner();
+        // It may have been written since the shard's progress was read.
+        let [generation, height, _] = cursor.position();
+        let height =
+            if generation == u64::from(self.generation().0) { owner.height.max(Height(height)) } else { owner.height };
+        Newest { account: self.address, cursor, balance, written: (owner.shard, height) }
+    }
+
+    /// Returns the opening balance, if the file of those is at hand.
+    pub fn check_oldest(&self, oldest: Option<&Movement>) -> Result<Option<Amount>, Error> {
+        let opening = self.opening_file().and_then(|(_, path)| {
+            let file = File::open(path).ok()?;
+            opening::search(self.address, file.metadata().ok()?.len(), |entry, at| file.read_exact_at(entry, at)).ok()
+        });
+        match oldest.filter(|oldest| opening.is_some_and(|balance| balance != oldest.balance_before())) {
+            Some(oldest) if !self.may_lack_blocks(Cursor::START, None) && self.is_opening_file_true() => {
+                Err(self.does_not_add_up(oldest))
+            }
+            _ => Ok(opening),
+        }
+    }
+
+    fn opening_file(&self) -> Option<(ShardId, &Path)> {
+        let shard = self.archive.genesis.directory.placement.route(self.address.bucket()).shard;
+        Some((shard, self.archive.openings.get(usize::from(shard.0))?))
+    }
+
+    /// This reads all of it, so it is asked only before the database is blamed.
+    fn is_opening_file_true(&self) -> bool {
+        let (genesis, Some((shard, path))) = (&self.archive.genesis, self.opening_file()) else { return false };
+        let (placement, summary) = (&genesis.directory.placement, &genesis.openings[usize::from(shard.0)]);
+        fs::read(path).is_ok_and(|file| opening::read(placement, shard, &file, summary, || ()).is_ok())
+    }
+
+    /// Of neighbours, oldest first.
+    pub fn check_balances<'a>(&self, movements: impl Iterator<Item = &'a Movement> + Clone) -> Result<(), Error> {
+        for (earlier, later) in movements.clone().zip(movements.skip(1)) {
+            let follows = earlier.cursor.position() < later.cursor.position()
+                && (earlier.balance == later.balance_before()
+                    || self.may_lack_blocks(earlier.cursor, Some(later.cursor)));
+            if !follows {
+                return Err(self.does_not_add_up(later));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn does_not_add_up(&self, at: &Movement) -> Error {
+        Error::Damaged(format!("the movements of {} do not add up at {}", self.address, calendar::show(at.time())))
+    }
+
+    /// `place` is where the movement's row says that its transfer is, if that is in the same block.
+    pub fn check_transfer(&self, movement: &Movement, place: Option<(ShardId, u64)>) -> Result<(), Error> {
+        let Some(archived) = movement.transfer() else { return Ok(()) };
+        let (transfer, settlement) = (&archived.transfer, &archived.settlement);
+        let at = settlement.position;
+        let is_in_place = |(shard, entry)| {
+            (at.shard, at.height.0, u64::from(at.index)) == (shard, movement.cursor.position()[1], entry)
+        };
+        let is_its_side = match movement.direction {
+            // The settlement of a transfer to oneself shows the balance after both halves.
+            Direction::Debit if transfer.payee == transfer.payer => {
+                transfer.payer == self.address && movement.balance_before() == settlement.balance
+            }
+            Direction::Debit => transfer.payer == self.address && movement.balance == settlement.balance,
+            Direction::Credit => transfer.payee == self.address,
+        };
+        let is_paid = matches!(settlement.outcome, Outcome::Paid(_));
+        if is_paid && is_its_side && transfer.amount == movement.amount && place.is_none_or(is_in_place) {
+            return Ok(());
+        }
+        let time = calendar::show(movement.time());
+        Err(Error::Damaged(format!("the movement of {} at {time} differs from its transfer", self.address)))
+    }
+
+    /// Whether a gap, or blocks in doubt, may hide movements between these two. Without a second, up to the present.
+    fn may_lack_blocks(&self, earlier: Cursor, later: Option<Cursor>) -> bool {
+        let [generation, height, _] = earlier.position();
+        let [later_generation, later_height, _] =
+            later.map_or([self.generation().0.into(), u64::MAX, 0], |it| it.position());
+        // The heights of two owners cannot be compared.
+        let heights = if generation == later_generation { height..later_height } else { 0..u64::MAX };
+        self.coverage.lacks_blocks_after(heights, |shard| self.was_in(shard))
+    }
+}

@@ -1,0 +1,81 @@
+//! What a statement says, and how that is written as CSV.
+
+use super::{Direction, Movement};
+use crate::calendar;
+use csv::{QuoteStyle, Terminator, WriterBuilder};
+use protocol::{Amount, Time};
+use serde::Serialize;
+
+const HEADING: [&str; 9] =
+    ["time", "kind", "debit", "credit", "balance", "counterparty", "reference", "transfer", "paid_at"];
+
+/// One line. Its fields are the columns.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Line {
+    time: String,
+    kind: &'static str,
+    debit: Option<u128>,
+    credit: Option<u128>,
+    balance: Option<u64>,
+    counterparty: Option<String>,
+    reference: Option<String>,
+    transfer: Option<String>,
+    paid_at: Option<String>,
+}
+
+impl Line {
+    pub(super) fn opening(time: Time, balance: Option<Amount>) -> Self {
+        Self { time: calendar::show(time), kind: "opening", balance: balance.map(|it| it.0), ..Self::default() }
+    }
+
+    pub(super) fn last(time: Time, kind: &'static str, debits: u128, credits: u128, balance: Option<Amount>) -> Self {
+        Self { kind, debit: Some(debits), credit: Some(credits), ..Self::opening(time, balance) }
+    }
+
+    pub(super) fn of(movement: &Movement) -> Self {
+        let (is_debit, amount) = (movement.direction == Direction::Debit, u128::from(movement.amount.0));
+        let archived = movement.transfer();
+        Self {
+            time: calendar::show(movement.time()),
+            kind: movement.direction.word(),
+            debit: is_debit.then_some(amount),
+            credit: (!is_debit).then_some(amount),
+            balance: Some(movement.balance.0),
+            counterparty: archived.map(|it| if is_debit { it.transfer.payee } else { it.transfer.payer }.to_string()),
+            reference: archived.map(|it| it.transfer.reference.as_str().into()),
+            transfer: archived.map(|it| it.settlement.id.to_string()),
+            paid_at: archived.map(|it| calendar::show(it.time)),
+        }
+    }
+}
+
+/// The heading goes before the opening line.
+pub fn to_csv(lines: &[Line]) -> String {
+    // Only a reference can need quotes, and it always gets them: a spreadsheet may be set to split or trim at blanks.
+    let mut csv = WriterBuilder::new();
+    csv.has_headers(false).terminator(Terminator::CRLF).quote_style(QuoteStyle::Never);
+    written(&csv, |csv| {
+        if lines.first().is_some_and(|line| line.kind == "opening") {
+            csv.write_record(HEADING)?;
+        }
+        let safe = |line: &Line| Line { reference: line.reference.as_deref().map(cell), ..line.clone() };
+        lines.iter().try_for_each(|line| csv.serialize(safe(line)))
+    })
+}
+
+/// The payer chooses the reference, and must not get to choose a formula in the payee's spreadsheet. In many countries
+/// that begins a new cell at each semicolon, whatever quotes stand around it.
+fn cell(text: &str) -> String {
+    let is_risky = text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠', '\'']);
+    let printable = text.replace(char::is_control, "\u{fffd}").replace(';', ";'");
+    let mut quoted = WriterBuilder::new();
+    quoted.quote_style(QuoteStyle::Always).buffer_capacity(128);
+    let line = written(&quoted, |csv| csv.write_record([format!("{}{printable}", if is_risky { "'" } else { "" })]));
+    line.trim_end().into()
+}
+
+fn written(style: &WriterBuilder, write: impl FnOnce(&mut csv::Writer<Vec<u8>>) -> csv::Result<()>) -> String {
+    let mut csv = style.from_writer(Vec::new());
+    write(&mut csv).expect("memory takes any line");
+    String::from_utf8(csv.into_inner().expect("memory takes any line")).expect("it was given text")
+}

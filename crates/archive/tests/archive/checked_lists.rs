@@ -1,0 +1,164 @@
+//! Rows change or vanish in a database whose pages are sound. A list is then right, or it is an error.
+
+use crate::world::*;
+use client::ReadToken;
+use protocol::{ShardId, fixtures};
+use ridgeline_archive::fixtures::Postgres;
+use ridgeline_archive::{Archive, Cursor, Error, Location, Movement, Newest, ProvenBalance};
+use tempfile::TempDir;
+
+/// A shop gets 11, 22 and 33 from another shard, and 44 from its own, and then pays 55.
+struct Shop {
+    world: World,
+    books: Books,
+    wallet: u64,
+    openings: TempDir,
+}
+
+impl Shop {
+    fn new(location: Option<Location>) -> Self {
+        let mut world = World::new();
+        let mut books = location.map_or_else(|| Books::in_sqlite(&world), |it| Books::at(it, &world));
+        let (far, wallet) = (world.wallet_in(SHARDS[0]), world.wallet_in(SHARDS[1]));
+        let near = (0..WALLETS).find(|&it| it != wallet && world.holder(it) == Some(SHARDS[1])).unwrap();
+        for (payer, payee, amount) in [(far, wallet, 11), (far, wallet, 22), (far, wallet, 33), (near, wallet, 44)] {
+            world.pay(payer, payee, amount, "fare");
+            world.deliver();
+        }
+        world.pay(wallet, far, 55, "refund");
+        world.pass(DAY * 2);
+        world.deliver();
+        books.catch_up(&world, SHARDS);
+
+        let openings = TempDir::new().unwrap();
+        let file = |shard: ShardId| openings.path().join(shard.to_string());
+        SHARDS.into_iter().for_each(|shard| std::fs::write(file(shard), &world.openings[shard.slot()]).unwrap());
+        books.archive = books.archive.with_openings(file);
+        Self { world, books, wallet, openings }
+    }
+
+    fn harm(&self, statement: &str) {
+        rusqlite::Connection::open(self.books.location.to_string()).unwrap().execute_batch(statement).unwrap();
+    }
+
+    /// As a reader does, with the validators' present word.
+    fn check(&self, newest: Option<Newest>) -> Result<(), Error> {
+        let (shard, balance) = (self.world.holder(self.wallet).unwrap(), self.world.balance(self.wallet));
+        let proven = ProvenBalance { shard, height: self.world.chain(shard).tip().id().height, balance };
+        newest.map_or(Ok(()), |newest| self.archive().check_newest(&newest, &proven))
+    }
+
+    fn archive(&self) -> &Archive {
+        &self.books.archive
+    }
+
+    fn history(&self, limit: u32) -> Result<Vec<Movement>, Error> {
+        let (mut all, mut next) = (Vec::new(), Some(Cursor::END));
+        while let Some(cursor) = next {
+            let page = self.archive().history(fixtures::address(self.wallet), cursor, limit, &ReadToken::default())?;
+            self.check(page.newest)?;
+            all.extend(page.items);
+            next = page.next;
+        }
+        Ok(all)
+    }
+
+    fn feed(&self, limit: u32) -> Result<Vec<Movement>, Error> {
+        let mut all = Vec::<Movement>::new();
+        loop {
+            let after = all.last().map_or(Cursor::START, |it| it.cursor);
+            let page = self.archive().feed(fixtures::address(self.wallet), after, limit)?;
+            if page.items.is_empty() {
+                return self.check(page.newest).map(|()| all);
+            }
+            all.extend(page.items);
+        }
+    }
+
+    fn statement(&self) -> Result<Vec<String>, Error> {
+        let statement =
+            self.archive().statement(fixtures::address(self.wallet), day(FIRST_DAY), &ReadToken::default())?;
+        self.check(statement.newest())?;
+        self.books.statement(self.wallet, FIRST_DAY)
+    }
+
+    /// With pages of one, each loss lies between two pages.
+    fn lengths(&self) -> [Result<usize, Error>; 5] {
+        let [a, b, c, d] = [self.history(1), self.history(9), self.feed(1), self.feed(9)].map(|it| Ok(it?.len()));
+        [a, b, c, d, self.statement().map(|lines| lines.len() - 2)]
+    }
+
+    fn assert_damaged(&self, harm: &str) {
+        let lengths = self.lengths();
+        assert!(lengths.iter().all(|it| matches!(it, Err(Error::Damaged(_)))), "{lengths:?} after {harm}");
+    }
+}
+
+const HARMS: [&str; 13] = [
+    "UPDATE movements SET amount = 4318 WHERE amount = 22",
+    "UPDATE movements SET balance = balance + 1 WHERE amount = 22",
+    "UPDATE movements SET is_credit = 0 WHERE amount = 22",
+    "UPDATE movements SET amount = 45, balance = balance + 1 WHERE amount = 44",
+    "UPDATE movements SET balance = balance + 1",
+    "DELETE FROM movements WHERE amount = 11",
+    "DELETE FROM movements WHERE amount = 22",
+    "DELETE FROM movements WHERE amount = 55",
+    "DELETE FROM movements",
+    "DELETE FROM streams WHERE shard = 0",
+    "DELETE FROM transfers WHERE amount = 22",
+    "DELETE FROM transfers WHERE amount = 44",
+    "UPDATE streams SET height = (SELECT height FROM transfers WHERE amount = 11) WHERE shard = 0",
+];
+
+#[test]
+fn no_list_is_given_with_a_row_changed_or_lost() {
+    for harm in HARMS {
+        let shop = Shop::new(None);
+        assert_eq!(shop.lengths(), [const { Ok(5) }; 5]);
+        shop.harm(harm);
+        shop.assert_damaged(harm);
+    }
+}
+
+#[test]
+fn nor_is_one_from_postgres() {
+    for harm in [HARMS[0], HARMS[7]] {
+        let server = Postgres::start();
+        let shop = Shop::new(Some(server.location()));
+        assert_eq!(shop.lengths(), [const { Ok(5) }; 5]);
+        server.execute(harm);
+        shop.assert_damaged(harm);
+    }
+}
+
+#[test]
+fn an_archive_that_lags_the_proven_balance_is_behind_and_not_damaged() {
+    let mut shop = Shop::new(None);
+    let page = shop.archive().history(fixtures::address(shop.wallet), Cursor::END, 9, &ReadToken::default()).unwrap();
+    shop.world.pay(shop.wallet, WALLETS, 1, "");
+    assert!(matches!(shop.check(page.newest), Err(Error::Behind { .. })));
+
+    shop.books.catch_up(&shop.world, SHARDS);
+    assert_eq!(shop.check(page.newest), Ok(()));
+}
+
+#[test]
+fn movements_that_are_lost_in_a_gap_are_no_damage() {
+    let mut shop = Shop::new(None);
+    shop.world.pay(shop.wallet, WALLETS, 1, "");
+    shop.books.skip(&shop.world, SHARDS[1]).unwrap();
+    assert_eq!(shop.history(9).map(|it| it.len()), Ok(5));
+
+    shop.world.pay(shop.wallet, WALLETS, 2, "");
+    shop.books.catch_up(&shop.world, SHARDS);
+    assert_eq!(shop.history(1).map(|it| it.len()), Ok(6));
+}
+
+#[test]
+fn a_damaged_file_of_opening_balances_is_not_held_against_the_database() {
+    let shop = Shop::new(None);
+    let mut bytes = shop.world.openings[SHARDS[1].slot()].clone();
+    bytes.rchunks_exact_mut(40).for_each(|account| account[32] ^= 1);
+    std::fs::write(shop.openings.path().join(SHARDS[1].to_string()), bytes).unwrap();
+    assert_eq!(shop.lengths(), [const { Ok(5) }; 5]);
+}

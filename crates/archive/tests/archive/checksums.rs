@@ -1,0 +1,112 @@
+//! New databases have page checksums. Old ones without them open, and are told how to get them.
+
+use crate::world::*;
+use client::ReadToken;
+use protocol::fixtures;
+use ridgeline_archive::fixtures::Postgres;
+use ridgeline_archive::{Archive, Cursor, Database, Error, Location, restore};
+use std::fs;
+use std::path::Path;
+use tempfile::TempDir;
+
+const PAGE_BYTES: usize = 4096;
+
+fn sqlite(file: &Path) -> Location {
+    Location::Sqlite(file.into())
+}
+
+/// Two fares from the first wallet to the second. Returns the archive's warning.
+fn write(location: Location) -> (World, Option<String>) {
+    let mut world = World::new();
+    let mut books = Books::at(location, &world);
+    [5, 7].into_iter().for_each(|amount| drop(world.pay(0, 1, amount, "fare")));
+    world.deliver();
+    books.catch_up(&world, SHARDS);
+    (world, books.database.warning().unwrap())
+}
+
+/// They hold times, and rest on an index, neither of which anything but a checksum guards.
+fn lists(world: &World, location: Location) -> Result<String, Error> {
+    let (archive, none) = (Archive::new(location, world.genesis.clone()), ReadToken::default());
+    let history = archive.history(fixtures::address(1), Cursor::END, 9, &none)?;
+    let search = archive.by_reference(fixtures::address(1), &"fare".parse().unwrap(), Cursor::END, 9, &none)?;
+    assert_eq!((history.items.len(), search.items.len()), (2, 2));
+    Ok(format!("{history:?} {search:?}"))
+}
+
+fn assert_every_flip_is_noticed(world: &World, file: &Path) {
+    let (sound, truth) = (fs::read(file).unwrap(), lists(world, sqlite(file)).unwrap());
+    let damaged = file.with_file_name("damaged.sqlite");
+    for table in ["movements", "transfers", "transfers_by_reference", "streams"] {
+        let query = "SELECT rootpage FROM sqlite_schema WHERE name = ?";
+        let page: u32 = rusqlite::Connection::open(file).unwrap().query_row(query, [table], |row| row.get(0)).unwrap();
+        for place in (0..12).chain((PAGE_BYTES - 200..PAGE_BYTES).step_by(7)) {
+            let mut bytes = sound.clone();
+            bytes[(page as usize - 1) * PAGE_BYTES + place] ^= 1;
+            fs::write(&damaged, bytes).unwrap();
+            let answer = lists(world, sqlite(&damaged));
+            let is_unread = table == "streams" && world.holder(0) == world.holder(1) && answer == Ok(truth.clone());
+            let is_noticed = matches!(&answer, Err(Error::Damaged(why)) if why.contains("checksum"));
+            assert!(is_noticed || is_unread, "{answer:?} after a flip at byte {place} of {table}");
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_a_new_sqlite_file_is_noticed() {
+    let folder = TempDir::new().unwrap();
+    let file = folder.path().join("archive.sqlite");
+    let (world, warning) = write(sqlite(&file));
+    assert_eq!(warning, None);
+    assert_every_flip_is_noticed(&world, &file);
+}
+
+#[test]
+fn a_sqlite_file_without_checksums_opens_and_gets_them_as_it_is_told() {
+    let folder = TempDir::new().unwrap();
+    let file = folder.path().join("archive.sqlite");
+    rusqlite::Connection::open(&file).unwrap().execute_batch("PRAGMA journal_mode = WAL").unwrap();
+    let (world, warning) = write(sqlite(&file));
+    assert!(warning.unwrap().contains("ridgeline restore-archive"));
+    let before = lists(&world, sqlite(&file)).unwrap();
+
+    restore(&file, &file, world.genesis.network).unwrap();
+
+    assert_eq!(lists(&world, sqlite(&file)), Ok(before));
+    assert_eq!(Database::for_writing(sqlite(&file), world.genesis.network).unwrap().warning(), Ok(None));
+    assert_every_flip_is_noticed(&world, &file);
+}
+
+/// Whoever opens a database last moves its log into it, and SQLite's own tools know nothing of our checksums.
+#[test]
+fn a_file_that_other_programs_have_read_or_backed_up_is_sound() {
+    let folder = TempDir::new().unwrap();
+    let [file, crashed, backup] = ["archive", "crashed", "backup"].map(|name| folder.path().join(name));
+    let (mut world, _) = write(sqlite(&file));
+    let mut books = Books::at(sqlite(&file), &world);
+    world.pay(2, 3, 1, "");
+    books.catch_up(&world, SHARDS);
+    let truth = lists(&world, sqlite(&file));
+    fs::copy(&file, &crashed).unwrap();
+    fs::copy(folder.path().join("archive-wal"), folder.path().join("crashed-wal")).unwrap();
+
+    rusqlite::Connection::open(&crashed).unwrap().execute("VACUUM INTO ?", [backup.to_str()]).unwrap();
+
+    assert!(truth.is_ok() && !folder.path().join("crashed-wal").exists());
+    assert_eq!([crashed, backup].map(|it| lists(&world, sqlite(&it))), [truth.clone(), truth]);
+}
+
+#[test]
+fn postgres_without_checksums_keeps_its_archive_and_gets_no_new_one() {
+    let server = Postgres::start();
+    let (world, warning) = write(server.location());
+    assert_eq!(warning, None);
+    let open = || Database::for_writing(server.location(), world.genesis.network);
+
+    server.turn_off_checksums();
+    assert!(open().unwrap().warning().unwrap().unwrap().contains("pg_checksums --enable"));
+    lists(&world, server.location()).unwrap();
+
+    server.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+    assert!(matches!(open(), Err(Error::Unfit(why)) if why.contains("initdb --data-checksums")));
+}
