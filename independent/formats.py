@@ -55,6 +55,7 @@ Settlement = namedtuple("Settlement", "id expiry shard height index outcome rout
 Receipt = namedtuple("Receipt", "transfer settlement proof certified ancestor")
 Roots = namedtuple("Roots", "machine counts directory raw")
 AccountProof = namedtuple("AccountProof", "account page within_bucket generation owners above_bucket")
+AttestedBalance = namedtuple("AttestedBalance", "height hash account balance generation owners claim signatures")
 Reading = namedtuple("Reading", "at roots counts account")
 Succession = namedtuple("Succession", "end next")
 Charter = namedtuple("Charter", "number committee start author raw")
@@ -165,6 +166,11 @@ class Decoder:
     def reading(self):
         at, roots, counts = self.final_header(), self.roots(), self.list(lambda: self.fields("QQ"))
         return Reading(at, roots, counts, self.option(self.account_proof))
+
+    def attested_balance(self):
+        start, fixed = self.at, self.fields("Q32s32sQI")
+        owners, claim = self.list(lambda: self.number(2)), self.since(start)
+        return AttestedBalance(*fixed, owners, claim, self.list(lambda: (self.number(1, 7), self.take(64))))
 
     def succession(self):
         return Succession(self.final_header(), self.committee())

@@ -30,7 +30,7 @@ def cases():
     for case in verdicts["signatures"]:
         good = signature_is_good(*(bytes.fromhex(case[field]) for field in ("key", "message", "signature")))
         yield case["name"], good == (case["verdict"] == "ok")
-    for section in "transfers", "receipts", "readings", "directories":
+    for section in "transfers", "receipts", "readings", "attested_balances", "directories":
         for case in verdicts[section]:
             verifier, data, verdict = (
                 verifier_for(bytes.fromhex(verdicts["genesis"])),
@@ -44,6 +44,11 @@ def cases():
                     verifier.transfer(*decode("signed_transfer", data))
                 elif section == "receipts":
                     verifier.receipt(decode("receipt", data))
+                elif section == "attested_balances":
+                    attested = decode("attested_balance", data)
+                    verifier.attested_balance(attested, decode("reading", bytes.fromhex(case["reading"])))
+                    if attested.balance != int(case["balance"]):
+                        verdict = "another balance"
                 elif section == "directories":
                     verifier.directory(decode("directory", data), decode("reading", bytes.fromhex(case["reading"])))
                 else:

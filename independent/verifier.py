@@ -190,6 +190,17 @@ class Verifier:
             require(climb(head, proof.above_bucket, 0) == reading.roots.machine, "BadProof")
         self.final(reading.at)
 
+    def attested_balance(self, attested, reading):
+        self.reading(reading)
+        header, seats = reading.at.header, [seat for seat, _ in attested.signatures]
+        require((attested.height, attested.hash) == (header.height, header.hash), "WrongBlock")
+        require(seats == sorted(set(seats)), "RepeatedSigner")
+        require(len(seats) >= 5, "NoQuorum")
+        committee = self.committee_of(header)
+        message = digest(41, committee.network + struct.pack("<H", committee.shard) + attested.claim)
+        for seat, signature in attested.signatures:
+            require(signature_is_good(committee.keys[seat], message, signature), "BadSignature")
+
     def directory(self, directory, reading):
         self.reading(reading)
         charters = root_of([digest(16, charter.raw) for charter in directory.charters])

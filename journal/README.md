@@ -56,6 +56,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 |---|---|
 | [hedging.md](hedging.md) | reaching the followers without flooding them |
 | [read-token.md](read-token.md) | reads that include all that a client has seen final |
+| [private-balances.md](private-balances.md) | keeping other people's balances out of receipts and proofs |
 | [settling.md](settling.md) | reads that stop needing a bucket's old owners, and miss nothing meanwhile |
 | [checkpoints.md](checkpoints.md) | starting a client when the validators of the genesis are gone |
 | [gateway.md](gateway.md) | the HTTP gateway, and why only `paid` is a 200 |

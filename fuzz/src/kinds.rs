@@ -199,11 +199,13 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
     let requests = [
         Request::Governance { ticket, command: Some(command()) },
         Request::Archived { ticket, word: archived(Height(1)) },
+        Request::AttestBalance { ticket, proof: Box::new(BalanceProof::of(&reading).unwrap()) },
     ];
     let replies = [
         Reply::NotTaken { id: SAMPLES.fares[0].transfer.id(), why: wire::Refusal::Moved(NEIGHBOUR) },
         Reply::Governance { ticket, reading, state: vec![1] },
         Reply::Archived { ticket },
+        Reply::BalanceAttested { ticket, signature: SAMPLES.fares[0].signature },
     ];
     [
         tagged(0, UNSIGNED.iter().chain(&signed)),

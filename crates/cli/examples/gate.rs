@@ -342,7 +342,10 @@ impl Gateways {
         // M3: the shard has forgotten it, and can no longer execute it.
         let (id, expiry) = (fare.transfer.id(), archive::calendar::show(fare.transfer.expiry));
         let look_up = |url: &String| {
-            let answer = self.get(url, &format!("/v1/transfers/{id}?expiry={expiry}&wait_ms={WAIT_MS}"))?;
+            let request = self.http.get(format!("{url}/v1/transfers/{id}?expiry={expiry}&wait_ms={WAIT_MS}"));
+            // A receipt shows the rider's balance, so it is only for whoever has the signed fare.
+            let request = self.with_headers(request).header("Transfer-Signature", fare.signature.to_string());
+            let answer = read(request.call()?)?;
             let is_denied = answer["type"] == "urn:ridgeline:problem:not-found";
             if is_denied && self.trusted.as_ref() == Some(url) {
                 Ok(Answer::NeverExecuted)

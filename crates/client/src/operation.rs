@@ -4,8 +4,8 @@ use crate::ReadToken;
 use governance::{BadCommand, Decision, Governance};
 use protocol::wire::{Archived, PartId, Refusal, Reply};
 use protocol::{
-    AccountProof, Address, Amount, FinalHeader, Height, Invalid, Outcome, Reading, Receipt, Seat, ShardId,
-    SignedCommand, SignedTransfer, Verified, Zip215,
+    AccountProof, Address, Amount, BalanceProof, FinalHeader, Height, Invalid, Outcome, Reading, Receipt, Seat,
+    ShardId, SignedCommand, SignedTransfer, Verified, Zip215,
 };
 
 /// Names an operation within its session. Earlier operations have lower numbers.
@@ -33,7 +33,7 @@ pub enum Subject {
 }
 
 /// See the [`Request`](protocol::wire::Request) of the same name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Question {
     Status,
     Directory,
@@ -42,6 +42,7 @@ pub enum Question {
     Snapshot(PartId),
     SavedSnapshot(PartId),
     Archived(Archived),
+    AttestBalance(Box<BalanceProof>),
 }
 
 /// The end of the [`Operation`] of the same name. Every operation ends exactly once.

@@ -127,11 +127,16 @@ impl From<&archive::ArchivedTransfer> for Transfer {
 /// The proof of an outcome. Only `bytes` can be verified; the rest is the gateway's word for what they say.
 #[derive(Debug, Serialize, ToSchema)]
 pub(crate) struct Receipt {
-    bytes: Bytes,
+    /// It shows the payer's balance, so a look-up leaves it out unless the caller may see that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    bytes: Option<Bytes>,
     #[serde(flatten)]
     transfer: Transfer,
-    /// The payer's, after it.
-    balance: Number,
+    /// The payer's, after it. It is there if `bytes` is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    balance: Option<Number>,
     /// Of the committee that signed the certificate.
     epoch: Number,
     certificate: Certificate,
@@ -161,13 +166,19 @@ impl Settled {
         let certificate = &anchor.certified.certificate;
         let is_fast = certificate.strength() == Some(Strength::Fast);
         let receipt = Receipt {
-            bytes: Bytes::of(&**receipt),
+            bytes: Some(Bytes::of(&**receipt)),
             transfer: Transfer::new(transfer, settlement, anchor.header().time),
-            balance: settlement.balance.0.into(),
+            balance: Some(settlement.balance.0.into()),
             epoch: certificate.statement.epoch.0.into(),
             certificate: if is_fast { Certificate::Fast } else { Certificate::Commit },
         };
         Self { outcome: settlement.outcome.into(), receipt, read_token: token.to_string() }
+    }
+
+    /// M5: for one who may know the outcome, but not the payer's balance.
+    pub fn without_proof(mut self) -> Self {
+        (self.receipt.bytes, self.receipt.balance) = (None, None);
+        self
     }
 }
 

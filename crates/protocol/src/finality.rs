@@ -278,6 +278,12 @@ impl Committees {
         self.0.get(&shard)
     }
 
+    /// See [`Lineage::signers_of`].
+    pub fn signers_of(&self, header: &Header) -> Result<&Committee, Invalid> {
+        let committee = self.lineage(header.shard).and_then(|lineage| lineage.signers_of(header));
+        committee.ok_or(Invalid::UnknownCommittee(header.shard, header.epoch))
+    }
+
     /// In place of what was known of that shard.
     pub fn replace(&mut self, lineage: Lineage) {
         self.0.insert(lineage.first.shard(), lineage);

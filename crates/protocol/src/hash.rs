@@ -45,6 +45,7 @@ pub enum Domain {
     Health = 38,
     Archived = 39,
     Attestation = 40,
+    Balance = 41,
     // Never sent or stored.
     Derived = 64,
 }

@@ -6,6 +6,7 @@
 mod address;
 pub mod archives;
 mod attestation;
+mod attested_balance;
 mod block;
 mod block_time;
 mod certificate;
@@ -45,6 +46,7 @@ pub mod wire;
 
 pub use address::{Address, AddressError, Place};
 pub use attestation::{Attestation, AttestedHeader};
+pub use attested_balance::{AttestedBalance, BalanceClaim, BalanceProof};
 pub use block::{Block, BlockId, Body, Entry, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Rejoin, StateRoots};
 pub use block_time::{CLOCK_TOLERANCE, MIN_SETBACK};
 pub use certificate::{Certificate, Equivocation, Kind, SignedStatement, Statement, Strength};

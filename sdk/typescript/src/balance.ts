@@ -1,10 +1,11 @@
 // Q1 to Q5: accepts a reading only if it is proven, covers the token, and is recent.
 
 import { type Address, bucketOf } from "./account.js";
+import type { AttestedBalance } from "./attested.js";
 import { type Header, shardName, slotOf } from "./certificate.js";
 import { retirementOf, routeOf } from "./directory.js";
 import { ensure, Unknown } from "./errors.js";
-import type { Gateway } from "./gateway.js";
+import type { Answer, Gateway } from "./gateway.js";
 import { balanceIn, type Owners, type Reading } from "./reading.js";
 import { ReadToken } from "./token.js";
 import { millisOf } from "./transfer.js";
@@ -15,6 +16,8 @@ export interface Balance {
   balance: bigint;
   /** The proof. */
   reading: Reading;
+  /** Q7: unless the bearer token may read all balances, the reading has no account, and this stands for it. */
+  attestation?: AttestedBalance;
 }
 
 /** One read of one balance. It keeps its progress from one attempt to the next. */
@@ -35,34 +38,46 @@ export class BalanceRead {
 
   async attempt(gateway: Gateway): Promise<Balance> {
     for (;;) {
-      const reading = await this.#freshReading(`/v1/accounts/${this.account}/balance`, gateway);
-      const { account: proof, at } = reading;
-      ensure(proof?.account === this.account, "WrongSubject");
+      const { reading, answer } = await this.#freshReading(
+        `/v1/accounts/${this.account}/balance`,
+        gateway,
+        this.account,
+      );
+      const [{ at }, { account, owners, ...shown }] = [reading, this.#accountIn(reading, answer)];
+      ensure(account === this.account, "WrongSubject");
       await this.#checkAgainstDirectory(at.header, gateway);
       const bucket = bucketOf(this.account);
-      if (this.trust.directories.some((it) => proof.owners.generation < routeOf(it, bucket).generation)) {
+      if (this.trust.directories.some((it) => owners.generation < routeOf(it, bucket).generation)) {
         throw new Unknown("stale", "the account has moved since that shard held it");
       }
       this.#token.observeCauses(at.header);
-      if (await this.#visitEarlierOwners(proof.owners, gateway)) continue;
+      if (await this.#visitEarlierOwners(owners, gateway)) continue;
 
       // Only a shard that is added lengthens a token, so that is when to find out which others have retired.
       if (reading.counts.length > this.trust.directory.committees.length) await this.trust.fetchDirectory(gateway);
       this.seen.observeReading(reading);
       this.seen.markLanded(this.account, this.#token);
       this.seen.forgetRetired(this.trust.governancesDirectory);
-      return { balance: balanceIn(proof), reading };
+      return { ...shown, reading };
     }
   }
 
-  async #freshReading(path: string, gateway: Gateway): Promise<Reading> {
+  #accountIn(reading: Reading, answer: Answer) {
+    const proof = reading.account;
+    if (proof !== null) return { account: proof.account, owners: proof.owners, balance: balanceIn(proof) };
+    const attestation = this.trust.attestedBalance(answer.bytes("attestation"), reading);
+    const { account, owners, balance } = attestation.claim;
+    return { account, owners, balance, attestation };
+  }
+
+  async #freshReading(path: string, gateway: Gateway, account?: Address) {
     const answer = await gateway.ask(path, { readToken: this.#token.toString() });
-    const reading = await this.trust.reading(answer.bytes("reading"), gateway);
+    const reading = await this.trust.reading(answer.bytes("reading"), gateway, account);
     if (this.isStale(millisOf(reading.at.header.time))) {
       throw new Unknown("stale", "the reading is too old, or this machine's clock or the shard's is wrong");
     }
     if (!this.#token.isCoveredBy(reading)) throw new Unknown("stale", "the reading lacks what the read token has seen");
-    return reading;
+    return { reading, answer };
   }
 
   /**
@@ -99,7 +114,7 @@ export class BalanceRead {
   }
 
   async #visit(owner: number, gateway: Gateway): Promise<void> {
-    const reading = await this.#freshReading(`/v1/shards/${shardName(owner)}/reading`, gateway);
+    const { reading } = await this.#freshReading(`/v1/shards/${shardName(owner)}/reading`, gateway);
     ensure(reading.at.header.shard === owner, "WrongSubject");
     await this.#checkAgainstDirectory(reading.at.header, gateway);
     this.#token.observeReading(reading);

@@ -55,7 +55,8 @@ export const BlockId = struct({ height: u64, hash: Hash });
 
 const Kind = oneOf(["propose", "vote", "open", "commit"]);
 export const Statement = struct({ kind: Kind, epoch: u64, view: u64, block: BlockId });
-const Certificate = struct({ statement: Statement, signatures: list(pair(Seat, Signature)) });
+export const Signatures = list(pair(Seat, Signature));
+const Certificate = struct({ statement: Statement, signatures: Signatures });
 export const FinalHeader = struct({ header: Header, certificate: Certificate });
 export type FinalHeader = Value<typeof FinalHeader>;
 
@@ -70,16 +71,24 @@ export function signersOf({ members, seatedBy }: Committee): string {
 /** All 7 votes are a fast certificate, and 5 commits or more a commit certificate. Nothing else is final. */
 export function verifyCertificate({ header, certificate }: FinalHeader, committee: Committee): void {
   const { statement, signatures } = certificate;
-  const { scope, epoch, members } = committee;
+  const { scope, epoch } = committee;
   ensure(header.shard === scope.shard && header.signers === signersOf(committee), "WrongCommittee");
   ensure(header.epoch >= epoch && statement.epoch === header.epoch, "WrongCommittee");
-  const ascend = signatures.every(([seat], index) => seat > (signatures[index - 1]?.[0] ?? -1));
-  ensure(ascend, "RepeatedSigner");
-  ensure(signatures.length >= QUORUM && statement.kind !== "propose", "NoQuorum");
+  ensureQuorum(signatures);
+  ensure(statement.kind !== "propose", "NoQuorum");
   ensure(statement.kind === "commit" || (statement.kind === "vote" && signatures.length === SEATS), "NotFinal");
   ensure(statement.block.height === header.height && statement.block.hash === headerHash(header), "WrongBlock");
 
-  const digest = hashOf("statement", pair(Scope, Statement), [scope, statement]);
+  verifySignatures(signatures, hashOf("statement", pair(Scope, Statement), [scope, statement]), committee);
+}
+
+export function ensureQuorum(signatures: Value<typeof Signatures>): void {
+  const ascend = signatures.every(([seat], index) => seat > (signatures[index - 1]?.[0] ?? -1));
+  ensure(ascend, "RepeatedSigner");
+  ensure(signatures.length >= QUORUM, "NoQuorum");
+}
+
+export function verifySignatures(signatures: Value<typeof Signatures>, digest: string, { members }: Committee): void {
   for (const [seat, signature] of signatures) {
     const member = members[seat];
     ensure(member !== undefined, "Malformed");

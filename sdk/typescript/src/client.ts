@@ -183,10 +183,10 @@ export class Client {
 
   /** The gateway's status and `outcome` are never looked at: only a receipt says what happened. Null if it never ran. */
   async #settle(signed: SignedTransfer, awaited: ReadToken | undefined, gateway: Gateway): Promise<Receipt | null> {
-    const { transfer } = signed;
+    const { transfer, signature } = signed;
     const [id, isForgotten] = [transferId(transfer), isPastGrace(transfer, this.#now())];
     const answer = isForgotten
-      ? await gateway.ask(`/v1/transfers/${id}?expiry=${expiryOf(transfer)}`)
+      ? await gateway.ask(`/v1/transfers/${id}?expiry=${expiryOf(transfer)}`, { signature })
       : await gateway.ask("/v1/transfers", {
           body: encode(SignedTransfer, signed),
           readToken: awaited?.toString() ?? "none",

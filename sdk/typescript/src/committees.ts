@@ -104,6 +104,13 @@ export class Committees {
     return this.#termOf(header) !== undefined;
   }
 
+  /** The committee whose keys the header names. Throws `Invalid` if it knows of none. */
+  signersOf(header: Header): Committee {
+    const term = this.#termOf(header);
+    ensure(term !== undefined, "UnknownCommittee");
+    return term.committee;
+  }
+
   /** Whether later introductions could bring the keys that the header names. */
   lacksSigners(header: Header): boolean {
     return header.epoch > this.latestEpoch(header.shard) && this.#termOf(header) === undefined;

@@ -96,6 +96,13 @@ export class Gateways {
   }
 }
 
+interface Details {
+  body?: Uint8Array;
+  readToken?: string;
+  /** Of the transfer that is looked up. Its receipt is only for those who have it. */
+  signature?: string;
+}
+
 /** One gateway, for the length of one attempt. */
 export class Gateway {
   constructor(
@@ -115,13 +122,14 @@ export class Gateway {
   }
 
   /** A GET, or a POST of `body`. */
-  async ask(path: string, { body, readToken }: { body?: Uint8Array; readToken?: string } = {}): Promise<Answer> {
+  async ask(path: string, { body, readToken, signature }: Details = {}): Promise<Answer> {
     const waitMs = Math.max(0, Math.min(TURN_MS, Math.ceil(this.deadline - performance.now())));
     const { bearer, fetch = globalThis.fetch } = this.options;
     const headers = {
       ...(bearer && { authorization: `Bearer ${bearer}` }),
       // The client keeps its own token, and never takes the gateway's. So only a read, or a fare after a top-up, sends it.
       "read-token": readToken ?? "none",
+      ...(signature && { "transfer-signature": signature }),
       ...(body && { "content-type": "application/json" }),
     };
     // A gateway that hands out committee after committee, ever so slowly, must not hold us past the deadline either.

@@ -23,6 +23,7 @@ const DOMAINS = {
   signers: 17,
   transfer: 32,
   statement: 33,
+  balance: 41,
   derived: 64,
 } as const;
 

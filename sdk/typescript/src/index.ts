@@ -1,6 +1,7 @@
 // README.md is the manual, and docs/formats.md gives the bytes.
 
 export { type Address, parseAddress } from "./account.js";
+export { AttestedBalance, verifyAttestedBalance } from "./attested.js";
 export type { Balance } from "./balance.js";
 export { decode, encode, type Hex } from "./borsh.js";
 export { GOVERNANCE, type Header, headerHash, shardName } from "./certificate.js";

@@ -11,7 +11,7 @@ import { Hash, hashOf, node } from "./hash.js";
 export const Counts = list(struct({ sent: u64, received: u64 }));
 const Page = list(pair(Address, u64));
 /** Q3: how many owners a bucket has ever had; and its owner when it last settled, with each one since. */
-const Owners = struct({ generation: u32, shards: list(Shard) });
+export const Owners = struct({ generation: u32, shards: list(Shard) });
 export type Owners = Value<typeof Owners>;
 const BucketHead = struct({ owners: Owners, accounts: Hash });
 

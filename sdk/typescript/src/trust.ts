@@ -3,7 +3,8 @@
 // Only governance speaks for the network. A ledger shard's newer copy of the directory, and a shard's successions, may be
 // the work of keys that have left. So they last only while governance's own directory does not show that.
 
-import { bucketOf } from "./account.js";
+import { type Address, bucketOf } from "./account.js";
+import { AttestedBalance, verifyAttestedBalance } from "./attested.js";
 import { decode, encode, type Hex, list, option, pair, struct } from "./borsh.js";
 import { type Committee, GOVERNANCE, type Header, shardName, slotOf } from "./certificate.js";
 import { Committees, Introduction } from "./committees.js";
@@ -183,14 +184,22 @@ export class Trust {
     }
   }
 
-  async reading(bytes: Uint8Array, gateway: Gateway): Promise<Reading> {
+  /** `account`: whose balance was asked for, if anybody's. */
+  async reading(bytes: Uint8Array, gateway: Gateway, account?: Address): Promise<Reading> {
     const reading = decode(Reading, bytes);
-    if (reading.account) await this.#maySpeakFor(reading.at.header, bucketOf(reading.account.account), gateway);
+    if (account) await this.#maySpeakFor(reading.at.header, bucketOf(account), gateway);
     await this.#noting(async () => {
       await this.meetSigners(reading.at.header, gateway);
       this.#verifyReading(reading);
     });
     return reading;
+  }
+
+  /** Q7. `reading` must have come from `reading()`, which sees to it that its keys still sit. */
+  attestedBalance(bytes: Uint8Array, reading: Reading): AttestedBalance {
+    const attested = decode(AttestedBalance, bytes);
+    verifyAttestedBalance(attested, reading, this.#committees);
+    return attested;
   }
 
   /** Returns the header that proved the gateway's copy, which may be of any age. */

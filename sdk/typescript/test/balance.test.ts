@@ -3,7 +3,19 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type Directory, GOVERNANCE, Reading, ReadToken, Wallet } from "../src/index.js";
-import { type Call, FARE, GENESIS, json, listed, reading, receipt, type Scene, shown, stage } from "./stage.js";
+import {
+  attested,
+  type Call,
+  FARE,
+  GENESIS,
+  json,
+  listed,
+  reading,
+  receipt,
+  type Scene,
+  shown,
+  stage,
+} from "./stage.js";
 
 /** By the genesis its bucket is shard 0's. */
 const PAYEE = FARE.transfer.payee;
@@ -57,6 +69,30 @@ test("a balance that its proof does not show is refused", async () => {
   const forged = reading({ shard: 0, account: holding(1n, 0) });
   forged.account?.page.fill([PAYEE, 2n]);
   assert.equal(await read(new ReadToken(), () => ({ reading: json(Reading, forged) })), "bad-answer");
+});
+
+test("an attested balance is held to all that a proven one is", async () => {
+  const scene = { shard: 1, account: holding(250n, 1), counts: { 0: [0n, 5n] } } satisfies Scene;
+  const after = (answer: unknown) => read(afterFare(), () => answer);
+  assert.equal(await after(attested(scene)), 250n);
+  assert.equal(await after(attested({ ...scene, account: holding(0n, 1) })), 0n);
+  assert.equal(await after(attested(scene, { balance: 251n })), "bad-answer");
+  assert.equal(
+    await after({ ...attested(scene), reading: attested({ ...scene, height: 101n }).reading }),
+    "bad-answer",
+  );
+  const stranger = { ...scene.account, address: Wallet.demo(GENESIS, "wallet", 7).address };
+  assert.equal(await after(attested({ ...scene, account: stranger })), "bad-answer");
+  assert.equal(await after(attested({ ...scene, counts: { 0: [0n, 4n] } })), "stale");
+  assert.equal(await after(attested({ ...scene, ageMs: 10_001 })), "stale");
+
+  // The account has moved to shard 0, which lacks the credit that its earlier owner has sent on.
+  const moved = (received: bigint) => (call: Call) =>
+    call.path.endsWith("/reading")
+      ? shown({ shard: 1, counts: { 0: [3n, 5n] } })
+      : attested({ shard: 0, account: holding(250n, 1, 0), counts: { 1: [5n, received] } });
+  assert.equal(await read(afterFare(), moved(2n)), "stale");
+  assert.equal(await read(afterFare(), moved(3n)), 250n);
 });
 
 test("a read is remembered, so that the next cannot go back", async () => {

@@ -126,13 +126,18 @@ test("fares and balances stay exact while a seat changes hands, a shard is found
   const early = await pay(walletOf(0), riders[0]?.address ?? "", 1n);
   const byOldKeys = await pay(walletOf(1), riders[0]?.address ?? "", 1n);
   const signers = new Set<string>();
+  // It may read this one balance, so it gets five signatures in place of the page.
+  const narrow = new Client(client.genesis, { ...options, bearer: await network.token("shop", `balance:${merchant}`) });
+  await eventually("the gateway knows its token", () => narrow.balance(merchant).then(Boolean, () => false));
   let expected = 10_000n;
   const ride = async () => {
     for (const { anchor } of await Promise.all(riders.map((rider) => pay(rider, merchant, 1n)))) {
       signers.add(`shard ${anchor.certified.header.shard}, epoch ${anchor.certified.header.epoch}`);
     }
     expected += 2n;
-    assert.equal(await balance(merchant), expected);
+    narrow.readToken.merge(client.readToken);
+    const [whole, attested] = await Promise.all([balance(merchant), narrow.balance(merchant, PATIENT)]);
+    assert.deepEqual([whole, attested.balance, attested.reading.account], [expected, expected, null]);
   };
 
   for (const command of [

@@ -55,6 +55,13 @@ const JUDGES: Record<string, (it: Case) => void> = {
     sdk.verifyReading(reading, committees);
     assert.equal(reading.account && String(balanceIn(reading.account)), it.balance);
   },
+  attested_balances(it) {
+    const [committees, reading] = [committeesAfter(it.after), read(sdk.Reading, it.reading)];
+    const attested = read(sdk.AttestedBalance, it.bytes);
+    sdk.verifyReading(reading, committees);
+    sdk.verifyAttestedBalance(attested, reading, committees);
+    assert.equal(String(attested.claim.balance), it.balance);
+  },
   directories(it) {
     const [directory, reading] = [read(Directory, it.bytes), read(sdk.Reading, it.reading)];
     sdk.verifyReading(reading, committeesAfter());

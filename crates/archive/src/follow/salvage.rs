@@ -174,7 +174,7 @@ impl Salvage {
     /// At once, of the seats that have a try left.
     fn ask_all(&self, question: Question) -> Vec<(Seat, Result<Reply, Unknown>)> {
         let ask = |seat| {
-            let (client, shard) = (self.client.clone(), self.shard);
+            let (client, shard, question) = (self.client.clone(), self.shard, question.clone());
             self.runtime.spawn(async move {
                 (seat, client.unless_disputed(shard, client.ask(shard, seat, question, PATIENCE)).await)
             })

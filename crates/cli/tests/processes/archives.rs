@@ -128,7 +128,7 @@ fn a_merchant_finds_its_own_transfers_and_is_told_when_the_archive_is_behind() {
     let first = rig.shell.json("pay --from w0 --to m0 --amount 250 --reference order-1 --timeout 100", 0);
     let id = first["id"].as_str().unwrap();
     let found = api.get_patiently(&format!("/v1/transfers/{id}"));
-    decode::<Receipt>(&found.json["receipt"]).verify(&Committees::new(rig.network.genesis()), &Zip215).unwrap();
+    assert_eq!((&found.json["outcome"], &found.json["receipt"]["id"]), (&"paid".into(), &id.into()));
     assert_eq!(rival.get_patiently(&format!("/v1/transfers/{id}")).kind(), (403, "forbidden"));
     assert_eq!(api.get_patiently(&format!("/v1/transfers/{}", "0".repeat(64))).kind(), (404, "not-found"));
     rig.shell.json(&format!("lookup {} --timeout 100", "0".repeat(64)), 9);

@@ -22,6 +22,7 @@ mod hostile_peers;
 mod monitoring;
 mod old_keys_at_the_gate;
 mod paying_once;
+mod privacy;
 mod questions;
 mod read_tokens;
 mod reboots;

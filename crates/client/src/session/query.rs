@@ -89,7 +89,7 @@ impl Session {
             (Purpose::Govern(_), Reply::Governance { reading, state, .. }) => {
                 self.on_governance(op, from, *reading, &state, now)
             }
-            (Purpose::Question(_, question), reply) if answers(&reply, *question) => {
+            (Purpose::Question(_, question), reply) if answers(&reply, question) => {
                 self.end_query(op);
                 return self.finish(op, Done::Ask(Ok(Box::new(reply))));
             }
@@ -202,7 +202,7 @@ impl Session {
                 Purpose::Read(reader) => reader.request(op.0, query.shard),
                 Purpose::Directory => Request::Directory { ticket: op.0 },
                 Purpose::Govern(command) => Request::Governance { ticket: op.0, command: command.clone() },
-                Purpose::Question(_, question) => request(op.0, *question),
+                Purpose::Question(_, question) => request(op.0, question),
             };
             if codec::encoded_len(&request) > MAX_REQUEST_BYTES {
                 // The validator would close the link, which all of this session's operations share.
@@ -217,8 +217,8 @@ impl Session {
     }
 }
 
-fn request(ticket: u64, question: Question) -> Request {
-    match question {
+fn request(ticket: u64, question: &Question) -> Request {
+    match question.clone() {
         Question::Status => Request::Status { ticket },
         Question::Directory => Request::Directory { ticket },
         Question::Blocks(from) => Request::Blocks { ticket, from },
@@ -226,10 +226,11 @@ fn request(ticket: u64, question: Question) -> Request {
         Question::Snapshot(part) => Request::Snapshot { ticket, part },
         Question::SavedSnapshot(part) => Request::SavedSnapshot { ticket, part },
         Question::Archived(word) => Request::Archived { ticket, word },
+        Question::AttestBalance(proof) => Request::AttestBalance { ticket, proof },
     }
 }
 
-fn answers(reply: &Reply, question: Question) -> bool {
+fn answers(reply: &Reply, question: &Question) -> bool {
     matches!(
         (question, reply),
         (Question::Status, Reply::Status { .. })
@@ -238,5 +239,6 @@ fn answers(reply: &Reply, question: Question) -> bool {
             | (Question::Hashes(_), Reply::Hashes { .. })
             | (Question::Snapshot(_) | Question::SavedSnapshot(_), Reply::Snapshot { .. })
             | (Question::Archived(_), Reply::Archived { .. })
+            | (Question::AttestBalance(_), Reply::BalanceAttested { .. })
     )
 }

@@ -1,11 +1,13 @@
 //! The async face of a [`Session`].
 
+mod attesting;
 mod connector;
 mod contact;
 mod driver;
 mod folders;
 mod top_ups;
 
+pub use attesting::AttestedRead;
 pub use connector::Connector;
 pub use folders::lock_folder;
 

@@ -24,7 +24,7 @@ pub fn genesis() -> Genesis {
     fixtures::genesis(vec![opening(u64::MAX - 10_000), opening(10_000)])
 }
 
-fn key(shard: ShardId, epoch: Epoch, seat: Seat) -> SecretKey {
+pub fn key(shard: ShardId, epoch: Epoch, seat: Seat) -> SecretKey {
     match epoch {
         Epoch(0) => fixtures::validator_key(shard, seat),
         _ => SecretKey::derived(&format!("shard {shard}, epoch {epoch}"), seat.index() as u64),

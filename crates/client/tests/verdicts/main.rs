@@ -3,6 +3,7 @@
 //!
 //! To write the file anew, run these tests with `UPDATE_VECTORS=1`.
 
+mod balances;
 mod forge;
 mod keys;
 mod readings;
@@ -33,6 +34,7 @@ fn cases() -> Value {
             "transfers: `bytes` are a SignedTransfer.",
             "receipts, readings: admit the `introductions` that `after` names, in order, and then verify `bytes`.",
             "The verdict is that of the first of these to fail. A true reading of an account shows `balance`.",
+            "attested_balances: as readings, for the Reading `reading` and then its AttestedBalance `bytes`.",
             "directories: whether the Reading `reading` proves the Directory `bytes`.",
             "tokens: one story. Add each `receipt` or `reading` to a token that begins empty, and its text is `token`.",
         ],
@@ -43,6 +45,7 @@ fn cases() -> Value {
         "introductions": receipts::introductions(),
         "receipts": receipts::receipts(),
         "readings": readings::readings(),
+        "attested_balances": balances::attested_balances(),
         "directories": readings::directories(),
         "tokens": readings::tokens(),
     })
@@ -141,6 +144,17 @@ fn readings_get_their_verdicts() {
         let committees = committees(case)?;
         let reading = decode::<Reading>(&case["bytes"])?.verify(&committees, &Zip215)?;
         assert_eq!(json!(reading.account.as_ref().map(|proof| proof.balance().to_string())), case["balance"]);
+        Ok(())
+    });
+}
+
+#[test]
+fn attested_balances_get_their_verdicts() {
+    judge("attested_balances", |case| {
+        let committees = committees(case)?;
+        let reading = decode::<Reading>(&case["reading"])?.verify(&committees, &Zip215)?;
+        let attested = decode::<AttestedBalance>(&case["bytes"])?.verify(&reading, &committees, &Zip215)?;
+        assert_eq!(attested.claim.balance.0.to_string(), case["balance"]);
         Ok(())
     });
 }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 const LARGE: u64 = (1 << 53) + 1;
 
-fn account(page: &[(u64, u64)], depth: usize, owners: &[ShardId]) -> AccountProof {
+pub fn account(page: &[(u64, u64)], depth: usize, owners: &[ShardId]) -> AccountProof {
     AccountProof {
         account: address(0),
         page: page.iter().map(|&(wallet, balance)| (address(wallet), Amount(balance))).collect(),
@@ -30,7 +30,7 @@ fn root(proof: &AccountProof, depth: usize) -> Hash {
 }
 
 /// `counts` are sent and received, by slot.
-fn reading(header: Header, counts: &[(u64, u64)], account: Option<AccountProof>, directory: &Directory) -> Reading {
+pub fn reading(header: Header, counts: &[(u64, u64)], account: Option<AccountProof>, directory: &Directory) -> Reading {
     let counts: Vec<_> = counts.iter().map(|&(sent, received)| StreamCounts { sent, received }).collect();
     let machine = account.as_ref().map_or(Hash::ZERO, |proof| root(proof, 0));
     let roots =

@@ -1,10 +1,10 @@
-//! Q1 to Q4: readings, which the gateway has verified and the caller can verify again.
+//! Q1 to Q4, Q7: readings, which the gateway has verified and the caller can verify again.
 
 use super::network::{read_shard, shard_problem};
 use crate::Gateway;
 use crate::access::{Caller, Scope};
 use crate::extract::{Path, Patience, Seen, SeenHeader, Wait};
-use crate::json::{Address, Number, Reading, Shard};
+use crate::json::{Address, Bytes, Number, Reading, Shard};
 use crate::problem::Problem;
 use axum::Json;
 use axum::extract::State;
@@ -17,9 +17,20 @@ pub struct Balance {
     address: Address,
     /// In minor units. An account that does not exist has 0.
     balance: Number,
+    /// With the scope `balance:all`, it has the account's proof, which shows up to 15 other accounts.
     reading: Reading,
+    /// With any narrower scope, this stands for that proof.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    attestation: Option<Attestation>,
     /// The request's token, and this reading.
     read_token: String,
+}
+
+/// Five validators' signatures of the reading's block, the account, its balance and its owners.
+#[derive(Serialize, ToSchema)]
+struct Attestation {
+    bytes: Bytes,
 }
 
 /// Read a balance, with its proof
@@ -29,7 +40,7 @@ pub struct Balance {
     params(("address" = Address, Path), Wait, SeenHeader),
     responses(
         (status = 200, description = "Proven, and at most ten seconds old", body = Balance),
-        (status = 504, description = "`unknown`: no validator gave a proof that covers the token"),
+        (status = 504, description = "`unknown`: no validator gave a proof that covers the token, or fewer than five attested it"),
     ))]
 pub async fn balance(
     State(gateway): State<Arc<Gateway>>,
@@ -39,9 +50,15 @@ pub async fn balance(
     Seen(mut token): Seen,
 ) -> Result<Json<Balance>, Problem> {
     caller.require(Scope::Balance(Some(address.0)))?;
-    let read = gateway.reader.balance(address.0, &mut token, patience).await?;
-    let (balance, reading) = (read.balance().0.into(), (&read.reading).into());
-    Ok(Json(Balance { address, balance, reading, read_token: token.to_string() }))
+    let (balance, reading, attestation) = if caller.may(Scope::Balance(None)) {
+        let read = gateway.reader.balance(address.0, &mut token, patience).await?;
+        (read.balance(), read.reading, None)
+    } else {
+        let read = gateway.reader.attested_balance(address.0, &mut token, patience).await?;
+        (read.balance.claim.balance, read.reading, Some(Attestation { bytes: Bytes::of(&read.balance) }))
+    };
+    let (balance, reading) = (balance.0.into(), (&reading).into());
+    Ok(Json(Balance { address, balance, reading, attestation, read_token: token.to_string() }))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -85,7 +85,7 @@ async fn close_after_unread_body(request: Request, next: Next) -> Response {
 async fn allow(origin: HeaderValue, request: Request, next: Next) -> Response {
     let mut response = if request.method() == Method::OPTIONS {
         let allowed = [
-            (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, read-token"),
+            (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, read-token, transfer-signature"),
             (header::ACCESS_CONTROL_MAX_AGE, "7200"),
         ];
         (StatusCode::NO_CONTENT, allowed).into_response()

@@ -8,9 +8,10 @@ use crate::json::{Bytes, Outcome, Settled, TransferId};
 use crate::problem::{Kind, Problem};
 use archive::{Absence, calendar};
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{FromRequestParts, State};
+use axum::http::request::Parts;
 use client::{Payment, ReadToken, Unknown};
-use protocol::{Invalid, SignedTransfer};
+use protocol::{Invalid, Signature, SignedTransfer};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -100,17 +101,37 @@ pub struct Hints {
     expiry: Option<String>,
 }
 
+/// The `Transfer-Signature` header. It is no parameter of the URL, since proxies log those.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+pub(crate) struct Shown {
+    /// The payer's signature of this transfer, in hexadecimal. Whoever has the signed transfer may have its receipt.
+    #[param(rename = "Transfer-Signature", value_type = Option<String>, nullable = false, pattern = "^[0-9a-fA-F]{128}$")]
+    signature: Option<Signature>,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Shown {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let signature = parts.headers.get("transfer-signature").map(|it| it.to_str().unwrap_or_default().parse());
+        Ok(Self { signature: signature.transpose().map_err(|why| Problem::malformed("Transfer-Signature", why))? })
+    }
+}
+
 /// Look up a transfer of any age, and get its receipt
 ///
 /// It succeeds whatever the outcome was. `not-found` is the archive's word, which no proof backs; it is never said of a
 /// transfer that the read token has seen, nor before the archive has every shard up to the time of the request.
 /// Without `expiry`, the gateway asks the validators to be sure of that, which takes a second or two. With a shorter
 /// `wait_ms`, a transfer that is not there is `behind`.
-/// Scope: `pay`, or the `history` of its payer or its payee.
+/// Scope: `pay`, or the `history` of its payer or its payee. The receipt's `bytes` and `balance` show the payer's balance,
+/// so they take the payer's `history`, or the header `Transfer-Signature`.
 #[utoipa::path(get, path = "/v1/transfers/{id}", tag = "archive", security(("token" = [])),
-    params(("id" = TransferId, Path), Hints, Wait, SeenHeader),
+    params(("id" = TransferId, Path), Hints, Shown, Wait, SeenHeader),
     responses(
         (status = 200, description = "It was executed: paid, declined or expired", body = Settled),
+        (status = 403, description = "`forbidden`: the token lacks the scope, or the signature is not the payer's"),
         (status = 404, description = "`not-found`"),
         (status = 409, description = "`gap`: it may be in blocks that this archive never got"),
     ))]
@@ -119,6 +140,7 @@ pub async fn look_up(
     caller: Caller,
     Path(TransferId(id)): Path<TransferId>,
     Query(hints): Query<Hints>,
+    Shown { signature }: Shown,
     Patience(patience): Patience,
     Seen(token): Seen,
 ) -> Result<Json<Settled>, Problem> {
@@ -141,5 +163,17 @@ pub async fn look_up(
     if !is_gate && !parties.into_iter().any(|party| caller.may(Scope::History(Some(party)))) {
         return Err(caller.lacks("history of the payer or the payee"));
     }
-    Ok(Json(Settled::new(&receipt, token)))
+    let mut may_see_balance = caller.may(Scope::History(Some(receipt.transfer.payer)));
+    if let Some(signature) = signature {
+        let signed = SignedTransfer { transfer: receipt.transfer.clone(), signature };
+        may_see_balance = gateway.signatures.holds(signed.check()).await.ok_or(Unknown::Stopped)?;
+        if !may_see_balance {
+            return Err(Problem::new(
+                Kind::Forbidden,
+                "Transfer-Signature is not the payer's signature of this transfer",
+            ));
+        }
+    }
+    let settled = Settled::new(&receipt, token);
+    Ok(Json(if may_see_balance { settled } else { settled.without_proof() }))
 }

@@ -3,8 +3,8 @@
 use super::{Archived, FinalRun, PartId, SnapshotPart};
 use crate::merkle::Proof;
 use crate::{
-    Address, Anchor, Directory, Epoch, Floor, Hash, Height, Introduction, Invalid, Process, PublicKey, Reading, Seat,
-    Settlement, ShardId, SignedCommand, SignedTransfer, Time, TransferId, View,
+    Address, Anchor, BalanceProof, Directory, Epoch, Floor, Hash, Height, Introduction, Invalid, Process, PublicKey,
+    Reading, Seat, Settlement, ShardId, Signature, SignedCommand, SignedTransfer, Time, TransferId, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,11 @@ pub enum Request {
     SavedSnapshot {
         ticket: u64,
         part: PartId,
+    },
+    /// Q7: sign what this proves. Refused as behind until its block is final here.
+    AttestBalance {
+        ticket: u64,
+        proof: Box<BalanceProof>,
     },
 }
 
@@ -121,6 +126,11 @@ pub enum Reply {
     },
     Archived {
         ticket: u64,
+    },
+    /// Of the [claim](BalanceProof::claim).
+    BalanceAttested {
+        ticket: u64,
+        signature: Signature,
     },
 }
 

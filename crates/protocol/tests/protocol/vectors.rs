@@ -48,6 +48,10 @@ pub fn requests() -> Vec<(&'static str, Request)> {
             Request::Archived { ticket: TICKET, word: Archived::sign(&committee(0).scope, Height(5), &key(0)) },
         ),
         ("saved_snapshot", Request::SavedSnapshot { ticket: TICKET, part: PART }),
+        (
+            "attest_balance",
+            Request::AttestBalance { ticket: TICKET, proof: Box::new(BalanceProof::of(&reading()).unwrap()) },
+        ),
     ]
 }
 
@@ -87,6 +91,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("snapshot", Reply::Snapshot { ticket: TICKET, part: snapshot_part() }),
         ("refused", Reply::Refused { ticket: TICKET, why: Refusal::Behind }),
         ("archived", Reply::Archived { ticket: TICKET }),
+        ("balance_attested", Reply::BalanceAttested { ticket: TICKET, signature: key(0).sign(&Hash::ZERO) }),
     ]
 }
 

@@ -9,7 +9,10 @@ use std::time::Duration;
 #[derive(Clone, Copy)]
 pub enum Work {
     Read,
+    /// A resend of what was executed. Its signature is checked by itself.
     Recall,
+    /// Q7: a proof to check, and a signature to make.
+    Attestation,
     /// A transfer that is turned away. Checking a new payee's key has cost a square root by then (M1).
     Refusal,
     /// Proving any of a block's records hashes all of them again: this many.
@@ -38,7 +41,8 @@ impl ClientRateLimit {
     pub fn charge(&mut self, work: Work, now: Moment) {
         let micros = match work {
             Work::Refusal => 20,
-            Work::Read | Work::Recall => 40,
+            Work::Read => 40,
+            Work::Recall | Work::Attestation => 200,
             Work::Proof(records) => 2 * records,
             Work::Listing => 1_000,
             Work::Forgery => 20_000,

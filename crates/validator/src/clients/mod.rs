@@ -1,10 +1,12 @@
 //! Where clients are served: transfers come in, and receipts and readings go out.
 
 mod allowance;
+mod balances;
 mod docket;
 mod reads;
 
 pub use allowance::Work;
+pub use balances::attest_balance;
 pub use docket::show_state;
 pub use reads::Read;
 
@@ -75,6 +77,11 @@ impl ClientService {
         self.allowance(client, now.moment)?;
         // M3: a resend gets the same result.
         if let Some(recalled) = chain.recall(&id) {
+            // M5: the receipt shows the payer's balance, so it is not for one who merely knows what the transfer says.
+            if !verifier.all_valid(&[signed.check()]) {
+                self.afford(client, Work::Forgery, now.moment)?;
+                return Err(Refusal::Invalid(Invalid::BadSignature));
+            }
             self.owed.entry((recalled.height, client)).or_default().push(recalled.record);
             return self.afford(client, Work::Recall, now.moment).or(Ok(()));
         }

@@ -2,10 +2,10 @@
 
 use super::Validator;
 use crate::ClientId;
-use crate::clients::{Read, Work, show_state};
+use crate::clients::{Read, Work, attest_balance, show_state};
 use crate::server::{Asker, Want};
 use protocol::wire::{Archived, PartId, Refusal, Reply, Request, ValidatorState};
-use protocol::{Entry, Height, Moment, Now, SignedCommand, SignedTransfer, codec};
+use protocol::{BalanceProof, Entry, Height, Moment, Now, SignedCommand, SignedTransfer, codec};
 
 const MAX_SUCCESSIONS: usize = 64;
 const MAX_HASHES: usize = 4096;
@@ -26,6 +26,9 @@ impl Validator {
             Request::SavedSnapshot { ticket, part } => (ticket, self.on_saved_snapshot(client, ticket, part)),
             Request::Governance { ticket, command } => (ticket, self.on_governance(client, ticket, command, now)),
             Request::Archived { ticket, word } => (ticket, self.on_archived(client, ticket, &word, now.moment)),
+            Request::AttestBalance { ticket, proof } => {
+                (ticket, self.on_attest_balance(client, ticket, &proof, now.moment))
+            }
             Request::Status { ticket } => {
                 return self.out.reply(client, Reply::Status { ticket, status: self.status() });
             }
@@ -102,6 +105,20 @@ impl Validator {
         self.ready(now)?;
         self.clients.afford(read.client, Work::Read, now)?;
         self.clients.reads.ask(read, self.blocks.chain(), now, &mut self.out);
+        Ok(())
+    }
+
+    fn on_attest_balance(
+        &mut self,
+        client: ClientId,
+        ticket: u64,
+        proof: &BalanceProof,
+        now: Moment,
+    ) -> Result<(), Refusal> {
+        self.ready(now)?;
+        self.clients.afford(client, Work::Attestation, now)?;
+        let signature = attest_balance(proof, self.chain(), &self.setup.key)?;
+        self.out.reply(client, Reply::BalanceAttested { ticket, signature });
         Ok(())
     }
 
