@@ -38,7 +38,8 @@ impl FromStr for Account {
     type Err = protocol::AddressError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        text.parse().map(Self::Derived).or_else(|_| text.parse().map(Self::Address))
+        let text = text.trim();
+        text.to_ascii_lowercase().parse().map(Self::Derived).or_else(|_| text.parse().map(Self::Address))
     }
 }
 

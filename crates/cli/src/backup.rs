@@ -58,9 +58,10 @@ pub fn restore(args: RestoreArgs, terminal: &Terminal) -> Result<Code> {
         restored => restored?,
     };
     let next = format!(
-        "Start it, and it will catch up and rejoin: ridgeline node {folder}\n\
+        "Start it, and it will catch up and rejoin: ridgeline node {}\n\
          Keep governance paused until `ridgeline status` shows all seven ready, and then run `ridgeline admin resume`.\n\
-         If governance was not paused, it may have replaced this validator: see `ridgeline admin decisions`."
+         If governance was not paused, it may have replaced this validator: see `ridgeline admin decisions`.",
+        input::shell_word(&args.folder)
     );
     terminal.result(backup, format!("Restored {}.\n{next}", extent(&backup)));
     Ok(Code::Done)

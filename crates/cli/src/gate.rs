@@ -121,9 +121,9 @@ impl Gate {
     pub fn as_options(&self) -> String {
         let dir = self.network.dir();
         if self.state == self.network.client_folder() {
-            format!("--dir {}", dir.display())
+            format!("--dir {}", input::shell_word(dir))
         } else {
-            format!("--dir {} --state {}", dir.display(), self.state.display())
+            format!("--dir {} --state {}", input::shell_word(dir), input::shell_word(&self.state))
         }
     }
 }

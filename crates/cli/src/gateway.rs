@@ -7,7 +7,7 @@ use crate::token::TokensFile;
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, Location};
 use fleet::Network;
-use gateway::{Access, Gateway, Listener, Pages, Scope, Tls};
+use gateway::{Access, Gateway, Listener, Origin, Pages, Scope, Tls};
 use serde_json::json;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -55,7 +55,7 @@ pub struct Args {
     archive: Option<Location>,
     /// Let the web pages of this origin call it; `*` for all
     #[arg(long, value_name = "ORIGIN")]
-    allow_origin: Option<String>,
+    allow_origin: Option<Origin>,
     /// Serve the web console from the folder into which `make console` has built it
     #[arg(long, value_name = "FOLDER")]
     console: Option<PathBuf>,
@@ -86,7 +86,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let pages = args.console.as_deref().map(Pages::load).transpose()?.unwrap_or_default();
 
     serve(async |stop| {
-        let listener = Listener::bind(args.listen, args.share_port, tls, args.allow_origin.as_deref());
+        let listener = Listener::bind(args.listen, args.share_port, tls, args.allow_origin);
         let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
         let (url, hash) = (listener.url()?, gateway::genesis_hash(&genesis));
         let gateway = Gateway::new(connector, access, archive).with_pages(pages);

@@ -194,7 +194,7 @@ fn describe(network: &Network, plan: &Plan, terminal: &Terminal) {
         format!("  accounts    {accounts}"),
         format!("  supply      {}", grouped(genesis.supply().0)),
         format!("  history     {history}"),
-        format!("Start it with: ridgeline up --dir {dir}"),
+        format!("Start it with: ridgeline up --dir {}", input::shell_word(network.dir())),
     ];
     terminal.result(json, lines.join("\n"));
 }

@@ -48,6 +48,7 @@ pub fn show(args: AddressArgs, terminal: &Terminal) -> Result<Code> {
 
 /// A public key on the command line.
 pub fn public_key(text: &str) -> Result<PublicKey, String> {
+    let text = text.trim();
     let key = text.parse().ok().or_else(|| text.parse().ok().map(|Address(key)| key));
     key.ok_or_else(|| "expected 64 hexadecimal digits, or the address that `ridgeline keygen` printed".into())
 }

@@ -58,8 +58,8 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     }
     let lines = [
         format!("Made {id} in {}", folder.display()),
-        format!("Start it here, unless `ridgeline up` is running:  ridgeline node {}", folder.display()),
-        format!("Then the operators run:  ridgeline admin add-standby {key} {endpoint}"),
+        format!("Start it here, unless `ridgeline up` is running:  ridgeline node {}", input::shell_word(&folder)),
+        format!("Then the operators run:  ridgeline admin add-standby {key} {}", input::shell_word(endpoint)),
     ];
     let json =
         json!({ "validator": id.to_string(), "folder": folder.to_string_lossy(), "key": key, "endpoint": endpoint });

@@ -148,7 +148,7 @@ fn watch(
             let folder = supervisor.network().folder(exit.id);
             terminal.result(
                 json!({ "event": "exited", "validator": exit.id.to_string(), "status": exit.status.to_string() }),
-                format!("{exit}\nThe others go on. To start it again: ridgeline node {}", folder.display()),
+                format!("{exit}\nThe others go on. To start it again: ridgeline node {}", input::shell_word(&folder)),
             );
         }
         for id in supervisor.retirements() {

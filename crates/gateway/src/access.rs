@@ -1,20 +1,16 @@
-//! Who may do what: bearer tokens, each with its scopes. The file holds only their hashes, so it is no secret.
+//! Who may do what: bearer tokens, each with its scopes.
 
 use crate::Gateway;
 use crate::problem::{Kind, Problem};
+use crate::tokens::{BadTokens, Token, Tokens, digest};
 use axum::extract::FromRequestParts;
 use axum::http::{HeaderMap, header, request::Parts};
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use protocol::{Address, Hash};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
+use std::fmt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, RwLock};
-use std::time::Duration;
-use std::{fmt, fs, io};
-
-const LOCK_PATIENCE: Duration = Duration::from_secs(10);
+use std::sync::{Arc, Mutex, RwLock};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -52,11 +48,12 @@ impl std::str::FromStr for Scope {
     fn from_str(text: &str) -> Result<Self, String> {
         let whose =
             |text: &str| (text != "all").then(|| text.parse::<Address>()).transpose().map_err(|why| why.to_string());
+        let text = text.trim().to_ascii_lowercase();
         match text.split_once(':') {
             None if text == "pay" => Ok(Self::Pay),
             None if text == "operate" => Ok(Self::Operate),
-            Some(("balance", account)) => whose(account).map(Self::Balance),
-            Some(("history", account)) => whose(account).map(Self::History),
+            Some(("balance", account)) => whose(account.trim()).map(Self::Balance),
+            Some(("history", account)) => whose(account.trim()).map(Self::History),
             _ => {
                 Err("the scopes are pay, balance:ADDRESS, balance:all, history:ADDRESS, history:all and operate".into())
             }
@@ -78,77 +75,12 @@ impl From<Scope> for String {
     }
 }
 
-/// The file of tokens, by their holders' names.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Tokens(BTreeMap<String, Token>);
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Token {
-    sha256: Hash,
-    scopes: Vec<Scope>,
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("cannot use the tokens in {}: {why}", path.display())]
-pub struct BadTokens {
-    path: PathBuf,
-    why: io::Error,
-}
-
-impl Tokens {
-    /// A file that does not exist holds none.
-    pub fn load(path: &Path) -> Result<Self, BadTokens> {
-        let loaded = match input::read_text(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
-            text => text.and_then(|text| Ok(serde_json::from_str(&text)?)),
-        };
-        loaded.map_err(|why| BadTokens { path: path.into(), why })
-    }
-
-    /// Changes the file whole or not at all, and one writer at a time.
-    pub fn edit<T>(path: &Path, change: impl FnOnce(&mut Self) -> T) -> Result<T, BadTokens> {
-        let failed = |why| BadTokens { path: path.into(), why };
-        let folder = std::path::absolute(path).map_err(failed)?.with_file_name("");
-        let folder = client::lock_folder(&folder, LOCK_PATIENCE).map_err(failed)?;
-        let mut tokens = Self::load(path)?;
-        let changed = change(&mut tokens);
-        let (next, text) =
-            (path.with_extension("new"), serde_json::to_string_pretty(&tokens).expect("tokens are JSON"));
-        let written = fs::write(&next, text + "\n").and_then(|()| fs::File::open(&next)?.sync_all());
-        written.and_then(|()| fs::rename(&next, path)).and_then(|()| folder.sync_all()).map_err(failed)?;
-        Ok(changed)
-    }
-
-    /// Returns the token itself, which is kept nowhere. None if the name is taken.
-    pub fn add(&mut self, name: &str, scopes: Vec<Scope>) -> Option<String> {
-        if self.0.contains_key(name) {
-            return None;
-        }
-        let mut random = [0; 32];
-        aws_lc_rs::rand::fill(&mut random).expect("the system has randomness");
-        let secret = format!("rlt_{}", BASE64_URL_SAFE_NO_PAD.encode(random));
-        self.0.insert(name.into(), Token { sha256: digest(secret.as_bytes()), scopes });
-        Some(secret)
-    }
-
-    pub fn remove(&mut self, name: &str) -> bool {
-        self.0.remove(name).is_some()
-    }
-
-    pub fn list(&self) -> impl Iterator<Item = (&str, &[Scope])> {
-        self.0.iter().map(|(name, token)| (name.as_str(), token.scopes.as_slice()))
-    }
-}
-
-fn digest(secret: &[u8]) -> Hash {
-    Hash(Sha256::digest(secret).into())
-}
-
 pub struct Access {
     file: PathBuf,
     anonymous: Arc<[Scope]>,
     tokens: RwLock<HashMap<Hash, Granted>>,
+    /// Why the file could not be read last time. A token that it no longer lists may then still work.
+    pub(crate) flaw: Arc<Mutex<Option<String>>>,
 }
 
 /// The name of a token.
@@ -158,7 +90,7 @@ type Granted = (Holder, Arc<[Scope]>);
 impl Access {
     /// Everybody has the `anonymous` scopes, with a token or without.
     pub fn new(file: PathBuf, anonymous: Vec<Scope>) -> Result<Self, BadTokens> {
-        let access = Self { file, anonymous: anonymous.into(), tokens: RwLock::default() };
+        let access = Self { file, anonymous: anonymous.into(), tokens: RwLock::default(), flaw: Arc::default() };
         access.reload().map(|()| access)
     }
 
@@ -166,12 +98,14 @@ impl Access {
         self.anonymous.is_empty() && self.tokens.read().expect("nothing panics under this lock").is_empty()
     }
 
-    /// A file that cannot be used changes nothing.
+    /// A file that cannot be used changes no token.
     pub(crate) fn reload(&self) -> Result<(), BadTokens> {
         let granted = |(name, token): (String, Token)| {
             (token.sha256, (name.into(), [&token.scopes[..], &self.anonymous].concat().into()))
         };
-        let tokens = Tokens::load(&self.file)?.0.into_iter().map(granted).collect();
+        let loaded = Tokens::load(&self.file);
+        *self.flaw.lock().expect("nothing panics under this lock") = loaded.as_ref().err().map(BadTokens::to_string);
+        let tokens = loaded?.0.into_iter().map(granted).collect();
         let old = std::mem::replace(&mut *self.tokens.write().expect("nothing panics under this lock"), tokens);
         // Only now, so that no request waits for it.
         drop(old);
@@ -180,14 +114,21 @@ impl Access {
 
     /// The holder and the scopes of a request's token, if that is known here.
     pub(crate) fn identify(&self, headers: &HeaderMap) -> Option<Granted> {
-        let bearer = headers.get(header::AUTHORIZATION)?.as_bytes().split_at_checked(7);
-        let (_, secret) = bearer.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"bearer "))?;
+        let secret = bearer(headers)?;
         self.tokens.read().expect("nothing panics under this lock").get(&digest(secret)).cloned()
     }
 
     pub(crate) fn file(&self) -> &Path {
         &self.file
     }
+}
+
+/// None unless there is one `Authorization`, with that scheme.
+fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
+    let mut values = headers.get_all(header::AUTHORIZATION).iter();
+    let (scheme, rest) = values.next()?.as_bytes().split_at_checked("bearer".len())?;
+    let is_bearer = scheme.eq_ignore_ascii_case(b"bearer") && rest.first()?.is_ascii_whitespace();
+    (is_bearer && values.next().is_none()).then(|| rest.trim_ascii())
 }
 
 /// Whoever sent the request. One who could do nothing is refused before the rest of it is looked at.
@@ -230,6 +171,10 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         }
         match access.identify(&parts.headers) {
             Some((holder, scopes)) => Ok(Self { scopes, holder: Some(holder) }),
+            None if bearer(&parts.headers).is_none() => Err(Problem::new(
+                Kind::Unauthorized,
+                "send one header `Authorization`, with `Bearer` and then the token",
+            )),
             None => Err(Problem::new(Kind::Unauthorized, "the bearer token is not known here, or was removed")),
         }
     }

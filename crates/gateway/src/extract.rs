@@ -52,7 +52,8 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
         // What is left of the body would be taken for the next request, so that needs a new connection.
         let closing = |problem| ([(CONNECTION, "close")], problem).into_response();
         let bytes = read.map_err(late).and_then(|bytes| bytes.map_err(|why| unreadable(&why))).map_err(closing)?;
-        serde_json::from_slice(&bytes).map(Self).map_err(|why| Problem::malformed("the body", why).into_response())
+        let body = input::text(&*bytes).and_then(|text| Ok(serde_json::from_str(&text)?));
+        body.map(Self).map_err(|why| Problem::malformed("the body", why).into_response())
     }
 }
 
@@ -77,9 +78,17 @@ impl<S: Send + Sync> FromRequestParts<S> for Seen {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
         const MISSING: &str = "this header is missing. Send the `read_token` of your last answer, or `Read-Token: none` if \
                                you have seen no transfer or balance yet";
-        let value = parts.headers.get("read-token").ok_or_else(|| Problem::malformed("Read-Token", MISSING))?;
-        let token = if value == "none" { Ok(ReadToken::default()) } else { value.to_str().unwrap_or_default().parse() };
-        token.map(Self).map_err(|why| Problem::malformed("Read-Token", why))
+        if !parts.headers.contains_key("read-token") {
+            return Err(Problem::malformed("Read-Token", MISSING));
+        }
+        // HTTP lets a header be repeated, and a proxy may join the values with commas. The caller has seen them all.
+        let values =
+            parts.headers.get_all("read-token").iter().flat_map(|it| it.to_str().unwrap_or_default().split(','));
+        let mut seen = ReadToken::default();
+        for text in values.map(|it| it.trim().trim_matches('"')).filter(|it| !it.eq_ignore_ascii_case("none")) {
+            seen.merge(&text.parse().map_err(|why| Problem::malformed("Read-Token", why))?);
+        }
+        Ok(Self(seen))
     }
 }
 

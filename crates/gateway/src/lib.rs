@@ -7,6 +7,7 @@ mod access;
 mod extract;
 mod fares;
 mod json;
+mod origin;
 mod pages;
 mod places;
 mod problem;
@@ -14,12 +15,15 @@ mod routes;
 mod server;
 mod signatures;
 mod survey;
+mod tokens;
 mod watch;
 
-pub use access::{Access, BadTokens, Scope, Tokens};
+pub use access::{Access, Scope};
+pub use origin::Origin;
 pub use pages::{BadPages, Pages};
 pub use routes::openapi;
 pub use server::{BadTls, Listener, Tls};
+pub use tokens::{BadTokens, Tokens};
 
 use archive::{Archive, Witnesses};
 use client::{Client, Connector, Options};

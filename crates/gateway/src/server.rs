@@ -1,9 +1,10 @@
 //! The socket, TLS, and the life of connections.
 
 use crate::places::{Place, Places, Weighed};
-use crate::{Gateway, routes};
+use crate::{Gateway, Origin, routes};
 use axum::Router;
-use axum::http::HeaderValue;
+use axum::http::{HeaderValue, header};
+use futures_util::TryFutureExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -72,8 +73,8 @@ pub struct Listener {
 
 impl Listener {
     /// With `shared`, other gateways of this user may listen on the same port, and the kernel deals out connections.
-    pub fn bind(address: SocketAddr, shared: bool, tls: Option<Tls>, origin: Option<&str>) -> io::Result<Self> {
-        let origin = origin.map(HeaderValue::from_str).transpose().map_err(io::Error::other)?;
+    pub fn bind(address: SocketAddr, shared: bool, tls: Option<Tls>, origin: Option<Origin>) -> io::Result<Self> {
+        let origin = origin.map(|Origin(origin)| origin);
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.set_reuseport(shared)?;
@@ -147,7 +148,11 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, desk: Desk, mut s
     let router = TowerToHyperService::new(desk.router);
     let service = service_fn(|request: hyper::Request<hyper::body::Incoming>| {
         desk.place.begin_request(desk.gateway.access.identify(request.headers()).map(|(holder, _)| holder));
-        router.call(request)
+        router.call(request).map_ok(|mut response| {
+            // Answers depend on the caller's tokens and on the moment, so no cache may keep one. Pages say otherwise.
+            response.headers_mut().entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+            response
+        })
     });
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
@@ -175,7 +180,7 @@ async fn watch_tokens(gateway: Arc<Gateway>) {
         let look = move || {
             let changed = Some(fs::metadata(gateway.access.file()).map(stamp).ok());
             if let Some(Err(error)) = (changed != seen).then(|| gateway.access.reload()) {
-                tracing::warn!("{error}. The earlier tokens still hold");
+                tracing::warn!("{error}. The earlier tokens still hold, and the gateway is not ready");
                 // What mends it, such as a free descriptor, need not change the file.
                 return None;
             }

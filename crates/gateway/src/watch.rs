@@ -7,7 +7,7 @@ use futures_util::future::select_ok;
 use monitor::{Histogram, Sheet, Subject};
 use protocol::ShardId;
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
@@ -67,13 +67,20 @@ struct Watch {
     reader: Client,
     runtime: Handle,
     last_answered: AtomicU16,
+    tokens_flaw: Arc<Mutex<Option<String>>>,
 }
 
 impl Gateway {
     /// Must be called within the runtime that serves.
     pub fn watch(&self) -> impl Subject {
         let (counters, reader) = (self.counters.clone(), self.reader.clone());
-        Watch { counters, reader, runtime: Handle::current(), last_answered: AtomicU16::new(0) }
+        Watch {
+            counters,
+            reader,
+            runtime: Handle::current(),
+            last_answered: AtomicU16::new(0),
+            tokens_flaw: self.access.flaw.clone(),
+        }
     }
 }
 
@@ -92,6 +99,7 @@ impl Subject for Watch {
 
     /// One shard is enough. If it took all, one that stalls would have every gateway taken out of service.
     fn readiness(&self) -> Result<(), String> {
+        self.tokens_flaw.lock().expect("nothing panics under this lock").clone().map_or(Ok(()), Err)?;
         let (reader, likely) = (self.reader.clone(), ShardId(self.last_answered.load(Relaxed)));
         let answered = self.on_its_thread(any_that_answers(reader, likely))?;
         self.last_answered.store(answered.ok_or("no shard gives it a fresh, proven answer")?.0, Relaxed);

@@ -2,9 +2,11 @@
 //! that names the cause and the line. Nothing is dropped in silence.
 
 mod number;
+mod shell;
 mod table;
 mod text;
 
 pub use number::whole_number;
+pub use shell::shell_word;
 pub use table::{Layout, Row, Table};
 pub use text::{entries, read_text, text};

@@ -11,7 +11,7 @@ pub enum Error {
     Invalid { what: &'static str, path: PathBuf, why: String },
     #[error("{} already exists, and is left as it is; choose another name", .0.display())]
     Exists(PathBuf),
-    #[error("other users can read or change the secret key {path}; run `chmod 600 {path}`", path = .0.display())]
+    #[error("other users can read or change the secret key {}; run `chmod 600 {}`", .0.display(), input::shell_word(.0))]
     KeyNotPrivate(PathBuf),
     #[error("{0} is already in use; stop the process that listens there, or change `listen` in node.toml")]
     PortInUse(String),

@@ -47,17 +47,20 @@ pub fn read(path: &Path) -> Result<SecretKey, Error> {
     let mut text = Vec::new();
     let read = File::open(path).and_then(|file| (&file).take(MAX_BYTES).read_to_end(&mut text).and(file.metadata()));
     let mode = read.map_err(Error::file("read the key file", path))?.permissions().mode();
-    // The parser's own message could quote the secret.
-    let key = parse(&text).ok_or_else(|| Error::invalid("key file", path, "it is damaged, or is some other file"))?;
+    let key = parse(&text).map_err(|why| format!("it is damaged, or is some other file ({why})"));
+    let key = key.map_err(|why| Error::invalid("key file", path, why))?;
     if mode & 0o077 != 0 {
         return Err(Error::KeyNotPrivate(path.to_owned()));
     }
     Ok(key)
 }
 
-fn parse(bytes: &[u8]) -> Option<SecretKey> {
-    let KeyFile { public, secret } = serde_json::from_str(&input::text(bytes).ok()?).ok()?;
+/// The parser's own message could quote the secret, so only its line is given.
+fn parse(bytes: &[u8]) -> Result<SecretKey, String> {
+    let text = input::text(bytes).map_err(|why| why.to_string())?;
+    let KeyFile { public, secret } = serde_json::from_str(&text)
+        .map_err(|why| format!("line {} is not as `ridgeline keygen` writes it", why.line()))?;
     let mut seed = [0; 32];
-    hex::decode_to_slice(secret, &mut seed).ok()?;
-    Some(SecretKey::from_seed(seed)).filter(|key| key.public() == public)
+    let key = hex::decode_to_slice(secret, &mut seed).ok().map(|()| SecretKey::from_seed(seed));
+    key.filter(|key| key.public() == public).ok_or_else(|| "its secret does not fit its public key".into())
 }

@@ -58,7 +58,9 @@ impl std::str::FromStr for Address {
     type Err = AddressError;
 
     fn from_str(text: &str) -> Result<Self, AddressError> {
-        let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|_| AddressError::Checksum)?;
+        let is_near = || text.len() > 50 || text.get(..5).is_some_and(|start| start.eq_ignore_ascii_case("toll1"));
+        let flaw = |_| if is_near() { AddressError::Checksum } else { AddressError::Foreign };
+        let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(flaw)?;
         if checked.hrp() != PREFIX || checked.validate_segwit_padding().is_err() {
             return Err(AddressError::Foreign);
         }

@@ -16,7 +16,7 @@ pub struct Names<'a> {
 impl Names<'_> {
     /// By seat (`3/5`), endpoint, folder name, or the start of its key.
     pub fn validator(&self, name: &str) -> Result<PublicKey> {
-        let directory = self.state.directory();
+        let (name, directory) = (name.trim(), self.state.directory());
         if let Some((shard, seat)) = name.split_once('/') {
             return self.seated(shard.parse().map_err(anyhow::Error::msg)?, seat);
         }
@@ -30,12 +30,12 @@ impl Names<'_> {
 
     /// As [`Self::validator`], or by the bare number of its seat in `shard`.
     pub fn validator_of(&self, shard: ShardId, name: &str) -> Result<PublicKey> {
-        if name.len() == 1 { self.seated(shard, name) } else { self.validator(name) }
+        if name.trim().len() == 1 { self.seated(shard, name.trim()) } else { self.validator(name) }
     }
 
     pub fn access_key(&self, name: &str) -> Result<PublicKey> {
         let keys = self.state.directory().access_keys.iter().copied();
-        only(keys.filter(|key| begins(key, name) || Address(*key).to_string() == name), name)
+        only(keys.filter(|key| begins(key, name) || name.trim().parse() == Ok(Address(*key))), name)
             .with_context(|| format!("`{name}` does not name one access key. `ridgeline admin settings` lists them"))
     }
 
@@ -49,7 +49,7 @@ impl Names<'_> {
 
 fn begins(key: &PublicKey, name: &str) -> bool {
     let digits = name.trim_end_matches('…');
-    digits.len() >= MIN_PREFIX && key.to_string().starts_with(digits)
+    digits.len() >= MIN_PREFIX && key.to_string().starts_with(&digits.to_ascii_lowercase())
 }
 
 fn only(mut found: impl Iterator<Item = PublicKey>, name: &str) -> Result<PublicKey> {

@@ -193,7 +193,11 @@ impl Admin<'_> {
             );
             return Ok(Code::Unknown);
         }
-        let again = format!("ridgeline admin submit {} --dir {}", file.display(), self.network.dir().display());
+        let again = format!(
+            "ridgeline admin submit {} --dir {}",
+            input::shell_word(&file),
+            input::shell_word(self.network.dir())
+        );
         self.terminal.result(
             json!({ "event": "unknown", "reason": why.to_string(), "file": file.to_string_lossy() }),
             format!("unknown: {why}. It may yet be decided, so do not give it anew. To find out:\n  {again}"),

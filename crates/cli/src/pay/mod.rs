@@ -258,11 +258,11 @@ impl Sending<'_> {
     }
 
     fn resend_command(&self) -> String {
-        let receipt = self.receipt_file.as_ref().map(|path| format!(" --receipt {}", path.display()));
+        let receipt = self.receipt_file.as_ref().map(|path| format!(" --receipt {}", input::shell_word(path)));
         format!(
             "ridgeline pay {} --resend {}{}",
             self.gate.as_options(),
-            self.file.display(),
+            input::shell_word(&self.file),
             receipt.unwrap_or_default()
         )
     }

@@ -61,7 +61,7 @@ pub fn record(
              To learn its outcome, which can never pay twice:\n  ridgeline pay {} --resend {}\n\
              To make a second payment as well, add --allow-duplicate",
             gate.as_options(),
-            earlier.display()
+            input::shell_word(earlier)
         );
     }
     // Only after the unsettled ones, since another command may be moving it from there to here.
@@ -76,7 +76,7 @@ pub fn record(
             is_named && earlier.transfer.timing(calendar::now()) != Timing::PastGrace,
             "{said}, so nothing was sent.\nTo get its receipt:\n  ridgeline pay {} --resend {}\n{advice}",
             gate.as_options(),
-            paid.display()
+            input::shell_word(&paid)
         );
         terminal.warn(format!("{said}, and is not paid again. What follows is of that transfer.\n{advice}"));
         copy.into_iter().try_for_each(|path| save_new(path, &SavedTransfer::of(&earlier)))?;

@@ -77,7 +77,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     });
     if survey.shards.iter().all(|shard| shard.validators.iter().all(Option::is_none)) {
         lines.extend(link_error.map(|why| format!("The last link to fail: {why}")));
-        lines.push(format!("Nobody answers. To start it: ridgeline up --dir {}", network.dir().display()));
+        lines.push(format!("Nobody answers. To start it: ridgeline up --dir {}", input::shell_word(network.dir())));
         lines.push(CONTACTS_HINT.into());
     }
     lines.extend((survey.missing_archives > 0).then(|| format!("HISTORY: {}.", protocol::archives::TOO_FEW)));

@@ -23,7 +23,7 @@ const GOVERNOR: ValidatorId = ValidatorId::Seated(ShardId::GOVERNANCE, Seat::new
 pub struct Monitored(pub String);
 
 impl Monitored {
-    fn anywhere() -> Self {
+    pub fn anywhere() -> Self {
         Self(format!("{}:7500", private_host()))
     }
 

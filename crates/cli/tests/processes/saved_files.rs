@@ -66,6 +66,8 @@ fn files_that_windows_has_saved_again_still_work() {
     assert_eq!(shell.json("deploy plan", 0), plan);
     assert_eq!(node::NodeConfig::load(&shell.path(folder)).unwrap().listen, config.listen);
 
+    shell.write("w0.key", "{\n  // mine\n}");
+    shell.says("address w0.key", 1, "line 2 is not as `ridgeline keygen` writes it");
     shell.write("network/contacts", "# ours\n\nledger-1.example:7000\n");
     shell.says("balance w0", 1, "line 3 of network/contacts is not");
 }

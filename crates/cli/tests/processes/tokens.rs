@@ -1,0 +1,45 @@
+//! A revocation reaches the gateway, or the gateway says that it has not.
+
+use crate::monitoring::Monitored;
+use crate::rig::Rig;
+use crate::service::{add_token, gateway};
+use crate::shell::BINARY;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
+use std::process::Command;
+
+#[test]
+fn the_file_keeps_its_owner_its_mode_and_its_link() {
+    let rig = Rig::stopped(1, |_| ());
+    let (link, file) = (rig.shell.path("network/tokens.json"), rig.shell.path("shared.json"));
+    symlink("../shared.json", &link).unwrap();
+    add_token(&rig, "gate", "pay");
+    fs::set_permissions(&file, Permissions::from_mode(0o640)).unwrap();
+    if rustix::process::geteuid().is_root() {
+        chown(&file, Some(65_534), Some(65_534)).unwrap();
+    }
+    let access = || fs::metadata(&file).map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+    let before = access();
+
+    let mut remove = Command::new("sh");
+    remove.args(["-c", r#"umask 077; "$0" token remove gate --dir network"#, BINARY]).current_dir(rig.shell.path(""));
+    assert!(remove.output().unwrap().status.success());
+
+    assert!(link.is_symlink());
+    assert_eq!((access(), rig.shell.read("shared.json").trim()), (before, "{}"));
+}
+
+#[test]
+fn a_gateway_that_cannot_read_its_tokens_is_not_ready() {
+    let (rig, front) = (Rig::start(1), Monitored::anywhere());
+    add_token(&rig, "gate", "pay");
+    let _gateway = gateway(&rig, &format!("--monitor {}", front.0));
+    front.says("/ready", 200, "ready");
+
+    let good = rig.shell.read("network/tokens.json");
+    let entry = good.trim().strip_prefix('{').and_then(|it| it.strip_suffix('}')).unwrap();
+    rig.shell.write("network/tokens.json", &format!("{{{entry},{entry}}}"));
+    front.says("/ready", 503, "\"gate\" is listed twice at line");
+    rig.shell.write("network/tokens.json", &good);
+    front.says("/ready", 200, "ready");
+}
