@@ -114,7 +114,8 @@ pub(crate) fn read_json<T: DeserializeOwned>(
     struct Versioned {
         version: u64,
     }
-    let text = input::read_text(path).map_err(Error::file(reading, path))?;
+    let bytes = fs::read(path).map_err(Error::file(reading, path))?;
+    let text = input::text(&*bytes).map_err(|why| Error::invalid(what, path, why))?;
     match serde_json::from_str(&text) {
         Ok(Versioned { version }) if version != u64::from(known) => {
             Err(Error::Version { what, path: path.to_owned(), found: version, known })
