@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use lab::report::Report;
 use lab::run::{Options, Teardown};
-use lab::workload::Workload;
+use lab::workload::{Day, Workload};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -44,6 +44,8 @@ enum Command {
     Sim(lab::sim::Options),
     /// Play a load and its faults on a virtual clock: exact waits, whatever else the machine is doing
     Virtual(Box<lab::sim::timed::Options>),
+    /// Write a workload folder with a realistic day of traffic and faults, drawn from a seed
+    Day(Day),
     /// Read a workload folder and say what is in it, without running it
     Describe { workload: PathBuf },
     /// As `ridgeline node`. A run starts these itself.
@@ -89,6 +91,7 @@ fn carry_out(command: Command) -> Result<ExitCode> {
             }
             return Ok(ExitCode::from(figures.verdict as u8));
         }
+        Command::Day(day) => day.write()?,
         Command::Describe { workload } => println!("{}", Workload::read(&workload)?),
         Command::Node { folder, steered } => {
             node::log_to_stderr();

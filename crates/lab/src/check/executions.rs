@@ -1,22 +1,29 @@
 //! Every transfer in the final logs with its replayed result, found by its id.
 
 use super::replay::Replay;
-use protocol::{Bucket, Outcome, Settlement, TransferId};
+use crate::lie::is_junk_payer;
+use protocol::{Bucket, Outcome, Settlement, Transfer, TransferId};
 use rayon::prelude::*;
 use std::sync::atomic::AtomicBool;
 
 pub struct Execution {
     pub settlement: Settlement,
     pub payee: Bucket,
-    /// Some client sent it.
+    /// Some client sent it. A liar is the client of its own empty accounts.
     pub sent: AtomicBool,
     /// Some client holds a receipt with exactly this result.
     pub told: AtomicBool,
 }
 
 impl Execution {
-    pub fn new(settlement: Settlement, payee: Bucket) -> Self {
-        Self { settlement, payee, sent: AtomicBool::new(false), told: AtomicBool::new(false) }
+    pub fn new(settlement: Settlement, transfer: &Transfer) -> Self {
+        let is_junk = settlement.outcome == Outcome::Declined && is_junk_payer(&transfer.payer);
+        Self {
+            settlement,
+            payee: transfer.payee.bucket(),
+            sent: AtomicBool::new(is_junk),
+            told: AtomicBool::new(false),
+        }
     }
 }
 

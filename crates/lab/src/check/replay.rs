@@ -141,7 +141,7 @@ impl Books<'_> {
                 Entry::Transfer(signed) => {
                     let settlement = self.transfer(&signed.transfer, index);
                     self.record(settlement);
-                    self.replay.executions.push(Execution::new(settlement, signed.transfer.payee.bucket()));
+                    self.replay.executions.push(Execution::new(settlement, &signed.transfer));
                 }
                 Entry::Slice(slice) => self.slice(slice),
                 Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) | Entry::Successions(_) | Entry::Preview(_) => {

@@ -4,6 +4,8 @@
 use super::{Stage, Tactic};
 use protocol::wire::Request;
 use protocol::{Address, Amount, Moment, SecretKey, ShardId, Transfer};
+use std::collections::HashSet;
+use std::sync::LazyLock;
 use std::time::Duration;
 use validator::{ClientId, Core, Input, Output};
 
@@ -15,7 +17,17 @@ const CONNECTIONS: u64 = 128;
 const FIRST_CONNECTION: u64 = u64::MAX - CONNECTIONS;
 const LIFETIME: Duration = Duration::from_secs(30);
 /// A shard that holds one bucket in this many is still found.
-const KEYS_TRIED: usize = 1024;
+const PAYERS: u64 = 1024;
+
+fn payers() -> impl Iterator<Item = SecretKey> {
+    (0..PAYERS).map(|number| SecretKey::derived("junk", number))
+}
+
+/// Whether the account is a liar's own, from which no gate sends anything.
+pub fn is_junk_payer(account: &Address) -> bool {
+    static ACCOUNTS: LazyLock<HashSet<Address>> = LazyLock::new(|| payers().map(|key| Address(key.public())).collect());
+    ACCOUNTS.contains(account)
+}
 
 #[derive(Default)]
 pub struct Junk {
@@ -51,11 +63,9 @@ impl Tactic for Junk {
 
 impl Junk {
     fn feed(&mut self, stage: &mut Stage) {
-        let mut rng = stage.rng.fork();
         let chain = stage.chain();
         let is_here = |key: &SecretKey| chain.directory().shard_of(&Address(key.public())) == chain.shard();
-        let fresh = std::iter::repeat_with(|| SecretKey::from_seed(std::array::from_fn(|_| rng.u8(..))));
-        self.payer = self.payer.take().into_iter().chain(fresh.take(KEYS_TRIED)).find(is_here);
+        self.payer = self.payer.take().into_iter().chain(payers()).find(is_here);
         let Some(payer) = &self.payer else { return };
         for _ in 0..BATCH {
             let transfer = Transfer {

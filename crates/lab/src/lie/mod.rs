@@ -22,6 +22,7 @@ mod stale_read;
 mod tricks;
 mod withhold;
 
+pub use junk::is_junk_payer;
 pub use random::Memory;
 pub use tricks::Trick;
 

@@ -1,7 +1,7 @@
 //! From a run's findings to its figures. `docs/lab.md` defines each.
 
 use super::waits::{Percentiles, Wait};
-use super::{Answer, Findings, Landing, Word};
+use super::{Answer, Findings, Landing, Return, Word};
 use crate::workload::Op;
 use protocol::{ShardId, Time};
 use rayon::prelude::*;
@@ -135,6 +135,28 @@ impl Waits {
 pub fn read_waits(answers: &[Answer]) -> Percentiles {
     let wait = |read: &Answer| if read.word == Word::Read { Wait(read.ended_us - read.at_us) } else { Wait::FOR_EVER };
     Percentiles::of(answers.par_iter().filter(|answer| answer.op == Op::Read).map(wait).collect())
+}
+
+pub fn given_up(fares: &[Fare]) -> Percentiles {
+    let unknown = fares.par_iter().filter(|fare| fare.answer.word == Word::Unknown);
+    Percentiles::of(unknown.map(|fare| Wait(fare.answer.ended_us.saturating_sub(fare.at_us))).collect())
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Restart {
+    /// When its process was started, from the start of the load.
+    pub started_ms: u64,
+    /// From then until its vote counted.
+    pub vote_ms: Wait,
+}
+
+pub fn restarts(findings: &Findings) -> Vec<Restart> {
+    let restart = |it: &Return| {
+        let started = it.started?;
+        let vote_ms = it.voting.map_or(Wait::FOR_EVER, |voting| Wait(voting.since(started).as_micros() as u64));
+        Some(Restart { started_ms: started.since(findings.began).as_millis() as u64, vote_ms })
+    };
+    findings.shards.iter().flat_map(|shard| &shard.returns).filter_map(restart).collect()
 }
 
 /// When each stream's cursor was seen to advance: by receiver and sender, in order.

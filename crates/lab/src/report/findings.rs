@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use governance::{Act, Governance};
 use protocol::wire::Status;
 use protocol::{
-    Amount, Bucket, Certificate, CreditRoute, Epoch, Height, Outcome, Placement, Reading, Receipt, Seat, ShardId,
-    Strength, Time, View,
+    Amount, Bucket, Certificate, CreditRoute, Epoch, Height, Outcome, Placement, PublicKey, Reading, Receipt, Seat,
+    ShardId, Strength, Time, View,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -38,6 +38,8 @@ pub struct Findings {
     pub samples_under_load: u32,
     /// None if the validators ran elsewhere.
     pub peak_rss_bytes: Option<u64>,
+    pub largest_rss_bytes: Option<u64>,
+    pub lab_rss_bytes: Option<u64>,
     /// By M4's words.
     pub resent_at_close: BTreeMap<String, u64>,
     pub void: Vec<String>,
@@ -58,6 +60,8 @@ impl Findings {
             usage: Vec::new(),
             samples_under_load: 0,
             peak_rss_bytes: None,
+            largest_rss_bytes: None,
+            lab_rss_bytes: None,
             resent_at_close: BTreeMap::new(),
             void: Vec::new(),
             warnings: Vec::new(),
@@ -144,6 +148,8 @@ pub struct GateFindings {
     /// The part of that which was spent before its last tap had gone out.
     pub offering_cpu_us: u64,
     pub had_precedence: bool,
+    /// How often a gate had to connect to its gateway again.
+    pub reconnections: u64,
     pub unknown_because: BTreeMap<String, u64>,
 }
 
@@ -229,6 +235,8 @@ pub struct ShardFindings {
     pub view_changes: Vec<(Time, u64)>,
     pub epochs: u64,
     pub newcomers: Vec<Newcomer>,
+    /// Of the validators that a row restarted.
+    pub returns: Vec<Return>,
     pub largest_pool: u64,
     pub largest_backlog: u64,
     /// Why the observer last had to turn to another validator.
@@ -240,6 +248,14 @@ impl ShardFindings {
         self.largest_pool = self.largest_pool.max(status.pool);
         self.largest_backlog = self.largest_backlog.max(status.backlog);
     }
+}
+
+/// When a process was started, and when the lab first saw its signature in the final certificate of a later block.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Return {
+    pub key: PublicKey,
+    pub started: Option<Time>,
+    pub voting: Option<Time>,
 }
 
 /// A validator that was given a seat, and when the lab saw that.
@@ -315,11 +331,14 @@ pub struct AppliedFault {
     pub final_height: Option<Height>,
 }
 
-/// CPU time so far.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+/// CPU time and writes so far.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Usage {
     pub at_us: u64,
     pub validators_us: u64,
+    pub gateways_us: u64,
+    /// By the validators.
+    pub written_bytes: u64,
     /// This process: gates, observer and all.
     pub lab_us: u64,
     /// Everything on this machine.
@@ -331,6 +350,8 @@ impl Usage {
         Self {
             at_us: self.at_us.saturating_sub(earlier.at_us),
             validators_us: self.validators_us.saturating_sub(earlier.validators_us),
+            gateways_us: self.gateways_us.saturating_sub(earlier.gateways_us),
+            written_bytes: self.written_bytes.saturating_sub(earlier.written_bytes),
             lab_us: self.lab_us.saturating_sub(earlier.lab_us),
             machine_us: self.machine_us.saturating_sub(earlier.machine_us),
         }

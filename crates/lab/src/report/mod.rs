@@ -12,11 +12,11 @@ mod summary;
 mod tests;
 mod waits;
 
-pub use figures::{Bin, Pays, Waits};
+pub use figures::{Bin, Pays, Restart, Waits};
 pub use findings::{
     Answer, AppliedFault, Findings, GateFindings, Landing, Proven, RunSetup, ShardFindings, Usage, Word,
 };
-pub use findings::{GovernanceFindings, Newcomer, SeenDecision};
+pub use findings::{GovernanceFindings, Newcomer, Return, SeenDecision};
 pub use governing::Governing;
 pub use waits::{Percentiles, Wait};
 
@@ -38,7 +38,12 @@ pub struct Report {
     pub wait_ms: Waits,
     pub credit_ms: Percentiles,
     pub read_ms: Percentiles,
+    /// From the tap until the client gave up, of the pays that got no receipt.
+    pub given_up_ms: Percentiles,
+    pub restarts: Vec<Restart>,
     pub cpu_us_per_transfer: Cpu,
+    /// None for validators that ran elsewhere.
+    pub written_bytes_per_transfer: Option<f64>,
     pub rss_bytes: Rss,
     pub view_changes: u64,
     pub epoch_changes: u64,
@@ -74,12 +79,15 @@ pub enum Ruling {
 #[derive(Debug, Serialize)]
 pub struct Cpu {
     pub validators: Option<f64>,
+    pub gateways: f64,
     pub clients: f64,
 }
 
 #[derive(Debug, Serialize)]
 pub struct Rss {
     pub validators: Option<u64>,
+    pub largest_validator: Option<u64>,
+    pub lab: Option<u64>,
 }
 
 /// How far the lab itself may be to blame.
@@ -92,6 +100,8 @@ pub struct OwnPart {
     pub busiest_thread: f64,
     /// Whether the scheduler put the gates before the validators.
     pub had_precedence: bool,
+    /// How often a gate had to connect to its gateway again.
+    pub reconnections: u64,
 }
 
 /// Since the sample before.
@@ -99,6 +109,7 @@ pub struct OwnPart {
 pub struct BusyCores {
     pub at_ms: u64,
     pub validators: f64,
+    pub gateways: f64,
     pub lab: f64,
     pub machine: f64,
 }
@@ -135,6 +146,7 @@ impl Report {
             late_ms: Percentiles::of(answers.par_iter().map(|answer| Wait(answer.late_us.into())).collect()),
             threads: findings.gates.len(),
             had_precedence: findings.gates.iter().all(|gate| gate.had_precedence),
+            reconnections: findings.gates.iter().map(|gate| gate.reconnections).sum(),
             busiest_thread: ratio(findings.gates.iter().map(|gate| gate.offering_cpu_us).max().unwrap_or(0), span_us),
         };
         let void = [findings.void.clone(), verdict.void].concat();
@@ -149,7 +161,14 @@ impl Report {
             credit_ms: cursors.waits(&fares),
             read_ms: figures::read_waits(answers),
             cpu_us_per_transfer: Cpu::of(&findings, pays.receipts()),
-            rss_bytes: Rss { validators: findings.peak_rss_bytes },
+            given_up_ms: figures::given_up(&fares),
+            restarts: figures::restarts(&findings),
+            written_bytes_per_transfer: local_usage(&findings).map(|spent| ratio(spent.written_bytes, pays.receipts())),
+            rss_bytes: Rss {
+                validators: findings.peak_rss_bytes,
+                largest_validator: findings.largest_rss_bytes,
+                lab: findings.lab_rss_bytes,
+            },
             view_changes: view_changes.map(|(_, count)| count).sum(),
             epoch_changes: shards().map(|shard| shard.epochs).sum(),
             buckets_moved: findings.governance.buckets_moved,
@@ -174,11 +193,17 @@ impl Report {
     }
 }
 
+/// None if the validators ran elsewhere.
+fn local_usage(findings: &Findings) -> Option<Usage> {
+    findings.peak_rss_bytes.and(findings.usage_under_load())
+}
+
 impl Cpu {
     fn of(findings: &Findings, receipts: u64) -> Self {
-        let spent = findings.usage_under_load().map(|spent| spent.validators_us);
+        let spent = local_usage(findings);
         Self {
-            validators: findings.peak_rss_bytes.and(spent).map(|us| ratio(us, receipts)),
+            validators: spent.map(|spent| ratio(spent.validators_us, receipts)),
+            gateways: spent.map_or(0.0, |spent| ratio(spent.gateways_us, receipts)),
             clients: ratio(findings.gates.iter().map(|gate| gate.cpu_us).sum(), receipts),
         }
     }
@@ -191,6 +216,7 @@ impl BusyCores {
         Some(Self {
             at_ms: b.at_us / 1000,
             validators: ratio(spent.validators_us, spent.at_us),
+            gateways: ratio(spent.gateways_us, spent.at_us),
             lab: ratio(spent.lab_us, spent.at_us),
             machine: ratio(spent.machine_us, spent.at_us),
         })

@@ -1,6 +1,6 @@
 //! A report in a dozen lines, for the terminal and the top of the page.
 
-use super::{Pays, Report, Ruling, RunSetup};
+use super::{Pays, Percentiles, Report, Ruling, RunSetup};
 use indicatif::{HumanCount, HumanFloatCount};
 use std::fmt;
 
@@ -58,7 +58,9 @@ impl Report {
         let warnings = self.warnings.iter().map(|warning| ("Warning", warning.clone()));
         let void = self.void.iter().map(|why| ("Void", why.clone()));
         let violations = self.violations.iter().map(|it| ("Violation", it.to_string()));
-        self.governed().chain(unknown).chain(warnings).chain(void).chain(violations)
+        let restarts = Percentiles::of(self.restarts.iter().map(|it| it.vote_ms).collect());
+        let restarts = (restarts.count > 0).then(|| ("Restarts", format!("{} voted after {restarts}", restarts.count)));
+        self.governed().chain(restarts).chain(unknown).chain(warnings).chain(void).chain(violations)
     }
 
     fn governed(&self) -> impl Iterator<Item = (&'static str, String)> {

@@ -65,11 +65,11 @@ impl Run<'_> {
             let book = Book::derive(workload, options.load.seed);
             let cards = self.sign(&book, &rows)?;
 
-            let mut injector =
+            let injector =
                 testbed.map(|testbed| Injector::new(testbed, &observer, &operator, recorder, options.load.seed));
-            let (clock, sent) = self.offer_load(&rows, &cards, injector.as_mut(), &mut findings)?;
+            let (clock, sent) = self.offer_load(&rows, &cards, injector.as_ref(), &mut findings)?;
             findings.ended = calendar();
-            if let Some(injector) = &mut injector {
+            if let Some(injector) = &injector {
                 if let Err(why) = injector.repair() {
                     findings.void.push(format!("the faults could not be undone: {why:#}"));
                 }
@@ -91,7 +91,7 @@ impl Run<'_> {
                     Err(why) => findings.void.push(format!("{why:#}")),
                 }
             }
-            findings.void.extend(injector.iter_mut().flat_map(Injector::bury));
+            findings.void.extend(injector.iter().flat_map(Injector::bury));
             drop(watch);
             watching.map(joined).transpose()?;
             joined(operating)?;
@@ -135,7 +135,7 @@ impl Run<'_> {
         &self,
         rows: &[u32],
         cards: &Cards,
-        injector: Option<&mut Injector>,
+        injector: Option<&Injector>,
         findings: &mut Findings,
     ) -> Result<(Clock, usize)> {
         let Self { options, workload, access, recorder, testbed, .. } = *self;
@@ -144,7 +144,8 @@ impl Run<'_> {
         let hands = gates::deal(workload, rows, cards.book, access, threads);
         let threads = hands.len();
         let (patience, counts) = (options.load.patience(), Counts::default());
-        let front = testbed.map(|testbed| testbed.start_gateways(options.gateways)).transpose()?.flatten();
+        let front =
+            testbed.map(|testbed| testbed.start_gateways(options.gateways, access.keys.len())).transpose()?.flatten();
         let front =
             front.map(|it| (it, (usize::from(options.gateways) * usize::from(options.gates)).div_ceil(threads)));
         let gates = Gates { workload, cards, access, recorder, front, verify_each, patience, tick_us, counts };
@@ -173,13 +174,17 @@ impl Run<'_> {
             findings.gates = playing.into_iter().map(joined).collect::<Result<_>>()?;
             anyhow::Ok(clock)
         })?;
-        findings.peak_rss_bytes = testbed.map(|it| it.measure(&it.supervisor.running()).peak_rss_bytes());
+        if let Some(testbed) = testbed {
+            let meter = testbed.measure(&testbed.supervisor.running());
+            findings.peak_rss_bytes = Some(meter.peaks_of_rss_bytes().sum());
+            findings.largest_rss_bytes = meter.peaks_of_rss_bytes().max();
+        }
         let Counts { started, stopped, .. } = &gates.counts;
         Ok((clock, if stopped.load(Ordering::Relaxed) { started.load(Ordering::Relaxed) as usize } else { rows.len() }))
     }
 
     /// Lets everyone catch up, so that everyone's hashes get checked.
-    fn await_recovery(&self, injector: &mut Injector, observer: &Observer, findings: &mut Findings) {
+    fn await_recovery(&self, injector: &Injector, observer: &Observer, findings: &mut Findings) {
         let _step = (!self.workload.faults.is_empty()).then(|| Step::new("waiting for the validators to recover"));
         let absent = || -> Vec<String> {
             let seats = observer.shards().flat_map(|shard| Seat::all().map(move |seat| (shard, seat)));

@@ -3,7 +3,8 @@
 
 use super::cards::{Book, Cards};
 use super::clock::{Alarm, Clock, calendar};
-use super::gateways::{Connections, Front};
+use super::gateways::Front;
+use super::http_gates::{Connections, Manner};
 use super::meter::thread_cpu;
 use super::options::Share;
 use super::precedence::Precedence;
@@ -115,7 +116,14 @@ impl Gates<'_> {
             warm_up(&client, taps.iter().map(|tap| tap.shard).collect()).await?;
             let (way, mut results) = match &self.front {
                 Some((front, gates)) => {
-                    let opened = Connections::open(front, *gates, &self.access.genesis, self.verify_each).await?;
+                    let manner = Manner {
+                        addresses: &front.addresses[site],
+                        token: &front.token,
+                        gates: *gates,
+                        verify_each: self.verify_each,
+                        busy_patience: self.access.busy_patience,
+                    };
+                    let opened = Connections::open(manner, &self.access.genesis).await?;
                     (Way::Gateways(opened.0), opened.1)
                 }
                 None => {
@@ -161,7 +169,9 @@ impl Gates<'_> {
             }
             gate.findings.cpu_us = (thread_cpu() - cpu_before).as_micros() as u64;
             if let Way::Gateways(connections) = &gate.way {
-                connections.verdict()?;
+                gate.findings.reconnections = connections.verdict()?;
+                let is_excused = gate.findings.reconnections == 0 || !self.workload.faults.is_empty();
+                anyhow::ensure!(is_excused, "a gateway failed a gate: it closed the connection, in a run without faults");
             }
             Ok(gate.findings)
         })

@@ -1,7 +1,7 @@
 //! Applies the faults. A row's validators are all chosen first and then hit in one sweep, with nothing slow in
-//! between, so that "every shard at once" is true.
+//! between, so that "every shard at once" is true. Rows about different shards may be applied at the same time.
 
-use super::clock::Clock;
+use super::clock::{Clock, calendar};
 use super::cues::{Marks, Stage};
 use super::folder::SAVED_DISK;
 use super::health::{Health, Lineup, REMEDIES};
@@ -9,7 +9,7 @@ use super::observer::Observer;
 use super::operator::{Operator, Wish};
 use super::precedence::Precedence;
 use super::testbed::Testbed;
-use super::{disks, eventually};
+use super::{disks, eventually, lock};
 use crate::record::Recorder;
 use crate::report::AppliedFault;
 use crate::workload::{Action, Cue, Disk, Fault, Shards, Targets};
@@ -19,6 +19,7 @@ use fleet::ValidatorId;
 use protocol::{PublicKey, SEATS, Seat, ShardId};
 use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
+use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -40,13 +41,29 @@ pub struct Injector<'a> {
     observer: &'a Observer<'a>,
     operator: &'a Operator<'a>,
     recorder: &'a Recorder,
-    rng: Rng,
+    rng: Mutex<Rng>,
     ids: BTreeMap<PublicKey, ValidatorId>,
     /// Of all who were ever hit.
-    health: BTreeMap<Victim, Health>,
+    health: Mutex<BTreeMap<Victim, Health>>,
     /// Killed, but not reaped yet: that takes time.
-    dying: Vec<ValidatorId>,
-    before_move: Marks,
+    dying: Mutex<Vec<ValidatorId>>,
+    /// Held while the dying are reaped.
+    reaping: Mutex<()>,
+    before_move: Mutex<Marks>,
+}
+
+/// What a row leaves to chance. It is drawn in the order of the rows, so that it follows from the seed.
+pub struct Draw {
+    /// Each with the seat at which the search for a follower begins.
+    shards: Vec<(ShardId, Seat)>,
+    /// For the bits that are flipped.
+    seed: u64,
+}
+
+impl Draw {
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.iter().map(|&(shard, _)| shard)
+    }
 }
 
 impl<'a> Injector<'a> {
@@ -59,22 +76,34 @@ impl<'a> Injector<'a> {
     ) -> Self {
         let network = testbed.network();
         let ids = network.validators().into_iter().map(|id| (network.member(id).key, id)).collect();
-        let (health, dying, before_move) = Default::default();
-        Self { testbed, observer, operator, recorder, rng: Rng::with_seed(seed), ids, health, dying, before_move }
+        let (health, dying, reaping, before_move) = Default::default();
+        let rng = Mutex::new(Rng::with_seed(seed));
+        Self { testbed, observer, operator, recorder, rng, ids, health, dying, reaping, before_move }
     }
 
-    /// `at_ms` is when it is due, which an earlier `await` may have put off.
-    pub fn apply(&mut self, fault: &Fault, at_ms: u64, clock: &Clock) -> Result<AppliedFault> {
+    pub fn draw(&self, fault: &Fault) -> Draw {
         let shards: Vec<_> = match fault.shards {
             Shards::One(shard) => vec![shard],
             Shards::All => self.observer.shards().collect(),
         };
+        let (mut rng, names_nobody) = (lock(&self.rng), fault.targets == Targets::Seats(Vec::new()));
+        let with_seat = |shard| (shard, Seat::new(if names_nobody { 0 } else { rng.usize(..SEATS) }));
+        let shards = shards.into_iter().map(with_seat).collect();
+        Draw {
+            shards,
+            seed: if matches!(fault.action, Action::Restart(_) | Action::Destroy) { rng.u64(..) } else { 0 },
+        }
+    }
+
+    /// `at_ms` is when it is due, which an earlier `await` may have put off.
+    pub fn apply(&self, fault: &Fault, draw: &Draw, at_ms: u64, clock: &Clock) -> Result<AppliedFault> {
+        let shards: Vec<_> = draw.shards().collect();
         let known: Vec<_> = self.observer.shards_ever().collect();
         let mut victims = Vec::new();
         if fault.targets != Targets::Seats(Vec::new()) || fault.action == Action::Rescue {
-            for &shard in &shards {
+            for &(shard, first) in &draw.shards {
                 ensure!(known.contains(&shard), "shard {shard} is not there yet: put an await before this row");
-                victims.extend(self.choose(shard, fault).with_context(|| format!("shard {shard}"))?);
+                victims.extend(self.choose(shard, fault, first).with_context(|| format!("shard {shard}"))?);
             }
             ensure!(!victims.is_empty(), "no validator is faulted in a way that this applies to");
         }
@@ -89,7 +118,12 @@ impl<'a> Injector<'a> {
                 Some(wishes) => {
                     wishes.into_iter().for_each(|it| self.operator.wish(format!("at {at_ms} ms, {fault}"), it))
                 }
-                None => self.hit(&victims, action)?,
+                None => {
+                    if let Action::Restart(_) = action {
+                        victims.iter().for_each(|it| self.observer.scene(it.shard).expect_return(it.key));
+                    }
+                    self.hit(&victims, action, draw.seed)?
+                }
             },
         }
         Ok(AppliedFault {
@@ -104,15 +138,15 @@ impl<'a> Injector<'a> {
     }
 
     /// None for a row that is no command.
-    fn wishes(&mut self, action: Action, shards: &[ShardId], victims: &[Victim]) -> Option<Vec<Wish>> {
+    fn wishes(&self, action: Action, shards: &[ShardId], victims: &[Victim]) -> Option<Vec<Wish>> {
         if matches!(action, Action::Move { .. } | Action::Drain | Action::Retire) {
-            self.before_move = Marks::take(self.observer);
+            *lock(&self.before_move) = Marks::take(self.observer);
         }
         Wish::of(action, shards, &Vec::from_iter(victims.iter().map(|it| (it.shard, it.key))))
     }
 
     fn await_cue(&self, cue: Cue, shards: &[ShardId]) -> Result<()> {
-        let Self { observer, operator, before_move, .. } = self;
+        let (Self { observer, operator, .. }, before_move) = (self, &lock(&self.before_move).clone());
         let stage = Stage { observer, operator, before_move, before_row: Marks::take(observer) };
         let has_come = eventually(CUE_PATIENCE, || shards.iter().all(|&shard| stage.has_come(cue, shard)));
         ensure!(has_come, "it did not come about in {CUE_PATIENCE:?}");
@@ -120,24 +154,28 @@ impl<'a> Injector<'a> {
     }
 
     /// Ends every fault that is left. Returns whether there was any.
-    pub fn repair(&mut self) -> Result<bool> {
+    pub fn repair(&self) -> Result<bool> {
         let mut any = false;
         for remedy in REMEDIES {
             let needs_it = |(victim, health): &(&Victim, &Health)| {
                 health.is_restored_by(remedy) == Some(true)
                     && (!health.dead || self.occupant(victim.shard, victim.seat) == **victim)
             };
-            let victims: Vec<_> = self.health.iter().filter(needs_it).map(|(victim, _)| *victim).collect();
+            let victims: Vec<_> = self.all_health().iter().filter(needs_it).map(|(victim, _)| *victim).collect();
             any |= !victims.is_empty();
-            self.hit(&victims, remedy)?;
+            self.hit(&victims, remedy, 0)?;
         }
         Ok(any)
     }
 
     /// Reaps the killed, and returns what is known of any process that has ended unasked, or command that has failed.
-    pub fn bury(&mut self) -> Vec<String> {
+    pub fn bury(&self) -> Vec<String> {
         self.reap();
-        let exits = self.testbed.supervisor.exits();
+        // One that a row has killed since then has not ended unasked.
+        let exits = match (lock(&self.reaping), lock(&self.dying)) {
+            (_reaping, dying) if dying.is_empty() => self.testbed.supervisor.exits(),
+            _ => Vec::new(),
+        };
         if !exits.is_empty() {
             let seated = self.observer.shards().flat_map(|shard| Seat::all().map(move |seat| (shard, seat)));
             let seated = seated.map(|(shard, seat)| self.occupant(shard, seat));
@@ -147,10 +185,12 @@ impl<'a> Injector<'a> {
         exits.iter().map(ToString::to_string).chain(self.operator.take_failures()).collect()
     }
 
-    fn reap(&mut self) {
-        drop(self.testbed.measure(&self.dying));
-        for id in self.dying.drain(..) {
-            self.testbed.supervisor.kill(id).expect("only this thread reaps, and it has not yet");
+    fn reap(&self) {
+        let _reaping = lock(&self.reaping);
+        let dying = std::mem::take(&mut *lock(&self.dying));
+        drop(self.testbed.measure(&dying));
+        for id in dying {
+            self.testbed.supervisor.kill(id).expect("nobody else reaps the dying");
         }
     }
 
@@ -167,24 +207,26 @@ impl<'a> Injector<'a> {
             _ => false,
         };
         let occupant = self.occupant(shard, seat);
-        let earlier = self.health.iter().filter(|(it, _)| (it.shard, it.seat) == (shard, seat)).map(|(it, _)| *it);
+        let earlier: Vec<_> =
+            lock(&self.health).keys().copied().filter(|it| (it.shard, it.seat) == (shard, seat)).collect();
         [occupant].into_iter().chain(earlier).find(|&it| is_meant(&self.health_of(it))).unwrap_or(occupant)
     }
 
-    fn choose(&mut self, shard: ShardId, fault: &Fault) -> Result<Vec<Victim>> {
+    fn choose(&self, shard: ShardId, fault: &Fault, first: Seat) -> Result<Vec<Victim>> {
         let began = Instant::now();
         loop {
             let table: [_; SEATS] = std::array::from_fn(|seat| self.meant(shard, Seat::new(seat), fault));
             if fault.targets == Targets::Seats(Vec::new()) {
                 return Ok(table.into_iter().filter(|&it| !self.health_of(it).dead).collect());
             }
+            let health = table.map(|it| self.health_of(it));
             let lineup = {
                 let scene = self.observer.scene(shard);
                 let active = std::array::from_fn(|seat| scene.is_active(Seat::new(seat)));
-                Lineup { health: table.map(|it| self.health_of(it)), leader: scene.leader(), active }
+                Lineup { health, leader: scene.leader(), active }
             };
             if !lineup.awaits_leader(&fault.targets, fault.action) {
-                let seats = lineup.choose(&fault.targets, fault.action, Seat::new(self.rng.usize(..SEATS)))?;
+                let seats = lineup.choose(&fault.targets, fault.action, first)?;
                 return Ok(seats.into_iter().map(|seat| table[seat.index()]).collect());
             }
             ensure!(began.elapsed() < LEADER_PATIENCE, "its leader is already down, and no other has taken over");
@@ -192,7 +234,7 @@ impl<'a> Injector<'a> {
         }
     }
 
-    fn hit(&mut self, victims: &[Victim], action: Action) -> Result<()> {
+    fn hit(&self, victims: &[Victim], action: Action, seed: u64) -> Result<()> {
         let testbed = self.testbed;
         let needs_life = matches!(action, Action::Kill | Action::Pause | Action::Resume);
         let is_beyond_it = |health: Health| health.destroyed || (health.dead && needs_life);
@@ -212,9 +254,8 @@ impl<'a> Injector<'a> {
             Action::Restart(_) | Action::Destroy => {
                 each.zip(&before).filter(|(_, was)| !was.dead).try_for_each(|(victim, _)| self.kill(victim))?;
                 self.reap();
-                let seed = self.rng.u64(..);
                 side_by_side(&victims, |index| match action {
-                    Action::Restart(disk) => restart(testbed, victims[index].id, disk, seed ^ index as u64),
+                    Action::Restart(disk) => self.restart(victims[index], disk, seed ^ index as u64),
                     _ => disks::empty(&testbed.network().data(victims[index].id)),
                 })
             }
@@ -246,31 +287,56 @@ impl<'a> Injector<'a> {
         }
     }
 
-    fn kill(&mut self, Victim { id, .. }: Victim) -> Result<()> {
+    fn kill(&self, Victim { id, .. }: Victim) -> Result<()> {
+        let mut dying = lock(&self.dying);
         let pid = self.testbed.supervisor.pid(id).and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
         kill_process(pid.with_context(|| format!("{id} is not running"))?, Signal::KILL)?;
-        self.dying.push(id);
+        dying.push(id);
         Ok(())
+    }
+
+    fn restart(&self, Victim { shard, id, key, .. }: Victim, disk: Disk, seed: u64) -> Result<()> {
+        let testbed = self.testbed;
+        if !testbed.network().can_run(id) {
+            return Ok(());
+        }
+        let data = testbed.network().data(id);
+        match disk {
+            Disk::Intact => {}
+            Disk::Rebooted => std::fs::remove_file(node::bookmark_path(key))?,
+            Disk::Empty => disks::empty(&data)?,
+            Disk::Old => disks::bring_back(&data.with_file_name(SAVED_DISK), &data)?,
+            Disk::Corrupt => disks::corrupt(&data, &mut Rng::with_seed(seed))?,
+        }
+        self.observer.scene(shard).note_start(key, calendar());
+        testbed.supervisor.start(id)
     }
 
     /// Tells `changed`, and every liar of its shard, what it is to do and with whom.
     fn brief_liars(&self, changed: Victim) -> Result<()> {
-        let liars = self.health.iter().filter(|(it, health)| it.shard == changed.shard && health.lie.is_some());
-        let liars: Vec<_> = liars.map(|(liar, _)| *liar).collect();
+        let lies_here =
+            |(it, health): (&Victim, &Health)| (it.shard == changed.shard && health.lie.is_some()).then_some(*it);
+        let liars: Vec<_> = lock(&self.health).iter().filter_map(lies_here).collect();
         liars.iter().for_each(|liar| self.recorder.liar(liar.key));
         liars.iter().filter(|&&liar| liar != changed).chain([&changed]).try_for_each(|&victim| {
             let accomplices = liars.iter().map(|other| other.key).filter(|&other| other != victim.key).collect();
-            self.testbed.steer(victim.id, |it| (it.lie, it.accomplices) = (self.health_of(victim).lie, accomplices))
+            let lie = self.health_of(victim).lie;
+            self.testbed.steer(victim.id, |it| (it.lie, it.accomplices) = (lie, accomplices))
         })
     }
 
     fn health_of(&self, victim: Victim) -> Health {
-        self.health.get(&victim).copied().unwrap_or_default()
+        lock(&self.health).get(&victim).copied().unwrap_or_default()
     }
 
-    fn note(&mut self, victims: &[Victim], action: Action) {
+    fn all_health(&self) -> BTreeMap<Victim, Health> {
+        lock(&self.health).clone()
+    }
+
+    fn note(&self, victims: &[Victim], action: Action) {
         for &victim in victims {
-            let health = self.health.entry(victim).or_default();
+            let mut all = lock(&self.health);
+            let health = all.entry(victim).or_default();
             health.note(action);
             let mut scene = self.observer.scene(victim.shard);
             scene.faulted.remove(&victim.key);
@@ -292,21 +358,6 @@ fn side_by_side(victims: &[Victim], work: impl Fn(usize) -> Result<()> + Sync) -
         let threads: Vec<_> = (0..victims.len()).map(|index| scope.spawn(move || work(index))).collect();
         threads.into_iter().zip(victims).try_for_each(|(thread, &victim)| super::joined(thread).context(victim.id))
     })
-}
-
-fn restart(testbed: &Testbed, id: ValidatorId, disk: Disk, seed: u64) -> Result<()> {
-    if !testbed.network().can_run(id) {
-        return Ok(());
-    }
-    let data = testbed.network().data(id);
-    match disk {
-        Disk::Intact => {}
-        Disk::Rebooted => std::fs::remove_file(node::bookmark_path(testbed.network().member(id).key))?,
-        Disk::Empty => disks::empty(&data)?,
-        Disk::Old => disks::bring_back(&data.with_file_name(SAVED_DISK), &data)?,
-        Disk::Corrupt => disks::corrupt(&data, &mut Rng::with_seed(seed))?,
-    }
-    testbed.supervisor.start(id)
 }
 
 fn save_disk(testbed: &Testbed, id: ValidatorId, health: Health) -> Result<()> {

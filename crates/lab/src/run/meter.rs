@@ -1,4 +1,4 @@
-//! CPU time and memory of the validators' processes, from `/proc`. Where there is none, they read as zero.
+//! CPU time, memory and writes of the validators' processes, from `/proc`. Where there is none, they read as zero.
 
 use fleet::ValidatorId;
 use rustix::time::{ClockId, clock_gettime};
@@ -10,6 +10,7 @@ use std::time::Duration;
 pub struct Meter {
     /// The last reading of every process, living or dead.
     cpu: BTreeMap<(ValidatorId, u32), Duration>,
+    written_bytes: BTreeMap<(ValidatorId, u32), u64>,
     /// The most that any of a validator's processes has held.
     peak_rss_bytes: BTreeMap<ValidatorId, u64>,
 }
@@ -17,11 +18,13 @@ pub struct Meter {
 impl Meter {
     /// A killed process still shows its CPU time until it is reaped.
     pub fn sample(&mut self, id: ValidatorId, pid: u32) {
-        let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
-        if let Some(cpu) = read("stat").and_then(|stat| cpu_in(&stat)) {
+        if let Some(cpu) = cpu_of(pid) {
             self.cpu.insert((id, pid), cpu);
         }
-        if let Some(bytes) = read("status").and_then(|status| peak_rss_in(&status)) {
+        if let Some(bytes) = number_in(pid, "io", "write_bytes:") {
+            self.written_bytes.insert((id, pid), bytes);
+        }
+        if let Some(bytes) = peak_rss_of(pid) {
             let peak = self.peak_rss_bytes.entry(id).or_default();
             *peak = bytes.max(*peak);
         }
@@ -32,21 +35,32 @@ impl Meter {
         self.cpu.values().sum()
     }
 
-    pub fn peak_rss_bytes(&self) -> u64 {
-        self.peak_rss_bytes.values().sum()
+    /// What they have sent to their disks, in whole pages.
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes.values().sum()
+    }
+
+    /// One for each validator.
+    pub fn peaks_of_rss_bytes(&self) -> impl Iterator<Item = u64> {
+        self.peak_rss_bytes.values().copied()
     }
 }
 
-fn cpu_in(stat: &str) -> Option<Duration> {
+pub fn cpu_of(pid: u32) -> Option<Duration> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // The program's name, in brackets, may hold anything. User and system time are the 12th and 13th fields after it.
     let mut fields = stat.rsplit_once(')')?.1.split_whitespace().skip(11).map(str::parse::<u64>);
     let ticks = fields.next()?.ok()? + fields.next()?.ok()?;
     Some(Duration::from_micros(ticks * 1_000_000 / rustix::param::clock_ticks_per_second()))
 }
 
-fn peak_rss_in(status: &str) -> Option<u64> {
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.split_whitespace().next()?;
-    Some(kib.parse::<u64>().ok()? * 1024)
+pub fn peak_rss_of(pid: u32) -> Option<u64> {
+    number_in(pid, "status", "VmHWM:").map(|kib| kib * 1024)
+}
+
+fn number_in(pid: u32, file: &str, label: &str) -> Option<u64> {
+    let text = fs::read_to_string(format!("/proc/{pid}/{file}")).ok()?;
+    text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
 }
 
 /// How long the whole machine's cores have been busy, with anybody's work.

@@ -12,7 +12,9 @@ mod folder;
 mod gates;
 mod gateways;
 mod health;
+mod http_gates;
 mod injector;
+mod lanes;
 mod merge;
 mod meter;
 mod observer;
@@ -42,7 +44,7 @@ use fleet::Network;
 use progress::Step;
 use protocol::{Genesis, SecretKey};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 use testbed::Testbed;
@@ -139,11 +141,12 @@ fn record(
     run.drive(Findings::new(setup, share.index))
 }
 
-fn conclude(out: &Path, findings: Findings) -> Result<Report> {
+fn conclude(out: &Path, mut findings: Findings) -> Result<Report> {
     let verdict = {
         let _step = Step::new("checking the record");
         crate::check::check(out)
     };
+    findings.lab_rss_bytes = meter::peak_rss_of(std::process::id());
     let _step = Step::new("writing the reports");
     crate::report::write(out, findings, verdict)
 }
@@ -171,7 +174,7 @@ impl Teardown {
         }
     }
 
-    fn plan(&self) -> std::sync::MutexGuard<'_, Plan> {
+    fn plan(&self) -> MutexGuard<'_, Plan> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -210,6 +213,10 @@ fn runtime() -> Result<tokio::runtime::Runtime> {
 
 fn cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a thread that panics ends the run")
 }
 
 fn joined<T>(thread: ScopedJoinHandle<T>) -> T {

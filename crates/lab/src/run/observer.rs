@@ -213,7 +213,7 @@ impl<'a> Observer<'a> {
                 _ => {}
             }
         }
-        scene.note_certificate(&run.certificate, seen);
+        scene.note_certificate(&run.certificate, last.time, seen);
         Ok((new_tip, seen.since(last.time) > ROUND))
     }
 

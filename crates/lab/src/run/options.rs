@@ -20,7 +20,7 @@ pub struct Options {
     #[arg(long, value_name = "US", default_value_t = 1000, help_heading = "Load")]
     pub tick_us: u64,
     /// Pay and read over HTTP, through so many gateways. Rush hour has 12
-    #[arg(long, value_name = "N", default_value_t = 0, help_heading = "Load", conflicts_with_all = ["network", "faults"])]
+    #[arg(long, value_name = "N", default_value_t = 0, help_heading = "Load", conflicts_with = "network")]
     pub gateways: u16,
     /// The connections to each gateway. Rush hour has 50,000 to all of them
     #[arg(long, value_name = "N", default_value_t = 4167, help_heading = "Load", requires = "gateways")]
@@ -88,14 +88,15 @@ impl Options {
     }
 
     pub fn load_sites(&self) -> Result<Sites> {
-        Sites::choose(self.sites.as_deref(), self.rtt_ms)
+        let sites = Sites::choose(self.sites.as_deref(), self.rtt_ms)?;
+        let (gateways, count) = (usize::from(self.gateways), sites.count());
+        ensure!(gateways == 0 || gateways >= count, "each of the {count} sites needs a gateway: raise --gateways");
+        Ok(sites)
     }
 
     /// `shards` is that of a network that is already running.
     pub fn load_workload(&self, shards: Option<u16>) -> Result<Workload> {
-        let workload = self.load.workload(shards, self.faults.as_deref())?;
-        ensure!(self.gateways == 0 || workload.faults.is_empty(), "a run with --gateways can have no faults");
-        Ok(workload)
+        self.load.workload(shards, self.faults.as_deref())
     }
 
     pub fn standbys_for(&self, workload: &Workload) -> usize {

@@ -1,6 +1,6 @@
 //! What the observer knows of one shard just now.
 
-use crate::report::{Newcomer, ShardFindings};
+use crate::report::{Newcomer, Return, ShardFindings};
 use protocol::wire::{Status, ValidatorState};
 use protocol::{
     Bucket, Certificate, Committee, Height, Order, Parcel, PublicKey, SEATS, Seat, ShardId, Slice, StreamEntry,
@@ -94,7 +94,20 @@ impl Scene {
         (self.committee, self.view) = (committee, View(0));
     }
 
-    pub fn note_certificate(&mut self, certificate: &Certificate, seen: Time) {
+    /// A row is about to restart it. An earlier restart that has not led to a vote yet is cut short, and does not count.
+    pub fn expect_return(&mut self, key: PublicKey) {
+        self.findings.returns.retain(|it| it.key != key || it.voting.is_some());
+        self.findings.returns.push(Return { key, started: None, voting: None });
+    }
+
+    pub fn note_start(&mut self, key: PublicKey, now: Time) {
+        if let Some(expected) = self.findings.returns.iter_mut().rfind(|it| it.key == key) {
+            expected.started.get_or_insert(now);
+        }
+    }
+
+    /// `made` is the time of the certificate's block.
+    pub fn note_certificate(&mut self, certificate: &Certificate, made: Time, seen: Time) {
         let view = certificate.statement.view;
         if view > self.view {
             self.findings.view_changes.push((seen, view.0 - self.view.0));
@@ -107,6 +120,10 @@ impl Scene {
         for &(seat, _) in &certificate.signatures {
             if let Some(newcomer) = self.findings.newcomers.iter_mut().rfind(|newcomer| newcomer.seat == seat) {
                 newcomer.signing.get_or_insert(seen);
+            }
+            let restart = self.findings.returns.iter_mut().rfind(|it| it.key == self.committee.key(seat));
+            if let Some(restart) = restart.filter(|it| it.started.is_some_and(|started| started <= made)) {
+                restart.voting.get_or_insert(seen);
             }
         }
     }

@@ -3,7 +3,7 @@
 use super::gateways::{Front, Gateways};
 use super::meter::Meter;
 use super::progress::following;
-use super::{Options, folder, settings};
+use super::{Options, folder, lock, settings};
 use crate::workload::{Action, Sites, Targets, Workload};
 use crate::wrapped::{Conditions, access_key_of_site};
 use anyhow::{Context, Result, ensure};
@@ -109,10 +109,14 @@ impl Testbed {
     }
 
     /// None if `count` is 0.
-    pub fn start_gateways(&self, count: u16) -> Result<Option<Front>> {
+    pub fn start_gateways(&self, count: u16, sites: usize) -> Result<Option<Front>> {
         let mut gateways = lock(&self.gateways);
-        *gateways = Gateways::start(&self.program, self.network().dir(), count)?;
+        *gateways = Gateways::start(&self.program, self.network().dir(), count, sites)?;
         Ok(gateways.front())
+    }
+
+    pub fn gateways_cpu(&self) -> Duration {
+        lock(&self.gateways).cpu()
     }
 
     pub fn stop(&self) {
@@ -191,8 +195,4 @@ fn steered_command(own: &Path, folder: &Path, rein: &mut Rein) -> Command {
         }
     }
     command
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no thread panics over the testbed")
 }

@@ -3,13 +3,17 @@
 use super::clock::Clock;
 use super::gates::Counts;
 use super::injector::Injector;
+use super::joined;
+use super::lanes::Lanes;
 use super::meter::{machine_cpu, own_cpu};
 use super::precedence::Precedence;
 use super::progress::Step;
 use super::testbed::Testbed;
-use crate::report::{Findings, Usage};
+use crate::report::{AppliedFault, Findings, Usage};
 use crate::workload::{Action, Fault, Workload};
+use protocol::ShardId;
 use std::sync::atomic::Ordering;
+use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 const SAMPLE_EVERY_US: u64 = 1_000_000;
@@ -22,21 +26,33 @@ pub struct Timeline<'a, 'b> {
     pub clock: Clock,
     pub counts: &'a Counts,
     /// None when the validators are somebody else's.
-    pub local: Option<(&'a Testbed, &'a mut Injector<'b>)>,
+    pub local: Option<(&'a Testbed, &'a Injector<'b>)>,
     pub findings: &'a mut Findings,
 }
 
-impl Timeline<'_, '_> {
+/// A row on a thread of its own. An error is a reason why the run is void.
+type Applying<'scope> = ScopedJoinHandle<'scope, Result<AppliedFault, String>>;
+
+impl<'a> Timeline<'a, '_> {
     /// Returns when the last fault has been applied and the last request has ended.
     pub fn follow(mut self, is_drained: impl Fn() -> bool) {
+        // The rows' threads inherit it.
+        let _precedence = Precedence::take();
+        thread::scope(|scope| self.follow_in(scope, is_drained));
+    }
+
+    fn follow_in<'scope>(&mut self, scope: &'scope Scope<'scope, '_>, is_drained: impl Fn() -> bool)
+    where
+        'a: 'scope,
+    {
         let (clock, span_us) = (self.clock, self.workload.span_us);
         let step = Step::counted("offering load, and draining", span_us);
-        let _precedence = Precedence::take();
         let mut faults = self.workload.faults.iter().peekable();
+        let (mut lanes, mut applying) = (Lanes::default(), Vec::new());
         let (mut was_drained, mut put_off_ms) = (false, 0);
         // The first sample comes just before the first tap, and before any fault.
         let early = Instant::now() + Duration::from_micros(IDLE_STEP_US);
-        std::thread::sleep(clock.instant(0).saturating_duration_since(early));
+        thread::sleep(clock.instant(0).saturating_duration_since(early));
         self.sample();
         let mut next_sample_us = SAMPLE_EVERY_US;
         while !was_drained || faults.peek().is_some() {
@@ -45,17 +61,22 @@ impl Timeline<'_, '_> {
             if next_fault_us <= clock.now_us() + RIGHT_OF_WAY_US {
                 clock.sleep_until(next_fault_us);
                 let fault = faults.next().expect("one is due");
-                let is_applied = self.apply(fault, next_fault_us / 1000);
+                let row = self.begin(fault, next_fault_us / 1000, &mut lanes, scope);
                 if let Action::Await(_) = fault.action {
-                    put_off_ms += clock.now_us().saturating_sub(next_fault_us) / 1000;
-                    if !is_applied {
+                    applying.drain(..).for_each(|row| _ = self.finish(row));
+                    if !self.finish(row) {
                         // The run is void, and the rows after this one would wait in vain as well.
                         self.counts.stopped.store(true, Ordering::Relaxed);
                         faults.by_ref().for_each(drop);
                     }
+                    put_off_ms += clock.now_us().saturating_sub(next_fault_us) / 1000;
+                } else {
+                    applying.push(row);
                 }
                 continue;
             }
+            let finished = applying.iter().take_while(|row| row.is_finished()).count();
+            applying.drain(..finished).for_each(|row| _ = self.finish(row));
             let now_us = clock.now_us();
             if !was_drained && is_drained() {
                 was_drained = true;
@@ -72,28 +93,51 @@ impl Timeline<'_, '_> {
             );
             clock.sleep_until(next_sample_us.min(now_us + IDLE_STEP_US));
         }
+        applying.into_iter().for_each(|row| _ = self.finish(row));
     }
 
-    /// Returns whether it could.
-    fn apply(&mut self, fault: &Fault, at_ms: u64) -> bool {
-        let (_, injector) = self.local.as_mut().expect("a run with faults has its own network");
+    fn begin<'scope>(
+        &mut self,
+        fault: &'a Fault,
+        at_ms: u64,
+        lanes: &mut Lanes,
+        scope: &'scope Scope<'scope, '_>,
+    ) -> Applying<'scope>
+    where
+        'a: 'scope,
+    {
+        let ((_, injector), clock) = (self.local.expect("a run with faults has its own network"), self.clock);
         if fault.action == Action::Stop {
             self.counts.stopped.store(true, Ordering::Relaxed);
-            self.findings.setup.seconds = self.findings.setup.seconds.min(self.clock.now_us() as f64 / 1e6);
+            self.findings.setup.seconds = self.findings.setup.seconds.min(clock.now_us() as f64 / 1e6);
         }
-        let applied = injector.apply(fault, at_ms, &self.clock);
-        let applied = applied.map_err(|why| self.findings.void.push(format!("at {at_ms} ms, {fault}: {why:#}")));
+        let draw = injector.draw(fault);
+        let turn = match fault.action {
+            Action::Await(_) => lanes.enter_all(),
+            action => lanes.enter(draw.shards().chain(action.is_command().then_some(ShardId::GOVERNANCE))),
+        };
+        scope.spawn(move || {
+            turn.wait();
+            injector.apply(fault, &draw, at_ms, &clock).map_err(|why| format!("at {at_ms} ms, {fault}: {why:#}"))
+        })
+    }
+
+    /// Returns whether it could be applied.
+    fn finish(&mut self, row: Applying) -> bool {
+        let applied = joined(row).map_err(|why| self.findings.void.push(why));
         applied.map(|applied| self.findings.faults.push(applied)).is_ok()
     }
 
     fn sample(&mut self) {
-        let at_us = self.clock.now_us();
-        let (lab_us, machine_us) = (own_cpu().as_micros() as u64, machine_cpu().as_micros() as u64);
-        let mut validators_us = 0;
-        if let Some((testbed, injector)) = &mut self.local {
-            validators_us = testbed.measure(&testbed.supervisor.running()).cpu().as_micros() as u64;
+        let (at_us, lab_us) = (self.clock.now_us(), own_cpu().as_micros() as u64);
+        let mut usage = Usage { at_us, lab_us, machine_us: machine_cpu().as_micros() as u64, ..Usage::default() };
+        if let Some((testbed, injector)) = self.local {
+            usage.gateways_us = testbed.gateways_cpu().as_micros() as u64;
+            let meter = testbed.measure(&testbed.supervisor.running());
+            (usage.validators_us, usage.written_bytes) = (meter.cpu().as_micros() as u64, meter.written_bytes());
+            drop(meter);
             self.findings.void.extend(injector.bury());
         }
-        self.findings.usage.push(Usage { at_us, validators_us, lab_us, machine_us });
+        self.findings.usage.push(usage);
     }
 }

@@ -102,6 +102,12 @@ pub enum Cue {
 }
 
 impl Action {
+    /// Whether governance carries it out.
+    pub fn is_command(self) -> bool {
+        use Action::*;
+        matches!(self, Replace | Move { .. } | AddShard | Drain | Refill | Retire | Rescue | Forge(_))
+    }
+
     fn names_validators(self) -> bool {
         use Action::*;
         !matches!(self, Move { .. } | AddShard | Drain | Refill | Retire | Forge(_) | Await(_) | Stop)

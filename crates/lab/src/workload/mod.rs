@@ -1,6 +1,7 @@
 //! What a run is to do: who exists, who asks what when, and what breaks.
 
 mod account;
+mod day;
 mod faults;
 mod load;
 mod sites;
@@ -11,6 +12,7 @@ mod trace;
 mod traffic;
 
 pub use account::{Account, MERCHANT_OPENING, Population, WALLET_OPENING};
+pub use day::Day;
 pub use faults::{Action, Cue, Disk, Fault, Forgery, Lie, Shards, Targets, read_faults};
 pub use load::Load;
 pub use sites::{Party, Sites};

@@ -7,11 +7,11 @@ use protocol::Amount;
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-const READS_PER_PAY: f64 = 0.02;
-const FARES: RangeInclusive<u64> = 100..=400;
+pub const READS_PER_PAY: f64 = 0.02;
+pub const FARES: RangeInclusive<u64> = 100..=400;
 /// A rider who looks at a balance has just paid: this long ago, so that the receipt is usually in the read token
 /// while the credit is still on its way (Q2).
-const READ_AFTER_US: u64 = 100_000;
+pub const READ_AFTER_US: u64 = 100_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Traffic {
@@ -24,11 +24,8 @@ impl Traffic {
     /// Poisson arrivals, from wallets chosen evenly to merchants chosen by Zipf's law with s = 1. Half of the reads are
     /// of the rider's own balance, and half of the merchant's.
     pub fn generate(&self, population: Population) -> Result<Workload> {
-        population.validate()?;
-        ensure!(population.wallets > 0 && population.merchants > 0, "fares need at least one wallet and one merchant");
-        ensure!(self.pays_per_s > 0.0 && self.seconds > 0.0, "--rate and --seconds must be above zero");
+        population.check_traffic(self.pays_per_s, self.seconds)?;
         let expected = self.pays_per_s * self.seconds * (1.0 + READS_PER_PAY);
-        ensure!(expected < 4e9, "--rate times --seconds is more than the 4,000,000,000 rows that a run can have");
 
         let span_us = (self.seconds * 1e6) as u64;
         let merchants = Zipf::new(population.merchants);
@@ -58,11 +55,23 @@ impl Traffic {
     }
 }
 
+impl Population {
+    /// Whether these accounts can make so many fares a second, for so long.
+    pub(super) fn check_traffic(&self, per_s: f64, seconds: f64) -> Result<()> {
+        self.validate()?;
+        ensure!(self.wallets > 0 && self.merchants > 0, "fares need at least one wallet and one merchant");
+        ensure!(per_s > 0.0 && seconds > 0.0, "--rate and --seconds must be above zero");
+        let rows = per_s * seconds * (1.0 + READS_PER_PAY);
+        ensure!(rows < 4e9, "--rate times --seconds is more than the 4,000,000,000 rows that a run can have");
+        Ok(())
+    }
+}
+
 /// The running sums of 1, 1/2, 1/3…
-struct Zipf(Vec<f64>);
+pub struct Zipf(Vec<f64>);
 
 impl Zipf {
-    fn new(count: u32) -> Self {
+    pub fn new(count: u32) -> Self {
         let sums = (1..=count).scan(0.0, |sum, rank| {
             *sum += 1.0 / f64::from(rank);
             Some(*sum)
@@ -70,7 +79,7 @@ impl Zipf {
         Self(sums.collect())
     }
 
-    fn draw(&self, rng: &mut Rng) -> u32 {
+    pub fn draw(&self, rng: &mut Rng) -> u32 {
         let last = self.0.len() - 1;
         let point = rng.f64() * self.0[last];
         self.0.partition_point(|&sum| sum <= point).min(last) as u32

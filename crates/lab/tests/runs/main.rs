@@ -5,6 +5,7 @@ mod commands;
 mod faults;
 mod floods;
 mod full_size;
+mod grey;
 mod lifecycle;
 mod machines;
 mod moves;

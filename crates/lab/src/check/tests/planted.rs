@@ -483,6 +483,17 @@ mod one_outcome {
     }
 
     #[test]
+    fn a_declined_transfer_that_no_client_sent() {
+        let (mut story, ..) = with_local_fare();
+        let [payer, payee] = story.wallets(EAST);
+        let row = story.pay(payer, payee, u64::MAX);
+        assert_eq!(story.receipt(row).settlement.outcome, protocol::Outcome::Declined);
+        story.requests.truncate(row);
+        story.close();
+        assert_breaks(&story, &[(OneOutcome, "no client sent")]);
+    }
+
+    #[test]
     fn a_transfer_that_no_client_sent() {
         let (mut story, row, _) = with_local_fare();
         story.requests.truncate(row);

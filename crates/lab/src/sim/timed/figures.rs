@@ -2,7 +2,7 @@
 
 use super::LOAD_BEGINS;
 use super::taps::Ended;
-use crate::report::{Percentiles, Ruling, Wait};
+use crate::report::{Percentiles, Restart, Ruling, Wait};
 use crate::sim::world::World;
 use crate::workload::Op;
 use crate::wrapped::is_fast_receipt;
@@ -30,7 +30,7 @@ pub struct Counts {
     blocks: BTreeSet<protocol::Hash>,
     views: BTreeSet<(ShardId, Epoch, View)>,
     /// From a restart to the first vote, over the whole run.
-    first_votes: Vec<Wait>,
+    first_votes: Vec<(Moment, Wait)>,
 }
 
 #[derive(Debug, PartialEq, Serialize)]
@@ -48,6 +48,7 @@ pub struct Figures {
     pub credit_ms: Percentiles,
     /// From each restart to that validator's first vote.
     pub restart_ms: Percentiles,
+    pub restarts: Vec<Restart>,
     /// The views that any validator entered, whether or not a block became final in them.
     pub view_changes: u64,
     pub block_interval_ms: f64,
@@ -75,7 +76,7 @@ impl World {
                 Output::Send(_, PeerMessage::Consensus(ConsensusMessage::SignedStatement(it)))
                     if it.statement.kind == Kind::Vote =>
                 {
-                    counts.first_votes.extend(script.restarted.remove(&machine).map(|at| Wait(now.0 - at.0)));
+                    counts.first_votes.extend(script.restarted.remove(&machine).map(|at| (at, Wait(now.0 - at.0))));
                 }
                 _ => {}
             }
@@ -100,6 +101,10 @@ impl World {
         let credits = taps.credits.iter().copied().chain(taps.lost_credits().map(|tapped| (tapped, Wait::FOR_EVER)));
         let count = |word| (word, pays.iter().filter(|it| it.outcome == word).count() as u64);
         let outcomes = ["paid", "declined", "expired", "invalid", "unknown"].map(count);
+        let votes = counts.first_votes.iter().copied().chain(script.restarted.values().map(|&at| (at, Wait::FOR_EVER)));
+        let restarts = Vec::from_iter(
+            votes.map(|(at, vote_ms)| Restart { started_ms: at.since(LOAD_BEGINS).as_millis() as u64, vote_ms }),
+        );
         Figures {
             verdict: if self.checks.violation.is_some() { Ruling::Violated } else { Ruling::Passed },
             violations: self.checks.violation.iter().map(ToString::to_string).collect(),
@@ -110,9 +115,8 @@ impl World {
             served_wait_ms: waits(&served),
             read_ms: waits(&of(Op::Read)),
             credit_ms: Percentiles::of(credits.filter(|it| window.contains(&it.0)).map(|it| it.1).collect()),
-            restart_ms: Percentiles::of(
-                counts.first_votes.iter().copied().chain(script.restarted.keys().map(|_| Wait::FOR_EVER)).collect(),
-            ),
+            restart_ms: Percentiles::of(restarts.iter().map(|it| it.vote_ms).collect()),
+            restarts,
             view_changes: counts.views.len() as u64,
             block_interval_ms: seconds * 1e3 * self.mix.shards as f64 / counts.blocks.len().max(1) as f64,
             per_fare: BTreeMap::from([

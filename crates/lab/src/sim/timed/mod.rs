@@ -19,7 +19,7 @@ use super::government::Government;
 use super::mix::{Mix, ms};
 use super::world::World;
 use crate::workload::{Sites, Workload};
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use figures::Counts;
 use processors::Processors;
 use protocol::Moment;
@@ -78,6 +78,9 @@ pub fn play(options: &Options) -> Result<Figures> {
         }
     }
     world.add_up_the_supply();
+    if let Some(path) = &options.requests {
+        world.timed().taps.write_requests(path).with_context(|| format!("cannot write {}", path.display()))?;
+    }
     Ok(world.figures())
 }
 

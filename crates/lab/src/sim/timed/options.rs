@@ -50,6 +50,9 @@ pub struct Options {
     /// Print the figures as JSON
     #[arg(long, help_heading = "Report")]
     pub json: bool,
+    /// Write a row for each request: the first five columns of a run's requests.csv
+    #[arg(long, value_name = "FILE", help_heading = "Report")]
+    pub requests: Option<PathBuf>,
     /// Print what happens. The load begins at 2.5 s
     #[arg(long, value_enum, num_args = 0..=1, default_missing_value = "story", help_heading = "Report")]
     #[arg(conflicts_with = "json")]

@@ -12,6 +12,7 @@ use crate::workload::{Account, Op, Row, Workload};
 use client::{Done, OpId, Operation, Payment, ReadToken, Subject};
 use protocol::{Amount, DEFAULT_LIFETIME, Moment, SecretKey, ShardId, Strength, Time, Transfer};
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::Duration;
 
 /// Credits are timed to within this.
@@ -32,6 +33,7 @@ pub struct Taps {
 }
 
 pub struct Ended {
+    row: usize,
     pub op: Op,
     pub tapped: Moment,
     pub wait: Wait,
@@ -49,6 +51,17 @@ pub fn accounts(workload: &Workload) -> Vec<(SecretKey, Amount)> {
 }
 
 impl Taps {
+    pub fn write_requests(&mut self, path: &Path) -> csv::Result<()> {
+        self.ended.sort_by_key(|it| it.row);
+        let mut file = csv::Writer::from_path(path)?;
+        file.write_record(["row", "op", "at_us", "answered_us", "outcome"])?;
+        for &Ended { row, op, wait, outcome, .. } in &self.ended {
+            let at_us = self.rows[row].at_us;
+            file.serialize((row, op.word(), at_us, (wait != Wait::FOR_EVER).then(|| at_us + wait.0), outcome))?;
+        }
+        Ok(file.flush()?)
+    }
+
     pub fn new(workload: Workload, patience: Duration) -> Self {
         let (begun, under_way, credits_due, ended, credits) = Default::default();
         Self {
@@ -182,6 +195,7 @@ impl World {
             }
         }
         taps.ended.push(Ended {
+            row,
             op,
             tapped,
             wait: if outcome == "unknown" { Wait::FOR_EVER } else { Wait(now.0 - tapped.0) },
