@@ -1,6 +1,6 @@
 # Needs Linux, the Rust toolchain, a C compiler and make; and for the SDK and the console, Node.js. See README.md.
 
-.PHONY: build console demo test test-web lint lint-rust lint-python model independent campaign long-life soak fuzz fuzz-gateway licences components test-deploy clean
+.PHONY: scorecard test-scorecard build console demo test test-web lint lint-rust lint-python model independent campaign long-life soak fuzz fuzz-gateway licences components test-deploy clean
 
 build:
 	cargo build --release --locked
@@ -18,7 +18,7 @@ demo:
 	@$(MAKE) --no-print-directory console || echo "The demo goes on without the console."
 	@scripts/demo.sh "$${CARGO_TARGET_DIR:-target}/release/ridgeline" web/dist
 
-test: lint model test-deploy
+test: lint model test-deploy test-scorecard
 	cargo test --workspace --locked --no-fail-fast
 	$(MAKE) --no-print-directory test-web
 
@@ -84,6 +84,13 @@ long-life:
 # The full network under random faults for 30 minutes. Needs about 25 GB of memory and 12 of disk. make soak SOAK="--seed 2"
 soak: build
 	benchmarks/soak.py --lab "$${CARGO_TARGET_DIR:-target}/release/ridgeline-lab" --out runs/soak $(SOAK)
+
+# The main job's targets, played and scored. A few of them: make scorecard SCORECARD="--headline --setup roomy"
+scorecard: $(if $(findstring --bin,$(SCORECARD)),,build)
+	@PYTHONPATH=benchmarks python3 -B -m scorecard $(SCORECARD)
+
+test-scorecard:
+	PYTHONPATH=benchmarks python3 -B -m unittest scorecard.test_scorecard
 
 # Coverage-guided fuzzing. Installs a nightly toolchain and cargo-fuzz if need be, and needs a C++ compiler.
 SECONDS_EACH ?= 60

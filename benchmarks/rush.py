@@ -35,6 +35,8 @@ class Phase:
     favourite: float = 0
     # Payers besides the riders, each with its fares a second. Their waits are reported apart.
     hot: dict = field(default_factory=dict)
+    # Each rider sends its fare again after so many ms, answered or not.
+    resend_ms: float = 0
 
 
 def at_once(*rows):
@@ -121,9 +123,9 @@ def arrivals(dice, per_s, start_us, end_us):
         at += dice.expovariate(per_s) * 1e6
 
 
-def write_trace(folder, phases, shards, seed):
+def write_trace(folder, phases, shards, seed, wallets):
     """Like the lab's own traffic, but changing from phase to phase. Returns the rows of the hot payers."""
-    dice, wallets = random.Random(seed), WALLETS_PER_SHARD * shards
+    dice = random.Random(seed)
     zipf = list(itertools.accumulate(1 / rank for rank in range(1, MERCHANTS + 1)))
     rows = []
     for phase, (start, end) in zip(phases, itertools.pairwise(starts_us(phases))):
@@ -131,6 +133,8 @@ def write_trace(folder, phases, shards, seed):
             payer = f"w{dice.randrange(SPECIAL, wallets)}"
             payee = "m1" if dice.random() < phase.favourite else f"m{bisect.bisect(zipf, dice.random() * zipf[-1])}"
             rows.append((at, f"pay,{payer},{payee},{dice.randint(100, 400)}", False))
+            if phase.resend_ms:
+                rows.append((at + round(1000 * phase.resend_ms), f"resend,{payer},,", False))
             if dice.random() < 0.02:
                 rows.append((min(at + 100_000, end), f"read,{payer},{dice.choice([payer, payee])},0", False))
         for payer, per_s in phase.hot.items():
@@ -139,6 +143,22 @@ def write_trace(folder, phases, shards, seed):
     (folder / "genesis.json").write_text(json.dumps({"shards": shards, "wallets": wallets, "merchants": MERCHANTS}))
     (folder / "trace.csv").write_text("at_us,op,from,to,amount\n" + "".join(f"{at},{rest}\n" for at, rest, _ in rows))
     return {number for number, (_, _, is_hot) in enumerate(rows) if is_hot}
+
+
+def prepare(scratch, phases, shards, seed, wallets):
+    """Returns the lab's options for these phases, and the rows of the hot payers."""
+    options, hot_rows = [], set()
+    if any(phase.load != 1 or phase.favourite or phase.hot or phase.resend_ms for phase in phases):
+        hot_rows = write_trace(scratch, phases, shards, seed, wallets)
+        options += ["--workload", scratch]
+    else:
+        options += ["--shards", shards, "--wallets", wallets, "--merchants", MERCHANTS]
+        options += ["--rate", FARES_PER_SHARD * shards, "--seconds", sum(phase.seconds for phase in phases)]
+    timed = zip(starts_us(phases), phases)
+    if faults := [f"{start // 1000 + delay},{row}\n" for start, phase in timed for delay, row in phase.faults]:
+        (scratch / "faults.csv").write_text("at_ms,action,shard,validators,arg\n" + "".join(faults))
+        options += ["--faults", scratch / "faults.csv"]
+    return options, hot_rows
 
 
 def summary(waits):
@@ -194,18 +214,9 @@ def main():
     args, lab_options = parser.parse_known_args()
     phases, scratch = CASES[args.case], Path(tempfile.mkdtemp(prefix="rush-"))
     try:
-        out, hot_rows = args.out or scratch / "run", set()
-        command = [args.lab, "run", "--out", out, "--seed", args.seed, *OPTIONS.get(args.case, []), *lab_options]
-        if any(phase.load != 1 or phase.favourite or phase.hot for phase in phases):
-            hot_rows = write_trace(scratch, phases, args.shards, args.seed)
-            command += ["--workload", scratch]
-        else:
-            command += ["--shards", args.shards, "--wallets", WALLETS_PER_SHARD * args.shards, "--merchants", MERCHANTS]
-            command += ["--rate", FARES_PER_SHARD * args.shards, "--seconds", sum(phase.seconds for phase in phases)]
-        timed = zip(starts_us(phases), phases)
-        if faults := [f"{start // 1000 + delay},{row}\n" for start, phase in timed for delay, row in phase.faults]:
-            (scratch / "faults.csv").write_text("at_ms,action,shard,validators,arg\n" + "".join(faults))
-            command += ["--faults", scratch / "faults.csv"]
+        out = args.out or scratch / "run"
+        load, hot_rows = prepare(scratch, phases, args.shards, args.seed, WALLETS_PER_SHARD * args.shards)
+        command = [args.lab, "run", "--out", out, "--seed", args.seed, *OPTIONS.get(args.case, []), *lab_options, *load]
 
         run = subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         if run.returncode != 0:

@@ -1,0 +1,1 @@
+"""The main job's targets, played and scored. `docs/benchmarks.md` describes it."""

@@ -1,0 +1,72 @@
+"""Run with `make test-scorecard`. No network is started: the runs are made up here, or a stand-in refuses them."""
+
+import json
+import math
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+import rush
+
+from . import table
+from .card import Card, Result
+from .figures import Figures, measure
+from .play import CannotPlay, Run
+from .table import Case, Row
+
+
+class Scorecard(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    def test_every_row_has_its_case_and_its_phases(self):
+        tables = [table.read(setup) for setup in table.SHARDS]
+        for row in (row for row in table.all_rows() if not row.elsewhere):
+            phases = next(it.phases for of in tables if row in of.rows for it in of.cases.values() if row.is_of(it))
+            for pattern in row.phases:
+                self.assertTrue(any(map(Row("", "", phases=[pattern]).covers, phases)), (row.name, pattern))
+
+    def test_a_figure_is_of_its_worst_phase_and_a_fare_without_a_receipt_waits_for_ever(self):
+        rows = ["0,pay,100000,130000,paid", "1,pay,2100000,2600000,paid", "2,pay,3500000,3540000,declined"]
+        rows += ["3,pay,3600000,,unknown", "4,resend,3700000,,unknown", "5,pay,4100000,,unknown"]
+        (self.folder / "requests.csv").write_text("\n".join(["header", *rows]))
+        case = Case("", [rush.Phase(name, 2) for name in ("warm", "fault", "lost")], shards=1)
+        figures = Figures(Run(case, {"view_changes": 3}, self.folder / "requests.csv", hot_rows={3}))
+
+        def figure(name, **more):
+            return measure(figures, Row("", "", figure=name, **more))
+
+        self.assertEqual(figure("longest", phases=["warm", "fault"]), (500, "fault"))
+        self.assertEqual(figure("p99", phases=["fault"], after_s=1), (40, ""))
+        self.assertEqual(figure("p99"), (math.inf, "lost"))
+        self.assertEqual([figure(name)[0] for name in ("unpaid", "hot_unpaid", "view_changes")], [1, 1, 3])
+        self.assertRaises(CannotPlay, figure, "restart_to_vote")
+
+    def test_the_worst_run_decides(self):
+        card, row = Card("avx2", {}), Row("", "", targets={"roomy": 50, "packed": 50}, avx2_allowance=True)
+        card.line("packed", row, Result([35, 70], ["", ""]))
+        card.line("roomy", row, Result([40, 200], ["", ""]))
+
+        self.assertEqual(card.last_line(), "scorecard kind=avx2 met=1 missed=1 failed=0 unplayed=0 score=2.000")
+
+    def play_with_a_lab_that(self, says, exit_code):
+        lab = self.folder / "ridgeline-lab"
+        lab.write_text(f"#!/bin/sh\necho '{says}'\nexit {exit_code}\n")
+        lab.chmod(0o755)
+        options = ["--setup=roomy", "--row=healthy", "--bin", self.folder, "--save", self.folder / "saved"]
+        done = subprocess.run([sys.executable, "-B", "-m", "scorecard", *options], capture_output=True, text=True)
+        return done, json.loads((self.folder / "saved").read_text())[0]["results"]["roomy/healthy"]
+
+    def test_a_run_that_the_checker_fails_is_a_failed_row(self):
+        done, saved = self.play_with_a_lab_that("Violation money was made", 1)
+
+        self.assertEqual((done.returncode, saved), (1, {"values": [], "failed": "Violation money was made"}))
+        self.assertIn("met=0 missed=0 failed=1 unplayed=0 score=10.000", done.stdout.splitlines()[-1])
+
+    def test_a_row_that_a_build_cannot_play_says_so(self):
+        done, saved = self.play_with_a_lab_that("error: faults.csv, line 2: action is `throttle`: give kill", 2)
+
+        self.assertEqual((done.returncode, saved["values"]), (0, []))
+        self.assertIn("cannot play: this build's lab: action is `throttle`", done.stdout)
