@@ -99,6 +99,7 @@ The fixes needed formats [2](format-2.md), [3](format-3.md) and [4](format-4.md)
 - [One liar made the audit call true books unbalanced (archive-4)](archive-4-a-hidden-shard.md)
 - [A writer that froze locked its standby out (archive-5)](archive-5-a-frozen-writer.md)
 - [A restored SQLite archive got the lost one's log (restore-1)](restore-1-a-stale-log.md)
+- [The link to PostgreSQL could not be encrypted (leak-4)](leak-4-postgres-in-the-clear.md)
 - [A silent database hung everything that used it (archive-6, clients-19)](archive-6-every-wait-on-the-database.md)
 - [Two slow validators starved the archive (archive-7)](archive-7-slow-validators.md)
 - [One liar stopped an archive that was behind a rescue (archive-8)](archive-8-a-run-across-epochs.md)

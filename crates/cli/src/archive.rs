@@ -96,6 +96,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         accept_gaps: args.accept_gaps,
         sign_after: args.sign_after,
     };
+    settings.database.check()?;
     serve(async |stop| {
         let _monitor = args.monitor.start(Watch::new(genesis.clone(), &settings))?;
         let database = settings.database.to_string();

@@ -80,6 +80,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     if access.admits_nobody() {
         terminal.warn("nobody may use this gateway yet: make a token with `ridgeline token add`");
     }
+    args.archive.iter().try_for_each(Location::check)?;
     let archive = args
         .archive
         .map(|location| Archive::new(location, genesis.clone()).with_openings(|shard| network.opening(shard)));

@@ -28,6 +28,16 @@ pub enum Location {
     Postgres(String),
 }
 
+impl Location {
+    /// Refuses a name or an address that can never work. The database itself need not be there yet.
+    pub fn check(&self) -> Result<(), Error> {
+        match self {
+            Self::Sqlite(path) => sqlite::require_file_name(path),
+            Self::Postgres(url) => postgres::Address::parse(url).map(drop),
+        }
+    }
+}
+
 impl std::str::FromStr for Location {
     type Err = std::convert::Infallible;
 

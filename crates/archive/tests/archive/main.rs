@@ -6,6 +6,7 @@ mod checksums;
 mod clocks;
 mod damage;
 mod denials;
+mod encryption;
 mod gaps;
 mod hard_cases;
 mod misdated;

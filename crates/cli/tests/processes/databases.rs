@@ -115,10 +115,37 @@ fn the_password_in_a_mistyped_address_of_a_database_is_not_shown() {
         "reader/hunter2@db/tollway",
         "host=/nowhere user=reader password = hunter2",
         "host=/nowhere password=my hunter2=yes",
+        "postgres://reader:my@127.0.0.1?hunter2=@127.0.0.1/tollway",
+        "postgres://reader@127.0.0.1/tollway?password=my&hunter2",
     ] {
         let output = shell.command("history m0 --timeout 1").env("RIDGELINE_ARCHIVE", address).output().unwrap();
         let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert!(output.status.code() == Some(1) && !said.contains("hunter2"), "{said}");
+    }
+}
+
+#[test]
+fn an_option_that_cannot_work_is_refused_by_name_at_the_start() {
+    let shell = Shell::new();
+    shell.json("init --shards 1", 0);
+    for option in [
+        "target_session_attrs=primary",
+        "client_encoding=LATIN1",
+        "sslmode=verify",
+        "sslcrl=revoked.pem",
+        "sslrootcert=missing.pem&sslmode=require",
+        "sslcert=alone.pem",
+        "port=none",
+        "sslmod=require",
+    ] {
+        let name = format!("`{}`", option.split_once('=').unwrap().0);
+        for command in ["gateway --listen 127.0.0.1:0 --archive", "archive --database", "history m0 --database"] {
+            let line = format!("{command} postgres://reader:hunter2@127.0.0.1:1/tollway?{option} --json");
+            let mut service = Service::spawn(&mut shell.command(&line));
+            let said = service.line();
+            assert!(said.contains(&name) && !said.contains("hunter2"), "{line}: {said}");
+            assert_eq!(exit_code_within(30, &line, &mut service), Some(1));
+        }
     }
 }
 

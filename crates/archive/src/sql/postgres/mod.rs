@@ -1,3 +1,8 @@
+mod address;
+mod tls;
+
+pub(super) use address::Address;
+
 use super::deadline::time_left;
 use super::{Connection, Durability, Row, SCHEMA, Value};
 use crate::Error;
@@ -11,9 +16,9 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
 use tokio_postgres::types::{ToSql, Type};
-use tokio_postgres::{Client, Column, Config, NoTls, Statement};
+use tokio_postgres::{Client, Column, Statement};
+use tokio_postgres_rustls::MakeRustlsConnect;
 
-const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
 const CANCEL_PATIENCE: Duration = Duration::from_millis(100);
 /// So that no COPY of a writer that is well lasts as long as a wait may.
 const BYTES_PER_COPY: usize = 4 << 20;
@@ -33,6 +38,7 @@ const WRITER_SETTINGS: &str = "
 pub(super) struct Postgres {
     client: Client,
     prepared: HashMap<String, Statement>,
+    tls: MakeRustlsConnect,
     driver: Driver,
 }
 
@@ -59,15 +65,13 @@ impl Drop for Driver {
 
 impl Postgres {
     pub fn connect(url: &str, writes: bool) -> Result<Self, Error> {
-        // The parser's own words would quote the address, and so perhaps the password.
-        let expected = "expected postgres://USER:PASSWORD@HOST:PORT/DATABASE, or a file such as ./archive.sqlite";
-        let mut config: Config = url.parse().map_err(|_| Error::Unfit(expected.into()))?;
+        let Address { config, tls } = Address::parse(url)?;
         let runtime = Builder::new_current_thread().enable_all().build();
         let driver = Driver(Some(runtime.map_err(|why| Error::Database(why.to_string()))?));
-        let connected = driver.run(time_left(), config.connect_timeout(CONNECT_PATIENCE).connect(NoTls));
-        let (client, connection) = connected.ok_or_else(Error::no_answer)??;
+        let connected = driver.run(time_left(), config.connect(tls.clone()));
+        let (client, connection) = connected.ok_or_else(Error::no_answer)?.map_err(not_connected)?;
         driver.runtime().spawn(connection);
-        let postgres = Self { client, prepared: HashMap::new(), driver };
+        let postgres = Self { client, prepared: HashMap::new(), tls, driver };
         postgres.execute(SETTINGS)?;
         if writes {
             postgres.execute(WRITER_SETTINGS)?;
@@ -79,7 +83,7 @@ impl Postgres {
     fn wait<T>(&self, call: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T, Error> {
         let Some(answer) = self.driver.run(time_left(), call) else {
             // If the server is only slow, it should not go on working for nobody.
-            self.driver.run(CANCEL_PATIENCE, self.client.cancel_token().cancel_query(NoTls));
+            self.driver.run(CANCEL_PATIENCE, self.client.cancel_token().cancel_query(self.tls.clone()));
             return Err(Error::no_answer());
         };
         Ok(answer?)
@@ -224,6 +228,15 @@ fn borrowed(values: &[Value]) -> Vec<&(dyn ToSql + Sync)> {
         }
     }
     values.iter().map(borrow).collect()
+}
+
+fn not_connected(error: tokio_postgres::Error) -> Error {
+    const ADVICE: &str = "The server needs a certificate for its name, by an authority that this machine trusts or that `sslrootcert` \
+                          names. Only `sslmode=disable` does without";
+    match Error::from(error) {
+        Error::Database(why) if why.contains("TLS handshake") => Error::Database(format!("{why}. {ADVICE}")),
+        other => other,
+    }
 }
 
 impl From<tokio_postgres::Error> for Error {
