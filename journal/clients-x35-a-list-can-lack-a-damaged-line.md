@@ -70,6 +70,11 @@ The first plan was to put the checksum on every page that is written. It was dro
 Pages therefore get theirs on the way to the main file. But any `sqlite3` that opens a crashed database moves the log there without our layer, and a look at an archive must not damage it.
 So zero means "no checksum", and a page is cleared as it is read. The price is that pages in the log, and those moved by other programs, rest on the other checks alone.
 
+**Cost.** Nothing more is written but four bytes a page: a file with 60,000 fares grew by 0.2%. In three pairs of runs of a test build on a very busy machine, writing those took
+1.06, 1.20 and 1.33 s of CPU without checksums, and 0.93, 1.44 and 1.38 s with them. Reading their 120,000 movements took 1.72, 2.12 and 1.99 s, against 1.81, 2.38 and 2.33 s.
+The other checks ran in both, and were not timed by themselves. A first page of history through a gateway took 2 to 19 ms with its proof, for an idle account.
+A busy account's waits for the archive's next write, which comes four times a second.
+
 **A wrong guess.** We expected no sound test to notice the new checks. Two did: a thief's row that is joined to a true credit of another amount is now refused as damage, before the archive has heard of the retirement.
 
 **What stays.** A lost write to the index by reference can hide a transfer from that search. Lost rows whose amounts cancel out are not noticed.
