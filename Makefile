@@ -1,6 +1,11 @@
 # Needs Linux, the Rust toolchain, a C compiler and make; and for the SDK and the console, Node.js. See README.md.
 
-.PHONY: scorecard test-scorecard build console demo test test-web lint lint-rust lint-python model independent campaign long-life soak fuzz fuzz-gateway licences components test-deploy clean
+.PHONY: scorecard test-scorecard build console demo test check test-rust test-doc check-rust check-seeds test-programs debug-program test-web lint lint-rust lint-python model independent campaign long-life soak fuzz fuzz-gateway licences components test-deploy clean
+
+DEBUG = $${CARGO_TARGET_DIR:-target}/debug
+NEXTEST_VERSION = 0.9.132
+NEXTEST_HOME = target/nextest-$(NEXTEST_VERSION)
+NEXTEST = $(NEXTEST_HOME)/bin/cargo-nextest
 
 build:
 	cargo build --release --locked
@@ -18,23 +23,58 @@ demo:
 	@$(MAKE) --no-print-directory console || echo "The demo goes on without the console."
 	@scripts/demo.sh "$${CARGO_TARGET_DIR:-target}/release/ridgeline" web/dist
 
-test: lint model test-deploy test-scorecard
-	cargo test --workspace --locked --no-fail-fast
-	$(MAKE) --no-print-directory test-web
+# Every test. docs/testing.md says what each suite is, and how to run one test.
+test:
+	@scripts/side-by-side.sh lint model test-scorecard test-deploy test-web test-doc test-rust
+
+# A first answer: lints, unit tests, the validator's stories and 100 seeds of the simulator.
+check:
+	@scripts/side-by-side.sh lint check-seeds check-rust
+
+# Some of them: make test-rust TESTS=stored::
+test-rust: test-programs $(NEXTEST)
+	$(NEXTEST) nextest run --workspace --locked $(TESTS)
+
+# nextest runs none of these.
+test-doc: test-programs
+	cargo test --workspace --locked --no-fail-fast --doc
+
+check-rust: test-programs $(NEXTEST)
+	$(NEXTEST) nextest run --workspace --locked --profile check
+
+check-seeds: test-programs
+	nice "$(DEBUG)/ridgeline-lab" sim --seeds 0..100
+
+test-programs:
+	cargo test --workspace --locked --no-run
+
+# Building one package picks other features, and so would replace the program under the suites that run beside it.
+ifdef ONE_BUILD
+debug-program: test-programs
+else
+debug-program:
+	cargo build --locked --package ridgeline-cli
+endif
+
+# Unoptimized, since it only starts processes.
+$(NEXTEST):
+	CARGO_PROFILE_DEV_DEBUG=false cargo install --quiet --locked --debug --root $(NEXTEST_HOME) \
+		--target-dir $(NEXTEST_HOME)/build cargo-nextest@$(NEXTEST_VERSION)
+	rm -r $(NEXTEST_HOME)/build
 
 # The SDK's and the console's types, lints and tests, against real networks and in Chromium.
-test-web: console
+test-web: console debug-program
 	npm run --silent lint
-	cargo build --locked --package ridgeline-cli
 	npm test --silent --workspace sdk/typescript
 	CHROMIUM=$$(scripts/chromium.sh) npm test --silent --workspace web
 
 lint: lint-rust lint-python
 
+# In a folder of its own, so that it does not queue with the tests' build.
 lint-rust: components
 	python3 -B model/quotations.py
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cargo clippy --workspace --all-targets --locked --target-dir target/clippy -- -D warnings
 
 # Tests need no types. Scripts in different folders may share a name, so mypy takes one at a time.
 lint-python: target/lint/installed
@@ -68,9 +108,8 @@ target/independent/installed: independent/requirements.txt
 	touch $@
 
 # The alert rules, units and manifests, and a rehearsal with a real Prometheus. Fetches its tools into target/, without root.
-test-deploy:
-	cargo build --locked --package ridgeline-cli
-	python3 deploy/check "$${CARGO_TARGET_DIR:-target}/debug/ridgeline" target/deploy
+test-deploy: debug-program
+	python3 deploy/check "$(DEBUG)/ridgeline" target/deploy
 
 # The whole campaign of the simulator, on every core. `make test` plays 2,000 of its seeds.
 SEEDS ?= 0..200000
@@ -105,9 +144,8 @@ licences:
 	cargo deny --exclude-dev check advisories
 
 # Fuzzes the gateway against its OpenAPI document. Needs Python 3 with venv. For longer: make fuzz-gateway FUZZ="-n 2000"
-fuzz-gateway: target/schemathesis/installed
-	cargo build --locked --package ridgeline-cli
-	scripts/fuzz-gateway.sh "$${CARGO_TARGET_DIR:-target}/debug/ridgeline" target/schemathesis $(FUZZ)
+fuzz-gateway: target/schemathesis/installed debug-program
+	scripts/fuzz-gateway.sh "$(DEBUG)/ridgeline" target/schemathesis $(FUZZ)
 
 target/schemathesis/installed: crates/gateway/fuzz/requirements.txt
 	python3 -m venv target/schemathesis

@@ -74,6 +74,8 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [load.md](load.md) | offering 60,000 fares a second from the machine that serves them |
 | [hostile-input.md](hostile-input.md) | fuzzing, the model of epochs, and sieges |
 | [soak.md](soak.md) | faults on all 343 processes, and a long run under load |
+| [fast-tests.md](fast-tests.md) | where the tests' time goes, how they share a machine, and a profile for measuring |
+| [stored-network.md](stored-network.md) | a version number for each thing, and a network that every later build must open |
 | [bugs.md](bugs.md) | the bugs found, how, and why earlier tests had missed them |
 
 ## Bugs, one page each

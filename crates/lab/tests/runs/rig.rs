@@ -3,22 +3,18 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, Output};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use tempfile::TempDir;
 
 pub const LAB: &str = env!("CARGO_BIN_EXE_ridgeline-lab");
 
-/// A folder to run in. Only one exists at a time, so that a small machine has only one network to carry.
+/// A folder to run in. `.config/nextest.toml` says how many runs share a machine.
 pub struct Rig {
     folder: TempDir,
-    _turn: MutexGuard<'static, ()>,
 }
 
 impl Rig {
     pub fn new() -> Self {
-        static TURN: Mutex<()> = Mutex::new(());
-        let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-        Self { folder: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), _turn: turn }
+        Self { folder: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap() }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

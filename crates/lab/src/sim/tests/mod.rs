@@ -16,11 +16,15 @@ use clap::ValueEnum;
 use protocol::{Action, ShardId, fixtures};
 use std::ops::Range;
 
+/// As in the lab's program. With the C library's, a seed spends a seventh of its time allocating.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The share of the campaign that every `make test` plays.
 const SEEDS: u64 = 1500;
 
 fn play_seeds(seeds: Range<u64>, disks: Disks) -> Campaign {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(16);
     let campaign = Campaign::play(seeds, disks, threads, Detail::Silent, |_, _| ());
     assert!(campaign.failures.is_empty(), "{campaign}");
     campaign

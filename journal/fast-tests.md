@@ -1,0 +1,44 @@
+# Fast tests
+
+**Problem.** `make test` took 30 minutes on 32 cores, and a release build 5.5 minutes after any change. Each of 45 test programs waited
+for the slowest test of the one before. The lab's 40 runs queued on one lock, and the proof, the deploy checks and the web tests took turns.
+
+## Where the time goes
+
+Each test ran as its own process under `time`, on 12 cores of a machine whose load was between 30 and 170. So the wall times are too
+long, and the CPU times somewhat so. The campaigns were not played out: their figure is 5,250 seeds at the rate of a sample.
+
+| Tests | Count | Sum of wall times | CPU |
+|---|---|---|---|
+| The simulator's campaigns | 6 | | about 7,000 s, estimated. Seeds 0..100 took 184 s |
+| Its crash sweeps | | | 1,600 s, from [crash-points.md](crash-points.md) |
+| `governed`, `misled`, `unnoticed`, `deceits` | 431 | 4,076 s | 2,008 s |
+| The lab's `runs` | 40 | 637 s | 803 s |
+| The command's `processes` and `security` | 204 | 1,851 s | 834 s |
+| The validator's `sieges` | 68 | | 281 s |
+| `archive` | 159 | 1,074 s | 185 s |
+| Building them, with the dependencies built | | | 1,370 s |
+| Building nextest, unoptimized | | | 457 s |
+
+So there are about 13,000 CPU-seconds of tests, or 7 minutes of 32 cores, and two thirds are the simulator's. The tests of real
+processes mostly wait.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Optimize the tests' build further | A wrong guess. Seeds 0..16 took 39.9 CPU-seconds in the tests' profile, 35.7 in `measure` and 33.5 in `release`. Hashes and signatures are in dependencies, which are optimized already |
+| mimalloc in the simulator's tests, as in the lab's program | Taken. The C library's allocator was a seventh of a campaign's samples. The gain was not timed |
+| Campaigns first, with four slots each, at the usual priority | Tried first. Three of them filled the 12 cores, and 8 tests ended in the first two minutes. Later, tests that wait would hold slots while cores idle |
+| Campaigns first, at `nice` 19, with more threads than slots | Taken. No verdict of theirs depends on time, so they can take whatever the others leave |
+| Two slots for every run of the lab | All passed under that load but `all_343_processes…`, where 1,185 of 32,569 fares were refused. It sizes its network to the machine, so it and its twin now run alone, last. That costs about 80 s |
+| Each suite builds what it needs | Building one package picks other features, and would replace `ridgeline` under the running tests. One build serves all |
+| Clippy in the tests' folder | Cargo locks the folder, so one would wait for the other. It has its own |
+
+`make check` leaves the simulator's own tests out, and plays 100 seeds. On the same crowded 12 cores its 388 tests took 73 s, beside the seeds' 124 s.
+
+## The profile `measure`
+
+It is `release` without link-time optimization, with 16 code units, and incremental. With six jobs on the crowded machine, the first build
+of both programs took 283 s. After a constant of `protocol` had changed, on which every crate depends, it took 31 s. The simulator is 7% slower than in `release`
+(one run each), and the folder takes 3 GB.
