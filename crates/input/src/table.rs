@@ -213,17 +213,18 @@ impl<R: Read> Records<R> {
     }
 
     fn is_empty(&self) -> bool {
-        self.cells().all(|cell| cell.is_empty())
+        !self.record.as_slice().iter().any(u8::is_ascii_alphanumeric) && self.cells().all(|cell| cell.is_empty())
     }
 
     /// A remark, or a row that was put out of use. A spreadsheet's errors begin with `#` too, and are one word, mostly
     /// in capitals or signs: `#N/A`, `#BEZUG!`, `####`.
     fn is_comment(&self, is_data: fn(&str) -> bool) -> bool {
-        self.cell(0).strip_prefix('#').is_some_and(|rest| {
-            let is_word_without_data = || rest.contains(char::is_lowercase) && !self.cells().any(|it| is_data(&it));
-            let is_prose = rest.is_empty() || rest.contains(char::is_whitespace) || self.record.len() == 1;
-            is_prose || is_data(rest) || is_word_without_data()
-        })
+        self.record.as_slice().contains(&b'#')
+            && self.cell(0).strip_prefix('#').is_some_and(|rest| {
+                let is_word_without_data = || rest.contains(char::is_lowercase) && !self.cells().any(|it| is_data(&it));
+                let is_prose = rest.is_empty() || rest.contains(char::is_whitespace) || self.record.len() == 1;
+                is_prose || is_data(rest) || is_word_without_data()
+            })
     }
 
     fn may_hide_rows(&self) -> bool {

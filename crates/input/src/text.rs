@@ -42,7 +42,8 @@ pub(crate) fn flaw(line: u64, why: impl Display) -> io::Error {
 }
 
 pub(crate) fn line_ends(bytes: &[u8]) -> u64 {
-    bytes.iter().filter(|&&byte| byte == b'\n').count() as u64
+    // Nearly every row has none, and searching is far faster than counting.
+    if bytes.contains(&b'\n') { bytes.iter().filter(|&&byte| byte == b'\n').count() as u64 } else { 0 }
 }
 
 /// A file's bytes as UTF-8, with `\n` in place of `\r\n` and of `\r`.
