@@ -88,7 +88,7 @@ fn a_receipt_goes_only_to_the_payers_scope_or_to_whoever_has_the_signed_transfer
 
     // All but the signature is right.
     let forged = fare.transfer.clone().sign(&Merchant(0).key());
-    assert_eq!(look_up(&gate.with("Transfer-Signature", forged.signature)).kind(), (403, "forbidden"));
+    assert_eq!(look_up(&gate.with("Transfer-Signature", forged.signature)).kind(), (400, "malformed"));
     assert_eq!(look_up(&gate.with("Transfer-Signature", "00")).kind(), (400, "malformed"));
     assert_eq!(gate.pay(&forged).kind(), (422, "invalid"));
 }

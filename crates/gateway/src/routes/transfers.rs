@@ -131,7 +131,6 @@ impl<S: Send + Sync> FromRequestParts<S> for Shown {
     params(("id" = TransferId, Path), Hints, Shown, Wait, SeenHeader),
     responses(
         (status = 200, description = "It was executed: paid, declined or expired", body = Settled),
-        (status = 403, description = "`forbidden`: the token lacks the scope, or the signature is not the payer's"),
         (status = 404, description = "`not-found`"),
         (status = 409, description = "`gap`: it may be in blocks that this archive never got"),
     ))]
@@ -168,10 +167,7 @@ pub async fn look_up(
         let signed = SignedTransfer { transfer: receipt.transfer.clone(), signature };
         may_see_balance = gateway.signatures.holds(signed.check()).await.ok_or(Unknown::Stopped)?;
         if !may_see_balance {
-            return Err(Problem::new(
-                Kind::Forbidden,
-                "Transfer-Signature is not the payer's signature of this transfer",
-            ));
+            return Err(Problem::malformed("Transfer-Signature", "it is not the payer's signature of this transfer"));
         }
     }
     let settled = Settled::new(&receipt, token);
