@@ -20,6 +20,9 @@ Three details came out of building it:
 - A payee has at most 4 of the 16 places. Otherwise a kiosk's fares to one merchant, from 48 shards, would push out a top-up.
 - A transfer that has expired does not wait. It cannot be declined, and its shard soon forgets it, after which a gate bars the card.
 
+**After.** None of 40 such taps was declined. Through the SDK, on a development build and an overloaded machine, the median of 60 fares
+right after a top-up was 72 ms, and of 60 plain ones between them 61 ms.
+
 **What stays.** A card's fare, at a gate that has not seen the top-up, can still be declined.
 
 **Tests.** `top_ups.rs` in `crates/cli/tests/processes/`, `crates/client/tests/session/` and `crates/client/tests/governed/`; the SDK's

@@ -41,6 +41,18 @@ allowance in place of 40. The gateway already checked.
 - At the last block of a set of keys, one signer has left. If five cannot be had within a second, the gateway reads a later block.
 - The reading keeps its certificate. That is five more signatures to verify, but clients judge retired keys by the same code as before.
 
+Two shards with 300,000 wallets, a development build, loopback, and a machine that was overloaded with other work. The two kinds of read
+took turns, so compare them only with each other.
+
+| One read of a balance | Page | Attested |
+|---|---|---|
+| over HTTP: median and p90 of 200 | 3.1 and 9.4 ms | 4.4 and 10.7 ms |
+| through the SDK: median and p90 of 100 | 27 and 47 ms | 45 and 79 ms |
+| the answer's length | 2,615 bytes | 2,162 bytes |
+
+The SDK has five more signatures to check, in JavaScript. Skipping the certificate should win that back, since an attestation implies
+finality. No fare waits for it, so we left it.
+
 ## What stays
 
 - A receipt shows its payer's balance to whoever is handed it, the gate included.
