@@ -17,6 +17,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [lone-shard.md](lone-shard.md) | what binds a shard that has a machine to itself |
 | [shares.md](shares.md) | three checks of a signature instead of seven: a rule that was taken out again |
 | [every-signature.md](every-signature.md) | why everyone checks every signature again, what that costs, and how a forger is evicted |
+| [floors.md](floors.md) | stopping a shard whose disks were all put back, by what outsiders have seen of it |
 | [runs.md](runs.md) | keeping final blocks fetchable, and whose word to take that we are behind |
 
 | State and money | |

@@ -39,6 +39,8 @@ proves](../model/README.md#the-muster) the fence and the adoption within one epo
 
 ## What no rule can do
 
+This is about a shard that hears only its own seven. [Asking outsiders](floors.md) saves whatever they have seen.
+
 Suppose that a shard resumes by itself after all its machines reboot, while *d* validators stay away. With *f* liars and *k* old
 disks, a final fare can be lost once *f + k + d* ≥ 5. Compare two runs.
 

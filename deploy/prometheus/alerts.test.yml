@@ -442,3 +442,18 @@ tests:
             exp_annotations:
               summary: Fewer than two archives are listed, so validators keep every block, and their disks will fill
               runbook: docs/runbooks.md#too-few-archives-are-listed
+
+  - interval: 1m
+    input_series:
+      - { series: 'ridgeline_rolled_back{shard="1", instance="1-0"}', values: 1x60 }
+      - { series: 'ridgeline_rolled_back{shard="1", instance="1-1"}', values: 1x60 }
+      - { series: 'ridgeline_rolled_back{shard="1", instance="1-2"}', values: 0x9 1x50 }
+    alert_rule_test:
+      - { alertname: ShardRolledBack, eval_time: 9m }
+      - alertname: ShardRolledBack
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: page, shard: "1" }
+            exp_annotations:
+              summary: The disks of shard 1 lack blocks that others have seen
+              runbook: docs/runbooks.md#a-shard-is-rolled-back

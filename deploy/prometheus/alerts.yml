@@ -23,6 +23,14 @@ groups:
             Shard {{ $labels.shard }} waits for seat {{ $labels.peer }}, or for an operator's word.
             {{ $value }} of its validators say so, and two may lie
           runbook: docs/runbooks.md#a-shard-waits-after-a-reboot
+      # Three, since two may lie.
+      - alert: ShardRolledBack
+        expr: sum by (shard) (ridgeline_rolled_back) >= 3
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "The disks of shard {{ $labels.shard }} lack blocks that others have seen"
+          runbook: docs/runbooks.md#a-shard-is-rolled-back
       # This also tells of a shard whose processes are all gone, or all run and cannot reach each other.
       - alert: ShardStalled
         expr: max by (of) (ridgeline_governance_stalled) == 1

@@ -4,8 +4,8 @@
 use crate::samples::{SAMPLES, tagged};
 use crate::shard::{NEIGHBOUR, SHARD, archive_key, genesis, key, secret};
 use protocol::wire::{
-    self, Archived, CatchUp, ConsensusMessage, FinalRun, Membership, MusterAnswer, PartId, PeerMessage, Relay, Reply,
-    Request, SnapshotPart, Word,
+    self, Archived, CatchUp, ConsensusMessage, FinalRun, FloorMessage, Membership, MusterAnswer, PartId, PeerMessage,
+    Relay, Reply, Request, SnapshotPart, Word,
 };
 use protocol::*;
 use std::sync::LazyLock;
@@ -69,10 +69,15 @@ pub static UNSIGNED: LazyLock<Vec<PeerMessage>> = LazyLock::new(|| {
         Membership::Bulletin(Box::new(SAMPLES.bulletin.clone())),
         Membership::Page(NEIGHBOUR, introductions),
     ];
+    let floors = [
+        FloorMessage::Call { shard: NEIGHBOUR, nonce: [7; 16] },
+        FloorMessage::Answer { nonce: [7; 16], height: Height(1), counts: Default::default() },
+    ];
     (agreement.map(PeerMessage::Consensus).into_iter())
         .chain(catch_up.map(PeerMessage::CatchUp))
         .chain(relay.map(PeerMessage::Relay))
         .chain(oversight.map(PeerMessage::Membership))
+        .chain(floors.map(PeerMessage::Floor))
         .chain(entries().into_iter().map(|entry| PeerMessage::Forward(vec![entry])))
         .collect()
 });
@@ -200,6 +205,10 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         Request::Governance { ticket, command: Some(command()) },
         Request::Archived { ticket, word: archived(Height(1)) },
         Request::AttestBalance { ticket, proof: Box::new(BalanceProof::of(&reading).unwrap()) },
+        Request::Witnessed {
+            ticket,
+            word: wire::Witnessed::sign(&fixtures::committee(SHARD).scope, Height(1), &archive_key()),
+        },
     ];
     let replies = [
         Reply::NotTaken { id: SAMPLES.fares[0].transfer.id(), why: wire::Refusal::Moved(NEIGHBOUR) },
@@ -229,7 +238,7 @@ fn every_kind_has_a_seed() {
     }
     let seeds = crate::decoders::wire_seeds();
     let lacking = [
-        check::<PeerMessage>(0, &[&[], &[0], &[2], &[3], &[4]], &seeds),
+        check::<PeerMessage>(0, &[&[], &[0], &[2], &[3], &[4], &[5]], &seeds),
         check::<Request>(1, &[&[]], &seeds),
         check::<Reply>(2, &[&[]], &seeds),
         check::<Stored>(3, &[&[]], &seeds),

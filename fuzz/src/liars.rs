@@ -107,7 +107,7 @@ impl Plot<'_> {
             PeerMessage::Relay(Relay::Slice(slice)) if slice.sender() == ShardId::GOVERNANCE => slice.sender(),
             PeerMessage::Membership(Membership::Health(_)) => self.committee().shard(),
             PeerMessage::Relay(Relay::Preview(_)) | PeerMessage::Membership(_) => ShardId::GOVERNANCE,
-            PeerMessage::Relay(_) => NEIGHBOUR,
+            PeerMessage::Relay(_) | PeerMessage::Floor(_) => NEIGHBOUR,
             _ => self.committee().shard(),
         };
         let from = fixtures::validator_key(sender, Seat::new(self.liar)).public();

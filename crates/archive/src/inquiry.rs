@@ -194,6 +194,7 @@ mod tests {
             refuses_transfers: false,
             waits_for: Vec::new(),
             is_backfilling: false,
+            floor: Default::default(),
         };
         Some(Reply::Status { ticket, status })
     }

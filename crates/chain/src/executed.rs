@@ -1,8 +1,8 @@
 //! A block with the state after it.
 
-use crate::Rejoined;
 use crate::memory::BlockResults;
 use crate::state::State;
+use crate::{Acknowledged, Rejoined};
 use protocol::{
     Block, BlockId, Committee, Height, Seat, Settlement, ShardId, StateRoots, StreamCounts, StreamEntry, Time,
     TransferId, codec,
@@ -86,6 +86,15 @@ impl Executed {
 
     pub fn counts(&self, peer: ShardId) -> StreamCounts {
         self.state.streams.counts(peer)
+    }
+
+    pub fn acknowledged(&self, peer: ShardId) -> Acknowledged {
+        self.state.streams.peer(peer).map(|peer| peer.acknowledged).unwrap_or_default()
+    }
+
+    /// With every peer, by slot.
+    pub fn all_counts(&self) -> Vec<StreamCounts> {
+        self.state.streams.table()
     }
 
     /// X5: the latest that is known.

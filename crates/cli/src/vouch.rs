@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 ///
 /// For a shard that stands still after a reboot, because its validators are in doubt and wait for one that is gone. Say
 /// this only of a folder that was never put back from a copy, and whose machine or volume was not either. If you are
-/// wrong, the validator counts as a liar. It is refused for data that is known to be lost or old, and holds until the next
+/// wrong, the validator counts as a liar: nobody outside the shard is asked, so never say it of a shard that is `ROLLED BACK`.
+/// It is refused for data that is known to be lost or old, and holds until the next
 /// reboot. Run it on the validator's host, as its user. See docs/runbooks.md.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  ridgeline trust-disk network/validators/shard-0-seat-3")]

@@ -2,7 +2,7 @@
 
 use crate::ReadToken;
 use governance::{BadCommand, Decision, Governance};
-use protocol::wire::{Archived, PartId, Refusal, Reply};
+use protocol::wire::{Archived, PartId, Refusal, Reply, Witnessed};
 use protocol::{
     AccountProof, Address, Amount, BalanceProof, FinalHeader, Height, Invalid, Outcome, Reading, Receipt, Seat,
     ShardId, SignedCommand, SignedTransfer, Verified, Zip215,
@@ -43,6 +43,7 @@ pub enum Question {
     SavedSnapshot(PartId),
     Archived(Archived),
     AttestBalance(Box<BalanceProof>),
+    Witnessed(Witnessed),
 }
 
 /// The end of the [`Operation`] of the same name. Every operation ends exactly once.

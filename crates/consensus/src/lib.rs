@@ -3,6 +3,7 @@
 //! Safety is in two short files without clocks: `voting` says what may be signed, and `start` where a new view begins.
 //! All the rest is about getting there soon. Blocks are only heights and hashes here; [`Blocks`] knows what is in them.
 
+mod floors;
 mod peers;
 mod ready;
 mod replica;
@@ -12,13 +13,16 @@ mod tally;
 mod voting;
 mod watchdog;
 
+pub use floors::Floors;
 pub use peers::Peers;
 pub use ready::{Note, Outgoing, Ready, Reason};
 pub use replica::{Replica, Timing};
 pub use start::{Adoption, Held, choose_adoption, choose_start};
 pub use voting::{Mark, Marks, VotingState};
 
-use protocol::{Block, BlockId, Certificate, Committee, Epoch, Hash, Height, Seat, Time, Verified, Verifier};
+use protocol::{
+    Block, BlockId, Certificate, Committee, Epoch, Hash, Height, Seat, StreamCounts, Time, Verified, Verifier,
+};
 use std::sync::Arc;
 
 /// The shard's blocks, as agreement needs them. One that is held is executed, and is on disk by the next sync (S7).
@@ -42,6 +46,9 @@ pub trait Blocks {
 
     /// The hash at `height` on the way to a block that is held.
     fn ancestor(&self, of: BlockId, height: Height) -> Option<Hash>;
+
+    /// R7: the height of a held block, and the stream counts after it by slot. For any other block, those of the tip.
+    fn counts_after(&self, block: BlockId) -> (Height, Vec<StreamCounts>);
 
     fn tip_time(&self) -> Time;
 

@@ -38,13 +38,19 @@ pub struct LogEnd {
     batches: u64,
     state: [u8; 32],
     is_recovering: bool,
+    is_in_doubt: bool,
 }
 
 impl LogEnd {
     pub fn new(batches: u64, last_record: &[u8]) -> Self {
-        let is_silent = |it: &VotingState| it.is_recovering() && !it.may_muster();
-        let is_recovering = matches!(codec::decode(last_record), Ok(Stored::Voting(voting)) if is_silent(&voting));
-        Self { batches, state: Hash::of(Domain::Bookkeeping, last_record).0, is_recovering }
+        let stored = codec::decode(last_record);
+        let is = |so: fn(&VotingState) -> bool| matches!(&stored, Ok(Stored::Voting(voting)) if so(voting));
+        Self {
+            batches,
+            state: Hash::of(Domain::Bookkeeping, last_record).0,
+            is_recovering: is(|it| it.is_recovering() && !it.may_muster()),
+            is_in_doubt: is(|it| it.is_in_doubt() && !it.is_recovering()),
+        }
     }
 }
 
@@ -54,7 +60,8 @@ impl LogEnd {
 pub struct Bookmark {
     /// They differ during a write: a crash leaves either on the disk, and nothing has been signed from the second.
     states: [[u8; 32]; 2],
-    /// The most that any log of this key has had.
+    /// The most that any log of this key has had. R7: what is written in doubt does not count, or an old disk that has
+    /// waited long enough would make the newest one pass for a copy.
     batches: u64,
 }
 
@@ -79,7 +86,12 @@ impl Bookmark {
     /// Before any signature of that state may leave.
     pub fn after_sync(&mut self, end: LogEnd) {
         if !end.is_recovering {
-            *self = Self { states: [end.state; 2], batches: self.batches.max(end.batches) };
+            let batches = match self.batches {
+                0 if end.is_in_doubt => end.batches.saturating_sub(1),
+                found if end.is_in_doubt => found,
+                most => most.max(end.batches),
+            };
+            *self = Self { states: [end.state; 2], batches };
         }
     }
 }
@@ -168,4 +180,21 @@ pub(crate) fn sweep() -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_newest_disk_can_take_the_place_of_one_that_has_written_more_in_doubt() {
+        let end =
+            |batches, state, is_in_doubt| LogEnd { batches, state: [state; 32], is_recovering: false, is_in_doubt };
+        let mut bookmark = Bookmark::default();
+        assert_eq!(bookmark.judge(end(100, 1, false)), Age::Unknown);
+        (101..200).for_each(|batches| bookmark.after_sync(end(batches, 2, true)));
+        assert_eq!(bookmark.judge(end(199, 2, true)), Age::Newest);
+        assert_eq!(bookmark.judge(end(99, 3, false)), Age::Old);
+        assert_eq!(bookmark.judge(end(101, 4, false)), Age::Unknown);
+    }
 }

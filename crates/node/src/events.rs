@@ -21,6 +21,7 @@ pub(crate) fn log(what: &Event) {
         Event::TooFewArchives => ("too-few-archives", None, None),
         Event::TookUp(_) => ("took-up-shard", None, None),
         Event::Retired => ("retired", None, None),
+        Event::RolledBack(_) => ("rolled-back", None, None),
         Event::Decided(_) => ("decided", None, None),
     };
     let field = |of: fn(&Leadership) -> u64| leadership.map(of);

@@ -21,6 +21,7 @@ pub mod contacts;
 mod crowding;
 mod error;
 mod events;
+mod floor_links;
 mod folder;
 pub mod key_file;
 mod process;

@@ -3,6 +3,7 @@
 use crate::acquaintances::Keeper;
 use crate::clock::{Alarm, Clock};
 use crate::crowding::CrowdingMeter;
+use crate::floor_links::FloorLinks;
 use crate::writer::{Job, Writer};
 use net::{Event, LinkError, Links, Remote};
 use protocol::wire::PeerMessage;
@@ -82,6 +83,7 @@ pub(crate) struct Shell<'a, C> {
     /// X5: the last sync, until the core is told. It lets votes go, so it waits for the acquaintances.
     synced: Option<WriteId>,
     links: Links,
+    floor_links: FloorLinks,
     writer: &'a mut Writer<Folder>,
     news: mpsc::Receiver<News>,
     clock: Clock,
@@ -108,6 +110,7 @@ impl<'a, C: Core> Shell<'a, C> {
             acquaintances,
             synced: None,
             links,
+            floor_links: FloorLinks::default(),
             writer,
             news,
             clock,
@@ -144,6 +147,8 @@ impl<'a, C: Core> Shell<'a, C> {
             if let Some(crowding) = self.crowding.read_if_due(now.moment) {
                 self.core.handle(Input::Crowding(crowding), now);
             }
+
+            self.floor_links.take_unneeded(now.moment).into_iter().for_each(|key| self.links.hang_up(key));
 
             let mut first = self.wait().await;
             let now = self.clock.now();
@@ -201,7 +206,11 @@ impl<'a, C: Core> Shell<'a, C> {
     fn receive(&mut self, now: Now) {
         self.links.receive(|event| {
             let input = match event {
-                Event::Frame(Remote::Validator(key), bytes) => Input::Message(key, codec::decode(bytes)?),
+                Event::Frame(Remote::Validator(key), bytes) => {
+                    let message = codec::decode(bytes)?;
+                    self.floor_links.carried(key, &message);
+                    Input::Message(key, message)
+                }
                 Event::Frame(Remote::Client(id), bytes) => Input::Request(ClientId(id), codec::decode(bytes)?),
                 Event::Up(Remote::Client(id)) => Input::Connected(ClientId(id)),
                 Event::Down(Remote::Client(id), why) => {
@@ -235,6 +244,7 @@ impl<'a, C: Core> Shell<'a, C> {
             Output::Send(validators, message) => {
                 let frame = codec::encode(&message);
                 for key in validators {
+                    self.floor_links.sending(key, &message, || self.links.is_up(key), || self.clock.moment());
                     self.links.send(Remote::Validator(key), &frame);
                 }
             }

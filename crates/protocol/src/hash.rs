@@ -46,6 +46,7 @@ pub enum Domain {
     Archived = 39,
     Attestation = 40,
     Balance = 41,
+    Witnessed = 42,
     // Never sent or stored.
     Derived = 64,
 }

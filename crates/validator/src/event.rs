@@ -1,6 +1,6 @@
 use consensus::{Note, Reason};
 use governance::Decision;
-use protocol::wire::ValidatorState;
+use protocol::wire::{Outsider, ValidatorState};
 use protocol::{Height, PublicKey, ShardId};
 use std::fmt;
 
@@ -30,6 +30,8 @@ pub enum Event {
     Retired,
     /// In governance.
     Decided(Box<Decision>),
+    /// R7: these have seen more of the shard than its disks hold.
+    RolledBack(Vec<Outsider>),
 }
 
 impl Event {
@@ -43,6 +45,7 @@ impl Event {
                     | Note::Suspected(_, Reason::Lied)
             ) | Self::BadSnapshot { .. }
                 | Self::DiskLow(true)
+                | Self::RolledBack(_)
                 | Self::ArchiveBehind { .. }
                 | Self::TooFewArchives
         )
@@ -85,6 +88,12 @@ impl fmt::Display for Event {
             Self::InstalledSnapshot(height) => write!(f, "installed the snapshot of height {height}"),
             Self::TookUp(shard) => write!(f, "governance has given this standby to {shard:?}"),
             Self::Retired => f.write_str("governance has retired this validator's key"),
+            Self::RolledBack(outsiders) => write!(
+                f,
+                "ROLLED BACK: the shard's disks lack blocks that were seen by {}; signing nothing until the newest \
+                 disks are put back",
+                Vec::from_iter(outsiders.iter().map(Outsider::to_string)).join(", ")
+            ),
             Self::Decided(decision) => decision.fmt(f),
             Self::ArchiveBehind { archive, has } => write!(
                 f,

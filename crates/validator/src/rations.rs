@@ -27,6 +27,7 @@ pub enum Rationed {
     Rival,
     /// Forwarded commands and health reports too.
     Membership,
+    Floor,
 }
 
 impl Rationed {

@@ -6,6 +6,7 @@ mod salvage;
 mod signing;
 mod source;
 mod turns;
+mod witness;
 
 use crate::{Database, Error, Location};
 use client::{Client, Connector, Options, ReadToken, Subject};
@@ -109,6 +110,7 @@ pub async fn follow(connector: Connector, settings: Settings, until: impl Future
     let (stop, mut followers) = (Arc::<Stop>::default(), JoinSet::new());
     let mut ended = tokio::select! {
         () = until => Ok(()),
+        () = witness::tell_heights(shared.clone()) => Ok(()),
         error = keep_following(&shared, &stop, &mut followers) => Err(error),
     };
     stop.ask();

@@ -13,6 +13,7 @@ const MAX_OFFSET_S: i64 = 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Health {
+    RolledBack,
     NoQuorum,
     WrongTime,
     Stalled,
@@ -28,6 +29,7 @@ impl Health {
         let verdict = shard.assessed.as_ref().map_or("", |it| it.verdict.as_str());
         let (offset_s, makes_blocks) = (shard.time_offset_s.unwrap_or_default(), shard.fast_share.is_some());
         match verdict {
+            _ if shard.is_rolled_back() => Self::RolledBack,
             _ if shard.taking_part() < QUORUM => Self::NoQuorum,
             _ if offset_s > MAX_OFFSET_S || (offset_s < -MAX_OFFSET_S && makes_blocks) => Self::WrongTime,
             _ if offset_s < -MAX_OFFSET_S || verdict == "stalled" => Self::Stalled,
@@ -69,6 +71,7 @@ pub fn time_offset_s(validators: &[Option<Status>], now: Time) -> Option<i64> {
 impl fmt::Display for Health {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.pad(match self {
+            Self::RolledBack => "ROLLED BACK",
             Self::NoQuorum => "NO QUORUM",
             Self::WrongTime => "WRONG TIME",
             Self::Stalled => "STALLED",
@@ -84,8 +87,9 @@ impl fmt::Display for Health {
 #[cfg(test)]
 mod tests {
     use super::super::survey::Assessed;
+    use super::super::tables::without_governance;
     use super::*;
-    use protocol::wire::{Leadership, ValidatorState};
+    use protocol::wire::{Leadership, Outsider, ValidatorState};
     use protocol::{Epoch, Height, Seat, ShardId, View};
 
     const NOW: Time = Time(1_800_000_000_000_000);
@@ -116,6 +120,7 @@ mod tests {
             refuses_transfers: false,
             waits_for: Vec::new(),
             is_backfilling: false,
+            floor: Default::default(),
         };
         let mut validators = vec![Some(status); SEATS];
         validators.iter_mut().flatten().take(count).for_each(amend);
@@ -140,9 +145,9 @@ mod tests {
         for it in shard.validators.iter_mut().flatten().skip(3) {
             (it.standing, it.waits_for) = (ValidatorState::InDoubt, vec![Seat::new(6)]);
         }
-        assert!(shard.muster().unwrap().contains("3 disks are lost"));
+        assert!(shard.restart_trouble().unwrap().contains("3 disks are lost"));
         shard.validators.iter_mut().flatten().for_each(|it| it.waits_for = vec![Seat::new(6)]);
-        assert!(shard.muster().unwrap().contains("waits for seat 6"), "the operators have spoken");
+        assert!(shard.restart_trouble().unwrap().contains("waits for seat 6"), "the operators have spoken");
     }
 
     #[test]
@@ -150,16 +155,67 @@ mod tests {
         let blame =
             |it: &mut Status| (it.standing, it.waits_for) = (ValidatorState::InDoubt, vec![Seat::new(5); WEAK_QUORUM]);
         let mut shard = Shard { health: Health::NoQuorum, ..shard("stalled", 2, blame) };
-        let told = shard.muster().unwrap();
+        let told = shard.restart_trouble().unwrap();
         assert!(told.contains("by the word of seat 0, 1 alone") && !told.contains('5'), "{told}");
 
         blame(shard.validators[5].as_mut().unwrap());
-        assert!(shard.muster().unwrap().contains("alone"), "one that names itself is no third witness");
+        assert!(shard.restart_trouble().unwrap().contains("alone"), "one that names itself is no third witness");
 
         for it in shard.validators.iter_mut().flatten().skip(2).take(WEAK_QUORUM) {
             (it.standing, it.waits_for) = (ValidatorState::InDoubt, vec![Seat::new(6)]);
         }
-        assert!(shard.muster().unwrap().contains("a muster waits for seat 6:"));
+        assert!(shard.restart_trouble().unwrap().contains("a muster waits for seat 6:"));
+    }
+
+    fn told(count: usize, amend: impl Fn(&mut Status)) -> (Health, String) {
+        let shard = shard("stalled", count, amend);
+        let shard = Shard { health: Health::of(&shard), ..shard };
+        (shard.health, shard.restart_trouble().unwrap_or_default())
+    }
+
+    #[test]
+    fn a_muster_is_not_suggested_for_more_lost_disks_than_it_can_clear() {
+        for lost in 3..=SEATS {
+            let (_, told) = told(lost, |it| it.standing = ValidatorState::Recovering);
+            assert_eq!((told.contains("ridgeline muster"), told.contains("newest disks")), (lost < 5, lost >= 5));
+        }
+    }
+
+    #[test]
+    fn a_shard_is_rolled_back_on_the_word_of_three_and_no_disk_is_then_to_be_trusted() {
+        let behind = |it: &mut Status| {
+            (it.standing, it.waits_for) = (ValidatorState::InDoubt, vec![Seat::new(6)]);
+            it.floor.seen_more = vec![Outsider::Shard(ShardId(1))];
+        };
+        let rolled_back = |it: &mut Status| {
+            behind(it);
+            it.floor.is_rolled_back = true;
+        };
+        assert_eq!(told(2, rolled_back), (Health::Stalled, String::new()));
+        for ((health, told), expected) in
+            [(told(3, rolled_back), Health::RolledBack), (told(3, behind), Health::NoQuorum)]
+        {
+            assert!(health == expected && told.contains("seen by shard 1") && !told.contains("trust-disk"), "{told}");
+        }
+    }
+
+    #[test]
+    fn the_outsiders_that_a_muster_waits_for_are_named() {
+        let (_, told) = told(SEATS, |it| {
+            it.standing = ValidatorState::InDoubt;
+            it.floor.awaited = (1..7).map(|shard| Outsider::Shard(ShardId(shard))).collect();
+        });
+        assert!(told.contains("shard 1, shard 2, shard 3, shard 4, and 2 more"), "{told}");
+    }
+
+    #[test]
+    fn fares_are_said_to_flow_without_governance_only_where_they_do() {
+        let with = |lost: [usize; 2]| {
+            without_governance(&lost.map(|lost| shard("", lost, |it| it.standing = ValidatorState::Recovering)))
+        };
+        assert!(with([0, 2]).contains("Fares flow without it"));
+        assert!(with([0, 3]).contains("only 1 of 2 shards"));
+        assert!(with([7, 3]).contains("No shard above takes fares"));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! `ridgeline status`.
 
 mod health;
+mod restarts;
 mod survey;
 mod tables;
 
@@ -29,7 +30,7 @@ Examples:
 ///
 /// Verdicts, loads and orders are from governance's certified state; the rest is the validators' own word, and is shown
 /// even while governance is down. It watches for a second, to count certificates. Exits with 7 if any shard cannot
-/// take transfers: it has no quorum, finalizes nothing, has the wrong time, or refuses them.
+/// take transfers: it is rolled back, has no quorum, finalizes nothing, has the wrong time, or refuses them.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {

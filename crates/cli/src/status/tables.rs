@@ -3,42 +3,14 @@
 use super::health::Health;
 use super::survey::{Named, Shard, Standby, Survey};
 use crate::terminal::grouped;
-use protocol::wire::{Status, ValidatorState};
-use protocol::{FAULTS, SEATS, Seat, WEAK_QUORUM};
+use protocol::wire::Status;
+use protocol::{FAULTS, SEATS, Seat, ShardId};
 use std::collections::BTreeMap;
 
 /// Of a list that may be long. `--json` has all.
 const MAX_LINES: usize = 12;
 
 impl Shard {
-    /// R6: any two validators may lie, so a seat is named only if three others wait for it. While five are ready, a rejoin will
-    /// end the wait.
-    pub(super) fn muster(&self) -> Option<String> {
-        let waits = || Seat::all().zip(&self.validators).filter_map(|(seat, it)| Some((seat, &it.as_ref()?.waits_for)));
-        let is_awaited =
-            |seat: &Seat| waits().filter(|(by, it)| by != seat && it.contains(seat)).count() >= WEAK_QUORUM;
-        let awaited: Vec<_> = Seat::all().filter(is_awaited).map(|seat| seat.to_string()).collect();
-        let waiting: Vec<_> = waits().filter(|(_, it)| !it.is_empty()).map(|(seat, _)| seat.to_string()).collect();
-        // One that musters has had its operator's word. While three have not, the others cannot leave their view.
-        let is_lost = |it: &&Status| it.standing == ValidatorState::Recovering && it.waits_for.is_empty();
-        let lost = self.validators.iter().flatten().filter(is_lost).count();
-        match self.health {
-            Health::NoQuorum if lost >= WEAK_QUORUM => {
-                Some(format!("{lost} disks are lost, too many to rejoin: see `ridgeline muster --help`"))
-            }
-            Health::NoQuorum if !awaited.is_empty() => Some(format!(
-                "a muster waits for seat {}: bring that back, or see `ridgeline trust-disk --help`",
-                awaited.join(", ")
-            )),
-            Health::NoQuorum if !waiting.is_empty() => Some(format!(
-                "a muster waits, by the word of seat {} alone: bring back the seats that are not ready, or see \
-                 `ridgeline trust-disk --help`",
-                waiting.join(", ")
-            )),
-            _ => None,
-        }
-    }
-
     fn trouble(&self) -> Option<String> {
         let missing =
             Seat::all().zip(&self.validators).filter(|(_, status)| !status.as_ref().is_some_and(Status::is_ready));
@@ -60,7 +32,7 @@ impl Shard {
         let crowded = sites().find(|site| sites().filter(|other| other == site).count() > FAULTS);
         troubles.extend(crowded.map(|site| format!("it would stop with the site {site}; replace a seat there")));
         troubles.extend((!missing.is_empty()).then(|| format!("not ready: seat {}", missing.join(", "))));
-        troubles.extend(self.muster());
+        troubles.extend(self.restart_trouble());
         (!troubles.is_empty()).then(|| format!("shard {}: {}", self.shard, troubles.join("; ")))
     }
 }
@@ -128,7 +100,7 @@ pub fn by_validator(survey: &Survey) -> Vec<String> {
     let mut lines = table(survey);
     lines.push(String::new());
     lines.extend(columns(heading, 1..7, Seat::all().zip(&shard.validators).map(row)));
-    lines.extend(list("Needs attention (see docs/runbooks.md)", Vec::from_iter(shard.muster())));
+    lines.extend(list("Needs attention (see docs/runbooks.md)", Vec::from_iter(shard.restart_trouble())));
     lines.extend(footer(survey));
     lines
 }
@@ -149,10 +121,7 @@ fn names(Named { key, endpoint, site, folder }: &Named) -> Vec<String> {
 
 fn footer(survey: &Survey) -> Vec<String> {
     let Some(overview) = &survey.governance else {
-        return vec![
-            String::new(),
-            "GOVERNANCE DOES NOT ANSWER. Fares flow without it, but nothing is replaced or moved.".into(),
-        ];
+        return vec![String::new(), without_governance(&survey.shards)];
     };
     let is_shown = |shard| survey.shards.iter().any(|shown| shown.shard == shard);
     let orders = overview.orders.iter().filter(|order| order.shards.iter().copied().any(is_shown));
@@ -166,6 +135,17 @@ fn footer(survey: &Survey) -> Vec<String> {
     lines.extend(overview.last_decision.iter().map(|last| format!("The last: {last}")));
     lines.extend((!overview.retired.is_empty()).then(|| format!("Retired: {:?}", overview.retired)));
     lines
+}
+
+pub(super) fn without_governance(shards: &[Shard]) -> String {
+    let ledger = || shards.iter().filter(|it| it.shard != ShardId::GOVERNANCE);
+    let fares = match (ledger().filter(|it| it.takes_transfers()).count(), ledger().count()) {
+        (_, 0) => "Nothing is replaced or moved".into(),
+        (0, _) => "No shard above takes fares, and nothing is replaced or moved".into(),
+        (flowing, all) if flowing == all => "Fares flow without it, but nothing is replaced or moved".into(),
+        (flowing, all) => format!("Fares flow in only {flowing} of {all} shards, and nothing is replaced or moved"),
+    };
+    format!("GOVERNANCE DOES NOT ANSWER. {fares}.")
 }
 
 fn list(title: &str, items: Vec<String>) -> Vec<String> {

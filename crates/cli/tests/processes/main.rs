@@ -29,6 +29,7 @@ mod read_tokens;
 mod reboots;
 mod retirements;
 mod rig;
+mod rollbacks;
 mod rolling;
 mod saved_files;
 mod service;

@@ -11,7 +11,7 @@ use protocol::{Seat, ShardId};
 use std::fs;
 use std::time::Duration;
 
-fn cut_power(rig: &Rig, ids: impl IntoIterator<Item = ValidatorId>) {
+pub fn cut_power(rig: &Rig, ids: impl IntoIterator<Item = ValidatorId>) {
     let ids = Vec::from_iter(ids);
     rig.kill(ids.iter().copied().filter(|&id| rig.validators.pid(id).is_some()));
     ids.iter().for_each(|&id| fs::remove_file(node::bookmark_path(rig.network.member(id).key)).unwrap());

@@ -227,6 +227,7 @@ fn request(ticket: u64, question: &Question) -> Request {
         Question::SavedSnapshot(part) => Request::SavedSnapshot { ticket, part },
         Question::Archived(word) => Request::Archived { ticket, word },
         Question::AttestBalance(proof) => Request::AttestBalance { ticket, proof },
+        Question::Witnessed(word) => Request::Witnessed { ticket, word },
     }
 }
 
@@ -238,7 +239,7 @@ fn answers(reply: &Reply, question: &Question) -> bool {
             | (Question::Blocks(_), Reply::Blocks { .. })
             | (Question::Hashes(_), Reply::Hashes { .. })
             | (Question::Snapshot(_) | Question::SavedSnapshot(_), Reply::Snapshot { .. })
-            | (Question::Archived(_), Reply::Archived { .. })
+            | (Question::Archived(_) | Question::Witnessed(_), Reply::Archived { .. })
             | (Question::AttestBalance(_), Reply::BalanceAttested { .. })
     )
 }

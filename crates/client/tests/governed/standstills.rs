@@ -1340,7 +1340,9 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat, twist: Tw
         {
             (answer.ballots, answer.report) = Default::default();
         }
-        [from, to].iter().all(|key| first.contains(key) && (*key != first[1] || musters))
+        // R7: the other shards of this branch have seen no more than it holds, so their floors let its musters end.
+        matches!(message, PeerMessage::Floor(_))
+            || [from, to].iter().all(|key| first.contains(key) && (*key != first[1] || musters))
     });
     branch.boot(first);
     branch.until("it has rejoined", |branch| branch.is_active(emptied));

@@ -3,13 +3,15 @@
 //!
 //! 1. It learns their views. It cannot have voted above the highest, which is its **fence**.
 //! 2. It suspects every view up to the fence, and waits until all six have left those. Nothing more can become final there.
-//! 3. It takes the highest of the seven locks, and the blocks above it that three list, for its own lock and tail.
+//! 3. It takes the highest of the seven locks, and the blocks above it that three list, for its own lock and tail,
+//!    unless outsiders have seen more than those (R7).
 //!
 //! That is safe while liars and old or lost disks are together at most four: one of any five signers then remembers, and
 //! three of any seven voters. Keys that have left are bound by no such limit. So a muster clears nobody for other keys
 //! than those that answered it, and the validator goes on asking for its rejoin.
 
 use super::Replica;
+use super::floor::Holdup;
 use crate::{Blocks, Held, choose_adoption};
 use protocol::wire::{ConsensusMessage, MusterAnswer};
 use protocol::{Moment, QUORUM, SEATS, Seat, View, WINDOW};
@@ -33,17 +35,27 @@ pub(super) struct Muster {
     /// When each peer last answered at all, and when it last named another process than before, if within [`GRACE`].
     spoke_at: [Option<Moment>; SEATS],
     restarted_at: [Option<Moment>; SEATS],
+    pub holdup: Holdup,
 }
 
 impl Muster {
     pub fn new(nonce: [u8; 16]) -> Self {
-        let (processes, answers, spoke_at, restarted_at) = Default::default();
-        Self { nonce, processes, answers, fence: None, due: Moment(0), spoke_at, restarted_at }
+        let (processes, answers, spoke_at, restarted_at, holdup) = Default::default();
+        Self { nonce, processes, answers, fence: None, due: Moment(0), spoke_at, restarted_at, holdup }
     }
 
     pub fn begin_again(&mut self) {
+        self.ask_afresh();
+        (self.answers, self.fence, self.holdup) = Default::default();
+    }
+
+    /// The answers so far and the fence stay good, since they come from the same processes.
+    pub fn ask_afresh(&mut self) {
         self.nonce = u128::from_le_bytes(self.nonce).wrapping_add(1).to_le_bytes();
-        (self.answers, self.fence) = Default::default();
+    }
+
+    pub fn has_fresh_answers(&self) -> bool {
+        self.answers.iter().flatten().all(|answer| answer.nonce == self.nonce)
     }
 
     pub fn begin_epoch(&mut self) {
@@ -163,7 +175,8 @@ impl Replica {
         let ours = Held { lock: self.voting.lock(), tail: self.voting.tail() };
         let adoption = choose_adoption(ours, &others, blocks.origin(), fence);
         let lock = adoption.lock.as_ref().map_or(blocks.origin(), |lock| lock.block());
-        if blocks.obtain(lock) && blocks.obtain_checked(adoption.backed, &*self.verifier) {
+        let is_held = blocks.obtain(lock) && blocks.obtain_checked(adoption.backed, &*self.verifier);
+        if is_held && self.meets_floors(adoption.backed, blocks) {
             let ends_epoch = blocks.parent_time(adoption.backed).is_none();
             self.voting.mustered(fence, adoption, ends_epoch, self.committee.signers());
             self.presence.end_roll_call();

@@ -207,6 +207,7 @@ mod tests {
             refuses_transfers: false,
             waits_for: Vec::new(),
             is_backfilling: false,
+            floor: Default::default(),
         };
         vec![Some(status); Seat::COUNT]
     }

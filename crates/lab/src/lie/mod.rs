@@ -8,6 +8,7 @@ mod bad_state;
 mod censor;
 mod collusion;
 mod equivocate;
+mod false_floor;
 mod false_start;
 mod forge_credit;
 mod forge_payment;
@@ -28,6 +29,7 @@ pub use tricks::Trick;
 
 use crate::workload::Lie;
 use collusion::Collusion;
+use false_floor::FalseFloor;
 use false_start::FalseStart;
 use fastrand::Rng;
 use protocol::{Moment, Now, PublicKey, SecretKey};
@@ -77,6 +79,8 @@ fn tactics(lie: Lie) -> Vec<Box<dyn Tactic>> {
         // It sends most messages by itself, so they must have passed the collusion by then.
         Lie::Random => vec![Box::new(Collusion), own],
         Lie::Busy => vec![own, Box::new(idle::RefuseReads), Box::new(Collusion)],
+        Lie::BadState | Lie::Slander => vec![own, Box::new(FalseFloor(u64::MAX)), Box::new(Collusion)],
+        Lie::StaleRead => vec![own, Box::new(FalseFloor(0)), Box::new(Collusion)],
         // To collude would be to vote.
         Lie::Mute => vec![own],
         _ => vec![own, Box::new(Collusion)],

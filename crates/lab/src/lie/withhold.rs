@@ -81,7 +81,7 @@ impl Tactic for Withhold {
             }
             PeerMessage::CatchUp(CatchUp::Final(_) | CatchUp::Branch(_) | CatchUp::Part(_)) => &self.finality_to,
             PeerMessage::CatchUp(_) => return Some(output),
-            PeerMessage::Forward(_) | PeerMessage::Relay(_) => &[],
+            PeerMessage::Forward(_) | PeerMessage::Relay(_) | PeerMessage::Floor(_) => &[],
         };
         to.retain(|key| favoured.contains(key) || stage.is_ours(key));
         Some(output)

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use client::{Client, Question, ReadToken, Subject};
 use futures_util::future::{join, join_all, join3};
 use governance::Governance;
-use protocol::wire::{Archived, FinalRun, Reply};
+use protocol::wire::{Archived, FinalRun, Reply, Status, Witnessed};
 use protocol::{
     BlockId, Committee, Entry, Epoch, FinalHeader, Height, Introduction, Lineage, SEATS, Seat, SecretKey, ShardId,
     Verifier, Zip215,
@@ -154,8 +154,12 @@ impl<'a> Observer<'a> {
     async fn confirm_log(&self, client: &Client, shard: ShardId, seat: Seat) {
         let Some(key) = self.archive_key else { return };
         loop {
-            let word = Archived::sign(&self.access.genesis.scope(shard), self.scene(shard).height, key);
-            let _ = client.ask(shard, seat, Question::Archived(word), ROUND).await;
+            let (scope, height) = (self.access.genesis.scope(shard), self.scene(shard).height);
+            let _ = client.ask(shard, seat, Question::Archived(Archived::sign(&scope, height, key)), ROUND).await;
+            // R7: one that has rebooted waits to hear from its archives.
+            if !self.scene(shard).statuses[seat.index()].as_ref().is_some_and(Status::takes_part) {
+                let _ = client.ask(shard, seat, Question::Witnessed(Witnessed::sign(&scope, height, key)), ROUND).await;
+            }
             sleep(ARCHIVE_PACE_PER_SHARD * self.scenes.len() as u32).await;
         }
     }

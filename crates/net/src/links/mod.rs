@@ -153,6 +153,12 @@ impl Links {
         self.peers.get(&key).is_some_and(|peer| !peer.links.is_empty())
     }
 
+    /// Closes the links to a validator. Either side dials again when it has something to send.
+    pub fn hang_up(&mut self, key: PublicKey) {
+        let ids = self.peers.get(&key).map(|peer| peer.links.clone()).unwrap_or_default();
+        ids.into_iter().for_each(|id| self.close(id, LinkError::Closed));
+    }
+
     /// Queues a frame, and dials if need be. It never waits: it returns false if it dropped the frame, because the
     /// queue is full, the frame is too large, or the remote is unknown or gone. True does not promise delivery.
     pub fn send(&mut self, to: Remote, frame: &[u8]) -> bool {

@@ -55,6 +55,8 @@ impl Vitals {
         sheet.gauge("ridgeline_leading", "1 if it leads its shard", f64::from(seat == Some(leadership.leader)));
         let awaited = Seat::all().map(|seat| (seat, f64::from(self.status.waits_for.contains(&seat))));
         sheet.gauges("ridgeline_muster_waits_for", "1 for each seat that holds up its muster", "peer", awaited);
+        let help = "1 while outsiders have seen more of its shard than the shard's disks hold";
+        sheet.gauge("ridgeline_rolled_back", help, f64::from(self.status.floor.is_rolled_back));
         sheet.gauge("ridgeline_epoch", "Its epoch", leadership.epoch.0 as f64);
         sheet.gauge("ridgeline_view", "Its view, within the epoch", leadership.view.0 as f64);
         sheet.gauge("ridgeline_final_height", "Of its newest final block", final_height.0 as f64);

@@ -1,6 +1,6 @@
 //! Between a client and one validator. Only proofs are believed; all else is advice.
 
-use super::{Archived, FinalRun, PartId, SnapshotPart};
+use super::{Archived, FinalRun, FloorCheck, PartId, SnapshotPart, Witnessed};
 use crate::merkle::Proof;
 use crate::{
     Address, Anchor, BalanceProof, Directory, Epoch, Floor, Hash, Height, Introduction, Invalid, Process, PublicKey,
@@ -66,6 +66,11 @@ pub enum Request {
     AttestBalance {
         ticket: u64,
         proof: Box<BalanceProof>,
+    },
+    /// R7. Answered and refused as [`Request::Archived`] is.
+    Witnessed {
+        ticket: u64,
+        word: Witnessed,
     },
 }
 
@@ -226,6 +231,8 @@ pub struct Status {
     pub waits_for: Vec<Seat>,
     /// N3: it is still fetching older blocks that the archives lack, or their base.
     pub is_backfilling: bool,
+    /// R7.
+    pub floor: FloorCheck,
 }
 
 impl Status {

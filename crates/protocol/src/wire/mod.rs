@@ -2,11 +2,13 @@
 
 mod archived;
 mod client;
+mod floor;
 mod governance;
 mod peer;
 
 pub use archived::Archived;
 pub use client::{Leadership, Refusal, Reply, Request, Status, ValidatorState};
+pub use floor::{FloorCheck, FloorMessage, Outsider, Witnessed};
 pub use governance::Membership;
 pub use peer::{CatchUp, ConsensusMessage, Heartbeat, MusterAnswer, PeerMessage, Proposal, Relay, RollAnswer, Word};
 

@@ -52,6 +52,10 @@ pub fn requests() -> Vec<(&'static str, Request)> {
             "attest_balance",
             Request::AttestBalance { ticket: TICKET, proof: Box::new(BalanceProof::of(&reading()).unwrap()) },
         ),
+        (
+            "witnessed",
+            Request::Witnessed { ticket: TICKET, word: Witnessed::sign(&committee(0).scope, Height(5), &key(0)) },
+        ),
     ]
 }
 
@@ -75,6 +79,11 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         refuses_transfers: false,
         waits_for: vec![Seat::new(4)],
         is_backfilling: false,
+        floor: FloorCheck {
+            seen_more: vec![Outsider::Shard(PEER)],
+            is_rolled_back: true,
+            awaited: vec![Outsider::Archive(key(0).public())],
+        },
     };
     let (counts_only, directory) = (Box::new(Reading { account: None, ..reading() }), Box::new(genesis().directory));
     vec![
@@ -170,6 +179,15 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
             PeerMessage::Membership(Membership::WantBulletin { version: 3, known: [Epoch(1), Epoch(2)] }),
         ),
         ("page", PeerMessage::Membership(Membership::Page(ShardId(1), Vec::new()))),
+        ("floor_call", PeerMessage::Floor(FloorMessage::Call { shard: SHARD, nonce: [7; 16] })),
+        (
+            "floor_answer",
+            PeerMessage::Floor(FloorMessage::Answer {
+                nonce: [7; 16],
+                height: Height(5),
+                counts: counts()[PEER.slot()],
+            }),
+        ),
     ]
 }
 

@@ -107,6 +107,10 @@ impl Retention {
         (archived < tip && holdings.next_missing(base.next()) <= archived).then_some(archived)
     }
 
+    pub fn archives(&self) -> impl Iterator<Item = PublicKey> {
+        self.archives.keys().copied()
+    }
+
     pub fn words(&self) -> Vec<Archived> {
         self.archives.values().flatten().copied().collect()
     }

@@ -9,8 +9,8 @@ use chain::{Chain, Executed, Finalized};
 use consensus::Blocks;
 use protocol::wire::{Archived, FinalRun, MAX_RUN_BLOCKS, MAX_RUN_BYTES};
 use protocol::{
-    AlreadyChecked, Block, BlockId, Certificate, Committee, Epoch, Genesis, Hash, Height, MAX_BLOCK_BYTES, Seat, Time,
-    Verified, Verifier, WINDOW, Warrant, codec,
+    AlreadyChecked, Block, BlockId, Certificate, Committee, Epoch, Genesis, Hash, Height, MAX_BLOCK_BYTES, Seat,
+    StreamCounts, Time, Verified, Verifier, WINDOW, Warrant, codec,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -304,6 +304,11 @@ impl Blocks for BlockTree {
             return self.chain.final_hash(height);
         }
         self.branch(of).find(|block| block.header.height == height).map(|block| block.header.hash())
+    }
+
+    fn counts_after(&self, block: BlockId) -> (Height, Vec<StreamCounts>) {
+        let held = self.chain.get(&block.hash).unwrap_or(self.chain.tip());
+        (held.id().height, held.all_counts())
     }
 
     fn tip_time(&self) -> Time {

@@ -1,5 +1,6 @@
 //! The parts put together. `handle` routes each input to its part; `poll` lets each do what has become possible.
 
+mod floors;
 mod membership;
 mod messages;
 mod requests;
@@ -30,6 +31,7 @@ use crate::storage::pieces::Unwritten;
 use crate::{Core, Event, Input, Output, Setup};
 use chain::{Chain, Executed, MAX_OPTIONAL_REJOINS};
 use consensus::{Blocks, Note, Outgoing, Replica};
+use floors::FloorCalls;
 use protocol::wire::{Leadership, PeerMessage, Status, ValidatorState};
 use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, Strength, Verifier};
 use std::collections::BTreeSet;
@@ -69,6 +71,8 @@ pub struct Validator {
     reporter: Reporter,
     bulletins: Bulletins,
     lookout: Lookout,
+    /// R7: None unless it is in doubt, and has turned to the other shards.
+    floor_calls: Option<FloorCalls>,
     /// The leadership that the other parts were last told of.
     leadership: Option<Leadership>,
     /// Until when a follower may be waiting to learn that something it forwarded is final.
@@ -132,6 +136,7 @@ impl Core for Validator {
             self.server.advance(&self.blocks, now.moment, &mut self.out);
             return self.out.take();
         }
+        self.call_for_floors(now.moment);
         self.release_synced(now);
         loop {
             self.agree(now);
@@ -165,6 +170,7 @@ impl Core for Validator {
             self.server.deadline(),
             self.durability.deadline(),
             self.rejoin_due,
+            self.floor_deadline(),
             self.oversight_deadline(),
         ];
         deadlines.into_iter().fold(Moment::NEVER, Moment::min)
@@ -209,6 +215,7 @@ impl Validator {
             reporter: Reporter::new(millis(config.report_interval_ms), entropy[1], now.moment),
             bulletins: Bulletins::default(),
             lookout: Lookout::new(now.moment),
+            floor_calls: None,
             durability: Durability::new(config.snapshot_every_bytes, logged_bytes, entropy[0]),
             retention,
             clients: ClientService::new(config.payer_rate),
@@ -544,6 +551,7 @@ impl Validator {
             backlog: chain.backlog(),
             waits_for: self.replica.waits_for(),
             is_backfilling: self.is_backfilling(),
+            floor: self.replica.floor_check(&self.blocks),
             refuses_transfers: chain.governance().is_none()
                 && (self.clients.disk_low
                     || chain.closed_expiries().contains(chain.tip().time() + protocol::DEFAULT_LIFETIME)),

@@ -29,6 +29,7 @@ impl Validator {
             Request::AttestBalance { ticket, proof } => {
                 (ticket, self.on_attest_balance(client, ticket, &proof, now.moment))
             }
+            Request::Witnessed { ticket, word } => (ticket, self.on_witnessed(client, ticket, &word, now.moment)),
             Request::Status { ticket } => {
                 return self.out.reply(client, Reply::Status { ticket, status: self.status() });
             }

@@ -6,6 +6,7 @@ mod commands;
 mod deadlines;
 mod durability;
 mod equivocation;
+mod floors;
 mod forks;
 mod locks;
 mod money;
@@ -49,6 +50,9 @@ pub enum Seen<'a> {
     DiskHarmed(&'a Who),
     /// And in a way that may go unnoticed (R4).
     DiskRolledBack(&'a Who),
+    /// R7: more of its disks are put back than R4 allows.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only stories go beyond the budget"))]
+    ShardRestored(ShardId),
     /// One attempt at the errand of this number begins, or ends.
     Asked(u64, &'a Errand),
     Answered(u64, &'a Errand, &'a Done),
@@ -112,6 +116,7 @@ impl Checks {
             ("slander", Box::<slander::Slander>::default()),
             ("durability", Box::<durability::Durability>::default()),
             ("restarts", Box::<restarts::Restarts>::default()),
+            ("floors", Box::<floors::Floors>::default()),
             ("equivocation", Box::<equivocation::Equivocation>::default()),
             ("own_log", Box::<own_log::OwnLog>::default()),
             ("locks", Box::<locks::Locks>::default()),

@@ -4,6 +4,7 @@ mod crashes;
 mod governance;
 mod planted;
 mod rescues;
+mod rollbacks;
 mod rushes;
 mod story;
 

@@ -1,0 +1,343 @@
+//! R7: a shard whose disks were put back signs nothing, once anybody outside it has seen more. One whose disks are the
+//! newest always goes on.
+
+use crate::gate::{MERCHANTS, RIDERS, address};
+use crate::network::{A, B, Disk, GATE, GOV, Network, Setting, millis, secs};
+use protocol::wire::{ConsensusMessage, FloorMessage, Outsider, PeerMessage, Request, ValidatorState, Witnessed};
+use protocol::{Action, Height, PublicKey, SecretKey, ShardId, StreamCounts};
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+use validator::Input;
+
+/// Of whole folders.
+type Copies = Vec<(PublicKey, Disk, validator::Acquaintances)>;
+
+fn start(shards: usize) -> Network {
+    let mut network = Network::start(Setting::paused(shards, 4));
+    (network.is_quiet, network.gate.reads_after_paying) = (true, false);
+    network.wait(secs(3));
+    network
+}
+
+fn keys(network: &Network, shard: ShardId) -> [PublicKey; 7] {
+    network.genesis.directory.committee(shard).unwrap().keys()
+}
+
+fn seated(network: &Network) -> Vec<PublicKey> {
+    network.genesis.directory.shards().flat_map(|shard| keys(network, shard)).collect()
+}
+
+fn copy(network: &Network, keys: &[PublicKey]) -> Copies {
+    keys.iter()
+        .map(|key| (*key, network.machines[key].disk.clone(), network.machines[key].acquaintances.clone()))
+        .collect()
+}
+
+fn reboot(network: &mut Network, keys: &[PublicKey]) {
+    network.crash(keys.to_vec(), true);
+    network.boot(keys.to_vec());
+}
+
+/// With a reboot. Returns what they had.
+fn put_back(network: &mut Network, copies: Copies) -> Copies {
+    let keys = Vec::from_iter(copies.iter().map(|copy| copy.0));
+    let newest = copy(network, &keys);
+    network.crash(keys.clone(), true);
+    for (key, disk, acquaintances) in copies {
+        (network.machine(key).disk, network.machine(key).acquaintances) = (disk, acquaintances);
+    }
+    network.boot(keys);
+    newest
+}
+
+/// Returns the moment that the credit is final.
+fn pay(network: &mut Network, from: ShardId, to: ShardId) {
+    let of = |mut accounts: Range<u64>, shard| {
+        accounts.find(|&it| network.genesis.directory.shard_of(&address(it)) == shard).unwrap()
+    };
+    let (rider, merchant) = (of(RIDERS, from), of(MERCHANTS, to));
+    let balance = move |network: &Network| network.foremost(to).chain().balance(&address(merchant));
+    let (before, fare) = (balance(network), network.tap(rider, merchant));
+    network.until("the credit has landed", |it| balance(it) > before && it.gate.fares[fare].answer.is_some());
+}
+
+fn is_rolled_back(network: &Network, key: PublicKey) -> bool {
+    network.validator(key).is_some_and(|it| it.status().floor.is_rolled_back)
+}
+
+/// Also for long after the silent have had their time.
+#[track_caller]
+fn assert_rolled_back(network: &mut Network, shard: ShardId, by: Outsider) {
+    let keys = keys(network, shard);
+    let end = network.now().moment + secs(25);
+    network.until("the time is up", |network| {
+        assert!(!keys.iter().any(|&key| network.is_active(key)), "it has gone on");
+        network.now().moment >= end
+    });
+    for key in keys {
+        let floor = network.validator(key).unwrap().status().floor;
+        assert!(floor.is_rolled_back && floor.seen_more.contains(&by), "{floor:?}");
+    }
+}
+
+/// Returns how long it took.
+#[track_caller]
+fn assert_goes_on(network: &mut Network, keys: &[PublicKey]) -> Duration {
+    network.until("all take part", |network| {
+        assert!(!keys.iter().any(|&key| is_rolled_back(network, key)), "the newest disks pass for old ones");
+        keys.iter().all(|&key| network.is_active(key))
+    })
+}
+
+fn archive() -> SecretKey {
+    SecretKey::derived("archive", 0)
+}
+
+fn list_archive(network: &mut Network) {
+    network.carry_out(Action::AddArchive { key: archive().public() });
+    network.wait(secs(3));
+}
+
+fn tell(network: &mut Network, word: Witnessed) {
+    for key in keys(network, A) {
+        network.give(key, Input::Request(GATE, Request::Witnessed { ticket: u64::MAX, word }), millis(1));
+    }
+}
+
+fn witnessed(network: &Network, height: Height) -> Witnessed {
+    Witnessed::sign(&network.genesis.scope(A), height, &archive())
+}
+
+fn height(network: &Network) -> Height {
+    network.foremost(A).chain().tip().id().height
+}
+
+#[test]
+fn seven_old_disks_sign_nothing_and_the_newest_go_on_unaided() {
+    for (governance_is_down, pause) in [(false, secs(5)), (true, secs(5)), (false, secs(0))] {
+        let mut network = start(2);
+        let (ours, governance) = (keys(&network, A), keys(&network, GOV));
+        let old = copy(&network, &ours);
+        pay(&mut network, A, B);
+        network.wait(pause);
+        network.kill(governance.into_iter().filter(|_| governance_is_down));
+        let newest = put_back(&mut network, old);
+        assert_rolled_back(&mut network, A, Outsider::Shard(B));
+
+        put_back(&mut network, newest);
+        assert_goes_on(&mut network, &ours);
+        network.boot(governance);
+        network.open_gates();
+        network.audit();
+    }
+}
+
+#[test]
+fn nor_do_five_beside_two_that_missed_the_fare() {
+    let mut network = start(2);
+    let ours = keys(&network, A);
+    network.crash(ours[5..].to_vec(), true);
+    network.wait(secs(1));
+    let old = copy(&network, &ours[..5]);
+    pay(&mut network, A, B);
+    put_back(&mut network, old);
+    network.boot(ours);
+    assert_rolled_back(&mut network, A, Outsider::Shard(B));
+}
+
+#[test]
+fn nor_does_a_shard_that_has_only_taken_credits() {
+    let mut network = start(2);
+    let old = copy(&network, &keys(&network, A));
+    pay(&mut network, B, A);
+    network.until("it is acknowledged", |it| it.foremost(B).chain().acknowledged(A).entries > 0);
+    assert_eq!(network.foremost(B).chain().acknowledged(A).sent_by, Height(0));
+    put_back(&mut network, old);
+    assert_rolled_back(&mut network, A, Outsider::Shard(B));
+}
+
+#[test]
+fn nor_does_governance() {
+    let mut network = start(1);
+    let old = copy(&network, &keys(&network, GOV));
+    list_archive(&mut network);
+    put_back(&mut network, old);
+    assert_rolled_back(&mut network, GOV, Outsider::Shard(A));
+}
+
+#[test]
+fn an_archive_alone_is_witness_enough_also_if_the_whole_network_is_put_back() {
+    for is_whole in [false, true] {
+        let mut network = start(1);
+        list_archive(&mut network);
+        let old = copy(&network, &if is_whole { seated(&network) } else { keys(&network, A).to_vec() });
+        pay(&mut network, A, A);
+        let word = witnessed(&network, height(&network));
+        let newest = put_back(&mut network, old);
+        network.wait(secs(8));
+        tell(&mut network, word);
+        assert_rolled_back(&mut network, A, Outsider::Archive(archive().public()));
+
+        put_back(&mut network, newest);
+        tell(&mut network, word);
+        let ours = keys(&network, A);
+        assert!(assert_goes_on(&mut network, &ours) < secs(3));
+    }
+}
+
+#[test]
+fn no_word_but_a_listed_archives_own_stops_a_shard() {
+    let mut network = start(1);
+    list_archive(&mut network);
+    let (ours, scope, far) = (keys(&network, A), network.genesis.scope(A), Height(u64::MAX));
+    reboot(&mut network, &ours);
+    let stranger = Witnessed::sign(&scope, far, &SecretKey::derived("archive", 1));
+    let signature = protocol::wire::Archived::sign(&scope, far, &archive()).signature;
+    let of_another_shard = Witnessed::sign(&network.genesis.scope(B), far, &archive());
+    let forged = Witnessed { archive: archive().public(), ..stranger };
+    for word in [stranger, forged, Witnessed { signature, ..forged }, of_another_shard] {
+        tell(&mut network, word);
+    }
+    assert!(assert_goes_on(&mut network, &ours) > secs(9), "one of them has passed for the archive's answer");
+}
+
+#[test]
+fn a_rescue_charters_no_shard_that_is_rolled_back_until_the_newest_disks_are_there() {
+    let mut network = start(2);
+    let ours = keys(&network, A);
+    let old = copy(&network, &ours);
+    pay(&mut network, A, B);
+    let mut newest = put_back(&mut network, old);
+    network.kill(ours[3..].to_vec());
+    network.until("it is marked", |network| network.state().directory().is_stalled(A));
+    let decision = network.order(Action::Rescue { shard: A, survivors: ours[..3].to_vec() });
+    network.wait(secs(20));
+    reboot(&mut network, &ours[..3]);
+    network.wait(secs(20));
+    assert_eq!(network.state().rescues()[0].awaited().count(), 3, "a survivor has testified");
+    for &key in &ours[..3] {
+        assert_eq!(network.validator(key).unwrap().status().standing, ValidatorState::Halted);
+        assert!(is_rolled_back(&network, key));
+    }
+
+    newest.truncate(3);
+    put_back(&mut network, newest);
+    network.see_through(decision);
+    network.audit();
+}
+
+#[test]
+fn a_shard_that_is_cut_off_waits_until_it_is_connected() {
+    let mut network = start(2);
+    let ours = keys(&network, A);
+    let old = copy(&network, &ours);
+    pay(&mut network, A, B);
+    network.meddle(move |from, to, _| ours.contains(&from) == ours.contains(&to));
+    put_back(&mut network, old);
+    network.wait(secs(60));
+    for key in ours {
+        let status = network.validator(key).unwrap().status();
+        assert_eq!((status.standing, status.floor.awaited.len()), (ValidatorState::InDoubt, 2));
+    }
+    network.meddle(|_, _, _| true);
+    assert_rolled_back(&mut network, A, Outsider::Shard(B));
+}
+
+/// The instants differ, so that final blocks are caught in tails and slices in blocks that are not final.
+#[test]
+fn a_network_comes_back_whole_from_power_cuts_under_load() {
+    for (shards, has_archive) in [(1, false), (2, false), (1, true), (2, true), (5, false)] {
+        let mut network = start(shards);
+        if has_archive {
+            list_archive(&mut network);
+        }
+        network.open_gates();
+        let all = seated(&network);
+        for step in 0..if has_archive { 1 } else { 6 } {
+            network.wait(millis(700 + 3 * step));
+            reboot(&mut network, &all);
+            let took = assert_goes_on(&mut network, &all);
+            assert!(took < secs(if has_archive { 12 } else { 2 }), "{shards} shards took {took:?}");
+        }
+        network.audit();
+    }
+}
+
+/// In every other shard, two give this floor.
+fn lie(network: &mut Network, floor: u64) {
+    let liars = [GOV, B].map(|shard| keys(network, shard)[..2].to_vec()).concat();
+    network.meddle(move |from, _, message| {
+        if let PeerMessage::Floor(FloorMessage::Answer { height, counts, .. }) = message
+            && liars.contains(&from)
+        {
+            (*height, *counts) = (Height(floor), StreamCounts { sent: floor, received: floor });
+        }
+        true
+    });
+}
+
+#[test]
+fn two_liars_in_every_other_shard_neither_stop_a_muster_nor_hide_a_rollback() {
+    let mut network = start(2);
+    let ours = keys(&network, A);
+    lie(&mut network, u64::MAX);
+    reboot(&mut network, &ours);
+    assert!(assert_goes_on(&mut network, &ours) < secs(2));
+
+    network.wait(secs(5));
+    let old = copy(&network, &ours);
+    pay(&mut network, A, B);
+    lie(&mut network, 0);
+    put_back(&mut network, old);
+    assert_rolled_back(&mut network, A, Outsider::Shard(B));
+}
+
+/// All seven have voted for a rejoin when the disks are copied, and nobody knows yet.
+#[test]
+fn a_muster_whose_adopted_block_ends_the_epoch_is_held_to_the_floors_too() {
+    for is_put_back in [false, true] {
+        let mut network = start(2);
+        let ours = keys(&network, A);
+        let ends = Rc::new(Cell::new(false));
+        let its_end = ends.clone();
+        network.meddle(move |_, to, message| match message {
+            PeerMessage::Consensus(ConsensusMessage::Proposal(it)) if ours.contains(&to) => {
+                its_end.set(its_end.get() || it.block.header.successor.is_some());
+                true
+            }
+            PeerMessage::Consensus(ConsensusMessage::SignedStatement(_)) => !(its_end.get() && ours.contains(&to)),
+            _ => true,
+        });
+        let follower = ours.into_iter().find(|&key| key != network.leader(A)).unwrap();
+        reboot(&mut network, &[follower]);
+        network.until("its rejoin is proposed", |_| ends.get());
+        network.wait(millis(5));
+        let old = copy(&network, &ours);
+        network.meddle(|_, _, _| true);
+        if is_put_back {
+            pay(&mut network, A, B);
+            put_back(&mut network, old);
+            assert_rolled_back(&mut network, A, Outsider::Shard(B));
+        } else {
+            put_back(&mut network, old);
+            assert_goes_on(&mut network, &ours);
+        }
+    }
+}
+
+#[test]
+fn one_reboot_in_a_shard_that_works_troubles_no_outsider() {
+    let mut network = start(2);
+    network.meddle(|_, _, message| {
+        assert!(!matches!(message, PeerMessage::Floor(_)));
+        true
+    });
+    network.open_gates();
+    for key in keys(&network, A) {
+        reboot(&mut network, &[key]);
+        assert_goes_on(&mut network, &[key]);
+        network.wait(secs(1));
+    }
+}

@@ -1,0 +1,40 @@
+# Stopping a shard whose disks were all put back (R7)
+
+## The problem
+
+An independent review restored a shard's volumes from one instant, five or seven of them, and rebooted its machines. A wallet of 10,000
+paid 10,000 twice, and `status` said `well`. The muster (R6) cleared the shard, since all seven agreed on the old state.
+
+We had listed this as [impossible to fix](agreement-1-old-disks.md). That argument compares two runs in which the seven hear the same, and it
+is right about the seven. It overlooked that another shard had applied the credit, and an archive had written the block.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Every vote waits for an outsider | loses nothing, but puts a second shard on every fare's path |
+| Halt on a slice that acknowledges more than was sent | a validator that is merely behind sees the same. And once the new branch has sent as many entries, the stream goes on in silence |
+| Ask outsiders before a muster ends | chosen. A fare pays nothing, and nothing stored changes |
+
+## What the rule had to get right
+
+- **The height is not enough.** A receiver notes the sender's height only when its cursor moves. A shard that has only taken credits has height 0
+  there, and would lose them for good. Hence the two counts.
+- **The adopted chain, and not the tip.** After a power cut a final block may be only in tails, so a sound shard's tip misses true floors.
+- **Five that agree, and not five that answer.** The first draft let a shard count once five had answered, unless three had seen more. Two liars and two
+  that lag then outvote the three who hold the credit. Five that *agree* always include one of those three.
+- **Fresh answers before the verdict.** Five peers may go on after answering a muster, and outsiders then see more than those answers hold. The
+  muster just waits. It says `ROLLED BACK` only if answers to a nonce drawn after the floor still miss it. The fence is kept, so this costs no view.
+- **The bookmark.** It tells an old disk by its count of writes. An old disk in doubt writes a few batches at each start, and could overtake the
+  newest one, which would then pass for a copy. Writes in doubt no longer count.
+- **A word of its own for archives.** Their existing word lets validators drop blocks, and is held back on purpose. The new one is sent beside the followers,
+  which wait for governance and so are stuck when the whole network is down.
+- **A retired shard gets no floor.** All that was sent to it counts as acknowledged, whether or not it arrived.
+
+## What was left out
+
+- An archive's word has no nonce. Whoever holds an access key can replay an old one, and so cut short the 10 s for which that archive is awaited. That matters
+  only beside five old disks.
+- A survivor in doubt holds the floors against its own blocks, since survivors call no muster. One with an intact disk that missed the last block, beside peers
+  who lost its final certificate in the same power cut, waits for `trust-disk`.
+- A fare within one shard leaves no trace in another. Only an archive witnesses it, until the next slice.
