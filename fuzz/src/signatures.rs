@@ -7,7 +7,7 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use protocol::{Check, Hash, Portable, PublicKey, Signature, Verifier, Zip215};
 use sha2::{Digest, Sha512};
 
-const MAX_BATCH: usize = 18;
+const MAX_BATCH: usize = 34;
 
 /// A point with any small-order part, its logarithm without that part, and now and then an encoding that is not canonical.
 fn point(dice: &mut Dice) -> (Scalar, [u8; 32]) {
@@ -52,7 +52,7 @@ pub fn agree(input: &[u8]) {
     let singly: Vec<_> = checks.chunks(1).map(|one| Portable.all_valid(one)).collect();
     let good: Vec<_> = checks.iter().zip(&singly).filter(|(_, valid)| **valid).map(|(check, _)| *check).collect();
     assert_eq!(Zip215.each_valid(&checks), singly, "{checks:?}");
-    for verifier in [&Zip215 as &dyn Verifier, &Portable] {
+    for verifier in protocol::fixtures::verifiers() {
         assert!(verifier.all_valid(&good) && verifier.all_valid(&checks) == (good == checks), "{checks:?}");
     }
 }

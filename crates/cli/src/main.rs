@@ -45,7 +45,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// N4: builds of one link version can share a network. The format is the version of the rules.
 static VERSION: LazyLock<String> = LazyLock::new(|| {
     use protocol::version::{LINK_VERSION, RULES_VERSION};
-    format!("{} (format {RULES_VERSION}) link {LINK_VERSION} build {}", env!("CARGO_PKG_VERSION"), monitor::build_id())
+    let (release, verifier, build) = (env!("CARGO_PKG_VERSION"), protocol::Zip215::name(), monitor::build_id());
+    format!("{release} (format {RULES_VERSION}) link {LINK_VERSION} verifier {verifier} build {build}")
 });
 
 const AFTER_HELP: &str = "\
@@ -122,6 +123,10 @@ fn seconds(text: &str) -> Result<Duration, String> {
 }
 
 fn main() -> ExitCode {
+    if let Err(why) = ::node::choose_verifier() {
+        Terminal::new(std::env::args_os().any(|arg| arg == "--json")).error(&why);
+        return Code::Usage.into();
+    }
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) if error.use_stderr() && std::env::args_os().any(|arg| arg == "--json") => {

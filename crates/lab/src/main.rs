@@ -66,6 +66,7 @@ fn main() -> ExitCode {
 }
 
 fn carry_out(command: Command) -> Result<ExitCode> {
+    node::choose_verifier().map_err(anyhow::Error::msg)?;
     match command {
         Command::Run(options) => {
             let teardown = Arc::new(Teardown::default());

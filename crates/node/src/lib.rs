@@ -43,4 +43,5 @@ pub use recovery::{Recovered, format, recover};
 pub use shell::Waker;
 pub use store::Config as StoreConfig;
 pub use validator::Config as ValidatorConfig;
+pub use verifier::choose_verifier;
 pub use vouching::{Word, vouch};

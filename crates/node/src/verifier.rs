@@ -1,14 +1,27 @@
-//! N2: more threads when given cores. A large batch of signatures is cut into a chunk for each.
+//! Which verifier a process uses, and N2: more threads when given cores. A large batch of signatures is cut into a chunk for each.
 
 use protocol::{Check, Verifier, Zip215};
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use std::io;
 use std::sync::Arc;
+use std::{env, io};
 
 /// A smaller chunk is not worth waking a thread for, and loses most of what batching gains.
 const MIN_CHUNK: usize = 16;
 
+/// Its own committee's, and a few more. Tables for all of a network's keys would take 20 MB in every validator.
+const KEYS_WITH_TABLES: usize = 16;
+
+const VARIABLE: &str = "RIDGELINE_VERIFIER";
+
+/// Obeys `RIDGELINE_VERIFIER`, which is for measuring what another processor would do. Call it before anything else.
+pub fn choose_verifier() -> Result<(), String> {
+    let Some(name) = env::var_os(VARIABLE).filter(|name| !name.is_empty()) else { return Ok(()) };
+    let name = name.to_string_lossy();
+    Zip215::choose(&name).map_err(|known| format!("{VARIABLE} is `{name}`: unset it, or give {}", known.join(" or ")))
+}
+
 pub(crate) fn with_threads(threads: usize) -> io::Result<Arc<dyn Verifier>> {
+    Zip215::keep_tables_for(KEYS_WITH_TABLES);
     if threads == 0 {
         return Ok(Arc::new(Zip215));
     }

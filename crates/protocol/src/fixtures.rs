@@ -176,3 +176,27 @@ pub fn expected_failure(bug: &str, symptom: &str, test: impl FnOnce()) {
     let message = message.unwrap_or_default();
     assert!(message.contains(symptom), "the test of {bug} should fail with `{symptom}`, and failed with: {message}");
 }
+
+/// M6: every way in which this processor can check signatures. A fleet may have them all, and they must agree.
+pub fn verifiers() -> Vec<Box<dyn Verifier>> {
+    let bare = lanes::Kind::available().flat_map(|kind| [false, true].map(|by_tables| BareLanes { kind, by_tables }));
+    [Box::new(Zip215) as _, Box::new(Portable) as _].into_iter().chain(bare.map(|it| Box::new(it) as _)).collect()
+}
+
+/// With no second opinion on a refusal, and for batches of any size.
+struct BareLanes {
+    kind: lanes::Kind,
+    by_tables: bool,
+}
+
+impl Verifier for BareLanes {
+    fn all_valid(&self, checks: &[Check]) -> bool {
+        let Some(equations) = verifier::equations(checks) else { return false };
+        let mut lanes = self.kind.verifier().expect("it is available");
+        if self.by_tables {
+            !lanes.each_holds_for_regulars(&equations, 1, usize::MAX).expect("it learns at once").contains(&false)
+        } else {
+            lanes.all_hold(&equations)
+        }
+    }
+}

@@ -28,7 +28,7 @@ fn from_the_future(bytes: &mut Vec<u8>) {
 #[test]
 fn a_genesis_opening_log_snapshot_or_backup_of_another_version_is_refused_and_left_alone() {
     let rig = Rig::stopped(1, |_| ());
-    rig.shell.says("--version", 0, "(format 4) link 5 build ");
+    rig.shell.says("--version", 0, &format!("(format 4) link 5 verifier {} build ", protocol::Zip215::name()));
     let node = format!("node {FOLDER}");
     refused_with(&rig, "network/genesis.json", from_the_future, &[&node, "status", "gateway", "archive"]);
 
@@ -71,4 +71,15 @@ fn an_archive_of_another_format_is_refused() {
     for command in ["archive", "history m0"] {
         rig.shell.says(command, 1, "it has format 99, and this build reads format");
     }
+}
+
+#[test]
+fn another_verifier_can_be_asked_for_and_an_unknown_one_is_refused() {
+    let ask = |name| {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_ridgeline"));
+        let said = command.env("RIDGELINE_VERIFIER", name).arg("--version").output().unwrap();
+        (said.status.success(), String::from_utf8([said.stdout, said.stderr].concat()).unwrap())
+    };
+    assert!(matches!(ask("portable"), (true, said) if said.contains(" verifier portable ")));
+    assert!(matches!(ask("neon"), (false, said) if said.contains("RIDGELINE_VERIFIER is `neon`")));
 }

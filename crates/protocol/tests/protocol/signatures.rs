@@ -1,14 +1,11 @@
 //! M6: our ZIP-215 gives the verdict of `ed25519-zebra` on every input, singly and in batches.
 
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT as BASE, EIGHT_TORSION};
-use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::scalar::Scalar;
 use proptest::prelude::*;
 use ridgeline_protocol::*;
 use sha2::{Digest, Sha512};
-
-/// They differ only on a processor with AVX-512 IFMA. A fleet may have both kinds, and they must agree.
-const VERIFIERS: [&dyn Verifier; 2] = [&Zip215, &Portable];
 
 fn zebra(check: &Check) -> bool {
     let signature = ed25519_zebra::Signature::from_bytes(&check.signature.0);
@@ -35,7 +32,7 @@ fn with_s(check: Check, change: impl FnOnce([u8; 32]) -> [u8; 32]) -> Check {
 #[track_caller]
 fn verdict(check: Check) -> bool {
     let expected = zebra(&check);
-    for verifier in VERIFIERS {
+    for verifier in fixtures::verifiers() {
         assert_eq!(verifier.all_valid(&[check]), expected, "singly: {check:?}");
         assert_eq!(verifier.all_valid(&[honest(1), check, honest(2)]), expected, "in a batch: {check:?}");
     }
@@ -77,7 +74,7 @@ fn all_196_small_order_cases_of_zip_215_are_valid() {
     let case = |key, r| Check { key: PublicKey(key), digest: Hash([7; 32]), signature: signature(r, [0; 32]) };
     let cases: Vec<_> = encodings.iter().flat_map(|&key| encodings.iter().map(move |&r| case(key, r))).collect();
     assert!(cases.iter().all(|&case| verdict(case)));
-    assert!(VERIFIERS.iter().all(|verifier| verifier.all_valid(&cases)));
+    assert!(fixtures::verifiers().iter().all(|verifier| verifier.all_valid(&cases)));
 }
 
 #[test]
@@ -122,7 +119,8 @@ fn s_plus_the_group_order_is_refused() {
 fn errors_that_would_cancel_in_a_plain_sum_do_not() {
     let shifted = |check, by: Scalar| with_s(check, |s| (Scalar::from_bytes_mod_order(s) + by).to_bytes());
     for other in [0, 1] {
-        assert!(!Portable.all_valid(&[shifted(honest(0), Scalar::ONE), shifted(honest(other), -Scalar::ONE)]));
+        let pair = [shifted(honest(0), Scalar::ONE), shifted(honest(other), -Scalar::ONE)];
+        assert!(fixtures::verifiers().iter().all(|verifier| !verifier.all_valid(&pair)));
     }
 }
 
@@ -134,6 +132,61 @@ fn one_forgery_is_found_anywhere_in_a_very_large_batch() {
         checks[place].digest = Hash::ZERO;
         assert!(!Zip215.all_valid(&checks), "at {place}");
         checks[place] = honest(0);
+    }
+}
+
+/// Honest, or with small-order parts, or one of ZIP-215's odd cases.
+fn valid(rng: &mut fastrand::Rng, odd: &[[u8; 32]]) -> Check {
+    let digest = Hash(std::array::from_fn(|_| rng.u8(..)));
+    let [(secret, key), (nonce, r)] = [(); 2].map(|()| {
+        let log = Scalar::from_bytes_mod_order(std::array::from_fn(|_| rng.u8(..)));
+        match rng.u8(..8) {
+            0 => (Scalar::ZERO, odd[rng.usize(..odd.len())]),
+            1 => (log, (EdwardsPoint::mul_base(&log) + EIGHT_TORSION[rng.usize(..8)]).compress().0),
+            _ => (log, EdwardsPoint::mul_base(&log).compress().0),
+        }
+    });
+    let k = Scalar::from_bytes_mod_order_wide(&Sha512::digest([r, key, digest.0].concat()).into());
+    Check { key: PublicKey(key), digest, signature: signature(r, (nonce + k * secret).to_bytes()) }
+}
+
+#[test]
+fn batches_of_every_size_get_zebras_verdict_with_any_one_check_spoilt() {
+    let (rng, odd) = (&mut fastrand::Rng::with_seed(215), small_order_encodings());
+    let mut refused = 0;
+    for size in (1..=140).chain((1..=30).cycle().take(600)) {
+        let mut batch = Vec::from_iter((0..size).map(|_| valid(rng, &odd)));
+        assert!(fixtures::verifiers().iter().all(|verifier| verifier.all_valid(&batch)), "{batch:?}");
+        let (at, byte, bit) = (rng.usize(..size), rng.usize(..32), 1 << rng.u8(..8));
+        let check = &mut batch[at];
+        match rng.u8(..8) {
+            0 => check.key.0[byte] ^= bit,
+            1 => check.key.0[31] ^= 0x80,
+            2 => check.signature.0[byte] ^= bit,
+            3 => check.signature.0[31] ^= 0x80,
+            4 => check.signature.0[..32].copy_from_slice(&odd[rng.usize(..odd.len())]),
+            5 => check.signature.0[32 + byte] ^= bit,
+            _ => check.digest.0[byte] ^= bit,
+        }
+        let holds = zebra(check);
+        assert!(fixtures::verifiers().iter().all(|it| it.all_valid(&batch) == holds), "{at} of {batch:?}");
+        assert_eq!(Zip215.each_valid(&batch), Vec::from_iter((0..size).map(|place| holds || place != at)));
+        refused += usize::from(!holds);
+    }
+    assert!(refused > 600, "{refused}");
+}
+
+#[test]
+fn keys_that_sign_often_get_the_same_verdicts_once_they_have_tables() {
+    let mut rng = fastrand::Rng::with_seed(7);
+    for round in 0..400_u64 {
+        let digest = Hash::of(Domain::Derived, &round);
+        let sign = |key: SecretKey| Check { key: key.public(), digest, signature: key.sign(&digest) };
+        let mut checks = Vec::from_iter((0..rng.u64(1..=7)).map(fixtures::wallet).map(sign));
+        let forged = rng.usize(..2 * checks.len());
+        checks.get_mut(forged).into_iter().for_each(|check| check.signature = honest(0).signature);
+        assert_eq!(Zip215.all_valid(&checks), forged >= checks.len());
+        assert_eq!(Zip215.each_valid(&checks), Vec::from_iter((0..checks.len()).map(|place| place != forged)));
     }
 }
 
@@ -168,7 +221,7 @@ proptest! {
     fn a_batch_names_exactly_its_forgeries(good in prop::collection::vec(prop::bool::weighted(0.8), 0..12)) {
         let check = |(number, &good): (u64, &bool)| if good { honest(number) } else { Check { digest: Hash::ZERO, ..honest(number) } };
         let checks: Vec<_> = (0..).zip(&good).map(check).collect();
-        for verifier in VERIFIERS {
+        for verifier in fixtures::verifiers() {
             prop_assert_eq!(verifier.all_valid(&checks), !good.contains(&false));
             prop_assert_eq!(&verifier.each_valid(&checks), &good);
         }
