@@ -38,3 +38,16 @@ is right about the seven. It overlooked that another shard had applied the credi
 - A survivor in doubt holds the floors against its own blocks, since survivors call no muster. One with an intact disk that missed the last block, beside peers
   who lost its final certificate in the same power cut, waits for `trust-disk`.
 - A fare within one shard leaves no trace in another. Only an archive witnesses it, until the next slice.
+
+## Measured
+
+One power cut of 48 shards and governance: 343 processes on one machine of 32 cores, of which other programs kept 26 busy. It was a development build, with
+5,000 wallets, 200 fares a second, and a listed archive that was off.
+
+| | |
+|---|---|
+| Validators that said `ROLLED BACK` | none, and all five promises held |
+| From a restart to its first vote | median 23.7 s, longest 28.7 s. The missing archive accounts for 10 s |
+| Open files of a validator, on average | 44 before the load, 520 at the highest sample, 238 about half a minute later |
+
+Every validator dials every other, and those handshakes saturated the machine. Calling five of a shard first would save two sevenths of them. That was not tried.
