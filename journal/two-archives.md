@@ -51,7 +51,18 @@ and never signed. Only the test against a real server showed it.
 
 - Two databases on one disk or server count as two. That is so for the two that `up` runs.
 - One key that is run on two databases is not noticed.
-- While some block is known to nobody, as on a network that dropped history before it had archives, a validator that restarts is ready only once all six peers
-  have said that they lack it too.
+
+## The review
+
+An independent review found that readiness borrowed the standby's rule, which waits for every peer. On a network that has lost blocks, one dead seat
+then made **all** the others not ready, restarted or not, from the end of their next pass. Readiness now needs only a pass with at most two silent peers: what
+those alone may hold is on no disk that an operator is told to go on to. A standby still waits for all, since it takes a silent seat's place.
+The test is `blocks_that_are_lost_do_not_keep_a_validator_from_being_ready_while_two_seats_are_silent`.
+
+It kept the claim and the waiver as they are. Anyone can derive the waiver's secret, but no validator waits for that key, so its word counts for nothing.
+
+It also checked the two expected failures that became tests. `archive-with-empty-disk` has the same assertion, load and times, on a real network.
+`a_lone_archive_that_loses_its_database_can_fetch_its_history_again` asked for the first block only, and now asks for every payment. Both are as strict.
+They pass because nothing is dropped; the loss of a database after blocks have gone is `an_archive_that_loses_its_database_is_restored_from_the_other`.
 
 **Tests.** `two_archives.rs` and `up.rs` among the tests on processes, and `a_validator_that_votes_again_is_ready_only_once_it_has_backfilled`.

@@ -42,6 +42,8 @@ pub struct Backfill {
     is_in_vain: bool,
     /// The tops of the holes that the last such pass left.
     lost: BTreeSet<Height>,
+    /// The same for the last pass in which at most two peers were silent.
+    tried: BTreeSet<Height>,
     /// How many have ended.
     pub passes: u64,
 }
@@ -96,6 +98,11 @@ impl Backfill {
         holdings.hole_tops(needed).all(|top| self.lost.contains(&top))
     }
 
+    /// Whether it has all of those blocks that it can get without waiting for a peer that may have failed.
+    pub fn has_tried(&self, needed: &RangeInclusive<Height>, holdings: &Holdings) -> bool {
+        holdings.hole_tops(needed).all(|top| self.tried.contains(&top))
+    }
+
     pub fn advance(
         &mut self,
         needed: &RangeInclusive<Height>,
@@ -139,6 +146,9 @@ impl Backfill {
             self.is_in_vain = silent == 0 && unproven.all(|&height| missing(height) != Some(height));
             if self.is_in_vain {
                 self.lost = holdings.hole_tops(needed).collect();
+            }
+            if silent <= FAULTS {
+                self.tried = holdings.hole_tops(needed).collect();
             }
             self.peers.clear();
             self.passes += 1;

@@ -163,7 +163,9 @@ impl Validator {
             let is_current = is_recent || directory.is_stalled(chain.shard());
             let is_stored = self.durability.has_synced() && self.durability.leads_to_tip();
             let caught_up = chain.final_header().is_some() && is_current && is_stored;
-            return Some(if caught_up && self.is_backfilling() {
+            // It waits for every peer: the one whose seat it takes may be silent, and hold the last copy.
+            let is_busy = self.backfill.is_busy(&self.unarchived(), &self.server.holdings);
+            return Some(if caught_up && (is_busy || self.is_finishing_backfill()) {
                 Condition::Backfilling
             } else {
                 Condition::Following { caught_up }
@@ -197,11 +199,14 @@ impl Validator {
         })
     }
 
-    /// N3: whether its disk lacks something that the archives may need, and that it may still get.
+    /// N3: whether its disk lacks something that the archives may need, and that the peers who answer may still give.
     pub(super) fn is_backfilling(&self) -> bool {
-        self.backfill.is_busy(&self.unarchived(), &self.server.holdings)
-            || self.has_past_in_memory_only()
-            || (self.lacks_base_below().is_some() && !self.base.has_tried_all())
+        !self.backfill.has_tried(&self.unarchived(), &self.server.holdings) || self.is_finishing_backfill()
+    }
+
+    /// N3: it has yet to store blocks that it has fetched, or to fetch a base for them.
+    fn is_finishing_backfill(&self) -> bool {
+        self.has_past_in_memory_only() || (self.lacks_base_below().is_some() && !self.base.has_tried_all())
     }
 
     /// N3: unarchived blocks that were backfilled, and that a crash would lose.

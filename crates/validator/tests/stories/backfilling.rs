@@ -300,3 +300,32 @@ fn a_validator_that_votes_again_is_ready_only_once_it_has_backfilled() {
     shard.wait_until("it is ready", |shard| shard.status(6).is_ready());
     assert!(run_from(&mut shard, 6, Height(1)).is_some());
 }
+
+/// As on a network that dropped blocks before it listed an archive: no peer gives any.
+#[test]
+fn blocks_that_are_lost_do_not_keep_a_validator_from_being_ready_while_two_seats_are_silent() {
+    let (mut shard, silent_below) = (busy_shard(), Rc::new(Cell::new(0)));
+    let silent = silent_below.clone();
+    lose_disk(&mut shard, 6, move |from, message| {
+        if let CatchUp::Past(run) = message {
+            *message = CatchUp::NoPast { from: run.blocks[0].header.height, next: Height(u64::MAX) };
+        }
+        !matches!(message, CatchUp::NoPast { .. }) || from >= silent.get()
+    });
+    shard.wait_until("it is ready", |shard| shard.status(6).is_ready());
+    assert!(run_from(&mut shard, 6, Height(1)).is_none());
+
+    silent_below.set(2);
+    for _ in 0..40 {
+        shard.wait(Duration::from_secs(1));
+        assert!(shard.status(6).is_ready(), "it was ready until others fell silent");
+    }
+    shard.restart(6, shard.disk(6));
+    shard.wait(Duration::from_secs(15));
+    shard.wait_until("it is ready again", |shard| shard.status(6).is_ready());
+
+    silent_below.set(3);
+    shard.restart(6, shard.disk(6));
+    (0..2).for_each(|_| shard.wait(Duration::from_secs(20)));
+    assert!(shard.status(6).takes_part() && !shard.status(6).is_ready(), "an honest peer may have them");
+}
