@@ -94,6 +94,16 @@ impl Stop {
     }
 }
 
+/// Followers must stop even if [`follow`] panics or is dropped, since a runtime that ends waits for their threads.
+#[derive(Default)]
+struct StopOnDrop(Arc<Stop>);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.ask();
+    }
+}
+
 /// Follows the shards until `until` completes or one of them cannot go on. Each then writes a checkpoint.
 ///
 /// After an error, threads may still be waiting for the database. Ending the process under them is as safe as a crash.
@@ -107,13 +117,13 @@ pub async fn follow(connector: Connector, settings: Settings, until: impl Future
     let client = connector.connect(Options::default());
     let shared = Arc::new(Shared { settings, genesis, database, client, runtime: Handle::current() });
 
-    let (stop, mut followers) = (Arc::<Stop>::default(), JoinSet::new());
+    let (stop, mut followers) = (StopOnDrop::default(), JoinSet::new());
     let mut ended = tokio::select! {
         () = until => Ok(()),
         () = witness::tell_heights(shared.clone()) => Ok(()),
-        error = keep_following(&shared, &stop, &mut followers) => Err(error),
+        error = keep_following(&shared, &stop.0, &mut followers) => Err(error),
     };
-    stop.ask();
+    drop(stop);
     while !followers.is_empty() {
         let Ok(Some(joined)) = tokio::time::timeout(STOP_PATIENCE, followers.join_next()).await else {
             let why = "it has not taken the last checkpoint in time, so the next start goes on from the one before";

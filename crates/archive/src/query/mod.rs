@@ -78,7 +78,8 @@ impl Archive {
 
     /// Of each ledger shard.
     pub fn progress(&self) -> Result<Vec<Progress>, Error> {
-        self.ask(|_, coverage| Ok(coverage.written.clone()))
+        // It is read in one statement, so no gap can overtake it.
+        self.database.with(|sql| Ok(Coverage::load(sql, &self.genesis)?.written))
     }
 
     /// M5: a shard's committees after `known`, oldest first. They are there even when its validators no longer are.
@@ -120,8 +121,11 @@ impl Archive {
     fn ask<T>(&self, question: impl FnOnce(&mut dyn Connection, &Coverage) -> Result<T, Error>) -> Result<T, Error> {
         self.database.with(|sql| {
             let coverage = Coverage::load(sql, &self.genesis)?;
-            let answer = question(sql, &coverage)?;
-            coverage.require_no_new_gap(sql).map(|()| answer)
+            match question(sql, &coverage) {
+                // Rows from both sides of a gap that the question did not know of look like damage.
+                answer @ (Ok(_) | Err(Error::Damaged(_))) => coverage.require_no_new_gap(sql).and(answer),
+                failed => failed,
+            }
         })
     }
 }
@@ -131,21 +135,50 @@ mod tests {
     use super::*;
     use crate::sql::Durability;
     use protocol::{Amount, Hash, Opening, fixtures};
+    use tempfile::TempDir;
 
-    #[test]
-    fn an_answer_is_withheld_if_a_gap_is_recorded_while_it_is_put_together() {
-        let folder = tempfile::TempDir::new().unwrap();
+    /// An empty one, and a way to record a gap after some height.
+    fn archive_in(folder: &TempDir) -> (Archive, impl Fn(u64) -> Result<(), Error> + Send + use<>) {
         let location = Location::Sqlite(folder.path().join("archive.sqlite"));
         let genesis = fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }]);
         let writer = Database::for_writing(location.clone(), genesis.network).unwrap();
-        let archive = Archive::new(location, Arc::new(genesis));
+        let record_gap = move |after| {
+            let none = protocol::codec::encode(&protocol::ClosedExpiries::default());
+            let gap = values![ShardId(0), Height(after), Time(1), Time(2), none.clone(), none];
+            writer.transaction(Durability::Lazy, |sql| {
+                crate::seal::change(sql, ShardId(0), |sql, _| sql.insert("gaps", &[&gap]))
+            })
+        };
+        (Archive::new(location, Arc::new(genesis)), record_gap)
+    }
 
-        let none = protocol::codec::encode(&protocol::ClosedExpiries::default());
-        let gap = values![ShardId(0), Height(0), Time(1), Time(2), none.clone(), none];
-        let record =
-            |sql: &mut dyn Connection| crate::seal::change(sql, ShardId(0), |sql, _| sql.insert("gaps", &[&gap]));
-        let overtaken = archive.ask(|_, _| writer.transaction(Durability::Lazy, record));
+    #[test]
+    fn an_answer_is_withheld_if_a_gap_is_recorded_while_it_is_put_together() {
+        let folder = TempDir::new().unwrap();
+        let (archive, record_gap) = archive_in(&folder);
+        let overtaken = archive.ask(|_, _| record_gap(0));
         assert!(matches!(overtaken, Err(Error::Behind { .. })), "{overtaken:?}");
         assert_eq!(archive.ask(|_, coverage| Ok(coverage.whole_since(|_| true))), Ok(Some(Time(2))));
+    }
+
+    #[test]
+    fn a_gap_that_is_recorded_meanwhile_is_not_taken_for_damage() {
+        let folder = TempDir::new().unwrap();
+        let (archive, record_gap) = archive_in(&folder);
+        let damaged = || Err::<(), _>(Error::Damaged("the movements do not add up".into()));
+        let overtaken = archive.ask(|_, _| record_gap(0).and(damaged()));
+        assert!(matches!(overtaken, Err(Error::Behind { .. })), "{overtaken:?}");
+        assert_eq!(archive.ask(|_, _| damaged()), damaged());
+    }
+
+    #[test]
+    fn progress_is_told_while_gaps_are_recorded() {
+        let folder = TempDir::new().unwrap();
+        let (archive, record_gap) = archive_in(&folder);
+        let writer = std::thread::spawn(move || (0..300).try_for_each(record_gap));
+        while !writer.is_finished() {
+            archive.progress().unwrap();
+        }
+        writer.join().unwrap().unwrap();
     }
 }

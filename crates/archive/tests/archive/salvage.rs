@@ -929,6 +929,21 @@ fn no_follower_is_started_for_a_shard_that_a_copy_invents() {
     assert!(threads.load(Ordering::Relaxed) < 150, "{threads:?} threads");
 }
 
+/// As when whoever runs it panics.
+#[test]
+fn an_archive_that_is_dropped_lets_its_runtime_end() {
+    let (world, listeners, books, _, saved) = pay_ahead_of_the_archive();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let following = follow(&world, listeners, &books, (|_| &saved, |_| &saved), all_busy_for(usize::MAX), PATIENCE);
+    runtime.block_on(async { tokio::time::timeout(MOMENT, following).await }).unwrap_err();
+    let (ends, ended) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        drop(runtime);
+        ends.send(())
+    });
+    ended.recv_timeout(PATIENCE).expect("a follower still runs");
+}
+
 /// The snapshots are from the archive's height, and from after the fare.
 fn pay_ahead_of_the_archive() -> (World, Vec<TcpListener>, Books, Verified<Receipt>, [Snapshot; 2]) {
     let (mut world, listeners) = found(day(FIRST_DAY).start);
