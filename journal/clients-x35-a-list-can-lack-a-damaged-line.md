@@ -80,3 +80,29 @@ A busy account's waits for the archive's next write, which comes four times a se
 **What stays.** A lost write to the index by reference can hide a transfer from that search. Lost rows whose amounts cancel out are not noticed.
 
 **Tests.** `checked_lists.rs` and `checksums.rs` in `crates/archive/tests/archive/`, and `crates/cli/tests/processes/archive_damage.rs` with real validators.
+
+## The review
+
+An independent review found one way to call a sound archive damaged: a gap that is recorded during a question, whose rows then seem not to add up. That is now `behind`.
+It read the checks against moves and found none there.
+
+**What the proof costs.** Through a gateway, 30 questions each, on one shard with a merchant who is paid all the time. The machine was very busy, and the new builds are test builds.
+
+| ms, median (most) | Before the checks | Asking again every 200 ms | After a quarter of the wait so far, 20 ms at least |
+|---|---|---|---|
+| history, idle account | 1 (22) | 2 (22) | 3 (23) |
+| history, busy account | 3 (14) | 218 (429) | 124 (240) |
+| statement, busy account | 7 (16) | 222 (437) | 97 (271) |
+
+What is left is the wait for the archive's next write. Without it, a lost last row cannot be told from one that is on its way.
+
+**The VFS stays.** SQLite's own `cksumvfs.c` is not in the amalgamation, and the review found no crate that ships it: it would be a copy of C to keep, with unsafe code to call it. The crates
+for a VFS are for writing a whole one. Copies by `sqlite3`'s `.backup`, `.restore`, `.dump` and `VACUUM INTO` all read as sound. After its `ANALYZE` or `CREATE INDEX`
+the error said only to restore a backup. It now points to the cure that needs none, which has a test.
+
+**The changed tests.** `checked_lists.rs` deletes the newest row as the expected failure did, with twelve more harms, and accepts only `Damaged`, so it is stricter.
+`a_false_forward_names_no_payer` is as strict. `the_false_transfers_of_a_retired_shard_are_not_shown` had lost its thief with false amounts, and now plays both.
+
+**Two tests of salvage hung, each once.** `progress()` failed as behind if a gap was recorded while it ran, although it reads in one statement; the archive's `/ready` could fail so too.
+The test's panic then dropped `follow` without telling its threads to stop, and the runtime waited for them for ever. One of 72 plain runs hung. With the moment widened
+to 100 ms, four of six hung. Both halves are mended, each with a test.

@@ -21,3 +21,6 @@ keeps those of TLS, and tries each other one on the driver by itself, to name th
 the machine's server, or else conda-forge's, and fail if they can get neither.
 
 **Tests.** `crates/archive/tests/archive/encryption.rs` has a real server with its own authority. `an_option_that_cannot_work_is_refused_by_name_at_the_start` runs the commands.
+
+**The review.** An independent review read the parser and the verifier, and ran the five tests both with Debian's server and, side by side, with the one that they install
+(13 s in all). It changed nothing.

@@ -18,3 +18,6 @@ readers would follow by themselves, but it needs that database to be sound. It a
 - An archive that is stopped empties its log, so the old runbook is right after a clean stop.
 
 **Tests.** `crates/archive/tests/archive/restoring.rs`, and `crates/cli/tests/processes/archive_damage.rs`.
+
+**The review.** An independent review read the order of renames and syncs, ran the case that had failed, and tried to restore over a running archive, which is refused. It changed nothing.
+It also tried the days that came with this fix: a short year, and a day before the genesis or far ahead, are refused by name.

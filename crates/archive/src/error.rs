@@ -1,5 +1,6 @@
 use crate::calendar::show;
 use protocol::{Height, ShardId, Time};
+use std::time::Duration;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -51,6 +52,11 @@ impl Error {
     pub fn is_too_soon(&self) -> bool {
         matches!(self, Self::Behind { .. } | Self::StillOpen(_) | Self::Unheard(_))
     }
+}
+
+/// Before a question that came too soon is put again. An archive that is well writes four times a second, so most waits are short.
+pub fn pause_after(waited: Duration) -> Duration {
+    (waited / 4).clamp(Duration::from_millis(20), Duration::from_millis(200))
 }
 
 impl From<protocol::codec::Malformed> for Error {

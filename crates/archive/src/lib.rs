@@ -18,7 +18,7 @@ mod sql;
 mod subtrees;
 mod watch;
 
-pub use error::Error;
+pub use error::{Error, pause_after};
 pub use follow::{Settings, Share, follow};
 pub use inquiry::{Inquiry, Witnesses};
 pub use progress::Progress;

@@ -93,7 +93,9 @@ pub fn patiently<T>(timeout: Duration, mut question: impl FnMut() -> Result<T, E
     let started = Instant::now();
     loop {
         match archive::within(timeout.saturating_sub(started.elapsed()), &mut question) {
-            Err(why) if why.is_too_soon() && started.elapsed() < timeout => thread::sleep(POLL_INTERVAL),
+            Err(why) if why.is_too_soon() && started.elapsed() < timeout => {
+                thread::sleep(archive::pause_after(started.elapsed()))
+            }
             answer => return answer,
         }
     }

@@ -97,6 +97,23 @@ fn a_file_that_other_programs_have_read_or_backed_up_is_sound() {
 }
 
 #[test]
+fn a_file_that_another_program_has_written_to_is_mended_as_the_manual_says() {
+    let folder = TempDir::new().unwrap();
+    let file = folder.path().join("archive.sqlite");
+    let (world, _) = write(sqlite(&file));
+    let truth = lists(&world, sqlite(&file)).unwrap();
+    let run = |statement| rusqlite::Connection::open(&file).unwrap().execute_batch(statement).unwrap();
+
+    run("CREATE INDEX by_amount ON transfers (amount)");
+    assert!(lists(&world, sqlite(&file)).unwrap_err().to_string().contains("docs/archive.md"));
+    run("VACUUM");
+    restore(&file, &file, world.genesis.network).unwrap();
+
+    assert_eq!(lists(&world, sqlite(&file)), Ok(truth));
+    assert_every_flip_is_noticed(&world, &file);
+}
+
+#[test]
 fn postgres_without_checksums_keeps_its_archive_and_gets_no_new_one() {
     let server = Postgres::start();
     let (world, warning) = write(server.location());

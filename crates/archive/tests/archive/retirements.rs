@@ -434,10 +434,10 @@ fn assert_not_shown(books: &Books, wallets: [u64; 2], receipt: &Verified<Receipt
     assert!(wrong.is_empty(), "a false transfer is shown in {wrong:?}");
 }
 
-/// A false transfer has the same place in the stream to the shop's shard as a true one.
+/// A false transfer has the same place in the stream to the shop's shard as a true one, and perhaps its amount.
 #[test]
 fn the_false_transfers_of_a_retired_shard_are_not_shown() {
-    for has_true_base in [false, true] {
+    for (has_true_base, amounts) in [(false, [5, 7]), (true, [5, 7]), (false, [98, 99]), (true, [98, 99])] {
         in_both_databases(|open| {
             let mut world = World::new();
             let (mut books, [rider, shop, _]) = (open(&world), SHARDS.map(|shard| world.wallet_in(shard)));
@@ -445,8 +445,7 @@ fn the_false_transfers_of_a_retired_shard_are_not_shown() {
             books.catch_up(&world, SHARDS);
             confirm(&books);
             let mut forged = world.clone();
-            // Of the true amounts, or the credits would give them away.
-            let [lie, _] = [5, 7].map(|amount| forged.pay(rider, shop, amount, "forged"));
+            let [lie, _] = amounts.map(|amount| forged.pay(rider, shop, amount, "forged"));
             world.pay(rider, shop, 5, "lost");
             outgrow(&mut world, &forged);
             let base = world.clone();
@@ -456,8 +455,12 @@ fn the_false_transfers_of_a_retired_shard_are_not_shown() {
             retire(&mut world);
             books.catch_up(&forged, [RETIRING]);
             books.catch_up(&world, OTHERS);
-            let shown = all_that_is_shown(&books, [rider, shop], &lie);
-            assert!(shown.iter().all(|(_, text)| text.contains("forged")), "it has not heard yet: {shown:?}");
+            if amounts == [5, 7] {
+                let shown = all_that_is_shown(&books, [rider, shop], &lie);
+                assert!(shown.iter().all(|(_, text)| text.contains("forged")), "it has not heard yet: {shown:?}");
+            } else {
+                assert!(matches!(books.history(shop, &ReadToken::default()), Err(Error::Damaged(_))));
+            }
 
             assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
             assert_not_shown(&books, [rider, shop], &lie);

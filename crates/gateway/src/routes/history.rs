@@ -43,7 +43,8 @@ async fn patiently<S: Send + 'static, T: Send + 'static>(
     mut state: S,
     patience: Duration,
 ) -> Result<(T, S), archive::Error> {
-    let deadline = Instant::now() + patience;
+    let started = Instant::now();
+    let deadline = started + patience;
     loop {
         let give_up = deadline.max(Instant::now() + archive::MIN_PATIENCE);
         let attempt = async move {
@@ -54,8 +55,9 @@ async fn patiently<S: Send + 'static, T: Send + 'static>(
         let done = timeout_at(give_up, attempt).await.map_err(|_| archive::Error::no_answer())?;
         let answer;
         (answer, work, state, ()) = done.map_err(|why| archive::Error::Database(why.to_string()))?;
+        let pause = archive::pause_after(started.elapsed());
         match answer {
-            Err(why) if why.is_too_soon() && Instant::now() + POLL_INTERVAL <= deadline => sleep(POLL_INTERVAL).await,
+            Err(why) if why.is_too_soon() && Instant::now() + pause <= deadline => sleep(pause).await,
             answer => return answer.map(|answer| (answer, state)),
         }
     }

@@ -132,7 +132,8 @@ impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
         match error.sqlite_error() {
             Some(why) if why.extended_code.get() == ffi::SQLITE_IOERR_DATA => {
-                Self::Damaged("a page differs from its checksum".into())
+                let advice = "if another program has written to the file, see \"Page checksums\" in docs/archive.md";
+                Self::Damaged(format!("a page differs from its checksum ({advice})"))
             }
             Some(ffi::Error { code: ErrorCode::DatabaseCorrupt, .. }) => Self::Damaged(error.to_string()),
             _ => Self::Database(error.to_string()),
