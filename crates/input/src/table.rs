@@ -90,16 +90,23 @@ impl<R: Read, const N: usize> Table<R, N> {
             // In a column of free text, `#` may begin a name.
             return places.contains(&0) || !has_data();
         }
-        // Files that were joined each bring their own heading.
-        let names_columns = || is_named(&row.cell(places[0]), self.layout.columns[0]);
         let is_title = self.heading.as_ref().is_some_and(|heading| row.line < heading.line);
-        row.is_empty() || (is_title || names_columns()) && !has_data()
+        // Files that were joined each bring their own heading.
+        let is_in_order = || Heading::of(row, &self.layout).is_ok_and(|it| it.is_none_or(|it| it.places == places));
+        row.is_empty() || (is_title || self.names_first_column() && is_in_order()) && !has_data()
+    }
+
+    fn names_first_column(&self) -> bool {
+        is_named(&self.records.cell(self.places()[0]), self.layout.columns[0])
     }
 
     fn cells(&self) -> Result<[Cow<'_, str>; N], String> {
         let (row, places) = (&self.records, self.places());
         if row.is_comment(self.layout.is_data) {
             return Err("this may be a comment or a row. Take away the `#`, or the line".into());
+        }
+        if self.names_first_column() && !row.cells().any(|cell| (self.layout.is_data)(&cell)) {
+            return Err("this heading has its columns in other places than the first. Give all rows one order".into());
         }
         let width = self.heading.as_ref().map_or(N, |heading| heading.width);
         if (width..row.record.len()).any(|place| !row.cell(place).is_empty()) {
@@ -222,7 +229,9 @@ impl<R: Read> Records<R> {
         self.record.as_slice().contains(&b'#')
             && self.cell(0).strip_prefix('#').is_some_and(|rest| {
                 let is_word_without_data = || rest.contains(char::is_lowercase) && !self.cells().any(|it| is_data(&it));
-                let is_prose = rest.is_empty() || rest.contains(char::is_whitespace) || self.record.len() == 1;
+                // Beside other cells, a bare `#` may name a column of numbers, or stand for a missing value.
+                let is_bare = || rest.is_empty() && self.cells().skip(1).all(|cell| cell.is_empty());
+                let is_prose = is_bare() || rest.contains(char::is_whitespace) || self.record.len() == 1;
                 is_prose || is_data(rest) || is_word_without_data()
             })
     }

@@ -36,6 +36,7 @@ fn tables_are_read_as_they_are_saved() {
         ("address\tamount\ntoll1a\t10\ntoll1b\t25\n", [2, 3]),
         (",name,balance,address\n0,\"Depot,\nnorth\",10,toll1a\n# shops\n1,Kiosk,25,toll1b\n", [2, 5]),
         ("# a; b\n#address,balance\n####\ntoll1a,10\n#toll1c,7\n# old, 7\ntoll1b,25\n", [4, 7]),
+        ("#,address,balance\n#,,\n1,toll1a,10\n2,toll1b,25\n", [3, 4]),
         ("toll1a,10\n\u{feff}address,balance\ntoll1b,25\naddress,balance\n", [1, 3]),
     ] {
         let expected = [format!("{first}: toll1a=10"), format!("{second}: toll1b=25")];
@@ -53,6 +54,8 @@ fn no_row_is_dropped_in_silence() {
         ("address,balance\n#N/A,700\n", "2: #N/A=700"),
         ("address,balance\n#####,#¡REF!\n", "2: #####=#¡REF!"),
         ("address,balance\n#Error,700\n", "2: #Error=700"),
+        ("address,balance\n#,700\n", "2: #=700"),
+        ("address,balance,limit\naddress,limit,balance\n", "2: this heading has its columns in other places"),
         ("#NV;700\naddress;balance\n", "1: #NV=700"),
         ("address,700\n", "1: address=700"),
         ("address,balance,name\n,,Depot\n", "2: ="),
