@@ -1,9 +1,10 @@
 //! A top-up's receipt comes from the payer's shard, before the rider's shard has the credit.
 
 use crate::gate::{MERCHANTS, RIDERS, address};
-use crate::network::{A, B, Network, Setting, secs};
+use crate::moves::{cut_stream, move_account};
+use crate::network::{A, B, C, Network, Setting, secs};
 use protocol::wire::PeerMessage;
-use protocol::{Outcome, Transfer, fixtures};
+use protocol::{Action, Amount, Outcome, Transfer, fixtures};
 use ridgeline_client::{Done, Operation, Subject};
 
 fn pay(network: &mut Network, payer: u64, payee: u64, amount: u64) -> Outcome {
@@ -36,6 +37,30 @@ fn a_rider_who_holds_the_receipt_of_a_top_up_is_not_declined_for_want_of_it() {
     network.meddle(|_, _, _| true);
     assert!(matches!(network.perform(wait), Done::Read(Ok(_))));
     assert!(matches!(pay(&mut network, rider, RIDERS.start, 250), Outcome::Paid(_)));
+}
+
+/// The credit is addressed to the rider's old shard, which must pass it on. Each of its two legs is held up in turn.
+#[test]
+fn a_fare_waits_for_a_top_up_that_follows_its_rider_to_another_shard() {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let rider = top_up(&mut network);
+    let wait =
+        Operation::Read(Subject::Account(address(rider)), network.gate.token.awaited_by(address(rider)).unwrap());
+    cut_stream(&mut network, A, B);
+    let decision = network.order(move_account(rider, C));
+    network.see_through(decision);
+    assert!(matches!(network.perform(wait.clone()), Done::Read(Err(_))));
+    cut_stream(&mut network, B, C);
+    assert!(matches!(network.perform(wait.clone()), Done::Read(Err(_))));
+    assert_eq!(network.foremost(C).chain().balance(&address(rider)), Some(Amount::ZERO));
+
+    network.meddle(|_, _, _| true);
+    assert!(matches!(network.perform(wait.clone()), Done::Read(Ok(read)) if read.balance().0 == 1000));
+    assert!(matches!(pay(&mut network, rider, RIDERS.start, 250), Outcome::Paid(_)));
+    // A token that is used only much later must not wait for ever for a shard that has gone.
+    network.carry_out(Action::Retire { shard: B });
+    network.wait_until_settled();
+    assert!(matches!(network.perform(wait), Done::Read(Ok(read)) if read.balance().0 == 750));
 }
 
 /// A card carries no read token, so this is when its app may call the top-up usable.
