@@ -97,8 +97,14 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             }
         }
         Verb::Remove { name, place } => {
-            ensure!(Tokens::edit(&place.path(), |tokens| tokens.remove(&name))?, "there is no token named {name}");
-            terminal.result(json!({ "removed": name }), format!("removed the token of {name}"));
+            let path = place.path();
+            ensure!(Tokens::edit(&path, |tokens| tokens.remove(&name))?, "there is no token named {name}");
+            let text = format!(
+                "removed the token of {name} from {}\nIt goes on working at a gateway that has a copy of that file, or \
+                 cannot read it.",
+                path.display()
+            );
+            terminal.result(json!({ "removed": name }), text);
         }
     }
     Ok(Code::Done)

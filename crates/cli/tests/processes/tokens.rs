@@ -23,7 +23,9 @@ fn the_file_keeps_its_owner_its_mode_and_its_link() {
 
     let mut remove = Command::new("sh");
     remove.args(["-c", r#"umask 077; "$0" token remove gate --dir network"#, BINARY]).current_dir(rig.shell.path(""));
-    assert!(remove.output().unwrap().status.success());
+    let removed = remove.output().unwrap();
+    assert!(removed.status.success());
+    assert!(String::from_utf8_lossy(&removed.stdout).contains("from network/tokens.json\nIt goes on working at"));
 
     assert!(link.is_symlink());
     assert_eq!((access(), rig.shell.read("shared.json").trim()), (before, "{}"));
