@@ -196,7 +196,7 @@ pub fn lookup(args: LookupArgs, terminal: &Terminal) -> Result<Code> {
         };
         gate.remember_receipt(&receipt).context(OWN_FOLDER)?;
         args.receipt.iter().try_for_each(|path| save_new(path, &SavedReceipt::whole(&receipt, &committees)))?;
-        Ok(crate::receipt::show(&receipt, gate.genesis(), terminal))
+        Ok(crate::receipt::show(&receipt, None, gate.genesis(), terminal))
     })
 }
 

@@ -3,8 +3,26 @@
 use crate::terminal::{Code, Terminal, grouped};
 use client::Summary;
 use protocol::{Genesis, Outcome, Receipt, SEATS, Strength, Verified};
+use serde::Serialize;
 
-pub fn show(receipt: &Verified<Receipt>, genesis: &Genesis, terminal: &Terminal) -> Code {
+/// What `verify` went by, to judge whether the receipt's keys still sit.
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Basis {
+    Network,
+    Checkpoint,
+    Genesis,
+}
+
+#[derive(Serialize)]
+struct Shown {
+    #[serde(flatten)]
+    summary: Summary,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rests_on: Option<Basis>,
+}
+
+pub fn show(receipt: &Verified<Receipt>, rests_on: Option<Basis>, genesis: &Genesis, terminal: &Terminal) -> Code {
     let Receipt { transfer, settlement, anchor, .. } = &**receipt;
     let amount = grouped(transfer.amount.0);
     let headline = match settlement.outcome {
@@ -31,6 +49,6 @@ pub fn show(receipt: &Verified<Receipt>, genesis: &Genesis, terminal: &Terminal)
     if genesis.derived_keys {
         lines.push("  network   a demo, with public keys: this is not money".into());
     }
-    terminal.result(Summary::of(receipt), lines.join("\n"));
+    terminal.result(Shown { summary: Summary::of(receipt), rests_on }, lines.join("\n"));
     settlement.outcome.into()
 }

@@ -4,6 +4,7 @@ use crate::archive::DatabaseArg;
 use crate::connection::{connected, explain};
 use crate::gate::Gate;
 use crate::history::patiently;
+use crate::receipt::Basis;
 use crate::terminal::{Code, Terminal};
 use crate::{NetworkDir, fresh, receipt, seconds};
 use anyhow::{Context, Result};
@@ -28,6 +29,7 @@ const REACH_PATIENCE: Duration = Duration::from_secs(2);
 ///
 /// If the network is out of reach, it goes by genesis.json and the checkpoint in the network's folder, and warns of that: if
 /// the receipt's keys have left since, it believes whoever holds three of them. So check a stranger's receipt with --online.
+/// With --json, `rests_on` is `network`, `checkpoint` or `genesis`.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  ridgeline verify fare.json\n  ridgeline verify fare.json --online")]
 pub struct Args {
@@ -80,32 +82,24 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             verify_online(first, &bytes, &network, &archive, reach, args.timeout)
         }
     };
-    let verdict =
-        match verdict {
-            // Anew, since the part of the network that did answer may have told of a change of keys.
-            Err(Doubt::Unheard(why)) if !args.online => offline().and_then(|(receipt, keys)| match keys {
-                Keys::MaySit => {
-                    terminal.warn(format!(
-                    "checked offline ({why}). This rests on {} alone: if the receipt's keys have left since, whoever \
-                     holds three of them could have forged it",
-                    if stored_checkpoint(&network).is_some() { "the genesis and the checkpoint" } else { "the genesis" }
-                ));
-                    Ok(receipt)
-                }
-                Keys::HaveLeft => Err(Doubt::Unknown(format!(
-                    "its keys have left shard {}, so anyone may hold them by now. Check it with --online ({why})",
-                    receipt.anchor.certified.header.shard
-                ))),
-            }),
-            verdict => verdict,
-        };
+    let verdict = match verdict {
+        // Anew, since the part of the network that did answer may have told of a change of keys.
+        Err(Doubt::Unheard(why)) if !args.online => offline().and_then(|(receipt, keys)| match keys {
+            Keys::MaySit => Ok((receipt, warn_offline(&why, &network, terminal))),
+            Keys::HaveLeft => Err(Doubt::Unknown(format!(
+                "its keys have left shard {}, so anyone may hold them by now. Check it with --online ({why})",
+                receipt.anchor.certified.header.shard
+            ))),
+        }),
+        verdict => verdict.map(|receipt| (receipt, Basis::Network)),
+    };
     let gate = Gate::of(network, args.state, args.timeout);
-    let verdict = verdict.and_then(|receipt| {
+    let verdict = verdict.and_then(|(receipt, basis)| {
         let doubt = |why| Doubt::Unknown(format!("{why:#}. Mend that, or name another folder with --state"));
-        gate.remember_receipt(&receipt).map(|()| receipt).map_err(doubt)
+        gate.remember_receipt(&receipt).map(|()| (receipt, basis)).map_err(doubt)
     });
     let (outcome, code, summary, why) = match verdict {
-        Ok(receipt) => return Ok(receipt::show(&receipt, gate.genesis(), terminal)),
+        Ok((receipt, basis)) => return Ok(receipt::show(&receipt, Some(basis), gate.genesis(), terminal)),
         Err(Doubt::Invalid(why)) => ("invalid", Code::Invalid, "proves nothing", why),
         Err(Doubt::Unknown(why) | Doubt::Unheard(why) | Doubt::Unintroduced(_, why)) => {
             ("unknown", Code::Unknown, "could not be checked", why)
@@ -114,6 +108,18 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let text = format!("{outcome}: {} {summary}: {why}", args.file.display());
     terminal.result(json!({ "outcome": outcome, "reason": why }), text);
     Ok(code)
+}
+
+fn warn_offline(why: &str, network: &Network, terminal: &Terminal) -> Basis {
+    let (basis, known) = match stored_checkpoint(network) {
+        Some(_) => (Basis::Checkpoint, "the genesis and the checkpoint"),
+        None => (Basis::Genesis, "the genesis"),
+    };
+    terminal.warn(format!(
+        "checked offline ({why}). This rests on {known} alone: if the receipt's keys have left since, whoever holds \
+         three of them could have forged it"
+    ));
+    basis
 }
 
 fn stored_checkpoint(network: &Network) -> Option<Checkpoint> {

@@ -223,7 +223,7 @@ impl Sending<'_> {
                 .unknown(&format!("{why:#}"), "Mend that first, so that a later balance includes the transfer.");
         }
         let kept = self.keep(saved);
-        let code = receipt::show(receipt, self.gate.genesis(), self.terminal);
+        let code = receipt::show(receipt, None, self.gate.genesis(), self.terminal);
         match kept {
             Ok(()) if matches!(receipt.settlement.outcome, Outcome::Paid(_)) => {
                 // If this fails it stays unsettled, which stops a second payment just as well.

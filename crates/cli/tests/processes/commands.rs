@@ -20,6 +20,13 @@ fn unsettled(rig: &Rig) -> usize {
     fs::read_dir(rig.shell.path("network/client/unsettled")).unwrap().count()
 }
 
+/// What `verify` says of a paid receipt, less the one field that `pay` lacks.
+fn verified(shell: &Shell, file: &str) -> Value {
+    let mut said = shell.json(&format!("verify {file}"), 0);
+    said.as_object_mut().unwrap().remove("rests_on").unwrap();
+    said
+}
+
 #[test]
 fn a_new_account_is_paid_pays_and_is_declined() {
     let rig = Rig::start(2);
@@ -44,7 +51,7 @@ fn a_new_account_is_paid_pays_and_is_declined() {
     assert_eq!(unsettled(&rig), 0);
 
     rig.validators.stop_all();
-    assert_eq!(shell.json("verify paid.json", 0), paid);
+    assert_eq!(verified(shell, "paid.json"), paid);
     assert_eq!(shell.json("verify declined.json", 3)["outcome"], "declined");
     shell.write("forged.json", &shell.read("paid.json").replace(": 700", ": 7000"));
     shell.says("verify forged.json", 5, "proves nothing");
@@ -91,7 +98,7 @@ fn an_unknown_outcome_is_settled_by_resending_and_paid_once() {
     let advice = unknown["resend"].as_str().unwrap().strip_prefix("ridgeline ").unwrap();
     let paid = shell.json(&format!("{advice} --timeout 100"), 0);
     assert_eq!(unsettled(&rig), 0);
-    assert_eq!(shell.json("verify fare.json", 0), paid);
+    assert_eq!(verified(shell, "fare.json"), paid);
     let again = shell.json("pay --resend copy.json --timeout 100", 0);
     assert_eq!((&again["id"], &again["height"]), (&unknown["id"], &paid["height"]));
     assert_eq!(balance(&rig, "w0"), 9750);
@@ -138,7 +145,7 @@ fn a_resend_that_no_shard_can_answer_is_settled_by_the_archive() {
 
     rig.validators.stop_all();
     let resent = shell.json("pay --resend paid.json --receipt receipt.json", 0);
-    assert_eq!(shell.json("verify receipt.json", 0), resent);
+    assert_eq!(verified(shell, "receipt.json"), resent);
     assert_eq!(without_certificate(resent), without_certificate(paid));
 }
 

@@ -38,6 +38,20 @@ fn every_row_of_opening_balances_is_read_or_the_file_is_refused() {
 }
 
 #[test]
+fn verify_tells_a_program_what_its_verdict_rests_on() {
+    let rig = Rig::start(1);
+    let shell = &rig.shell;
+    shell.json("pay --from w0 --to m0 --amount 7 --receipt fare.json", 0);
+    assert_eq!(shell.json("verify fare.json --online --timeout 100", 0)["rests_on"], "network");
+    assert_eq!(shell.json("verify fare.json --offline", 0)["rests_on"], "checkpoint");
+
+    // With no access key, the network is out of its reach.
+    fs::create_dir(shell.path("stranger")).unwrap();
+    fs::copy(shell.path("network/genesis.json"), shell.path("stranger/genesis.json")).unwrap();
+    assert_eq!(shell.json("verify fare.json --dir stranger", 0)["rests_on"], "genesis");
+}
+
+#[test]
 fn files_that_windows_has_saved_again_still_work() {
     let rig = Rig::start(1);
     let shell = &rig.shell;
