@@ -52,6 +52,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [fleet.md](fleet.md) | setting up and supervising 343 processes |
 | [deploying.md](deploying.md) | keys on their own hosts, monitoring and backups |
 | [honest-commands.md](honest-commands.md) | commands that report only what they have seen |
+| [saved-files.md](saved-files.md) | reading files as people save them, one receipt file, and revoking a token |
 | [separate-machines.md](separate-machines.md) | the network on separate machines |
 
 | Clients | |

@@ -27,3 +27,7 @@ right after a top-up was 72 ms, and of 60 plain ones between them 61 ms.
 
 **Tests.** `top_ups.rs` in `crates/cli/tests/processes/`, `crates/client/tests/session/` and `crates/client/tests/governed/`; the SDK's
 `pay.test.ts` and `network.test.ts`.
+
+**An independent review** found nothing wrong, and no test of the wait across a move. There is one now, in `governed/top_ups.rs`: the rider
+moves while the credit is on its way, each of the credit's two legs is held up in turn, and the old shard then retires. The two tests that
+the fix changed are as strict: an expected failure became an assertion, and a token's length is still pinned exactly.

@@ -63,3 +63,15 @@ finality. No fare waits for it, so we left it.
 
 **Tests.** `crates/cli/tests/processes/privacy.rs`, `crates/validator/tests/stories/balances.rs`, the `attested_balances` of
 `verdicts.json` in Rust, TypeScript and Python, and the SDK's `balance.test.ts` and `network.test.ts`.
+
+## An independent review
+
+- **Can an old gate keep settling?** No. We hoped to answer a resend that is past its grace from the archive, since a resend shows the signature.
+  But the earlier gates and SDK go by their own clocks, and never resend such a fare. They get the outcome, and rightly settle nothing without a
+  proof. The changelog now says that this bars the card, and to add the header first.
+- **Does the dearer resend get a gateway told `busy`?** Not in a failover. On the virtual clock one gateway sent one shard 2,100 and 6,000 fares a
+  second, over round trips of 20 ms, and gave a fare up at once if it was turned away. None was, whether the leader was killed, cut off, or paused beside a dead follower. Under a
+  mute leader 585 and 230 were, and we blamed the resends. That was wrong: with the old charge of 40 µs every figure was the same. With the usual patience all were paid.
+- **Attested reads at a change of keys,** on real processes: all 620 were answered, the slowest in 0.23 s. Two validators were frozen or dead; then the dead one was replaced, and
+  a live one beside the frozen one.
+- The merchant's look-up in `archives.rs` no longer verifies a receipt, since it gets none. `privacy.rs` does, for each of the three who may have it.
