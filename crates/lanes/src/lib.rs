@@ -1,8 +1,10 @@
 //! Ed25519 verification by ZIP-215, with one point in each lane of a vector. It takes variable time, and so is for
 //! public data only. `journal/lanes.md` has the costs.
 //!
-//! `field` has the arithmetic of each kind of processor, and all the unsafe code. `curve`, `batch` and `comb` are written
+//! `field` has the arithmetic of each kind of processor, and all their unsafe code. `curve`, `batch` and `comb` are written
 //! once over it. Every build has every kind, and asks the processor at run time.
+//!
+//! [`sha256`] stands apart: it has one message in each lane.
 
 #![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, unused))]
 
@@ -13,6 +15,7 @@ mod digits;
 mod equation;
 mod field;
 mod regulars;
+pub mod sha256;
 
 pub use equation::{Equation, WeightedSum};
 

@@ -17,6 +17,11 @@ impl Address {
         Place(Hash::of(Domain::Place, self))
     }
 
+    /// As [`Address::place`] of each, but several at a time.
+    pub fn places(addresses: &[Self]) -> impl Iterator<Item = Place> {
+        Hash::of_each(Domain::Place, addresses).into_iter().map(Place)
+    }
+
     pub fn bucket(&self) -> Bucket {
         self.place().bucket()
     }

@@ -1,8 +1,14 @@
 //! SHA-256, always behind a byte that says what is being hashed.
 
+mod plan;
+
+pub use plan::{Plan, Planned};
+
 use crate::codec::hex_bytes;
 use borsh::BorshSerialize;
+use lanes::sha256::{BLOCK, INITIAL_STATE};
 use sha2::block_api::compress256;
+use std::cell::Cell;
 use std::io;
 
 hex_bytes!(
@@ -61,30 +67,65 @@ impl Hash {
         hasher.finish()
     }
 
-    /// An inner node of any Merkle tree.
-    pub fn node(left: &Self, right: &Self) -> Self {
-        let mut bytes = [0; 2 * BLOCK];
-        bytes[0] = Domain::Node as u8;
-        bytes[1..33].copy_from_slice(&left.0);
-        bytes[33..65].copy_from_slice(&right.0);
-        Self::pad_and_finish(INITIAL_STATE, &mut bytes, 65, 65)
+    /// As [`Hash::of`] for each value, but several at a time.
+    pub fn of_each<'v, T: BorshSerialize + 'v>(
+        domain: Domain,
+        values: impl IntoIterator<Item = &'v T, IntoIter: Clone>,
+    ) -> Vec<Self> {
+        let values = values.into_iter();
+        let mut hashes = vec![Self::ZERO; values.clone().count()];
+        if hashes.len() <= plan::BLOCKS_PER_STEP {
+            values.zip(&mut hashes).for_each(|(value, hash)| *hash = Self::of(domain, value));
+            return hashes;
+        }
+        let mut plan = Plan::with_capacity(hashes.len());
+        for (value, hash) in values.zip(&mut hashes) {
+            plan.of(domain, value, Cell::from_mut(hash));
+        }
+        plan.run();
+        hashes
     }
 
-    /// `tail` has the last `len` of `total` bytes, and then zeros up to the end of the last block.
+    /// An inner node of any Merkle tree.
+    pub fn node(left: &Self, right: &Self) -> Self {
+        Self::finish(INITIAL_STATE, padded_node(left, right).as_chunks().0)
+    }
+
     #[inline]
-    fn pad_and_finish(mut state: [u32; 8], tail: &mut [u8], len: usize, total: u64) -> Self {
-        tail[len] = 0x80;
-        *tail.last_chunk_mut().expect("it is at least a block") = (8 * total).to_be_bytes();
-        compress256(&mut state, tail.as_chunks().0);
+    fn finish(mut state: [u32; 8], padded: &[[u8; BLOCK]]) -> Self {
+        compress256(&mut state, padded);
         Self(*state.map(u32::to_be_bytes).as_flattened().first_chunk().expect("eight words"))
     }
 }
 
-const BLOCK: usize = 64;
+#[inline]
+fn padded_node(left: &Hash, right: &Hash) -> [u8; 2 * BLOCK] {
+    let mut bytes = [0; _];
+    bytes[0] = Domain::Node as u8;
+    write_halves(&mut bytes, left, right);
+    pad(&mut bytes, 65, 65);
+    bytes
+}
+
+#[inline]
+fn write_halves(node: &mut [u8; 2 * BLOCK], left: &Hash, right: &Hash) {
+    node[1..33].copy_from_slice(&left.0);
+    node[33..65].copy_from_slice(&right.0);
+}
+
+#[inline]
+fn padded_len(len: usize) -> usize {
+    (len + 9).next_multiple_of(BLOCK)
+}
+
+/// `tail` has the last `len` of `total` bytes, and then zeros up to the end of the last block.
+#[inline]
+fn pad(tail: &mut [u8], len: usize, total: u64) {
+    tail[len] = 0x80;
+    *tail.last_chunk_mut().expect("it is at least a block") = (8 * total).to_be_bytes();
+}
+
 const BUFFER: usize = 4 * BLOCK;
-/// FIPS 180-4, 5.3.3.
-const INITIAL_STATE: [u32; 8] =
-    [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
 
 /// Gathers an encoding's many small writes. Most inputs are a block or two, for which the library's own buffering and
 /// padding cost a third as much as its compression.
@@ -119,8 +160,9 @@ impl Hasher {
     }
 
     fn finish(&mut self) -> Hash {
-        let tail = &mut self.buffer[..(self.len + 9).next_multiple_of(BLOCK)];
-        Hash::pad_and_finish(self.state, tail, self.len, self.compressed + self.len as u64)
+        let tail = &mut self.buffer[..padded_len(self.len)];
+        pad(tail, self.len, self.compressed + self.len as u64);
+        Hash::finish(self.state, tail.as_chunks().0)
     }
 }
 

@@ -4,7 +4,7 @@
 //! The cache saves time and never changes an answer: it holds whole keys, and only those that passed. So validators
 //! agree whatever their caches hold. journal/payees.md has the costs.
 
-use crate::PublicKey;
+use crate::{PublicKey, prefetch};
 use std::cell::RefCell;
 
 /// 16,384 keys in 512 KiB, for each thread that checks transfers.
@@ -21,6 +21,11 @@ thread_local! {
 /// The same answer as [`PublicKey::is_usable`].
 pub(crate) fn is_usable(key: &PublicKey) -> bool {
     !key.is_weak() && CACHE.with_borrow_mut(|sets| check_in(&mut sets[set_of(key)], key))
+}
+
+/// Before [`is_usable`].
+pub(crate) fn prefetch(key: &PublicKey) {
+    CACHE.with_borrow(|sets| prefetch::value(&sets[set_of(key)]));
 }
 
 /// Keys are evenly spread already. A payer who aims at one set gains nothing over paying new keys each time.

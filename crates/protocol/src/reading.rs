@@ -6,10 +6,11 @@
 
 use crate::error::require;
 use crate::{
-    Address, Amount, Bucket, Committees, Domain, FinalHeader, Generation, Hash, Height, Invalid, Place, ShardId,
-    StateRoots, StreamCounts, Verified, Verifier,
+    Address, Amount, Bucket, Committees, Domain, FinalHeader, Generation, Hash, Height, Invalid, Place, Plan, Planned,
+    ShardId, StateRoots, StreamCounts, Verified, Verifier,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::cell::Cell;
 
 pub const PAGE_CAPACITY: usize = 16;
 
@@ -65,6 +66,11 @@ pub struct BucketHead {
 impl BucketHead {
     pub fn hash(&self) -> Hash {
         Hash::of(Domain::Bucket, self)
+    }
+
+    /// The same hash, of accounts whose root may not be known yet.
+    pub fn plan<'a>(owners: &Owners, accounts: Planned<'a>, into: &'a Cell<Hash>, plan: &mut Plan<'a>) -> Planned<'a> {
+        plan.around(Domain::Bucket, (owners, accounts, &()), into)
     }
 }
 

@@ -60,6 +60,11 @@ impl Transfer {
         require(!self.payer.0.is_weak() && payees::is_usable(&self.payee.0), Invalid::WeakKey)
     }
 
+    /// Before [`Transfer::check_form`].
+    pub fn prefetch(&self) {
+        payees::prefetch(&self.payee.0);
+    }
+
     pub fn timing(&self, block_time: Time) -> Timing {
         if self.expiry > block_time + MAX_LIFETIME {
             Timing::Early
@@ -81,7 +86,12 @@ pub struct SignedTransfer {
 
 impl SignedTransfer {
     pub fn check(&self) -> Check {
-        Check { key: self.transfer.payer.0, digest: Hash(self.transfer.id().0), signature: self.signature }
+        self.check_by(self.transfer.id())
+    }
+
+    /// The same, for a caller who has worked out its id.
+    pub fn check_by(&self, id: TransferId) -> Check {
+        Check { key: self.transfer.payer.0, digest: Hash(id.0), signature: self.signature }
     }
 
     pub fn verify(self, network: NetworkId, verifier: &dyn Verifier) -> Result<Verified<Self>, Invalid> {
