@@ -1,8 +1,8 @@
 //! The accounts of one bucket. Their tree is canonical: its shape depends on who has money, never on how they got it.
 
-use crate::Account;
-use protocol::{Address, Amount, Bucket, Hash, PAGE_CAPACITY, page_hash};
-use std::hint::black_box;
+use crate::{Account, PIECE_ACCOUNTS};
+use protocol::{Address, Amount, Bucket, Domain, Hash, PAGE_CAPACITY, Plan, Planned, prefetch};
+use std::cell::Cell;
 // It has no weak count, so asking whether a node is shared is a plain load, not an atomic exchange.
 use triomphe::Arc;
 
@@ -108,19 +108,18 @@ impl Accounts {
         }
     }
 
-    /// Reads the ways to many accounts a level at a time, so that their cache misses overlap instead of queueing.
+    /// Fetches the ways to many accounts a level at a time, so that their cache misses overlap instead of queueing.
     pub fn warm(mut ways: Vec<(&Self, &Account)>) {
         let mut depth = Bucket::BITS;
         while !ways.is_empty() {
             ways.retain_mut(|(here, account)| match &here.node {
                 Node::Page(page) => {
-                    black_box(page.iter().fold(0, |sum, (_, balance)| sum ^ balance.0));
+                    prefetch::counted(&**page);
                     false
                 }
                 Node::Split(split) => {
-                    let side = usize::from(account.place.goes_right(depth));
-                    black_box(split.halves[1 - side].hash);
-                    *here = &split.halves[side];
+                    prefetch::counted(&**split);
+                    *here = &split.halves[usize::from(account.place.goes_right(depth))];
                     true
                 }
             });
@@ -155,16 +154,24 @@ impl Accounts {
     }
 
     pub fn seal(&mut self) -> Hash {
-        if self.hash == UNSEALED {
-            self.hash = match &mut self.node {
-                Node::Page(page) => page_hash(page),
-                Node::Split(split) => {
-                    let [left, right] = &mut Arc::make_mut(split).halves;
-                    Hash::node(&left.seal(), &right.seal())
-                }
-            };
-        }
+        let mut plan = Plan::with_capacity(self.len().min(PIECE_ACCOUNTS) / 4 + 1);
+        self.plan(&mut plan);
+        plan.run();
         self.hash
+    }
+
+    /// It is sealed once the plan has run.
+    pub fn plan<'a>(&'a mut self, plan: &mut Plan<'a>) -> Planned<'a> {
+        let (is_sealed, hash) = (self.hash != UNSEALED, Cell::from_mut(&mut self.hash));
+        match &mut self.node {
+            _ if is_sealed => Planned::known(hash),
+            Node::Page(page) => plan.of(Domain::Page, &**page, hash),
+            Node::Split(split) => {
+                let [left, right] = &mut Arc::make_mut(split).halves;
+                let (left, right) = (left.plan(plan), right.plan(plan));
+                plan.node(left, right, hash)
+            }
+        }
     }
 
     pub fn hash(&self) -> Hash {
@@ -199,7 +206,8 @@ fn unshared(page: &mut Arc<[(Address, Amount)]>) -> &mut [(Address, Amount)] {
 }
 
 pub(crate) fn by_place(balances: &[(Address, Amount)]) -> Vec<(Account, Amount)> {
-    let mut placed: Vec<_> = balances.iter().map(|&(address, balance)| (Account::new(address), balance)).collect();
+    let addresses: Vec<_> = balances.iter().map(|&(address, _)| address).collect();
+    let mut placed: Vec<_> = Account::each(&addresses).zip(balances.iter().map(|&(_, balance)| balance)).collect();
     placed.sort_unstable_by_key(|(account, _)| account.place);
     placed
 }

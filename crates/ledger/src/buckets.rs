@@ -1,7 +1,9 @@
 //! The tree's first 14 levels, which are fixed and end in the buckets that a shard holds.
 
+use crate::tier::{self, Tier};
 use crate::{Account, Accounts};
-use protocol::{AccountProof, Bucket, BucketHead, Hash, Owners};
+use protocol::{AccountProof, Bucket, BucketHead, Hash, Owners, Plan};
+use std::cell::Cell;
 use triomphe::Arc;
 
 /// A bucket in its owner's hands.
@@ -26,21 +28,15 @@ impl Holding {
     }
 }
 
+/// Two tiers, so that a shard keeps only the groups in which it holds a bucket. The default holds none.
 #[derive(Clone, Default)]
 pub(crate) struct Buckets {
     /// None until sealed.
     hash: Option<Hash>,
-    node: Node,
+    groups: Option<Arc<Tier<Arc<Tier<Holding>>>>>,
 }
 
-#[derive(Clone, Default)]
-enum Node {
-    /// The shard holds no bucket below here.
-    #[default]
-    Vacant,
-    Fork(Arc<[Buckets; 2]>),
-    Held(Arc<Holding>),
-}
+const _: () = assert!(2 * tier::LEVELS == Bucket::BITS);
 
 /// Names a node. In this order each comes before those below it, and after those to its left.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,137 +62,95 @@ fn side(bucket: Bucket, depth: usize) -> usize {
     bucket.index() >> (Bucket::BITS - 1 - depth) & 1
 }
 
+/// Its group, and its slot in that.
+fn slots(bucket: Bucket) -> (usize, usize) {
+    (bucket.index() / tier::SLOTS, bucket.index() % tier::SLOTS)
+}
+
 impl Buckets {
     pub fn of(holdings: Vec<(Bucket, Holding)>) -> Self {
         let mut root = Self::default();
         for (bucket, holding) in holdings {
-            *root.leaf_mut(bucket, |_, _| ()) = Node::Held(Arc::new(holding));
+            *root.leaf_mut(bucket, |_, _| ()) = Some(holding);
         }
         root
     }
 
     pub fn get(&self, bucket: Bucket) -> Option<&Holding> {
-        self.descend(bucket, |_, _| ())
+        let (group, slot) = slots(bucket);
+        self.groups.as_ref()?.get(group)?.get(slot)
     }
 
-    /// The holdings of many accounts, found a level at a time, so that their cache misses overlap.
-    pub fn get_all<'a>(&self, accounts: &'a [Account]) -> impl Iterator<Item = (&Holding, &'a Account)> {
-        let mut ways: Vec<_> = accounts.iter().map(|account| (self, account)).collect();
-        for depth in 0..Bucket::BITS {
-            for (here, account) in &mut ways {
-                if let Node::Fork(halves) = &here.node {
-                    *here = &halves[side(account.bucket(), depth)];
-                }
-            }
+    /// Before the bucket changes.
+    pub fn prefetch(&self, bucket: Bucket) {
+        let (group, slot) = slots(bucket);
+        if let Some(groups) = &self.groups
+            && let Some(holdings) = groups.get(group)
+        {
+            groups.prefetch(group);
+            holdings.prefetch(slot);
         }
-        ways.into_iter().filter_map(|(here, account)| match &here.node {
-            Node::Held(holding) => Some((&**holding, account)),
-            _ => None,
-        })
     }
 
     /// The bucket, and those of the siblings on the way down to it that are sealed.
     pub fn with_siblings(&self, bucket: Bucket) -> Option<(&Holding, [Option<Hash>; Bucket::BITS])> {
-        let mut siblings = [None; Bucket::BITS];
-        let holding = self.descend(bucket, |depth, sibling| siblings[depth] = sibling.hash)?;
-        Some((holding, siblings))
-    }
-
-    fn descend(&self, bucket: Bucket, mut pass: impl FnMut(usize, &Self)) -> Option<&Holding> {
-        let (mut here, mut depth) = (self, 0);
-        loop {
-            match &here.node {
-                Node::Vacant => return None,
-                Node::Held(holding) => return Some(holding),
-                Node::Fork(halves) => {
-                    let side = side(bucket, depth);
-                    pass(depth, &halves[1 - side]);
-                    (here, depth) = (&halves[side], depth + 1);
-                }
-            }
-        }
+        let ((group, slot), groups) = (slots(bucket), self.groups.as_ref()?);
+        let holdings = groups.get(group)?;
+        let sibling = |depth: usize| match depth.checked_sub(tier::LEVELS) {
+            None => groups.sibling(group, depth),
+            Some(depth) => holdings.sibling(slot, depth),
+        };
+        Some((holdings.get(slot)?, std::array::from_fn(sibling)))
     }
 
     /// `lose` is given each hash that this unseals. Panics unless the bucket is held.
-    pub fn accounts_mut(&mut self, bucket: Bucket, lose: impl FnMut(Subtree, Hash)) -> &mut Accounts {
-        let Node::Held(holding) = self.leaf_mut(bucket, lose) else { panic!("bucket {bucket} is not held here") };
-        &mut Arc::make_mut(holding).accounts
+    pub fn accounts_mut(&mut self, bucket: Bucket, lose: impl FnMut(Subtree, &Hash)) -> &mut Accounts {
+        let Some(holding) = self.leaf_mut(bucket, lose) else { panic!("bucket {bucket} is not held here") };
+        &mut holding.accounts
     }
 
     /// An empty one without owners is made if the bucket is not here.
     pub fn entry(&mut self, bucket: Bucket) -> &mut Holding {
-        let leaf = self.leaf_mut(bucket, |_, _| ());
-        if matches!(leaf, Node::Vacant) {
-            *leaf = Node::Held(Arc::new(Holding { owners: Arc::default(), accounts: Accounts::empty() }));
-        }
-        let Node::Held(holding) = leaf else { unreachable!("the last level holds only buckets") };
-        Arc::make_mut(holding)
+        self.leaf_mut(bucket, |_, _| ())
+            .get_or_insert_with(|| Holding { owners: Arc::default(), accounts: Accounts::empty() })
     }
 
     pub fn remove(&mut self, bucket: Bucket) {
-        self.remove_below(0, bucket);
-    }
-
-    /// A subtree without buckets must hash as one that never had any.
-    fn remove_below(&mut self, depth: usize, bucket: Bucket) {
-        self.hash = None;
-        if let Node::Fork(halves) = &mut self.node {
-            let halves = Arc::make_mut(halves);
-            halves[side(bucket, depth)].remove_below(depth + 1, bucket);
-            if halves.iter().any(|half| !matches!(half.node, Node::Vacant)) {
-                return;
-            }
-        }
-        self.node = Node::Vacant;
+        *self.leaf_mut(bucket, |_, _| ()) = None;
+        let group = Arc::make_mut(self.groups.get_or_insert_default()).get_mut(slots(bucket).0, |_, _| ());
+        group.take_if(|holdings| holdings.iter().next().is_none());
     }
 
     /// Makes the way to a bucket this tree's own, and unseals it.
-    fn leaf_mut(&mut self, bucket: Bucket, mut lose: impl FnMut(Subtree, Hash)) -> &mut Node {
-        let mut unseal = |here: &mut Self, depth| {
-            if let Some(hash) = here.hash.take() {
-                lose(Subtree::holding(bucket, depth), hash);
-            }
-        };
-        let mut here = self;
-        for depth in 0..Bucket::BITS {
-            unseal(here, depth);
-            if matches!(here.node, Node::Vacant) {
-                here.node = Node::Fork(Arc::default());
-            }
-            let Node::Fork(halves) = &mut here.node else { unreachable!("buckets are on the last level only") };
-            here = &mut Arc::make_mut(halves)[side(bucket, depth)];
-        }
-        unseal(here, Bucket::BITS);
-        &mut here.node
+    fn leaf_mut(&mut self, bucket: Bucket, mut lose: impl FnMut(Subtree, &Hash)) -> &mut Option<Holding> {
+        let ((group, slot), groups) = (slots(bucket), Arc::make_mut(self.groups.get_or_insert_default()));
+        self.hash = None;
+        let holdings = groups.get_mut(group, |depth, hash| lose(Subtree::holding(bucket, depth), hash));
+        let holdings = Arc::make_mut(holdings.get_or_insert_default());
+        holdings.get_mut(slot, |depth, hash| lose(Subtree::holding(bucket, tier::LEVELS + depth), hash))
     }
 
     /// In ascending order.
     pub fn iter(&self) -> impl Iterator<Item = (Bucket, &Holding)> {
-        let mut ahead = vec![(0, self)];
-        std::iter::from_fn(move || {
-            loop {
-                let (way, here) = ahead.pop()?;
-                match &here.node {
-                    Node::Vacant => {}
-                    Node::Fork(halves) => ahead.extend([(2 * way + 1, &halves[1]), (2 * way, &halves[0])]),
-                    Node::Held(holding) => return Some((Bucket::new(way), &**holding)),
-                }
-            }
+        self.groups.iter().flat_map(|groups| groups.iter()).flat_map(|(group, holdings)| {
+            holdings.iter().map(move |(slot, holding)| (Bucket::new(group * tier::SLOTS + slot), holding))
         })
     }
 
-    pub fn seal(&mut self) -> Hash {
-        *self.hash.get_or_insert_with(|| match &mut self.node {
-            Node::Vacant => Hash::ZERO,
-            Node::Fork(halves) => {
-                let [left, right] = Arc::make_mut(halves);
-                Hash::node(&left.seal(), &right.seal())
-            }
-            Node::Held(holding) => {
-                let Holding { owners, accounts } = Arc::make_mut(holding);
-                BucketHead { owners: Owners::clone(owners), accounts: accounts.seal() }.hash()
-            }
-        })
+    /// Runs `plan` too.
+    pub fn seal(&mut self, plan: Plan) -> Hash {
+        let root = Cell::new(self.hash.unwrap_or(Hash::ZERO));
+        let mut plan = plan;
+        if let (None, Some(groups)) = (self.hash, &mut self.groups) {
+            Arc::make_mut(groups).plan(&root, &mut plan, |holdings, into, plan| {
+                Arc::make_mut(holdings).plan(into, plan, |Holding { owners, accounts }, into, plan| {
+                    let accounts = accounts.plan(plan);
+                    Some(BucketHead::plan(owners, accounts, into, plan))
+                })
+            });
+        }
+        plan.run();
+        *self.hash.insert(root.get())
     }
 }
 

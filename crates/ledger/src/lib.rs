@@ -11,6 +11,7 @@ pub mod opening;
 mod pieces;
 #[cfg(test)]
 mod tests;
+mod tier;
 mod undo;
 mod version;
 
@@ -19,7 +20,7 @@ pub use version::{TooLittle, Version};
 
 use accounts::Accounts;
 use buckets::{Buckets, Holding};
-use protocol::{AccountProof, Address, Amount, Bucket, Generation, Hash, Place};
+use protocol::{AccountProof, Address, Amount, Bucket, Generation, Hash, Place, Plan};
 
 /// An address with its place in the tree, which takes a hash to work out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +32,15 @@ pub struct Account {
 impl Account {
     pub fn new(address: Address) -> Self {
         Self { address, place: address.place() }
+    }
+
+    /// As [`Account::new`] of each, but several at a time.
+    pub fn each(addresses: &[Address]) -> impl Iterator<Item = Self> {
+        addresses.iter().zip(Address::places(addresses)).map(|(&address, place)| Self { address, place })
+    }
+
+    pub fn address(&self) -> &Address {
+        &self.address
     }
 
     pub fn bucket(&self) -> Bucket {
@@ -57,7 +67,12 @@ impl Ledger {
 
     /// Brings accounts that are about to change into the processor's cache, far faster than one by one.
     fn warm(&self, accounts: &[Account]) {
-        Accounts::warm(self.buckets.get_all(accounts).map(|(holding, account)| (&holding.accounts, account)).collect());
+        accounts.iter().for_each(|account| self.buckets.prefetch(account.bucket()));
+        let mut ways = Vec::with_capacity(accounts.len());
+        ways.extend(
+            accounts.iter().filter_map(|account| Some((&self.buckets.get(account.bucket())?.accounts, account))),
+        );
+        Accounts::warm(ways);
     }
 
     /// Panics unless the account's bucket is held here.
@@ -67,7 +82,7 @@ impl Ledger {
 
     /// Hashes what has changed since the last seal, and returns the root.
     pub fn seal(&mut self) -> Hash {
-        self.buckets.seal()
+        self.buckets.seal(Plan::default())
     }
 
     /// Q1: the account's balance or its absence. None if its bucket is not held here. Panics unless sealed.

@@ -15,9 +15,10 @@ pub(crate) struct Undo {
 impl Undo {
     /// Makes the changes, each from one balance to another. They are in order of account.
     pub fn of(ledger: &mut Ledger, changes: impl ExactSizeIterator<Item = (Account, Amount, Amount)>) -> Self {
-        let (mut balances, mut hashes) = (Vec::with_capacity(changes.len()), Vec::with_capacity(6 * changes.len()));
+        let (mut balances, mut hashes) =
+            (Vec::with_capacity(changes.len()), Vec::with_capacity(6 * changes.len() + Bucket::BITS));
         for (account, before, after) in changes {
-            let accounts = ledger.buckets.accounts_mut(account.bucket(), |subtree, hash| hashes.push((subtree, hash)));
+            let accounts = ledger.buckets.accounts_mut(account.bucket(), |subtree, hash| hashes.push((subtree, *hash)));
             accounts.set(&account, after);
             balances.push((account, before));
         }

@@ -10,7 +10,7 @@
 use crate::buckets::Subtree;
 use crate::undo::Undo;
 use crate::{Account, Ledger};
-use protocol::{AccountProof, Amount, Bucket, Generation, Hash};
+use protocol::{AccountProof, Amount, Bucket, Generation, Hash, Plan};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -88,6 +88,11 @@ impl Version {
         self.sealed.find(|_| None, Ledger::accounts)
     }
 
+    /// Since the changes were last applied.
+    pub fn changed_accounts(&self) -> usize {
+        self.changes.len()
+    }
+
     /// Brings accounts that are about to change into the processor's cache, far faster than one by one.
     pub fn warm(&self, accounts: &[Account]) {
         self.sealed.find(|_| None, |ledger| ledger.warm(accounts));
@@ -129,8 +134,13 @@ impl Version {
 
     /// Hashes what has changed since the last seal, and returns the root.
     pub fn seal(&mut self) -> Hash {
+        self.seal_with(Plan::default())
+    }
+
+    /// The same, and runs `plan` too, whose hashes fill the lanes that a small block leaves idle.
+    pub fn seal_with(&mut self, plan: Plan) -> Hash {
         self.apply_changes();
-        self.sealed.whole_mut(Ledger::seal)
+        self.sealed.whole_mut(|ledger| ledger.buckets.seal(plan))
     }
 
     /// Puts the changes in the tree, and leaves their hashes to this version's seal or a descendant's.
