@@ -4,7 +4,7 @@
 //!
 //! Shard 0 of 48 has 625,000 accounts and takes 1,250 fares a second. The other 47 shards are real but empty. Each
 //! swaps slices with it once a second, and those that they send bring it as many credits as it sends out.
-//! Before one block in 101 the caches are flushed, as 342 other processes would flush them.
+//! Before every other block the caches are flushed, as 342 other processes would flush them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::opening;
@@ -94,7 +94,7 @@ fn follow(per_block: usize) {
     let (genesis, len) = <(Arc<Genesis>, usize)>::deserialize_reader(&mut pipe).unwrap();
     let mut file = vec![0; len];
     pipe.read_exact(&mut file).unwrap();
-    let mut sweep = vec![1u8; 512 << 20];
+    let mut sweep = vec![1u8; 32 << 20];
 
     let (before, started) = (resident(), Instant::now());
     let mut chain = Chain::from_genesis(genesis.clone(), US, &file).unwrap();
@@ -104,7 +104,7 @@ fn follow(per_block: usize) {
     let (mut warm, mut cold) = (Vec::new(), Vec::new());
     while let Ok((block, certificate)) = <(Arc<Block>, Certificate)>::deserialize_reader(&mut pipe) {
         let certificate = certificate.verify(chain.committee(), &AlreadyChecked).unwrap();
-        let is_cold = block.header.height.0 % 101 == 0;
+        let is_cold = block.header.height.0 % 2 == 0;
         if is_cold {
             sweep.iter_mut().step_by(64).for_each(|byte| *byte = black_box(*byte));
         }
@@ -116,7 +116,11 @@ fn follow(per_block: usize) {
         let samples = if is_cold { &mut cold } else { &mut warm };
         samples.push((execution, started.elapsed() - execution));
     }
-    println!("grown by {} MB since the opening", (resident() - opened) / 1_000_000);
+    println!(
+        "grown by {} MB since the opening, to block {}",
+        resident().saturating_sub(opened) / 1_000_000,
+        chain.tip().id().hash
+    );
     report("cold", cold, per_block);
     report("warm", warm, per_block);
 

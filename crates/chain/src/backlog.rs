@@ -2,7 +2,7 @@
 
 use protocol::codec::encoded_len;
 use protocol::merkle::{Frontier, Log, Proof};
-use protocol::{MAX_SLICE_BYTES, MAX_SLICE_ENTRIES, StreamEntry};
+use protocol::{Hash, MAX_SLICE_BYTES, MAX_SLICE_ENTRIES, StreamEntry, prefetch};
 use std::collections::vec_deque::{Iter, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -75,12 +75,19 @@ impl Backlog {
         self.log.forgotten()
     }
 
-    pub fn push(&mut self, entry: StreamEntry) {
+    /// Before a push.
+    pub fn prefetch(&self) {
+        self.log.prefetch();
+        self.entries.chunks.back().and_then(|chunk| chunk.last()).into_iter().for_each(prefetch::value);
+    }
+
+    /// `leaf` is the entry's hash.
+    pub fn push(&mut self, entry: StreamEntry, leaf: Hash) {
         if !matches!(entry, StreamEntry::Credit(_)) {
             let (position, bytes, urgent) = (self.kept().end, encoded_len(&entry), entry.is_urgent());
             self.unusual.push_back(Unusual { position, bytes, urgent });
         }
-        self.log.push(entry.hash());
+        self.log.push(leaf);
         self.entries.push(entry);
     }
 

@@ -2,10 +2,10 @@
 
 use crate::memory::BlockResults;
 use crate::state::State;
+use crate::streams::Sent;
 use crate::{Acknowledged, Rejoined};
 use protocol::{
-    Block, BlockId, Committee, Height, Seat, Settlement, ShardId, StateRoots, StreamCounts, StreamEntry, Time,
-    TransferId, codec,
+    Block, BlockId, Committee, Height, Seat, Settlement, ShardId, StateRoots, StreamCounts, Time, TransferId, codec,
 };
 use std::collections::BTreeSet;
 use std::fmt;
@@ -24,7 +24,7 @@ pub struct Executed {
     /// None if it was skimmed, and is not the tip.
     pub(crate) roots: Option<StateRoots>,
     /// What it appended to the streams.
-    pub(crate) sent: Vec<(ShardId, StreamEntry)>,
+    pub(crate) sent: Vec<Sent>,
     /// It and those of its ancestors that were not final when it was executed, oldest first.
     pub(crate) branch: Vec<Arc<Trace>>,
 }

@@ -5,13 +5,14 @@
 use crate::executed::Trace;
 use crate::machine::{Admitted, Machine};
 use crate::memory::BlockResults;
+use crate::places::Places;
 use crate::state::State;
 use crate::streams::introduced;
 use crate::{BadBlock, Chain, Effect, Executed, Rejected, epoch};
 use governance::Governance;
 use ledger::Version;
 use protocol::{
-    AlreadyChecked, BlockId, Body, Check, Committee, Confirmation, Entry, FAULTS, Hash, Header, Health, Height,
+    AlreadyChecked, BlockId, Body, Check, Committee, Confirmation, Domain, Entry, FAULTS, Hash, Header, Health, Height,
     Invalid, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Member, Position, Previewed, QUORUM, Record, Rejoin, Seat, ShardId,
     SignedCommand, Slice, StateRoots, Succession, Swap, Time, Transfer, TransferId,
 };
@@ -46,6 +47,8 @@ pub(crate) struct Signatures<'e> {
     pub checks: Vec<Check>,
     /// X5: the committees that those entries introduce, in order.
     introduced: Vec<&'e Committee>,
+    /// The ids of the next transfers, if they were worked out together.
+    ids: std::vec::IntoIter<Hash>,
 }
 
 impl<'e> Signatures<'e> {
@@ -54,9 +57,9 @@ impl<'e> Signatures<'e> {
         let is_closed = |shard| state.duties.closed.contains(&shard) || state.directory.is_retired(shard);
         match entry {
             Entry::Transfer(signed) => {
-                let check = signed.check();
-                self.checks.push(check);
-                Ok(Checked::Transfer(TransferId(check.digest.0), &signed.transfer))
+                let id = self.ids.next().map_or_else(|| signed.transfer.id(), |hash| TransferId(hash.0));
+                self.checks.push(signed.check_by(id));
+                Ok(Checked::Transfer(id, &signed.transfer))
             }
             Entry::Slice(slice) => {
                 let (sender, epoch) = (slice.sender(), slice.source.header.epoch);
@@ -112,6 +115,10 @@ impl<'e> Signatures<'e> {
     }
 }
 
+fn transfers(entries: &[Entry]) -> impl Iterator<Item = &Transfer> + Clone {
+    entries.iter().filter_map(|entry| if let Entry::Transfer(signed) = entry { Some(&signed.transfer) } else { None })
+}
+
 pub(crate) struct Execution<'a> {
     pub chain: &'a Chain,
     parent: BlockId,
@@ -120,6 +127,7 @@ pub(crate) struct Execution<'a> {
     /// The ancestors that are not final, oldest first.
     pub branch: Vec<Arc<Trace>>,
     pub state: State,
+    pub places: Places,
     pub transfers: BTreeSet<TransferId>,
     pub records: Vec<Record>,
     /// None unless they were asked for.
@@ -150,6 +158,7 @@ impl<'a> Execution<'a> {
         if !time.may_follow(parent.time) {
             return Err(BadBlock::TimeGoesBack);
         }
+        parent.state.streams.prefetch();
         let mut execution = Self {
             chain,
             parent: parent.id,
@@ -157,6 +166,7 @@ impl<'a> Execution<'a> {
             time,
             branch: branch.to_vec(),
             state: parent.state.clone(),
+            places: Places::default(),
             transfers: BTreeSet::new(),
             records: Vec::new(),
             effects: None,
@@ -194,7 +204,8 @@ impl<'a> Execution<'a> {
     }
 
     pub fn vet<'e>(&self, body: &'e Body) -> Result<(Vec<Vetted<'e>>, Vec<Check>), BadBlock> {
-        let mut signatures = Signatures::default();
+        let ids = Hash::of_each(Domain::Transfer, transfers(&body.entries)).into_iter();
+        let mut signatures = Signatures { checks: Vec::with_capacity(body.entries.len()), introduced: Vec::new(), ids };
         let mut vetted = Vec::with_capacity(body.entries.len());
         for (index, entry) in body.entries.iter().enumerate() {
             vetted.push(signatures.vet(entry, &self.state).map_err(|why| BadBlock::Entry { index, why })?);
@@ -206,9 +217,19 @@ impl<'a> Execution<'a> {
         self.state.machine.ledger().is_some_and(Version::has_overflowed)
     }
 
+    /// Works out the places of the accounts that some entries name, and fetches what they will read into the processor's cache.
+    pub fn warm(&mut self, entries: &[Entry]) {
+        let Some(ledger) = self.state.machine.ledger() else { return };
+        transfers(entries).for_each(Transfer::prefetch);
+        self.state.streams.prefetch_frontiers(entries.len());
+        self.records.reserve(entries.len());
+        self.places = Places::of(entries);
+        ledger.warm(self.places.accounts());
+    }
+
     /// Screens and applies all the `entries` of a block, which fails with the first that is refused.
     pub fn take_all(&mut self, entries: &[Entry], vetted: Vec<Vetted>) -> Result<(), BadBlock> {
-        self.state.machine.warm(entries);
+        self.warm(entries);
         self.chain.memory.warm(vetted.iter().filter_map(Checked::transfer_id));
         for (index, entry) in vetted.into_iter().enumerate() {
             let screened = self.screen(entry).map_err(|why| BadBlock::Entry { index, why })?;
@@ -221,7 +242,9 @@ impl<'a> Execution<'a> {
         match entry {
             // M3: a validator with an older tip remembers more, but only of what `admit` refuses as closed.
             Checked::Transfer(id, _) if self.has_executed(&id) => Err(Rejected::Duplicate),
-            Checked::Transfer(id, transfer) => Ok(Checked::Transfer(id, self.state.admit(transfer, self.time)?)),
+            Checked::Transfer(id, transfer) => {
+                Ok(Checked::Transfer(id, self.state.admit(transfer, self.time, &self.places)?))
+            }
             Checked::Slice(slice) if self.waits_for_governance_to_vouch_for(slice.sender()) => {
                 Err(Rejected::AwaitsGovernance)
             }

@@ -22,6 +22,7 @@ mod handover;
 mod machine;
 mod memory;
 mod orders;
+mod places;
 mod precedence;
 mod proofs;
 mod skimming;

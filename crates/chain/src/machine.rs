@@ -5,7 +5,7 @@ use crate::streams::Streams;
 use governance::Governance;
 use ledger::{Account, Version};
 use protocol::{
-    Amount, Bucket, Credit, CreditRoute, Directory, Entry, Generation, Hash, Outcome, Position, Settlement, ShardId,
+    Amount, Bucket, Credit, CreditRoute, Directory, Generation, Hash, Outcome, Plan, Position, Settlement, ShardId,
     StreamEntry, Timing, Transfer, TransferId,
 };
 use std::sync::Arc;
@@ -69,30 +69,15 @@ impl Machine {
         Arc::make_mut(governance)
     }
 
-    /// Hashes what has changed, and returns the root.
-    pub fn seal(&mut self) -> Hash {
+    /// Hashes what has changed, and returns the root. It runs `plan` too.
+    pub fn seal(&mut self, plan: Plan) -> Hash {
         match self {
-            Self::Ledger(ledger) => ledger.seal(),
-            Self::Governance(governance) => governance.root(),
-        }
-    }
-
-    /// Fetches the accounts that some entries will change into the processor's cache.
-    pub fn warm(&self, entries: &[Entry]) {
-        let Self::Ledger(ledger) = self else { return };
-        let mut accounts = Vec::new();
-        for entry in entries {
-            match entry {
-                Entry::Transfer(signed) => accounts.push(Account::new(signed.transfer.payer)),
-                Entry::Slice(slice) => accounts.extend(slice.entries.iter().filter_map(|entry| match entry {
-                    StreamEntry::Credit(credit) => Some(Account::new(credit.payee)),
-                    _ => None,
-                })),
-                Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) | Entry::Successions(_) | Entry::Preview(_) => {
-                }
+            Self::Ledger(ledger) => ledger.seal_with(plan),
+            Self::Governance(governance) => {
+                plan.run();
+                governance.root()
             }
         }
-        ledger.warm(&accounts);
     }
 
     /// M4: executes a transfer.

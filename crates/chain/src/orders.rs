@@ -6,7 +6,6 @@
 use crate::TOO_MANY_REJOINS;
 use crate::execution::Execution;
 use crate::machine::Machine;
-use ledger::Account;
 use protocol::{Change, Committee, Confirmation, Height, HistoryRoot, Order, Parcel, Seat, ShardId, StreamEntry};
 use std::sync::Arc;
 
@@ -59,7 +58,8 @@ impl Execution<'_> {
         match entry {
             StreamEntry::Credit(credit) => {
                 let (machine, mut outbox) = self.state.machine_and_outbox();
-                let is_forwarded = machine.credit(&Account::new(credit.payee), *credit, &mut outbox).position.is_some();
+                let is_forwarded =
+                    machine.credit(&self.places.account(credit.payee), *credit, &mut outbox).position.is_some();
                 if is_forwarded {
                     Arc::make_mut(&mut self.state.duties).is_passing_on = true;
                     self.state.depend_on(sender, height);

@@ -5,12 +5,18 @@ use crate::duties::Duties;
 use crate::epoch::{KeyChanges, Rejoins};
 use crate::machine::{Admitted, Machine, Outbox};
 use crate::memory::Horizon;
+use crate::places::Places;
 use crate::streams::Streams;
-use ledger::Account;
+use ledger::{Account, Version};
 use protocol::merkle::Frontier;
 use protocol::wire::Refusal;
-use protocol::{Committee, Directory, Domain, Hash, ShardId, StateRoots, StreamCounts, Swap, Time, Timing, Transfer};
+use protocol::{
+    Committee, Directory, Domain, Hash, Plan, ShardId, StateRoots, StreamCounts, Swap, Time, Timing, Transfer,
+};
 use std::sync::Arc;
+
+/// About what a changed account costs at the seal: its way up the tree, and the stream that takes its credit.
+const HASHES_PER_ACCOUNT: usize = 24;
 
 #[derive(Clone)]
 pub(crate) struct State {
@@ -41,9 +47,9 @@ impl State {
     }
 
     /// Whether a block of the given time may execute a transfer, if it is signed and new.
-    pub fn admit<'a>(&self, transfer: &'a Transfer, time: Time) -> Result<Admitted<'a>, Refusal> {
+    pub fn admit<'a>(&self, transfer: &'a Transfer, time: Time, places: &Places) -> Result<Admitted<'a>, Refusal> {
         transfer.check_form(self.committee.scope.network).map_err(Refusal::Invalid)?;
-        let (payer, payee) = (Account::new(transfer.payer), Account::new(transfer.payee));
+        let (payer, payee) = (places.account(transfer.payer), places.account(transfer.payee));
         let owner = |account: &Account| self.duties.route(&self.directory, account.bucket()).shard;
         let generation = self.machine.ledger().and_then(|ledger| ledger.generation(payer.bucket()));
         let generation = generation.ok_or_else(|| Refusal::Moved(owner(&payer)))?;
@@ -70,9 +76,11 @@ impl State {
     }
 
     pub fn seal(&mut self) -> StateRoots {
-        self.streams.seal();
+        let mut plan =
+            Plan::with_capacity(HASHES_PER_ACCOUNT * self.machine.ledger().map_or(0, Version::changed_accounts));
+        self.streams.plan(&mut plan);
         StateRoots {
-            machine: self.machine.seal(),
+            machine: self.machine.seal(plan),
             counts: StreamCounts::hash_table(&self.streams.table()),
             directory: *self.directory_hash.get_or_insert_with(|| self.directory.hash()),
             bookkeeping: self.key_changes.bookkeeping(self.other_books()),

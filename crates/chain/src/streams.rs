@@ -3,10 +3,10 @@
 
 use crate::Rejected;
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::merkle::{Frontier, Log, Proof};
+use protocol::merkle::{Frontier, Proof, Tree};
 use protocol::{
-    Committee, Directory, Epoch, Hash, Height, Invalid, Link, Retirement, ShardId, Slice, StreamCounts, StreamEntry,
-    Succession,
+    Committee, Directory, Domain, Epoch, Hash, Height, Invalid, Link, Plan, Planned, Retirement, ShardId, Slice,
+    StreamCounts, StreamEntry, Succession, prefetch,
 };
 use std::sync::Arc;
 
@@ -31,8 +31,8 @@ pub struct Acknowledged {
 #[derive(Clone)]
 pub(crate) struct Peer {
     pub link: Link,
-    /// None from a change of the link until the seal, and for so long the link's `stream` is out of date too.
-    link_hash: Option<Hash>,
+    /// From a change of the link until the seal. For so long the link's `stream` is out of date.
+    is_unsealed: bool,
     pub stream: Frontier,
     /// X5: the latest that is known.
     pub committee: Arc<Committee>,
@@ -42,7 +42,7 @@ pub(crate) struct Peer {
 
 impl Peer {
     pub fn new(link: Link, stream: Frontier, committee: Arc<Committee>, acknowledged: Acknowledged) -> Self {
-        Self { link_hash: Some(link.hash()), link, stream, committee_hash: committee.hash(), committee, acknowledged }
+        Self { is_unsealed: false, link, stream, committee_hash: committee.hash(), committee, acknowledged }
     }
 
     fn unmet(committee: &Committee) -> Self {
@@ -87,8 +87,18 @@ pub(crate) fn introduced<'a>(successions: &'a [Succession], known: &Committee) -
 pub(crate) struct Streams {
     /// By slot. The shard's own is there too, and its counts stay at zero.
     peers: Vec<Arc<Peer>>,
+    /// Of the links, as of the last seal.
+    links: Tree,
     /// What the block in the making has sent.
-    appended: Vec<(ShardId, StreamEntry)>,
+    appended: Vec<Sent>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Sent {
+    pub to: ShardId,
+    pub entry: StreamEntry,
+    /// The entry's hash.
+    pub leaf: Hash,
 }
 
 impl Streams {
@@ -102,7 +112,7 @@ impl Streams {
         for listed in &directory.committees {
             let shard = listed.shard();
             match self.peer(shard) {
-                None => self.peers.push(Arc::new(Peer::unmet(listed))),
+                None => self.peers.push(Arc::new(Peer { is_unsealed: true, ..Peer::unmet(listed) })),
                 Some(peer) if listed.epoch > peer.committee.epoch => self.introduce(listed),
                 Some(_) => continue,
             }
@@ -124,7 +134,23 @@ impl Streams {
     }
 
     pub fn of(peers: impl Iterator<Item = Peer>) -> Self {
-        Self { peers: peers.map(Arc::new).collect(), appended: Vec::new() }
+        let (peers, mut links) = (Vec::from_iter(peers.map(Arc::new)), Tree::default());
+        let mut plan = Plan::default();
+        links.plan(peers.iter(), &mut plan, |peer, leaf, plan| plan.of(Domain::Link, &peer.link, leaf));
+        plan.run();
+        Self { peers, links, appended: Vec::new() }
+    }
+
+    /// Every block counts its references to all the peers, and reads them all.
+    pub fn prefetch(&self) {
+        self.peers().for_each(prefetch::counted);
+    }
+
+    /// Before so many entries. Few are not worth it.
+    pub fn prefetch_frontiers(&self, entries: usize) {
+        if 4 * entries >= self.peers.len() {
+            self.peers().for_each(|peer| peer.stream.prefetch());
+        }
     }
 
     pub fn peer(&self, shard: ShardId) -> Option<&Peer> {
@@ -137,7 +163,7 @@ impl Streams {
 
     fn peer_mut(&mut self, shard: ShardId) -> &mut Peer {
         let peer = Arc::make_mut(&mut self.peers[shard.slot()]);
-        peer.link_hash = None;
+        peer.is_unsealed = true;
         peer
     }
 
@@ -162,11 +188,11 @@ impl Streams {
     /// X1: returns the entry's position in the stream.
     pub fn send(&mut self, to: ShardId, entry: StreamEntry) -> u64 {
         let peer = self.peer_mut(to);
-        let position = peer.link.counts.sent;
-        peer.stream.push(entry.hash());
+        let (position, leaf) = (peer.link.counts.sent, entry.hash());
+        peer.stream.push(leaf);
         peer.link.counts.sent += 1;
         peer.link.sent_value += u128::from(entry.value().0);
-        self.appended.push((to, entry));
+        self.appended.push(Sent { to, entry, leaf });
         position
     }
 
@@ -200,29 +226,33 @@ impl Streams {
         fresh
     }
 
-    /// Hashes the links that changed.
-    pub fn seal(&mut self) {
-        for peer in self.peers.iter_mut().filter(|peer| peer.link_hash.is_none()).map(Arc::make_mut) {
-            peer.link.stream = peer.stream.root();
-            peer.link_hash = Some(peer.link.hash());
-        }
+    /// The links that changed are hashed once the plan has run.
+    pub fn plan<'a>(&'a mut self, plan: &mut Plan<'a>) {
+        self.links.plan(self.peers.iter_mut(), plan, |peer, leaf, plan| {
+            if !peer.is_unsealed {
+                return Planned::known(leaf);
+            }
+            let Peer { link, stream, is_unsealed, .. } = Arc::make_mut(peer);
+            *is_unsealed = false;
+            link.plan(stream, leaf, plan)
+        });
     }
 
-    pub fn take_sent(&mut self) -> Vec<(ShardId, StreamEntry)> {
+    pub fn take_sent(&mut self) -> Vec<Sent> {
         std::mem::take(&mut self.appended)
     }
 
-    fn link_hashes(&self) -> impl Iterator<Item = Hash> {
-        self.peers().map(|peer| peer.link_hash.expect("the streams have changed since they were sealed"))
+    fn sealed_links(&self) -> &Tree {
+        assert!(self.peers().all(|peer| !peer.is_unsealed), "the streams have changed since they were sealed");
+        &self.links
     }
 
     pub fn links_root(&self) -> Hash {
-        self.link_hashes().collect::<Frontier>().root()
+        self.sealed_links().root()
     }
 
     pub fn prove_link(&self, peer: ShardId) -> Proof {
-        let slot = peer.slot() as u64;
-        self.link_hashes().collect::<Log>().prove(slot..slot + 1, self.peers.len() as u64)
+        self.sealed_links().prove(peer.slot() as u64)
     }
 
     /// What the links do not certify.

@@ -3,10 +3,9 @@
 //! It is a hash table whose chains run from newer records to older ones. A chain simply ends where the forgotten
 //! records begin, so forgetting touches no chain and leaves no tombstone.
 
-use protocol::TransferId;
+use protocol::{TransferId, prefetch};
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
-use std::hint::black_box;
 
 #[derive(Clone)]
 pub(super) struct Index {
@@ -68,12 +67,16 @@ impl Index {
         .filter_map(move |(number, record)| (record.tag == tag).then_some(number))
     }
 
-    /// Reads the first link of each chain, so that the cache misses overlap instead of queueing.
-    pub fn warm<'a>(&self, ids: impl Iterator<Item = &'a TransferId>) {
-        let newest: Vec<_> = ids.map(|id| self.heads[self.chain_of(self.tag(id))]).collect();
-        for at in newest.into_iter().filter_map(|number| number.checked_sub(self.first)) {
-            black_box(self.records[at as usize].tag);
+    /// Fetches the first link of each chain, so that the cache misses overlap instead of queueing.
+    pub fn warm<'a>(&self, ids: impl Iterator<Item = &'a TransferId> + Clone) {
+        self.prefetch_heads(ids.clone());
+        for at in ids.filter_map(|id| self.heads[self.chain_of(self.tag(id))].checked_sub(self.first)) {
+            prefetch::value(&self.records[at as usize]);
         }
+    }
+
+    pub fn prefetch_heads<'a>(&self, ids: impl Iterator<Item = &'a TransferId>) {
+        ids.for_each(|id| prefetch::value(&self.heads[self.chain_of(self.tag(id))]));
     }
 
     /// An id is a hash already, so multiplying by the key mixes enough.

@@ -1,7 +1,7 @@
 //! What is remembered of one block: its header and its records, but not its body.
 
-use protocol::merkle::{Frontier, Log, Proof};
-use protocol::{GRACE, Hash, Header, MAX_LIFETIME, Record, Settlement, Time};
+use protocol::merkle::{Log, Proof, Tree};
+use protocol::{Domain, GRACE, Hash, Header, MAX_LIFETIME, Plan, Record, Settlement, Time};
 
 /// The root of each run of this many records is kept, so that proving one resend does not hash a whole large block
 /// again. It is a power of two, so each run is a subtree of the block's log.
@@ -18,9 +18,11 @@ pub(crate) struct BlockResults {
 impl BlockResults {
     /// `header` is given the root of the records.
     pub fn new(records: Vec<Record>, header: impl FnOnce(Hash) -> Header) -> Self {
-        let root_of = |run: &[Record]| run.iter().map(Record::hash).collect::<Frontier>().root();
-        let run_roots: Box<[Hash]> = records.chunks(RUN).map(root_of).collect();
-        let header = header(run_roots.iter().copied().collect::<Frontier>().root());
+        let (mut tree, mut plan) = (Tree::default(), Plan::with_capacity(2 * records.len()));
+        tree.plan(records.iter(), &mut plan, |record, leaf, plan| plan.of(Domain::Record, record, leaf));
+        plan.run();
+        let run_from = |first: usize| tree.subtree(first as u64..records.len().min(first + RUN) as u64);
+        let (run_roots, header) = ((0..records.len()).step_by(RUN).map(run_from).collect(), header(tree.root()));
         let last_expiry = records.iter().map(|Record::Settlement(settled)| settled.expiry).fold(header.time, Time::max);
         // Moved to an allocation of the exact size: shrinking in place would leave a gap beside it for minutes.
         Self { header, records: records.as_slice().into(), run_roots, last_expiry }
@@ -46,7 +48,7 @@ impl BlockResults {
         let prove = |&record: &u32| {
             let (run, at) = (record as usize / RUN, record as usize % RUN);
             let members = self.records[run * RUN..].iter().take(RUN);
-            let log = logs[run].get_or_insert_with(|| members.map(Record::hash).collect());
+            let log = logs[run].get_or_insert_with(|| Hash::of_each(Domain::Record, members).into_iter().collect());
             let mut outside = siblings(&runs, run);
             let on_the_left = run.count_ones() as usize;
             outside.splice(on_the_left..on_the_left, siblings(log, at));

@@ -49,6 +49,7 @@ impl Memory {
     pub fn push(&mut self, hash: Hash, minutes: Arc<BlockResults>) {
         assert_eq!(minutes.header.height.0, self.history.kept().end, "final blocks come in order");
         let first = self.index.end();
+        self.index.prefetch_heads(minutes.settlements().map(|settlement| &settlement.id));
         minutes.settlements().for_each(|settlement| self.index.push(&settlement.id));
         self.blocks.push_back((first, minutes));
         self.history.push(hash);
@@ -74,7 +75,7 @@ impl Memory {
     }
 
     /// Brings what [`Self::recall`] will read into the processor's cache.
-    pub fn warm<'a>(&self, ids: impl Iterator<Item = &'a TransferId>) {
+    pub fn warm<'a>(&self, ids: impl Iterator<Item = &'a TransferId> + Clone) {
         self.index.warm(ids);
     }
 

@@ -231,8 +231,8 @@ impl Restore {
         let leaves: Vec<_> = entries.iter().map(StreamEntry::hash).collect();
         let follows = !entries.is_empty() && (proof.start, proof.len) == (stream.len(), link.counts.sent);
         certified(follows && proof.verify(&leaves, &link.stream).is_ok(), "streams")?;
-        leaves.into_iter().for_each(|leaf| stream.push(leaf));
-        entries.into_iter().for_each(|entry| backlog.push(entry));
+        leaves.iter().for_each(|&leaf| stream.push(leaf));
+        entries.into_iter().zip(leaves).for_each(|(entry, leaf)| backlog.push(entry, leaf));
         self.verify_stream_if_whole()
     }
 
