@@ -1,0 +1,80 @@
+//! Gates that pay through a gateway, over TLS and with a token.
+
+use anyhow::{Context, Result, ensure};
+use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
+use protocol::{Anchor, Committees, Outcome, Receipt, SignedTransfer, Verified, Zip215, codec};
+use std::collections::{HashMap, VecDeque};
+use std::sync::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio_rustls::{TlsConnector, client::TlsStream};
+
+/// Each has one fare at a time. A fare that finds none idle waits, and that counts.
+pub const GATES: usize = 2000;
+
+pub struct Gates {
+    token: String,
+    turns: Semaphore,
+    idle: Mutex<VecDeque<TlsStream<TcpStream>>>,
+}
+
+impl Gates {
+    pub async fn connect(address: &str, tls: &TlsConnector, token: String) -> Result<Self> {
+        let mut idle = VecDeque::new();
+        for _ in 0..GATES {
+            let stream = TcpStream::connect(address).await?;
+            stream.set_nodelay(true)?;
+            idle.push_back(tls.connect("localhost".try_into()?, stream).await?);
+        }
+        Ok(Self { token, turns: Semaphore::new(GATES), idle: Mutex::new(idle) })
+    }
+
+    /// Returns the whole answer, for [`check`].
+    pub async fn pay(&self, fare: &SignedTransfer) -> Result<Vec<u8>> {
+        let _turn = self.turns.acquire().await?;
+        let mut stream = self.idle.lock().unwrap().pop_front().context("a connection was lost")?;
+        let body = format!(r#"{{"bytes":"{}"}}"#, BASE64.encode(codec::encode(fare)));
+        let head = format!(
+            "host: localhost\r\nread-token: none\r\nauthorization: Bearer {}\r\ncontent-length: {}",
+            self.token,
+            body.len()
+        );
+        stream
+            .write_all(format!("POST /v1/transfers?wait_ms=10000 HTTP/1.1\r\n{head}\r\n\r\n{body}").as_bytes())
+            .await?;
+        let mut answer = Vec::with_capacity(3000);
+        while !answer.ends_with(b"\"}") {
+            ensure!(stream.read_buf(&mut answer).await? > 0, "the gateway hung up");
+        }
+        self.idle.lock().unwrap().push_back(stream);
+        Ok(answer)
+    }
+}
+
+/// As when the network is overloaded.
+pub fn is_unknown(answer: &[u8]) -> bool {
+    answer.starts_with(b"HTTP/1.1 504")
+}
+
+/// Every other answer must be a 200 with a valid receipt of its own fare. Returns how many blocks they name.
+pub fn check<'a>(
+    answers: impl IntoIterator<Item = (&'a SignedTransfer, &'a [u8])>,
+    committees: &Committees,
+) -> Result<usize> {
+    let mut anchors = HashMap::<Vec<u8>, Verified<Anchor>>::new();
+    for (fare, answer) in answers.into_iter().filter(|(_, answer)| !is_unknown(answer)) {
+        let answer = str::from_utf8(answer)?;
+        ensure!(answer.starts_with("HTTP/1.1 200"), "{answer}");
+        let json: serde_json::Value = serde_json::from_str(answer.split_once("\r\n\r\n").context("no body")?.1)?;
+        let bytes = BASE64.decode(json["receipt"]["bytes"].as_str().context("no receipt")?)?;
+        let Receipt { transfer, settlement, proof, anchor } = codec::decode(&bytes)?;
+        ensure!(transfer == fare.transfer && matches!(settlement.outcome, Outcome::Paid(_)), "{answer}");
+        let key = codec::encode(&anchor);
+        if !anchors.contains_key(&key) {
+            anchors.insert(key.clone(), anchor.verify(committees, &Zip215)?);
+        }
+        Receipt::under(&anchors[&key], transfer, settlement, proof)?;
+    }
+    Ok(anchors.len())
+}
