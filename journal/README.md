@@ -63,6 +63,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [settling.md](settling.md) | reads that stop needing a bucket's old owners, and miss nothing meanwhile |
 | [checkpoints.md](checkpoints.md) | starting a client when the validators of the genesis are gone |
 | [gateway.md](gateway.md) | the HTTP gateway, and why only `paid` is a 200 |
+| [gateway-threads.md](gateway-threads.md) | what a fare costs a gateway, and how it uses several cores |
 | [archive.md](archive.md) | searchable history, a feed and statements |
 | [two-archives.md](two-archives.md) | why no block goes until two separate archives hold it, and where the choice to do without is kept |
 | [typescript-verifier.md](typescript-verifier.md) | a second verifier, and how to know that it agrees |

@@ -8,7 +8,7 @@ something of the transfer, so a 401 on a resend cannot be taken for "not paid".
 But they charge a forgery to its connection (M7): 25 of them spend its allowance, and a gateway's connection is every gate's.
 For the same reason reads have links of their own.
 
-**One thread.** Each client session verifies every block's certificate, so threads with a session each are no cheaper than
+**One thread** (until [gateway-threads.md](gateway-threads.md)). Each client session verifies every block's certificate, so threads with a session each are no cheaper than
 processes, and a stateless process is simpler.
 
 **Where the time goes.** At 10,000 fares a second before 8 shards, about 100 µs a fare: 28% in the kernel, 27% in Ed25519

@@ -78,6 +78,10 @@ spec:
             - name: RIDGELINE_ARCHIVE
               valueFrom:
                 secretKeyRef: { name: gateway, key: database, optional: true }
+            # It would take the node's cores for its own.
+            - name: RIDGELINE_GATEWAY_CORES
+              valueFrom:
+                resourceFieldRef: { resource: requests.cpu }
           ports:
             - { name: https, containerPort: 8443 }
             - { name: monitor, containerPort: 8444 }

@@ -10,6 +10,7 @@ use fleet::Network;
 use gateway::{Access, Gateway, Listener, Origin, Pages, Scope, Tls};
 use serde_json::json;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 const EXAMPLES: &str = "\
@@ -21,7 +22,7 @@ Examples:
 
 /// Serve the network over HTTP and JSON, until SIGTERM or Ctrl-C
 ///
-/// It needs the network's genesis.json and access.key, and keeps nothing but a checkpoint of who sits where. It uses one core: run more of them for more.
+/// It needs the network's genesis.json and access.key, and keeps nothing but a checkpoint of who sits where.
 /// Callers need a token from `ridgeline token add`.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -36,6 +37,9 @@ pub struct Args {
     /// Let other gateways on this machine, started with this option too, listen on the same port
     #[arg(long)]
     share_port: bool,
+    /// How many cores to fill [default: those that it may use, up to 4]
+    #[arg(long, value_name = "COUNT", env = "RIDGELINE_GATEWAY_CORES", value_parser = clap::value_parser!(u8).range(1..=32))]
+    cores: Option<u8>,
     /// The server's certificate and those that vouch for it, as PEM
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -90,12 +94,13 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         let listener = Listener::bind(args.listen, args.share_port, tls, args.allow_origin);
         let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
         let (url, hash) = (listener.url()?, gateway::genesis_hash(&genesis));
-        let gateway = Gateway::new(connector, access, archive).with_pages(pages);
+        let cores = args.cores.and_then(|it| NonZeroUsize::new(it.into())).unwrap_or_else(gateway::default_cores);
+        let gateway = Gateway::new(connector, access, archive, cores).context("cannot start the gateway's threads")?;
+        let gateway = gateway.with_pages(pages);
         let _monitor = args.monitor.start(gateway.watch())?;
         let text = format!("Listening on {url}. Ctrl-C stops it.\nClients should pin the genesis {hash}");
         terminal.result(json!({ "event": "listening", "url": url, "genesis": hash }), text);
-        listener.serve(gateway, stop).await;
-        Ok(())
+        listener.serve(gateway, stop).await.with_context(|| format!("cannot listen on {}", args.listen))
     })?;
     terminal.result(json!({ "event": "stopped" }), "stopped");
     Ok(Code::Done)

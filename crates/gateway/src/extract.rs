@@ -52,7 +52,8 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
         // What is left of the body would be taken for the next request, so that needs a new connection.
         let closing = |problem| ([(CONNECTION, "close")], problem).into_response();
         let bytes = read.map_err(late).and_then(|bytes| bytes.map_err(|why| unreadable(&why))).map_err(closing)?;
-        let body = input::text(&*bytes).and_then(|text| Ok(serde_json::from_str(&text)?));
+        // It heeds a byte order mark, and copies nothing that has none.
+        let body = serde_json::from_str(&encoding_rs::UTF_8.decode(&bytes).0);
         body.map(Self).map_err(|why| Problem::malformed("the body", why).into_response())
     }
 }

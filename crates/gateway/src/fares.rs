@@ -6,7 +6,7 @@ use protocol::TransferId;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-/// Of one token. A gateway's 10,000 fares a second need a quarter of this.
+/// Of one token. It is enough for 40,000 fares a second that take 100 ms each.
 const MAX_FARES: usize = 4096;
 /// Of one token, once half of the gateway's places are taken. A gate needs a few.
 const MAX_FARES_IN_A_CROWD: usize = 16;
@@ -56,6 +56,10 @@ impl Fares {
         Some(Turn { fares: self.clone(), holder, id })
     }
 
+    pub fn under_way(&self) -> usize {
+        self.lock().count
+    }
+
     fn lock(&self) -> MutexGuard<'_, UnderWay> {
         self.0.lock().expect("nothing panics under this lock")
     }
@@ -79,10 +83,10 @@ impl Drop for Turn {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
-    fn offer(fares: &Arc<Fares>, holder: &str, count: usize) -> Vec<Turn> {
+    pub fn offer(fares: &Arc<Fares>, holder: &str, count: usize) -> Vec<Turn> {
         let id = |number: usize| protocol::codec::decode(&[number.to_le_bytes(); 4].concat()).unwrap();
         (0..count).filter_map(|number| fares.admit(Some(holder.into()), id(number))).collect()
     }

@@ -1,12 +1,17 @@
 //! The ledger's things as JSON: readable fields for people, beside the canonical bytes that a verifier needs.
 
 use archive::calendar;
+use axum::body::Body;
+use axum::http::{HeaderValue, header::CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::BorshSerialize;
 use client::ReadToken;
 use protocol::{Strength, Verified, codec};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+const USUAL_SETTLED_BYTES: usize = 2560;
 
 /// An unsigned 64-bit number, as text: JavaScript's numbers are exact only up to 2^53.
 #[derive(Debug, Serialize, ToSchema)]
@@ -179,6 +184,15 @@ impl Settled {
     pub fn without_proof(mut self) -> Self {
         (self.receipt.bytes, self.receipt.balance) = (None, None);
         self
+    }
+}
+
+/// As `axum::Json`, whose buffer would grow five times on the way.
+impl IntoResponse for Settled {
+    fn into_response(self) -> Response {
+        let mut json = Vec::with_capacity(USUAL_SETTLED_BYTES);
+        serde_json::to_writer(&mut json, &self).expect("it is JSON");
+        ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from(json)).into_response()
     }
 }
 

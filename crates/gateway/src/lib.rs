@@ -9,12 +9,13 @@ mod fares;
 mod json;
 mod origin;
 mod pages;
+mod payers;
 mod places;
 mod problem;
 mod routes;
 mod server;
-mod signatures;
 mod survey;
+mod threads;
 mod tokens;
 mod watch;
 
@@ -23,15 +24,19 @@ pub use origin::Origin;
 pub use pages::{BadPages, Pages};
 pub use routes::openapi;
 pub use server::{BadTls, Listener, Tls};
+pub use threads::default_cores;
 pub use tokens::{BadTokens, Tokens};
 
 use archive::{Archive, Witnesses};
 use client::{Client, Connector, Options};
+use payers::Payers;
 use protocol::{Genesis, Hash, ShardId, codec};
 use sha2::{Digest, Sha256};
-use signatures::Signatures;
+use std::io;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use survey::{Audits, Survey};
+use threads::Threads;
 
 /// Beyond this, a caller is told at once that the gateway is busy.
 const MAX_PENDING: usize = 1 << 16;
@@ -39,10 +44,10 @@ const MAX_PENDING: usize = 1 << 16;
 pub struct Gateway {
     genesis: Arc<Genesis>,
     access: Access,
-    signatures: Signatures,
+    threads: Threads,
     fares: Arc<fares::Fares>,
     /// For fares alone. Validators ration work by connection (M7), so no flood of reads may share their links.
-    payer: Client,
+    payers: Payers,
     reader: Client,
     archive: Option<Archive>,
     witnesses: Witnesses,
@@ -58,19 +63,40 @@ pub fn genesis_hash(genesis: &Genesis) -> Hash {
 }
 
 impl Gateway {
-    /// Must be called within a tokio runtime.
-    pub fn new(connector: Connector, access: Access, archive: Option<Archive>) -> Self {
+    /// It starts threads of its own, enough to fill that many cores.
+    pub fn new(
+        connector: Connector,
+        access: Access,
+        archive: Option<Archive>,
+        cores: NonZeroUsize,
+    ) -> io::Result<Self> {
         let options = Options { check_signatures: false, max_pending: MAX_PENDING, ..Options::default() };
-        let [payer, reader] = [(); 2].map(|()| connector.connect(options.clone()));
-        // So that no rider waits for a handshake.
-        payer.connect_all();
+        let fares = Arc::default();
+        let threads = Threads::start(cores, &fares)?;
+        let payers = Payers::start(&connector, &options, &threads.paying);
+        let first = threads.http[0].clone();
+        let _on_it = first.enter();
+        let reader = connector.connect(options);
         // So that it follows governance, and so can find every shard, however long nobody reads.
         reader.connect(ShardId::GOVERNANCE);
-        let (signatures, counters, pages) = (Signatures::start(), Arc::<watch::Counters>::default(), Pages::default());
+        let (counters, pages) = (Arc::<watch::Counters>::default(), Pages::default());
         let survey = Survey::new(connector.clone(), counters.latest_waits.clone());
         let (genesis, audits) = (connector.genesis.clone(), Audits::new(connector));
-        let (fares, witnesses) = (Arc::default(), Witnesses::new(reader.clone()));
-        Self { genesis, access, signatures, fares, payer, reader, archive, witnesses, counters, survey, audits, pages }
+        let witnesses = Witnesses::new(reader.clone());
+        Ok(Self {
+            genesis,
+            access,
+            threads,
+            fares,
+            payers,
+            reader,
+            archive,
+            witnesses,
+            counters,
+            survey,
+            audits,
+            pages,
+        })
     }
 
     pub fn with_pages(self, pages: Pages) -> Self {

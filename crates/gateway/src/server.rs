@@ -1,13 +1,12 @@
 //! The socket, TLS, and the life of connections.
 
 use crate::places::{Place, Places, Weighed};
-use crate::{Gateway, Origin, routes};
-use axum::Router;
-use axum::http::{HeaderValue, header};
-use futures_util::TryFutureExt;
-use hyper::service::{Service, service_fn};
+use crate::routes::Routes;
+use crate::{Gateway, Origin};
+use axum::body::Body;
+use axum::http::HeaderValue;
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
@@ -16,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -65,7 +64,7 @@ impl Tls {
 }
 
 pub struct Listener {
-    socket: TcpListener,
+    socket: std::net::TcpListener,
     tls: Option<Tls>,
     /// The web origin whose pages may call the API, or `*`.
     origin: Option<HeaderValue>,
@@ -79,7 +78,7 @@ impl Listener {
         socket.set_reuseaddr(true)?;
         socket.set_reuseport(shared)?;
         socket.bind(address)?;
-        Ok(Self { socket: socket.listen(4096)?, tls, origin })
+        Ok(Self { socket: socket.listen(4096)?.into_std()?, tls, origin })
     }
 
     pub fn url(&self) -> io::Result<String> {
@@ -87,37 +86,48 @@ impl Listener {
     }
 
     /// Once `until` completes it takes no more requests, and returns when those under way are answered.
-    pub async fn serve(self, gateway: Gateway, until: impl Future<Output = ()>) {
+    pub async fn serve(self, gateway: Gateway, until: impl Future<Output = ()>) -> io::Result<()> {
         let gateway = Arc::new(gateway);
-        let router = routes::router(gateway.clone(), self.origin.clone());
         let (stop, stopping) = watch::channel(());
-        tokio::select! {
-            () = until => {}
-            () = self.accept(gateway.clone(), router, stopping) => {}
-            () = watch_tokens(gateway) => {}
-        }
+        let first = &gateway.threads.http[0];
+        first.spawn(watch_tokens(gateway.clone()));
+        let mut accepting = first.spawn(self.accept(gateway.clone(), stopping));
+        let ended = tokio::select! {
+            () = until => {
+                accepting.abort();
+                Ok(())
+            }
+            failed = &mut accepting => failed?,
+        };
         let _ = stop.send(());
         let _ = timeout(DRAIN_PATIENCE, stop.closed()).await;
+        gateway.threads.stop();
+        ended
     }
 
-    async fn accept(self, gateway: Arc<Gateway>, router: Router, stopping: watch::Receiver<()>) {
+    async fn accept(self, gateway: Arc<Gateway>, stopping: watch::Receiver<()>) -> io::Result<()> {
+        let (socket, routes) =
+            (TcpListener::from_std(self.socket)?, Arc::new(Routes::new(gateway.clone(), self.origin)));
+        // Each connection holds a clone of its thread's, which counts them.
+        let threads = Vec::from_iter(gateway.threads.http.iter().cloned().map(Arc::new));
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         let most = MAX_CONNECTIONS.min(files - FILES_KEPT_BACK.min(files / 2));
         let (places, room) = (Places::new(most), Arc::new(Semaphore::new(most + MAX_LEAVING)));
         while let Ok(file) = room.clone().acquire_owned().await {
-            match self.socket.accept().await {
-                Ok((stream, _)) => {
+            match socket.accept().await.and_then(|(stream, _)| stream.into_std()) {
+                Ok(stream) => {
                     let _ = stream.set_nodelay(true);
-                    let place = places.take();
-                    let desk = Desk { gateway: gateway.clone(), router: router.clone(), place: place.clone() };
-                    let served = greet(Weighed(stream, place.clone()), self.tls.clone(), desk, stopping.clone());
-                    tokio::spawn(async move {
+                    let thread = threads.iter().min_by_key(|it| Arc::strong_count(it)).expect("there is a thread");
+                    let (place, held) = (places.take(), (file, thread.clone()));
+                    let desk = Desk { gateway: gateway.clone(), routes: routes.clone(), place: place.clone() };
+                    let served = greet(stream, self.tls.clone(), desk, stopping.clone());
+                    thread.spawn(async move {
                         tokio::select! {
                             biased;
                             () = place.lost() => {}
                             () = served => {}
                         }
-                        drop(file);
+                        drop(held);
                     });
                 }
                 Err(error) => {
@@ -126,17 +136,19 @@ impl Listener {
                 }
             }
         }
+        Ok(())
     }
 }
 
 /// What serves one connection.
 struct Desk {
     gateway: Arc<Gateway>,
-    router: Router,
+    routes: Arc<Routes>,
     place: Arc<Place>,
 }
 
-async fn greet(stream: Weighed, tls: Option<Tls>, desk: Desk, stopping: watch::Receiver<()>) {
+async fn greet(stream: std::net::TcpStream, tls: Option<Tls>, desk: Desk, stopping: watch::Receiver<()>) {
+    let Ok(stream) = TcpStream::from_std(stream).map(|stream| Weighed(stream, desk.place.clone())) else { return };
     let Some(Tls(acceptor)) = tls else { return converse(stream, desk, stopping).await };
     if let Ok(Ok(stream)) = timeout(HANDSHAKE_PATIENCE, acceptor.accept(stream)).await {
         converse(stream, desk, stopping).await;
@@ -145,14 +157,9 @@ async fn greet(stream: Weighed, tls: Option<Tls>, desk: Desk, stopping: watch::R
 
 /// A connection that fails is its client's business.
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, desk: Desk, mut stopping: watch::Receiver<()>) {
-    let router = TowerToHyperService::new(desk.router);
     let service = service_fn(|request: hyper::Request<hyper::body::Incoming>| {
         desk.place.begin_request(desk.gateway.access.identify(request.headers()).map(|(holder, _)| holder));
-        router.call(request).map_ok(|mut response| {
-            // Answers depend on the caller's tokens and on the moment, so no cache may keep one. Pages say otherwise.
-            response.headers_mut().entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
-            response
-        })
+        desk.routes.answer(request.map(Body::new))
     });
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())

@@ -65,43 +65,40 @@ impl Drop for Counted<'_> {
 struct Watch {
     counters: Arc<Counters>,
     reader: Client,
-    runtime: Handle,
+    threads: Vec<Handle>,
     last_answered: AtomicU16,
     tokens_flaw: Arc<Mutex<Option<String>>>,
 }
 
 impl Gateway {
-    /// Must be called within the runtime that serves.
     pub fn watch(&self) -> impl Subject {
         let (counters, reader) = (self.counters.clone(), self.reader.clone());
         Watch {
             counters,
             reader,
-            runtime: Handle::current(),
+            threads: [&self.threads.http[..], &self.threads.paying].concat(),
             last_answered: AtomicU16::new(0),
             tokens_flaw: self.access.flaw.clone(),
         }
     }
 }
 
-impl Watch {
-    fn on_its_thread<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Result<T, String> {
-        let (answer, answered) = mpsc::channel();
-        self.runtime.spawn(async move { answer.send(work.await).is_ok() });
-        answered.recv_timeout(PATIENCE).map_err(|_| "the gateway's thread does not answer".into())
-    }
+fn run_on<T: Send + 'static>(thread: &Handle, work: impl Future<Output = T> + Send + 'static) -> Result<T, String> {
+    let (answer, answered) = mpsc::channel();
+    thread.spawn(async move { answer.send(work.await).is_ok() });
+    answered.recv_timeout(PATIENCE).map_err(|_| "one of the gateway's threads does not answer".into())
 }
 
 impl Subject for Watch {
     fn health(&self) -> Result<(), String> {
-        self.on_its_thread(async {})
+        self.threads.iter().try_for_each(|thread| run_on(thread, async {}))
     }
 
     /// One shard is enough. If it took all, one that stalls would have every gateway taken out of service.
     fn readiness(&self) -> Result<(), String> {
         self.tokens_flaw.lock().expect("nothing panics under this lock").clone().map_or(Ok(()), Err)?;
         let (reader, likely) = (self.reader.clone(), ShardId(self.last_answered.load(Relaxed)));
-        let answered = self.on_its_thread(any_that_answers(reader, likely))?;
+        let answered = run_on(&self.threads[0], any_that_answers(reader, likely))?;
         self.last_answered.store(answered.ok_or("no shard gives it a fresh, proven answer")?.0, Relaxed);
         Ok(())
     }

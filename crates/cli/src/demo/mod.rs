@@ -16,6 +16,7 @@ use riders::Riders;
 use serde_json::json;
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -69,7 +70,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         let listener = listen(args.port).context("cannot listen on 127.0.0.1")?;
         let url = listener.url()?;
         let client = connector.connect(Options::default());
-        let gateway = Gateway::new(connector, access, None).with_pages(pages);
+        let gateway = Gateway::new(connector, access, None, NonZeroUsize::MIN)?.with_pages(pages);
         let riders = Riders::start(&genesis, &url, args.rate)?;
         announce(&args, &url, &format!("{url}/?genesis={}", gateway::genesis_hash(&genesis)), terminal);
 
@@ -86,7 +87,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             tokio::select! { () = stop => {}, result = story => ended = result }
             riders.stop();
         };
-        listener.serve(gateway, show).await;
+        listener.serve(gateway, show).await?;
         ended
     })?;
     supervisor.stop_all();

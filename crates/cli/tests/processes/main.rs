@@ -17,6 +17,7 @@ mod disks;
 mod example_gate;
 mod full_disks;
 mod gateway;
+mod gateway_threads;
 mod history;
 mod hostile_peers;
 mod monitoring;

@@ -38,6 +38,7 @@ impl Shell {
         let mut command = Command::new(BINARY);
         command.args(line.split_whitespace()).current_dir(&self.folder).envs(self.env.clone()).stdin(Stdio::null());
         command.env_remove("RIDGELINE_DIR").env_remove("RIDGELINE_STATE").env_remove("RIDGELINE_ARCHIVE");
+        command.env_remove("RIDGELINE_GATEWAY_CORES");
         command
     }
 

@@ -70,8 +70,14 @@ impl Client {
 
     /// Dials governance and every shard that it knows of. It then follows their committees even while it is idle.
     pub fn connect_all(&self) {
-        let connect = |driver: &mut Driver| {
-            driver.session.directory().clone().shards().for_each(|shard| driver.session.connect(shard));
+        self.connect_where(|_| true);
+    }
+
+    /// As [`Self::connect_all`], for some of the shards.
+    pub fn connect_where(&self, is_wanted: impl Fn(ShardId) -> bool + Send + 'static) {
+        let connect = move |driver: &mut Driver| {
+            let directory = driver.session.directory().clone();
+            directory.shards().filter(|&shard| is_wanted(shard)).for_each(|shard| driver.session.connect(shard));
             driver.session.prepare(driver.now().moment);
         };
         let _ = self.commands.try_send(Command::Visit(Box::new(connect)));

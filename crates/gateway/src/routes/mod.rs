@@ -12,15 +12,21 @@ use crate::Gateway;
 use crate::problem::{self, Kind, Problem};
 use axum::body::HttpBody;
 use axum::extract::Request;
+use axum::handler::Handler;
 use axum::http::{HeaderValue, Method, StatusCode, header};
-use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::{Router, routing};
+use axum::{Router, middleware, routing};
+use futures_util::future::{BoxFuture, FutureExt, ready};
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
+use std::convert::Infallible;
 use std::sync::Arc;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::{router::OpenApiRouter, routes};
+
+const FARES: &str = "/v1/transfers";
 
 #[derive(OpenApi)]
 #[openapi(
@@ -51,52 +57,73 @@ fn api() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(operate::audit, operate::start_audit))
 }
 
-pub(crate) fn router(gateway: Arc<Gateway>, origin: Option<HeaderValue>) -> Router {
-    let document = axum::body::Bytes::from(openapi());
-    let (api, described) = api().split_for_parts();
-    let known = Arc::new(parameters::Known::of(&described));
-    let api = api.route_layer(middleware::from_fn_with_state(known, parameters::refuse_unknown));
-    let router = gateway
-        .pages
-        .router()
-        .merge(api.with_state(gateway))
-        .route("/openapi.json", routing::get(([(header::CONTENT_TYPE, "application/json")], document)))
-        .fallback(async || Problem::new(Kind::NoSuchRoute, "/openapi.json lists the paths"))
-        .method_not_allowed_fallback(async || Problem::new(Kind::WrongMethod, "/openapi.json lists the methods"))
-        .layer(middleware::from_fn(close_after_unread_body));
-    match origin {
-        Some(origin) => router.layer(middleware::from_fn(move |request, next| allow(origin.clone(), request, next))),
-        None => router,
+pub(crate) struct Routes {
+    gateway: Arc<Gateway>,
+    known: Arc<parameters::Known>,
+    router: TowerToHyperService<Router>,
+    /// The web origin whose pages may call the API, or `*`.
+    origin: Option<HeaderValue>,
+}
+
+impl Routes {
+    pub fn new(gateway: Arc<Gateway>, origin: Option<HeaderValue>) -> Self {
+        let document = axum::body::Bytes::from(openapi());
+        let (api, described) = api().split_for_parts();
+        let known = Arc::new(parameters::Known::of(&described));
+        let api = api.route_layer(middleware::from_fn_with_state(known.clone(), parameters::refuse_unknown));
+        let router = gateway
+            .pages
+            .router()
+            .merge(api.with_state(gateway.clone()))
+            .route("/openapi.json", routing::get(([(header::CONTENT_TYPE, "application/json")], document)))
+            .fallback(async || Problem::new(Kind::NoSuchRoute, "/openapi.json lists the paths"))
+            .method_not_allowed_fallback(async || Problem::new(Kind::WrongMethod, "/openapi.json lists the methods"));
+        Self { gateway, known, router: TowerToHyperService::new(router), origin }
+    }
+
+    /// What holds for every request belongs here, and not in a layer of the router, which fares do not pass.
+    pub fn answer(&self, request: Request) -> impl Future<Output = Result<Response, Infallible>> {
+        let has_body = !request.body().is_end_stream();
+        self.dispatch(request).map(move |mut response| {
+            // A request may be turned away before its body has arrived, and its connection is then closed. A caller that
+            // is not told so would send its next request there, and lose it.
+            let must_close = has_body && matches!(response.status().as_u16(), 400 | 401 | 404 | 405 | 413);
+            let headers = response.headers_mut();
+            if must_close {
+                headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
+            // CORS. There are no cookies, so a page can do only what the token that it holds allows.
+            if let Some(origin) = &self.origin {
+                headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin.clone());
+                headers
+                    .insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("read-token, unchecked"));
+            }
+            // Answers depend on the caller's tokens and on the moment, so no cache may keep one. Pages say otherwise.
+            headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+            Ok(response)
+        })
+    }
+
+    /// A fare goes straight to its handler. Each of the router's layers would keep a future for it, which is cold by the
+    /// time that the receipt comes.
+    fn dispatch(&self, request: Request) -> BoxFuture<'static, Response> {
+        match *request.method() {
+            Method::POST if request.uri().path() == FARES => match self.known.check(FARES, &request) {
+                Ok(()) => Handler::call(transfers::submit, request, self.gateway.clone()),
+                Err(problem) => ready(problem.into_response()).boxed(),
+            },
+            Method::OPTIONS if self.origin.is_some() => ready(preflight()).boxed(),
+            _ => self.router.call(request).map(|Ok(response)| response).boxed(),
+        }
     }
 }
 
-/// A request may be turned away before its body has arrived, and its connection is then closed. A caller that is not
-/// told so would send its next request there, and lose it.
-async fn close_after_unread_body(request: Request, next: Next) -> Response {
-    let has_body = !request.body().is_end_stream();
-    let mut response = next.run(request).await;
-    if has_body && matches!(response.status().as_u16(), 400 | 401 | 404 | 405 | 413) {
-        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-    }
-    response
-}
-
-/// CORS. There are no cookies, so a page can do only what the token that it holds allows.
-async fn allow(origin: HeaderValue, request: Request, next: Next) -> Response {
-    let mut response = if request.method() == Method::OPTIONS {
-        let allowed = [
-            (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, read-token, transfer-signature"),
-            (header::ACCESS_CONTROL_MAX_AGE, "7200"),
-        ];
-        (StatusCode::NO_CONTENT, allowed).into_response()
-    } else {
-        next.run(request).await
-    };
-    response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
-    response
-        .headers_mut()
-        .insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("read-token, unchecked"));
-    response
+fn preflight() -> Response {
+    let allowed = [
+        (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, read-token, transfer-signature"),
+        (header::ACCESS_CONTROL_MAX_AGE, "7200"),
+    ];
+    (StatusCode::NO_CONTENT, allowed).into_response()
 }
 
 /// The OpenAPI document, as JSON. Handlers list only the problems that are their own, and only by status.

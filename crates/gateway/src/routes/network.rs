@@ -189,7 +189,7 @@ async fn introductions(
     known: Epoch,
     patience: Duration,
 ) -> Result<Vec<protocol::Introduction>, Unknown> {
-    for client in [&gateway.payer, &gateway.reader] {
+    for client in [gateway.payers.client(shard), &gateway.reader] {
         let found = client.introductions(shard, known).await?;
         if !found.is_empty() {
             return Ok(found);

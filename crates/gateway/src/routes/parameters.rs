@@ -33,7 +33,7 @@ impl Known {
         )
     }
 
-    fn check(&self, path: &str, request: &Request) -> Result<(), Problem> {
+    pub fn check(&self, path: &str, request: &Request) -> Result<(), Problem> {
         let of_method = self.0.get(path).and_then(|[get, post]| match *request.method() {
             Method::GET | Method::HEAD => get.as_ref(),
             Method::POST => post.as_ref(),

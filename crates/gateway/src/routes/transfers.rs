@@ -10,6 +10,7 @@ use archive::{Absence, calendar};
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
 use client::{Payment, ReadToken, Unknown};
 use protocol::{Invalid, Signature, SignedTransfer};
 use serde::Deserialize;
@@ -45,15 +46,15 @@ pub async fn submit(
     Patience(patience): Patience,
     Seen(mut token): Seen,
     Body(submission): Body<Submission>,
-) -> Result<Json<Settled>, Problem> {
+) -> Result<Response, Problem> {
     caller.require(Scope::Pay)?;
     let signed: SignedTransfer = submission.bytes.decode().map_err(|why| Problem::malformed("bytes", why))?;
     let counted = gateway.counters.begin();
     let payment = pay(&gateway, &caller, signed, &mut token, patience).await;
     counted.end(&payment);
     let unpaid = |kind, detail, receipt| Problem::new(kind, detail).with_receipt(Settled::new(receipt, token.clone()));
-    match &payment {
-        Payment::Paid(receipt) => Ok(Json(Settled::new(receipt, token))),
+    match &*payment {
+        Payment::Paid(receipt) => Ok(Settled::new(receipt, token).into_response()),
         Payment::Declined(receipt) => Err(unpaid(Kind::Declined, "the payer had too little", receipt)),
         Payment::Expired(receipt) => Err(unpaid(Kind::Expired, "it reached its shard after its expiry", receipt)),
         Payment::Invalid(why) => Err(Problem::new(Kind::Invalid, why).with_outcome(Outcome::Invalid)),
@@ -66,31 +67,36 @@ async fn pay(
     caller: &Caller,
     signed: SignedTransfer,
     token: &mut ReadToken,
-    patience: Duration,
-) -> Payment {
+    mut patience: Duration,
+) -> Box<Payment> {
     if let Err(invalid) = signed.transfer.check_form(gateway.genesis.network) {
-        return Payment::Invalid(invalid);
+        return Payment::Invalid(invalid).into();
     }
     let Some(turn) = gateway.fares.admit(caller.holder.clone(), signed.transfer.id()) else {
-        return Payment::Unknown(Unknown::Overloaded);
+        return Payment::Unknown(Unknown::Overloaded).into();
     };
-    match gateway.signatures.holds(signed.check()).await {
-        Some(true) => {
-            let patience = match gateway.reader.await_credits(&signed.transfer, token, patience).await {
-                Ok(left) => left,
-                Err(why) => return Payment::Unknown(why),
-            };
-            // A fare goes on after its caller has hung up, so it must go on counting too.
-            let payer = gateway.payer.clone();
-            let paying = tokio::spawn(async move {
-                let _turn = turn;
-                payer.pay(signed, patience).await
-            });
-            paying.await.unwrap_or(Payment::Unknown(Unknown::Stopped))
+    if token.awaited_by(signed.transfer.payer).is_some() {
+        // Boxed, since few fares come here, and all would carry its state.
+        match Box::pin(await_credits(gateway, &signed, token, patience)).await {
+            Ok(Some(left)) => patience = left,
+            Ok(None) => return Payment::Invalid(Invalid::BadSignature).into(),
+            Err(why) => return Payment::Unknown(why).into(),
         }
-        Some(false) => Payment::Invalid(Invalid::BadSignature),
-        None => Payment::Unknown(Unknown::Stopped),
     }
+    gateway.payers.pay(signed, turn, patience).await
+}
+
+/// Q6. Returns what is left of `patience`, or none for a forgery, which gets no balance read.
+async fn await_credits(
+    gateway: &Gateway,
+    signed: &SignedTransfer,
+    token: &mut ReadToken,
+    patience: Duration,
+) -> Result<Option<Duration>, Unknown> {
+    if !gateway.payers.is_signed_by_its_payer(signed.clone()).await? {
+        return Ok(None);
+    }
+    gateway.reader.await_credits(&signed.transfer, token, patience).await.map(Some)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -165,7 +171,7 @@ pub async fn look_up(
     let mut may_see_balance = caller.may(Scope::History(Some(receipt.transfer.payer)));
     if let Some(signature) = signature {
         let signed = SignedTransfer { transfer: receipt.transfer.clone(), signature };
-        may_see_balance = gateway.signatures.holds(signed.check()).await.ok_or(Unknown::Stopped)?;
+        may_see_balance = gateway.payers.is_signed_by_its_payer(signed).await?;
         if !may_see_balance {
             return Err(Problem::malformed("Transfer-Signature", "it is not the payer's signature of this transfer"));
         }

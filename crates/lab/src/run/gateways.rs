@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+const CORES: &str = "RIDGELINE_GATEWAY_CORES";
+
 /// They are killed when this is dropped.
 #[derive(Default)]
 pub struct Gateways {
@@ -36,6 +38,8 @@ impl Gateways {
             let mut command = Command::new(program);
             command.args(line.split(' ')).args(["--json", "--dir"]).arg(folder).stdout(Stdio::piped());
             command.env("RIDGELINE_LOG", "warn").env_remove("RIDGELINE_ARCHIVE");
+            // Each sees all the machine's cores, but shares them with the validators.
+            command.env(CORES, std::env::var_os(CORES).unwrap_or("1".into()));
             command
         };
         let field = |line: &[u8], name: &str| -> Result<String> {

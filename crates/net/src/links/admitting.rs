@@ -19,7 +19,7 @@ use tokio::time::Instant;
 /// Enough for all the validators of 48 shards to dial at once.
 const MAX_HALF_OPEN: usize = 384;
 const MAX_CLIENTS: usize = 8192;
-/// Allowances and turns are by connection, so this bounds what one access key can take. A gateway has up to four.
+/// Allowances and turns are by connection, so this bounds what one access key can take. A gateway has up to five.
 const MAX_CLIENTS_OF_A_KEY: usize = 64;
 /// The links of all retired keys together. Each key has one at most.
 const MAX_DEPARTED: usize = 8;

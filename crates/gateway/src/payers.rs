@@ -1,0 +1,140 @@
+//! The sessions that send fares, and the check of each card's signature that comes first.
+//!
+//! The shards are dealt round the sessions. So however many there are, a validator has one connection for this gateway's
+//! fares and sends it one set of ballots, and each certificate is verified once.
+//!
+//! The validators check signatures too, but charge a forgery to its connection (M7), which here is everybody's. Fares that
+//! arrive together are checked as one batch, so the cost of each falls as the gateway gets busier.
+
+use crate::fares::Turn;
+use client::{Client, Connector, Done, Operation, Options, Payment, Unknown};
+use protocol::{Directory, Invalid, ShardId, SignedTransfer, Verifier, Zip215};
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot, watch};
+
+const QUEUED: usize = 4096;
+const BATCH: usize = 128;
+const DIRECTORY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Payers {
+    payers: Vec<Payer>,
+    /// It only chooses the session. One that is handed a fare of another's shard dials that shard too.
+    directory: watch::Receiver<Arc<Directory>>,
+}
+
+struct Payer {
+    client: Client,
+    queue: mpsc::Sender<(SignedTransfer, Purpose)>,
+}
+
+/// What follows the check of a signature. A caller may have hung up by then.
+enum Purpose {
+    Tell(oneshot::Sender<bool>),
+    Pay(Duration, Waiting),
+}
+
+struct Waiting {
+    caller: oneshot::Sender<Box<Payment>>,
+    /// A fare goes on after its caller has hung up, so it must go on counting too.
+    turn: Turn,
+}
+
+impl Waiting {
+    fn end(self, payment: Payment) {
+        drop(self.turn);
+        let _ = self.caller.send(Box::new(payment));
+    }
+}
+
+impl Payers {
+    /// One on each of the threads.
+    pub fn start(connector: &Connector, options: &Options, threads: &[Handle]) -> Self {
+        let count = threads.len();
+        let start = |(nth, thread): (usize, &Handle)| {
+            let _on_it = thread.enter();
+            let (client, (queue, queued)) = (connector.connect(options.clone()), mpsc::channel(QUEUED));
+            // So that no rider waits for a handshake.
+            client.connect_where(move |shard| shard == ShardId::GOVERNANCE || owner(shard, count) == nth);
+            thread.spawn(check_and_pay(client.clone(), queued));
+            Payer { client, queue }
+        };
+        let payers: Vec<_> = threads.iter().enumerate().map(start).collect();
+        let (latest, directory) = watch::channel(Arc::new(connector.genesis.directory.clone()));
+        if count > 1 {
+            threads[0].spawn(follow_directory(payers[0].client.clone(), latest));
+        }
+        Self { payers, directory }
+    }
+
+    /// The one that has seen most of that shard.
+    pub fn client(&self, shard: ShardId) -> &Client {
+        &self.payers[owner(shard, self.payers.len())].client
+    }
+
+    pub async fn is_signed_by_its_payer(&self, signed: SignedTransfer) -> Result<bool, Unknown> {
+        let (caller, verdict) = oneshot::channel();
+        self.hand_over(signed, Purpose::Tell(caller)).await;
+        verdict.await.map_err(|_| Unknown::Stopped)
+    }
+
+    /// Dropping the future does not call the transfer back.
+    pub async fn pay(&self, signed: SignedTransfer, turn: Turn, patience: Duration) -> Box<Payment> {
+        let (caller, payment) = oneshot::channel();
+        self.hand_over(signed, Purpose::Pay(patience, Waiting { caller, turn })).await;
+        payment.await.unwrap_or_else(|_| Box::new(Payment::Unknown(Unknown::Stopped)))
+    }
+
+    /// If the gateway is stopping, the purpose is dropped.
+    async fn hand_over(&self, signed: SignedTransfer, purpose: Purpose) {
+        let shard = self.directory.borrow().shard_of(&signed.transfer.payer);
+        let _ = self.payers[owner(shard, self.payers.len())].queue.send((signed, purpose)).await;
+    }
+}
+
+fn owner(shard: ShardId, payers: usize) -> usize {
+    shard.slot() % payers
+}
+
+async fn follow_directory(client: Client, latest: watch::Sender<Arc<Directory>>) {
+    while client.directory().await.is_ok_and(|directory| latest.send(directory).is_ok()) {
+        tokio::time::sleep(DIRECTORY_INTERVAL).await;
+    }
+}
+
+async fn check_and_pay(client: Client, mut queued: mpsc::Receiver<(SignedTransfer, Purpose)>) {
+    let ((lane, mut ends), mut ended, mut batch) = (client.lane(), Vec::new(), Vec::new());
+    let (mut waiting, mut last_tag) = (HashMap::<u64, Waiting>::new(), 0);
+    loop {
+        tokio::select! {
+            biased;
+            _ = ends.recv_many(&mut ended, QUEUED) => {}
+            count = queued.recv_many(&mut batch, BATCH) => if count == 0 { return },
+        }
+        for (tag, done) in ended.drain(..) {
+            let Done::Pay(payment) = done else { unreachable!("only fares take this lane") };
+            waiting.remove(&tag).expect("a fare ends once").end(payment);
+        }
+        if batch.is_empty() {
+            continue;
+        }
+        let checks: Vec<_> = batch.iter().map(|(signed, _)| signed.check()).collect();
+        for ((signed, purpose), is_valid) in batch.drain(..).zip(Zip215.each_valid(&checks)) {
+            match purpose {
+                Purpose::Tell(caller) => drop(caller.send(is_valid)),
+                Purpose::Pay(_, fare) if !is_valid => fare.end(Payment::Invalid(Invalid::BadSignature)),
+                Purpose::Pay(patience, fare) => {
+                    last_tag += 1;
+                    waiting.insert(last_tag, fare);
+                    lane.start(last_tag, Operation::Pay(signed), patience);
+                }
+            }
+        }
+        // A long queue must not keep the session from its receipts.
+        if !queued.is_empty() {
+            tokio::task::yield_now().await;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The gateway's threads. Each has a runtime of its own, and a connection or a session stays on the one that it began on.
+//! `journal/gateway-threads.md` has the designs that lost.
+
+use crate::fares::Fares;
+use std::num::NonZeroUsize;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::watch;
+
+/// Beyond this many, an operator must ask: every two more take another connection to each validator of governance.
+const MAX_CORES_BY_DEFAULT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
+/// With so many fares under way, a thread looks at its sockets only once in a [`TURN`]. Fares that are handled
+/// together share a wake-up, a batch of signatures and their packets.
+const CROWD: usize = 32;
+const TURN: Duration = Duration::from_millis(1);
+
+/// Those that this process may use, by its affinity and its control group's quota, up to four.
+pub fn default_cores() -> NonZeroUsize {
+    thread::available_parallelism().unwrap_or(NonZeroUsize::MIN).min(MAX_CORES_BY_DEFAULT)
+}
+
+pub(crate) struct Threads {
+    /// They serve connections. The first also accepts them, and reads from the validators.
+    pub http: Vec<Handle>,
+    /// Each has a payer.
+    pub paying: Vec<Handle>,
+    stop: watch::Sender<()>,
+}
+
+impl Threads {
+    pub fn start(cores: NonZeroUsize, fares: &Arc<Fares>) -> io::Result<Self> {
+        let stop = watch::Sender::new(());
+        let start = |name, count| -> io::Result<Vec<_>> {
+            (0..count).map(|nth| start_one(format!("{name}-{nth}"), fares.clone(), stop.subscribe())).collect()
+        };
+        let http = start("http", cores.get())?;
+        // Paying is about two fifths of the work, but that varies with the shards and the blocks. So these come on top,
+        // and the kernel shares the cores out.
+        let paying = if cores.get() == 1 { http.clone() } else { start("pay", cores.get() / 2)? };
+        Ok(Self { http, paying, stop })
+    }
+
+    /// Drops every task. Dropping this does so too, but tasks may hold it.
+    pub fn stop(&self) {
+        self.stop.send_replace(());
+    }
+}
+
+fn start_one(name: String, fares: Arc<Fares>, mut stop: watch::Receiver<()>) -> io::Result<Handle> {
+    let next_turn = Mutex::new(Instant::now());
+    let rest = move || {
+        if fares.under_way() >= CROWD {
+            let mut next_turn = next_turn.lock().expect("nothing panics under this lock");
+            thread::sleep(next_turn.saturating_duration_since(Instant::now()));
+            *next_turn = Instant::now() + TURN;
+        }
+    };
+    let runtime = Builder::new_current_thread().enable_all().on_thread_park(rest).build()?;
+    let handle = runtime.handle().clone();
+    thread::Builder::new().name(name).spawn(move || {
+        let _ = runtime.block_on(stop.changed());
+        // A thread that still waits for a database or a name server must not hold this one.
+        runtime.shutdown_background();
+    })?;
+    Ok(handle)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fares::tests::offer;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::UnixStream;
+
+    #[test]
+    fn in_a_crowd_a_thread_takes_turns() {
+        let fares = Arc::default();
+        let (threads, _crowd) = (Threads::start(NonZeroUsize::MIN, &fares).unwrap(), offer(&fares, "gates", CROWD));
+        let echoing = threads.http[0].spawn(async {
+            let ((mut near, mut far), began) = (UnixStream::pair().unwrap(), Instant::now());
+            for _ in 0..200 {
+                near.write_u8(1).await.unwrap();
+                // A short read, so that the next must wait for the runtime to look at its sockets.
+                assert_eq!(far.read(&mut [0; 2]).await.unwrap(), 1);
+            }
+            began.elapsed()
+        });
+        assert!(threads.http[0].block_on(echoing).unwrap() > 100 * TURN);
+    }
+}

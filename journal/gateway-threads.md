@@ -1,0 +1,71 @@
+# What a fare costs a gateway, and how it uses several cores
+
+**The problem.** A gateway had one thread, and held 13,000 to 15,000 fares a second. The aims were 40,000 on four cores with TLS, and 50 µs a fare for each of the twelve
+gateways of rush hour, which get 5,000 a second each.
+
+**How it was measured.** `front_bench`, with the new [verifier](lanes.md) in every build, `--profile measure`, on a Xeon with IFMA whose load average was 45 to 175. It has no
+counters of instructions. Gateways that are compared ran side by side before one network, on 8 cores at real-time priority, in rounds of 3 to 5 s. Four equal ones then agreed to 1%,
+while rounds in turn differed by 15%. At ordinary priority the numbers misled: a thread that is kept waiting finds larger batches, and seemed to cost 100 µs where it cost 147.
+
+## Where it goes
+
+We expected one or two culprits, and found none. This is one core at 5,000 a second, after the changes below, at 120 µs a fare. The roofline is an estimate, for a quiet core with warm caches.
+
+| | µs | Roofline | Why |
+|---|---|---|---|
+| the card's signature, in batches of about 5 | 32 | 11 | 4 each, and 34 for a batch; 4.5 each at a batch of 48 |
+| kernel | 25 | 8 | a read, a write that delivers on loopback, and a share of a write to the leader and of a wake-up |
+| tokio, hyper, axum, allocation, copies | 35 | 4 | a connection's buffers and futures are cold when its next fare comes, and again when its receipt does |
+| TLS | 7 | 1 | 2.5 KB, and two cold contexts |
+| JSON, base64, bech32 | 7 | 1.5 | |
+| the session, Merkle paths, ids, limits | 14 | 3 | 30 blocks of SHA-256 |
+| certificates | under 1 here | 10 to 30 before 48 shards | about 35 each, for 3 fares if blocks are 30 ms apart, and for 1.3 if 5 |
+
+So at 5,000 a second before 48 shards the roofline itself is 40 to 60 µs, and **50 µs is missed**, by a factor of more than two. The figure can fall a long way only if
+a gateway is busier, so that batches and blocks are shared by more fares: fewer gateways with more cores each.
+
+## Each change by itself
+
+One core, 4,000 a second, two rounds with all four side by side.
+
+| | µs a fare | Gain |
+|---|---|---|
+| before | 154, 133 | |
+| turns of a millisecond, and no task for each fare | 139, 120 | 10% |
+| a fare goes past the router and its layers | 131, 113 | 6% |
+| the body is read in place, and the answer's buffer has its size from the start | 128, 109 | 3% |
+
+None changed the median wait by more than 0.6 ms.
+
+**Turns.** Signatures already waited for the next millisecond, but the thread woke for each request meanwhile. Now, while 32 fares or more are under way, a thread sleeps out its millisecond before
+it looks at its sockets, as a network card holds back interrupts. With fewer it answers at once, so a lone reader is not slowed. With no turns and no wait for signatures a fare
+took 144 µs against 120, and 2.2 ms less. Turns of 2 ms took 112 against 130, and 1 to 3 ms more. The rider's wait comes first, so it is 1.
+
+## Threads
+
+Threads with a session each would be four gateways in one process: four connections to every validator, of the 64 that an access key has, and each certificate sent and verified four times.
+One session for all would be the limit: before 48 shards with blocks 5 ms apart, certificates alone fill most of a core. So **the shards are dealt round the sessions.** A validator
+sees one connection, whatever the cores. Only governance, which each session must follow, sees more. The price is that a fare crosses to another thread and back.
+
+| Four cores, 4 shards, side by side | µs at 5,000 a second | At 10,000 |
+|---|---|---|
+| 4 threads for HTTP, and 2 that check signatures and pay (chosen) | 187 | 128 |
+| 4 threads that each do both, with a quarter of the shards | 193 | 141 |
+
+The second has half the batch, and two more connections to governance. The paying threads do two fifths of the work.
+
+With large blocks the crossing costs more than it saves: four gateways of one core at 3,000 a second each took 142 µs a fare, and in the next run one of four cores at 12,000 took 166, at 47 and
+197 fares to a certificate.
+
+Four cores took 103 µs at 19,200 a second and 83 at 27,700, which was 2.3 cores, with no thread above half of one. The 8 cores were then full of validators and gates, so
+**40,000 was not run.** At 83 µs it takes 3.3 cores. The old gateway held 13,000 on the same machine.
+
+Six threads that each wake a thousand times a second cost about a third of a core more than one. So the lab and the Kubernetes manifest say how many cores a gateway really has, and the default stops at four.
+
+## What failed, or was left
+
+- Huge pages, with no memory given back, gained 2%.
+- The validators could be left to check the card's signature, which would save a quarter. But they charge a forgery to the gateway's one connection, and a forged copy of a fare
+  that is under way would be handed its receipt, with the rider's balance. It needs a bound on unchecked fares for each shard, and a proof that no such copy is answered. Not built.
+- Moving connections onto fewer threads while the load is light would win back part of that third of a core. Not built.
+- A runtime that steals work was not tried. It would spread the verifier's tables and the payees' cache over all threads.
