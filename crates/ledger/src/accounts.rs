@@ -108,21 +108,24 @@ impl Accounts {
         }
     }
 
-    /// Fetches the ways to many accounts a level at a time, so that their cache misses overlap instead of queueing.
-    pub fn warm(mut ways: Vec<(&Self, &Account)>) {
-        let mut depth = Bucket::BITS;
-        while !ways.is_empty() {
-            ways.retain_mut(|(here, account)| match &here.node {
-                Node::Page(page) => {
-                    prefetch::counted(&**page);
-                    false
+    /// Takes each way from its bucket down to its page. All go a level at a time, so that their cache misses overlap.
+    pub fn descend_together(ways: &mut [(&Self, &Account)]) {
+        let (mut open, mut depth) = (ways.len(), Bucket::BITS);
+        while open > 0 {
+            for at in (0..open).rev() {
+                let (here, account) = ways[at];
+                match &here.node {
+                    Node::Page(page) => {
+                        prefetch::counted(&**page);
+                        open -= 1;
+                        ways.swap(at, open);
+                    }
+                    Node::Split(split) => {
+                        prefetch::counted(&**split);
+                        ways[at].0 = &split.halves[usize::from(account.place.goes_right(depth))];
+                    }
                 }
-                Node::Split(split) => {
-                    prefetch::counted(&**split);
-                    *here = &split.halves[usize::from(account.place.goes_right(depth))];
-                    true
-                }
-            });
+            }
             depth += 1;
         }
     }

@@ -29,6 +29,12 @@ pub struct Account {
     address: Address,
 }
 
+impl std::hash::Hash for Account {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.place.hash(state);
+    }
+}
+
 impl Account {
     pub fn new(address: Address) -> Self {
         Self { address, place: address.place() }
@@ -65,14 +71,13 @@ impl Ledger {
         self.served(account.bucket()).map(|holding| holding.accounts.balance(account))
     }
 
-    /// Brings accounts that are about to change into the processor's cache, far faster than one by one.
-    fn warm(&self, accounts: &[Account]) {
+    /// As [`Self::balance`] of each account that is held here, but far faster than one by one when caches are cold.
+    fn balances_of<'a>(&'a self, accounts: &'a [Account]) -> impl ExactSizeIterator<Item = (&'a Account, Amount)> {
         accounts.iter().for_each(|account| self.buckets.prefetch(account.bucket()));
         let mut ways = Vec::with_capacity(accounts.len());
-        ways.extend(
-            accounts.iter().filter_map(|account| Some((&self.buckets.get(account.bucket())?.accounts, account))),
-        );
-        Accounts::warm(ways);
+        ways.extend(accounts.iter().filter_map(|account| Some((&self.served(account.bucket())?.accounts, account))));
+        Accounts::descend_together(&mut ways);
+        ways.into_iter().map(|(page, account)| (account, page.balance(account)))
     }
 
     /// Panics unless the account's bucket is held here.

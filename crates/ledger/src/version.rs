@@ -11,7 +11,7 @@ use crate::buckets::Subtree;
 use crate::undo::Undo;
 use crate::{Account, Ledger};
 use protocol::{AccountProof, Amount, Bucket, Generation, Hash, Plan};
-use std::collections::BTreeMap;
+use std::collections::hash_map::{Entry, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// With more changes than this in its bucket, a read has the version made whole, which then serves all later reads.
@@ -21,7 +21,8 @@ const MAX_UNDONE_FOR_A_READ: usize = 32;
 #[derive(Clone, Default)]
 pub struct Version {
     sealed: Arc<Sealed>,
-    changes: BTreeMap<Account, Change>,
+    /// Of the accounts that were looked up for a change, which may not have come. They are sorted before they are applied.
+    changes: HashMap<Account, Change>,
     overflowed: bool,
 }
 
@@ -57,9 +58,7 @@ impl Version {
 
     /// None if its bucket is not held here.
     pub fn balance(&self, account: &Account) -> Option<Amount> {
-        let undone = |undo: &Undo| undo.balance(account).map(Some);
-        let changed = self.changes.get(account).map(|change| change.after);
-        changed.or_else(|| self.sealed.find(undone, |ledger| ledger.balance(account)))
+        self.changes.get(account).map(|change| change.after).or_else(|| self.sealed.balance(account))
     }
 
     /// Q1: as [`Ledger::prove`].
@@ -88,29 +87,37 @@ impl Version {
         self.sealed.find(|_| None, Ledger::accounts)
     }
 
-    /// Since the changes were last applied.
+    /// At most, since the changes were last applied.
     pub fn changed_accounts(&self) -> usize {
         self.changes.len()
     }
 
-    /// Brings accounts that are about to change into the processor's cache, far faster than one by one.
-    pub fn warm(&self, accounts: &[Account]) {
-        self.sealed.find(|_| None, |ledger| ledger.warm(accounts));
+    /// Looks up accounts that are about to change, far faster than one by one. Only the newest version gains by it.
+    pub fn warm(&mut self, accounts: &[Account]) {
+        if let Form::Whole(ledger) = &*self.sealed.lock() {
+            let balances = ledger.balances_of(accounts);
+            self.changes.reserve(balances.len());
+            for (account, balance) in balances {
+                self.changes.entry(*account).or_insert(Change { before: balance, after: balance });
+            }
+        }
     }
 
     /// Returns the balance after it. Panics unless the account's bucket is held here.
     pub fn debit(&mut self, account: &Account, amount: Amount) -> Result<Amount, TooLittle> {
-        let balance = self.balance(account).expect("only the owner of a bucket debits its accounts");
-        let rest = balance.checked_sub(amount).ok_or(TooLittle { balance })?;
-        Ok(self.change(account, balance, rest))
+        let balance = self.balance_mut(account);
+        *balance = balance.checked_sub(amount).ok_or(TooLittle { balance: *balance })?;
+        Ok(*balance)
     }
 
     /// M1: it cannot fail. Returns the balance after it. Panics unless the account's bucket is held here.
     pub fn credit(&mut self, account: &Account, amount: Amount) -> Amount {
-        let balance = self.balance(account).expect("only the owner of a bucket credits its accounts");
+        let balance = self.balance_mut(account);
         let sum = balance.checked_add(amount);
+        *balance = sum.unwrap_or(*balance);
+        let after = *balance;
         self.overflowed |= sum.is_none();
-        self.change(account, balance, sum.unwrap_or(balance))
+        after
     }
 
     /// Whether a credit was more than any supply could hold, as only a forged one can be. The version is then worthless.
@@ -118,9 +125,15 @@ impl Version {
         self.overflowed
     }
 
-    fn change(&mut self, account: &Account, before: Amount, after: Amount) -> Amount {
-        self.changes.entry(*account).or_insert(Change { before, after }).after = after;
-        after
+    fn balance_mut(&mut self, account: &Account) -> &mut Amount {
+        let change = match self.changes.entry(*account) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                let balance = self.sealed.balance(account).expect("only the owner of a bucket changes its accounts");
+                new.insert(Change { before: balance, after: balance })
+            }
+        };
+        &mut change.after
     }
 
     /// For the rare changes that are more than balances. They copy what they touch.
@@ -145,13 +158,16 @@ impl Version {
 
     /// Puts the changes in the tree, and leaves their hashes to this version's seal or a descendant's.
     pub fn apply_changes(&mut self) {
-        if self.changes.is_empty() {
+        let looked_up = std::mem::take(&mut self.changes);
+        let mut changes = Vec::with_capacity(looked_up.len());
+        changes.extend(looked_up.iter().filter(|(_, change)| change.before != change.after));
+        if changes.is_empty() {
             return;
         }
-        let changes = std::mem::take(&mut self.changes);
+        changes.sort_unstable_by_key(|&(account, _)| account);
         let mut form = self.sealed.lock();
         let mut ledger = std::mem::take(form.make_whole());
-        let undo = Undo::of(&mut ledger, changes.into_iter().map(|(account, it)| (account, it.before, it.after)));
+        let undo = Undo::of(&mut ledger, changes.into_iter().map(|(account, it)| (*account, it.before, it.after)));
         let newer = Sealed::new(ledger);
         *form = Form::Behind { newer: newer.clone(), undo };
         drop(form);
@@ -167,7 +183,7 @@ impl Version {
 
 impl From<Ledger> for Version {
     fn from(ledger: Ledger) -> Self {
-        Self { sealed: Sealed::new(ledger), changes: BTreeMap::new(), overflowed: false }
+        Self { sealed: Sealed::new(ledger), changes: HashMap::new(), overflowed: false }
     }
 }
 
@@ -178,6 +194,10 @@ impl Sealed {
 
     fn lock(&self) -> MutexGuard<'_, Form> {
         self.0.lock().expect("a panic while changing the tree ends the process")
+    }
+
+    fn balance(&self, account: &Account) -> Option<Amount> {
+        self.find(|undo| undo.balance(account).map(Some), |ledger| ledger.balance(account))
     }
 
     /// Looks in each undo on the way to the tree, and then in the tree.

@@ -33,7 +33,7 @@ impl Address {
 }
 
 /// Where an account sits. Its first bits name its bucket, and the rest lead down that bucket's tree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Place(Hash);
 
 impl Place {

@@ -77,6 +77,8 @@ enum Step {
     /// Of many accounts at once, so that pages split and merge through several levels.
     Fund(usize, usize),
     Empty(usize, usize),
+    /// It changes nothing.
+    Warm(usize, usize),
     Seal,
     /// As for a skimmed block.
     Apply,
@@ -91,6 +93,7 @@ fn step() -> impl Strategy<Value = Step> {
         (account(), 0..4u64).prop_map(|(account, amount)| Step::Debit(account, amount)),
         (account(), account()).prop_map(|(from, count)| Step::Fund(from, count)),
         (account(), account()).prop_map(|(from, count)| Step::Empty(from, count)),
+        (account(), account()).prop_map(|(from, count)| Step::Warm(from, count)),
         Just(Step::Seal),
         Just(Step::Seal),
         Just(Step::Apply),
@@ -131,6 +134,7 @@ proptest! {
                     let all = model.get(&address).map_or(0, |balance| balance.0);
                     debit(&mut ledger, &mut model, address, all);
                 }),
+                Step::Warm(from, count) => ledger.warm(&Vec::from_iter(run(from, count).map(Account::new))),
                 Step::Seal => {
                     ledger.seal();
                     versions.push((ledger.clone(), model.clone()));
@@ -164,6 +168,14 @@ fn nothing_is_known_of_a_bucket_that_is_not_held() {
     let (ledger, account) = (open(&funded(50)), Account::new(foreign()));
     assert_eq!((ledger.balance(&account), ledger.prove(&account)), (None, None));
     assert_eq!(ledger.generation(account.bucket()), None);
+}
+
+#[test]
+fn looking_ahead_shows_nothing_of_a_bucket_that_is_still_arriving() {
+    let (mut version, account) = (Version::from(open(&funded(50))), Account::new(foreign()));
+    version.rearrange(|ledger| ledger.stow(&account, Amount(5)));
+    version.warm(&[account]);
+    assert_eq!(version.balance(&account), None);
 }
 
 #[test]
