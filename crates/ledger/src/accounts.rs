@@ -208,9 +208,14 @@ fn unshared(page: &mut Arc<[(Address, Amount)]>) -> &mut [(Address, Amount)] {
     Arc::get_mut(page).expect("it was just copied")
 }
 
+pub(crate) fn with_places(balances: impl Iterator<Item = (Address, Amount)>) -> Vec<(Account, Amount)> {
+    let (addresses, balances): (Vec<_>, Vec<_>) = balances.unzip();
+    Account::each(&addresses).zip(balances).collect()
+}
+
 pub(crate) fn by_place(balances: &[(Address, Amount)]) -> Vec<(Account, Amount)> {
-    let addresses: Vec<_> = balances.iter().map(|&(address, _)| address).collect();
-    let mut placed: Vec<_> = Account::each(&addresses).zip(balances.iter().map(|&(_, balance)| balance)).collect();
+    let mut placed = Vec::with_capacity(balances.len());
+    balances.chunks(PIECE_ACCOUNTS).for_each(|piece| placed.extend(with_places(piece.iter().copied())));
     placed.sort_unstable_by_key(|(account, _)| account.place);
     placed
 }

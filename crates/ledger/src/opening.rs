@@ -3,15 +3,18 @@
 //! It is the 16 bytes of [`MAGIC`], the format's version in two, and then 40 bytes for each account: its key and its
 //! balance. Numbers are little-endian. Accounts are in order of place, so that the tree is built in one pass.
 
-use crate::accounts::by_place;
+use crate::accounts::{by_place, with_places};
 use crate::{Account, Accounts, Holding, Ledger};
 use protocol::version::OPENING_LAYOUT;
 use protocol::{Address, Amount, Bucket, Opening, Owners, Placement, PublicKey, ShardId};
 use std::cmp::Ordering;
+use std::io::{self, Read};
 use triomphe::Arc;
 
 pub const MAGIC: &[u8; 16] = b"ridgeline-opens\n";
+const HEAD_BYTES: usize = MAGIC.len() + 2;
 const ACCOUNT_BYTES: usize = 40;
+const ACCOUNTS_AT_ONCE: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OpeningError {
@@ -41,7 +44,7 @@ pub fn write(
 ) -> Result<(Vec<u8>, Opening), OpeningError> {
     let sorted = by_place(balances);
     let (_, summary) = build(placement, shard, sorted.iter().copied(), || ())?;
-    let mut file = Vec::with_capacity(MAGIC.len() + 2 + ACCOUNT_BYTES * sorted.len());
+    let mut file = Vec::with_capacity(HEAD_BYTES + ACCOUNT_BYTES * sorted.len());
     file.extend(MAGIC);
     file.extend(OPENING_LAYOUT.to_le_bytes());
     for (account, balance) in sorted {
@@ -60,25 +63,63 @@ pub fn read(
     summary: &Opening,
     between: impl Fn(),
 ) -> Result<Ledger, OpeningError> {
-    let placed = balances(file)?.map(|(address, balance)| (Account::new(address), balance));
-    let (ledger, found) = build(placement, shard, placed, between)?;
-    if found == *summary { Ok(ledger) } else { Err(OpeningError::Mismatch) }
+    read_from(placement, shard, file, summary, between).expect("reading memory cannot fail")
+}
+
+/// The same, a piece at a time: the whole file beside its ledger would be the peak of a validator's memory.
+pub fn read_from(
+    placement: &Placement,
+    shard: ShardId,
+    mut file: impl Read,
+    summary: &Opening,
+    between: impl Fn(),
+) -> io::Result<Result<Ledger, OpeningError>> {
+    let (mut piece, mut failure) = (Vec::with_capacity(ACCOUNTS_AT_ONCE * ACCOUNT_BYTES), None);
+    file.by_ref().take(HEAD_BYTES as u64).read_to_end(&mut piece)?;
+    if let Err(why) = after_head(&piece) {
+        return Ok(Err(why));
+    }
+    let pieces = std::iter::from_fn(|| {
+        piece.clear();
+        let read = file.by_ref().take((ACCOUNTS_AT_ONCE * ACCOUNT_BYTES) as u64).read_to_end(&mut piece);
+        match read.map(|_| accounts_in(&piece)) {
+            Ok(Ok(accounts)) => return (accounts.len() > 0).then(|| with_places(accounts)),
+            Ok(Err(why)) => failure = Some(Ok(why)),
+            Err(cause) => failure = Some(Err(cause)),
+        }
+        None
+    });
+    let built = build(placement, shard, pieces.fuse().flatten(), between);
+    match failure {
+        Some(failure) => failure.map(Err),
+        None => {
+            Ok(built.and_then(|(ledger, found)| (found == *summary).then_some(ledger).ok_or(OpeningError::Mismatch)))
+        }
+    }
 }
 
 /// What a file lists, unchecked.
 pub fn balances(file: &[u8]) -> Result<impl ExactSizeIterator<Item = (Address, Amount)>, OpeningError> {
+    accounts_in(after_head(file)?)
+}
+
+fn after_head(file: &[u8]) -> Result<&[u8], OpeningError> {
     let (version, rest) = file.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or(OpeningError::Format)?;
-    if u16::from_le_bytes(*version) != OPENING_LAYOUT {
-        return Err(OpeningError::Version(u16::from_le_bytes(*version)));
+    match u16::from_le_bytes(*version) {
+        OPENING_LAYOUT => Ok(rest),
+        other => Err(OpeningError::Version(other)),
     }
-    let (accounts, []) = rest.as_chunks::<ACCOUNT_BYTES>() else { return Err(OpeningError::Format) };
+}
+
+fn accounts_in(bytes: &[u8]) -> Result<impl ExactSizeIterator<Item = (Address, Amount)>, OpeningError> {
+    let (accounts, []) = bytes.as_chunks::<ACCOUNT_BYTES>() else { return Err(OpeningError::Format) };
     Ok(accounts.iter().map(decode))
 }
 
 /// The balance that a file of so many `bytes` lists for an account, unchecked. `read` fills a buffer from an offset, and is
 /// asked for a few accounts only.
 pub fn search<E>(address: Address, bytes: u64, read: impl Fn(&mut [u8], u64) -> Result<(), E>) -> Result<Amount, E> {
-    let (wanted, start) = (Account::new(address), MAGIC.len() as u64 + 2);
+    let (wanted, start) = (Account::new(address), HEAD_BYTES as u64);
     let mut left = 0..bytes.saturating_sub(start) / ACCOUNT_BYTES as u64;
     while !left.is_empty() {
         let (middle, mut entry) = (left.start.midpoint(left.end), [0; ACCOUNT_BYTES]);

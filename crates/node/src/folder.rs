@@ -132,16 +132,15 @@ pub(crate) fn read_opening(
     breathe: impl Fn(),
 ) -> Result<Chain, Error> {
     let shard = config.shard.expect("a standby starts from no opening");
-    let (path, bytes) = match &config.opening {
-        Some(path) => {
-            let path = folder.join(path);
-            let bytes = fs::read(&path).map_err(Error::file("read the opening balances", &path))?;
-            (path, bytes)
-        }
-        None if shard == ShardId::GOVERNANCE => (folder.join(&config.genesis), Vec::new()),
-        None => return Ok(Chain::stateless(genesis, shard)),
+    let Some(path) = &config.opening else {
+        return Ok(match shard {
+            ShardId::GOVERNANCE => Chain::from_genesis(genesis, shard, &[]).expect("governance needs no opening"),
+            _ => Chain::stateless(genesis, shard),
+        });
     };
-    Chain::from_genesis_in_steps(genesis, shard, &bytes, breathe).map_err(|why| Error::invalid("opening", &path, why))
+    let path = folder.join(path);
+    let read = File::open(&path).and_then(|file| Chain::from_genesis_in_steps(genesis, shard, file, breathe));
+    read.map_err(Error::file("read the opening balances", &path))?.map_err(|why| Error::invalid("opening", &path, why))
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 use super::*;
-use crate::opening::{MAGIC, OpeningError, read, write};
+use crate::opening::{MAGIC, OpeningError, read, read_from, write};
+use std::io::{self, Read};
 
 const FIRST_ACCOUNT: usize = MAGIC.len() + 2;
 
@@ -42,4 +43,25 @@ fn a_file_with_any_byte_changed_or_missing_is_refused() {
     let mut shuffled = file.clone();
     shuffled[FIRST_ACCOUNT..].rotate_left(40);
     assert!(matches!(refusal(&shuffled), Some(OpeningError::Repeated(_))));
+}
+
+#[test]
+fn a_long_file_is_read_in_pieces_and_a_failure_on_the_way_is_told() {
+    struct Failing;
+    impl Read for Failing {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            Err(io::Error::other("bad sector"))
+        }
+    }
+    let placement = Placement::even(1);
+    let balances: Vec<_> = addresses().zip((1..=3000).map(Amount)).collect();
+    let (file, summary) = write(&placement, SHARD, &balances).unwrap();
+    let open =
+        |file: &mut dyn Read| read_from(&placement, SHARD, file, &summary, || ()).map(|it| it.map(|it| it.accounts()));
+
+    let (first, rest) = file.split_at(50_001);
+    assert_eq!(open(&mut first.chain(rest)).unwrap(), Ok(3000));
+    assert_eq!(open(&mut first.chain(io::empty())).unwrap(), Err(OpeningError::Format));
+    assert_eq!(open(&mut first.chain(Failing)).unwrap_err().to_string(), "bad sector");
+    assert!(open(&mut file.chain(Failing)).is_err());
 }
