@@ -53,3 +53,13 @@ The interval proof for doubles takes one lemma on trust, in `absorb`: while a su
 - AVX2 with integer limbs took 15.8 µs in the trial against 11.0 with doubles. It needs no proof about rounding, but misses the aim of half.
 - Not built: the 224 last doublings with one point spread over four lanes (on paper 18 µs a batch, or 3 µs a fare); x coordinates from the leader (3 µs a fare in a trial, for 28% more bytes).
 - A processor with neither kind now sums 128 signatures at a time and not 2,048, which costs it about a sixth on the very largest blocks.
+
+## An independent review
+
+It went by hand through the formulas, the three recodings, spare lanes, decompression, the weights and the dispatch, and found no wrong verdict and no input that panics.
+The interval proofs leave out `load` and `store`. `load` masks each limb to its width, which is within a factor's bounds, and `store` takes twice a limb's range, where a factor has at most that.
+The body of the fuzz target agreed with dalek on 9,453 random inputs, with both kinds of lanes.
+
+Of 16 planted bugs the tests of signatures noticed only five. They forged at random, and a random forgery is refused even by a verifier whose weights have 28 bits, repeat, or do not depend on `s`.
+`crates/lanes/tests/equations.rs` now makes its equations by hand, and notices seven more. Two change no verdict (testing one coordinate of eight times a point). Two
+ignore that an R is no point, and no input was found that the sum then accepts.
