@@ -51,3 +51,19 @@ One power cut of 48 shards and governance: 343 processes on one machine of 32 co
 | Open files of a validator, on average | 44 before the load, 520 at the highest sample, 238 about half a minute later |
 
 Every validator dials every other, and those handshakes saturated the machine. Calling five of a shard first would save two sevenths of them. That was not tried.
+
+## An independent review
+
+It found nothing to mend within two faults a shard. What needs more is in [the guarantees](../docs/guarantees.md#old-disks-r4).
+
+- **The bookmark.** Only the hash of the voting state can vouch for a disk, and that is unchanged. The count only chooses between *old* and *in doubt*,
+  and neither signs. Nothing is signed in doubt, and the write that ends it counts again. So all that changes is that a copy made during
+  a doubt, and put back before that ends, is in doubt again.
+- **Five that agree.** Two liars leave five who do. With a dead validator beside them their shard has three faults: it is awaited for 10 s, like one that is down. One that lags gives
+  a lower floor, and so holds nothing up. A lying leader cannot make honest validators give a false floor, since a block is held only once an honest voter has checked it.
+- **New tests of power cuts,** which all passed as the code stood: two liars in every shard; three of four shards still being founded; and in the middle of replacements, a drain and a retirement.
+- **With the rule taken out,** the ten in-process tests of a rollback or of an archive's word fail, and so do the three with processes and the simulator's story.
+- **The changed tests are as strict as before.** The stories' stage answers with a floor of zero, which holds nothing back, so its musters end as they did. The four
+  `standstills` tests that now let floors through keep every assertion. Two still fail without R6's step 5, and the other two without R3's token.
+- **The links do close.** On an idle network of four shards a process had 22 sockets, 51 after a power cut, and 24 from the 16th second on. The 238 files above are set against
+  a count from before the load, which opens links of its own. The 48 shards were not measured again.

@@ -268,6 +268,10 @@ fn a_network_comes_back_whole_from_power_cuts_under_load() {
 /// In every other shard, two give this floor.
 fn lie(network: &mut Network, floor: u64) {
     let liars = [GOV, B].map(|shard| keys(network, shard)[..2].to_vec()).concat();
+    lie_as(network, liars, floor);
+}
+
+fn lie_as(network: &mut Network, liars: Vec<PublicKey>, floor: u64) {
     network.meddle(move |from, _, message| {
         if let PeerMessage::Floor(FloorMessage::Answer { height, counts, .. }) = message
             && liars.contains(&from)
@@ -339,5 +343,75 @@ fn one_reboot_in_a_shard_that_works_troubles_no_outsider() {
         reboot(&mut network, &[key]);
         assert_goes_on(&mut network, &[key]);
         network.wait(secs(1));
+    }
+}
+
+fn everybody(network: &Network) -> Vec<PublicKey> {
+    network.machines.keys().copied().collect()
+}
+
+fn sitting(network: &Network) -> Vec<PublicKey> {
+    network.state().directory().sitting().flat_map(|committee| committee.keys()).collect()
+}
+
+#[test]
+fn a_network_comes_back_whole_beside_two_liars_in_every_shard() {
+    for shards in [1, 3] {
+        let mut network = start(shards);
+        let all = seated(&network);
+        let liars = Vec::from_iter(all.chunks(7).flat_map(|keys| &keys[..2]).copied());
+        lie_as(&mut network, liars, u64::MAX);
+        network.open_gates();
+        network.wait(secs(1));
+        reboot(&mut network, &all);
+        assert!(assert_goes_on(&mut network, &all) < secs(2));
+        network.audit();
+    }
+}
+
+/// Governance needs the floors of half of the shards, and most of them are still standbys, who give none.
+#[test]
+fn a_network_comes_back_from_a_power_cut_while_most_of_its_shards_are_being_founded() {
+    for pause in [None, Some(0), Some(20)] {
+        let mut network = Network::start(Setting::paused(1, 21));
+        network.is_quiet = true;
+        network.wait(secs(3));
+        let all = everybody(&network);
+        let spares = Vec::from_iter(network.state().spares().iter().map(|it| it.key));
+        network.kill(spares.iter().copied().filter(|_| pause.is_none()));
+        let orders =
+            Vec::from_iter(spares.chunks(7).map(|it| network.order(Action::AddShard { standbys: it.to_vec() })));
+        network.wait(millis(pause.unwrap_or(500)));
+        reboot(&mut network, &all);
+        assert!(assert_goes_on(&mut network, &all) < secs(3));
+        orders.into_iter().for_each(|order| _ = network.see_through(order));
+    }
+}
+
+#[test]
+fn a_network_comes_back_from_power_cuts_during_moves_replacements_and_a_retirement() {
+    for pause in [0, 15, 400] {
+        let mut network = start(3);
+        network.open_gates();
+        let actions = [
+            Action::Replace { validator: keys(&network, A)[1], standby: None },
+            Action::Replace { validator: keys(&network, GOV)[1], standby: None },
+            Action::Drain { shard: B },
+            Action::Retire { shard: B },
+        ];
+        for action in actions {
+            let order = network.order(action);
+            network.wait(millis(pause));
+            let running =
+                Vec::from_iter(everybody(&network).into_iter().filter(|&key| network.validator(key).is_some()));
+            reboot(&mut network, &running);
+            network.until("all take part", |it| {
+                assert!(!running.iter().any(|&key| is_rolled_back(it, key)));
+                sitting(it).into_iter().all(|key| it.is_active(key))
+            });
+            network.see_through(order);
+            network.wait(secs(3));
+        }
+        network.audit();
     }
 }
