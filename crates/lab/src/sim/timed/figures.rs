@@ -44,6 +44,7 @@ pub struct Figures {
     pub wait_ms: Percentiles,
     /// Of the pays that got a receipt.
     pub served_wait_ms: Percentiles,
+    pub given_up_ms: Percentiles,
     pub read_ms: Percentiles,
     pub credit_ms: Percentiles,
     /// From each restart to that validator's first vote.
@@ -113,6 +114,7 @@ impl World {
             final_per_s: in_time.count() as f64 / seconds,
             wait_ms: waits(&valid),
             served_wait_ms: waits(&served),
+            given_up_ms: Percentiles::of(pays.iter().filter(|it| it.outcome == "unknown").map(|it| it.took).collect()),
             read_ms: waits(&of(Op::Read)),
             credit_ms: Percentiles::of(credits.filter(|it| window.contains(&it.0)).map(|it| it.1).collect()),
             restart_ms: Percentiles::of(restarts.iter().map(|it| it.vote_ms).collect()),

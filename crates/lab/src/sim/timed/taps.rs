@@ -37,6 +37,8 @@ pub struct Ended {
     pub op: Op,
     pub tapped: Moment,
     pub wait: Wait,
+    /// Until the answer, or until its client gave up.
+    pub took: Wait,
     pub outcome: &'static str,
     pub is_fast: bool,
 }
@@ -199,6 +201,7 @@ impl World {
             op,
             tapped,
             wait: if outcome == "unknown" { Wait::FOR_EVER } else { Wait(now.0 - tapped.0) },
+            took: Wait(now.0 - tapped.0),
             outcome,
             is_fast: receipt.is_some_and(|it| it.anchor.certified.certificate.strength() == Some(Strength::Fast)),
         });

@@ -101,3 +101,11 @@ fn a_row_that_cannot_be_applied_is_an_error_that_names_it() {
     let why = format!("{:#}", try_to_play(LIGHT, "300,resume,0,faulted,").unwrap_err());
     assert!(why.contains("at 300 ms, resume") && why.contains("no validator is faulted"), "{why}");
 }
+
+#[test]
+fn the_fares_of_a_stalled_shard_are_given_up_when_their_patience_ends() {
+    let figures = try_to_play(&format!("{LIGHT} --patience-ms 500"), "0,pause,0,0+1+2,").unwrap();
+
+    assert!(figures.pays["unknown"] > 0 && figures.given_up_ms.count == figures.pays["unknown"], "{figures}");
+    assert_eq!(figures.given_up_ms.max.ms().map(f64::floor), Some(500.0));
+}
