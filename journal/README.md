@@ -11,6 +11,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [proof.md](proof.md) | proving the safety rules for any number of views, heights and epochs |
 | [weakenings.md](weakenings.md) | whether the tests would notice a weaker safety rule |
 | [virtual-clock.md](virtual-clock.md) | exact waits under faults, on any host |
+| [scorecard.md](scorecard.md) | one command for every target of the main job, and where `6ab2237` stands |
 | [voting.md](voting.md) | what a block's votes and certificates cost |
 | [pacing.md](pacing.md) | when a leader makes its next block |
 | [catching-up.md](catching-up.md) | coming back to a busy machine without slowing its fares |

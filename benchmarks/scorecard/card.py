@@ -66,7 +66,7 @@ def load(path: Path, kind: str) -> tuple[str, dict[str, Result]]:
         for name, saved in card["results"].items()
         if card["kind"] == kind or name.startswith("virtual/")
     }
-    origins = [f"{card['build']} on {card['machine']}" for card in cards if card["kind"] == kind]
+    origins = [f"{card['build']} on {card['machine']}" for card in cards if card["kind"] in (kind, "any")]
     return "; ".join(dict.fromkeys(origins)) or "none for this kind of machine", results
 
 
