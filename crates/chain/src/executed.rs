@@ -4,6 +4,7 @@ use crate::memory::BlockResults;
 use crate::state::State;
 use crate::streams::Sent;
 use crate::{Acknowledged, Rejoined};
+use protocol::merkle::Proof;
 use protocol::{
     Block, BlockId, Committee, Height, Seat, Settlement, ShardId, StateRoots, StreamCounts, Time, TransferId, codec,
 };
@@ -82,6 +83,11 @@ impl Executed {
     /// In the order of the block's records.
     pub fn settlements(&self) -> impl Iterator<Item = &Settlement> {
         self.minutes.iter().flat_map(|minutes| minutes.settlements())
+    }
+
+    /// Those settlements, each with its path to the header. The block need not be final.
+    pub fn prove(&self, records: &[u32]) -> Vec<(Settlement, Proof)> {
+        self.minutes.as_ref().map_or(Vec::new(), |minutes| minutes.prove(records))
     }
 
     pub fn counts(&self, peer: ShardId) -> StreamCounts {

@@ -9,7 +9,6 @@ mod ready;
 mod replica;
 mod restart;
 mod start;
-mod tally;
 mod voting;
 mod watchdog;
 

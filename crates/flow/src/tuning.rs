@@ -21,3 +21,9 @@ pub const FLOOR_PATIENCE: Duration = Duration::from_secs(10);
 pub const FLOOR_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
 const _: () = assert!(RATE_LIMIT_BURST.as_micros() >= 100 * PEER_MESSAGE_COST.as_micros());
+
+/// L1: from this round trip on, ballots skip the leader. On a nearer network, the packets cost more than the trip saves.
+pub const FAR_ROUND_TRIP: Duration = Duration::from_millis(2);
+
+/// L1: a congested leader has ballots sent only to this many clients of a block, or to none. Each costs seven packets.
+pub const MAX_SUBSCRIBERS_WHEN_CONGESTED: usize = 2;

@@ -38,6 +38,7 @@ mod reading;
 mod receipt;
 mod retirement;
 mod stream;
+mod tally;
 mod time;
 mod transfer;
 mod verifier;
@@ -76,6 +77,7 @@ pub use stream::{
     Credit, Link, MAX_SLICE_BYTES, MAX_SLICE_ENTRIES, MAX_SUCCESSIONS, PREVIEW_QUORUM, Previewed, Slice, StreamCounts,
     StreamEntry, SuccessionPage,
 };
+pub use tally::{BallotBox, Tally};
 pub use time::{Moment, Now, Time};
 pub use transfer::{DEFAULT_LIFETIME, GRACE, MAX_LIFETIME, Reference, SignedTransfer, Timing, Transfer, TransferId};
 pub use verifier::{AlreadyChecked, Check, Portable, Verified, Verifier, Zip215};

@@ -7,6 +7,7 @@
 use crate::config::millis;
 use crate::{Config, Crowding};
 use consensus::Replica;
+use flow::tuning::MAX_SUBSCRIBERS_WHEN_CONGESTED;
 use protocol::{Height, Moment, WINDOW};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -97,6 +98,15 @@ impl Pacer {
     /// Whether blocks are as far apart as they may be, and rounds still take a good part of that.
     pub fn is_congested(&self, replica: &Replica) -> bool {
         replica.congestion() > self.longest_interval / 2
+    }
+
+    /// To how many clients of a block the ballots may go. Their packets must not add to what congests a machine.
+    pub fn max_subscribers(&self, replica: &Replica) -> usize {
+        match self.interval(replica) {
+            _ if !replica.is_far() => 0,
+            interval if interval > replica.peers().least_round_trip() => MAX_SUBSCRIBERS_WHEN_CONGESTED,
+            _ => usize::MAX,
+        }
     }
 
     pub fn is_idle(&self) -> bool {

@@ -79,10 +79,12 @@ impl Proposer {
 
         if !draft.is_empty() || now.moment >= replica.idle_block_due() {
             let executed = draft.finish();
+            let most = self.pacer.max_subscribers(replica);
+            let subscribers = clients.subscribers.name(&executed, |id| clients.pool.waiters(id), most);
             let block = blocks.hold(executed);
             blocks.intake.proposed(&block);
             self.pacer.proposed(block.header.height, block.body.entries.len(), now.moment);
-            replica.propose(block, now.moment);
+            replica.propose(block, subscribers, now.moment);
         }
     }
 }

@@ -3,6 +3,7 @@
 //! A shell hands over every input that is ready, polls once, carries out the outputs in order, and sleeps until the
 //! next input or the deadline. Any number of riders can share a session, since each operation brings its own token.
 
+mod ballots;
 mod checkpoint;
 mod detour;
 mod govern;
@@ -37,6 +38,9 @@ pub struct Options {
     pub verify_each: bool,
     /// Verify a transfer's signature before sending it. If not, it is verified only once it seems to have failed.
     pub check_signatures: bool,
+    /// L1: ask validators for their ballots, and make receipts of those. It saves one trip across the network, and costs
+    /// up to seven more packets for each block that holds a transfer of this session.
+    pub direct_ballots: bool,
     /// The least time for which one validator is left alone with a request. It grows when a shard is slow.
     pub hedge_after: Duration,
     /// A transfer that is refused as busy, and that no validator holds, ends as unknown once it is this old. Riders
@@ -60,6 +64,7 @@ impl Default for Options {
         Self {
             verify_each: false,
             check_signatures: true,
+            direct_ballots: true,
             hedge_after: Duration::from_millis(120),
             busy_patience: Duration::from_secs(1),
             stalled_patience: Duration::from_secs(1),
@@ -265,6 +270,8 @@ impl Session {
         }
         match reply {
             Reply::Settled { anchor, settlements } => self.on_settled(from, *anchor, settlements, now.moment),
+            Reply::Proposed { header, settlements } => self.on_proposed(from, *header, settlements, now),
+            Reply::Ballot(ballot) => self.on_ballot(from, ballot, now),
             Reply::NotTaken { id, why } => self.on_not_taken(from, id, why, now.moment),
             Reply::Leadership(leadership) => {
                 self.shards[from.shard.slot()].leader.hear(from.seat, leadership);
@@ -340,6 +347,7 @@ impl Session {
         let Some(&sender) = self.senders.get(&validator) else { return };
         let peer = self.shards[sender.shard.slot()].peer_mut(sender.seat);
         (peer.link, peer.asked_successions) = (link, None);
+        self.tell_name(sender);
         self.follow_leader(sender.shard, now);
         self.requery_after_link_change(sender, now);
         self.look_for_governance(now);

@@ -1,5 +1,6 @@
 //! What a session keeps about one shard.
 
+use super::ballots::Assembly;
 use super::leader::LeaderGuess;
 use super::pacing::{Budget, Waits};
 use crate::{OpId, Unknown};
@@ -62,9 +63,12 @@ impl Peer {
     pub fn is_heard(&self, reply: &Reply, now: Moment) -> bool {
         match reply {
             Reply::Successions { .. } => !self.debt_for_successions.is_too_high(now),
-            Reply::Settled { .. } | Reply::Reading { .. } | Reply::Directory { .. } | Reply::Governance { .. } => {
-                !self.debt_for_proofs.is_too_high(now)
-            }
+            Reply::Settled { .. }
+            | Reply::Proposed { .. }
+            | Reply::Ballot(_)
+            | Reply::Reading { .. }
+            | Reply::Directory { .. }
+            | Reply::Governance { .. } => !self.debt_for_proofs.is_too_high(now),
             _ => true,
         }
     }
@@ -96,6 +100,7 @@ pub(super) struct Shard {
     /// The target to which all of `fares` have been offered.
     pub followed: Option<(Seat, Link)>,
     pub waits: Waits,
+    pub assembly: Assembly,
     /// Whether a receipt has been dropped because its committee could not be proven.
     pub has_dropped_receipts: bool,
 
@@ -119,6 +124,7 @@ pub(super) struct Shard {
 impl Shard {
     pub fn new(committee: Committee) -> Self {
         Self {
+            assembly: Assembly::new(&committee),
             committee,
             proven: None,
             disputes: 0,

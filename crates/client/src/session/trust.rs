@@ -52,7 +52,10 @@ impl Session {
             return Err(Invalid::WrongCommittee);
         }
         let is_checked = !self.options.verify_each && self.shards[from.shard.slot()].verified.contains(&claim);
-        let verified = verify(&self.committees, if is_checked { &AlreadyChecked } else { &*self.verifier })?;
+        let is_ours =
+            self.shards[from.shard.slot()].assembly.certified.take().is_some_and(|it| *it == claim.certificate);
+        let verifier = if is_checked || is_ours { &AlreadyChecked } else { &*self.verifier };
+        let verified = verify(&self.committees, verifier)?;
         self.require_present_keys(&self.committees, &claim.header)?;
         if is_checked {
             return Ok(verified);

@@ -37,6 +37,8 @@ impl Sent {
 pub struct Stage {
     pub session: Session,
     pub connected: BTreeMap<PublicKey, Member>,
+    /// Each seat that was told a name, and that name.
+    pub subscriptions: Vec<(usize, u64)>,
     seats: BTreeMap<PublicKey, (ShardId, usize)>,
     moment: Moment,
     sent: Vec<Sent>,
@@ -62,6 +64,7 @@ impl Stage {
             session: Session::new(&genesis, Options { trust_genesis: true, ..options }, Arc::new(Zip215)),
             connected: BTreeMap::new(),
             seats: seats.chain(newcomers.chain([standby().public()]).map(|key| (key, (A, 6)))).collect(),
+            subscriptions: Vec::new(),
             moment: Moment(0),
             sent: Vec::new(),
             done: BTreeMap::new(),
@@ -191,7 +194,10 @@ impl Stage {
                     Output::Send(key, request) => {
                         assert!(self.connected.contains_key(&key));
                         let (shard, seat) = self.seats[&key];
-                        self.sent.push(Sent { shard, seat, request });
+                        match request {
+                            Request::Subscribe { name } => self.subscriptions.push((seat, name)),
+                            _ => self.sent.push(Sent { shard, seat, request }),
+                        }
                     }
                     Output::Done(op, done) => assert!(self.done.insert(op, done).is_none(), "{op:?} ended twice"),
                 }

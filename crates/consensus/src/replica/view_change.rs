@@ -1,11 +1,10 @@
 //! Leaving a view (L2, L3), and opening the next (S4 to S6).
 
 use super::Replica;
-use crate::tally::Tally;
 use crate::{Blocks, Note, Reason, choose_start};
 use protocol::wire::ConsensusMessage;
 use protocol::{
-    AlreadyChecked, BlockId, Kind, Moment, QUORUM, Report, SEATS, Seat, Signature, Statement, Suspect, Verified,
+    AlreadyChecked, BlockId, Kind, Moment, QUORUM, Report, SEATS, Seat, Signature, Statement, Suspect, Tally, Verified,
     ViewProof, WEAK_QUORUM,
 };
 

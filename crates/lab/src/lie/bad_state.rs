@@ -42,6 +42,11 @@ fn spoil_agreement(message: &mut ConsensusMessage, stage: &mut Stage) {
             *proposal = stage.propose_instead(proposal, block);
         }
         ConsensusMessage::SignedStatement(ballot) if stage.rng.bool() => ballot.signature.0[7] ^= 1,
+        ConsensusMessage::Audience(audience) => match stage.rng.u8(..3) {
+            0 => audience.all_seats ^= true,
+            1 => audience.clients.iter_mut().for_each(|client| client.name ^= 1),
+            _ => audience.vote.block.height = Height(far(audience.vote.block.height.0, stage)),
+        },
         ConsensusMessage::Certificate(certificate) if stage.one_in(4) => match stage.rng.u8(..3) {
             0 => certificate.statement.kind = Kind::Commit,
             1 => certificate.statement.view = View(far(certificate.statement.view.0, stage)),
@@ -118,7 +123,9 @@ fn spoil_catch_up(message: &mut CatchUp, stage: &mut Stage) {
 
 fn spoil_reply(reply: &mut Reply, stage: &mut Stage) {
     match reply {
-        Reply::Settled { settlements, .. } => {
+        Reply::Ballot(ballot) if stage.rng.bool() => ballot.signature.0[7] ^= 1,
+        Reply::Ballot(ballot) => ballot.statement.view = View(far(ballot.statement.view.0, stage)),
+        Reply::Settled { settlements, .. } | Reply::Proposed { settlements, .. } => {
             for (settlement, _) in settlements {
                 match stage.rng.u8(..3) {
                     0 => settlement.outcome = Outcome::Declined,

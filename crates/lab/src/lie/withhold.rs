@@ -45,13 +45,20 @@ impl Tactic for Withhold {
     fn say(&mut self, mut output: Output, stage: &mut Stage) -> Option<Output> {
         let (to, message) = match &mut output {
             Output::Send(to, message) => (to, message),
-            Output::Reply(_, Reply::Settled { .. } | Reply::Reading { .. }) if !self.answers_clients => return None,
+            Output::Reply(_, Reply::Settled { .. } | Reply::Proposed { .. } | Reply::Reading { .. })
+                if !self.answers_clients =>
+            {
+                return None;
+            }
+            // Only the validators, or only the clients, can then count seven votes.
+            Output::Reply(_, Reply::Ballot(_)) if self.votes || !self.answers_clients => return None,
             _ => return Some(output),
         };
         let favoured: &[PublicKey] = match message {
             PeerMessage::Membership(_) => return Some(output),
             PeerMessage::Consensus(message) => match message {
                 ConsensusMessage::Proposal(_) | ConsensusMessage::NewView(_) => &self.proposals_to,
+                ConsensusMessage::Audience(_) => &self.locks_to,
                 ConsensusMessage::Certificate(opened) if opened.statement.kind == Kind::Open => &self.proposals_to,
                 ConsensusMessage::Certificate(certificate) => {
                     self.hoard.truncate(MAX_HOARDED - 1);

@@ -3,8 +3,9 @@
 use super::{Archived, FinalRun, FloorCheck, PartId, SnapshotPart, Witnessed};
 use crate::merkle::Proof;
 use crate::{
-    Address, Anchor, BalanceProof, Directory, Epoch, Floor, Hash, Height, Introduction, Invalid, Process, PublicKey,
-    Reading, Seat, Settlement, ShardId, Signature, SignedCommand, SignedTransfer, Time, TransferId, View,
+    Address, Anchor, BalanceProof, Directory, Epoch, Floor, Hash, Header, Height, Introduction, Invalid, Process,
+    PublicKey, Reading, Seat, Settlement, ShardId, Signature, SignedCommand, SignedStatement, SignedTransfer, Time,
+    TransferId, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -72,6 +73,10 @@ pub enum Request {
         ticket: u64,
         word: Witnessed,
     },
+    /// L1: send me your ballots for the blocks that hold my transfers. It goes to all seven, under one name.
+    Subscribe {
+        name: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -137,6 +142,13 @@ pub enum Reply {
         ticket: u64,
         signature: Signature,
     },
+    /// L1: to a subscriber, from the leader: all of a receipt but its certificate. It shows nothing until that is made.
+    Proposed {
+        header: Box<Header>,
+        settlements: Vec<(Settlement, Proof)>,
+    },
+    /// L1: to a subscriber: this validator's vote or commit.
+    Ballot(SignedStatement),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

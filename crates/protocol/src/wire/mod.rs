@@ -10,7 +10,10 @@ pub use archived::Archived;
 pub use client::{Leadership, Refusal, Reply, Request, Status, ValidatorState};
 pub use floor::{FloorCheck, FloorMessage, Outsider, Witnessed};
 pub use governance::Membership;
-pub use peer::{CatchUp, ConsensusMessage, Heartbeat, MusterAnswer, PeerMessage, Proposal, Relay, RollAnswer, Word};
+pub use peer::{
+    Audience, CatchUp, ConsensusMessage, Heartbeat, MusterAnswer, PeerMessage, Proposal, Relay, RollAnswer, Subscriber,
+    Word,
+};
 
 use crate::{Block, Certificate, Height};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,6 +25,8 @@ pub const MAX_FRAME_BYTES: usize = 16 << 20;
 pub const MAX_REQUEST_BYTES: usize = 32 << 10;
 /// M7: in the number of a client's connection, these low bits count connections, and the rest are the start of its access key.
 pub const CONNECTION_BITS: u32 = 40;
+/// L1: the most clients that one [`Audience`] names.
+pub const MAX_SUBSCRIBERS: usize = 256;
 
 /// L4: the most that a [`FinalRun`] holds. No validator holds more than this above its final block, so every log has
 /// final certificates at most this far apart, and can be served in runs that fit a frame.

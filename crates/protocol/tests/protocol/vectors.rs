@@ -56,6 +56,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
             "witnessed",
             Request::Witnessed { ticket: TICKET, word: Witnessed::sign(&committee(0).scope, Height(5), &key(0)) },
         ),
+        ("subscribe", Request::Subscribe { name: 9 }),
     ]
 }
 
@@ -87,7 +88,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
     };
     let (counts_only, directory) = (Box::new(Reading { account: None, ..reading() }), Box::new(genesis().directory));
     vec![
-        ("settled", Reply::Settled { anchor: Box::new(anchor), settlements: vec![(settlement, proof)] }),
+        ("settled", Reply::Settled { anchor: Box::new(anchor), settlements: vec![(settlement, proof.clone())] }),
         ("not_taken", Reply::NotTaken { id: settlement.id, why: Refusal::Moved(PEER) }),
         ("leadership", Reply::Leadership(LEADERSHIP)),
         ("reading", Reply::Reading { ticket: TICKET, reading: Box::new(reading()) }),
@@ -101,6 +102,8 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("refused", Reply::Refused { ticket: TICKET, why: Refusal::Behind }),
         ("archived", Reply::Archived { ticket: TICKET }),
         ("balance_attested", Reply::BalanceAttested { ticket: TICKET, signature: key(0).sign(&Hash::ZERO) }),
+        ("proposed", Reply::Proposed { header: Box::new(header()), settlements: vec![(settlement, proof)] }),
+        ("ballot", Reply::Ballot(ballot(Kind::Vote))),
     ]
 }
 
@@ -131,9 +134,12 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
         lock: Some(lock.clone()),
         tail: report().claim.tail,
     };
+    let clients = vec![Subscriber { access_key: 8, name: 9 }];
+    let audience = Audience { vote: ballot(Kind::Vote).statement, clients, all_seats: true };
     let (agreement, catch_up, relay) = (PeerMessage::Consensus, PeerMessage::CatchUp, PeerMessage::Relay);
     vec![
         ("proposal", agreement(ConsensusMessage::Proposal(Proposal { ballot: ballot(Kind::Propose), block: block() }))),
+        ("audience", agreement(ConsensusMessage::Audience(audience))),
         ("ballot", agreement(ConsensusMessage::SignedStatement(ballot(Kind::Vote)))),
         ("certificate", agreement(ConsensusMessage::Certificate(lock))),
         ("suspect", agreement(ConsensusMessage::Suspect(Suspect::sign(&committee(0), View(2), &key(0))))),

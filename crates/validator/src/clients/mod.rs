@@ -4,6 +4,7 @@ mod allowance;
 mod balances;
 mod docket;
 mod reads;
+mod subscribers;
 
 pub use allowance::Work;
 pub use balances::attest_balance;
@@ -20,11 +21,13 @@ use protocol::wire::{Leadership, Refusal, Reply};
 use protocol::{Height, Invalid, Moment, Now, SignedTransfer, TransferId, Verifier};
 use reads::Reads;
 use std::collections::BTreeMap;
+use subscribers::Subscribers;
 
 pub struct ClientService {
     pub pool: Mempool,
     pub reads: Reads,
     pub docket: Docket,
+    pub subscribers: Subscribers,
     clients: BTreeMap<ClientId, ClientRateLimit>,
     pub listings: Listings,
     /// The records that each client is owed of each block. They go out together, under one certificate.
@@ -35,8 +38,17 @@ pub struct ClientService {
 
 impl ClientService {
     pub fn new(payer_rate: u32) -> Self {
-        let (reads, clients, listings, owed) = Default::default();
-        Self { pool: Mempool::new(payer_rate), reads, docket: Docket::new(), clients, listings, owed, disk_low: false }
+        let (reads, subscribers, clients, listings, owed) = Default::default();
+        Self {
+            pool: Mempool::new(payer_rate),
+            reads,
+            docket: Docket::new(),
+            subscribers,
+            clients,
+            listings,
+            owed,
+            disk_low: false,
+        }
     }
 
     pub fn connect(&mut self, client: ClientId, leadership: Leadership, out: &mut Outbox) {
@@ -46,6 +58,7 @@ impl ClientService {
 
     pub fn disconnect(&mut self, client: ClientId) {
         self.clients.remove(&client);
+        self.subscribers.forget(client);
     }
 
     pub fn announce(&self, leadership: Leadership, out: &mut Outbox) {

@@ -249,6 +249,10 @@ impl Mempool {
         self.pending.remove(id)
     }
 
+    pub fn waiters(&self, id: &TransferId) -> &[ClientId] {
+        self.pending.get(id).map_or(&[], |pending| &pending.waiters)
+    }
+
     pub fn contains(&self, id: &TransferId) -> bool {
         self.pending.contains_key(id)
     }

@@ -32,7 +32,7 @@ use crate::{Core, Event, Input, Output, Setup};
 use chain::{Chain, Executed, MAX_OPTIONAL_REJOINS};
 use consensus::{Blocks, Note, Outgoing, Replica};
 use floors::FloorCalls;
-use protocol::wire::{Leadership, PeerMessage, Status, ValidatorState};
+use protocol::wire::{ConsensusMessage, Leadership, PeerMessage, Status, ValidatorState};
 use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, Strength, Verifier};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -447,11 +447,16 @@ impl Validator {
     /// S7: lets go of the messages whose state is on disk. Says whether any was for ourselves.
     fn release_synced(&mut self, now: Now) -> bool {
         let mut heard_ourselves = false;
-        while let Some(Outgoing { to, message }) = self.durability.release() {
-            if to == [self.key] {
-                self.replica.handle(self.key, message, &mut self.blocks, now);
+        while let Some(Outgoing { mut to, message }) = self.durability.release() {
+            if to.extract_if(.., |key| *key == self.key).count() > 0 {
+                if let ConsensusMessage::SignedStatement(ballot) = message {
+                    let subscribers = self.replica.subscribers(&ballot.statement);
+                    self.clients.subscribers.send(ballot, subscribers, self.blocks.chain(), &mut self.out);
+                }
+                self.replica.handle(self.key, message.clone(), &mut self.blocks, now);
                 heard_ourselves = true;
-            } else if !to.is_empty() {
+            }
+            if !to.is_empty() {
                 self.out.push(Output::Send(to, PeerMessage::Consensus(message)));
             }
         }

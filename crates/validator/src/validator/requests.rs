@@ -14,6 +14,7 @@ impl Validator {
     pub(super) fn on_request(&mut self, client: ClientId, request: Request, now: Now) {
         let (ticket, served) = match request {
             Request::Pay(signed) => return self.on_pay(client, signed, now),
+            Request::Subscribe { name } => return self.clients.subscribers.subscribe(client, name),
             Request::Read { ticket, account, floor } => {
                 (ticket, self.on_read(Read { client, ticket, account, floor }, now.moment))
             }

@@ -50,6 +50,9 @@ struct KeepReceipts;
 
 impl Tactic for KeepReceipts {
     fn say(&mut self, output: Output, stage: &mut Stage) -> Option<Output> {
+        if let Output::Reply(_, Reply::Proposed { .. }) = output {
+            return None;
+        }
         let Output::Reply(client, Reply::Settled { settlements, .. }) = &output else { return Some(output) };
         settlements.iter().for_each(|(it, _)| stage.reply(*client, Reply::NotTaken { id: it.id, why: Refusal::Busy }));
         None

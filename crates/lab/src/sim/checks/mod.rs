@@ -26,7 +26,7 @@ use super::marks::Marks;
 use super::memo::Memo;
 use super::riders::Errand;
 use client::{Done, Governed};
-use protocol::wire::{ConsensusMessage, PeerMessage};
+use protocol::wire::{ConsensusMessage, PeerMessage, Reply};
 use protocol::{Command, Moment, ShardId, SignedCommand};
 use std::fmt;
 use std::sync::Arc;
@@ -126,6 +126,11 @@ impl Checks {
     }
 
     pub fn observe(&mut self, seen: Seen) {
+        // A ballot binds its signer no less for going to a client.
+        if let Seen::Output(who, Output::Reply(_, Reply::Ballot(ballot))) = seen {
+            let message = PeerMessage::Consensus(ConsensusMessage::SignedStatement(*ballot));
+            self.observe(Seen::Output(who, &Output::Send(Vec::new(), message)));
+        }
         for (invariant, checker) in &mut self.checkers {
             if let Err(detail) = checker.observe(seen, &mut self.truth) {
                 self.violation.get_or_insert(Violation { invariant, detail });

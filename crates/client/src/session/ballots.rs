@@ -1,0 +1,125 @@
+//! L1: makes a receipt of the validators' own ballots and the leader's proofs, one trip before the leader could.
+//!
+//! What is put together here is judged like any receipt (M5). If anything is lacking, the leader's whole receipt follows.
+
+use super::{Output, Sender, Session};
+use protocol::merkle::Proof;
+use protocol::wire::{Reply, Request};
+use protocol::{
+    Anchor, BallotBox, BlockId, Certificate, Committee, FinalHeader, Header, Invalid, Kind, Moment, Now, PublicKey,
+    QUORUM, SEATS, Seat, Settlement, ShardId, SignedStatement, TransferId, Verified, WINDOW, codec,
+};
+use std::collections::VecDeque;
+
+/// For each seat apart, so that a liar can crowd out only its own.
+const MAX_PROPOSED: usize = 2 * WINDOW;
+const MAX_PROPOSED_BYTES: usize = 1 << 20;
+
+pub(super) struct Assembly {
+    /// By which the leader tells its followers that we wait. None until our first fare in this shard.
+    name: Option<u64>,
+    ballots: BallotBox,
+    /// The keys by which those have been checked.
+    keys: [PublicKey; SEATS],
+    proposed: [VecDeque<Proposed>; SEATS],
+    /// While its receipt is being judged: a certificate whose signatures we have just checked.
+    pub certified: Option<Verified<Certificate>>,
+}
+
+struct Proposed {
+    block: BlockId,
+    header: Header,
+    settlements: Vec<(Settlement, Proof)>,
+}
+
+impl Assembly {
+    pub fn new(committee: &Committee) -> Self {
+        let (ballots, proposed) = Default::default();
+        Self { name: None, ballots, keys: committee.keys(), proposed, certified: None }
+    }
+}
+
+impl Session {
+    /// A fare's id is as good as a random number, and sessions that share a name only get each other's ballots.
+    pub(super) fn subscribe(&mut self, shard: ShardId, first_fare: TransferId) {
+        let name = &mut self.shards[shard.slot()].assembly.name;
+        if self.options.direct_ballots && name.is_none() {
+            *name = first_fare.0.first_chunk().copied().map(u64::from_le_bytes);
+            Seat::all().for_each(|seat| self.tell_name(Sender { shard, seat }));
+        }
+    }
+
+    pub(super) fn tell_name(&mut self, to: Sender) {
+        let state = &self.shards[to.shard.slot()];
+        if let Some(name) = state.assembly.name.filter(|_| state.is_up(to.seat)) {
+            self.outputs.push(Output::Send(state.committee.key(to.seat), Request::Subscribe { name }));
+        }
+    }
+
+    pub(super) fn on_ballot(&mut self, from: Sender, ballot: SignedStatement, now: Now) {
+        self.shards[from.shard.slot()].assembly.ballots.add(from.seat, ballot, false);
+        self.assemble(from.shard, ballot.statement.block, now);
+    }
+
+    pub(super) fn on_proposed(
+        &mut self,
+        from: Sender,
+        header: Header,
+        settlements: Vec<(Settlement, Proof)>,
+        now: Now,
+    ) {
+        if codec::encoded_len(&settlements) <= MAX_PROPOSED_BYTES {
+            let (block, proposed) =
+                (header.id(), &mut self.shards[from.shard.slot()].assembly.proposed[from.seat.index()]);
+            proposed.truncate(MAX_PROPOSED - 1);
+            proposed.push_front(Proposed { block, header, settlements });
+            self.assemble(from.shard, block, now);
+        }
+    }
+
+    fn assemble(&mut self, shard: ShardId, block: BlockId, now: Now) {
+        for seat in Seat::all() {
+            let proposed = &self.shards[shard.slot()].assembly.proposed[seat.index()];
+            let Some(at) = proposed.iter().position(|it| it.block == block) else { continue };
+            if !proposed[at].settlements.iter().any(|(settlement, _)| self.awaits(settlement.id)) {
+                continue;
+            }
+            let Some(certificate) = self.certify(shard, block, now.moment) else { return };
+            let state = &mut self.shards[shard.slot()];
+            let Proposed { header, settlements, .. } =
+                state.assembly.proposed[seat.index()].remove(at).expect("it was just found");
+            let certified = FinalHeader { header, certificate: Certificate::clone(&certificate) };
+            let (sender, anchor) = (state.committee.key(seat), Box::new(Anchor { certified, ancestor: None }));
+            state.assembly.certified = Some(certificate);
+            self.handle_reply(sender, Reply::Settled { anchor, settlements }, now);
+            self.shards[shard.slot()].assembly.certified = None;
+        }
+    }
+
+    /// S3: seven votes or five commits, by the latest committee that is proven. A false signature is charged to the seat
+    /// that sent it, and not to the sender of the proofs.
+    fn certify(&mut self, shard: ShardId, block: BlockId, now: Moment) -> Option<Verified<Certificate>> {
+        let (committee, state) = (self.committees.lineage(shard)?.latest(), &mut self.shards[shard.slot()]);
+        if std::mem::replace(&mut state.assembly.keys, committee.keys()) != committee.keys() {
+            state.assembly.ballots = BallotBox::default();
+        }
+        if state.committee.keys() != committee.keys() {
+            return None;
+        }
+        let mut forgers = Vec::new();
+        let certificate = state.assembly.ballots.tallies().find_map(|tally| {
+            let statement = Some(tally.statement()).filter(|it| (it.block, it.epoch) == (block, committee.epoch))?;
+            let needed = match statement.kind {
+                Kind::Vote => SEATS,
+                Kind::Commit => QUORUM,
+                Kind::Propose | Kind::Open => return None,
+            };
+            let known: Vec<_> = tally.forgers().collect();
+            let certificate = tally.certify(needed, committee, &*self.verifier);
+            forgers.extend(tally.forgers().filter(|seat| !known.contains(seat)));
+            certificate
+        });
+        forgers.into_iter().for_each(|seat| self.charge_bad_proof(Sender { shard, seat }, Invalid::BadSignature, now));
+        certificate
+    }
+}

@@ -1,0 +1,75 @@
+//! L1: clients that gather ballots themselves, and so have a receipt one trip before the leader could send it.
+
+use crate::ClientId;
+use crate::outbox::Outbox;
+use chain::{Chain, Executed};
+use protocol::wire::{MAX_SUBSCRIBERS, Reply, Subscriber};
+use protocol::{Kind, SignedStatement, TransferId};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// The records of one block that each client waits for.
+pub type Awaited = BTreeMap<ClientId, Vec<u32>>;
+
+#[derive(Default)]
+pub struct Subscribers {
+    names: BTreeMap<ClientId, Subscriber>,
+    /// Connections may share a name. Each gets the ballots, so none can take them from another.
+    connections: BTreeSet<(Subscriber, ClientId)>,
+    /// For blocks that we have proposed, until our vote for them may leave.
+    unproven: VecDeque<(protocol::BlockId, Awaited)>,
+}
+
+impl Subscribers {
+    pub fn subscribe(&mut self, client: ClientId, name: u64) {
+        self.forget(client);
+        let subscriber = Subscriber { access_key: client.key(), name };
+        self.names.insert(client, subscriber);
+        self.connections.insert((subscriber, client));
+    }
+
+    pub fn forget(&mut self, client: ClientId) {
+        if let Some(subscriber) = self.names.remove(&client) {
+            self.connections.remove(&(subscriber, client));
+        }
+    }
+
+    /// Whom to name for a block that we propose: nobody, if more than `most` wait for it.
+    pub fn name<'a>(
+        &mut self,
+        block: &Executed,
+        waiters: impl Fn(&TransferId) -> &'a [ClientId],
+        most: usize,
+    ) -> Vec<Subscriber> {
+        let mut awaited = Awaited::new();
+        for (record, settlement) in (0..).zip(block.settlements()) {
+            for client in waiters(&settlement.id).iter().filter(|client| self.names.contains_key(client)) {
+                awaited.entry(*client).or_default().push(record);
+            }
+            if awaited.len() > most.min(MAX_SUBSCRIBERS) {
+                return Vec::new();
+            }
+        }
+        let names: BTreeSet<_> = awaited.keys().map(|client| self.names[client]).collect();
+        // Those at this height or above were of an earlier view.
+        self.unproven.retain(|(id, _)| id.height < block.id().height);
+        self.unproven.extend((!awaited.is_empty()).then_some((block.id(), awaited)));
+        names.into_iter().collect()
+    }
+
+    /// S7: the ballot must have been released. With its vote, a leader sends the rest of each receipt.
+    pub fn send(&mut self, ballot: SignedStatement, to: &[Subscriber], chain: &Chain, out: &mut Outbox) {
+        let block = ballot.statement.block;
+        while let Some((id, awaited)) = self.unproven.pop_front_if(|(id, _)| id.height <= block.height) {
+            let executed = chain.get(&id.hash).filter(|_| id == block && ballot.statement.kind == Kind::Vote);
+            let Some((executed, held)) = executed.and_then(|it| Some((it, it.block()?))) else { continue };
+            for (client, records) in awaited {
+                let (header, settlements) = (Box::new(held.header.clone()), executed.prove(&records));
+                out.reply(client, Reply::Proposed { header, settlements });
+            }
+        }
+        for &subscriber in to {
+            let connections = self.connections.range((subscriber, ClientId(0))..=(subscriber, ClientId(u64::MAX)));
+            connections.for_each(|&(_, client)| out.reply(client, Reply::Ballot(ballot)));
+        }
+    }
+}
