@@ -23,7 +23,7 @@ BUGS["block time never goes back"] = [
     (BLOCK_TIME, " && !self.is_in_future(clock))", ")"),
 ]
 BUGS["a leader that serves only its followers is kept"] = [
-    ("crates/validator/src/detours.rs", "self.forgiven_at.since(now) > self.borne(now)\n", "now == Moment::NEVER\n"),
+    ("crates/flow/src/detours.rs", "self.steps.debt(now) > self.borne()\n", "now == Moment::NEVER\n"),
 ]
 BUGS["the highest final certificate is dropped"] = [
     ("crates/consensus/src/replica/follow.rs", "rfind(|&&key| key != (self.known_final, true))", "next_back()"),

@@ -72,8 +72,8 @@ async fn serve(listener: TcpListener, mut garbled: usize) {
         });
         for (from, request) in requests {
             let reply = match request {
-                _ if garbled > 0 => vec![0xff; 9],
                 Request::Subscribe { .. } => continue,
+                _ if garbled > 0 => vec![0xff; 9],
                 Request::Pay(signed) => codec::encode(&decline(&signed.transfer)),
                 // A client whose fare has waited for seconds asks for the directory.
                 Request::Status { ticket } | Request::Directory { ticket } => {

@@ -10,7 +10,6 @@ mod replica;
 mod restart;
 mod start;
 mod voting;
-mod watchdog;
 
 pub use floors::Floors;
 pub use peers::Peers;

@@ -1,5 +1,6 @@
 //! What we hear of the other six. None of it is proof: it only guides timeouts, and whom to ask.
 
+use flow::RoundTrip;
 use protocol::wire::Heartbeat;
 use protocol::{Height, Moment, QUORUM, SEATS, Seat, WEAK_QUORUM};
 use std::time::Duration;
@@ -21,6 +22,8 @@ struct Peer {
     final_height: Height,
     /// Its last heartbeat's `sent_at`, and when that came.
     to_echo: Option<(Moment, Moment)>,
+    /// The same for the one before.
+    earlier_echo: Option<(Moment, Moment)>,
     round_trip: Option<RoundTrip>,
     /// Its last few round trips, as they were measured.
     samples: [Duration; 3],
@@ -28,20 +31,10 @@ struct Peer {
     timed_from: Moment,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct RoundTrip {
-    /// With the time spent waiting for both processes.
-    usual: Duration,
-    /// The network's share alone.
-    least: Duration,
-}
-
-impl RoundTrip {
-    /// Both rise slowly, so that one pause does not make us patient for long.
-    fn with(self, sample: Duration) -> Self {
-        let usual = (self.usual + sample.min(self.usual * 2 + Duration::from_millis(20))) / 2;
-        Self { usual, least: sample.min(self.least + self.least / 8 + Duration::from_micros(20)) }
-    }
+/// Both rise slowly, so that one pause does not make us patient for long.
+fn smoothed(RoundTrip { usual, least }: RoundTrip, sample: Duration) -> RoundTrip {
+    let usual = (usual + sample.min(usual * 2 + Duration::from_millis(20))) / 2;
+    RoundTrip { usual, least: sample.min(least + least / 8 + Duration::from_micros(20)) }
 }
 
 impl Peers {
@@ -76,12 +69,12 @@ impl Peers {
 
     pub(crate) fn time_heartbeat(&mut self, seat: Seat, heartbeat: &Heartbeat, now: Moment) {
         let peer = &mut self.0[seat.index()];
-        peer.to_echo = Some((heartbeat.sent_at, now));
+        peer.earlier_echo = peer.to_echo.replace((heartbeat.sent_at, now)).filter(|&(at, _)| at <= heartbeat.sent_at);
         if let Some(echo) = heartbeat.echo.filter(|echo| (peer.timed_from..=now).contains(echo)) {
             let sample = now.since(echo);
             peer.samples = [sample, peer.samples[0], peer.samples[1]];
             let first = sample.min(Duration::from_millis(50));
-            let mut trip = peer.round_trip.unwrap_or(RoundTrip { usual: first, least: first }).with(sample);
+            let mut trip = smoothed(peer.round_trip.unwrap_or(RoundTrip { usual: first, least: first }), sample);
             let lately = peer.samples.into_iter().min().unwrap_or_default();
             if lately > trip.least + LONGER_PATH {
                 trip.least = lately;
@@ -90,16 +83,21 @@ impl Peers {
         }
     }
 
-    /// A follower echoes each heartbeat once, so that one that was held up counts once. A leader is measured all the time.
+    /// A follower echoes each heartbeat once, so that one that was held up counts once. A leader is measured all the time,
+    /// so it echoes the quicker of the last two.
     pub(crate) fn echo(&mut self, seat: Seat, leading: bool, now: Moment) -> Option<Moment> {
-        let to_echo = &mut self.0[seat.index()].to_echo;
-        let (sent_at, came_at) = if leading { *to_echo } else { to_echo.take() }?;
-        Some(sent_at + now.since(came_at))
+        let peer = &mut self.0[seat.index()];
+        let candidates = if leading { [peer.to_echo, peer.earlier_echo] } else { [peer.to_echo.take(), None] };
+        candidates.into_iter().flatten().map(|(sent_at, came_at)| sent_at + now.since(came_at)).max()
     }
 
     /// Whether all of its last few round trips took longer than that.
     pub(crate) fn is_slower_than(&self, seat: Seat, limit: Duration) -> bool {
         self.0[seat.index()].samples.iter().all(|&sample| sample > limit)
+    }
+
+    pub(crate) fn heard_at(&self, seat: Seat) -> Moment {
+        self.0[seat.index()].heard_at
     }
 
     pub fn is_link_down(&self, seat: Seat) -> bool {

@@ -27,3 +27,45 @@ pub const FAR_ROUND_TRIP: Duration = Duration::from_millis(2);
 
 /// L1: a congested leader has ballots sent only to this many clients of a block, or to none. Each costs seven packets.
 pub const MAX_SUBSCRIBERS_WHEN_CONGESTED: usize = 2;
+
+/// L3: an idle leader still makes a block this often, so that time advances.
+pub const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// L3: a leader that has sent nothing for this long sends a heartbeat. The rest of the timeout is its margin.
+pub fn heartbeat_interval(least_timeout: Duration) -> Duration {
+    least_timeout * 2 / 3
+}
+
+/// L3: a second round and the news of its end take two and a half round trips, and get two timeouts.
+pub const ROUND_TRIPS_PER_TIMEOUT: u32 = 3;
+
+/// L3: the leader's margin is this many times the worst delay that we have met lately. It has the most to do, and
+/// among dozens of shards some leader always meets a worse delay than its followers have.
+pub const DELAYS_PER_TIMEOUT: u32 = 4;
+
+/// L3: a delay counts for between one and two of these.
+pub const DELAYS_REMEMBERED: Duration = Duration::from_millis(2_500);
+
+/// L3: assumed until delays have been measured, since processes that start together are slow together.
+pub const DELAY_AT_START: Duration = Duration::from_millis(40);
+
+/// L3: a longer delay was a pause, and says no more about the next.
+pub const MAX_DELAY: Duration = Duration::from_millis(250);
+
+/// L3: the least timeout in a quiet shard, and for all that no rider waits for.
+pub const LONG_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// L3: a shard is busy once its blocks have gained [`BUSY_AFTER`] on this interval.
+pub const BUSY_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
+pub const BUSY_AFTER: Duration = Duration::from_millis(400);
+
+/// L3: a view that is shorter than this has failed, and each such span of progress forgives one failure.
+pub const SETTLING_TIME: Duration = Duration::from_secs(2);
+
+/// L3: two liars can fail two views in a row, and that says nothing about the network.
+pub const FREE_FAILURES: u32 = protocol::FAULTS as u32;
+
+/// L3: up to about four seconds by default.
+pub const MAX_DOUBLINGS: u32 = 6;
+
+const _: () = assert!(BUSY_AFTER.as_micros() >= protocol::WINDOW as u128 * BUSY_BLOCK_INTERVAL.as_micros());

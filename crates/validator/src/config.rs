@@ -6,7 +6,8 @@ use std::time::Duration;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// L3: the least for which a leader may be silent before it is suspected.
+    /// L3: the least for which a leader of a busy shard may be silent before it is suspected. It grows by itself
+    /// on a wide network or a slow machine, and is at least 200 in a quiet shard.
     pub leader_timeout_ms: u32,
     /// The longest that a leader waits for the last two votes before it starts the second round, when both came in
     /// time just before. At 0 the second round always runs.
@@ -51,7 +52,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            leader_timeout_ms: 200,
+            leader_timeout_ms: 60,
             longest_lock_hold_ms: 100,
             block_spacing_factor: 6,
             shortest_block_interval_ms: 0,

@@ -9,7 +9,6 @@ mod catch_up;
 mod clients;
 mod config;
 mod crowding;
-mod detours;
 mod event;
 mod forwarder;
 mod history;

@@ -20,6 +20,8 @@ pub(super) struct Waits {
     mean: Duration,
     deviation: Duration,
     plain_until: Moment,
+    /// When the last receipt came, and when the youngest fare that has had one began.
+    served: Option<(Moment, Moment)>,
 }
 
 impl Waits {
@@ -41,6 +43,17 @@ impl Waits {
         let wait = wait.min(MAX_USUAL_WAIT);
         self.deviation = (self.deviation * 3 + self.mean.abs_diff(wait)) / 4;
         self.mean = (self.mean * 7 + wait) / 8;
+    }
+
+    pub fn record_receipt(&mut self, started: Moment, now: Moment) {
+        self.served = Some((now, self.served.map_or(started, |(_, youngest)| youngest.max(started))));
+    }
+
+    /// Until when a late fare seems only to be in a queue: receipts keep coming, and none has overtaken it. Copies would
+    /// add to the load that makes it late, and followers would hold them against their leader (L3).
+    pub fn queued_until(&self, started: Moment, least: Duration) -> Moment {
+        let served = self.served.filter(|&(_, youngest)| youngest <= started);
+        served.map_or(Moment(0), |(at, _)| (at + self.usual(least) / 2).min(started + MAX_USUAL_WAIT))
     }
 
     /// A wait beyond this is unusual. However even the waits have been, one that is a little longer is not.

@@ -5,6 +5,8 @@ use crate::peers::GOSSIP_INTERVAL;
 use crate::restart::RollCall;
 use crate::voting::Token;
 use crate::{Blocks, Note, VotingState};
+use flow::RoundTrip;
+use flow::tuning::heartbeat_interval;
 use protocol::wire::{ConsensusMessage, Heartbeat, RollAnswer, ValidatorState};
 use protocol::{Height, Moment, PublicKey, Rejoin, Seat};
 use std::time::Duration;
@@ -118,13 +120,14 @@ impl Replica {
             self.ready.notes.push(Note::ValidatorState(standing));
             self.presence.greet(now);
             self.presence.active_since = now;
-            self.watchdog.reset(now);
+            self.detector.restart_clocks(now);
         }
     }
 
     /// L3: after a stall of our own, closed links and long round trips say nothing about the leader.
     pub(super) fn notice_stall(&mut self, now: Moment) {
-        if now.since(self.presence.due) > self.timing.leader_timeout / 2 {
+        self.detector.woke(now.since(self.presence.due), now);
+        if now.since(self.presence.due) > self.detector.grace() / 2 {
             (self.presence.active_since, self.presence.due) = (now, Moment::NEVER);
             self.peers.stalled_until(now);
         }
@@ -247,7 +250,8 @@ impl Replica {
         self.peers.set_active(from, heartbeat.active);
         self.peers.set_final_height(from, heartbeat.final_height);
         self.peers.time_heartbeat(from, heartbeat, now);
-        self.watchdog.set_round_trip(self.peers.round_trip());
+        self.detector
+            .set_round_trip(RoundTrip { usual: self.peers.round_trip(), least: self.peers.least_round_trip() });
         if heartbeat.epoch == self.voting.epoch() && heartbeat.view < self.voting.view() {
             self.show_view([from]);
         }
@@ -257,7 +261,7 @@ impl Replica {
     }
 
     fn heartbeat_due(&self) -> Moment {
-        let leader_due = self.presence.led_at + self.timing.leader_timeout / 3;
+        let leader_due = self.presence.led_at + heartbeat_interval(self.timing.leader_timeout);
         match self.seat {
             None => Moment::NEVER,
             Some(_) if self.is_leader() => self.presence.gossip_due.min(leader_due),

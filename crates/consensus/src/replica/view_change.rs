@@ -2,6 +2,7 @@
 
 use super::Replica;
 use crate::{Blocks, Note, Reason, choose_start};
+use flow::Duty;
 use protocol::wire::ConsensusMessage;
 use protocol::{
     AlreadyChecked, BlockId, Kind, Moment, QUORUM, Report, SEATS, Seat, Signature, Statement, Suspect, Tally, Verified,
@@ -62,9 +63,9 @@ impl Replica {
         if self.suspects(now).filter(|&(seat, _)| Some(seat) != self.seat).count() >= WEAK_QUORUM {
             self.change.conviction.get_or_insert(self.change.suspecting.unwrap_or(Reason::Joined));
         }
-        let overdue = self.watchdog.verdict(leading, now);
+        let overdue = self.detector.verdict(leading, now).map(Reason::from);
         // Just after our own start, a leader that is missing may only be starting too.
-        let judge_presence = !leading && now >= self.presence.active_since + self.timing.leader_timeout;
+        let judge_presence = !leading && now >= self.presence.active_since + self.detector.grace();
         let evident = if self.evidence.bars(leader) {
             Some(Reason::Lied)
         } else if leading {
@@ -74,7 +75,7 @@ impl Replica {
             Some(Reason::SteppedDown)
         } else {
             let gone = self.peers.is_link_down(leader) || self.peers.is_quiet(leader, now) && !self.voting.is_open();
-            let slow = self.peers.is_slower_than(leader, self.timeout() / 2 + self.peers.round_trip() * 4);
+            let slow = self.peers.is_slower_than(leader, self.detector.max_round_trip());
             gone.then_some(Reason::Unreachable).or(slow.then_some(Reason::Slow)).filter(|_| judge_presence)
         };
         self.change.conviction.or(evident).or(overdue).or(self.change.grievance)
@@ -143,19 +144,8 @@ impl Replica {
             return;
         }
         self.evidence.end_turn(last_leader);
-        // A longer timeout would not have saved the leader from any of these.
-        let is_evident = matches!(
-            self.change.suspecting,
-            Some(
-                Reason::Unreachable
-                    | Reason::SteppedDown
-                    | Reason::Lied
-                    | Reason::Deposed
-                    | Reason::Mustering
-                    | Reason::Leaps
-            )
-        );
-        self.watchdog.view_changed(!is_evident, self.change.suspecting == Some(Reason::Slow), now);
+        let failed = self.change.suspecting.map_or(Some(Duty::Finality), Reason::duty);
+        self.detector.view_changed(failed, self.peers.heard_at(self.leader()), now);
         self.announce_final();
         self.begin_view();
         self.clocks.doubt(now);
@@ -254,7 +244,8 @@ impl Replica {
     pub(super) fn view_change_deadline(&self) -> Moment {
         let judging = match self.change.suspecting.or(self.change.conviction) {
             Some(_) => self.change.suspect_due,
-            None => self.watchdog.deadline(self.is_leader()),
+            None if self.change.grievance.is_some() => Moment(0),
+            None => self.detector.deadline(self.is_leader()),
         };
         if self.voting.is_open() { judging } else { judging.min(self.change.opening_due) }
     }

@@ -44,7 +44,10 @@ pub struct Mute;
 
 impl Tactic for Mute {
     fn say(&mut self, output: Output, _: &mut Stage) -> Option<Output> {
-        let Output::Send(_, PeerMessage::Consensus(message)) = &output else { return Some(output) };
-        matches!(message, ConsensusMessage::Heartbeat(_)).then_some(output)
+        match &output {
+            Output::Send(_, PeerMessage::Consensus(ConsensusMessage::Heartbeat(_))) => Some(output),
+            Output::Send(_, PeerMessage::Consensus(_)) | Output::Reply(_, Reply::Ballot(_)) => None,
+            _ => Some(output),
+        }
     }
 }

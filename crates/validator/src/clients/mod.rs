@@ -18,7 +18,7 @@ use allowance::{ClientRateLimit, Listings};
 use chain::{Chain, Executed, Rejected};
 use docket::Docket;
 use protocol::wire::{Leadership, Refusal, Reply};
-use protocol::{Height, Invalid, Moment, Now, SignedTransfer, TransferId, Verifier};
+use protocol::{Height, Invalid, Moment, Now, Outcome, SignedTransfer, TransferId, Verifier};
 use reads::Reads;
 use std::collections::BTreeMap;
 use subscribers::Subscribers;
@@ -164,11 +164,15 @@ impl ClientService {
         self.pool.remove(&id).inspect(|pending| turn_away(id, pending, why, out));
     }
 
-    pub fn finalized(&mut self, block: &Executed) {
+    /// Says how many of the block's paid transfers clients had brought to us, and how many they had not.
+    pub fn finalized(&mut self, block: &Executed) -> (usize, usize) {
+        let paid = || block.settlements().filter(|it| matches!(it.outcome, Outcome::Paid(_)));
+        let brought = paid().filter(|it| !self.pool.waiters(&it.id).is_empty()).count();
         if !self.pool.is_empty() {
             let height = block.id().height;
             (0..).zip(block.settlements()).for_each(|(record, settlement)| self.settle(&settlement.id, height, record));
         }
+        (brought, paid().count() - brought)
     }
 
     fn settle(&mut self, id: &TransferId, height: Height, record: u32) {

@@ -284,6 +284,7 @@ impl Validator {
             } else {
                 self.clients.pool.begin_view(self.replica.is_leader(), now.moment);
                 self.forwarder.begin_view(now.moment);
+                self.replica.detector_mut().leader_changed(now.moment);
             }
             if !leads_on {
                 self.blocks.intake.begin_view();
@@ -314,7 +315,10 @@ impl Validator {
                 _ => self.counters.commit_certificates += 1,
             }
             for block in &finalized.blocks {
-                self.clients.finalized(block);
+                let (brought, others) = self.clients.finalized(block);
+                if !self.replica.is_leader() {
+                    self.replica.detector_mut().count_paid(brought, others, now);
+                }
                 self.relay.finalized(block, now);
                 self.reporter.finalized(block, now);
             }

@@ -70,7 +70,7 @@ impl Validator {
         if let Err(why) = taken {
             self.out.reply(client, Reply::NotTaken { id, why });
         } else if !self.replica.is_leader() && self.blocks.chain().recall(&id).is_some() {
-            self.forwarder.answered_for_leader(id, now.moment);
+            self.forwarder.answered_for_leader(id, &mut self.replica, now.moment);
         }
     }
 

@@ -1,0 +1,223 @@
+//! L3: what a leader owes, and by when. See `journal/failure-detector.md`.
+//!
+//! Every deadline follows from the network's round trip and from the delays that this validator has met itself. So a
+//! machine that is slow for load grows patient, and nothing that a leader keeps back makes anyone wait longer for it.
+
+use crate::detours::Detours;
+use crate::peak::Peak;
+use crate::tuning::*;
+use crate::{Backoff, TokenBucket};
+use protocol::{Height, Moment};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Duty {
+    /// To be heard.
+    Heartbeat,
+    /// To open its view, to finish the blocks that we have signed, and to go on making blocks.
+    Finality,
+    /// To be about as near as the others.
+    RoundTrip,
+    /// To include what we forward.
+    Inclusion,
+    /// To serve its clients itself.
+    Service,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RoundTrip {
+    /// With the time spent waiting for both processes.
+    pub usual: Duration,
+    /// The network's share alone.
+    pub least: Duration,
+}
+
+pub struct FailureDetector {
+    least_timeout: Duration,
+    /// To a quorum, which two liars cannot lift above every honest peer's.
+    round_trip: RoundTrip,
+    /// How late we have woken, and how long our ballots have taken to leave.
+    delays: Peak,
+    signed_at: Option<Moment>,
+    /// Whether blocks came in quick succession when we last signed one.
+    is_busy: bool,
+    blocks: TokenBucket,
+    /// What clients cause must never lengthen the timeout for silence, so there are two of these.
+    views: Backoff,
+    inclusion: Backoff,
+    detours: Detours,
+    view_began: Moment,
+    is_opening: bool,
+    heard_at: Moment,
+    progress_at: Moment,
+    /// The blocks that we have signed and that are not final, oldest first.
+    unfinished: VecDeque<(Height, Moment)>,
+    excused_until: Moment,
+}
+
+impl FailureDetector {
+    pub fn new(least_timeout: Duration, now: Moment) -> Self {
+        Self {
+            least_timeout,
+            round_trip: RoundTrip::default(),
+            delays: Peak::new(DELAYS_REMEMBERED, DELAY_AT_START, now),
+            signed_at: None,
+            is_busy: false,
+            blocks: TokenBucket::default(),
+            views: Backoff::new(FREE_FAILURES, MAX_DOUBLINGS),
+            inclusion: Backoff::new(FREE_FAILURES, MAX_DOUBLINGS),
+            detours: Detours::new(least_timeout),
+            view_began: now,
+            is_opening: false,
+            heard_at: now,
+            progress_at: now,
+            unfinished: VecDeque::new(),
+            excused_until: now,
+        }
+    }
+
+    /// What a fare may be kept waiting for.
+    fn short_timeout(&self) -> Duration {
+        let RoundTrip { usual, least } = self.round_trip;
+        let undisturbed = self.least_timeout.max(least * ROUND_TRIPS_PER_TIMEOUT);
+        let delay = self.delays.get().max(usual.saturating_sub(least));
+        self.views.apply(undisturbed).max(heartbeat_interval(undisturbed) + delay * DELAYS_PER_TIMEOUT)
+    }
+
+    /// For all that no rider waits for.
+    pub fn long_timeout(&self) -> Duration {
+        self.short_timeout().max(self.grace() + self.round_trip.usual * 4)
+    }
+
+    /// A quiet shard has little to gain by haste, and too few delays to measure.
+    pub fn timeout(&self) -> Duration {
+        if self.is_busy { self.short_timeout() } else { self.long_timeout() }
+    }
+
+    /// For this long after our own start or pause, a leader that is missing may only be starting too.
+    pub fn grace(&self) -> Duration {
+        self.least_timeout.max(LONG_TIMEOUT)
+    }
+
+    pub fn set_round_trip(&mut self, to_quorum: RoundTrip) {
+        self.round_trip = to_quorum;
+    }
+
+    /// We run `late` after we meant to. If we were paused, the leader may have been paused with us.
+    pub fn woke(&mut self, late: Duration, now: Moment) {
+        let timeout = self.timeout();
+        if late > timeout / 4 && now > self.excused_until + timeout {
+            self.excused_until = now + timeout / 2;
+        }
+        self.delays.record(late.min(MAX_DELAY), now);
+    }
+
+    pub fn heard_leader(&mut self, now: Moment) {
+        self.heard_at = now;
+    }
+
+    /// We have voted for a block, or committed to it.
+    pub fn signed(&mut self, height: Height, now: Moment) {
+        self.signed_at.get_or_insert(now);
+        if self.unfinished.back().is_none_or(|&(last, _)| last < height) {
+            self.unfinished.push_back((height, now));
+            self.blocks.charge(BUSY_BLOCK_INTERVAL, now);
+            self.blocks.cap_debt(BUSY_AFTER * 2, now);
+            self.is_busy = self.blocks.debt(now) > BUSY_AFTER;
+        }
+    }
+
+    /// A ballot of ours is on disk.
+    pub fn released(&mut self, now: Moment) {
+        if let Some(signed_at) = self.signed_at.take() {
+            self.delays.record(now.since(signed_at).min(MAX_DELAY), now);
+        }
+    }
+
+    /// Later blocks stay owed from when we signed them, or a liar could let them through one at a time.
+    pub fn finalized(&mut self, height: Height, now: Moment) {
+        self.unfinished.retain(|&(signed, _)| signed > height);
+        (self.progress_at, self.is_opening) = (now, false);
+        self.views.relax(SETTLING_TIME, now);
+        self.inclusion.relax(SETTLING_TIME, now);
+    }
+
+    /// We are doing the leader's work for it.
+    pub fn count_detour(&mut self, now: Moment) {
+        self.detours.count(now);
+    }
+
+    /// Of the fares that have just been paid, clients had `brought` some to us, and not the `others`.
+    pub fn count_paid(&mut self, brought: usize, others: usize, now: Moment) {
+        self.detours.paid(brought, others, now);
+    }
+
+    /// The leader owes nothing from before now, but for its service: it could otherwise clear that by ending epochs.
+    pub fn restart_clocks(&mut self, now: Moment) {
+        (self.heard_at, self.progress_at, self.is_opening) = (now, now, false);
+        self.unfinished.clear();
+    }
+
+    /// Another validator leads, or the same one in a later view.
+    pub fn leader_changed(&mut self, now: Moment) {
+        self.detours.begin_view(now);
+    }
+
+    /// `failed` is none if no timeout would have saved the last leader. The next one was last heard at `heard_at`.
+    pub fn view_changed(&mut self, failed: Option<Duty>, heard_at: Moment, now: Moment) {
+        // Nor would a longer one have saved a view that ended sooner. But a slow leader is found at once.
+        let has_lasted = failed == Some(Duty::RoundTrip) || now.since(self.view_began) >= self.timeout();
+        match failed.filter(|_| has_lasted && self.progress_at.since(self.view_began) < SETTLING_TIME) {
+            Some(Duty::Heartbeat | Duty::Finality | Duty::RoundTrip) => self.views.fail(now),
+            Some(Duty::Inclusion) => self.inclusion.fail(now),
+            Some(Duty::Service) | None => {}
+        }
+        self.restart_clocks(now);
+        // If it lives, it answers our news of the view within a round trip.
+        self.heard_at = heard_at.max(now - self.timeout() / 2);
+        (self.view_began, self.is_opening) = (now, true);
+    }
+
+    /// A round trip to the leader should take no longer.
+    pub fn max_round_trip(&self) -> Duration {
+        self.round_trip.usual + (self.timeout() - heartbeat_interval(self.least_timeout)).max(self.timeout() / 3)
+    }
+
+    /// When a fare that we forwarded at `since` must be final.
+    pub fn fare_deadline(&self, since: Moment) -> Moment {
+        (since + self.inclusion.apply(self.short_timeout() * 2)).max(self.excused_until)
+    }
+
+    /// The same for any other entry.
+    pub fn entry_deadline(&self, since: Moment) -> Moment {
+        (since + self.inclusion.apply(self.long_timeout() * 3)).max(self.excused_until)
+    }
+
+    /// The duty that the leader is failing, of those that are timed here.
+    pub fn verdict(&self, leading: bool, now: Moment) -> Option<Duty> {
+        let overdue = self.deadlines(leading).into_iter().find(|&(_, due)| due <= now).map(|(duty, _)| duty);
+        let is_bypassed =
+            self.detours.are_too_many(now) || self.is_busy && self.detours.are_the_rule(self.timeout(), now);
+        overdue.or((!leading && is_bypassed).then_some(Duty::Service))
+    }
+
+    /// When there will be a verdict, if nothing happens.
+    pub fn deadline(&self, leading: bool) -> Moment {
+        self.deadlines(leading).into_iter().fold(Moment::NEVER, |first, (_, due)| first.min(due))
+    }
+
+    fn deadlines(&self, leading: bool) -> [(Duty, Moment); 2] {
+        // A leader's own suspicion deposes it at once, so it leaves the first word to its followers.
+        let (timeout, long) = (self.timeout(), self.long_timeout() * if leading { 3 } else { 1 });
+        let patience = if leading { long } else { timeout };
+        let finality = match self.unfinished.front() {
+            _ if self.is_opening => self.view_began + (patience * 3).min(long * 2),
+            Some(&(_, since)) => since + patience * 2,
+            None => self.progress_at + IDLE_BLOCK_INTERVAL + long * 2,
+        };
+        let heartbeat = if leading { Moment::NEVER } else { self.heard_at + timeout };
+        [(Duty::Heartbeat, heartbeat), (Duty::Finality, finality)]
+            .map(|(duty, due)| (duty, due.max(self.excused_until)))
+    }
+}

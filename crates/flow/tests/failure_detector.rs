@@ -1,0 +1,174 @@
+//! L3, on lists of timestamps. All times are in milliseconds.
+
+use protocol::{Height, Moment};
+use ridgeline_flow::{Duty, FailureDetector, RoundTrip};
+use std::time::Duration;
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+struct Follower {
+    detector: FailureDetector,
+    now: Moment,
+    height: Height,
+}
+
+impl Follower {
+    /// It has followed a good leader for six seconds.
+    fn new(round_trip: u64, block_interval: u64) -> Self {
+        let mut follower =
+            Self { detector: FailureDetector::new(ms(60), Moment(0)), now: Moment(0), height: Height(0) };
+        follower.detector.set_round_trip(RoundTrip { usual: ms(round_trip), least: ms(round_trip) });
+        follower.follow(6_000, block_interval);
+        follower
+    }
+
+    fn follow(&mut self, span: u64, block_interval: u64) {
+        for _ in 0..span / block_interval {
+            self.now += ms(block_interval);
+            self.vote(0);
+            self.detector.finalized(self.height, self.now);
+        }
+    }
+
+    fn vote(&mut self, takes: u64) {
+        self.height = self.height.next();
+        self.detector.heard_leader(self.now);
+        self.detector.signed(self.height, self.now);
+        self.now += ms(takes);
+        self.detector.released(self.now);
+    }
+
+    /// Waits for the verdict, and says how long that took.
+    fn wait(&mut self, hears_leader: bool) -> (Duty, u64) {
+        for waited in 0.. {
+            if let Some(duty) = self.detector.verdict(false, self.now) {
+                assert!(self.detector.deadline(false) <= self.now);
+                return (duty, waited);
+            }
+            self.now += ms(1);
+            if hears_leader {
+                self.detector.heard_leader(self.now);
+            }
+        }
+        unreachable!()
+    }
+
+    /// The timeouts after each of some views, which last as long as `length` makes of the timeout.
+    fn fail_views<const N: usize>(&mut self, failed: Option<Duty>, length: impl Fn(Duration) -> Duration) -> [u128; N] {
+        self.detector.view_changed(None, self.now, self.now);
+        [(); N].map(|()| {
+            self.now += length(self.detector.timeout());
+            self.detector.view_changed(failed, self.now, self.now);
+            self.detector.timeout().as_millis()
+        })
+    }
+}
+
+#[test]
+fn silence_is_borne_for_three_round_trips_and_at_least_the_setting() {
+    let borne = [0, 2, 20, 60].map(|round_trip| Follower::new(round_trip, 5).wait(false));
+    assert_eq!(borne, [60, 60, 60, 180].map(|waited| (Duty::Heartbeat, waited)));
+}
+
+#[test]
+fn a_quiet_shard_and_a_new_process_are_in_no_hurry() {
+    assert_eq!(Follower::new(20, 1_000).wait(false), (Duty::Heartbeat, 280));
+    assert_eq!(FailureDetector::new(ms(60), Moment(0)).timeout(), ms(200));
+}
+
+#[test]
+fn a_leaders_own_silences_teach_nothing() {
+    let mut follower = Follower::new(20, 5);
+    for silence in [59, 100, 200, 400] {
+        follower.now += ms(silence);
+        follower.follow(500, 5);
+        assert_eq!(follower.detector.timeout(), ms(60));
+    }
+}
+
+#[test]
+fn our_own_delays_make_us_patient_for_a_few_seconds() {
+    let disturbances: [fn(&mut Follower); 2] = [|it| it.vote(30), |it| it.detector.woke(ms(30), it.now)];
+    for disturb in disturbances {
+        let mut follower = Follower::new(20, 5);
+        disturb(&mut follower);
+        follower.follow(2_400, 5);
+        assert_eq!(follower.detector.timeout(), ms(160));
+        follower.follow(2_700, 5);
+        assert_eq!(follower.detector.timeout(), ms(60));
+    }
+}
+
+#[test]
+fn a_pause_of_our_own_excuses_the_leader_but_not_for_ever() {
+    let mut follower = Follower::new(20, 5);
+    follower.now += ms(10_000);
+    follower.detector.woke(ms(9_940), follower.now);
+    assert_eq!(follower.wait(false), (Duty::Heartbeat, 30));
+    follower.now += ms(500);
+    follower.detector.woke(ms(500), follower.now);
+    assert_eq!(follower.wait(false), (Duty::Heartbeat, 0));
+}
+
+#[test]
+fn a_leader_gains_no_time_by_finishing_its_blocks_one_by_one() {
+    let mut follower = Follower::new(20, 5);
+    let first = follower.height.next();
+    (0..8).for_each(|_| follower.vote(0));
+    follower.now += ms(100);
+    follower.detector.heard_leader(follower.now);
+    follower.detector.finalized(first, follower.now);
+    assert_eq!(follower.wait(true), (Duty::Finality, 20));
+}
+
+#[test]
+fn heartbeats_alone_keep_no_leader() {
+    assert_eq!(Follower::new(20, 5).wait(true), (Duty::Finality, 1_560));
+    let mut follower = Follower::new(20, 5);
+    follower.detector.view_changed(None, follower.now, follower.now);
+    assert_eq!(follower.wait(true), (Duty::Finality, 180));
+}
+
+#[test]
+fn a_next_leader_that_has_long_been_silent_has_a_round_trip_and_a_half_to_answer() {
+    let mut follower = Follower::new(20, 5);
+    follower.detector.view_changed(Some(Duty::Heartbeat), follower.now - ms(900), follower.now);
+    assert_eq!(follower.wait(false), (Duty::Heartbeat, 30));
+}
+
+#[test]
+fn the_timeout_doubles_from_the_third_view_that_outlasted_it_and_comes_down_again() {
+    let mut follower = Follower::new(20, 5);
+    assert_eq!(follower.fail_views(Some(Duty::Finality), |timeout| timeout / 2), [60; 9]);
+    assert_eq!(follower.fail_views(None, |timeout| timeout), [60; 9]);
+    let doubled = follower.fail_views(Some(Duty::Finality), |timeout| timeout);
+    assert_eq!(doubled, [60, 60, 120, 240, 480, 960, 1_920, 3_840, 3_840]);
+    follower.follow(12_000, 5);
+    assert_eq!(follower.detector.timeout(), ms(60));
+}
+
+#[test]
+fn what_clients_cause_never_lengthens_the_timeout_for_silence() {
+    let mut follower = Follower::new(20, 5);
+    assert_eq!(follower.detector.fare_deadline(follower.now), follower.now + ms(120));
+    assert_eq!(follower.fail_views(Some(Duty::Service), |timeout| timeout), [60; 4]);
+    assert_eq!(follower.fail_views(Some(Duty::Inclusion), |timeout| timeout), [60; 4]);
+    assert_eq!(follower.detector.fare_deadline(follower.now), follower.now + ms(480));
+}
+
+#[test]
+fn a_leader_that_leaves_most_fares_to_its_followers_goes_at_once_but_only_twice_in_a_row() {
+    let mut follower = Follower::new(20, 5);
+    let mut blocks_borne = |brought, others| {
+        follower.detector.leader_changed(follower.now);
+        (1..100).find(|_| {
+            follower.follow(10, 10);
+            follower.detector.count_paid(brought, others, follower.now);
+            follower.detector.verdict(false, follower.now) == Some(Duty::Service)
+        })
+    };
+    let borne = [(3, 3), (0, 0), (3, 2), (3, 0), (3, 0)].map(|(brought, others)| blocks_borne(brought, others));
+    assert_eq!(borne, [None, None, Some(8), Some(8), None]);
+}
