@@ -13,6 +13,8 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [virtual-clock.md](virtual-clock.md) | exact waits under faults, on any host |
 | [scorecard.md](scorecard.md) | one command for every target of the main job, and where `6ab2237` stands |
 | [voting.md](voting.md) | what a block's votes and certificates cost |
+| [direct-ballots.md](direct-ballots.md) | a receipt in three trips, and four with a seat down |
+| [failure-detector.md](failure-detector.md) | a short timeout that a slow machine does not trip |
 | [pacing.md](pacing.md) | when a leader makes its next block |
 | [catching-up.md](catching-up.md) | coming back to a busy machine without slowing its fares |
 | [lone-shard.md](lone-shard.md) | what binds a shard that has a machine to itself |

@@ -17,7 +17,8 @@ pub struct Config {
     /// ...but at least this far apart...
     pub shortest_block_interval_ms: u32,
     /// ...and at most this far while anything waits, or three quarters more on a machine that is nearly full.
-    /// L3: above 40, neither interval counts for more than half of `leader_timeout_ms`, or for more than 250.
+    /// L3: above 40, either interval raises `leader_timeout_ms` to twice itself, up to 200. Neither counts for more than
+    /// half of that timeout, or for more than 250.
     pub longest_block_interval_ms: u32,
     /// X3: how often each stream gets a slice when all of many streams are busy. With few, it is more often.
     pub slice_interval_ms: u32,
@@ -74,8 +75,11 @@ impl Default for Config {
 
 impl Config {
     pub(crate) fn timing(&self) -> consensus::Timing {
+        // L3: a fare that we forward may have to wait for the next block.
+        let spacing = self.shortest_block_interval_ms.max(self.longest_block_interval_ms);
+        let for_spacing = if spacing > 40 { spacing.min(100) * 2 } else { 10 };
         consensus::Timing {
-            leader_timeout: millis(self.leader_timeout_ms.max(10)),
+            leader_timeout: millis(self.leader_timeout_ms.max(for_spacing)),
             longest_lock_hold: millis(self.longest_lock_hold_ms),
         }
     }

@@ -1,6 +1,8 @@
 //! The virtual clock: a lab run's workload and faults, played in the simulator's world. Links, disks and processors take
 //! the time that a simple model gives them, so a busy host cannot change a wait. Every invariant is checked meanwhile.
 
+#[cfg(test)]
+mod bounds;
 mod figures;
 mod options;
 mod processors;

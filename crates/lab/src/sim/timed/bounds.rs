@@ -1,0 +1,92 @@
+//! The waits that `docs/guarantees.md` promises, at a shard's share of rush hour. All times are in milliseconds.
+//!
+//! Faults begin at 3 s, when validators have measured their network and their machines.
+
+use super::Figures;
+use super::tests::figures;
+
+fn play(options: &str, faults: &str) -> Figures {
+    figures(&format!("--shards 1 --wallets 10000 --merchants 500 {options}"), faults)
+}
+
+/// Of the fares from 3.5 s on. No leader may be deposed.
+#[track_caller]
+fn assert_p99(bound: f64, options: &str, faults: &str) -> Figures {
+    let figures = play(&format!("--seconds 5 --from-ms 3500 {options}"), faults);
+    assert!(figures.wait_ms.p99.ms().unwrap() <= bound && figures.view_changes == 0, "{options} {faults}\n{figures}");
+    figures
+}
+
+/// Of any fare. In the second after the next, p99 is that of a shard with two seats down.
+#[track_caller]
+fn assert_longest(bound: f64, round_trip: f64, faults: &str) {
+    let figures = play(&format!("--seconds 5 --from-ms 2500 --rtt-ms {round_trip}"), faults);
+    let last_second = figures.wait_ms_by_second.last().unwrap().p99.ms().unwrap();
+    let is_within = figures.wait_ms.max.ms().unwrap() <= bound && last_second <= steady(4.0, round_trip);
+    assert!(is_within, "{round_trip}: {faults}\n{figures}");
+}
+
+/// So many one-way trips, a block's interval, and the syncs.
+fn steady(trips: f64, round_trip: f64) -> f64 {
+    trips * round_trip / 2.0 + (round_trip / 4.0).max(5.0) + 7.0 + 3.0 * (trips - 2.0)
+}
+
+#[test]
+fn a_receipt_takes_three_trips() {
+    assert_eq!(steady(3.0, 20.0), 45.0);
+    for round_trip in [2.0, 20.0, 60.0] {
+        assert_p99(steady(3.0, round_trip), &format!("--rtt-ms {round_trip}"), "");
+    }
+}
+
+#[test]
+fn a_receipt_takes_four_trips_with_two_followers_silent_or_slow() {
+    assert_eq!(steady(4.0, 20.0), 58.0);
+    for round_trip in [2.0, 20.0, 60.0] {
+        assert_p99(steady(4.0, round_trip), &format!("--rtt-ms {round_trip}"), "3000,pause,0,4+5,");
+    }
+    let returning = "3000,pause,0,4+5, 4000,resume,0,faulted,";
+    for faults in ["3000,delay,0,4+5,100", "3000,slow-disk,0,4+5,30", "3000,lie,0,4+5,bad-state", returning] {
+        assert_p99(58.0, "--rtt-ms 20", faults);
+    }
+}
+
+#[test]
+fn a_killed_leader_costs_a_view_change() {
+    assert_longest(110.0, 20.0, "3000,kill,0,leader,");
+    assert_longest(330.0, 60.0, "3000,kill,0,leader,");
+}
+
+#[test]
+fn a_leader_that_is_paused_cut_off_or_late_costs_a_timeout_more() {
+    for fault in ["pause,0,leader,", "isolate,0,leader,", "delay,0,leader,70", "delay,0,leader,180"] {
+        assert_longest(170.0, 20.0, &format!("3000,{fault}"));
+    }
+    assert_longest(170.0, 20.0, "3000,clock,0,leader,60000");
+    assert_longest(100.0, 2.0, "3000,pause,0,leader,");
+    assert_longest(510.0, 60.0, "3000,pause,0,leader,");
+}
+
+#[test]
+fn a_leader_and_its_successor_are_passed_together() {
+    assert_longest(220.0, 20.0, "3000,pause,0,0+1,");
+}
+
+#[test]
+fn a_leader_that_keeps_fares_waiting_is_deposed_whatever_else_it_does() {
+    for lie in ["equivocate", "withhold", "censor", "bad-state", "mute", "starve", "busy", "junk"] {
+        assert_longest(550.0, 20.0, &format!("3000,lie,0,0+4,{lie}"));
+    }
+}
+
+#[test]
+fn a_machine_that_is_slow_for_load_deposes_nobody_and_sheds_its_direct_ballots() {
+    let figures = figures("--shards 4 --cores 2 --wallets 10000 --seconds 4 --from-ms 500 --rtt-ms 20", "");
+    assert!(figures.view_changes == 0 && figures.wait_ms.p99.ms().unwrap() <= 130.0, "{figures}");
+    assert!(figures.per_fare["packets_to_gateways"] < 1.0, "{figures}");
+}
+
+#[test]
+fn disks_that_all_turn_slow_depose_nobody() {
+    assert_p99(250.0, "--rtt-ms 20", "3000,slow-disk,0,0+1+2+3+4+5+6,50");
+}
