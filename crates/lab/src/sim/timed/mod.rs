@@ -62,6 +62,7 @@ pub fn play(options: &Options) -> Result<Figures> {
         taps: Taps::new(workload, options.load.patience()),
     }));
     (0..world.machines.len()).for_each(|machine| world.start(machine));
+    world.report_crowding();
     world.begin_taps();
     world.begin_script();
 
