@@ -1,12 +1,16 @@
 //! Decisions about speed. Measurements and `now` come in, and decisions go out. No safety rule depends on any of them.
 
 mod backoff;
+mod crowding;
 mod detours;
 mod failure_detector;
+mod pacer;
 mod peak;
 mod token_bucket;
 pub mod tuning;
 
 pub use backoff::Backoff;
+pub use crowding::{Crowding, Restraint};
 pub use failure_detector::{Duty, FailureDetector, RoundTrip};
+pub use pacer::{Pacer, Rounds, Spacing};
 pub use token_bucket::TokenBucket;

@@ -4,10 +4,8 @@
 //! blocks only queue on them. And when they cannot keep up at all, what is in flight must shrink to what they finish
 //! well within a timeout; the rest waits in the pool, where it can be told that the shard is busy.
 
-use crate::config::millis;
-use crate::{Config, Crowding};
-use consensus::Replica;
-use flow::tuning::MAX_SUBSCRIBERS_WHEN_CONGESTED;
+use crate::Crowding;
+use crate::tuning::{FAR_ROUND_TRIP, MAX_SUBSCRIBERS_WHEN_CONGESTED};
 use protocol::{Height, Moment, WINDOW};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -30,11 +28,27 @@ const DOUBLED_UP_TO: Duration = Duration::from_millis(25);
 /// the leader's timeout, within these bounds. Clients turn to the followers after 500 ms at most, however long that is.
 const WIDEST_SETTING: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(250));
 
+/// The operator's settings.
+#[derive(Clone, Copy, Debug)]
+pub struct Spacing {
+    /// On a crowded machine, blocks are this many times the congestion apart.
+    pub factor: u32,
+    pub shortest: Duration,
+    pub longest: Duration,
+}
+
+/// What the leader has measured of its last blocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Rounds {
+    /// To a quorum, by the network alone.
+    pub round_trip: Duration,
+    /// How much longer than that it takes a quorum to vote.
+    pub congestion: Duration,
+}
+
 pub struct Pacer {
     pub crowding: Option<Crowding>,
-    spacing_factor: u32,
-    shortest_interval: Duration,
-    longest_interval: Duration,
+    spacing: Spacing,
     tried_at: Moment,
     /// How many entries may be in flight.
     limit: usize,
@@ -50,13 +64,15 @@ struct Flight {
 }
 
 impl Pacer {
-    pub fn new(config: &Config) -> Self {
-        let widest = (config.timing().leader_timeout / 2).clamp(WIDEST_SETTING.0, WIDEST_SETTING.1);
+    pub fn new(spacing: Spacing, least_timeout: Duration) -> Self {
+        let widest = (least_timeout / 2).clamp(WIDEST_SETTING.0, WIDEST_SETTING.1);
         Self {
             crowding: None,
-            spacing_factor: config.block_spacing_factor,
-            shortest_interval: millis(config.shortest_block_interval_ms).min(widest),
-            longest_interval: millis(config.longest_block_interval_ms).min(widest),
+            spacing: Spacing {
+                shortest: spacing.shortest.min(widest),
+                longest: spacing.longest.min(widest),
+                ..spacing
+            },
             tried_at: Moment(0),
             limit: MAX_IN_FLIGHT / 4,
             flights: VecDeque::new(),
@@ -64,30 +80,30 @@ impl Pacer {
     }
 
     /// When a block may be made, if this many transfers wait.
-    pub fn next_turn(&self, waiting: usize, replica: &Replica) -> Moment {
+    pub fn next_turn(&self, waiting: usize, rounds: Rounds) -> Moment {
         // A sliver of a block would cost as much as a whole one.
         if self.room() < waiting.min(self.limit / 2).clamp(1, FULL_BLOCK) {
             Moment::NEVER
         } else if waiting >= self.limit.min(FULL_BLOCK) {
             Moment(0)
         } else {
-            self.tried_at + self.interval(replica)
+            self.tried_at + self.interval(rounds)
         }
     }
 
-    fn interval(&self, replica: &Replica) -> Duration {
-        let congestion = replica.congestion();
-        let widest = congestion * self.spacing_factor;
+    fn interval(&self, rounds: Rounds) -> Duration {
+        let congestion = rounds.congestion;
+        let widest = congestion * self.spacing.factor;
         let closest = congestion.max(UNNOTICED).min(widest);
         // On a wide network a closer block gains a rider less than the processor time that it takes costs the others.
-        let thrifty = DOUBLED_UP_TO.min(2 * widest).max(replica.peers().least_round_trip() * 3 / 2);
+        let thrifty = DOUBLED_UP_TO.min(2 * widest).max(rounds.round_trip * 3 / 2);
         let widest = if self.crowding.is_some() { widest.max(thrifty) } else { widest };
         let crowding = self.crowding.map_or(CROWDED, Crowding::percent).clamp(ROOMY, CROWDED);
         let spacing = closest + (widest - closest) * (crowding - ROOMY) / (CROWDED - ROOMY);
-        let for_machines = self.stretch(spacing.min(self.longest_interval)).max(congestion.min(spacing));
+        let for_machines = self.stretch(spacing.min(self.spacing.longest)).max(congestion.min(spacing));
         // A window of blocks must last for a round trip.
-        let for_network = replica.peers().least_round_trip() * 2 / WINDOW as u32;
-        for_machines.max(for_network).max(self.shortest_interval)
+        let for_network = rounds.round_trip * 2 / WINDOW as u32;
+        for_machines.max(for_network).max(self.spacing.shortest)
     }
 
     /// On a machine that is nearly full, waits rise so steeply that any processor time saved is worth a later block.
@@ -96,15 +112,15 @@ impl Pacer {
     }
 
     /// Whether blocks are as far apart as they may be, and rounds still take a good part of that.
-    pub fn is_congested(&self, replica: &Replica) -> bool {
-        replica.congestion() > self.longest_interval / 2
+    pub fn is_congested(&self, rounds: Rounds) -> bool {
+        rounds.congestion > self.spacing.longest / 2
     }
 
     /// To how many clients of a block the ballots may go. Their packets must not add to what congests a machine.
-    pub fn max_subscribers(&self, replica: &Replica) -> usize {
-        match self.interval(replica) {
-            _ if !replica.is_far() => 0,
-            interval if interval > replica.peers().least_round_trip() => MAX_SUBSCRIBERS_WHEN_CONGESTED,
+    pub fn max_subscribers(&self, rounds: Rounds) -> usize {
+        match self.interval(rounds) {
+            _ if rounds.round_trip < FAR_ROUND_TRIP => 0,
+            interval if interval > rounds.round_trip => MAX_SUBSCRIBERS_WHEN_CONGESTED,
             _ => usize::MAX,
         }
     }
@@ -131,13 +147,13 @@ impl Pacer {
     }
 
     /// The limit moves towards the load that would have taken just the time aimed at, by at most half or double.
-    pub fn finalized(&mut self, height: Height, replica: &Replica, now: Moment) {
+    pub fn finalized(&mut self, height: Height, rounds: Rounds, now: Moment) {
         let mut newest = None;
         while let Some(flight) = self.flights.pop_front_if(|flight| flight.height <= height) {
             newest = Some(flight);
         }
         let Some(Flight { proposed_at, load, .. }) = newest else { return };
-        let took = now.since(proposed_at).saturating_sub(replica.peers().least_round_trip() * 2);
+        let took = now.since(proposed_at).saturating_sub(rounds.round_trip * 2);
         let bearable = (load as f64 * ROUND_AIMED_AT.div_duration_f64(took.max(Duration::from_millis(1)))) as usize;
         let bounds = if took > ROUND_AIMED_AT { (self.limit / 2, self.limit) } else { (self.limit, self.limit * 2) };
         self.limit = bearable.clamp(bounds.0, bounds.1).clamp(MIN_IN_FLIGHT, MAX_IN_FLIGHT);
@@ -145,5 +161,33 @@ impl Pacer {
 
     pub fn begin_view(&mut self) {
         self.flights.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ms(count: u64) -> Duration {
+        Duration::from_millis(count)
+    }
+
+    /// The interval in ms, and whether any number of clients get ballots.
+    fn decide(share_in_use: f64, round_trip: u64, congestion: u64) -> (u64, bool) {
+        let mut pacer = Pacer::new(Spacing { factor: 6, shortest: ms(0), longest: ms(40) }, ms(60));
+        pacer.crowding = Some(Crowding::of(share_in_use));
+        let rounds = Rounds { round_trip: ms(round_trip), congestion: ms(congestion) };
+        (pacer.next_turn(1, rounds).0 / 1_000, pacer.max_subscribers(rounds) > MAX_SUBSCRIBERS_WHEN_CONGESTED)
+    }
+
+    #[test]
+    fn a_busier_machine_gets_fewer_blocks_and_fewer_packets() {
+        let decisions = [(0.0, 2), (0.2, 2), (0.6, 2), (0.6, 10), (0.9, 10)].map(|it| decide(it.0, 20, it.1));
+        assert_eq!(decisions, [(5, true), (10, true), (30, false), (40, false), (70, false)]);
+    }
+
+    #[test]
+    fn a_window_of_blocks_lasts_two_round_trips_and_a_near_network_needs_no_direct_ballots() {
+        assert_eq!([decide(0.0, 60, 1), decide(0.0, 1, 1)], [(15, true), (4, false)]);
     }
 }

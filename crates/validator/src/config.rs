@@ -74,6 +74,11 @@ impl Default for Config {
 }
 
 impl Config {
+    pub(crate) fn spacing(&self) -> flow::Spacing {
+        let (shortest, longest) = (millis(self.shortest_block_interval_ms), millis(self.longest_block_interval_ms));
+        flow::Spacing { factor: self.block_spacing_factor, shortest, longest }
+    }
+
     pub(crate) fn timing(&self) -> consensus::Timing {
         // L3: a fare that we forward may have to wait for the next block.
         let spacing = self.shortest_block_interval_ms.max(self.longest_block_interval_ms);

@@ -8,7 +8,6 @@
 mod catch_up;
 mod clients;
 mod config;
-mod crowding;
 mod event;
 mod forwarder;
 mod history;
@@ -17,7 +16,6 @@ mod io;
 mod membership;
 mod mempool;
 mod outbox;
-mod pacer;
 mod proposer;
 mod rations;
 mod relay;
@@ -27,8 +25,8 @@ mod storage;
 mod validator;
 
 pub use config::Config;
-pub use crowding::{Crowding, Restraint};
 pub use event::Event;
+pub use flow::{Crowding, Restraint};
 pub use io::{Acquaintances, ClientId, Core, Handover, Input, LogRecord, Output, ReadId, Roster, WriteId};
 pub use replay::{Replay, Setup};
 pub use storage::pieces::Piece;

@@ -3,10 +3,10 @@
 use crate::Config;
 use crate::clients::ClientService;
 use crate::outbox::Outbox;
-use crate::pacer::Pacer;
 use crate::relay::Relay;
 use crate::storage::block_tree::BlockTree;
 use consensus::Replica;
+use flow::Pacer;
 use protocol::{AlreadyChecked, Entry, Moment, Now, Rejoin, SEATS, Verifier};
 
 pub struct Proposer {
@@ -23,7 +23,7 @@ pub struct Sources<'a> {
 
 impl Proposer {
     pub fn new(config: &Config) -> Self {
-        Self { pacer: Pacer::new(config), rejoins: Default::default() }
+        Self { pacer: Pacer::new(config.spacing(), config.timing().leader_timeout), rejoins: Default::default() }
     }
 
     /// The rejoin's signature must have been checked.
@@ -39,7 +39,7 @@ impl Proposer {
         }
         let others_wait = relay.has_arrivals() || self.rejoins.iter().any(Option::is_some);
         let work_at = if others_wait { Moment(0) } else { clients.pool.ready_at().min(clients.docket.ready_at()) };
-        let turn = self.pacer.next_turn(clients.pool.queued(), replica).max(blocks.intake.next_turn());
+        let turn = self.pacer.next_turn(clients.pool.queued(), replica.rounds()).max(blocks.intake.next_turn());
         work_at.max(turn).min(replica.idle_block_due())
     }
 
@@ -56,7 +56,7 @@ impl Proposer {
             return;
         }
         self.pacer.tried(now.moment);
-        clients.pool.throttle(self.pacer.is_congested(replica));
+        clients.pool.throttle(self.pacer.is_congested(replica.rounds()));
         let (Some(parent), Some(seat)) = (replica.next_parent(blocks), replica.seat()) else { return };
         let chain = blocks.chain();
         let mut draft = chain.draft(chain.get(&parent.hash).expect("the next parent is held"), now.time, seat);
@@ -79,7 +79,7 @@ impl Proposer {
 
         if !draft.is_empty() || now.moment >= replica.idle_block_due() {
             let executed = draft.finish();
-            let most = self.pacer.max_subscribers(replica);
+            let most = self.pacer.max_subscribers(replica.rounds());
             let subscribers = clients.subscribers.name(&executed, |id| clients.pool.waiters(id), most);
             let block = blocks.hold(executed);
             blocks.intake.proposed(&block);

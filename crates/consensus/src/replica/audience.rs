@@ -19,7 +19,7 @@ pub(super) struct Audiences {
 
 impl Replica {
     /// Whether a trip across the network takes longer than the extra packets that would save it.
-    pub fn is_far(&self) -> bool {
+    pub(super) fn is_far(&self) -> bool {
         self.peers.least_round_trip() >= FAR_ROUND_TRIP
     }
 

@@ -328,7 +328,7 @@ impl Validator {
                 self.heed_directory();
             }
         }
-        self.proposer.pacer.finalized(self.blocks.tip().height, &self.replica, now);
+        self.proposer.pacer.finalized(self.blocks.tip().height, self.replica.rounds(), now);
         self.forwarder.finalized(&self.clients, &self.replica, self.blocks.chain(), now);
         self.clients.reads.retry(self.blocks.chain(), &mut self.out);
         self.announce_decisions();
