@@ -153,3 +153,17 @@ may have disturbed the first row; `followers --shards 24` and `shorter` on the E
 
 So a fare costs about 6% less wherever blocks were closer than 25 ms, and the median waits 2 to 3 ms longer. In the last row they
 were further apart already, and the change does nothing. [The benchmarks](../docs/benchmarks.md) have a run of the other faults.
+
+## Without the host's load
+
+The plan for [direct ballots](direct-ballots.md) was a pacer that reads no load: twelve times the excess of a round over the quickest recent one, between 5 and 30 ms.
+On the virtual clock, with round trips of 20 ms and one seed, p99 in ms healthy and with two followers just paused:
+
+| | By the host's load (kept) | By the excess |
+|---|---|---|
+| a processor each | 38; 52 | 38; 59 |
+| 6 shards on 4 processors | 77; 95, at 261 µs a fare | 68; 95, at 308 µs |
+| 6 shards on 3 processors | 88; 122, at 255 µs | 73; 99, at 262 µs |
+
+So the excess wins where the machine is packed, and spends the slack where it is not quite. But the model knows no cold caches and no scheduler, a prototype of this rule
+was unstable at rush hour, and no quiet machine was at hand to run that again. The pacer that was tuned there stays until one is.

@@ -1,0 +1,68 @@
+# A short timeout that a slow machine does not trip
+
+**The problem.** A paused leader cost its fares over 400 ms, a censor over 1.5 s, and a leader that served only its followers several seconds. Seven files
+judged the leader. A prototype with a plain timeout of 60 to 90 ms was quick on a machine with room, and made hundreds of false view changes at rush hour.
+
+## The timeout
+
+| Option | |
+|---|---|
+| 200 ms and four round trips, lengthened by silences that a leader ended | as it was. A liar could teach its followers to wait a second |
+| 60 ms or three round trips, and nothing else | the prototype. On a full machine every process is late by tens of ms |
+| lengthened by the host's load | not tried. It sees no slow disk, and no stolen processor |
+| **lengthened by the worst delay that the follower has met itself** | chosen. A leader cannot cause that by keeping anything back, and on a shared machine or disk it is the leader's delay too |
+
+A follower measures how late it wakes, and how long its ballot takes from the proposal to the disk. It keeps the greatest of the last 2.5 to 5 s, and allows the
+leader four times that beyond its heartbeat's interval. A mean would not do: the question is the worst of tens of thousands of gaps.
+A quiet shard gives too few samples and has little to gain, so under 20 blocks a second it keeps the long timeout. So does a new process.
+
+Resends, health reports and slices keep the long timeout too. At half of 60 ms, a leader would resend every block that took a second round.
+
+## Figures
+
+The longest wait in ms, on the [virtual clock](virtual-clock.md): one shard, 1,250 fares a second, round trips of 20 ms, one seed. The middle column has
+[direct ballots](direct-ballots.md) and the new duties, and `leader_timeout_ms = 200`. The lies are by a leader and its successor.
+
+| | Before | At 200 ms | At 60 ms |
+|---|---|---|---|
+| leader killed | 127 | 105 | 106 |
+| leader paused | 427 | 313 | 168 |
+| leader 30, 50 or 70 ms late | 146, 197, 258, for good | | 162, 186, 166, then deposed |
+| leader 180 ms late | 759 | | 167 |
+| leader and successor paused | 735 | 430 | 213 |
+| `censor` | 1,665 | 1,159 | 502 |
+| `withhold` | 1,655 | | 530 |
+| `mute` | 1,302 | | 376 |
+| `starve`, `junk`, `busy` | 5,812, 6,364, 7,400 | | 497, 530, 652 |
+
+With round trips of 2 and 60 ms a paused leader costs 82 and 482. Packed, with four shards on two processors, it costs 283.
+
+Real processes could be run only beside other work, at a load average of about 150 on 32 cores. Four shards at 5,000 a second for 10 s, once each: p99 455 ms and
+8 view changes before, 343 ms and 6 after. That shows no collapse, and nothing finer. **Rush hour has not been run with this change.**
+
+## What else it took
+
+- **The oldest vote is timed,** and not the last progress, so a liar cannot let blocks through one at a time.
+- **Finality rides with the last proposal before 40 ms are up,** and not with every one. Each certificate costs six followers seven checks.
+- **A leader that leaves most fares to its followers goes after one timeout.** With the rule on detours alone, `starve`, `junk` and `busy` were no better than before.
+  Only paid fares count, or junk would hide it. A client can make an honest leader look so, which is why it works twice and then once in 30 s.
+- **Clients do not go round a leader whose receipts keep coming in order.** On a slow machine the slowest fares were copied to the followers in nearly every
+  100 ms, and those then deposed an honest leader. The learned wait stays, against the first plan: it is what makes a client send less to a slow shard.
+- **`Busy` is believed only once from a leader whose receipts have stopped.** Believed twice, one `busy` liar cost 563 ms.
+- **A leader echoes the quicker of a follower's last two heartbeats.** It echoes each for a second, so one stall would have counted as three slow round trips in a row.
+
+## What is left
+
+- A leader on a slow disk (30 or 50 ms a sync) keeps the lead, and its fares wait up to 93 or 129 ms, until governance replaces it.
+- A leader that is 50 ms late is found only by its round trips, which takes about 600 ms.
+- An overload still changes a leader now and then, by the rule on detours.
+
+## Tests that changed
+
+| Test | Now |
+|---|---|
+| `watchdog.rs`: the timeout doubles only after views that outlasted it | `flow/tests/failure_detector.rs` asserts every step of the doubling, and that it comes down |
+| `detours.rs`, both tests | moved to `flow`, word for word |
+| `misled/carried_blocks.rs`: leaps do not lengthen the timeout | reads `timeout()`, since no timeout is taught any more |
+| `governed/moves.rs`: a move survives at any step | it gave its next order once governance called both shards beating, which reports from before the crash could satisfy. The order was then rightly refused, as the new processes' first reports came. It now also waits for a report from each restarted validator |
+| the virtual clock | tells validators how crowded their machine is, as the node does. Without that they paced as on a crowded one, and p99 with two seats down was 58.7 ms against a bound of 58 |
