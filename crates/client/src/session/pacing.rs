@@ -56,6 +56,11 @@ impl Waits {
         served.map_or(Moment(0), |(at, _)| (at + self.usual(least) / 2).min(started + MAX_USUAL_WAIT))
     }
 
+    /// Whether receipts came, and have stopped for longer than is usual. An overloaded leader still sends them.
+    pub fn have_dried_up(&self, least: Duration, now: Moment) -> bool {
+        self.served.is_some_and(|(at, _)| now.since(at) > self.usual(least))
+    }
+
     /// A wait beyond this is unusual. However even the waits have been, one that is a little longer is not.
     pub fn usual(&self, least: Duration) -> Duration {
         (self.mean + (self.deviation * 4).max(self.mean / 4)).min(MAX_USUAL_WAIT).max(least)

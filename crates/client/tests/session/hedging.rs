@@ -333,3 +333,23 @@ fn a_refused_fare_is_not_hedged_again_while_its_first_hedge_is_on_its_way() {
     }
     assert!(matches!(to_a_follower[..], [first, again] if again - first >= 490), "at {to_a_follower:?} ms");
 }
+
+/// Twenty fares, 5 ms apart. Those that `served` names get their receipts in that order, one every 40 ms.
+fn hedges_while_serving(served: impl Iterator<Item = usize>) -> u64 {
+    let (mut stage, fares) = (Stage::new(), fares(0..20));
+    for fare in &fares {
+        stage.pay(fare);
+        stage.wait_ms(5);
+    }
+    for number in served {
+        stage.reply(A, 0, Settled::paying(&fares[number..=number]).fast());
+        stage.wait_ms(40);
+    }
+    stage.session.counters().hedges
+}
+
+#[test]
+fn a_late_fare_is_not_hedged_while_receipts_come_in_order_but_is_once_it_is_overtaken() {
+    assert_eq!(hedges_while_serving(0..8), 0);
+    assert!(hedges_while_serving(1..9) > 0);
+}

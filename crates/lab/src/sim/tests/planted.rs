@@ -67,6 +67,19 @@ fn a_vote_for_a_block_that_is_not_on_disk_is_caught() {
 }
 
 #[test]
+fn such_a_vote_is_caught_on_its_way_to_a_client_too() {
+    is_caught_by("durability", brief(), |world| {
+        world.agenda.after(ms(200), |world| {
+            let machine = &world.machines[world.seat(1)];
+            let lock = machine.validator().unwrap().replica().voting().lock().unwrap().statement;
+            let vote = Statement { kind: Kind::Vote, block: BlockId { height: Height(999), ..lock.block }, ..lock };
+            let reply = protocol::wire::Reply::Ballot(vote.sign(&world.cast.genesis.scope(ShardId(0)), &machine.key));
+            world.checks.observe(Seen::Output(&machine.who, &Output::Reply(validator::ClientId(0), reply)));
+        });
+    });
+}
+
+#[test]
 fn a_second_vote_for_one_height_is_caught() {
     is_caught_by("equivocation", brief(), |world| {
         world.agenda.after(ms(200), |world| {
