@@ -10,7 +10,9 @@ use std::time::Duration;
 fn far_shard() -> Shard {
     let mut shard = Shard::honest();
     shard.tamper(|_, _, _| Some(Duration::from_millis(10)));
-    shard.wait(Duration::from_secs(30));
+    while shard.validator(0).replica().rounds().round_trip < Duration::from_millis(20) {
+        shard.wait(Duration::from_secs(1));
+    }
     shard
 }
 
@@ -28,12 +30,12 @@ fn only_a_subscriber_of_the_payers_access_key_gets_votes_and_the_whole_receipt_f
     let (mut shard, gate, stranger) = (far_shard(), ClientId(0), ClientId(u64::MAX));
     subscribe(&mut shard, stranger);
     shard.submit(&own_transfer(0), [0]);
-    shard.wait(Duration::from_millis(50));
+    shard.wait(Duration::from_millis(200));
     assert_eq!((votes_for(&shard, gate), shard.settlements.len()), (0, 1));
 
     subscribe(&mut shard, gate);
     shard.submit(&own_transfer(1), [0]);
-    shard.wait(Duration::from_millis(50));
+    shard.wait(Duration::from_millis(200));
     assert_eq!((votes_for(&shard, gate), votes_for(&shard, stranger), shard.settlements.len()), (SEATS, 0, 2));
 }
 
