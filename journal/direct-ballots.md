@@ -57,3 +57,5 @@ Proposing behind the `NewView`, before the view's first lock, would save one mor
 |---|---|
 | `client/tests/session/stage.rs`, `client/tests/shell.rs` | the played validators set `Subscribe` aside; `session/ballots.rs` checks it |
 | `client/tests/unnoticed.rs`, a survivor on a lost branch | its liar must show a lock to one follower only, so it now also keeps its audiences back. The assertions are the same |
+| `lab/tests/runs/traces.rs`, a round trip is added to every link | it asked four trips of a fare. It now asks three, and two of a read, so a link without its delay still fails it |
+| `lab/tests/runs/grey.rs`, a gate in another site | with two sites both gates now wait one round trip. It has a third site, and the same assertions |

@@ -20,7 +20,10 @@ pub static UNSIGNED: LazyLock<Vec<PeerMessage>> = LazyLock::new(|| {
     let introductions = page.successions.iter().cloned().map(Introduction::from).collect();
     let (nonce, asked, time) = ([0; 16], Moment(1), fixtures::START);
     let (epoch, view) = (Epoch(0), View(0));
+    let vote = Statement { kind: Kind::Vote, epoch, view, block: tip };
+    let clients = vec![wire::Subscriber { access_key: 0, name: 1 }];
     let agreement = [
+        ConsensusMessage::Audience(wire::Audience { vote, clients, all_seats: true }),
         ConsensusMessage::Clock(time),
         ConsensusMessage::ClockCall { asked },
         ConsensusMessage::ClockAnswer { asked, time },
@@ -201,7 +204,9 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
     let signed = [CatchUp::Final(run()), CatchUp::Past(run()), CatchUp::Part(part()), CatchUp::Base(Some(part()))]
         .map(PeerMessage::CatchUp);
     let (ticket, reading) = (1, Box::new(SAMPLES.readings[0].clone()));
+    let FinalHeader { header, certificate } = reading.at.clone();
     let requests = [
+        Request::Subscribe { name: 1 },
         Request::Governance { ticket, command: Some(command()) },
         Request::Archived { ticket, word: archived(Height(1)) },
         Request::AttestBalance { ticket, proof: Box::new(BalanceProof::of(&reading).unwrap()) },
@@ -211,6 +216,8 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         },
     ];
     let replies = [
+        Reply::Proposed { header: Box::new(header), settlements: Vec::new() },
+        Reply::Ballot(SignedStatement { statement: certificate.statement, signature: certificate.signatures[0].1 }),
         Reply::NotTaken { id: SAMPLES.fares[0].transfer.id(), why: wire::Refusal::Moved(NEIGHBOUR) },
         Reply::Governance { ticket, reading, state: vec![1] },
         Reply::Archived { ticket },

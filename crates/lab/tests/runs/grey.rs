@@ -32,15 +32,16 @@ fn slow_disks_hold_up_every_receipt_and_a_throttled_follower_misses_the_fast_cer
 #[test]
 fn a_gate_in_another_site_than_the_leader_waits_a_round_trip_more() {
     let rig = Rig::new();
-    rig.write("sites.csv", "from,to,rtt_ms\nhere,there,120\n");
+    rig.write("sites.csv", "from,to,rtt_ms\nhere,there,120\nhere,beyond,120\nthere,beyond,240\n");
     rig.write("load/genesis.json", r#"{"shards": 1, "wallets": 100, "merchants": 1}"#);
     rig.write("load/trace.csv", &trace((0..100).map(|it| (it * 20_000, format!("pay,w{it},m0,100")))));
 
     assert_all_paid(&rig.pass("--workload load --sites sites.csv --set leader_timeout_ms=2000", ""));
 
-    // Wallets are dealt round the sites too, and each site has fewer seats than a quorum.
+    // Wallets are dealt round the sites too, and each site has fewer seats than a quorum. With only two sites, the ballots
+    // would reach both as soon (L1).
     let requests = rig.requests();
-    let [here, there] = [0, 1].map(|site| requests.iter().skip(site).step_by(2).map(wait_ms).min().unwrap());
+    let [here, there] = [0, 1].map(|site| requests.iter().skip(site).step_by(3).map(wait_ms).min().unwrap());
     assert!(here >= 120 && there >= 180 && here < there, "{here} and {there}");
 }
 

@@ -39,7 +39,8 @@ fn a_round_trip_is_added_to_every_link() {
     let report = Rig::new().pass("--shards 2 --wallets 2000 --rate 100 --seconds 2 --rtt-ms 60 --verify-each", "");
 
     assert_all_paid(&report);
-    // One from the gate to the leader and back, and one from the leader to its followers. A slow machine only adds.
-    assert!(report["wait_ms"]["p50"].as_f64().unwrap() >= 120.0, "{}", report["wait_ms"]);
+    // A read goes to a validator and back. A fare takes one trip more, between validators. A slow machine only adds.
+    assert!(report["read_ms"]["p50"].as_f64().unwrap() >= 60.0, "{}", report["read_ms"]);
+    assert!(report["wait_ms"]["p50"].as_f64().unwrap() >= 90.0, "{}", report["wait_ms"]);
     assert_eq!(report["setup"]["wrapped_processes"], 21);
 }
