@@ -15,6 +15,7 @@ judged the leader. A prototype with a plain timeout of 60 to 90 ms was quick on 
 A follower measures how late it wakes, and how long its ballot takes from the proposal to the disk. It keeps the greatest of the last 2.5 to 5 s, and allows the
 leader four times that beyond its heartbeat's interval. A mean would not do: the question is the worst of tens of thousands of gaps.
 A quiet shard gives too few samples and has little to gain, so under 20 blocks a second it keeps the long timeout. So does a new process.
+Its leader also sends heartbeats only as often as before, and so does one whose machine is so full that its blocks are 70 ms apart.
 
 Resends, health reports and slices keep the long timeout too. At half of 60 ms, a leader would resend every block that took a second round.
 

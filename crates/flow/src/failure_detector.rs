@@ -40,8 +40,8 @@ pub struct FailureDetector {
     /// How late we have woken, and how long our ballots have taken to leave.
     delays: Peak,
     signed_at: Option<Moment>,
-    /// Whether blocks came in quick succession when we last signed one.
-    is_busy: bool,
+    /// How far blocks had gained on [`BUSY_BLOCK_INTERVAL`] when we last signed one.
+    gained: Duration,
     blocks: TokenBucket,
     /// What clients cause must never lengthen the timeout for silence, so there are two of these.
     views: Backoff,
@@ -63,7 +63,7 @@ impl FailureDetector {
             round_trip: RoundTrip::default(),
             delays: Peak::new(DELAYS_REMEMBERED, DELAY_AT_START, now),
             signed_at: None,
-            is_busy: false,
+            gained: Duration::ZERO,
             blocks: TokenBucket::default(),
             views: Backoff::new(FREE_FAILURES, MAX_DOUBLINGS),
             inclusion: Backoff::new(FREE_FAILURES, MAX_DOUBLINGS),
@@ -92,7 +92,17 @@ impl FailureDetector {
 
     /// A quiet shard has little to gain by haste, and too few delays to measure.
     pub fn timeout(&self) -> Duration {
-        if self.is_busy { self.short_timeout() } else { self.long_timeout() }
+        if self.is_busy() { self.short_timeout() } else { self.long_timeout() }
+    }
+
+    fn is_busy(&self) -> bool {
+        self.gained > BUSY_AFTER
+    }
+
+    /// As leader: for how long we may send nothing, or keep a final certificate to ourselves. We hurry well before our
+    /// followers would call the shard busy, and not on a machine so full that its blocks are further apart than that.
+    pub fn max_silence(&self) -> Duration {
+        heartbeat_interval(if self.gained > BUSY_AFTER / 2 { self.least_timeout } else { self.grace() / 2 })
     }
 
     /// For this long after our own start or pause, a leader that is missing may only be starting too.
@@ -124,7 +134,7 @@ impl FailureDetector {
             self.unfinished.push_back((height, now));
             self.blocks.charge(BUSY_BLOCK_INTERVAL, now);
             self.blocks.cap_debt(BUSY_AFTER * 2, now);
-            self.is_busy = self.blocks.debt(now) > BUSY_AFTER;
+            self.gained = self.blocks.debt(now);
         }
     }
 
@@ -198,7 +208,7 @@ impl FailureDetector {
     pub fn verdict(&self, leading: bool, now: Moment) -> Option<Duty> {
         let overdue = self.deadlines(leading).into_iter().find(|&(_, due)| due <= now).map(|(duty, _)| duty);
         let is_bypassed =
-            self.detours.are_too_many(now) || self.is_busy && self.detours.are_the_rule(self.timeout(), now);
+            self.detours.are_too_many(now) || self.is_busy() && self.detours.are_the_rule(self.timeout(), now);
         overdue.or((!leading && is_bypassed).then_some(Duty::Service))
     }
 

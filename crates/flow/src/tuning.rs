@@ -32,7 +32,7 @@ pub const MAX_SUBSCRIBERS_WHEN_CONGESTED: usize = 2;
 pub const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// L3: a leader that has sent nothing for this long sends a heartbeat. The rest of the timeout is its margin.
-pub fn heartbeat_interval(least_timeout: Duration) -> Duration {
+pub(crate) fn heartbeat_interval(least_timeout: Duration) -> Duration {
     least_timeout * 2 / 3
 }
 

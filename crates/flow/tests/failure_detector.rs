@@ -172,3 +172,9 @@ fn a_leader_that_leaves_most_fares_to_its_followers_goes_at_once_but_only_twice_
     let borne = [(3, 3), (0, 0), (3, 2), (3, 0), (3, 0)].map(|(brought, others)| blocks_borne(brought, others));
     assert_eq!(borne, [None, None, Some(8), Some(8), None]);
 }
+
+#[test]
+fn a_leader_sends_quick_heartbeats_only_while_its_followers_may_expect_them() {
+    let silences = [5, 45, 70, 1_000].map(|interval| Follower::new(20, interval).detector.max_silence().as_millis());
+    assert_eq!(silences, [40, 40, 66, 66]);
+}

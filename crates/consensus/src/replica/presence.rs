@@ -6,7 +6,6 @@ use crate::restart::RollCall;
 use crate::voting::Token;
 use crate::{Blocks, Note, VotingState};
 use flow::RoundTrip;
-use flow::tuning::heartbeat_interval;
 use protocol::wire::{ConsensusMessage, Heartbeat, RollAnswer, ValidatorState};
 use protocol::{Height, Moment, PublicKey, Rejoin, Seat};
 use std::time::Duration;
@@ -261,7 +260,7 @@ impl Replica {
     }
 
     fn heartbeat_due(&self) -> Moment {
-        let leader_due = self.presence.led_at + heartbeat_interval(self.timing.leader_timeout);
+        let leader_due = self.presence.led_at + self.detector.max_silence();
         match self.seat {
             None => Moment::NEVER,
             Some(_) if self.is_leader() => self.presence.gossip_due.min(leader_due),
