@@ -13,9 +13,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use validator::{Input, Output};
 
-/// It first stays silent for so long, each time just short of the timeout, which its followers then raise.
-const LESSONS: [Duration; 2] = [Duration::from_millis(170), Duration::from_millis(380)];
-const TURN: Duration = Duration::from_millis(300);
+/// Short enough for a quiet shard's timeouts, though some followers learn of finality only three turns late.
+const TURN: Duration = Duration::from_millis(100);
 
 pub struct Bury {
     blocks_a_turn: usize,
@@ -29,8 +28,6 @@ struct Lead {
     chain: Chain,
     /// The two that always vote, the pair that votes in this turn, and the pair that sits out.
     followers: Vec<PublicKey>,
-    /// Those that are left, the next one last.
-    lessons: Vec<Duration>,
     turn_ends: Moment,
     /// Of this turn.
     proposals: Vec<ConsensusMessage>,
@@ -96,11 +93,7 @@ impl Tactic for Bury {
         if is_done {
             lead.end_turn(stage);
         }
-        if let Some(lesson) = lead.lessons.pop() {
-            lead.turn_ends = stage.now.moment + lesson;
-        } else {
-            lead.propose(self.slices.as_mut().map(std::mem::take).unwrap_or_default(), stage);
-        }
+        lead.propose(self.slices.as_mut().map(std::mem::take).unwrap_or_default(), stage);
     }
 
     fn deadline(&self) -> Moment {
@@ -116,17 +109,7 @@ impl Lead {
         stage.rng.shuffle(&mut followers);
         let (proposals, locks, finals, round) = Default::default();
         let (leadership, chain, turn_ends) = (stage.leadership(), stage.chain().clone(), stage.now.moment);
-        Self {
-            leadership,
-            chain,
-            followers,
-            lessons: LESSONS.into_iter().rev().collect(),
-            turn_ends,
-            proposals,
-            locks,
-            finals,
-            round,
-        }
+        Self { leadership, chain, followers, turn_ends, proposals, locks, finals, round }
     }
 
     fn propose(&mut self, mut slices: Vec<Entry>, stage: &mut Stage) {
