@@ -100,7 +100,7 @@ target/model/installed: model/requirements.txt
 independent: target/independent/installed console
 	cargo build --release --locked --package ridgeline-cli --package ridgeline-lab
 	target/independent/bin/python independent/run.py --binaries "$${CARGO_TARGET_DIR:-target}/release" $(INDEPENDENT)
-	python3 independent/stories/play.py $(STORIES)
+	target/independent/bin/python independent/stories/play.py $(STORIES)
 
 target/independent/installed: independent/requirements.txt
 	python3 -m venv target/independent

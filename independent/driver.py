@@ -25,10 +25,10 @@ OFF_THE_CURVE = (2).to_bytes(32, "little")  # no point has y = 2
 class Run:
     """Odd seeds have liars and cut links; even ones run the shipped binary. Seeds 0 and 1 of four pause the policy."""
 
-    def __init__(self, seed, out, binaries):
+    def __init__(self, seed, out, binaries, one_way_ms):
         self.seed, self.rng, self.steered, self.paused = seed, random.Random(seed), seed % 2 == 1, seed % 4 < 2
         self.record = Record(out / "record.jsonl.gz")
-        self.accounts, self.network = Accounts(seed), Network(out, binaries, self.record)
+        self.accounts, self.network = Accounts(seed), Network(out, binaries, self.record, one_way_ms)
         self.traffic = None
 
     async def play(self):

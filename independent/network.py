@@ -62,10 +62,11 @@ class Process:
 class Validator(Process):
     """With `steered`, it runs inside `ridgeline-lab node --steered`, which can lie and lose messages."""
 
-    def __init__(self, folder, binaries, steered, record):
+    def __init__(self, folder, binaries, steered, record, one_way_ms):
         command = [binaries / "ridgeline-lab", "node", "--steered"] if steered else [binaries / "ridgeline", "node"]
         super().__init__(folder.name, [*command, folder], folder / "node.log", record)
         self.folder, self.data, self.steered = folder, folder / "data", steered
+        self.one_way_ms = one_way_ms
         key_file = json.loads((folder / "validator.key").read_text())
         # The secret is kept as a thief would keep it, to forge with once the shard has retired.
         self.key, self.secret = key_file["public"], nacl.signing.SigningKey(bytes.fromhex(key_file["secret"]))
@@ -88,7 +89,7 @@ class Validator(Process):
         if not (self.steered and self.child):
             return
         impairments = {
-            "one_way": {"secs": 0, "nanos": 0},
+            "one_way": {"secs": 0, "nanos": self.one_way_ms * 1_000_000},
             "delay": {"secs": 0, "nanos": delay_ms * 1_000_000},
             "isolated": isolated,
             "cut_from": [other.key for other in cut_from],
@@ -107,7 +108,8 @@ class Validator(Process):
 
 
 class Network:
-    def __init__(self, out, binaries, record):
+    def __init__(self, out, binaries, record, one_way_ms):
+        self.one_way_ms = one_way_ms
         self.out, self.folder, self.binaries, self.record = out, out / "network", binaries, record
         self.host = "127." + ".".join(str(random.SystemRandom().randint(2, 250)) for _ in range(3))
         self.validators, self.gateways, self.archive = {}, [], None
@@ -178,7 +180,7 @@ class Network:
             config.write_text(
                 re.sub(r"snapshot_every_bytes = \d+", "snapshot_every_bytes = 1000000", config.read_text())
             )
-            validator = Validator(folder, self.binaries, steered, self.record)
+            validator = Validator(folder, self.binaries, steered, self.record, self.one_way_ms)
             self.validators[validator.key] = validator
         ridgeline, within = self.binaries / "ridgeline", ["--dir", self.folder]
         self.archive = Process("archive", [ridgeline, "archive", *within], self.out / "archive.log", self.record)

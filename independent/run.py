@@ -41,12 +41,12 @@ def check(folder):
     return verdict
 
 
-def play(seed, folder, binaries):
+def play(seed, folder, binaries, one_way_ms):
     die_with_parent()
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     folder.mkdir(parents=True)
-    asyncio.run(Run(seed, folder, binaries).play())
+    asyncio.run(Run(seed, folder, binaries, one_way_ms).play())
     verdict = check(folder)
     if verdict == "PASSED":
         shutil.rmtree(folder / "network")
@@ -57,6 +57,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, nargs="+", default=[0, 1, 2, 3])
     parser.add_argument("--jobs", type=int, default=1, help="seeds at once; each takes about 4 cores and 3 GB")
+    parser.add_argument("--one-way-ms", type=int, default=0, help="between the validators of odd seeds")
     parser.add_argument("--binaries", type=pathlib.Path, default="target/release", help="ridgeline and ridgeline-lab")
     parser.add_argument("--out", type=pathlib.Path, default=f"runs/independent-{record.now() // 10**6}")
     parser.add_argument("--check", type=pathlib.Path, metavar="FOLDER", help="only check this seed's record again")
@@ -69,7 +70,7 @@ def main():
         return check(options.check)
     with ProcessPoolExecutor(options.jobs, max_tasks_per_child=1) as pool:
         out, binaries = options.out.resolve(), options.binaries.resolve()
-        plays = [pool.submit(play, seed, out / f"seed-{seed}", binaries) for seed in options.seeds]
+        plays = [pool.submit(play, seed, out / f"seed-{seed}", binaries, options.one_way_ms) for seed in options.seeds]
         return max((played.result() for played in plays), key=VERDICTS.index)
 
 

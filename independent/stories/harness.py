@@ -93,8 +93,9 @@ class Validator(Process):
     def steer(self, cut_from=(), isolated=False, clock_ms=0, lie=None, accomplices=()):
         if self.network.steered and self.runs():
             none = {"secs": 0, "nanos": 0}
+            one_way = {"secs": 0, "nanos": self.network.one_way_ms * 1_000_000}
             cuts = {"isolated": isolated, "cut_from": [other.key for other in cut_from], "gagged": False}
-            line = {"impairments": {"one_way": none, "delay": none, **cuts}, "clock_offset_ms": clock_ms}
+            line = {"impairments": {"one_way": one_way, "delay": none, **cuts}, "clock_offset_ms": clock_ms}
             line |= {"lie": lie, "accomplices": [other.key for other in accomplices]}
             with contextlib.suppress(BrokenPipeError):
                 os.write(self.child.stdin.fileno(), json.dumps(line).encode() + b"\n")
@@ -139,6 +140,7 @@ class Network:
         self.host = "127." + ".".join(str(random.SystemRandom().randint(2, 250)) for _ in range(3))
         self.validators, self.gateways, self.archive, self.others = {}, [], None, []
         self.loaded, self.threads, self.sent = False, [], {}
+        self.one_way_ms = 0
 
     def note(self, what, **fields):
         self.rows.append({"what": what, "at": time.time(), **fields})

@@ -114,6 +114,7 @@ def violations(rows):
     found["P4 the audit does not balance"] = [
         row for row in of["command"] if row["line"][:5] == "audit" and row["code"] == 7
     ]
+    found["P79 a shard that is rolled back answers"] = of["answered-rolled-back"]
     found["P8 a process ended by itself"] = of["exit"] + of["panic"]
     found["P8, P9 not whole again once all faults have ended"] = of["not-whole"]
     return {promise: cases for promise, cases in found.items() if cases}

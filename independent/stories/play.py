@@ -27,6 +27,9 @@ import of_changes  # noqa: F401
 import of_disks  # noqa: F401
 import of_operating  # noqa: F401
 import of_reads  # noqa: F401
+import of_records  # noqa: F401
+import of_restores  # noqa: F401
+import of_riders  # noqa: F401
 import of_seats  # noqa: F401
 import storms  # noqa: F401
 from harness import RIDGELINE, Network, Process

@@ -47,6 +47,7 @@ class Client:
             row.update(Bytes(answer["reading"]["bytes"]).reading(), balance=int(answer["balance"]))
         elif "items" in answer:
             row.update(items=[brief(item) for item in answer["items"]], next=answer["next"], behind=answer["behind"])
+            row.update(unchecked=answer.get("unchecked"))
         else:
             row.update({"lines": [lean(line) for line in answer["csv"].splitlines()[1:]]} if "csv" in answer else {})
             row.update({"detail": answer["detail"]} if "detail" in answer else {})

@@ -180,7 +180,7 @@ class Storm:
             time.sleep(rng.uniform(0.2, 3))
 
 
-def play_storm(network, steered, pace=1, reboots=False, liars=False):
+def play_storm(network, steered, pace=1, reboots=False, liars=False, kind=Storm):
     seed = network.options.seed
     retained = 500_000 if pace == 1 else 50_000_000
     small = {
@@ -190,7 +190,7 @@ def play_storm(network, steered, pace=1, reboots=False, liars=False):
         "recent_blocks_bytes": 100_000,
     }
     network.start(2, 12, paused=seed % 2 == 1, archive=True, gateways=2, steered=steered, **small)
-    storm = Storm(network, pace, reboots, liars)
+    storm = kind(network, pace, reboots, liars)
     if pace < 1:
         network.archive.command += ["--checkpoint-every", "20000"]
     network.load(24 if pace == 1 else 12, 0.04)
@@ -239,4 +239,11 @@ def hail_with_reboots(network):
 @story
 def storm_with_liars(network):
     """A storm with cuts and reboots, in which validators also lie, or have clocks that are wrong by seconds."""
+    return play_storm(network, True, 0.5, reboots=True, liars=True)
+
+
+@story
+def storm_far_apart(network):
+    """The same with validators that are far enough apart to send their ballots straight to the gateways (L1)."""
+    network.one_way_ms = 10
     return play_storm(network, True, 0.5, reboots=True, liars=True)

@@ -1,0 +1,161 @@
+"""Stories of what must not be lost or changed in silence: history, lists and opening balances."""
+
+import codecs
+import collections
+import contextlib
+import pathlib
+import random
+import shutil
+import signal
+import sqlite3
+import time
+
+from harness import RIDGELINE, Network, Process
+from judge import close, verdict
+from of_operating import judge
+from riders import Client
+from telling import Unfit, story, until
+from wire import ACCOUNTS, KEYS
+
+
+def stop_cleanly(archive: Process) -> None:
+    archive.signal(signal.SIGTERM)
+    until(f"{archive.name} has stopped", lambda: not archive.runs())
+
+
+def delete_database(network: Network) -> None:
+    for file in pathlib.Path(network.folder, "network").glob("archive.sqlite*"):
+        file.unlink()
+
+
+@story
+def two_archives(network: Network) -> tuple[bool, str]:
+    """On a real network, an archive loses its database after blocks have gone. It is restored from the other."""
+    small = {"retain_bytes": 100_000, "segment_bytes": 65_536, "snapshot_every_bytes": 100_000}
+    network.start(1, archive=True, real=True, recent_blocks_bytes=100_000, **small)
+    keys = next(row["answer"]["archives"] for row in network.rows if row.get("line", "").startswith("init"))
+    own = ["--key", "network/archives/archive-2.key", "--database", "second.sqlite"]
+    network.others.append(second := Process(network, "archive-2", [RIDGELINE, "archive", *own]).start())
+    network.load(12, 0.02)
+    data = pathlib.Path(network.seats("0")[0].data)
+    time.sleep(5)
+    early = {file for file in data.rglob("*") if "log" in str(file.relative_to(data)) and file.is_file()}
+    broken = {
+        "P81 fewer than two are listed": keys * (len(keys) < 2),
+        "P81 an archive may be removed": [key for key in keys if network.run(f"admin remove-archive {key}")[0] == 0],
+    }
+    for archive in network.archive, second:
+        stop_cleanly(archive)  # so that it has a checkpoint to sign for
+        archive.start()
+    until("a validator has dropped blocks", lambda: not all(file.exists() for file in early))
+    network.note("fault", kind="lost-database", victims=["archive"])
+    network.archive.kill()
+    delete_database(network)
+    time.sleep(3)
+    stop_cleanly(second)
+    network.must("restore-archive second.sqlite --database network/archive.sqlite")
+    second.start()
+    network.archive.start()
+    time.sleep(5)
+    return judge(network, broken, "the gateway was not restarted")
+
+
+def flip_bits(database: pathlib.Path, rng: random.Random) -> None:
+    data = bytearray(database.read_bytes())
+    for _ in range(40):
+        data[rng.randrange(4096, len(data))] ^= 1 << rng.randrange(8)
+    database.write_bytes(data)
+
+
+def edit_movements(database: pathlib.Path, rng: random.Random) -> None:
+    """Without page checksums, as in an older database. Each account has one movement lost or changed."""
+    with contextlib.closing(sqlite3.connect(database, isolation_level=None)) as old:
+        old.execute("VACUUM")
+        for name in ACCOUNTS:
+            query = "SELECT account, generation, height, step FROM movements WHERE account = ? ORDER BY 2, 3, 4"
+            if rows := old.execute(query, [KEYS[name].key]).fetchall():
+                edits = "amount = amount + 1", "balance = balance + 1", "is_credit = 1 - is_credit"
+                edit = rng.choice(["DELETE FROM movements"] * 3 + [f"UPDATE movements SET {it}" for it in edits])
+                row = rng.choice((rows[0], rng.choice(rows), rows[-1]))
+                old.execute(f"{edit} WHERE (account, generation, height, step) = (?, ?, ?, ?)", row)
+
+
+@story
+def damaged_lists(network: Network) -> tuple[bool, str]:
+    """Bits of the archive's file are flipped, and rows lost or changed. A list is true, an error, or `unchecked`."""
+    network.start(2, archive=True)
+    network.load(12, 0.02)
+    time.sleep(10)
+    found, rng = close(network), random.Random(network.options.seed)
+    true = {row["account"]: row["items"] for row in network.rows if row["what"] == "whole-feed"}
+    if len(true) < len(ACCOUNTS):
+        return verdict(network, found)
+    network.gateways[0].kill()
+    stop_cleanly(network.archive)
+    database, good = pathlib.Path(network.folder, "network/archive.sqlite"), pathlib.Path(network.folder, "good")
+    with contextlib.closing(sqlite3.connect(database)) as whole:
+        if whole.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
+            raise Unfit("the database is still in use")
+    shutil.copy(database, good)
+    clerk, answers, wrong = Client(network, None), collections.Counter(), []
+    for harm, archive_runs in (None, False), (flip_bits, False), (edit_movements, False), (edit_movements, True):
+        delete_database(network)
+        shutil.copy(good, database)
+        if harm:
+            network.note("fault", kind=harm.__name__)
+            harm(database, rng)
+        if archive_runs:
+            network.archive.start()
+        network.gateways[0].start()
+        until("the gateway answers", lambda: clerk.read("m0")["status"] == 200)
+        for name in ACCOUNTS:
+            page = clerk.list("history", name, "limit=1000&wait_ms=3000")
+            if page.get("items") == true[name][::-1]:
+                answers["true"] += 1
+            elif harm and page["status"] == 503:
+                answers[503] += 1
+            elif harm and not archive_runs and page.get("unchecked") and page["items"] == true[name][-2::-1]:
+                answers["unchecked, and without the newest"] += 1
+            else:
+                wrong.append(page)
+        network.gateways[0].kill()
+    if not wrong and not answers[503]:
+        raise Unfit("no damage was reached")
+    holds, counts = verdict(network, found | ({"P82 a damaged list is given as true": wrong} if wrong else {}))
+    return holds, f"lists: {dict(answers)}; {counts}"
+
+
+@story
+def saved_files(network: Network) -> tuple[bool, str]:
+    """Opening balances as editors and spreadsheets save them give the clean file's books, or a refusal by line."""
+    rows = [(KEYS[f"w{n}"].address, 1000 * 2**n) for n in range(12)]
+
+    def table(form: str = "{},{}", end: str = "\n", above: str = "", sixth: str = "") -> str:
+        lines = [form.format(*row) for row in rows]
+        return above + end.join([*lines[:5], sixth or lines[5], *lines[6:]]) + end
+
+    same = {
+        "clean": table().encode(),
+        "a byte order mark and CRLF": codecs.BOM_UTF8 + table(end="\r\n", above="address,balance\r\n").encode(),
+        "CR": table(end="\r", above="# opening\r").encode(),
+        "UTF-16 with tabs": table("{}\t{}", "\r\n", "Address\tBalance\r\n").encode("utf-16"),
+        "UTF-16, big end first": codecs.BOM_UTF16_BE + table().encode("utf-16-be"),
+        "semicolons and quotes": table('"{}";"{}"').encode(),
+        "a title and more columns": table("{1},Zoë,{0}", above="Wallets\n\nBALANCE,name,Address\n").encode(),
+        "no last line end": table().encode()[:-1],
+    }
+    address = rows[5][0]
+    bad = "#N/A,32000", "#REF!,32000", f"{address},#N/A", f'{address},"32,000"', f"{address},32.000"
+    bad += f"{address},3E+04", f"{address},32,000", "Total,32000", f"{address},", f"{address[:-1]},32000"
+    wrong = []
+    for n, (name, data) in enumerate({**same, **{it: table(sixth=it).encode() for it in bad}}.items()):
+        pathlib.Path(network.folder, f"{n}.csv").write_bytes(data)
+        code, made = network.run(f"init --shards 1 --balances {n}.csv --dir made-{n} --ignore-size")
+        if name in same:
+            is_right = [code, made.get("accounts"), made.get("supply")] == [0, 12, sum(it[1] for it in rows)]
+            is_right = is_right and len(list(pathlib.Path(network.folder, f"made-{n}/archives").glob("*.key"))) == 2
+        else:
+            is_made = pathlib.Path(network.folder, f"made-{n}/genesis.json").exists()
+            is_right = code == 1 and "line 6" in str(made) and not is_made
+        wrong += [[name, code, made]] * (not is_right)
+    return not wrong, f"{len(same)} files must be read, and {len(bad)} refused; wrong (P87): {wrong or 'none'}"
