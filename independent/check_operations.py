@@ -102,7 +102,9 @@ def audits(facts):
     for row in facts.rows["audit"]:
         if row["code"] == 7 or (row["code"] == 0 and row["lines"][0]["supply"] != sum(facts.openings.values())):
             yield f"line {row['line']}: the audit says that the books do not balance"
-    if facts.rows["end"] and ((last := facts.rows["audit"][-1])["code"] != 0 or last["lines"][0]["in_flight"]):
+    if facts.rows["end"] and not facts.rows["audit"]:
+        yield "the run ended before any audit"
+    elif facts.rows["end"] and ((last := facts.rows["audit"][-1])["code"] != 0 or last["lines"][0]["in_flight"]):
         yield f"line {last['line']}: the audit of a healthy, idle network exits with {last['code']}, or has money in flight"
 
 

@@ -89,13 +89,15 @@ class Validator(Process):
         if not (self.steered and self.child):
             return
         impairments = {
-            "one_way": {"secs": 0, "nanos": self.one_way_ms * 1_000_000},
+            "slow_disk": {"secs": 0, "nanos": 0},
+            "kbit_per_s": 0,
             "delay": {"secs": 0, "nanos": delay_ms * 1_000_000},
             "isolated": isolated,
             "cut_from": [other.key for other in cut_from],
             "gagged": gagged,
         }
         line = {
+            "sites": {"one_way": [[{"secs": 0, "nanos": self.one_way_ms * 1_000_000}]]},
             "impairments": impairments,
             "clock_offset_ms": clock_ms,
             "lie": lie,

@@ -78,6 +78,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [two-liars.md](two-liars.md) | an independent attempt to stop a shard or governance with two liars: what was run, and what broke |
 | [crash-points.md](crash-points.md) | a crash at every durable write, and the planted faults that it catches |
 | [checker.md](checker.md) | a checker that shares nothing with the ledger |
+| [independent-check.md](independent-check.md) | earlier runs of the check from outside, and every change to it |
 | [load.md](load.md) | offering 60,000 fares a second from the machine that serves them |
 | [hostile-input.md](hostile-input.md) | fuzzing, the model of epochs, and sieges |
 | [soak.md](soak.md) | faults on all 343 processes, and a long run under load |

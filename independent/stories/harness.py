@@ -95,7 +95,8 @@ class Validator(Process):
             none = {"secs": 0, "nanos": 0}
             one_way = {"secs": 0, "nanos": self.network.one_way_ms * 1_000_000}
             cuts = {"isolated": isolated, "cut_from": [other.key for other in cut_from], "gagged": False}
-            line = {"impairments": {"one_way": one_way, "delay": none, **cuts}, "clock_offset_ms": clock_ms}
+            line = {"impairments": {"delay": none, "slow_disk": none, "kbit_per_s": 0, **cuts}}
+            line |= {"sites": {"one_way": [[one_way]]}, "clock_offset_ms": clock_ms}
             line |= {"lie": lie, "accomplices": [other.key for other in accomplices]}
             with contextlib.suppress(BrokenPipeError):
                 os.write(self.child.stdin.fileno(), json.dumps(line).encode() + b"\n")
