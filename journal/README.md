@@ -49,6 +49,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [ours-and-libraries.md](ours-and-libraries.md) | what we wrote, and what we took |
 | [lanes.md](lanes.md) | our own batch verifier, for two kinds of processor, and how its bounds are proved |
 | [signatures.md](signatures.md) | eight signatures at a time, in a binary that runs anywhere |
+| [hashing-in-lanes.md](hashing-in-lanes.md) | executing a block: sixteen hashes at once, fewer cold misses, and a lower peak of memory |
 | [cold-code.md](cold-code.md) | saving processor time where the profile is flat |
 | [log.md](log.md) | the log's format, and the path of a write |
 | [links.md](links.md) | TLS links, and the node's loop |

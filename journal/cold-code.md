@@ -44,7 +44,7 @@ round its host starved all three.
 ## Not taken
 
 - **Hashing sixteen messages at once.** A young library does 61 ns a node against 133 in full batches, and 93 in batches of eight. But
-  the tree would have to be sealed level by level through a plan, and on paper 3% of the whole is left. Not built.
+  the tree would have to be sealed level by level through a plan, and on paper 3% of the whole is left. Built later: [hashing-in-lanes.md](hashing-in-lanes.md).
 - **Compiling for x86-64-v3.** The portable verifier gained 3%, which is not worth a binary that dies on an old host.
 - **Remembering validators' decompressed keys,** for the portable verifier. On paper 2 to 3%.
 
