@@ -2,7 +2,8 @@
 //!
 //!     cargo run --release -p ridgeline-store --example write_path -- FOLDER WAY LOGS BATCH_BYTES PERIOD_MS SECONDS
 //!
-//! WAY is `grow` (no chores), `zero` (chores, and nothing to recycle) or `recycle` (a prune every second).
+//! WAY is `grow` (no chores), `zero` (chores, and nothing to recycle) or `recycle` (a prune every second). Segments
+//! are small, so that a short run recycles them.
 
 use protocol::Height;
 use ridgeline_store::{Config, Folder, Log};
@@ -31,20 +32,36 @@ fn main() {
     };
 
     let folder = &tempfile::tempdir_in(folder).expect("a folder to write in");
-    let mut waits: Vec<_> = thread::scope(|scope| {
+    let (before, after, mut waits) = thread::scope(|scope| {
         let start = |log: u64| scope.spawn(move || write(&folder.path().join(log.to_string()), load));
         let writers: Vec<_> = (0..logs).map(start).collect();
-        writers.into_iter().flat_map(|writer| writer.join().unwrap()).collect()
+        let [before, after] = [(); 2].map(|()| {
+            thread::sleep(load.span / 2);
+            spent()
+        });
+        (before, after, Vec::from_iter(writers.into_iter().flat_map(|writer| writer.join().unwrap())))
     });
     waits.sort();
     let [p50, p99, p999] = [500, 990, 999].map(|permille| waits[waits.len() * permille / 1000]);
     let rate = 2 * waits.len() as u64 / seconds;
-    println!("{way}: {rate} syncs/s, p50 {p50:.2?}, p99 {p99:.2?}, p99.9 {p999:.2?}");
+    let appends = waits.len() as u64;
+    let (cpu, bytes) = ((after.0 - before.0) / appends as u32, (after.1 - before.1) / appends);
+    println!(
+        "{way}: {rate} appends/s, p50 {p50:.2?}, p99 {p99:.2?}, p99.9 {p999:.2?}, each {cpu:.0?} and {bytes} bytes"
+    );
+}
+
+/// This process's time on a processor, and the bytes that it has written, where the system says.
+fn spent() -> (Duration, u64) {
+    let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    let io = std::fs::read_to_string("/proc/self/io").unwrap_or_default();
+    let bytes = io.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok());
+    (cpu.try_into().expect("it is not negative"), bytes.unwrap_or(0))
 }
 
 /// How long each append of the second half took.
 fn write(folder: &Path, load: &Load) -> Vec<Duration> {
-    let config = Config { retain_bytes: 0, ..Config::default() };
+    let config = Config { retain_bytes: 0, segment_bytes: 512 << 10, ..Config::default() };
     let (mut log, _) = Log::open(Folder::lock(folder).unwrap(), config, |_, _| {}).unwrap();
     let (chores, to_do) = mpsc::channel();
     let (report, done) = mpsc::channel();
