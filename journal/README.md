@@ -52,6 +52,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [hashing-in-lanes.md](hashing-in-lanes.md) | executing a block: sixteen hashes at once, fewer cold misses, and a lower peak of memory |
 | [cold-code.md](cold-code.md) | saving processor time where the profile is flat |
 | [log.md](log.md) | the log's format, and the path of a write |
+| [one-sync.md](one-sync.md) | one sync for each write, with a copy in the end mark |
 | [links.md](links.md) | TLS links, and the node's loop |
 | [fleet.md](fleet.md) | setting up and supervising 343 processes |
 | [deploying.md](deploying.md) | keys on their own hosts, monitoring and backups |

@@ -1,5 +1,7 @@
 # Damage to the end of the log went unnoticed (disks-10)
 
+A copy of the batch has since taken the place of most marks, and of their second sync: see [one-sync.md](one-sync.md).
+
 **How it showed.** A validator whose last batch was damaged went on as if it had never written it, though a vote from that batch had left.
 Within one boot the bookmark (R5) exposed that. After a reboot nothing did: a muster cleared the disk, and `trust-disk` accepted it.
 

@@ -38,7 +38,7 @@ pub trait Disk: Clone {
 }
 
 /// Positions count pages. A power cut may drop or tear any page that `sync` has not followed, and harms no other.
-pub trait DiskFile {
+pub trait DiskFile: Sized {
     /// Its length in whole pages.
     fn pages(&self) -> io::Result<u64>;
 
@@ -54,6 +54,27 @@ pub trait DiskFile {
         self.write(at, pages)?;
         self.sync()
     }
+
+    /// Makes the file at least this long without writing to it, if writing there will then cost no more than over
+    /// zeros. Otherwise, or if that fails, it does nothing.
+    fn reserve(&self, _pages: u64) {}
+
+    /// Returns once both writes are durable. Until then the disk may take them in any order. The second must fall
+    /// within pages of its file that have been written and synced before.
+    fn write_both_synced(writes: [Write<Self>; 2]) -> io::Result<()> {
+        write_in_turn(writes)
+    }
+}
+
+/// Pages, and where they go.
+pub struct Write<'a, F> {
+    pub file: &'a F,
+    pub at: u64,
+    pub pages: &'a [Page],
+}
+
+pub(crate) fn write_in_turn(writes: [Write<impl DiskFile>; 2]) -> io::Result<()> {
+    writes.into_iter().try_for_each(|Write { file, at, pages }| file.write_synced(at, pages))
 }
 
 pub(crate) fn sync_names(disk: &impl Disk) -> Result<(), Error> {

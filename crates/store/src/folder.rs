@@ -1,11 +1,13 @@
 //! The real disk: a folder that one process has to itself, read and written past the page cache.
 
+use crate::disk::write_in_turn;
 use crate::error::Doing;
-use crate::{Disk, DiskFile, Error, PAGE_BYTES, Page};
+use crate::ext4::{self, Device};
+use crate::{Disk, DiskFile, Error, PAGE_BYTES, Page, Write};
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -61,7 +63,7 @@ impl Folder {
         // A file system that refuses direct I/O goes through the page cache, which is slower and as durable.
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
-        Ok(FolderFile(file))
+        Ok(FolderFile { file, flush_group: OnceLock::new() })
     }
 }
 
@@ -100,7 +102,18 @@ impl Disk for Folder {
 }
 
 #[derive(Debug)]
-pub struct FolderFile(File);
+pub struct FolderFile {
+    file: File,
+    flush_group: OnceLock<Option<Device>>,
+}
+
+impl FolderFile {
+    /// Whether a sync of this file also makes durable what has been overwritten in the other.
+    fn syncs_for(&self, other: &Self) -> bool {
+        let [ours, theirs] = [self, other].map(|it| *it.flush_group.get_or_init(|| ext4::flush_group(&it.file)));
+        ours.is_some() && ours == theirs
+    }
+}
 
 fn offset(page: u64) -> u64 {
     page * PAGE_BYTES as u64
@@ -108,19 +121,19 @@ fn offset(page: u64) -> u64 {
 
 impl DiskFile for FolderFile {
     fn pages(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len() / PAGE_BYTES as u64)
+        Ok(self.file.metadata()?.len() / PAGE_BYTES as u64)
     }
 
     fn read(&self, at: u64, pages: &mut [Page]) -> io::Result<()> {
-        self.0.read_exact_at(bytemuck::cast_slice_mut(pages), offset(at))
+        self.file.read_exact_at(bytemuck::cast_slice_mut(pages), offset(at))
     }
 
     fn write(&self, at: u64, pages: &[Page]) -> io::Result<()> {
-        self.0.write_all_at(bytemuck::cast_slice(pages), offset(at))
+        self.file.write_all_at(bytemuck::cast_slice(pages), offset(at))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
     }
 
     /// One system call, and on a disk that can write through its cache, no flush.
@@ -128,7 +141,7 @@ impl DiskFile for FolderFile {
     fn write_synced(&self, at: u64, pages: &[Page]) -> io::Result<()> {
         use rustix::io::{Errno, ReadWriteFlags, pwritev2};
         let bytes = bytemuck::cast_slice(pages);
-        match pwritev2(&self.0, &[io::IoSlice::new(bytes)], offset(at), ReadWriteFlags::DSYNC) {
+        match pwritev2(&self.file, &[io::IoSlice::new(bytes)], offset(at), ReadWriteFlags::DSYNC) {
             Ok(written) if written == bytes.len() => Ok(()),
             // Cut short, or not supported. Any other failure is final: a second sync could report a false success.
             Ok(_) | Err(Errno::INTR | Errno::NOSYS | Errno::OPNOTSUPP) => {
@@ -136,6 +149,21 @@ impl DiskFile for FolderFile {
             }
             Err(error) => Err(error.into()),
         }
+    }
+
+    fn reserve(&self, pages: u64) {
+        ext4::reserve(&self.file, offset(pages));
+    }
+
+    /// One flush for both, where that is sound. Flushes are what logs that share a disk queue for.
+    fn write_both_synced(writes: [Write<Self>; 2]) -> io::Result<()> {
+        let [first, second] = &writes;
+        if !first.file.syncs_for(second.file) {
+            return write_in_turn(writes);
+        }
+        writes.iter().try_for_each(|write| write.file.write(write.at, write.pages))?;
+        // Not `write_synced`, which may take its own pages through the cache and flush no others.
+        first.file.sync()
     }
 }
 
@@ -152,5 +180,30 @@ mod tests {
         drop(folder);
 
         assert!(!Folder::is_locked(dir.path()));
+    }
+
+    #[test]
+    fn to_reserve_keeps_what_a_file_holds_and_adds_only_zeros() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = Folder::lock(dir.path()).unwrap().create("log").unwrap();
+        file.write(0, &[Page([7; PAGE_BYTES]); 2]).unwrap();
+
+        [8, 1].into_iter().for_each(|pages| file.reserve(pages));
+
+        let mut pages = vec![Page([1; PAGE_BYTES]); file.pages().unwrap() as usize];
+        file.read(0, &mut pages).unwrap();
+        assert!([2, 8].contains(&pages.len()));
+        assert!(pages.iter().enumerate().all(|(at, page)| page.0 == [if at < 2 { 7 } else { 0 }; PAGE_BYTES]));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn no_flush_is_shared_with_a_file_that_is_cached_or_on_another_device() {
+        let dirs = [tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap()];
+        let [here, there] = dirs.each_ref().map(|dir| Folder::lock(dir.path()).unwrap());
+        let (log, cached) = (here.create("log").unwrap(), here.create("cached").unwrap());
+        rustix::fs::fcntl_setfl(&cached.file, rustix::fs::OFlags::empty()).unwrap();
+
+        assert!(!log.syncs_for(&cached) && !log.syncs_for(&there.create("elsewhere").unwrap()));
     }
 }

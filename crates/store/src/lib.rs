@@ -6,6 +6,7 @@
 
 mod disk;
 mod error;
+mod ext4;
 mod folder;
 mod log;
 #[cfg(feature = "fixtures")]
@@ -13,7 +14,7 @@ mod memory;
 mod page;
 mod snapshot;
 
-pub use disk::{Disk, DiskFile, FileKind, PAGE_BYTES, Page};
+pub use disk::{Disk, DiskFile, FileKind, PAGE_BYTES, Page, Write};
 pub use error::Error;
 pub use folder::{Folder, FolderFile};
 pub use log::{Chore, ChoreDone, Config, Damage, Log, LogRead};

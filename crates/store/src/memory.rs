@@ -1,6 +1,6 @@
 //! A disk in memory that is as unkind as [`Disk`] allows. Everything that it does follows from its seeds.
 
-use crate::{Disk, DiskFile, PAGE_BYTES, Page};
+use crate::{Disk, DiskFile, PAGE_BYTES, Page, Write};
 use fastrand::Rng;
 use std::collections::BTreeMap;
 use std::io;
@@ -322,5 +322,14 @@ impl DiskFile for MemoryFile {
         contents.overwritten.clear();
         contents.synced_length = contents.pages.len();
         Ok(())
+    }
+
+    /// Four changes. From one call to the next, either write may come first, and either sync.
+    fn write_both_synced(mut writes: [Write<Self>; 2]) -> io::Result<()> {
+        let mut order = Rng::with_seed(writes[0].file.disk.changes());
+        order.shuffle(&mut writes);
+        writes.iter().try_for_each(|write| write.file.write(write.at, write.pages))?;
+        order.shuffle(&mut writes);
+        writes.iter().try_for_each(|write| write.file.sync())
     }
 }

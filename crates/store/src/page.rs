@@ -4,10 +4,10 @@
 //! | Bytes | |
 //! |---|---|
 //! | 0..4 | CRC-32 of the rest of the page |
-//! | 4..6 | `RL` in the log, `RE` in its end mark, `RS` in a snapshot |
+//! | 4..6 | `RL` in the log, `RE` and `RC` in its end mark, `RS` in a snapshot |
 //! | 6..8 | the number of the layout. Up to here, all layouts are the same |
 //! | 8..16 | the number in the file's name |
-//! | 16..24 | the batch's number. In the end mark, how many the log has had |
+//! | 16..24 | the batch's number. With `RE`, how many the log has had |
 //! | 24..32 | its **claim** of which other batches there are: in the log the first, in a snapshot how many |
 //! | 32..36 | its length in bytes |
 //! | 36..40 | which of its pages this is |

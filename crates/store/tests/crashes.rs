@@ -12,9 +12,9 @@ fn config() -> Config {
     Config { retain_bytes: 0, segment_bytes: 8 * PAGE_BYTES as u64, ..Config::default() }
 }
 
-/// From a few bytes to more than a segment, and different in each life.
+/// From a few bytes to more than a segment, or than the end mark can copy, and different in each life.
 fn record(height: u64, life: u8) -> Vec<u8> {
-    let length = [10, 5000, 300, 9000, 4044, 20_000, 100][height as usize % 7];
+    let length = if height % 13 == 11 { 70_000 } else { [10, 5000, 300, 9000, 4044, 20_000, 100][height as usize % 7] };
     [&height.to_le_bytes()[..], &vec![life; length]].concat()
 }
 

@@ -94,9 +94,15 @@ fn each_part_of_a_snapshot_can_be_read_by_itself() {
     assert!(snapshot_part(&disk, Height(7), 6).is_err() && snapshot_part(&disk, Height(8), 0).is_err());
 }
 
+/// After a start, the end mark has a count of all batches and a copy of none.
+fn restarted(disk: MemoryDisk) -> MemoryDisk {
+    open(&disk);
+    disk
+}
+
 #[test]
 fn a_flipped_bit_loses_its_batch_alone_and_is_damage() {
-    let intact = disk_with(0..11);
+    let intact = restarted(disk_with(0..11));
     for page in 0..22 {
         for bit in (0..40 * 8).step_by(7).chain([5000, PAGE_BITS - 1]) {
             let disk = intact.copy();
@@ -163,7 +169,9 @@ fn harm_batch(disk: &MemoryDisk, height: u64) {
 #[test]
 fn a_log_that_is_cut_short_anywhere_is_damaged_until_a_later_batch_is_synced() {
     for (batches, kept) in (1..=10).flat_map(|batches| (0..batches).map(move |kept| (batches, kept))) {
-        let (disk, older) = (disk_with(0..batches), disk_with(0..kept));
+        // The last alone would be mended from its copy.
+        let disk = if kept + 1 == batches { restarted(disk_with(0..batches)) } else { disk_with(0..batches) };
+        let older = disk_with(0..kept);
         segments(&disk).iter().for_each(|name| disk.remove(name).unwrap());
         for name in segments(&older) {
             let file = older.open(&name).unwrap();
@@ -210,7 +218,7 @@ fn harm_to_the_end_mark_alone_costs_nothing_and_a_start_mends_it() {
 /// a start has replayed, may have been sent.
 #[test]
 fn no_crash_hides_the_loss_of_a_batch_that_may_have_been_sent() {
-    for (first, second) in (0..=4).flat_map(|first| (0..12).map(move |second| (first, second))) {
+    for (first, second) in (0..=4).flat_map(|first| (0..16).map(move |second| (first, second))) {
         for seed in 0..8 {
             let (disk, mut sent) = (disk_with(0..5), 5);
             let mut log = open(&disk).0;
@@ -241,7 +249,87 @@ fn no_crash_hides_the_loss_of_a_batch_that_may_have_been_sent() {
                     }
                 }
             }
-            assert_eq!(found(&disk), ((0..sent - 1).collect(), true), "{first} {second} {seed}");
+            let (heights, damaged) = found(&disk);
+            assert_eq!(heights, Vec::from_iter(0..sent - u64::from(damaged)), "{first} {second} {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_log_that_lacks_only_its_last_batch_is_mended_for_good() {
+    for batches in 1..=10 {
+        let disk = disk_with(0..batches);
+        harm_batch(&disk, batches - 1);
+        let (log, heights, damaged) = open(&disk);
+        assert_eq!((heights, damaged), ((0..batches).collect(), false));
+        assert_eq!(log.read(Height(batches - 1), usize::MAX).run().unwrap(), [record(batches - 1)]);
+
+        disk.lose_unsynced();
+        disk.remove("end-mark").unwrap();
+        assert_eq!(found(&disk), ((0..batches).collect(), false));
+    }
+}
+
+#[test]
+fn a_full_disk_starts_with_the_copy_and_is_mended_once_there_is_room() {
+    let disk = MemoryDisk::default();
+    let (mut log, ..) = open(&disk);
+    append(&mut log, 0..8);
+    // The last of them fills its segment, which has no spare.
+    (8..12).for_each(|height| log.append([(Height(height), &record(height)[..])]).unwrap());
+    disk.flip_bit(&segment(2), 6 * PAGE_BITS);
+    disk.fill_up();
+
+    let (mut log, heights, damaged) = open(&disk);
+    assert_eq!((heights, damaged), ((0..12).collect(), false));
+    assert!(!log.find_room([(Height(12), &record(12)[..])]).unwrap());
+    assert_eq!(found(&disk.copy()), ((0..12).collect(), false));
+
+    log.prune(Height(4));
+    assert!(log.find_room([(Height(12), &record(12)[..])]).unwrap());
+    log.append([(Height(12), &record(12)[..])]).unwrap();
+    assert_eq!(found(&disk), ((4..13).collect(), false));
+}
+
+#[test]
+fn the_loss_of_two_batches_is_damage_whichever_page_of_the_end_mark_goes_with_them() {
+    for page in 0..disk_with(0..0).open("end-mark").unwrap().pages().unwrap() {
+        for record_bytes in [100, 5000] {
+            let disk = MemoryDisk::default();
+            let mut log = open(&disk).0;
+            (0..4).for_each(|height| log.append([(Height(height), &vec![7; record_bytes][..])]).unwrap());
+            let two_batches = vec![Page::ZERO; 2 * record_bytes.div_ceil(PAGE_BYTES)];
+            disk.open(&segment(0)).unwrap().write(two_batches.len() as u64, &two_batches).unwrap();
+            disk.flip_bit("end-mark", page * PAGE_BITS + 130);
+
+            assert!(Log::open(disk, config(), |_, _| {}).unwrap().1.is_some(), "{page} {record_bytes}");
+        }
+    }
+}
+
+#[test]
+fn the_loss_of_a_last_batch_that_is_too_large_to_copy_is_damage() {
+    let disk = MemoryDisk::default();
+    let mut log = open(&disk).0;
+    log.append([(Height(0), &record(0)[..])]).unwrap();
+    log.append([(Height(1), &[7; 32 * PAGE_BYTES][..])]).unwrap();
+    disk.flip_bit(&segment(0), 20 * PAGE_BITS);
+    assert_eq!(found(&disk), (vec![0], true));
+}
+
+/// They have the same number and the same length.
+#[test]
+fn two_torn_batches_never_make_a_whole_copy() {
+    for seed in 0..2000 {
+        let disk = disk_with(0..2);
+        for life in 0..2 {
+            let is_of_one_life = |_, bytes: &[u8]| assert!(bytes.len() < 5000 || bytes[0] == bytes[4999], "{seed}");
+            let (mut log, damage) = Log::open(disk.clone(), config(), is_of_one_life).unwrap();
+            assert_eq!(damage, None);
+            disk.fail_after(2);
+            log.append([(Height(2), &[life; 5000][..])]).unwrap_err();
+            disk.lose_power(2 * seed + u64::from(life));
+            Log::open(disk.copy(), config(), is_of_one_life).unwrap();
         }
     }
 }
@@ -285,7 +373,7 @@ fn a_steady_log_recycles_its_segments_and_writes_no_zeros() {
         log.prune(Height((round + 1) * 16 - 1));
         changes.push(disk.changes() - before);
     }
-    // A write and a sync for each batch and for its end mark; a rename and a sync for each segment.
+    // A write and a sync for each batch and for its copy; a rename and a sync for each segment.
     assert_eq!(changes[2..], [16 * 4 + 4 * 2; 8]);
     assert!(segments(&disk).len() <= 6);
     assert_eq!(found(&disk), ((144..160).collect(), false));
@@ -513,6 +601,10 @@ fn the_formats_are_pinned() {
         expected.resize(PAGE_BYTES, 0);
         assert!(first_page(&disk, name).0[..] == expected, "{name}");
     }
+
+    let (mut copy, batch) = ([Page::ZERO], first_page(&disk, &segment(0)));
+    disk.open("end-mark").unwrap().read(2, &mut copy).unwrap();
+    assert!(copy[0].0[4..6] == *b"RC" && copy[0].0[6..] == batch.0[6..]);
 }
 
 #[test]

@@ -84,7 +84,7 @@ impl Storage {
 
     /// The process dies some way into whatever it was doing with its disk.
     pub fn interrupt(mut self, disk: &MemoryDisk, rng: &mut Rng, marks: &mut Marks) -> Bookmark {
-        // Before the batch, before its sync, or at any of the three moments from then until its end mark is synced.
+        // Before or after each of the two writes and the two syncs, of the batch and of its end mark.
         let changes = rng.u64(..3);
         disk.fail_after(if changes < 2 { changes } else { 2 + self.log.batches() % 3 });
         self.append().ok();

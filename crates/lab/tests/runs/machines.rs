@@ -114,6 +114,14 @@ fn flip_bits(siege: &Siege, id: ValidatorId, prefix: &str) -> usize {
     files.filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix)).filter(flip).count()
 }
 
+/// R3: so that the end mark cannot give the newest batch back.
+fn flip_bits_in_copies(siege: &Siege, id: ValidatorId) {
+    let path = siege.network.data(id).join("end-mark");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes.chunks_exact_mut(PAGE_BYTES).filter(|page| page[4..6] == *b"RC").for_each(|page| page[60] ^= 1);
+    fs::write(path, bytes).unwrap();
+}
+
 /// The newest segment in use, if whole batches follow its first, and the spare that would prove its loss is there.
 fn newest_segment(siege: &Siege, id: ValidatorId) -> Option<PathBuf> {
     let files = fs::read_dir(siege.network.data(id)).unwrap().map(|entry| entry.unwrap().file_name());
@@ -247,10 +255,12 @@ const TAKES_ITS_DISK_FOR_LOST: &str = "the disk is empty, damaged or old; signin
 /// No snapshot covers the newest batch, and without it the log looks whole. A kill in the middle of its write leaves
 /// nothing signed from it, and so nothing to lose. Then the disk is left unharmed, and there is another kill.
 #[test]
-fn one_flipped_bit_in_the_newest_vote_costs_a_rejoin() {
+fn one_flipped_bit_in_the_newest_vote_costs_a_rejoin_only_if_its_copy_is_harmed_too() {
     let siege = siege_with_small_segments();
     siege.under_load(15, |_| {
-        for (id, with_snapshots) in [(seat(2), false), (seat(4), true)] {
+        for (id, with_snapshots, with_copies) in
+            [(seat(2), false, true), (seat(4), true, true), (seat(5), false, false)]
+        {
             eventually(&format!("{id} has a snapshot"), || siege.log(id).contains("saved the snapshot"));
             eventually(&format!("{id} is killed between two writes"), || {
                 siege.validators.kill(id).unwrap();
@@ -264,11 +274,14 @@ fn one_flipped_bit_in_the_newest_vote_costs_a_rejoin() {
             bytes[at + 60] ^= 1;
             fs::write(&segment, bytes).unwrap();
             assert!(!with_snapshots || flip_bits(&siege, id, "snapshot") > 0);
+            if with_copies {
+                flip_bits_in_copies(&siege, id);
+            }
 
             let said = restart(&siege, id);
 
             assert_eq!(said.contains("passing over"), with_snapshots, "{id}");
-            assert!(said.contains(TAKES_ITS_DISK_FOR_LOST), "{id}");
+            assert_eq!(said.contains(TAKES_ITS_DISK_FOR_LOST), with_copies, "{id}");
         }
     });
 }
@@ -277,7 +290,7 @@ fn one_flipped_bit_in_the_newest_vote_costs_a_rejoin() {
 /// first page of every segment may or may not take the newest batch along.
 #[test]
 fn flipped_bits_after_a_kill_at_a_rollover_cost_a_rejoin_if_they_cost_a_vote() {
-    // Each batch takes four writes: the bookmark, the batch, its end mark, and after their syncs the bookmark again.
+    // Each batch takes four writes: the bookmark, the batch, its copy, and after their sync the bookmark again.
     const FIRST_IS_WRITTEN: u32 = 1;
     const FIRST_IS_SYNCED: u32 = 3;
     const SECOND_IS_SYNCED: u32 = 7;
@@ -303,6 +316,7 @@ fn flipped_bits_after_a_kill_at_a_rollover_cost_a_rejoin_if_they_cost_a_vote() {
                 will_do
             });
             assert!(prefixes.iter().all(|prefix| flip_bits(&siege, id, prefix) > 0));
+            flip_bits_in_copies(&siege, id);
 
             let said = restart(&siege, id);
 

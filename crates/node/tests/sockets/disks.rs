@@ -192,9 +192,15 @@ fn no_harm_that_spares_the_newest_batch_loses_it_and_the_bookmark_exposes_all_ot
         for page in chosen.chain(harms_the_newest.then_some(BATCHES)) {
             disk.flip_bit(&format!("log-{:012}", page / 8), page % 8 * 8 * PAGE_BYTES as u64 + 800);
         }
-        let age = { bookmark }.judge(open(disk.copy()).end);
+        // The end mark could give the newest back.
+        let without_copies = disk.copy();
+        without_copies.remove("end-mark").unwrap();
+        let age = { bookmark }.judge(open(without_copies).end);
         assert_eq!(age, if harms_the_newest { ridgeline_node::Age::Old } else { ridgeline_node::Age::Newest });
-        if !harms_the_newest {
+        // It does unless the one before is harmed as well.
+        let is_lost = harms_the_newest && choice >> (pages.len() - 1) == 1;
+        assert_eq!({ bookmark }.judge(open(disk.copy()).end) == ridgeline_node::Age::Old, is_lost, "{choice:b}");
+        if !is_lost {
             let voting = start(disk).unwrap().0.replica().voting().clone();
             assert_eq!((voting.halted(), voting.is_recovering()), (Some(1), false), "{choice:b}");
         }

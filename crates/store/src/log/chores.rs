@@ -2,7 +2,8 @@
 //!
 //! A write into pages that a file already has needs no change of metadata, and so is the cheapest to sync. The next
 //! segment is therefore an old one under a new name where there is one, and otherwise is filled with zeros. Zeros are
-//! written in step with the log, so that many validators on one disk never all write a whole segment at once.
+//! written in step with the log, so that many validators on one disk never all write a whole segment at once. A disk
+//! that can [reserve](DiskFile::reserve) pages needs none.
 
 use super::{Log, segment};
 use crate::disk::sync_names;
@@ -42,6 +43,8 @@ pub struct Chore<D: Disk> {
     number: u64,
     origin: Origin<D>,
     length: u64,
+    /// What it will have grown to when its turn comes.
+    final_length: u64,
     surplus: Vec<u64>,
 }
 
@@ -59,7 +62,8 @@ impl<D: Disk> Log<D> {
     pub fn next_chore(&mut self) -> Option<Chore<D>> {
         let (current, full_length) = (self.current(), self.config.segment_pages());
         // Far enough ahead that each segment is longer than the last, until they reach their full length.
-        let (number, due) = (current.number + 1, full_length.min(current.used + self.last_batch_pages + STEP_PAGES));
+        let ahead_of = |pages: u64| full_length.min(pages + self.last_batch_pages + STEP_PAGES);
+        let (number, due, finally_due) = (current.number + 1, ahead_of(current.used), ahead_of(current.length));
         if current.used == 0 || self.stopped || self.next.batch < self.no_chores_before {
             return None;
         }
@@ -75,8 +79,8 @@ impl<D: Disk> Log<D> {
         let remove_below =
             if must_shed { self.released_below } else { self.surplus_below.saturating_sub(SURPLUS_KEPT) };
         let surplus = std::iter::from_fn(|| self.take_oldest_below(remove_below)).collect();
-        let length = full_length.min(due.next_multiple_of(STEP_PAGES));
-        Some(Chore { disk: self.disk.clone(), number, origin, length, surplus })
+        let [length, final_length] = [due, finally_due].map(|due| full_length.min(due.next_multiple_of(STEP_PAGES)));
+        Some(Chore { disk: self.disk.clone(), number, origin, length, final_length, surplus })
     }
 
     /// An error here is worth a warning and no more: the log goes on in its current segment, and tries again later.
@@ -115,7 +119,7 @@ impl<D: Disk> Chore<D> {
     }
 
     fn prepare(self) -> Result<(D::File, u64), Error> {
-        let Self { disk, number, origin, length, surplus } = self;
+        let Self { disk, number, origin, length, final_length, surplus } = self;
         for old in surplus.into_iter().map(segment::name) {
             disk.remove(&old).doing("remove", &old)?;
         }
@@ -132,6 +136,7 @@ impl<D: Disk> Chore<D> {
                 disk.open(&name).doing("open", &name)?
             }
         };
+        file.reserve(final_length);
         let length = extend_with_zeros(&file, &name, length)?;
         Ok((file, length))
     }

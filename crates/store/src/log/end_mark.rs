@@ -1,50 +1,97 @@
-//! R3: the **end mark**, a file of two pages that says how many batches the log has had.
+//! R3: the **end mark**, a second file that shows where the log ends.
 //!
-//! A damaged last batch and a torn one can be the same bytes. The mark is written once a batch is synced, and is synced
-//! itself before the batch is reported as durable. So a log that ends before its mark has lost something, and no crash
-//! can bring that about. The pages are written in turn, so a torn one leaves the mark before it.
+//! A damaged last batch and a torn one can be the same bytes. So before a batch is reported as durable, this file
+//! vouches for it, in one of two ways:
+//!
+//! - A **copy** of the batch is written together with it, and shares its sync. A crash may keep the copy and tear the
+//!   batch, so a log that lacks just that batch is not damaged: it gets the batch back from the copy.
+//! - A **count** of the batches is written once they are synced. It takes a second sync, and serves for a batch that
+//!   is too large to copy, and at a start.
+//!
+//! A log that ends before either, and cannot be mended, has lost something, and no crash can bring that about. Each
+//! kind has two places, which are written in turn, so a torn one leaves the one before it.
+//!
+//! | Pages | |
+//! |---|---|
+//! | 0, 1 | a count each |
+//! | 2..34, 34..66 | a copy each. A file without them holds only counts |
 //!
 //! A mark that is behind, harmed or missing proves nothing, and costs nothing.
 
 use crate::disk::sync_names;
 use crate::error::Doing;
-use crate::page::{self, Home, Label, Scan};
-use crate::{Disk, DiskFile, Error};
+use crate::page::{self, Found, Home, Label, Scan};
+use crate::{Disk, DiskFile, Error, Page, Write};
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 
 const NAME: &str = "end-mark";
-const HOME: Home = Home { magic: *b"RE", number: 0 };
-const PAGES: u64 = 2;
+const COUNTS: Home = Home { magic: *b"RE", number: 0 };
+const COPIES: Home = Home { magic: *b"RC", number: 0 };
+const COUNT_PAGES: u64 = 2;
+/// Ten times a batch of rush hour. Much beyond it, writing a batch twice takes longer than a second sync.
+const COPY_PAGES: u64 = 32;
+const FILE_PAGES: u64 = COUNT_PAGES + 2 * COPY_PAGES;
 
 pub(super) struct EndMark<D: Disk> {
-    /// None while there is no file with both pages.
+    /// None while there is no file with both counts.
     file: Option<D::File>,
-    batches: u64,
-    /// The page that does not hold the newest mark.
+    count: u64,
+    /// The page that does not hold the newest count.
     next_page: u64,
+    /// Which place the next copy takes. None until they have been [blanked](Self::blank_copies).
+    next_copy: Option<u64>,
+}
+
+/// A whole batch.
+pub(super) struct Batch {
+    pub label: Label,
+    pub bytes: Vec<u8>,
+}
+
+/// What the file showed at a start.
+#[derive(Default)]
+pub(super) struct Evidence {
+    /// The log has had at least this many.
+    pub batches: u64,
+    /// The copy of the last of them, if the file is just as a crash during that write would leave it.
+    pub copy: Option<Batch>,
+}
+
+impl Evidence {
+    fn gather(count: u64, mut copies: Scan<impl DiskFile>) -> Result<Self, Error> {
+        let (mut synced, mut whole) = (count, BTreeMap::new());
+        while let Some(Found { label, whole: bytes, .. }) = copies.next()? {
+            // Even one page of a copy proves that all batches before it had been synced.
+            synced = synced.max(label.batch);
+            whole.extend(bytes.map(|bytes| (label.batch, Batch { label, bytes })));
+        }
+        let copy = whole.remove(&synced);
+        // Otherwise the other place has been harmed, and may have held a later batch.
+        let follows_a_mark = synced == count || whole.contains_key(&(synced - 1));
+        Ok(Self { batches: synced + u64::from(copy.is_some()), copy: copy.filter(|_| follows_a_mark) })
+    }
 }
 
 impl<D: Disk> EndMark<D> {
-    pub fn read(disk: &D) -> Result<Self, Error> {
-        let mut mark = Self { file: None, batches: 0, next_page: 0 };
+    pub fn read(disk: &D) -> Result<(Self, Evidence), Error> {
+        let mut mark = Self { file: None, count: 0, next_page: 0, next_copy: None };
+        let open = || disk.open(NAME).doing("open", NAME);
         let file = match disk.open(NAME) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(mark),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok((mark, Evidence::default())),
             opened => opened.doing("open", NAME)?,
         };
-        let length = file.pages().doing("read", NAME)?.min(PAGES);
-        let mut scan = Scan::new(file, NAME.into(), HOME, 0..length);
-        while let Some(found) = scan.next()? {
-            if found.label.batch >= mark.batches {
-                (mark.batches, mark.next_page) = (found.label.batch, (found.at + 1) % PAGES);
+        let length = file.pages().doing("read", NAME)?;
+        let mut counts = Scan::new(open()?, NAME.into(), COUNTS, 0..length.min(COUNT_PAGES));
+        while let Some(found) = counts.next()? {
+            if found.label.batch >= mark.count {
+                (mark.count, mark.next_page) = (found.label.batch, (found.at + 1) % COUNT_PAGES);
             }
         }
-        mark.file = (length == PAGES).then(|| disk.open(NAME)).transpose().doing("open", NAME)?;
-        Ok(mark)
-    }
-
-    /// At least this many were synced.
-    pub fn batches(&self) -> u64 {
-        self.batches
+        let copies = Scan::new(open()?, NAME.into(), COPIES, COUNT_PAGES..length.min(FILE_PAGES));
+        let evidence = Evidence::gather(mark.count, copies)?;
+        mark.file = (length >= COUNT_PAGES).then_some(file);
+        Ok((mark, evidence))
     }
 
     /// For a start, since a process that was killed may have left a mark that is not synced.
@@ -52,21 +99,49 @@ impl<D: Disk> EndMark<D> {
         self.file.iter().try_for_each(DiskFile::sync).doing("sync", NAME)
     }
 
-    /// Returns once the mark is durable. That many batches must be so already.
-    pub fn advance(&mut self, disk: &D, batches: u64) -> Result<(), Error> {
-        let page = page::pack(HOME, Label { batch: batches, claim: 0 }, &[])[0];
+    /// Returns once the count is durable. That many batches must be so already.
+    pub fn advance(&mut self, disk: &D, count: u64) -> Result<(), Error> {
+        let page = page::pack(COUNTS, Label { batch: count, claim: 0 }, &[])[0];
         match &self.file {
-            Some(_) if batches == self.batches => return Ok(()),
+            Some(_) if count == self.count => return Ok(()),
             Some(file) => file.write_synced(self.next_page, &[page]).doing("write and sync", NAME)?,
-            // Both pages at once, so that no later mark needs room.
+            // Both pages at once, so that no later count needs room.
             None => {
                 let file = disk.create(NAME).doing("make", NAME)?;
-                file.write_synced(0, &[page; PAGES as usize]).doing("write and sync", NAME)?;
+                file.write_synced(0, &[page; COUNT_PAGES as usize]).doing("write and sync", NAME)?;
                 sync_names(disk)?;
                 self.file = Some(file);
             }
         }
-        (self.batches, self.next_page) = (batches, (self.next_page + 1) % PAGES);
+        (self.count, self.next_page) = (count, (self.next_page + 1) % COUNT_PAGES);
         Ok(())
+    }
+
+    /// Makes room for copies, once a count covers the old ones. A torn batch leaves its number to the next, and what
+    /// is left of its copy must not complete that one's. A disk without the room goes on with counts alone.
+    pub fn blank_copies(&mut self, may_grow: bool) -> Result<(), Error> {
+        let Some(file) = &self.file else { return Ok(()) };
+        if !may_grow && file.pages().doing("read", NAME)? < FILE_PAGES {
+            return Ok(());
+        }
+        let blank = vec![Page::ZERO; 2 * COPY_PAGES as usize];
+        match file.write_synced(COUNT_PAGES, &blank).doing("write and sync", NAME) {
+            Err(error) if error.is_full_disk() => Ok(()),
+            written => written.map(|()| self.next_copy = Some(0)),
+        }
+    }
+
+    /// Makes this write of a batch to its segment, and returns once both it and a mark of it are durable.
+    pub fn write_marked(&mut self, disk: &D, segment: &str, write: Write<D::File>, batch: &Batch) -> Result<(), Error> {
+        if let (Some(file), Some(place)) = (&self.file, self.next_copy)
+            && write.pages.len() as u64 <= COPY_PAGES
+        {
+            let pages = &page::pack(COPIES, batch.label, &batch.bytes);
+            self.next_copy = Some(1 - place);
+            let copy = Write { file, at: COUNT_PAGES + place * COPY_PAGES, pages };
+            return D::File::write_both_synced([write, copy]).doing("write and sync", segment);
+        }
+        write.file.write_synced(write.at, write.pages).doing("write and sync", segment)?;
+        self.advance(disk, batch.label.batch + 1)
     }
 }

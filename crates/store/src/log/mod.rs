@@ -3,7 +3,8 @@
 //! A batch is written only once the one before it is synced, and a batch that a crash tore leaves its number to the
 //! next. So the numbers of whole batches have no gaps, unless synced data was lost: that is how damage is told from a
 //! torn write (R3). Each batch claims that the log is whole from some number on. Pruning, and going on after damage,
-//! both just move that claim. No later batch can show that the last ones are lost, so `end_mark.rs` does.
+//! both just move that claim. No later batch can show that the last ones are lost, so `end_mark.rs` does,
+//! or gives the last one back.
 
 mod chores;
 mod end_mark;
@@ -18,9 +19,9 @@ pub(crate) use segment::PREFIX as SEGMENT_PREFIX;
 
 use crate::error::Doing;
 use crate::page::{self, Label};
-use crate::{Disk, DiskFile, Error, PAGE_BYTES, Page};
+use crate::{Disk, DiskFile, Error, PAGE_BYTES, Page, Write};
 use chores::Spare;
-use end_mark::EndMark;
+use end_mark::{Batch, EndMark};
 use protocol::Height;
 use segment::Segment;
 use serde::{Deserialize, Serialize};
@@ -57,6 +58,10 @@ pub struct Log<D: Disk> {
     file: D::File,
     spare: Spare<D>,
     end_mark: EndMark<D>,
+    /// False only while a full disk keeps the start from being [finished](Self::finish_start).
+    has_started: bool,
+    /// The newest batch, while only the end mark has it.
+    unmended: Option<Batch>,
     /// The number and the claim of the next batch.
     next: Label,
     /// Zero until the first append since the log was opened.
@@ -85,20 +90,21 @@ impl<D: Disk> Log<D> {
         if self.starts_low() {
             self.make_room()?;
         }
+        self.finish_start().inspect_err(|_| self.stopped = true)?;
         let bytes = segment::join_records(records);
-        self.rotate_for(page::pages_for(bytes.len()));
+        let length = page::pages_for(bytes.len());
+        self.rotate_for(length, self.next.batch);
         let &Segment { number: first_kept, first_batch, .. } = self.first_kept();
         self.next.claim = self.next.claim.max(first_batch);
 
+        let batch = Batch { label: self.next, bytes };
         let segment = self.segments.back_mut().expect("there is always a segment");
-        let pages = page::pack(segment::home(segment.number), self.next, &bytes);
-        let written = self.file.write_synced(segment.used, &pages);
-        written
-            .doing("write and sync", &segment::name(segment.number))
-            .and_then(|()| self.end_mark.advance(&self.disk, self.next.batch + 1))
-            .inspect_err(|_| self.stopped = true)?;
-        self.last_batch_pages = pages.len() as u64;
-        segment.note_batch(segment.used..segment.used + self.last_batch_pages, &bytes);
+        let pages = &page::pack(segment::home(segment.number), batch.label, &batch.bytes);
+        let write = Write { file: &self.file, at: segment.used, pages };
+        let written = self.end_mark.write_marked(&self.disk, &segment::name(segment.number), write, &batch);
+        written.inspect_err(|_| self.stopped = true)?;
+        self.last_batch_pages = length;
+        segment.note_batch(segment.used..segment.used + length, &batch.bytes);
         self.next.batch += 1;
         self.released_below = first_kept;
         Ok(())
@@ -113,14 +119,16 @@ impl<D: Disk> Log<D> {
         }
         self.make_room()?;
         let pages = page::pages_for(segment::join_records(records).len());
-        self.rotate_for(pages);
-        let &Segment { number, used, .. } = self.current();
-        let written = self.file.write_synced(used, &vec![Page::ZERO; pages as usize]);
-        let written = written.doing("write and sync", &segment::name(number));
-        match written.and_then(|()| self.end_mark.advance(&self.disk, self.next.batch)) {
+        match self.finish_start().and_then(|()| self.take_pages(pages)) {
             Err(error) if error.is_full_disk() => Ok(false),
             written => written.map(|()| true),
         }
+    }
+
+    fn take_pages(&mut self, pages: u64) -> Result<(), Error> {
+        self.rotate_for(pages, self.next.batch);
+        let &Segment { number, used, .. } = self.current();
+        self.file.write_synced(used, &vec![Page::ZERO; pages as usize]).doing("write and sync", &segment::name(number))
     }
 
     fn starts_low(&self) -> bool {
@@ -155,14 +163,14 @@ impl<D: Disk> Log<D> {
 
     /// Moves on to the spare segment if this one is full. If no spare is ready, this one grows instead: that is a
     /// slower write, but a vote never waits for a chore.
-    fn rotate_for(&mut self, pages: u64) {
+    fn rotate_for(&mut self, pages: u64, batch: u64) {
         let current = self.current();
         let number = current.number + 1;
         if current.used > 0
             && current.used + pages > current.length
             && let Some((file, length)) = self.spare.take_ready()
         {
-            self.segments.push_back(Segment::new(number, length, self.next.batch));
+            self.segments.push_back(Segment::new(number, length, batch));
             self.file = file;
         }
     }

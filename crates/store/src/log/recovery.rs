@@ -1,7 +1,7 @@
 //! R2, R3: opening a log. It reads every page, overwrites none that is intact, and goes on after the last of them.
 
 use super::chores::{Spare, extend_with_zeros};
-use super::end_mark::EndMark;
+use super::end_mark::{Batch, EndMark, Evidence};
 use super::segment::{self, Segment};
 use super::{Config, Log};
 use crate::disk::{numbers, sync_names};
@@ -64,10 +64,10 @@ impl<D: Disk> Log<D> {
         // Such a batch must not pass for a torn one. Nor is it damage yet: the disk may give it next time.
         survey.unreadable.take().map_or(Ok(()), Err)?;
         let spare = survey.take_spare();
-        let mut end_mark = EndMark::read(&disk)?;
-        if end_mark.batches() > survey.next.batch {
-            survey.expect_batch(end_mark.batches(), survey.segments.back().map_or(0, |last| last.number));
-        }
+        let (end_mark, evidence) = EndMark::read(&disk)?;
+        let unmended = survey.weigh(evidence);
+        let copied = unmended.iter().flat_map(|batch| segment::split_records(&batch.bytes));
+        copied.for_each(|(height, record)| replay(height, record));
         let Survey { mut segments, mut next, last_gap, .. } = survey;
         let damage = last_gap.filter(|gap| gap.batch > next.claim);
         if damage.is_some() {
@@ -85,9 +85,6 @@ impl<D: Disk> Log<D> {
         file.sync().doing("sync", &name)?;
         end_mark.sync()?;
         sync_names(&disk)?;
-        // A crash may have come between a batch and its mark, and what is replayed may now be sent. A full disk must
-        // still start, and is marked when it has found room.
-        end_mark.advance(&disk, next.batch).or_else(|error| if error.is_full_disk() { Ok(()) } else { Err(error) })?;
 
         let spare = match spare {
             None => Spare::Missing,
@@ -96,13 +93,15 @@ impl<D: Disk> Log<D> {
                 Spare::Ready { file: disk.open(&name).doing("open", &name)?, length }
             }
         };
-        let log = Self {
+        let mut log = Self {
             disk,
             config,
             segments,
             file,
             spare,
             end_mark,
+            has_started: false,
+            unmended,
             next,
             last_batch_pages: 0,
             covered: None,
@@ -113,7 +112,34 @@ impl<D: Disk> Log<D> {
             room: 0,
             stopped: false,
         };
+        // A full disk must still start, and does this when it has found room.
+        log.finish_start().or_else(|error| if error.is_full_disk() { Ok(()) } else { Err(error) })?;
         Ok((log, damage))
+    }
+
+    /// A crash may have left the newest batch in only one of the two files, and what was replayed may now be sent. So
+    /// this brings the log up to the end mark, and the mark up to the log.
+    pub(super) fn finish_start(&mut self) -> Result<(), Error> {
+        if self.has_started {
+            return Ok(());
+        }
+        if let Some(batch) = self.unmended.take() {
+            self.mend(&batch).inspect_err(|_| self.unmended = Some(batch))?;
+        }
+        self.end_mark.advance(&self.disk, self.next.batch)?;
+        self.end_mark.blank_copies(!self.starts_low())?;
+        self.has_started = true;
+        Ok(())
+    }
+
+    fn mend(&mut self, Batch { label, bytes }: &Batch) -> Result<(), Error> {
+        let length = page::pages_for(bytes.len());
+        self.rotate_for(length, label.batch);
+        let segment = self.segments.back_mut().expect("there is always a segment");
+        let pages = page::pack(segment::home(segment.number), *label, bytes);
+        self.file.write_synced(segment.used, &pages).doing("write and sync", &segment::name(segment.number))?;
+        segment.note_batch(segment.used..segment.used + length, bytes);
+        Ok(())
     }
 }
 
@@ -142,8 +168,7 @@ impl Survey {
                     replay(height, record);
                 }
                 segment.note_batch(segment.used - page::pages_for(batch.len())..segment.used, &batch);
-                self.next = Label { batch: found.label.batch + 1, claim: found.label.claim };
-                self.last_gap.iter_mut().for_each(|gap| gap.spares_the_newest = !self.is_mixed);
+                self.note_whole(found.label);
                 (whole_below, self.unreadable) = (segment.used, None);
             }
         }
@@ -152,6 +177,23 @@ impl Survey {
         self.unreadable = self.unreadable.take().or(suspect.map(|(_, why)| why));
         self.segments.push_back(segment);
         Ok(())
+    }
+
+    fn note_whole(&mut self, label: Label) {
+        self.next = Label { batch: label.batch + 1, claim: label.claim };
+        self.last_gap.iter_mut().for_each(|gap| gap.spares_the_newest = !self.is_mixed);
+    }
+
+    /// Returns the copy, if the log is whole up to that very batch and lacks it. A log that lacks more is damaged.
+    fn weigh(&mut self, Evidence { batches, copy }: Evidence) -> Option<Batch> {
+        let newest = self.segments.back().map(|last| last.number);
+        let ends_whole = newest.is_some() && self.last_gap.as_ref().is_none_or(|gap| gap.batch < self.next.batch);
+        let copy = copy.filter(|copy| ends_whole && copy.label.batch == self.next.batch);
+        copy.iter().for_each(|copy| self.note_whole(copy.label));
+        if batches > self.next.batch {
+            self.expect_batch(batches, newest.unwrap_or(0));
+        }
+        copy
     }
 
     /// Even one page of a batch proves that all before it had been synced.
