@@ -158,14 +158,6 @@ impl DiskFile for FolderFile {
     /// One flush for both, where that is sound. Flushes are what logs that share a disk queue for.
     fn write_both_synced(writes: [Write<Self>; 2]) -> io::Result<()> {
         let [first, second] = &writes;
-        #[cfg(target_os = "linux")]
-        {
-            let shares = first.file.syncs_for(second.file);
-            let both = [first, second].map(|it| (&it.file.file, offset(it.at), bytemuck::cast_slice(it.pages)));
-            if let Some(written) = crate::aio::write_both(both, !shares) {
-                return written.and_then(|()| if shares { first.file.sync() } else { Ok(()) });
-            }
-        }
         if !first.file.syncs_for(second.file) {
             return write_in_turn(writes);
         }

@@ -4,8 +4,6 @@
 //! production does. Work that must stay off the voting path is handed out as values ([`Chore`], [`LogRead`],
 //! [`SnapshotWriter`]), which the owner runs where it likes.
 
-#[cfg(target_os = "linux")]
-mod aio;
 mod disk;
 mod error;
 mod ext4;
