@@ -35,7 +35,7 @@ A small program made only the system calls, for 343 logs that each wrote 12 KB e
 
 - **A wrong guess:** that the two syncs had only to overlap. Two flushes at once queue as badly as two in a row. With 28 logs, overlapping did have the best
   median (0.4 to 0.8 ms against 2.3 to 2.6), and about the same p99. The floor itself took 1.5 to 2.6 there, which is not explained.
-- **AIO with one flush** was built into the store: the commit "store: try having the batch and its copy in flight at once". With 343 logs it took 8.8 / 54, 3.4 / 38 and 3.8 / 34, against 16 / 64, 6.3 / 38 and 2.4 / 24 without.
+- **AIO with one flush** was built into the store: commit `a5ebdca`. With 343 logs it took 8.8 / 54, 3.4 / 38 and 3.8 / 34, against 16 / 64, 6.3 / 38 and 2.4 / 24 without.
   It should win on a network disk that has no cache to flush, where each write is a round trip; there the chosen way is no faster than the mark.
   It lost because **a killed process that has an AIO context closes its files 64 to 100 ms later**, against 0.2 ms. Its peers would learn of a dead leader that much later.
 - io_uring was not tried: containers' default seccomp profiles refuse it.
