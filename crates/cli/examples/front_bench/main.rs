@@ -46,6 +46,9 @@ struct Args {
     rate: Vec<u64>,
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=60))]
     seconds: u64,
+    /// The longest that a leader waits between blocks
+    #[arg(long)]
+    block_ms: Option<u32>,
     /// How to start a gateway, such as `taskset -c 0-3 /path/to/ridgeline gateway`. Several run side by side, which
     /// compares them well even on a busy machine
     #[arg(long, value_name = "COMMAND", default_value = "ridgeline gateway")]
@@ -73,10 +76,14 @@ impl Process {
     }
 
     fn cpu_seconds(&self) -> Result<f64> {
-        let stat = std::fs::read_to_string(format!("/proc/{}/stat", self.0.id()))?;
-        let ticks = stat.split(' ').skip(13).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()?;
-        Ok(ticks / 100.0)
+        cpu_seconds(self.0.id())
     }
+}
+
+fn cpu_seconds(pid: u32) -> Result<f64> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
+    let ticks = stat.split(' ').skip(13).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()?;
+    Ok(ticks / 100.0)
 }
 
 impl Drop for Process {
@@ -176,7 +183,7 @@ fn waits_ms<'a>(rides: impl IntoIterator<Item = &'a Ride>) -> [f64; 2] {
 }
 
 /// Returns how many fares were paid.
-fn measure_gateways(binary: &Path, dir: &Path, network: &Network, args: &Args) -> Result<usize> {
+fn measure_gateways(binary: &Path, dir: &Path, network: &Network, validators: &[u32], args: &Args) -> Result<usize> {
     let identity = rcgen::generate_simple_self_signed(["localhost".into()])?;
     std::fs::write(dir.join("tls.pem"), identity.cert.pem() + &identity.signing_key.serialize_pem())?;
     let mut roots = RootCertStore::empty();
@@ -219,7 +226,8 @@ fn measure_gateways(binary: &Path, dir: &Path, network: &Network, args: &Args) -
             Way::Through(_) => fares(network, args, rate as f64 / groups as f64),
             Way::Direct(_) => fares(network, args, DIRECT_PER_S),
         });
-        let cpu_seconds = || gateways.iter().map(Process::cpu_seconds).collect::<Result<Vec<_>>>();
+        let pids = gateways.iter().map(|gateway| gateway.0.id()).chain(validators.iter().copied());
+        let cpu_seconds = || pids.clone().map(cpu_seconds).collect::<Result<Vec<_>>>();
         let (before, started) = (cpu_seconds()?, Instant::now());
         let rides = side_by_side(riders.iter().zip(fares), |(it, fares)| it.runtime.block_on(offer(&it.way, fares)));
         let (after, wall) = (cpu_seconds()?, started.elapsed().as_secs_f64());
@@ -241,6 +249,8 @@ fn measure_gateways(binary: &Path, dir: &Path, network: &Network, args: &Args) -
                 args.gateway[nth]
             );
         }
+        let cpu: f64 = (gateways.len()..after.len()).map(|nth| after[nth] - before[nth]).sum();
+        println!("{:>62.1} {:7.2}   the validators", cpu * 1e6 / count_paid(&rides) as f64, cpu / wall);
         paid += count_paid(&rides);
     }
     Ok(paid)
@@ -273,6 +283,7 @@ fn main() -> Result<()> {
     config.store.retain_bytes = 1 << 30;
     // The gateway is to be the limit, and not M8.
     config.validator.shard_rate = 100_000;
+    args.block_ms.inspect(|&ms| config.validator.longest_block_interval_ms = ms);
     let accounts = Accounts::Derived { wallets: args.wallets, merchants: MERCHANTS };
     let (endpoints, government) = (Endpoints::private_loopback(), Default::default());
     let plan = Plan { shards: args.shards, standbys: 0, accounts, endpoints, government, config };
@@ -281,7 +292,8 @@ fn main() -> Result<()> {
     validators.start_all(&|_| ())?;
     validators.wait_ready(Duration::from_secs(120), &|_| ())?;
 
-    let fares = measure_gateways(&binary, dir.path(), &network, &args)?;
+    let pids = Vec::from_iter(network.validators().into_iter().filter_map(|id| validators.pid(id)));
+    let fares = measure_gateways(&binary, dir.path(), &network, &pids, &args)?;
     let until = calendar::now() + Duration::from_secs(1);
     thread::sleep(Duration::from_secs(2));
     args.archive.iter().try_for_each(|kind| measure_archive(&binary, dir.path(), &network, kind, fares, until))
