@@ -9,7 +9,7 @@ while rounds in turn differed by 15%. At ordinary priority the numbers misled: a
 
 ## Where it goes
 
-We expected one or two culprits, and found none. This is one core at 5,000 a second, after the changes below, at 120 µs a fare. The roofline is an estimate, for a quiet core with warm caches.
+We expected one or two culprits, and found none. This is one core at 5,000 a second, after the first three changes below, at 120 µs a fare. The roofline is an estimate, for a quiet core with warm caches.
 
 | | µs | Roofline | Why |
 |---|---|---|---|
@@ -41,6 +41,16 @@ None changed the median wait by more than 0.6 ms.
 it looks at its sockets, as a network card holds back interrupts. With fewer it answers at once, so a lone reader is not slowed. With no turns and no wait for signatures a fare
 took 144 µs against 120, and 2.2 ms less. Turns of 2 ms took 112 against 130, and 1 to 3 ms more. The rider's wait comes first, so it is 1.
 
+**Small batches wait a tick.** We first dropped the wait for signatures, thinking that turns had replaced it. But with two paying threads at 5,000 a second a turn brings two or three, which cost
+81 µs each. Now, in a crowd, fewer than 16 wait for the runtime's next tick. Side by side at 5,000 a second:
+
+| A batch waits if it has fewer than | 0 | 6 | 16 |
+|---|---|---|---|
+| one core, µs a fare | 120 | 111 | 105 |
+| four cores | 186 | 156 | |
+
+The median wait rose by 0.7 ms with four cores, and not measurably with one. All four changes together take 28% off one core. The figures below lack this one, but for the run that offered 40,000. That one, and the manual's for four cores, had 6.
+
 ## Threads
 
 Threads with a session each would be four gateways in one process: four connections to every validator, of the 64 that an access key has, and each certificate sent and verified four times.
@@ -54,16 +64,24 @@ sees one connection, whatever the cores. Only governance, which each session mus
 
 The second has half the batch, and two more connections to governance. The paying threads do two fifths of the work.
 
-With large blocks the crossing costs more than it saves: four gateways of one core at 3,000 a second each took 142 µs a fare, and in the next run one of four cores at 12,000 took 166, at 47 and
-197 fares to a certificate.
+The other side of the trade is a session for each core, which is four gateways of one core. These ran in turn, so differences under 15% mean little.
 
-Four cores took 103 µs at 19,200 a second and 83 at 27,700, which was 2.3 cores, with no thread above half of one. The 8 cores were then full of validators and gates, so
-**40,000 was not run.** At 83 µs it takes 3.3 cores. The old gateway held 13,000 on the same machine.
+| Fares a second in all; blocks | Four gateways, µs a fare | One of four cores | One of one core | The validators' µs |
+|---|---|---|---|---|
+| 12,000; about 65 ms apart | 142, at 47 fares a certificate | 166, at 197 | | |
+| 5,000; 9 ms apart, with direct ballots | 304, at 5.7 | 264, at 23 | 141 | 425, 425, 401 |
 
-Six threads that each wake a thousand times a second cost about a third of a core more than one. So the lab and the Kubernetes manifest say how many cores a gateway really has, and the default stops at four.
+With large blocks the crossing costs as much as it saves, and the validators do not notice four sessions. What dealing shards surely saves is connections, and certificates when blocks are small.
+Direct ballots cost a gateway nothing that we could see, at 5.7 fares a certificate: 310 µs against 312.
+
+Four cores took 103 µs at 19,200 a second and 83 at 27,700, which was 2.3 cores, with no thread above half of one. Offered 40,000, it got 28,400 paid, at 80 µs: the validators took 3.6 of the
+8 cores, and the gates the rest. So **40,000 is not shown.** At 80 µs it would take 3.2 cores. The old gateway held 13,000 on the same machine.
+
+Six threads that each wake a thousand times a second cost about a third of a core more than one. So the lab and the Kubernetes manifest say how many cores a gateway really has, the default stops at four, and with `--share-port` it is one.
 
 ## What failed, or was left
 
+- Three threads for HTTP in place of four gained 4% at 5,000 a second, and would have less room for reads and handshakes.
 - Huge pages, with no memory given back, gained 2%.
 - The validators could be left to check the card's signature, which would save a quarter. But they charge a forgery to the gateway's one connection, and a forged copy of a fare
   that is under way would be handed its receipt, with the rider's balance. It needs a bound on unchecked fares for each shard, and a proof that no such copy is answered. Not built.

@@ -37,7 +37,7 @@ pub struct Args {
     /// Let other gateways on this machine, started with this option too, listen on the same port
     #[arg(long)]
     share_port: bool,
-    /// How many cores to fill [default: those that it may use, up to 4]
+    /// How many cores to fill [default: those that it may use, up to 4; with --share-port, 1]
     #[arg(long, value_name = "COUNT", env = "RIDGELINE_GATEWAY_CORES", value_parser = clap::value_parser!(u8).range(1..=32))]
     cores: Option<u8>,
     /// The server's certificate and those that vouch for it, as PEM
@@ -94,7 +94,9 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         let listener = Listener::bind(args.listen, args.share_port, tls, args.allow_origin);
         let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
         let (url, hash) = (listener.url()?, gateway::genesis_hash(&genesis));
-        let cores = args.cores.and_then(|it| NonZeroUsize::new(it.into())).unwrap_or_else(gateway::default_cores);
+        // Gateways that share a port share the machine too.
+        let by_default = if args.share_port { NonZeroUsize::MIN } else { gateway::default_cores() };
+        let cores = args.cores.and_then(|it| NonZeroUsize::new(it.into())).unwrap_or(by_default);
         let gateway = Gateway::new(connector, access, archive, cores).context("cannot start the gateway's threads")?;
         let gateway = gateway.with_pages(pages);
         let _monitor = args.monitor.start(gateway.watch())?;

@@ -12,6 +12,7 @@ const MAX_FARES: usize = 4096;
 const MAX_FARES_IN_A_CROWD: usize = 16;
 /// Of one transfer, from one token. Each copy hears every answer to every other, so their cost is quadratic.
 const MAX_COPIES: usize = 32;
+pub(crate) const CROWD: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Fares(Mutex<UnderWay>);
@@ -56,8 +57,9 @@ impl Fares {
         Some(Turn { fares: self.clone(), holder, id })
     }
 
-    pub fn under_way(&self) -> usize {
-        self.lock().count
+    /// Whether so many are under way that it pays to wait a moment, and handle several together.
+    pub fn is_a_crowd(&self) -> bool {
+        self.lock().count >= CROWD
     }
 
     fn lock(&self) -> MutexGuard<'_, UnderWay> {

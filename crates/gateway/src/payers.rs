@@ -6,7 +6,7 @@
 //! The validators check signatures too, but charge a forgery to its connection (M7), which here is everybody's. Fares that
 //! arrive together are checked as one batch, so the cost of each falls as the gateway gets busier.
 
-use crate::fares::Turn;
+use crate::fares::{Fares, Turn};
 use client::{Client, Connector, Done, Operation, Options, Payment, Unknown};
 use protocol::{Directory, Invalid, ShardId, SignedTransfer, Verifier, Zip215};
 use std::collections::HashMap;
@@ -17,6 +17,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 const QUEUED: usize = 4096;
 const BATCH: usize = 128;
+/// In a crowd, a smaller batch waits for the runtime's next tick, which is a millisecond away at most. A batch of one
+/// costs as much as a batch of eight.
+const SMALL_BATCH: usize = 16;
+const NEXT_TICK: Duration = Duration::from_micros(1);
 const DIRECTORY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Payers {
@@ -51,14 +55,14 @@ impl Waiting {
 
 impl Payers {
     /// One on each of the threads.
-    pub fn start(connector: &Connector, options: &Options, threads: &[Handle]) -> Self {
+    pub fn start(connector: &Connector, options: &Options, fares: &Arc<Fares>, threads: &[Handle]) -> Self {
         let count = threads.len();
         let start = |(nth, thread): (usize, &Handle)| {
             let _on_it = thread.enter();
             let (client, (queue, queued)) = (connector.connect(options.clone()), mpsc::channel(QUEUED));
             // So that no rider waits for a handshake.
             client.connect_where(move |shard| shard == ShardId::GOVERNANCE || owner(shard, count) == nth);
-            thread.spawn(check_and_pay(client.clone(), queued));
+            thread.spawn(check_and_pay(client.clone(), fares.clone(), queued));
             Payer { client, queue }
         };
         let payers: Vec<_> = threads.iter().enumerate().map(start).collect();
@@ -104,20 +108,29 @@ async fn follow_directory(client: Client, latest: watch::Sender<Arc<Directory>>)
     }
 }
 
-async fn check_and_pay(client: Client, mut queued: mpsc::Receiver<(SignedTransfer, Purpose)>) {
+async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Receiver<(SignedTransfer, Purpose)>) {
     let ((lane, mut ends), mut ended, mut batch) = (client.lane(), Vec::new(), Vec::new());
     let (mut waiting, mut last_tag) = (HashMap::<u64, Waiting>::new(), 0);
+    let mut tick = std::pin::pin!(tokio::time::sleep(NEXT_TICK));
     loop {
+        let (held, mut is_due) = (batch.len(), false);
         tokio::select! {
             biased;
             _ = ends.recv_many(&mut ended, QUEUED) => {}
-            count = queued.recv_many(&mut batch, BATCH) => if count == 0 { return },
+            count = queued.recv_many(&mut batch, BATCH - held) => if count == 0 { return },
+            () = &mut tick, if held > 0 => is_due = true,
         }
         for (tag, done) in ended.drain(..) {
             let Done::Pay(payment) = done else { unreachable!("only fares take this lane") };
             waiting.remove(&tag).expect("a fare ends once").end(payment);
         }
         if batch.is_empty() {
+            continue;
+        }
+        if batch.len() < SMALL_BATCH && !is_due && fares.is_a_crowd() {
+            if held == 0 {
+                tick.as_mut().reset(tokio::time::Instant::now() + NEXT_TICK);
+            }
             continue;
         }
         let checks: Vec<_> = batch.iter().map(|(signed, _)| signed.check()).collect();

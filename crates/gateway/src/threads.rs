@@ -11,9 +11,8 @@ use tokio::sync::watch;
 
 /// Beyond this many, an operator must ask: every two more take another connection to each validator of governance.
 const MAX_CORES_BY_DEFAULT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
-/// With so many fares under way, a thread looks at its sockets only once in a [`TURN`]. Fares that are handled
+/// In a crowd of fares, a thread looks at its sockets only once in this time. Fares that are handled
 /// together share a wake-up, a batch of signatures and their packets.
-const CROWD: usize = 32;
 const TURN: Duration = Duration::from_millis(1);
 
 /// Those that this process may use, by its affinity and its control group's quota, up to four.
@@ -51,7 +50,7 @@ impl Threads {
 fn start_one(name: String, fares: Arc<Fares>, mut stop: watch::Receiver<()>) -> io::Result<Handle> {
     let next_turn = Mutex::new(Instant::now());
     let rest = move || {
-        if fares.under_way() >= CROWD {
+        if fares.is_a_crowd() {
             let mut next_turn = next_turn.lock().expect("nothing panics under this lock");
             thread::sleep(next_turn.saturating_duration_since(Instant::now()));
             *next_turn = Instant::now() + TURN;
@@ -70,7 +69,7 @@ fn start_one(name: String, fares: Arc<Fares>, mut stop: watch::Receiver<()>) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fares::tests::offer;
+    use crate::fares::{CROWD, tests::offer};
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::UnixStream;
 

@@ -288,7 +288,7 @@ fn it_speaks_tls_and_will_not_send_tokens_in_the_clear_unasked() {
 #[test]
 fn gateways_share_a_port_let_in_their_origin_and_answer_before_they_stop() {
     let rig = Rig::stopped(1, |_| ());
-    let (first, app) = gateway(&rig, "--share-port --anonymous pay --allow-origin https://app.example");
+    let (first, app) = gateway(&rig, "--share-port --cores 4 --anonymous pay --allow-origin https://app.example");
     let preflight = app.agent.options(format!("{}/v1/transfers", app.url)).call().unwrap();
     assert_eq!(preflight.headers()["access-control-allow-origin"], "https://app.example");
     assert!(preflight.headers()["access-control-allow-headers"].to_str().unwrap().contains("read-token"));

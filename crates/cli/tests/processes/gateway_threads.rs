@@ -1,12 +1,14 @@
 //! A gateway with several cores is still one gateway, to its callers and to the validators.
 
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, eventually, overlook_standstills, seats_of};
 use crate::service::{Caller, Service, add_token, decode, gateway};
+use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use fleet::Derived::{Merchant, Wallet};
-use protocol::{Committees, Receipt, ShardId, Zip215};
+use protocol::{Committees, Receipt, ShardId, Zip215, codec};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use std::collections::HashSet;
-use std::net::SocketAddrV4;
+use std::io::Write;
+use std::net::{SocketAddrV4, TcpStream};
 use std::{fs, thread};
 
 /// How many of its threads have a name that starts so.
@@ -34,15 +36,21 @@ fn gates(of: &Caller, count: usize) -> Vec<Caller> {
 #[test]
 fn it_has_threads_for_the_cores_that_it_may_use_or_is_told_to() {
     let rig = Rig::stopped(1, |_| ());
-    let mut only_this = CpuSet::new();
-    only_this.set(sched_getcpu());
-    sched_setaffinity(None, &only_this).unwrap();
-    for (options, expected) in [("", (1, 0)), ("--cores 2", (2, 1)), ("--cores 6", (6, 3))] {
+    let expect = |options: &str, expected| {
         let (service, app) = gateway(&rig, options);
         assert_eq!(app.get("/v1/genesis").status, 200);
         eventually("it has those threads", || (threads(&service, "http-"), threads(&service, "pay-")) == expected);
         service.stop();
-    }
+    };
+    let cores = thread::available_parallelism().unwrap().get().min(4);
+    expect("", (cores, cores / 2));
+    expect("--share-port", (1, 0));
+
+    let mut only_this = CpuSet::new();
+    only_this.set(sched_getcpu());
+    sched_setaffinity(None, &only_this).unwrap();
+    expect("", (1, 0));
+    expect("--cores 6", (6, 3));
     rig.shell.says("gateway --cores 0", 2, "--cores");
 }
 
@@ -88,6 +96,30 @@ fn what_one_thread_has_answered_another_reads_and_a_removed_token_works_on_none(
     rig.shell.json("token remove gate", 0);
     eventually("one thread refuses it", || gates[0].get(&path).status == 401);
     assert!(gates.iter().all(|gate| gate.get(&path).status == 401));
+}
+
+#[test]
+fn a_lone_fare_waits_for_no_fuller_batch_though_a_crowd_is_under_way() {
+    let rig = Rig::planned(|plan| {
+        plan.shards = 2;
+        overlook_standstills(plan);
+    });
+    rig.validators.start_all(&|_| ()).unwrap();
+    rig.wait_ready();
+    let (_service, gate) = gateway(&rig, "--cores 1 --anonymous pay");
+    let fare_in = |shard| rig.fare((0..).map(Wallet).find(|&it| rig.shard_of(it) == shard).unwrap(), Merchant(0), 1);
+    rig.kill(seats_of(ShardId(1)));
+    let join_crowd = |_| {
+        let body = format!(r#"{{"bytes":"{}"}}"#, BASE64.encode(codec::encode(&fare_in(ShardId(1)))));
+        let head = format!("host: gateway\r\nread-token: none\r\ncontent-length: {}", body.len());
+        let mut stream = TcpStream::connect(gate.url.replace("http://", "")).unwrap();
+        write!(stream, "POST /v1/transfers?wait_ms=30000 HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
+        stream.set_nonblocking(true).unwrap();
+        stream
+    };
+    let crowd = Vec::from_iter((0..40).map(join_crowd));
+    (0..3).for_each(|_| assert_eq!(gate.pay(&fare_in(ShardId(0))).status, 200));
+    assert!(crowd.iter().all(|stream| stream.peek(&mut [0]).is_err()), "the crowd has had an answer");
 }
 
 /// A fare goes past the router, and must lose nothing by that.
