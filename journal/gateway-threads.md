@@ -24,6 +24,9 @@ We expected one or two culprits, and found none. This is one core at 5,000 a sec
 So at 5,000 a second before 48 shards the roofline itself is 40 to 60 µs, and **50 µs is missed**, by a factor of more than two. The figure can fall a long way only if
 a gateway is busier, so that batches and blocks are shared by more fares: fewer gateways with more cores each.
 
+A twelfth of rush hour in the lab, with all the changes (`run --shards 4 --wallets 200000 --rate 5000 --seconds 10 --rtt-ms 20 --gateways 1`), cost the gateway 112 µs a fare. All 50,103 were paid and checked, with
+p99 94 ms. The whole of rush hour, and so what twelve gateways add at p99, was not run.
+
 ## Each change by itself
 
 One core, 4,000 a second, two rounds with all four side by side.
