@@ -32,7 +32,7 @@ use crate::{Core, Event, Input, Output, Setup};
 use chain::{Chain, Executed, MAX_OPTIONAL_REJOINS};
 use consensus::{Blocks, Note, Outgoing, Replica};
 use floors::FloorCalls;
-use protocol::wire::{ConsensusMessage, Leadership, PeerMessage, Status, ValidatorState};
+use protocol::wire::{ConsensusMessage, Leadership, PeerMessage, Request, Status, ValidatorState};
 use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, Strength, Verifier};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -79,6 +79,8 @@ pub struct Validator {
     follower_waits_until: Moment,
     rejoin_due: Moment,
     sweep_due: Moment,
+    /// The deadline of all but the next block. None once an input may have changed it, or have given `poll` work.
+    duties_due: Option<Moment>,
     counters: Counters,
     out: Outbox,
 }
@@ -94,6 +96,10 @@ struct Counters {
 
 impl Core for Validator {
     fn handle(&mut self, input: Input, now: Now) {
+        // Most of a leader's turns bring only fares. Those are answered at once, or wait for a block.
+        if !(matches!(input, Input::Request(_, Request::Pay(_))) && self.replica.is_leader()) {
+            self.duties_due = None;
+        }
         match input {
             Input::Message(from, message) => self.on_message(from, message, now),
             Input::LinkUp(peer) => self.on_link(peer, true, now.moment),
@@ -131,6 +137,10 @@ impl Core for Validator {
     }
 
     fn poll(&mut self, now: Now) -> Vec<Output> {
+        if self.duties_due.is_some() && now.moment < self.deadline() {
+            self.clients.send_receipts(self.blocks.chain(), now.moment, &mut self.out);
+            return self.out.take();
+        }
         self.oversee(now);
         if self.is_standby() {
             self.server.advance(&self.blocks, now.moment, &mut self.out);
@@ -149,6 +159,7 @@ impl Core for Validator {
         self.catch_up.watch_shard(&self.replica, &self.blocks, now);
         self.do_chores(now.moment);
         self.attest(now.moment);
+        self.duties_due = Some(self.next_duty());
         self.out.take()
     }
 
@@ -156,24 +167,7 @@ impl Core for Validator {
         if self.is_standby() {
             return self.oversight_deadline();
         }
-        let Self { replica, blocks, clients, relay, .. } = self;
-        let deadlines = [
-            replica.deadline(),
-            self.proposer.deadline(replica, blocks, clients, relay),
-            self.forwarder.deadline(replica, clients),
-            relay.deadline(),
-            clients.reads.deadline(),
-            self.catch_up.deadline(),
-            self.backfill.deadline(),
-            self.pieces.deadline(),
-            self.base.deadline(),
-            self.server.deadline(),
-            self.durability.deadline(),
-            self.rejoin_due,
-            self.floor_deadline(),
-            self.oversight_deadline(),
-        ];
-        deadlines.into_iter().fold(Moment::NEVER, Moment::min)
+        self.duties_due.unwrap_or_else(|| self.next_duty()).min(self.next_block())
     }
 
     /// A leader between blocks, whose next one is already due at a set time.
@@ -233,6 +227,7 @@ impl Validator {
             follower_waits_until: now.moment,
             rejoin_due: now.moment,
             sweep_due: now.moment,
+            duties_due: None,
             counters: Counters { decision, ..Counters::default() },
             verifier: verifier.clone(),
             setup,
@@ -247,6 +242,29 @@ impl Validator {
     pub(crate) fn holding(mut self, holdings: Holdings, budget: Budget) -> Self {
         (self.server.holdings, self.budget) = (holdings, budget);
         self
+    }
+
+    fn next_block(&self) -> Moment {
+        self.proposer.deadline(&self.replica, &self.blocks, &self.clients, &self.relay)
+    }
+
+    fn next_duty(&self) -> Moment {
+        let deadlines = [
+            self.replica.deadline(),
+            self.forwarder.deadline(&self.replica, &self.clients),
+            self.relay.deadline(),
+            self.clients.reads.deadline(),
+            self.catch_up.deadline(),
+            self.backfill.deadline(),
+            self.pieces.deadline(),
+            self.base.deadline(),
+            self.server.deadline(),
+            self.durability.deadline(),
+            self.rejoin_due,
+            self.floor_deadline(),
+            self.oversight_deadline(),
+        ];
+        deadlines.into_iter().fold(Moment::NEVER, Moment::min)
     }
 
     /// N3: the heights of the final blocks that an archive may still need.
