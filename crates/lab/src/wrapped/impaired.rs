@@ -3,7 +3,7 @@
 
 use super::distances::Distances;
 use super::wires::{Uplink, Wires};
-use protocol::wire::Reply;
+use protocol::wire::{Reply, Request};
 use protocol::{Moment, Now, PublicKey, Strength};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -75,6 +75,18 @@ impl<C: Core> Impaired<C> {
 
     pub fn inner_mut(&mut self) -> &mut C {
         &mut self.core
+    }
+
+    pub fn inner(&self) -> &C {
+        &self.core
+    }
+
+    /// For a core that will not use a fare before its own deadline. Each poll begins with all that has arrived by then,
+    /// so a fare gets its whole delay and still makes the same block, without a wake-up that no real network would cause.
+    pub fn deadline_but_for_fares(&self) -> Moment {
+        let own = self.syncing.as_ref().map_or(self.core.deadline(), |(began, _)| *began + self.impairments.slow_disk);
+        let arrival = self.arriving.next_due_of(|input| !matches!(input, Input::Request(_, Request::Pay(_))));
+        own.min(arrival).min(self.uplink.next_due()).min(self.leaving.next_due())
     }
 
     fn is_cut(&self, input: &Input) -> bool {
@@ -161,8 +173,7 @@ impl<C: Core> Core for Impaired<C> {
     }
 
     fn deadline(&self) -> Moment {
-        let own = self.syncing.as_ref().map_or(self.core.deadline(), |(began, _)| *began + self.impairments.slow_disk);
-        own.min(self.arriving.next_due()).min(self.uplink.next_due()).min(self.leaving.next_due())
+        self.deadline_but_for_fares().min(self.arriving.next_due())
     }
 
     /// An input's delay runs from when it is handed over, so resting would lengthen it.

@@ -91,7 +91,8 @@ impl Core for Steered {
     }
 
     fn deadline(&self) -> Moment {
-        self.core.deadline()
+        let fares_can_wait = self.core.inner().validator().is_gathering_fares();
+        if fares_can_wait { self.core.deadline_but_for_fares() } else { self.core.deadline() }
     }
 
     fn can_rest(&self) -> bool {

@@ -12,6 +12,7 @@ const FAR: PublicKey = PublicKey([2; 32]);
 struct Echo {
     outputs: Vec<Output>,
     links_lost: usize,
+    fares: usize,
 }
 
 impl Core for Echo {
@@ -20,6 +21,7 @@ impl Core for Echo {
             Input::Request(client, Request::Status { ticket }) => {
                 self.outputs.push(Output::Reply(client, Reply::Refused { ticket, why: Refusal::Busy }));
             }
+            Input::Request(_, Request::Pay(_)) => self.fares += 1,
             Input::Message(_, message) => self.outputs.push(Output::Send(vec![NEAR, FAR], message)),
             Input::Synced(id) => self.outputs.push(Output::Write(id, Vec::new())),
             Input::LinkDown(_) => self.links_lost += 1,
@@ -64,6 +66,22 @@ fn a_client_pays_the_whole_round_trip_and_the_disk_none_of_it() {
     assert_eq!(core.deadline(), at(10).moment);
     assert!(core.poll(at(10)).is_empty() && core.poll(at(19)).is_empty());
     assert!(matches!(core.poll(at(20))[..], [Output::Reply(..)]));
+}
+
+#[test]
+fn a_fare_that_wakes_nobody_gets_its_whole_delay_and_holds_up_no_other_request() {
+    let mut core = Impaired::new(Echo::default(), Distances::uniform(Duration::from_millis(10)));
+    let fare = protocol::fixtures::transfer(0, 1, 1, 0);
+    core.handle(Input::Request(ClientId(0), Request::Pay(fare)), at(0));
+    assert_eq!((core.deadline(), core.deadline_but_for_fares()), (at(10).moment, Moment::NEVER));
+
+    core.handle(request(), at(3));
+    assert_eq!(core.deadline_but_for_fares(), at(13).moment);
+    let fares_taken_by = [9, 13].map(|ms| {
+        core.poll(at(ms));
+        core.inner().fares
+    });
+    assert_eq!((fares_taken_by, core.deadline()), ([0, 1], at(23).moment));
 }
 
 #[test]

@@ -26,7 +26,16 @@ impl<T> Wires<T> {
     }
 
     pub fn next_due(&self) -> Moment {
-        self.0.values().filter_map(VecDeque::front).map(|&(due, _)| due).min().unwrap_or(Moment::NEVER)
+        self.next_due_of(|_| true)
+    }
+
+    /// Of the items that matter. Nothing overtakes, so an item is not due before those that are ahead of it.
+    pub fn next_due_of(&self, matters: impl Fn(&T) -> bool) -> Moment {
+        let first_due = |wire: &VecDeque<(Moment, T)>| {
+            let place = wire.iter().position(|(_, item)| matters(item))?;
+            wire.range(..=place).map(|&(due, _)| due).max()
+        };
+        self.0.values().filter_map(first_due).min().unwrap_or(Moment::NEVER)
     }
 
     pub fn take(&mut self, now: Moment) -> Option<T> {

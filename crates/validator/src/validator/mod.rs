@@ -172,9 +172,7 @@ impl Core for Validator {
 
     /// A leader between blocks, whose next one is already due at a set time.
     fn can_rest(&self) -> bool {
-        self.proposer.pacer.is_idle()
-            && self.clients.pool.queued() > 0
-            && self.replica.next_parent(&self.blocks).is_some()
+        self.proposer.pacer.is_idle() && self.is_gathering_fares()
     }
 }
 
@@ -540,6 +538,11 @@ impl Validator {
 
     pub fn replica(&self) -> &Replica {
         &self.replica
+    }
+
+    /// Whether it leads, and already has fares for its next block. One more would only join them.
+    pub fn is_gathering_fares(&self) -> bool {
+        self.clients.pool.queued() > 0 && self.replica.next_parent(&self.blocks).is_some()
     }
 
     /// N3: how many more archives must be listed before it drops any block.
