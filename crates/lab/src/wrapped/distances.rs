@@ -23,12 +23,13 @@ pub struct Distances {
 }
 
 impl Distances {
-    /// `genesis` must list `own`.
+    /// A validator that `genesis` does not list is in the first site, with the first gate.
     pub fn new(sites: &Sites, genesis: &Directory, own: PublicKey) -> Self {
         let seated = genesis.committees.iter().flat_map(|it| Seat::all().map(|seat| (it.key(seat), Party::Seat(seat))));
         let standbys = genesis.standbys.iter().enumerate().map(|(number, it)| (it.key, Party::Standby(number)));
         let parties: BTreeMap<_, _> = seated.chain(standbys).collect();
-        let to = |party| sites.one_way(parties[&own], party);
+        let us = parties.get(&own).copied().unwrap_or(Party::Gate(0));
+        let to = |party| sites.one_way(us, party);
         let start_of = |key: PublicKey| {
             u64::from_le_bytes(*key.0.first_chunk().expect("a key has 32 bytes")) << CONNECTION_BITS >> CONNECTION_BITS
         };

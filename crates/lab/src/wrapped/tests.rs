@@ -1,6 +1,6 @@
 use super::*;
 use protocol::wire::{CatchUp, PeerMessage, Refusal, Reply, Request};
-use protocol::{Height, Time};
+use protocol::{Amount, Hash, Height, Opening, Time, fixtures};
 use std::time::Duration;
 use validator::{ClientId, WriteId};
 
@@ -71,7 +71,7 @@ fn a_client_pays_the_whole_round_trip_and_the_disk_none_of_it() {
 #[test]
 fn a_fare_that_wakes_nobody_gets_its_whole_delay_and_holds_up_no_other_request() {
     let mut core = Impaired::new(Echo::default(), Distances::uniform(Duration::from_millis(10)));
-    let fare = protocol::fixtures::transfer(0, 1, 1, 0);
+    let fare = fixtures::transfer(0, 1, 1, 0);
     core.handle(Input::Request(ClientId(0), Request::Pay(fare)), at(0));
     assert_eq!((core.deadline(), core.deadline_but_for_fares()), (at(10).moment, Moment::NEVER));
 
@@ -82,6 +82,14 @@ fn a_fare_that_wakes_nobody_gets_its_whole_delay_and_holds_up_no_other_request()
         core.inner().fares
     });
     assert_eq!((fares_taken_by, core.deadline()), ([0, 1], at(23).moment));
+}
+
+#[test]
+fn a_validator_that_was_made_after_the_genesis_is_as_far_as_the_others() {
+    let genesis = fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }]);
+    let distances = Distances::new(&Sites::uniform(Duration::from_millis(20)), &genesis.directory, NEAR);
+
+    assert_eq!([request(), message(FAR, 1)].map(|it| distances.of_sender(&it)), [Duration::from_millis(10); 2]);
 }
 
 #[test]
