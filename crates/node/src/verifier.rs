@@ -7,6 +7,8 @@ use std::{env, io};
 
 /// A smaller chunk is not worth waking a thread for, and loses most of what batching gains.
 const MIN_CHUNK: usize = 16;
+/// A smaller batch is done about as soon without help, and a thread that was woken for it spins before it sleeps again.
+const MIN_SHARED_BATCH: usize = 64;
 
 /// Its own committee's, and a few more. Tables for all of a network's keys would take 20 MB in every validator.
 const KEYS_WITH_TABLES: usize = 16;
@@ -35,7 +37,7 @@ impl Threaded {
     /// The calling thread takes the first chunk.
     fn by_chunks<T: Clone + Default + Send>(&self, checks: &[Check], verify: fn(&[Check]) -> T) -> Vec<T> {
         let count = (checks.len() / MIN_CHUNK).min(self.0.current_num_threads() + 1);
-        if count < 2 {
+        if count < 2 || checks.len() < MIN_SHARED_BATCH {
             return vec![verify(checks)];
         }
         let chunks = checks.chunks(checks.len().div_ceil(count));
@@ -73,7 +75,7 @@ mod tests {
             let key = wallet(number);
             Check { key: key.public(), digest: Hash::ZERO, signature: key.sign(&Hash::ZERO) }
         };
-        for count in [0, 1, 31, 32, 67] {
+        for count in [0, 1, 31, 32, 63, 64, 67] {
             let good: Vec<_> = (0..count).map(check).collect();
             assert!(verifier.all_valid(&good));
             for bad in 0..good.len() {
