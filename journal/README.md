@@ -51,6 +51,7 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [signatures.md](signatures.md) | eight signatures at a time, in a binary that runs anywhere |
 | [hashing-in-lanes.md](hashing-in-lanes.md) | executing a block: sixteen hashes at once, fewer cold misses, and a lower peak of memory |
 | [cold-code.md](cold-code.md) | saving processor time where the profile is flat |
+| [turns.md](turns.md) | fewer and shorter turns of the loop, and a trial of attestations that share the packets of blocks |
 | [log.md](log.md) | the log's format, and the path of a write |
 | [one-sync.md](one-sync.md) | one sync for each write, with a copy in the end mark |
 | [links.md](links.md) | TLS links, and the node's loop |
