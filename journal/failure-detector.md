@@ -68,3 +68,4 @@ Real processes could be run only beside other work, at a load average of about 1
 | `governed/moves.rs`: a move survives at any step | it gave its next order once governance called both shards beating, which reports from before the crash could satisfy. The order was then rightly refused, as the new processes' first reports came. It now also waits for a report from each restarted validator |
 | the virtual clock | tells validators how crowded their machine is, as the node does. Without that they paced as on a crowded one, and p99 with two seats down was 58.7 ms against a bound of 58 |
 | the simulator's tricks of burying and of repeating credits | they first taught a long timeout, and were now deposed for trying, so no seed of 0..1500 had a slice that overlapped. They teach nothing and take turns of 100 ms, not 300. The marks that must be reached are the same |
+| the virtual clock's throttle | kept its backlog's times when it was lifted, so a seat stayed mute for a minute, and a later fault was a third one (p99 684 ms). The backlog now leaves at once, as in real runs. It showed now because a follower sends far more than it did |

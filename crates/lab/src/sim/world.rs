@@ -177,10 +177,10 @@ impl World {
         let (class, packet) = (packet.class(), Box::new(packet));
         self.spring_ambush(from, class);
         self.spring_order_ambush(&packet);
-        let [first, echo] = match self.timed {
-            Some(_) => [self.exact_arrival(from, to, &packet), None],
-            None => self.network.arrivals(from, to, class, self.agenda.now(), &mut self.rng),
-        };
+        if self.timed.is_some() {
+            return self.transmit_exactly(from, to, packet);
+        }
+        let [first, echo] = self.network.arrivals(from, to, class, self.agenda.now(), &mut self.rng);
         if let Some(at) = echo {
             self.agenda.plan(at, Event::Arrival { from, to, packet: packet.clone() });
         }

@@ -52,6 +52,11 @@ fn a_receipt_takes_four_trips_with_two_followers_silent_or_slow() {
 }
 
 #[test]
+fn followers_that_were_throttled_count_again_soon_after() {
+    assert_p99(58.0, "--rtt-ms 20", "500,throttle,0,4+5,0.2 3000,throttle,0,faulted,0 3300,pause,0,2+3,");
+}
+
+#[test]
 fn a_killed_leader_costs_a_view_change() {
     assert_longest(110.0, 20.0, "3000,kill,0,leader,");
     assert_longest(330.0, 60.0, "3000,kill,0,leader,");

@@ -176,7 +176,7 @@ impl World {
             Action::Heal => conditions.heal(),
             Action::Delay { ms: delay } => conditions.delay = ms(delay),
             Action::SlowDisk { ms: delay } => script.slow_disks[victim] = ms(delay),
-            Action::Throttle { kbit_per_s } => (conditions.kbit_per_s, conditions.sent_until) = (kbit_per_s, now),
+            Action::Throttle { kbit_per_s } => conditions.kbit_per_s = kbit_per_s,
             Action::Clock { ms } => self.machines[victim].skew = ms.saturating_mul(1000),
             Action::Lie(lie) => {
                 // What a liar has signed stays signed.

@@ -1,10 +1,11 @@
 //! Links as TCP makes them: in order, and without loss unless they are cut.
 
+use crate::sim::agenda::Event;
 use crate::sim::network::{Packet, Party};
 use crate::sim::world::World;
 use crate::workload::{self, Sites};
 use protocol::{Moment, SEATS, codec};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 const MAX_JITTER_US: u64 = 400;
@@ -23,7 +24,8 @@ pub struct Conditions {
     pub delay: Duration,
     /// Zero for no limit.
     pub kbit_per_s: u64,
-    pub sent_until: Moment,
+    /// What waits behind that limit. The first is being sent.
+    backlog: VecDeque<(Party, Box<Packet>)>,
     pub isolated: bool,
     pub cut_from: BTreeSet<usize>,
     pub gagged: bool,
@@ -40,18 +42,13 @@ impl Conditions {
         !self.isolated && !matches!(other, Party::Machine(it) if self.cut_from.contains(&it))
     }
 
-    /// When the last byte is on the wire.
-    fn send(&mut self, packet: &Packet, ready: Moment) -> Moment {
-        if self.kbit_per_s == 0 {
-            return ready;
-        }
+    fn time_to_send(&self, packet: &Packet) -> Duration {
         let bytes = match packet {
             Packet::Peer { message, .. } => codec::encoded_len(message),
             Packet::Reply(_, reply) => codec::encoded_len(reply),
             _ => 0,
         };
-        self.sent_until = self.sent_until.max(ready) + Duration::from_micros(bytes as u64 * 8000 / self.kbit_per_s);
-        self.sent_until
+        Duration::from_micros((bytes as u64 * 8000).checked_div(self.kbit_per_s).unwrap_or(0))
     }
 }
 
@@ -68,8 +65,40 @@ impl Wires {
 }
 
 impl World {
+    pub fn transmit_exactly(&mut self, from: Party, to: Party, packet: Box<Packet>) {
+        if let Party::Machine(machine) = from
+            && let conditions = &mut self.timed().wires.conditions[machine]
+            && (conditions.kbit_per_s > 0 || !conditions.backlog.is_empty())
+        {
+            conditions.backlog.push_back((to, packet));
+            if conditions.backlog.len() == 1 {
+                self.send_backlog(machine);
+            }
+        } else {
+            self.put_on_wire(from, to, packet);
+        }
+    }
+
+    /// One packet at a time, so that the rest goes at once when the limit is lifted.
+    fn send_backlog(&mut self, machine: usize) {
+        let conditions = &self.timed().wires.conditions[machine];
+        let Some(takes) = conditions.backlog.front().map(|(_, packet)| conditions.time_to_send(packet)) else { return };
+        self.agenda.after(takes, move |world| {
+            if let Some((to, packet)) = world.timed().wires.conditions[machine].backlog.pop_front() {
+                world.put_on_wire(Party::Machine(machine), to, packet);
+                world.send_backlog(machine);
+            }
+        });
+    }
+
+    fn put_on_wire(&mut self, from: Party, to: Party, packet: Box<Packet>) {
+        if let Some(at) = self.exact_arrival(from, to) {
+            self.agenda.plan(at, Event::Arrival { from, to, packet });
+        }
+    }
+
     /// None if the link is cut.
-    pub fn exact_arrival(&mut self, from: Party, to: Party, packet: &Packet) -> Option<Moment> {
+    fn exact_arrival(&mut self, from: Party, to: Party) -> Option<Moment> {
         let (now, one_way, jitter) = (self.now(), self.one_way(from, to), self.rng.u64(..MAX_JITTER_US));
         let super::Timed { wires, processors, .. } = self.timed();
         if !wires.passes(from, to) {
@@ -77,8 +106,8 @@ impl World {
         }
         let (ready, sent) = match from {
             Party::Machine(machine) => {
-                let (ready, conditions) = (now.max(processors.busy_until(machine)), &mut wires.conditions[machine]);
-                (ready, conditions.send(packet, ready) + conditions.delay)
+                let ready = now.max(processors.busy_until(machine));
+                (ready, ready + wires.conditions[machine].delay)
             }
             Party::Gate(_) => (now, now),
         };
