@@ -54,6 +54,9 @@ Real processes could be run only beside other work, at a load average of about 1
 
 ## What is left
 
+- The scorecard's virtual rows, one seed, miss by a little where faults follow one another: p99 59 to 62 against 58 with followers on slow disks, throttled or flapping,
+  and 66 a second after a leader stutters; a longest wait of 171 to 180 against 170 with a leader late, paused or on a very slow disk.
+- Real processes at a load average of 150, with a follower and then the leader paused, still lost leaders by the rule on detours, as far as their logs tell. Clients that hold back did not end that.
 - A leader on a slow disk (30 or 50 ms a sync) keeps the lead, and its fares wait up to 93 or 129 ms, until governance replaces it.
 - A leader that is 50 ms late is found only by its round trips, which takes about 600 ms.
 - An overload still changes a leader now and then, by the rule on detours.
