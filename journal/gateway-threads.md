@@ -90,3 +90,9 @@ Six threads that each wake a thousand times a second cost about a third of a cor
   that is under way would be handed its receipt, with the rider's balance. It needs a bound on unchecked fares for each shard, and a proof that no such copy is answered. Not built.
 - Moving connections onto fewer threads while the load is light would win back part of that third of a core. Not built.
 - A runtime that steals work was not tried. It would spread the verifier's tables and the payees' cache over all threads.
+
+## An independent review
+
+It found nothing to mend. Tokens, scopes, limits and metrics are in the handler and its extractors, and the three layers that a fare skips are all in `Routes`. The wait for a top-up and the read promise rest on the
+caller's token, not on any session. A held batch always has its tick set, and stopping still waits for the connections of every thread. Bytes that are not UTF-8 become replacement characters, which no
+field accepts, so such a body is still `malformed`; that now has a test. One thing is looser: a heavy connection that is turned out on another thread closes at that thread's next turn, so the limit on heavy ones can be passed until then.

@@ -92,3 +92,9 @@ The peaks of 4 shards went from 2.5 GB to 2.1 or 2.2. Under load a validator has
 however few its fares. A stream's inner nodes are hashed once in execution and again in the backlog (about 1.4 µs a fare, for all seven).
 
 **A wrong guess.** Lanes are three times quicker, so we expected a third of the hashing to be left. About two thirds is.
+
+## An independent review
+
+It read the lanes, the plan, the tiers, the kept balances and the reading of the opening file, and found nothing to mend. A kept balance cannot go stale: it lives in one block's own version,
+never overwrites a change, and is dropped before any bucket moves. A vacant subtree is told by a hash that is known to be zero, and one that is only planned is never taken for known.
+The lanes had been held to our own one-by-one hash, at random lengths. A test now holds them to `sha2` itself, at every length up to six blocks. It reaches them only on a processor that has them.

@@ -89,3 +89,8 @@ and a fare's from 59.9 to 60.3. It is not in the product. It would be the next t
 A fare still takes about five system calls under the wrapper: 1.4 `epoll_wait`, 1.1 reads, 0.7 sends, 0.6 settings of the timer and 0.5 writes to the disk (2 shards, 52 ms blocks).
 Before these changes the kernel had a fifth of the samples, tokio 4%, and `net`, `node` and TLS together 4%, with no single function worth a rewrite. Not built: certificates and slices
 that join a block's batch of signatures. With [the lanes](lanes.md), we guess that each would save 2 µs a fare.
+
+## An independent review
+
+It found nothing to mend. A fare at a leader changes only the pool, its connection's allowance and the receipts owed. A short turn sends those, and works out afresh when the next block is due, so no deadline is lost.
+The wrapper never hands a fare over early. It can be a turn late with the fare that fills a block, which errs against us. Nothing that landed touches attestations.

@@ -125,3 +125,26 @@ impl<S: Send + Sync> FromRequestParts<S> for Patience {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::json::Bytes;
+
+    async fn status_of(body: Vec<u8>) -> u16 {
+        let read = Body::<Bytes>::from_request(Request::new(body.into()), &()).await;
+        let decoded = read.map(|Body(bytes)| bytes.decode::<[u8; 3]>());
+        decoded.map_or_else(|refusal| refusal.status().as_u16(), |bytes| if bytes.is_ok() { 200 } else { 400 })
+    }
+
+    #[tokio::test]
+    async fn a_body_may_have_a_byte_order_mark_and_is_malformed_if_it_is_not_text() {
+        let utf_16 = |text: &str| text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        for body in ["\"AAAA\"\r\n".into(), "\u{feff}\"AAAA\"".into(), utf_16("\u{feff}\"AAAA\"")] {
+            assert_eq!(status_of(body).await, 200);
+        }
+        for body in [b"\"AA\xffAA\"".into(), b"\"AAAA\"\xff".into(), utf_16("\"AAAA\"")] {
+            assert_eq!(status_of(body).await, 400);
+        }
+    }
+}

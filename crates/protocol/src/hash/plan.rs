@@ -225,6 +225,8 @@ impl<'b, 'a> Batch<'b, 'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::codec;
+    use sha2::{Digest, Sha256};
 
     #[test]
     fn any_number_of_messages_of_any_lengths_hash_as_they_do_alone() {
@@ -234,6 +236,20 @@ mod tests {
             let messages: Vec<Vec<u8>> = (0..count).map(message).collect();
             let alone: Vec<_> = messages.iter().map(|message| Hash::of(Domain::Page, message)).collect();
             assert_eq!(Hash::of_each(Domain::Page, &messages), alone, "{count} messages of up to {longest} bytes");
+        }
+    }
+
+    /// All the lanes are full, so they are used wherever the processor has them. Half end a block before the others.
+    #[test]
+    fn every_length_is_sha_256_in_every_lane() {
+        let mut random = fastrand::Rng::with_seed(3);
+        for len in 0..=5 * BLOCK {
+            let message = |lane| (0..len + lane % 2 * BLOCK).map(|_| random.u8(..)).collect();
+            let messages: Vec<Vec<u8>> = (0..LANES).map(message).collect();
+            for (message, hash) in messages.iter().zip(Hash::of_each(Domain::Page, &messages)) {
+                let expected = Sha256::new_with_prefix([Domain::Page as u8]).chain_update(codec::encode(message));
+                assert_eq!(hash.0, expected.finalize()[..], "{} bytes", message.len());
+            }
         }
     }
 

@@ -4,6 +4,7 @@
 
 use super::{Verdict, ensure};
 use crate::check::memory::Memory;
+use crate::lie::is_junk_payer;
 use crate::sim::cast::Cast;
 use crate::sim::memo::Memo;
 use protocol::{Address, Amount, Block, Change, Credit, Entry, GRACE, Generation, Genesis, Header, Height, Order};
@@ -183,9 +184,11 @@ impl Books {
         let (payer, payee, expiry) = (transfer.payer, transfer.payee, transfer.expiry);
         let verified = signed.clone().verify(self.genesis.network, &*self.verifier);
         verified.map_err(|why| format!("{id:?} is invalid: {why}"))?;
-        // A liar may make up payers. They have nothing.
-        let life = vec![Holding { shard, from: Height(0), balance: Some(Amount::ZERO) }];
-        self.accounts.entry(payer).or_insert(Account { owners: vec![shard], life });
+        // Only the lie `junk` has payers outside the cast. They have nothing.
+        if !self.accounts.contains_key(&payer) && is_junk_payer(&payer) {
+            let life = vec![Holding { shard, from: Height(0), balance: Some(Amount::ZERO) }];
+            self.accounts.insert(payer, Account { owners: vec![shard], life });
+        }
         let (_, before) =
             self.holding(&payer, shard, height).ok_or(format!("{id:?} is from another shard's account"))?;
         ensure(time <= expiry + GRACE, || format!("{id:?} executes after its grace"))?;

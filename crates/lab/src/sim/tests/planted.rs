@@ -12,7 +12,7 @@ use crate::workload::Lie;
 use client::{Done, Governed, Payment, ReadToken};
 use governance::Governance;
 use protocol::wire::{CatchUp, ConsensusMessage, MAX_FRAME_BYTES, PartId, PeerMessage, Proposal, SnapshotPart};
-use protocol::{Action, Block, Entry, Parcel, StreamEntry, Transfer};
+use protocol::{Action, Address, Block, Entry, Parcel, SecretKey, StreamEntry, Transfer};
 use protocol::{AlreadyChecked, Certificate, Epoch, Now, QUORUM, Signature, View};
 use protocol::{Amount, BlockId, Hash, Height, Invalid, Kind, Moment, Seat, ShardId, Statement, fixtures};
 use std::collections::BTreeSet;
@@ -201,6 +201,24 @@ fn a_credit_that_the_ledger_lacks_is_caught() {
     is_caught_by("money", brief(), |world| {
         let (account, balance) = (world.cast.address(0), world.cast.accounts[0].1);
         world.checks.truth.books.set(&account, ShardId(0), Height(0), balance.checked_add(Amount(1)));
+    });
+}
+
+#[test]
+fn the_books_take_no_made_up_payer_but_those_of_the_lie_junk() {
+    holds(brief(), |world| {
+        world.agenda.after(ms(250), |world| {
+            let truth = &mut world.checks.truth;
+            let mut block = Block::clone(truth.block(truth.log(ShardId(0)).last().unwrap()).unwrap());
+            let mut enter = |payer: SecretKey| {
+                let transfer = Transfer { payer: Address(payer.public()), ..fixtures::transfer(0, 1, 5, 0).transfer };
+                block.body.entries = vec![Entry::Transfer(transfer.sign(&payer))];
+                truth.books.enter(&block)
+            };
+            assert_eq!(enter(SecretKey::derived("junk", 0)), Ok(()));
+            assert!(enter(SecretKey::derived("stranger", 0)).is_err());
+            world.phase = Phase::Over;
+        });
     });
 }
 
