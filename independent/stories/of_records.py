@@ -14,6 +14,7 @@ from harness import RIDGELINE, Network, Process
 from judge import close, verdict
 from of_operating import judge
 from riders import Client
+from storms import Storm
 from telling import Unfit, story, until
 from wire import ACCOUNTS, KEYS
 
@@ -159,3 +160,26 @@ def saved_files(network: Network) -> tuple[bool, str]:
             is_right = code == 1 and "line 6" in str(made) and not is_made
         wrong += [[name, code, made]] * (not is_right)
     return not wrong, f"{len(same)} files must be read, and {len(bad)} refused; wrong (P87): {wrong or 'none'}"
+
+
+@story
+def lists_through_restores(network: Network) -> tuple[bool, str]:
+    """The database goes back, again and again, under a gateway whose callers list what they have just paid."""
+    network.start(1, archive=True)
+    storm = Storm(network, 1, reboots=False, liars=False)
+    network.load()
+    ends = time.time() + 40
+
+    def pay_and_list(client: Client, account: str) -> None:
+        while time.time() < ends:
+            client.pay("m1", account, 1)
+            for _ in range(30):
+                client.list("history", account, "limit=5&wait_ms=700")
+
+    for n in range(100, 116):
+        network.spawn(pay_and_list, Client(network, f"lister-{n}"), f"w{n}")
+    while time.time() < ends:
+        network.note("fault", kind="old-archive", victims=["archive"])
+        storm.roll_back_the_archive(0.5)
+        time.sleep(0.5)
+    return verdict(network, close(network))
