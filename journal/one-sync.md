@@ -42,7 +42,7 @@ A small program made only the system calls, for 343 logs that each wrote 12 KB e
 
 **The shared flush is not promised by POSIX.** The copy goes directly over blocks that are already written, so on ext4 it needs no metadata, and the log's
 `fdatasync` flushes the whole device. `store/src/ext4.rs` checks, for both files, the file system, the device, and that I/O is really direct. Anywhere else they are
-synced in turn, at the cost of the mark. Were the check wrong, a power cut could drop a copy, which by itself loses nothing. No real power was cut to test it.
+synced in turn, at the cost of the mark. The sync is the log's own, so no vote rests on that check. Were it wrong, a power cut could drop copies, which by itself loses nothing and is not damage. No real power was cut to test it.
 
 ## The result
 
@@ -79,10 +79,11 @@ should come to about 5.5 KB, and to 8 while a disk with a journal still needs ze
 
 ## What it catches
 
-The end mark keeps its two counts, and gains two places for copies of up to 32 pages. A larger batch is marked by a count, as before. No old byte changes its meaning, so no layout's number rises.
+The end mark keeps its two counts, and gains two places for copies of up to 32 pages. A larger batch is marked by a count, as before. Every mark takes two pages at least: a copy of one page is
+written twice, and a count also goes where the next copy will. No old byte changes its meaning, so no layout's number rises.
 
-A start mends the log only where a crash could have left it so: the log is whole up to the batch, and the end mark has a whole copy of it, a whole mark of the one
-before, and nothing later. Then it writes a count, and blanks the copies, since a torn batch's number is used again.
+A start mends the log only where a crash could have left it so: the log is whole up to the batch, and the end mark has a whole copy of it, and
+nothing later. Then it writes a count, and blanks the copies, since a torn batch's number is used again.
 
 | While the machine is off | Before | Now |
 |---|---|---|
@@ -90,14 +91,14 @@ before, and nothing later. Then it writes a count, and blanks the copies, since 
 | more batches are, or the segments are deleted or put back | noticed | noticed |
 | the mark alone is harmed, deleted or put back | nothing is lost | nothing is lost |
 | the last batch is lost, and its newest mark | not noticed | not noticed |
-| the last two are lost, and a page of the mark is damaged | noticed | noticed, unless a count was the mark of the second, or of the batch before the first |
-| the last two are lost, and the mark is put back to before the last | noticed | not noticed: a power cut in the first of the two leaves those bytes |
+| the last two are lost, and a page of the mark is damaged | noticed | noticed |
+| the last two are lost, and the mark is put back to before the last, or every page of the last copy is damaged | noticed, unless both pages were damaged | the first is mended, and the second is not noticed: a power cut in the first leaves those bytes |
 | three or more are lost, and either of those | noticed | noticed |
 | the whole folder goes back | not noticed | not noticed |
 
-So still no single harm to one file is missed, and no crash looks like damage. Two harms in two files reach one batch further in two narrow cases, and a copy is a larger target than a count.
+So still no single harm to one file is missed, and no crash looks like damage. Two harms in two files go unnoticed in one more narrow case, which costs the last batch alone, as the fourth row always did.
 
-- **A wrong guess:** that any whole copy of the next batch may be used. A damaged later copy then hides the loss of two batches.
+- **A wrong guess:** that a copy may be used only beside a whole mark of the batch before, lest a damaged later copy hide the loss of two batches. See [the review](#the-review).
 - A full disk starts with the copy alone, and is mended when it has room. A start on a low disk does not grow the end mark, and uses counts until the next start.
 
 ## Tests
@@ -106,3 +107,19 @@ So still no single harm to one file is missed, and no crash looks like damage. T
 Five faults were planted one at a time (no blanking, one place for copies, no mending, mending beside a damaged copy, one file synced twice), and each was caught.
 
 Seven tests harmed just the last batch and expected it to be lost, which no design with one sync can give. Each now makes its old assertion with the copy gone as well, or requires that nothing is lost.
+
+## The review
+
+An independent review found two faults, and each has a test that failed before its mend.
+
+- **A sound disk could look damaged if the shared flush did not hold.** A start used a copy only if the copy before it was whole. Had that one never arrived, a power
+  cut in the next write would have cost a rejoin, and three of them would have stopped a shard. The rule is gone, so nothing depends on an unpromised write but the mending of later harm.
+- **One damaged page of the mark could hide any number of lost batches.** After a start, or a batch too large to copy, one count was the only recent mark; two
+  counts in turn had always left the one before. Now every mark takes two pages, which also does the work of the rule that went. That costs 4 KB for each batch that fits
+  one page, or is too large to copy, and no sync. The figures above are for batches of three pages, whose writes did not change; a fare's bytes were not measured again.
+
+The mark that is put back cannot be noticed with one sync, and [guarantees.md](../docs/guarantees.md#old-disks-r4) says so. The layout's number rightly stays: a mark of two pages is read as
+before, and the earlier code reads just those two. A backup takes no mark, and a restored one rejoins whatever an old mark beside it gives back.
+
+The seven changed tests are as strict as they were. Four lacked nothing. `a_flipped_bit_loses_…` and `a_log_that_is_cut_short_…` had moved to a disk without copies, and now try both kinds.
+`no_crash_hides_…` accepts a mended batch, so it now also takes two batches away, and requires damage.

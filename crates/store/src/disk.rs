@@ -60,7 +60,8 @@ pub trait DiskFile: Sized {
     fn reserve(&self, _pages: u64) {}
 
     /// Returns once both writes are durable. Until then the disk may take them in any order. The second must fall
-    /// within pages of its file that have been written and synced before.
+    /// within pages of its file that have been written and synced before. Only the first is sure to get a sync of
+    /// its own file, so the loss of the second must cost nothing by itself.
     fn write_both_synced(writes: [Write<Self>; 2]) -> io::Result<()> {
         write_in_turn(writes)
     }

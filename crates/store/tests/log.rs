@@ -102,13 +102,13 @@ fn restarted(disk: MemoryDisk) -> MemoryDisk {
 
 #[test]
 fn a_flipped_bit_loses_its_batch_alone_and_is_damage() {
-    let intact = restarted(disk_with(0..11));
-    for page in 0..22 {
+    let disks = [(restarted(disk_with(0..11)), false), (disk_with(0..11), true)];
+    for ((intact, has_copies), page) in disks.iter().flat_map(|disk| (0..22).map(move |page| (disk, page))) {
         for bit in (0..40 * 8).step_by(7).chain([5000, PAGE_BITS - 1]) {
             let disk = intact.copy();
             disk.flip_bit(&segment(page / SEGMENT_PAGES), page % SEGMENT_PAGES * PAGE_BITS + bit);
-            let lost = page / 2;
-            assert_eq!(found(&disk), ((0..11).filter(|&height| height != lost).collect(), true));
+            let lost = Some(page / 2).filter(|&height| height < 10 || !has_copies);
+            assert_eq!(found(&disk), ((0..11).filter(|&height| Some(height) != lost).collect(), lost.is_some()));
         }
     }
 }
@@ -166,19 +166,40 @@ fn harm_batch(disk: &MemoryDisk, height: u64) {
     disk.flip_bit(&segment(2 * height / SEGMENT_PAGES), (2 * height % SEGMENT_PAGES + 1) * PAGE_BITS);
 }
 
+fn pages_of(disk: &MemoryDisk, name: &str) -> Vec<Page> {
+    let file = disk.open(name).unwrap();
+    let mut pages = vec![Page::ZERO; file.pages().unwrap() as usize];
+    file.read(0, &mut pages).unwrap();
+    pages
+}
+
+fn erase_batches_from(disk: &MemoryDisk, first: u64) {
+    for name in segments(disk) {
+        for (at, page) in (0..).zip(pages_of(disk, &name)) {
+            if u64::from_le_bytes(*page.0[16..].first_chunk().unwrap()) >= first {
+                disk.open(&name).unwrap().write_synced(at, &[Page::ZERO]).unwrap();
+            }
+        }
+    }
+}
+
 #[test]
 fn a_log_that_is_cut_short_anywhere_is_damaged_until_a_later_batch_is_synced() {
     for (batches, kept) in (1..=10).flat_map(|batches| (0..batches).map(move |kept| (batches, kept))) {
-        // The last alone would be mended from its copy.
-        let disk = if kept + 1 == batches { restarted(disk_with(0..batches)) } else { disk_with(0..batches) };
-        let older = disk_with(0..kept);
+        let (disk, older) = (disk_with(0..batches), disk_with(0..kept));
         segments(&disk).iter().for_each(|name| disk.remove(name).unwrap());
         for name in segments(&older) {
-            let file = older.open(&name).unwrap();
-            let mut pages = vec![Page::ZERO; file.pages().unwrap() as usize];
-            file.read(0, &mut pages).and_then(|()| disk.create(&name)?.write_synced(0, &pages)).unwrap();
+            disk.create(&name).unwrap().write_synced(0, &pages_of(&older, &name)).unwrap();
         }
         disk.sync_names().unwrap();
+        // The last alone is mended, unless a start has put a count in the place of its copy.
+        if kept + 1 == batches {
+            assert_eq!(found(&disk.copy()), ((0..batches).collect(), false));
+            disk.open("end-mark")
+                .unwrap()
+                .write_synced(0, &pages_of(&restarted(disk_with(0..batches)), "end-mark"))
+                .unwrap();
+        }
 
         for seed in 0..8 {
             let disk = disk.copy();
@@ -239,18 +260,11 @@ fn no_crash_hides_the_loss_of_a_batch_that_may_have_been_sent() {
             disk.tear_unsynced(seed);
             assert!(!found(&disk.copy()).1, "a crash is not damage");
 
-            for name in segments(&disk) {
-                let file = disk.open(&name).unwrap();
-                for at in 0..file.pages().unwrap() {
-                    let mut page = [Page::ZERO];
-                    file.read(at, &mut page).unwrap();
-                    if u64::from_le_bytes(*page[0].0[16..].first_chunk().unwrap()) >= sent - 1 {
-                        file.write_synced(at, &[Page::ZERO]).unwrap();
-                    }
-                }
-            }
-            let (heights, damaged) = found(&disk);
+            erase_batches_from(&disk, sent - 1);
+            let (heights, damaged) = found(&disk.copy());
             assert_eq!(heights, Vec::from_iter(0..sent - u64::from(damaged)), "{first} {second} {seed}");
+            erase_batches_from(&disk, sent - 2);
+            assert_eq!(found(&disk), ((0..sent - 2).collect(), true), "{first} {second} {seed}");
         }
     }
 }
@@ -291,19 +305,44 @@ fn a_full_disk_starts_with_the_copy_and_is_mended_once_there_is_room() {
     assert_eq!(found(&disk), ((4..13).collect(), false));
 }
 
+/// Each of the last three takes one page, two, or more than a copy holds. A start may come before any, or after all.
 #[test]
 fn the_loss_of_two_batches_is_damage_whichever_page_of_the_end_mark_goes_with_them() {
-    for page in 0..disk_with(0..0).open("end-mark").unwrap().pages().unwrap() {
-        for record_bytes in [100, 5000] {
-            let disk = MemoryDisk::default();
-            let mut log = open(&disk).0;
-            (0..4).for_each(|height| log.append([(Height(height), &vec![7; record_bytes][..])]).unwrap());
-            let two_batches = vec![Page::ZERO; 2 * record_bytes.div_ceil(PAGE_BYTES)];
-            disk.open(&segment(0)).unwrap().write(two_batches.len() as u64, &two_batches).unwrap();
-            disk.flip_bit("end-mark", page * PAGE_BITS + 130);
-
-            assert!(Log::open(disk, config(), |_, _| {}).unwrap().1.is_some(), "{page} {record_bytes}");
+    let sizes = [100, 5000, 32 * PAGE_BYTES];
+    for (choice, start_before) in (0..27).flat_map(|choice| (0..=4).map(move |batch| (choice, batch))) {
+        let lengths = [100, sizes[choice % 3], sizes[choice / 3 % 3], sizes[choice / 9]];
+        let disk = MemoryDisk::default();
+        let start = |disk: &MemoryDisk| Log::open(disk.clone(), config(), |_, _| {}).unwrap();
+        let mut log = start(&disk).0;
+        for (batch, length) in (0..).zip(lengths) {
+            log.append([(Height(batch), &vec![7; length][..])]).unwrap();
+            if batch + 1 == start_before {
+                log = start(&disk).0;
+            }
         }
+        erase_batches_from(&disk, 2);
+
+        for page in 0..disk.open("end-mark").unwrap().pages().unwrap() {
+            let disk = disk.copy();
+            disk.flip_bit("end-mark", page * PAGE_BITS + 130);
+            assert!(start(&disk).1.is_some(), "{lengths:?} {start_before} {page}");
+        }
+    }
+}
+
+/// As if the log's sync did not serve the end mark after all: the power goes during batch 5, whose copy alone arrives.
+#[test]
+fn a_power_cut_that_drops_or_tears_earlier_copies_is_not_damage() {
+    for seed in 0..50 {
+        let (disk, later) = (disk_with(0..4), disk_with(0..6));
+        let [before, after] = [&disk, &later].map(|disk| pages_of(disk, "end-mark"));
+        append(&mut open(&disk).0, [4]);
+        let file = disk.open("end-mark").unwrap();
+        file.write_synced(0, &before).and_then(|()| file.write(0, &after)).unwrap();
+        disk.lose_power(seed);
+        file.write_synced(34, &after[34..]).unwrap();
+
+        assert_eq!(found(&disk), ((0..6).collect(), false), "{seed}");
     }
 }
 
@@ -315,6 +354,20 @@ fn the_loss_of_a_last_batch_that_is_too_large_to_copy_is_damage() {
     log.append([(Height(1), &[7; 32 * PAGE_BYTES][..])]).unwrap();
     disk.flip_bit(&segment(0), 20 * PAGE_BITS);
     assert_eq!(found(&disk), (vec![0], true));
+}
+
+#[test]
+fn an_end_mark_of_counts_alone_is_believed_and_gains_room_for_copies() {
+    let disk = restarted(disk_with(0..3));
+    let counts = &pages_of(&disk, "end-mark")[..2];
+    disk.create("end-mark").unwrap().write_synced(0, counts).unwrap();
+    let harmed = disk.copy();
+    harm_batch(&harmed, 2);
+    assert_eq!(found(&harmed), (vec![0, 1], true));
+
+    append(&mut open(&disk).0, [3]);
+    harm_batch(&disk, 3);
+    assert_eq!(found(&disk), ((0..4).collect(), false));
 }
 
 /// They have the same number and the same length.

@@ -9,20 +9,22 @@
 //!   is too large to copy, and at a start.
 //!
 //! A log that ends before either, and cannot be mended, has lost something, and no crash can bring that about. Each
-//! kind has two places, which are written in turn, so a torn one leaves the one before it.
+//! kind has two places, which are written in turn, so a torn one leaves the one before it. Every mark takes at least
+//! two pages, and each of them proves that the batches before its own had been synced. So harm to one page hides no
+//! more than the newest batch.
 //!
 //! | Pages | |
 //! |---|---|
 //! | 0, 1 | a count each |
-//! | 2..34, 34..66 | a copy each. A file without them holds only counts |
+//! | 2..34, 34..66 | a copy each, or the newest count again. A file without them holds only counts |
 //!
-//! A mark that is behind, harmed or missing proves nothing, and costs nothing.
+//! A mark that is behind, harmed or missing proves nothing, and costs nothing. No rule may ask that an earlier copy
+//! has arrived: only the log's own sync is promised by every file system.
 
 use crate::disk::sync_names;
 use crate::error::Doing;
 use crate::page::{self, Found, Home, Label, Scan};
 use crate::{Disk, DiskFile, Error, Page, Write};
-use std::collections::BTreeMap;
 use std::io::ErrorKind;
 
 const NAME: &str = "end-mark";
@@ -54,23 +56,30 @@ pub(super) struct Batch {
 pub(super) struct Evidence {
     /// The log has had at least this many.
     pub batches: u64,
-    /// The copy of the last of them, if the file is just as a crash during that write would leave it.
+    /// The copy of the last of them.
     pub copy: Option<Batch>,
 }
 
 impl Evidence {
     fn gather(count: u64, mut copies: Scan<impl DiskFile>) -> Result<Self, Error> {
-        let (mut synced, mut whole) = (count, BTreeMap::new());
-        while let Some(Found { label, whole: bytes, .. }) = copies.next()? {
+        let mut evidence = Self { batches: count, copy: None };
+        while let Some(Found { label, whole, .. }) = copies.next()? {
             // Even one page of a copy proves that all batches before it had been synced.
-            synced = synced.max(label.batch);
-            whole.extend(bytes.map(|bytes| (label.batch, Batch { label, bytes })));
+            let batches = label.batch + u64::from(whole.is_some());
+            if label.batch >= evidence.batches {
+                evidence = Self { batches, copy: whole.map(|bytes| Batch { label, bytes }) };
+            }
         }
-        let copy = whole.remove(&synced);
-        // Otherwise the other place has been harmed, and may have held a later batch.
-        let follows_a_mark = synced == count || whole.contains_key(&(synced - 1));
-        Ok(Self { batches: synced + u64::from(copy.is_some()), copy: copy.filter(|_| follows_a_mark) })
+        Ok(evidence)
     }
+}
+
+fn first_page_of(place: u64) -> u64 {
+    COUNT_PAGES + place * COPY_PAGES
+}
+
+fn count_page(count: u64) -> Page {
+    page::pack(COUNTS, Label { batch: count, claim: 0 }, &[])[0]
 }
 
 impl<D: Disk> EndMark<D> {
@@ -82,14 +91,16 @@ impl<D: Disk> EndMark<D> {
             opened => opened.doing("open", NAME)?,
         };
         let length = file.pages().doing("read", NAME)?;
-        let mut counts = Scan::new(open()?, NAME.into(), COUNTS, 0..length.min(COUNT_PAGES));
+        let mut counts = Scan::new(open()?, NAME.into(), COUNTS, 0..length.min(FILE_PAGES));
+        let mut highest = 0;
         while let Some(found) = counts.next()? {
-            if found.label.batch >= mark.count {
+            highest = highest.max(found.label.batch);
+            if found.at < COUNT_PAGES && found.label.batch >= mark.count {
                 (mark.count, mark.next_page) = (found.label.batch, (found.at + 1) % COUNT_PAGES);
             }
         }
         let copies = Scan::new(open()?, NAME.into(), COPIES, COUNT_PAGES..length.min(FILE_PAGES));
-        let evidence = Evidence::gather(mark.count, copies)?;
+        let evidence = Evidence::gather(highest, copies)?;
         mark.file = (length >= COUNT_PAGES).then_some(file);
         Ok((mark, evidence))
     }
@@ -99,12 +110,17 @@ impl<D: Disk> EndMark<D> {
         self.file.iter().try_for_each(DiskFile::sync).doing("sync", NAME)
     }
 
-    /// Returns once the count is durable. That many batches must be so already.
+    /// Returns once the count is durable. That many batches must be so already. Its second page is where the next copy
+    /// will go.
     pub fn advance(&mut self, disk: &D, count: u64) -> Result<(), Error> {
-        let page = page::pack(COUNTS, Label { batch: count, claim: 0 }, &[])[0];
+        let page = count_page(count);
         match &self.file {
             Some(_) if count == self.count => return Ok(()),
-            Some(file) => file.write_synced(self.next_page, &[page]).doing("write and sync", NAME)?,
+            Some(file) => {
+                let mut places = self.next_copy.map(first_page_of).into_iter().chain([self.next_page]);
+                let written = places.try_for_each(|at| file.write(at, &[page]));
+                written.and_then(|()| file.sync()).doing("write and sync", NAME)?;
+            }
             // Both pages at once, so that no later count needs room.
             None => {
                 let file = disk.create(NAME).doing("make", NAME)?;
@@ -124,7 +140,8 @@ impl<D: Disk> EndMark<D> {
         if !may_grow && file.pages().doing("read", NAME)? < FILE_PAGES {
             return Ok(());
         }
-        let blank = vec![Page::ZERO; 2 * COPY_PAGES as usize];
+        let mut blank = vec![Page::ZERO; 2 * COPY_PAGES as usize];
+        blank[0] = count_page(self.count);
         match file.write_synced(COUNT_PAGES, &blank).doing("write and sync", NAME) {
             Err(error) if error.is_full_disk() => Ok(()),
             written => written.map(|()| self.next_copy = Some(0)),
@@ -136,9 +153,10 @@ impl<D: Disk> EndMark<D> {
         if let (Some(file), Some(place)) = (&self.file, self.next_copy)
             && write.pages.len() as u64 <= COPY_PAGES
         {
-            let pages = &page::pack(COPIES, batch.label, &batch.bytes);
+            let mut pages = page::pack(COPIES, batch.label, &batch.bytes);
+            pages.resize(pages.len().max(2), pages[0]);
             self.next_copy = Some(1 - place);
-            let copy = Write { file, at: COUNT_PAGES + place * COPY_PAGES, pages };
+            let copy = Write { file, at: first_page_of(place), pages: &pages };
             return D::File::write_both_synced([write, copy]).doing("write and sync", segment);
         }
         write.file.write_synced(write.at, write.pages).doing("write and sync", segment)?;
