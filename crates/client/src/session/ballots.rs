@@ -30,6 +30,7 @@ struct Proposed {
     block: BlockId,
     header: Header,
     settlements: Vec<(Settlement, Proof)>,
+    bytes: usize,
 }
 
 impl Assembly {
@@ -68,11 +69,16 @@ impl Session {
         settlements: Vec<(Settlement, Proof)>,
         now: Now,
     ) {
-        if codec::encoded_len(&settlements) <= MAX_PROPOSED_BYTES {
+        let bytes = codec::encoded_len(&(&header, &settlements));
+        if bytes <= MAX_PROPOSED_BYTES {
             let (block, proposed) =
                 (header.id(), &mut self.shards[from.shard.slot()].assembly.proposed[from.seat.index()]);
-            proposed.truncate(MAX_PROPOSED - 1);
-            proposed.push_front(Proposed { block, header, settlements });
+            proposed.push_front(Proposed { block, header, settlements, bytes });
+            while proposed.len() > MAX_PROPOSED
+                || proposed.iter().map(|it| it.bytes).sum::<usize>() > MAX_PROPOSED_BYTES
+            {
+                proposed.pop_back();
+            }
             self.assemble(from.shard, block, now);
         }
     }
@@ -81,9 +87,14 @@ impl Session {
         for seat in Seat::all() {
             let proposed = &self.shards[shard.slot()].assembly.proposed[seat.index()];
             let Some(at) = proposed.iter().position(|it| it.block == block) else { continue };
-            if !proposed[at].settlements.iter().any(|(settlement, _)| self.awaits(settlement.id)) {
+            // M7: what nobody awaits is dropped as it is met, or each ballot would cost a search through all of it.
+            let last_awaited = proposed[at].settlements.iter().rposition(|(settlement, _)| self.awaits(settlement.id));
+            let proposed = &mut self.shards[shard.slot()].assembly.proposed[seat.index()];
+            let Some(last_awaited) = last_awaited else {
+                proposed.remove(at);
                 continue;
-            }
+            };
+            proposed[at].settlements.truncate(last_awaited + 1);
             let Some(certificate) = self.certify(shard, block, now.moment) else { return };
             let state = &mut self.shards[shard.slot()];
             let Proposed { header, settlements, .. } =

@@ -116,3 +116,34 @@ fn a_flood_of_ballots_crowds_out_only_those_of_its_own_seat() {
     cast(&mut stage, commit, [4]);
     assert_eq!(stage.payment(op).word(), "paid");
 }
+
+#[test]
+fn a_seat_is_granted_a_megabyte_of_proofs_and_headers_in_all() {
+    let bloats: [fn(&mut Settled); 2] = [
+        |block| block.header.dependencies = vec![(A, Height(1)); 70_000],
+        |block| {
+            let copies = 700_000 / codec::encoded_len(&block.settlements[0]);
+            block.settlements = vec![block.settlements[0].clone(); copies];
+        },
+    ];
+    for bloat in bloats {
+        let (mut stage, older, _) = waiting();
+        let newer = stage.pay(&fare(1));
+        let mut blocks = [0, 1].map(|it| Settled::new(header(A, 5 + it), &[fare(it)], |_| Outcome::Declined));
+        blocks.iter_mut().for_each(bloat);
+        blocks.iter().for_each(|block| stage.reply(A, 0, proposed(block)));
+        blocks.iter().for_each(|block| cast(&mut stage, statement(Kind::Vote, 0, &block.header), 0..7));
+        assert_eq!((stage.done(older).is_some(), stage.done(newer).is_some()), (false, true));
+    }
+}
+
+/// Each ballot for that block would otherwise cost a search through all of them.
+#[test]
+fn proofs_that_nobody_awaits_are_looked_through_once() {
+    let (mut stage, _, _) = waiting();
+    let block = Settled::paying(&[fare(1)]);
+    stage.reply(A, 0, proposed(&block));
+    let late = stage.pay(&fare(1));
+    cast(&mut stage, statement(Kind::Vote, 0, &block.header), 0..7);
+    assert_eq!(stage.done(late), None, "they were kept");
+}
