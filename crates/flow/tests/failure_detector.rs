@@ -147,6 +147,7 @@ fn the_timeout_doubles_from_the_third_view_that_outlasted_it_and_comes_down_agai
     assert_eq!(doubled, [60, 60, 120, 240, 480, 960, 1_920, 3_840, 3_840]);
     follower.follow(12_000, 5);
     assert_eq!(follower.detector.timeout(), ms(60));
+    assert_eq!(Follower::new(20, 5).fail_views(Some(Duty::Finality), |_| ms(180)), [60, 60, 120, 240, 240, 240, 240]);
 }
 
 #[test]
