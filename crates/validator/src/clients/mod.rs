@@ -18,8 +18,9 @@ use allowance::{ClientRateLimit, Listings};
 use chain::{Chain, Executed, Rejected};
 use docket::Docket;
 use protocol::wire::{Leadership, Refusal, Reply};
-use protocol::{Height, Invalid, Moment, Now, Outcome, SignedTransfer, TransferId, Verifier};
+use protocol::{Entry, Height, Invalid, Moment, Now, Outcome, Settlement, SignedTransfer, TransferId, Verifier};
 use reads::Reads;
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use subscribers::Subscribers;
 
@@ -169,8 +170,14 @@ impl ClientService {
         let paid = || block.settlements().filter(|it| matches!(it.outcome, Outcome::Paid(_)));
         let brought = paid().filter(|it| !self.pool.waiters(&it.id).is_empty()).count();
         if !self.pool.is_empty() {
-            let height = block.id().height;
-            (0..).zip(block.settlements()).for_each(|(record, settlement)| self.settle(&settlement.id, height, record));
+            let genuine = LazyCell::new(|| transfers_by_signature(block));
+            for (record, Settlement { id, .. }) in (0..).zip(block.settlements()) {
+                // M5: as with a resend, the receipt is not for one who merely knows what the transfer says.
+                if self.pool.unverified(id).is_some_and(|copy| genuine.get(&copy.signature.0) != Some(&copy)) {
+                    self.pool.remove(id);
+                }
+                self.settle(id, block.id().height, record);
+            }
         }
         (brought, paid().count() - brought)
     }
@@ -197,6 +204,13 @@ impl ClientService {
     pub fn sweep(&mut self, now: Moment, out: &mut Outbox) {
         self.pool.sweep(now).iter().for_each(|(id, pending)| turn_away(*id, pending, Refusal::Busy, out));
     }
+}
+
+fn transfers_by_signature(block: &Executed) -> BTreeMap<[u8; 64], &SignedTransfer> {
+    let entries = block.block().into_iter().flat_map(|block| &block.body.entries);
+    entries
+        .filter_map(|entry| if let Entry::Transfer(it) = entry { Some((it.signature.0, it)) } else { None })
+        .collect()
 }
 
 fn turn_away(id: TransferId, pending: &Pending, why: Refusal, out: &mut Outbox) {

@@ -3,9 +3,13 @@
 use crate::ClientId;
 use crate::outbox::Outbox;
 use chain::{Chain, Executed};
+use consensus::Mark;
 use protocol::wire::{MAX_SUBSCRIBERS, Reply, Subscriber};
 use protocol::{Kind, SignedStatement, TransferId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// M7: one fare must not buy ballots for every connection of its access key.
+const MAX_CONNECTIONS_OF_A_NAME: usize = 2;
 
 /// The records of one block that each client waits for.
 pub type Awaited = BTreeMap<ClientId, Vec<u32>>;
@@ -13,8 +17,10 @@ pub type Awaited = BTreeMap<ClientId, Vec<u32>>;
 #[derive(Default)]
 pub struct Subscribers {
     names: BTreeMap<ClientId, Subscriber>,
-    /// Connections may share a name. Each gets the ballots, so none can take them from another.
+    /// Connections may share a name. The newest get the ballots.
     connections: BTreeSet<(Subscriber, ClientId)>,
+    /// The highest ballot of each kind that has gone to clients.
+    sent: BTreeMap<Kind, Mark>,
     /// For blocks that we have proposed, until our vote for them may leave.
     unproven: VecDeque<(protocol::BlockId, Awaited)>,
 }
@@ -67,9 +73,16 @@ impl Subscribers {
                 out.reply(client, Reply::Proposed { header, settlements });
             }
         }
-        for &subscriber in to {
+        // M7: a leader may name a client many times, and may have us repeat a ballot at will (L4).
+        let (kind, mark) = (ballot.statement.kind, Mark::of(&ballot.statement));
+        if self.sent.get(&kind) >= Some(&mark) {
+            return;
+        }
+        self.sent.insert(kind, mark);
+        for &subscriber in BTreeSet::from_iter(to) {
             let connections = self.connections.range((subscriber, ClientId(0))..=(subscriber, ClientId(u64::MAX)));
-            connections.for_each(|&(_, client)| out.reply(client, Reply::Ballot(ballot)));
+            let newest = connections.rev().take(MAX_CONNECTIONS_OF_A_NAME);
+            newest.for_each(|&(_, client)| out.reply(client, Reply::Ballot(ballot)));
         }
     }
 }

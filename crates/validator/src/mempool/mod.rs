@@ -169,6 +169,8 @@ impl Mempool {
         let genuine = verifier.all_valid(&[copy.check()]);
         if genuine && !held.verified {
             (held.transfer, held.verified) = (copy.clone(), true);
+            // M5: the receipt shows the payer's balance, and these have not shown that they hold its signature.
+            held.waiters.clear();
         }
         !genuine
     }
@@ -247,6 +249,11 @@ impl Mempool {
 
     pub fn remove(&mut self, id: &TransferId) -> Option<Pending> {
         self.pending.remove(id)
+    }
+
+    /// Our copy of a transfer, if its signature may yet turn out to be false.
+    pub fn unverified(&self, id: &TransferId) -> Option<&SignedTransfer> {
+        self.pending.get(id).filter(|pending| !pending.verified).map(|pending| &pending.transfer)
     }
 
     pub fn waiters(&self, id: &TransferId) -> &[ClientId] {

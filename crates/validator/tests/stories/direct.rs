@@ -1,9 +1,11 @@
 //! L1: ballots that skip the leader, and what becomes of a fare when they do not arrive.
 
-use crate::stage::{Shard, own_transfer};
-use protocol::wire::{ConsensusMessage, PeerMessage, Reply, Request};
-use protocol::{Kind, SEATS};
+use crate::stage::{Shard, key, own_transfer};
+use protocol::wire::{ConsensusMessage, MAX_SUBSCRIBERS, PeerMessage, Reply, Request};
+use protocol::{Kind, SEATS, SignedTransfer};
 use ridgeline_validator::{ClientId, Input};
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 /// Messages take 10 ms, and the validators have measured that.
@@ -52,4 +54,83 @@ fn followers_that_cannot_hear_each_others_votes_get_the_lock_from_their_leader()
     }
     shard.wait(Duration::from_millis(100));
     assert_eq!((shard.settlements.len(), shard.status(1).view_changes), (100, 0));
+}
+
+#[test]
+fn a_leader_cannot_have_its_followers_flood_a_client() {
+    let (mut shard, gate, proposal) = (far_shard(), ClientId(0), Rc::new(RefCell::new(None)));
+    let seen = proposal.clone();
+    shard.tamper(move |_, to, message| {
+        match message {
+            PeerMessage::Consensus(ConsensusMessage::Audience(audience)) => {
+                audience.clients = audience.clients.repeat(MAX_SUBSCRIBERS);
+            }
+            PeerMessage::Consensus(ConsensusMessage::Proposal(it)) if to == 1 && !it.block.body.entries.is_empty() => {
+                seen.replace(Some(message.clone()));
+            }
+            _ => {}
+        }
+        Some(Duration::from_millis(10))
+    });
+    subscribe(&mut shard, gate);
+    shard.submit(&own_transfer(0), [0]);
+    shard.wait_until("all have voted", |shard| votes_for(shard, gate) >= SEATS);
+    assert_eq!(votes_for(&shard, gate), SEATS, "by naming it many times");
+
+    let again = proposal.take().unwrap();
+    shard.flood(1, (0..100).map(|_| Input::Message(key(0), again.clone())));
+    shard.wait(Duration::from_millis(200));
+    assert_eq!(votes_for(&shard, gate), SEATS, "by proposing many times");
+}
+
+#[test]
+fn a_client_cannot_multiply_ballots_by_giving_its_connections_one_name() {
+    let (mut shard, connections) = (far_shard(), (0..64).map(ClientId));
+    connections.clone().for_each(|client| subscribe(&mut shard, client));
+    shard.submit(&own_transfer(0), [0]);
+    shard.wait(Duration::from_millis(200));
+    assert_eq!(connections.map(|client| votes_for(&shard, client)).sum::<usize>(), 2 * SEATS);
+}
+
+/// M5: both show the payer's balance.
+#[test]
+fn a_forged_copy_that_comes_first_earns_neither_proofs_nor_a_receipt() {
+    let (mut shard, gate, forger) = (far_shard(), ClientId(0), ClientId(u64::MAX));
+    shard.flood(0, [Input::Connected(forger)]);
+    subscribe(&mut shard, forger);
+    let (genuine, mut forged) = (own_transfer(0), own_transfer(0));
+    forged.signature.0[7] ^= 1;
+    shard.flood(0, [Input::Request(forger, Request::Pay(forged)), Input::Request(gate, Request::Pay(genuine))]);
+    shard.wait(Duration::from_millis(200));
+    let is_proof = |reply: &Reply| matches!(reply, Reply::Proposed { .. } | Reply::Settled { .. });
+    let shown: Vec<_> = shard.meddling.replies.iter().filter(|(_, it)| is_proof(it)).map(|(to, _)| *to).collect();
+    assert_eq!(shown, [gate]);
+}
+
+#[test]
+fn a_follower_gives_the_receipt_for_a_copy_that_it_has_not_checked_only_if_it_is_the_one_in_the_block() {
+    let mut forged = own_transfer(0);
+    forged.signature.0[7] ^= 1;
+    assert_eq!([own_transfer(0), forged].map(receipts_for_a_copy_that_comes_with_finality), [1, 0]);
+}
+
+fn receipts_for_a_copy_that_comes_with_finality(copy: SignedTransfer) -> usize {
+    let (mut shard, client, certificate) = (Shard::honest(), ClientId(u64::MAX), Rc::new(RefCell::new(None)));
+    shard.flood(1, [Input::Connected(client)]);
+    let kept = certificate.clone();
+    shard.tamper(move |_, to, message| match message {
+        PeerMessage::Consensus(ConsensusMessage::Certificate(it)) if to == 1 && it.is_final() => {
+            kept.replace(Some(message.clone()));
+            None
+        }
+        _ => Some(Duration::ZERO),
+    });
+    shard.submit(&own_transfer(0), [0]);
+    shard.wait_until("it is paid", |shard| shard.settlements.len() == 1);
+    shard.wait_until("that is told", |shard| shard.status(2).final_height == shard.status(0).final_height);
+    assert!(shard.status(1).final_height < shard.status(0).final_height);
+
+    shard.flood(1, [Input::Request(client, Request::Pay(copy)), Input::Message(key(0), certificate.take().unwrap())]);
+    assert_eq!(shard.status(1).final_height, shard.status(0).final_height);
+    shard.settlements.len() - 1
 }
