@@ -32,7 +32,7 @@ With round trips under 2 ms nothing skips the leader. A client can also do witho
 
 - **The audience is a message of its own,** unsigned, just ahead of the proposal. It is advice, and a liar gains by it only the trip that it could withhold anyway.
 - **A name is the start of the access key and a number of the client's own,** taken from its first fare's id, since a session has no random numbers.
-  Connections that share a name all get the ballots, so nobody can take another's.
+  The newest two connections of a name get the ballots.
 - **A follower makes only a lock of the votes, even of seven.** One that saw seven would sign no commit, and a liar that gave its vote to
   followers alone would then stall the block. It also checks four signatures in place of six.
 - **It forms a lock only up to the block that it has voted for.** Otherwise quick peers would have it fetch a block whose proposal is on its way.
@@ -50,6 +50,26 @@ With round trips under 2 ms nothing skips the leader. A client can also do witho
 ## Not built
 
 Proposing behind the `NewView`, before the view's first lock, would save one more trip of each view change. It needs changes to R2 and L6, and the bounds are met without it.
+
+## An independent review
+
+It found no way to a false receipt or a fork. Every ballot reaches a client through the queue that waits for the disk. A lock that a follower forms goes the way of
+one that it is handed. And a client holds nothing that a lying leader could not have assembled before. It mended five things, each with a test that failed first:
+
+| Who | Could | Now |
+|---|---|---|
+| a lying leader | name one client 256 times (1,537 votes for one fare), and have that repeated at will | each ballot goes to each name once |
+| a client | give 64 connections one name (448 votes for one fare) | two of them get ballots |
+| any seat | make a client keep 16 headers of up to 16 MiB | 1 MiB a seat, headers included |
+| any seat | make a client search 1 MiB of proofs for each ballot that it sent | what nobody awaits is dropped when it is met |
+| a client that knows what a transfer will say | wait for it under a false signature, and get its proofs and receipt. The receipt was an older leak | it is dropped as a waiter, at the leader and at a follower |
+
+With `leader_timeout_ms = 200`, as older settings have it, a paused leader cost 312 ms on the virtual clock, and two `busy` liars in a row 731.
+Two of the design's traps are still there. With syncs of 5 ms and two seats down, p99 is 80 ms. And when every shard's leader pauses, reads take up to 300 ms and credits 450.
+
+It read each changed test, below and in [the failure detector's list](failure-detector.md#tests-that-changed), and found them as strict, with two remarks. The old test of
+the doubling also asserted that views of a fixed length stop it; that is back. And `model/rediscover.py` was not run again, neither with the gentler
+burying leader nor with the second rule on service, which may now hide the bug that it plants in the first.
 
 ## Tests that changed
 

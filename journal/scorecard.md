@@ -11,8 +11,9 @@ only serve badly, or faults behind gateways. `make scorecard` ([the manual](../d
   its run, as it does in most packed cases below.
 - **A phase begins 200 ms before its fault.** The fares that wait longest were tapped just before it, and would count in the phase before.
 - **All lies in one run failed.** Each lie deposes its leader, so the next lie needs new liars. On real processes every seat had soon
-  lied, and the checker had no witness: void. On the virtual clock the check for forks fired in governance. We took that for the effect
-  of more than two seats having lied, and did not trace it; with one lie a run it has not fired. So each lie has its own run, and the
+  lied, and the checker had no witness: void. On the virtual clock the check for forks fired in governance. It counts whoever has ever lied
+  as having signed everything. An independent review rotated nine lies again: where it counted, six seats had lied when the check fired. Counting only
+  ballots that were really sent, those runs pass, and so do six in which the same two seats tell all nine. So each lie has its own run, and the
   packed run deals them round its 48 shards.
 - **`junk` broke a promise of the checker's at first:** no client had sent its transfers. The liar is their client. They now come from
   accounts that the checker knows, and it excuses those alone, and only if they were declined.
