@@ -110,13 +110,14 @@ Seven tests harmed just the last batch and expected it to be lost, which no desi
 
 ## The review
 
-An independent review found two faults, and each has a test that failed before its mend.
+An independent review found three faults, and each has a test that failed before its mend.
 
 - **A sound disk could look damaged if the shared flush did not hold.** A start used a copy only if the copy before it was whole. Had that one never arrived, a power
   cut in the next write would have cost a rejoin, and three of them would have stopped a shard. The rule is gone, so nothing depends on an unpromised write but the mending of later harm.
 - **One damaged page of the mark could hide any number of lost batches.** After a start, or a batch too large to copy, one count was the only recent mark; two
   counts in turn had always left the one before. Now every mark takes two pages, which also does the work of the rule that went. That costs 4 KB for each batch that fits
   one page, or is too large to copy, and no sync. The figures above are for batches of three pages, whose writes did not change; a fare's bytes were not measured again.
+- **A first start that refused its opening balances changed the end mark,** by putting a count in the place of the copy. `init` now leaves the mark as a start does.
 
 The mark that is put back cannot be noticed with one sync, and [guarantees.md](../docs/guarantees.md#old-disks-r4) says so. The layout's number rightly stays: a mark of two pages is read as
 before, and the earlier code reads just those two. A backup takes no mark, and a restored one rejoins whatever an old mark beside it gives back.

@@ -43,7 +43,10 @@ pub fn create(folder: &Path, config: &NodeConfig) -> Result<PublicKey, Error> {
     config.save(folder)?;
     let key = key_file::generate();
     key_file::write(&unfinished, &key)?;
-    let end = crate::format(lock_data(folder, key.public())?, config.store.clone())?;
+    let disk = lock_data(folder, key.public())?;
+    let end = crate::format(disk.clone(), config.store.clone())?;
+    // N4: this leaves the end mark as a start does, so a first start that is refused changes no byte.
+    store::Log::open(disk, config.store.clone(), |_, _| {})?;
     static SWEPT: Once = Once::new();
     SWEPT.call_once(|| drop(bookmark::sweep()));
     // If there can be no bookmark, the validator says so when it starts.
