@@ -120,8 +120,13 @@ impl Archive {
 
     fn ask<T>(&self, question: impl FnOnce(&mut dyn Connection, &Coverage) -> Result<T, Error>) -> Result<T, Error> {
         self.database.with(|sql| {
-            let coverage = Coverage::load(sql, &self.genesis)?;
-            match question(sql, &coverage) {
+            sql.begin_reading()?;
+            let loaded = Coverage::load(sql, &self.genesis);
+            let asked = loaded.map(|coverage| (question(sql, &coverage), coverage));
+            // Some failures end the transaction themselves. They say more than the failure to end it again.
+            let ended = sql.end_reading();
+            let (answer, coverage) = asked?;
+            match answer.and_then(|answer| ended.map(|()| answer)) {
                 // Rows from both sides of a gap that the question did not know of look like damage.
                 answer @ (Ok(_) | Err(Error::Damaged(_))) => coverage.require_no_new_gap(sql).and(answer),
                 failed => failed,
@@ -169,6 +174,21 @@ mod tests {
         let overtaken = archive.ask(|_, _| record_gap(0).and(damaged()));
         assert!(matches!(overtaken, Err(Error::Behind { .. })), "{overtaken:?}");
         assert_eq!(archive.ask(|_, _| damaged()), damaged());
+    }
+
+    #[test]
+    fn an_older_copy_that_is_put_back_meanwhile_takes_no_row_from_an_answer() {
+        let folder = TempDir::new().unwrap();
+        let (archive, record_gap) = archive_in(&folder);
+        record_gap(0).unwrap();
+        let writer = Database::for_writing(Location::Sqlite(folder.path().join("archive.sqlite")), fixtures::NETWORK);
+        let mut found = 0;
+        drop(archive.ask(|sql, _| {
+            writer.as_ref().unwrap().transaction(Durability::Lazy, |sql| sql.query("DELETE FROM gaps", &[])).unwrap();
+            found = sql.query("SELECT shard FROM gaps", &[])?.len();
+            Ok(())
+        }));
+        assert_eq!(found, 1);
     }
 
     #[test]

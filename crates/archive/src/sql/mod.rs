@@ -75,6 +75,16 @@ pub(crate) trait Connection: Send {
 
     fn begin(&mut self, durability: Durability) -> Result<(), Error>;
 
+    /// Until `end_reading`, queries find no fewer rows than the first did. Only SQLite needs it, where an older copy can be
+    /// put back under a reader.
+    fn begin_reading(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    fn end_reading(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// In a transaction: makes the tables unless they exist, and returns whether it did.
     fn create(&mut self, schema: &str) -> Result<bool, Error>;
 

@@ -95,6 +95,14 @@ impl Connection for rusqlite::Connection {
         })?)
     }
 
+    fn begin_reading(&mut self) -> Result<(), Error> {
+        Ok(self.execute_batch("BEGIN DEFERRED")?)
+    }
+
+    fn end_reading(&mut self) -> Result<(), Error> {
+        Ok(self.execute_batch("ROLLBACK")?)
+    }
+
     fn create(&mut self, schema: &str) -> Result<bool, Error> {
         // Asked of the file: the connection's own copy of the schema may be from before another archive made it.
         let is_new = self.query("SELECT 1 FROM sqlite_schema WHERE name = 'archive'", &[])?.is_empty();
