@@ -1,4 +1,4 @@
-"""Stories of what one rider is promised: that a top-up counts, and that nobody else learns its balance."""
+"""Stories of what one rider is promised: that a top-up counts, a receipt is true, and its balance is its own."""
 
 import base64
 import collections
@@ -74,19 +74,56 @@ def bytes_in(answer: object) -> bytes:
     return b"".join(base64.b64decode(it) if name == "bytes" and it else bytes_in(it) for name, it in answer.items())
 
 
-@story
-def narrow_tokens(network: Network) -> tuple[bool, str]:
-    """While validators fail, a payee, a gate and an app each see their own and no more. Then tokens are revoked."""
+def own_verifier(network: Network) -> tuple:
+    """The decoder and the verifier of run.py."""
     sys.path.append(str(pathlib.Path(__file__).resolve().parents[1]))
     try:
         from formats import decode
         from verifier import Verifier
     except ImportError as why:
         raise Unfit(f"it verifies signatures, so play it with the Python of `make independent`: {why}") from why
+    return decode, Verifier(json.loads(pathlib.Path(network.folder, "network/genesis.json").read_text()))
 
+
+@story
+def direct_ballots(network: Network) -> tuple[bool, str]:
+    """Far validators fail, and we verify every receipt. One that takes under four trips has skipped the leader."""
+    network.one_way_ms = 40
+    network.start(1, archive=True, steered=True)
+    decode, verifier = own_verifier(network)
+    network.load(4)
+    trips, false, ends = [], [], time.time() + 50
+
+    def ride(rider: Client, payer: str) -> None:
+        while time.time() < ends:
+            fare, sent = rider.sign(payer, "m0", 1, lasts=110), time.time()
+            row = rider.settle(fare, 60)
+            trips.append((row["kind"], (row["at"] - sent) * 1000 / network.one_way_ms))
+            try:
+                verifier.receipt(decode("receipt", bytes_in(rider.last_answer["receipt"])))
+            except Exception as why:
+                false.append([repr(why), rider.last_answer])
+
+    for n in range(100, 104):
+        network.spawn(ride, Client(network, f"rider-{n}"), f"w{n}")
+    time.sleep(12)
+    network.spawn(disturb, network, ["0"])
+    time.sleep(38)
+    # By way of the leader, seven votes take four trips, and five commits take six.
+    votes, commits = (sum(kind == of and took < most for kind, took in trips) for of, most in ((1, 3.8), (3, 5.8)))
+    seen = f"of {len(trips)} receipts, {votes} of votes and {commits} of commits came too soon for the leader's"
+    holds, seen = judge(network, {"P88 a receipt does not verify": false}, seen)
+    if holds and not (votes and commits):
+        raise Unfit(seen)
+    return holds, seen
+
+
+@story
+def narrow_tokens(network: Network) -> tuple[bool, str]:
+    """While validators fail, a payee, a gate and an app each see their own and no more. Then tokens are revoked."""
     network.start(2, archive=True)
     payer, payee = network.wallet_in(0), network.wallet_in(1)
-    verifier = Verifier(json.loads(pathlib.Path(network.folder, "network/genesis.json").read_text()))
+    decode, verifier = own_verifier(network)
     scopes = {"app": f"balance:{KEYS[payee].address}", "payee": f"history:{KEYS[payee].address}", "gate": "pay"}
     scopes |= {"payer": f"history:{KEYS[payer].address}"}
     tokens = {name: network.must(f"token add {name} --scope {scope}")["token"] for name, scope in scopes.items()}

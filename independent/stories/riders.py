@@ -20,7 +20,7 @@ class Client:
 
     def __init__(self, network, name, seed=0):
         self.network, self.name, self.token, self.links = network, name, None, {}
-        self.sends_token = True
+        self.sends_token, self.last_answer = True, None
         self.rng = random.Random(f"{name} {seed}") if name else random.Random()
 
     def ask(self, what, path, body=None, gateway=None, **fields):
@@ -39,6 +39,7 @@ class Client:
             self.links.pop(gateway).close()
             answer = {"detail": repr(error)}
             time.sleep(0.05)
+        self.last_answer = answer
         if self.name:
             self.token = answer.get("read_token") or self.token
         if answer.get("receipt"):
