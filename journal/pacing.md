@@ -167,11 +167,11 @@ On the virtual clock, with round trips of 20 ms and one seed, p99 in ms healthy 
 
 So the excess wins where the machine is packed, and spends the slack where it is not quite. But the model knows no cold caches and no scheduler, a prototype of this rule
 was unstable at rush hour, and no quiet machine was at hand to run that again. The pacer that was tuned there stays until one is.
-The other is the commit "flow: pace blocks by the excess of a round", on the branch `fare-excess-pacer`.
+The other is commit `3d9e4bc`.
 
 ## Saying `busy` sooner
 
-Tried: `busy` once a connection's oldest fare has queued for 30 ms with 512 ahead of the next, in place of 250 ms and 256 of its own (branch `fare-admission`).
+Tried: `busy` once a connection's oldest fare has queued for 30 ms with 512 ahead of the next, in place of 250 ms and 256 of its own (commit `bc41046`).
 At 12,500 a second the median wait fell from about 445 to 125 ms, and p99 of those served stayed above a second, since clients retry for that long. At 25,000, with
 clients that give up at the first `busy`, p99 of those served rose from 620 to 2,240 ms. The likely cause: with short queues few fares are open, so a client takes the
 leader for a censor and holds each fare for the followers. The client must change with it, so the old rule stays.

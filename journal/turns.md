@@ -34,7 +34,7 @@ handed over on time. A resend may be answered one turn later, as by a leader tha
 
 ## Attestations that ride: built, and held back
 
-This is not in the product yet. It shifts the timing of every slice, and two fault tests rest on that timing. Seed 6315336 (`no_leader_is_blamed_for_a_report_that_is_final_…`) then breaks
+This is not in the product yet: it is commits `e61c15e` to `2ffec70`. It shifts the timing of every slice, and two fault tests rest on that timing. Seed 6315336 (`no_leader_is_blamed_for_a_report_that_is_final_…`) then breaks
 no invariant, but no longer gives up a standby. And `a_restart_gives_no_credit_to_a_survivor_that_has_left_since` orders a replacement when no standby counts as reporting, probably
 because it has just stopped dropping their reports. Both need replacements that are as strict, and an independent review of those.
 
