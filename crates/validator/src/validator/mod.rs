@@ -505,9 +505,10 @@ impl Validator {
         }
         let lacks_below = lacks_below.filter(|_| has_room && self.durability.leads_to_tip());
         self.inquire(now);
+        let next_block = self.next_block();
         let Self { replica, blocks, clients, relay, out, .. } = self;
         let chain = blocks.chain();
-        relay.advance(replica, chain, now, out);
+        relay.advance(replica, chain, next_block, now, out);
         clients.reads.expire(now, out);
         clients.reads.awaited().for_each(|peer| relay.hurry(peer, chain, now, out));
         let listed = blocks.successors.as_ref();
