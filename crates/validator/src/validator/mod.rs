@@ -488,8 +488,9 @@ impl Validator {
         if self.is_behind_its_keys() {
             return;
         }
-        let keys = (&self.setup.key, &*self.verifier);
-        if self.relay.attesting.advance(&self.replica, self.blocks.chain(), keys, now, &mut self.out) {
+        let Self { replica, blocks, setup, out, relay: Relay { attesting, .. }, .. } = self;
+        attesting.answer(replica, blocks.chain(), &setup.key, self.durability.holds_any(), out);
+        if attesting.advance(replica, blocks.chain(), (&setup.key, &*self.verifier), now, out) {
             self.replica.announce_final();
             self.send_and_write(now);
         }
