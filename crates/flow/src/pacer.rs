@@ -17,13 +17,9 @@ const MAX_IN_FLIGHT: usize = 2 * FULL_BLOCK;
 /// What is in flight should become final within this, besides the network's own delay.
 const ROUND_AIMED_AT: Duration = Duration::from_millis(100);
 
-/// No rider would notice closer blocks than this, and they would cost three times the processor time.
-const UNNOTICED: Duration = Duration::from_millis(4);
-/// Between these percentages of crowding, blocks go from one round apart to the full spacing.
-const ROOMY: u32 = 10;
-const CROWDED: u32 = 50;
-/// Up to this the full spacing is doubled: on a crowded machine, closer blocks do not help the slowest fares.
-const DOUBLED_UP_TO: Duration = Duration::from_millis(25);
+/// Closer blocks than the first cost more than they gain, and no excess puts them further apart than the second.
+const INTERVALS: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(30));
+
 /// L3: blocks are not spaced so widely that followers would depose us, whatever the settings say. The limit is half of
 /// the leader's timeout, within these bounds. Clients turn to the followers after 500 ms at most, however long that is.
 const WIDEST_SETTING: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(250));
@@ -44,6 +40,8 @@ pub struct Rounds {
     pub round_trip: Duration,
     /// How much longer than that it takes a quorum to vote.
     pub congestion: Duration,
+    /// The same, of the quickest recent round: a steady sync is no congestion.
+    pub quickest: Duration,
 }
 
 pub struct Pacer {
@@ -92,23 +90,10 @@ impl Pacer {
     }
 
     fn interval(&self, rounds: Rounds) -> Duration {
-        let congestion = rounds.congestion;
-        let widest = congestion * self.spacing.factor;
-        let closest = congestion.max(UNNOTICED).min(widest);
-        // On a wide network a closer block gains a rider less than the processor time that it takes costs the others.
-        let thrifty = DOUBLED_UP_TO.min(2 * widest).max(rounds.round_trip * 3 / 2);
-        let widest = if self.crowding.is_some() { widest.max(thrifty) } else { widest };
-        let crowding = self.crowding.map_or(CROWDED, Crowding::percent).clamp(ROOMY, CROWDED);
-        let spacing = closest + (widest - closest) * (crowding - ROOMY) / (CROWDED - ROOMY);
-        let for_machines = self.stretch(spacing.min(self.spacing.longest)).max(congestion.min(spacing));
+        let for_machines = rounds.congestion.saturating_sub(rounds.quickest) * 2 * self.spacing.factor;
         // A window of blocks must last for a round trip.
         let for_network = rounds.round_trip * 2 / WINDOW as u32;
-        for_machines.max(for_network).max(self.spacing.shortest)
-    }
-
-    /// On a machine that is nearly full, waits rise so steeply that any processor time saved is worth a later block.
-    fn stretch(&self, interval: Duration) -> Duration {
-        interval + interval.mul_f64(0.75 * self.crowding.map_or(0.0, Crowding::excess))
+        for_machines.clamp(INTERVALS.0, INTERVALS.1).max(for_network).max(self.spacing.shortest)
     }
 
     /// Whether blocks are as far apart as they may be, and rounds still take a good part of that.
@@ -176,18 +161,18 @@ mod tests {
     fn decide(share_in_use: f64, round_trip: u64, congestion: u64) -> (u64, bool) {
         let mut pacer = Pacer::new(Spacing { factor: 6, shortest: ms(0), longest: ms(40) }, ms(60));
         pacer.crowding = Some(Crowding::of(share_in_use));
-        let rounds = Rounds { round_trip: ms(round_trip), congestion: ms(congestion) };
+        let rounds = Rounds { round_trip: ms(round_trip), congestion: ms(congestion), quickest: ms(1) };
         (pacer.next_turn(1, rounds).0 / 1_000, pacer.max_subscribers(rounds) > MAX_SUBSCRIBERS_WHEN_CONGESTED)
     }
 
     #[test]
     fn a_busier_machine_gets_fewer_blocks_and_fewer_packets() {
-        let decisions = [(0.0, 2), (0.2, 2), (0.6, 2), (0.6, 10), (0.9, 10)].map(|it| decide(it.0, 20, it.1));
-        assert_eq!(decisions, [(5, true), (10, true), (30, false), (40, false), (70, false)]);
+        let decisions = [(0.9, 1), (0.0, 2), (0.0, 10)].map(|it| decide(it.0, 20, it.1));
+        assert_eq!(decisions, [(5, true), (12, true), (30, false)]);
     }
 
     #[test]
     fn a_window_of_blocks_lasts_two_round_trips_and_a_near_network_needs_no_direct_ballots() {
-        assert_eq!([decide(0.0, 60, 1), decide(0.0, 1, 1)], [(15, true), (4, false)]);
+        assert_eq!([decide(0.0, 60, 1), decide(0.0, 1, 1)], [(15, true), (5, false)]);
     }
 }
