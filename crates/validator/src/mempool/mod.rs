@@ -18,9 +18,10 @@ const CAPACITY: usize = 1 << 16;
 const KEPT_FOR_OTHER_KEYS: usize = CAPACITY / 8;
 /// L3: how many entries each follower may have with the leader at once.
 pub const FORWARDING_QUOTA: usize = 16;
-/// A leader that has kept a connection's transfers waiting this long is overloaded, and says so.
-const MAX_QUEUE: Duration = Duration::from_millis(250);
-const SHORT_QUEUE: usize = 256;
+/// A leader that has kept a connection's transfers waiting this long is overloaded, and says so...
+const MAX_QUEUE: Duration = Duration::from_millis(30);
+/// ...if a new one would have more than this many ahead of it. That is 50 ms at a shard's full rate, and 400 ms of its peak.
+const SHORT_QUEUE: usize = 512;
 /// A payer that comes again within this time is a busy one, and goes after the riders of its access key.
 const RIDERS_GAP: Duration = Duration::from_millis(10);
 /// A busy payer may run this far ahead of its rate at once; its further transfers wait, but no longer than the second.
@@ -126,9 +127,10 @@ impl Mempool {
     fn has_room(&self, source: Source, now: Moment) -> bool {
         let (queued, since) = self.ready.backlog(source).unwrap_or((0, now));
         let overloaded = self.leading_since.is_some_and(|leading| now.since(since.max(leading)) > MAX_QUEUE);
-        let within_share = self.len() < CAPACITY / 2 || queued * self.ready.turns_per_turn_of(source) < CAPACITY / 2;
+        let ahead = queued * self.ready.turns_per_turn_of(source);
+        let within_share = self.len() < CAPACITY / 2 || ahead < CAPACITY / 2;
         let kept = if self.ready.len_of_key(source) < KEPT_FOR_OTHER_KEYS { 0 } else { KEPT_FOR_OTHER_KEYS };
-        self.len() + kept < CAPACITY && within_share && !(overloaded && queued > SHORT_QUEUE)
+        self.len() + kept < CAPACITY && within_share && !(overloaded && ahead.min(self.ready.len()) > SHORT_QUEUE)
     }
 
     fn next_turn(&mut self, client: ClientId, payer: Option<Address>, now: Moment) -> Turn {
