@@ -60,6 +60,9 @@ Real processes could be run only beside other work, at a load average of about 1
 - A leader on a slow disk (30 or 50 ms a sync) keeps the lead, and its fares wait up to 93 or 129 ms, until governance replaces it.
 - A leader that is 50 ms late is found only by its round trips, which takes about 600 ms.
 - An overload still changes a leader now and then, by the rule on detours.
+- **A follower's own delays say nothing of another's.** `riders_are_served_while_two_members_and_a_neighbour_flood_their_shard` failed once, at a load average of about 170 on 32 cores: two liars
+  flooded two of the five that were needed, and the other three deposed four honest leaders, mostly because no block had become final. 58 of 5,116 fares were told `busy`, and paid when resent. Every
+  promise held. It is not mended. The test is unchanged, and again runs beside no other Rust test, as before nextest. On a machine with 6 other busy cores it paid every fare, with p99 302 ms.
 
 ## Tests that changed
 

@@ -50,15 +50,18 @@ fn the_policy_gives_up_a_standby_that_is_sent_no_state() {
 /// The same among a seed's own faults and liars, under a policy that has little patience.
 #[test]
 fn governed_seeds_pass_while_the_policy_gives_up_standbys() {
-    let mut given_up = 0;
-    for seed in (0..).filter(|&seed| Mix::chance_of_government(seed).is_some()).take(30) {
+    use rayon::prelude::*;
+    let gives_up = |&seed: &u64| {
         let mut mix = Mix::draw(seed);
         mix.government.policy.catch_up_limit_ms = 1000;
         let run = World::new(mix, Detail::Silent).play();
         assert_eq!(run.violation, None, "seed {seed}");
-        given_up += usize::from(run.marks.contains(&Mark::StandbyGivenUp));
-    }
-    assert!(given_up > 0);
+        run.marks.contains(&Mark::StandbyGivenUp)
+    };
+    let first = Vec::from_iter((0..).filter(|&seed| Mix::chance_of_government(seed).is_some()).take(30));
+    first.par_iter().for_each(|seed| _ = gives_up(seed));
+    // Few seeds get there. These are the first that do.
+    assert_eq!([93, 101, 133, 144].each_ref().map(gives_up), [true; 4]);
 }
 
 #[track_caller]
