@@ -85,11 +85,13 @@ def spend_again(network: Network, shards: int, volumes: int, archive_sees: bool 
         seen = "the shard goes on"
         broken["P79 a shard goes on from seven old volumes"] = [outcome] * (volumes == 7)
     else:
-        told = wait_for(lambda: health_of(network, "0") == "rolled-back", 30)
+        health, words = ("rolled-back", "ROLLED BACK") if volumes == 7 else ("no-quorum", "5 disks are lost or old")
+        told = wait_for(lambda: health_of(network, "0") == health, 30)
         broken["P79 a shard that is rolled back answers"] = answers_by(network, "0", since)
-        broken["P79 `status` does not say rolled-back"] = [health_of(network, "0")] * (not told)
         shown = subprocess.run([RIDGELINE, "status"], cwd=network.folder, env=network.env, capture_output=True)
-        network.note("status", text=shown.stdout.decode())
+        network.note("status", text=(text := shown.stdout.decode()))
+        told = told and words in text and "A shard is rolled back" in text
+        broken["P79 `status` does not say what happened"] = [text] * (not told)
         broken["P79 `status` exits with 0"] = [0] * (shown.returncode == 0)
         others = answers_by(network, "1", since + 15)
         broken["P23 the other shard does not pay"] = [] if shards == 1 or any("settled" in it for it in others) else [1]
