@@ -2,6 +2,17 @@
 
 What [the check](../independent/README.md) found before [its current results](../independent/results.md), and every change to it. The newest come first.
 
+## Before the check of 7f05a11
+
+- **A storm found a stale list (P59).** On `2e2547a`, with seed 11006, one of `storm-far-apart`'s 236 lists lacked the fare whose token it carried. The first suspect was a token
+  from a receipt of direct ballots, and that was wrong. The storm had put an older database back in place during that request, between the archive's check of the token and its
+  reading of the rows. `lists-through-restores` then got 15 stale lists of 26,708, each open during a restore, and 9 of 29,558 on `6ab2237`. Since `54845c2` both are read from one snapshot.
+- **`restored-five` was changed, with the documents.** They now say that `status` shows five restored volumes as `NO QUORUM`, and the product is as it was. The story requires that word,
+  "5 disks are lost or old" and the runbook's name. For seven volumes it requires `ROLLED BACK` as before, and now the runbook's name too. Its author made the change, and nobody else has checked it.
+- **Distance alone does not show that direct ballots were played.** On a full machine, only 35 of seed 11005's 84,036 fares took under four trips, against 1 of 83,354 without direct ballots.
+  So `direct-ballots` has a light load and trips of 40 ms. It found 890 such receipts of 1,053 on `2e2547a`, and none of 737 on `6ac6a22`.
+- `run.py --one-way-ms 10` passed with seed 11003 on `6ac6a22`, and with 11005 on `47f3f19`. On `47f3f19` or `2e2547a`, `storm-with-restores`, `hail-with-reboots` and 33 stories were right, two as expected failures.
+
 ## Adding restored shards, on 6ac6a22
 
 P79 to P88 and their stories were added. With seed 11000, eleven new stories and eight older ones were played, and `storm-with-restores` with 11001:
