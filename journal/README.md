@@ -12,6 +12,9 @@ Why Ridgeline is built as it is. Each entry has a problem, what was tried and me
 | [weakenings.md](weakenings.md) | whether the tests would notice a weaker safety rule |
 | [virtual-clock.md](virtual-clock.md) | exact waits under faults, on any host |
 | [scorecard.md](scorecard.md) | one command for every target of the main job, and where `6ab2237` stands |
+| [side-by-side.md](side-by-side.md) | `9f4af7d` in turn with `6ab2237`: the rest of every run, and the host's part in them |
+| [profile-guided.md](profile-guided.md) | a profile-guided build, which was slower |
+| [earlier-figures.md](earlier-figures.md) | the benchmarks of code before `6ab2237`, with plots and yardsticks |
 | [voting.md](voting.md) | what a block's votes and certificates cost |
 | [direct-ballots.md](direct-ballots.md) | a receipt in three trips, and four with a seat down |
 | [failure-detector.md](failure-detector.md) | a short timeout that a slow machine does not trip |

@@ -3,7 +3,7 @@
 **The problem.** Losing a validator in every shard at rush hour cost little. Getting them back cost seconds: when 48 came back
 on empty disks, 48,311 fares got no receipt and there were 37 view changes; 96 that had been paused did about as badly. All
 figures here are single runs of full rush hour on 32 Intel Xeon cores with IFMA, made while searching.
-[The benchmarks](../docs/benchmarks.md) have the final ones.
+[The benchmarks](earlier-figures.md) have the final ones.
 
 **How we knew.** A timeline of each run's waits beside its busy cores, and profiles of single seconds. Waits are flat up to
 about 25 busy cores of 32, and ten times longer at 28. Rush hour with a second round takes 24. A second of missed blocks costs

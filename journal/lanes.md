@@ -33,6 +33,15 @@ port that multiplies, and a square 41: 64,000 cycles for eight, or 2.8 µs each 
 | before, AVX2 | 43.0 | 42.6 | 38.6 |
 | now, AVX2 | 25.8 | 19.6 | 19.5 |
 
+On a quiet EPYC with AVX2, at best:
+
+| Batch | 1 | 5 | 7 | 32 | 48 | 128 |
+|---|---|---|---|---|---|---|
+| new keys | 42.7 | 23.7 | 18.4 | 11.2 | 10.4 | 9.5 |
+| 343 known keys | 18.3 | 11.6 | 11.4 | | | |
+
+With only this verifier and the first changes to hashing (`d040ca0`), overloaded rush hour cost 389, 398 and 397 µs a fare there. [The baseline's](scorecard.md) one run cost 473, on another day's host.
+
 ## Why it can be trusted
 
 | Claim | Shown by |

@@ -26,7 +26,7 @@ second of a shard, and its busiest merchant's credits and a payer of 4,000 a sec
 
 The first row did go ([versions.md](versions.md#reads)), and executing became [a fifth cheaper](cold-code.md). At `c5b36a5` a lone
 shard kept up with 45,000 a second at p99 119 ms, and made 52,900 final when offered 60,000. Offered 75,000, it fell back to 38,900;
-we did not find out why. [The benchmarks](../docs/benchmarks.md#beside-the-yardsticks) have it beside CometBFT.
+we did not find out why. [The benchmarks](earlier-figures.md#beside-the-yardsticks) have it beside CometBFT.
 
 The leader's thread is still what binds, and nothing in it stands out: taking fares in 23%, executing 18%, hashing 17%, its chunk of
 the signatures and the pool 13%, receipts 9%, sending 7%. The next step would be to check a fare's payer on another thread.

@@ -111,7 +111,7 @@ p99 or a little less, for 18% less CPU. Adaptive makes half as many blocks again
 | p99 of the median second | 407, 60, 60 | 68, 58, 64 |
 
 The likely cause is that crowding is sampled every 500 ms, so a load that jumps from nothing to its peak meets leaders who
-still think that the machine is empty. Sampling sooner came after these runs; [the benchmarks](../docs/benchmarks.md)
+still think that the machine is empty. Sampling sooner came after these runs; [the benchmarks](earlier-figures.md)
 have its figures.
 
 ## On a wide network
@@ -152,7 +152,7 @@ may have disturbed the first row; `followers --shards 24` and `shorter` on the E
 | `e675cd9`, EPYC, 48 shards, healthy | 100 (starved), 62, 61 | 87, 73, 60 | 334, 326, 322 | 324, 323, 312 |
 
 So a fare costs about 6% less wherever blocks were closer than 25 ms, and the median waits 2 to 3 ms longer. In the last row they
-were further apart already, and the change does nothing. [The benchmarks](../docs/benchmarks.md) have a run of the other faults.
+were further apart already, and the change does nothing. [The benchmarks](earlier-figures.md) have a run of the other faults.
 
 ## Without the host's load
 
