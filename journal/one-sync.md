@@ -124,3 +124,9 @@ before, and the earlier code reads just those two. A backup takes no mark, and a
 
 The seven changed tests are as strict as they were. Four lacked nothing. `a_flipped_bit_loses_…` and `a_log_that_is_cut_short_…` had moved to a disk without copies, and now try both kinds.
 `no_crash_hides_…` accepts a mended batch, so it now also takes two batches away, and requires damage.
+
+## A test whose seeds no longer reached its case
+
+After this and the other changes of timing, none of the 30 seeds of `governed_seeds_pass_while_the_policy_gives_up_standbys` gave a standby up, though no invariant failed. The first mend played on
+until one did. An independent review refused that, since it would hide the case becoming ten times rarer, and asked for counts. Of the first 300 governed seeds, 30 reached it before and 25 do now, so it was
+chance. The test still plays its 30, and now requires each of four pinned seeds to give a standby up.
