@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """For runs on several machines: seats the validators, writes a load that rises in steps, and reads the waits back.
 
-The commands around it, and the figures, are in journal/separate-machines.md.
+The commands around it, and the figures, are in journal/measurements/separate-machines.md.
 """
 import argparse
 import bisect

@@ -6,7 +6,7 @@
         [options of `ridgeline-lab run`]
 
 Every 30 s it notes each validator's memory, disk and file descriptors in DIR/samples.csv. The figures are in
-journal/soak.md.
+journal/measurements/soak.md.
 """
 import argparse
 import collections

@@ -1,383 +1,24 @@
 # The journal
 
-Why Ridgeline is built as it is. Each entry has a problem, what was tried and measured, and what was chosen.
-[The architecture](../docs/architecture.md) shows what came of it.
+Why Ridgeline is built as it is, with every option, number, failure and wrong guess. Entries speak of the code of their day.
+[The manual](../docs/architecture.md) tells today's.
 
-[house.md](house.md) tells of reading all the code in one go: what was mended, and what was left.
-
-| Agreement | |
+| Folder | Holds |
 |---|---|
-| [quorums.md](quorums.md) | why seven votes or five commits, and how a new view chooses its start |
-| [proof.md](proof.md) | proving the safety rules for any number of views, heights and epochs |
-| [weakenings.md](weakenings.md) | whether the tests would notice a weaker safety rule |
-| [virtual-clock.md](virtual-clock.md) | exact waits under faults, on any host |
-| [scorecard.md](scorecard.md) | one command for every target of the main job, and where `6ab2237` stands |
-| [side-by-side.md](side-by-side.md) | `9f4af7d` in turn with `6ab2237`: the rest of every run, and the host's part in them |
-| [profile-guided.md](profile-guided.md) | a profile-guided build, which was slower |
-| [earlier-figures.md](earlier-figures.md) | the benchmarks of code before `6ab2237`, with plots and yardsticks |
-| [voting.md](voting.md) | what a block's votes and certificates cost |
-| [direct-ballots.md](direct-ballots.md) | a receipt in three trips, and four with a seat down |
-| [failure-detector.md](failure-detector.md) | a short timeout that a slow machine does not trip |
-| [pacing.md](pacing.md) | when a leader makes its next block |
-| [catching-up.md](catching-up.md) | coming back to a busy machine without slowing its fares |
-| [lone-shard.md](lone-shard.md) | what binds a shard that has a machine to itself |
-| [shares.md](shares.md) | three checks of a signature instead of seven: a rule that was taken out again |
-| [every-signature.md](every-signature.md) | why everyone checks every signature again, what that costs, and how a forger is evicted |
-| [floors.md](floors.md) | stopping a shard whose disks were all put back, by what outsiders have seen of it |
-| [runs.md](runs.md) | keeping final blocks fetchable, and whose word to take that we are behind |
+| [decisions/](decisions/README.md) | one entry for each design decision |
+| [measurements/](measurements/README.md) | benchmarks, soaks and independent checks, in full |
+| [bugs/](bugs/README.md) | one page for each bug, by component |
 
-| State and money | |
+## Where to begin
+
+| Question | Entry |
 |---|---|
-| [state-tree.md](state-tree.md) | the accounts as a persistent Merkle tree |
-| [versions.md](versions.md) | why blocks no longer copy that tree's paths |
-| [memory-of-transfers.md](memory-of-transfers.md) | proving an old result to a resend, without a tree of its own |
-| [payees.md](payees.md) | refusing a payee that is off the curve, at next to no cost |
-| [wrong-clocks.md](wrong-clocks.md) | letting block time come back, without ever running a transfer twice |
-| [slices.md](slices.md) | how often credits cross to other shards, and what that costs |
-| [backlog.md](backlog.md) | where credits wait for a shard that is down |
-| [audit.md](audit.md) | adding up the supply of a network that does not stand still |
-
-| Governance | |
-|---|---|
-| [health-reports.md](health-reports.md) | what governance believes, and from whom |
-| [handover.md](handover.md) | moving buckets, with never two owners |
-| [charters.md](charters.md) | trusting the committee of a new or rescued shard |
-| [epochs.md](epochs.md) | why rejoins make nothing grow, who is evicted for them, and the sizes after a simulated year |
-| [retired-shards.md](retired-shards.md) | what an archive and a client may believe of a shard that has retired |
-| [rescue-from-genesis.md](rescue-from-genesis.md) | rescuing a shard whose survivors hold no final certificate |
-| [governance-on-real-processes.md](governance-on-real-processes.md) | moves, replacements and drains under load and faults |
-
-| Machines | |
-|---|---|
-| [ours-and-libraries.md](ours-and-libraries.md) | what we wrote, and what we took |
-| [lanes.md](lanes.md) | our own batch verifier, for two kinds of processor, and how its bounds are proved |
-| [signatures.md](signatures.md) | eight signatures at a time, in a binary that runs anywhere |
-| [hashing-in-lanes.md](hashing-in-lanes.md) | executing a block: sixteen hashes at once, fewer cold misses, and a lower peak of memory |
-| [cold-code.md](cold-code.md) | saving processor time where the profile is flat |
-| [turns.md](turns.md) | fewer and shorter turns of the loop, and a trial of attestations that share the packets of blocks |
-| [log.md](log.md) | the log's format, and the path of a write |
-| [one-sync.md](one-sync.md) | one sync for each write, with a copy in the end mark |
-| [links.md](links.md) | TLS links, and the node's loop |
-| [fleet.md](fleet.md) | setting up and supervising 343 processes |
-| [deploying.md](deploying.md) | keys on their own hosts, monitoring and backups |
-| [honest-commands.md](honest-commands.md) | commands that report only what they have seen |
-| [saved-files.md](saved-files.md) | reading files as people save them, one receipt file, and revoking a token |
-| [separate-machines.md](separate-machines.md) | the network on separate machines |
-
-| Clients | |
-|---|---|
-| [hedging.md](hedging.md) | reaching the followers without flooding them |
-| [read-token.md](read-token.md) | reads that include all that a client has seen final |
-| [private-balances.md](private-balances.md) | keeping other people's balances out of receipts and proofs |
-| [settling.md](settling.md) | reads that stop needing a bucket's old owners, and miss nothing meanwhile |
-| [checkpoints.md](checkpoints.md) | starting a client when the validators of the genesis are gone |
-| [gateway.md](gateway.md) | the HTTP gateway, and why only `paid` is a 200 |
-| [gateway-threads.md](gateway-threads.md) | what a fare costs a gateway, and how it uses several cores |
-| [archive.md](archive.md) | searchable history, a feed and statements |
-| [two-archives.md](two-archives.md) | why no block goes until two separate archives hold it, and where the choice to do without is kept |
-| [typescript-verifier.md](typescript-verifier.md) | a second verifier, and how to know that it agrees |
-| [console.md](console.md) | where the web console's files and figures come from |
-
-| Testing | |
-|---|---|
-| [simulator.md](simulator.md) | how we know that the simulator can see a fault; why it missed two critical bugs, and what finds them now |
-| [two-liars.md](two-liars.md) | an independent attempt to stop a shard or governance with two liars: what was run, and what broke |
-| [crash-points.md](crash-points.md) | a crash at every durable write, and the planted faults that it catches |
-| [checker.md](checker.md) | a checker that shares nothing with the ledger |
-| [independent-check.md](independent-check.md) | earlier runs of the check from outside, and every change to it |
-| [load.md](load.md) | offering 60,000 fares a second from the machine that serves them |
-| [hostile-input.md](hostile-input.md) | fuzzing, the model of epochs, and sieges |
-| [soak.md](soak.md) | faults on all 343 processes, and a long run under load |
-| [fast-tests.md](fast-tests.md) | where the tests' time goes, how they share a machine, and a profile for measuring |
-| [stored-network.md](stored-network.md) | a version number for each thing, and a network that every later build must open |
-| [bugs.md](bugs.md) | the bugs found, how, and why earlier tests had missed them |
-
-## Bugs, one page each
-
-How each showed, its cause, its fix, its test and its cost. Those that are open are in the README's [known issues](../README.md#known-issues).
-The fixes needed formats [2](format-2.md), [3](format-3.md) and [4](format-4.md), and [cost this](price-of-format-2.md) at rush hour.
-
-- [Old disks spent the same money twice (agreement-1, promises-1, disks-10)](agreement-1-old-disks.md)
-- [A dropped certificate excuses a leader that leaves out every fare (agreement-2)](agreement-2-a-dropped-certificate-excuses-a-censor.md)
-- [Two liars keep the lead by ending epochs (agreement-3)](agreement-3-liars-keep-the-lead-by-ending-epochs.md)
-- [A kill while a fetched snapshot is saved stopped the shard for good (agreement-4)](agreement-4-a-kill-while-a-snapshot-is-saved.md)
-- [A restarted validator waited for a height that nobody had (agreement-5)](agreement-5-a-height-that-nobody-has.md)
-- [Two liars and three slow links change the view for ever (agreement-6)](agreement-6-slow-links-change-the-view-for-ever.md)
-- [A liar fills the cache of fetched blocks (agreement-7)](agreement-7-a-liar-fills-the-fetched-blocks.md)
-- [A true snapshot with forged successions (agreement-9)](agreement-9-forged-successions-in-a-snapshot.md)
-- [Three empty disks stopped a shard, and governance for good (agreement-10, promises-5)](agreement-10-three-empty-disks.md)
-- [One false testimony put a shard beyond every rescue (agreement-11)](agreement-11-a-false-testimony.md)
-- [A leader fills blocks with transfers that cost it nothing (agreement-12, known-8)](agreement-12-a-leader-fills-blocks-with-junk.md)
-- [A leader fills disks with a slice for each credit (agreement-x1)](agreement-x1-a-slice-for-each-credit.md)
-- [A paid fare was "not found" (archive-1, clients-18, promises-4)](archive-1-not-found-too-soon.md)
-- [A standby that once fell behind never took over (archive-2)](archive-2-a-standby-that-fell-behind.md)
-- [History left with the validators that were replaced (archive-3, promises-2)](archive-3-history-left-with-the-validators.md)
-- [One liar made the audit call true books unbalanced (archive-4)](archive-4-a-hidden-shard.md)
-- [A writer that froze locked its standby out (archive-5)](archive-5-a-frozen-writer.md)
-- [A restored SQLite archive got the lost one's log (restore-1)](restore-1-a-stale-log.md)
-- [The link to PostgreSQL could not be encrypted (leak-4)](leak-4-postgres-in-the-clear.md)
-- [A silent database hung everything that used it (archive-6, clients-19)](archive-6-every-wait-on-the-database.md)
-- [Two slow validators starved the archive (archive-7)](archive-7-slow-validators.md)
-- [One liar stopped an archive that was behind a rescue (archive-8)](archive-8-a-run-across-epochs.md)
-- [A payer could put a formula in a statement (archive-9, security-8)](archive-9-a-formula-after-a-semicolon.md)
-- [With an empty name, the archive signed for blocks that it kept nowhere (archive-10)](archive-10-an-empty-database-name.md)
-- [A statement closed with lines missing (archive-11)](archive-11-a-statement-that-closed-early.md)
-- [A restart of the database stranded an archive without a key (archive-12)](archive-12-a-restart-of-the-database.md)
-- [The audit called true books unbalanced when clocks differed (archive-13)](archive-13-the-audit-and-wrong-clocks.md)
-- [Old keys of governance could stop an archive of an added shard (archive-x1)](archive-x1-a-true-charter-by-old-keys.md)
-- [An accepted gap took in blocks that were not lost (archive-x2)](archive-x2-a-gap-that-is-too-wide.md)
-- [The last state from which unarchived blocks go on left with its disks (archive-x9)](archive-x9-the-last-snapshot-leaves.md)
-- [A liar's very old base held up replacements (archive-x10)](archive-x10-a-liars-very-old-base.md)
-- [A true base of an added shard was refused for its pages (archive-x11)](archive-x11-a-base-with-many-pages.md)
-- [After a muster, a validator's word never counted towards "not found" (archive-x12)](archive-x12-a-signed-height-after-a-muster.md)
-- [A base from the middle of a move put kept blocks in the gap (archive-x20)](archive-x20-a-base-from-the-middle-of-a-move.md)
-- [A liar who alone had a base could fill a validator's disk (archive-x21)](archive-x21-a-liar-who-alone-has-a-base.md)
-- [A passing failure put kept blocks in the gap (archive-x22)](archive-x22-a-passing-failure-widens-a-gap.md)
-- [Blocks that only silent validators keep go in an accepted gap (archive-x23)](archive-x23-a-base-that-only-the-silent-hold.md)
-- [A base whose fetches all broke off was given up (archive-x24)](archive-x24-fetches-that-all-break-off.md)
-- [A base dated in the future held up a retired shard (archive-x25)](archive-x25-a-retired-shards-base-in-the-future.md)
-- [Runs that repeated each other filled a newcomer's disk (archive-x26)](archive-x26-runs-that-repeat-each-other.md)
-- [A database that failed for a while put kept blocks in the gap (archive-x27)](archive-x27-a-failing-database-widens-a-gap.md)
-- [A retired shard's busy validators were taken for gone (archive-x28)](archive-x28-a-retired-shards-busy-validators.md)
-- [A base was given up for a date that would soon have come (archive-x29)](archive-x29-a-date-that-soon-comes.md)
-- [A new archive did not wait for governance (archive-x30)](archive-x30-a-new-archive-did-not-wait-for-governance.md)
-- [A slow liar led an archive all along a false branch (archive-x31)](archive-x31-a-slow-false-branch.md)
-- [A slow liar's snapshot holds up an archive that accepts a gap (archive-x32)](archive-x32-a-slow-liars-snapshot.md)
-- [A search for a retired shard's root was begun again whenever it stalled (archive-x33)](archive-x33-a-search-that-was-begun-again.md)
-- [A liar could undo the last holder's search for a retired shard's root (archive-x34)](archive-x34-a-liar-undid-the-last-holders-search.md)
-- [An archive closed days by blocks that were in doubt, and signed for them (archive-x35)](archive-x35-blocks-in-doubt-closed-a-day.md)
-- [After a crash, true blocks vouched for false ones below them (archive-x36)](archive-x36-true-blocks-on-top-of-false-ones.md)
-- [An archive showed a thief's transfers after it had heard of the retirement (archive-x37)](archive-x37-false-rows-were-shown.md)
-- [A second archive wrote to a shard that the first had ended (archive-x40)](archive-x40-rows-after-the-end.md)
-- [A false forward kept a payee's history behind (archive-x41)](archive-x41-a-false-forward-was-awaited.md)
-- [A false handover named an account's owner for good (archive-x42)](archive-x42-a-false-handover-named-the-owner.md)
-- [An impostor's answer counted if its copy was dropped just after it (archive-x43)](archive-x43-a-copy-that-came-and-went.md)
-- [The notice's root vouched for a false state above it (archive-x50)](archive-x50-a-false-state-after-the-true-blocks.md)
-- [A retired shard's false state moved the accounts of other shards (archive-x51)](archive-x51-a-false-state-moved-a-strangers-account.md)
-- [A false movement kept another shard from being archived (archive-x52)](archive-x52-a-false-movement-kept-out-a-true-one.md)
-- [A false block that could not be written kept false fares on show (archive-x53)](archive-x53-a-false-block-that-could-not-be-written.md)
-- [One ride was charged twice, or opened by another fare (clients-1, clients-2, clients-8)](clients-1-one-ride-two-charges.md)
-- [A gateway's false 404 made a gate charge again (clients-2)](clients-2-a-false-404.md)
-- [Operators read one command, and signed another (clients-3)](clients-3-text-that-steers-a-terminal.md)
-- [A balance left out a fare that had just been shown as paid (clients-4, promises-3)](clients-4-seen-and-then-not-read.md)
-- [Liars in other shards took a gateway's thread (clients-5)](clients-5-liars-take-a-gateways-thread.md)
-- [A stranger blocked a gateway's reads (clients-6)](clients-6-forsaken-reads.md)
-- [A removed token went on working (clients-7)](clients-7-a-removed-token-kept-working.md)
-- [The console's gate charged twice on one liar's word (clients-8)](clients-8-one-liars-word.md)
-- [`pay --resend` denied a paid transfer (clients-9)](clients-9-resend-denies-a-paid-transfer.md)
-- [A stuck fare bars its card (clients-10)](clients-10-a-barred-card.md)
-- [One long answer blocked the SDK for seconds (clients-11)](clients-11-one-long-answer.md)
-- [Three keys forge a receipt, not five (clients-12)](clients-12-three-keys-forge-a-receipt.md)
-- [A false succession wedged a client for good (clients-13)](clients-13-a-false-succession.md)
-- [Offline `verify` accepted keys that it knew had left (clients-14)](clients-14-offline-verify-and-old-keys.md)
-- [The Rust gate opened for keys that it had seen leave (clients-15)](clients-15-the-gate-and-old-keys.md)
-- [A false directory ended a client, or cut it off for good (clients-16)](clients-16-a-false-directory.md)
-- [A new client believed keys that had left (clients-17)](clients-17-a-new-client-and-old-keys.md)
-- [The console's gate charged twice if its browser was killed (clients-x1)](clients-x1-a-killed-browser.md)
-- [A quick tap wiped out the console gate's "Open" before it was drawn (clients-x2)](clients-x2-a-tap-before-the-frame.md)
-- [A paused gateway called a good fare malformed (clients-x3)](clients-x3-a-paused-gateway.md)
-- [A client went on believing a false rescue after it had heard governance (clients-x15)](clients-x15-a-false-rescue-that-stayed.md)
-- [After a late body, a gateway closed the connection unannounced (clients-x4)](clients-x4-closed-unannounced.md)
-- [A gateway showed no directory while governance was down (clients-x5)](clients-x5-a-directory-newer-than-every-copy.md)
-- [A gateway called a body that was cut short "too large" (clients-x6)](clients-x6-a-body-cut-short.md)
-- [Commands succeeded though their answer was lost (clients-x30)](clients-x30-an-answer-that-was-lost.md)
-- [A half-written file stood in the way of the next attempt (clients-x31)](clients-x31-half-written-files.md)
-- [One flipped bit in SQLite said "never executed" of a paid fare (clients-x32)](clients-x32-a-flipped-bit-denied-a-fare.md)
-- [A lost entry of the archive's index denied a paid fare (clients-x33)](clients-x33-silent-damage-to-the-archive.md)
-- [One flipped bit in an archive's record of how much it holds denied a paid fare (clients-x34)](clients-x34-damage-to-the-archives-other-tables.md)
-- [Silent damage to an archive's database dropped a line from a list (clients-x35)](clients-x35-a-list-can-lack-a-damaged-line.md)
-- [A silent database hung `pay --resend` and look-ups (clients-19)](clients-19-resend-hung-on-the-database.md)
-- [What expired in an outage can still run, once, if clocks go back (clocks-x1)](clocks-x1-expired-and-run-once.md)
-- [Reports of an outage can be heard later, if governance's clocks are behind (clocks-x2)](clocks-x2-old-reports.md)
-- [Wrong clocks put a movement on another open day (clocks-x3)](clocks-x3-movements-on-another-day.md)
-- [A closed day could change if the archive's own clock went back by days too (clocks-x4)](clocks-x4-the-archives-own-clock.md)
-- ["Never executed" comes late for a fare that expired in an outage (clocks-x5)](clocks-x5-denials-after-an-outage.md)
-- [A leap of block time left governance without a spare standby (clocks-x6)](clocks-x6-a-leap-left-no-spare-standby.md)
-- [Leaps of the clocks gave governance's liars the longest timeout (clocks-x7)](clocks-x7-leaps-lengthened-the-timeout.md)
-- [Wrong clocks in governance can keep a dead seat empty (clocks-x8)](clocks-x8-answers-that-seem-early.md)
-- [Harm to old log records cost a validator its vote (disks-1)](disks-1-damage-under-a-snapshot.md)
-- [Host names that were slow to look up stopped a shard (disks-2)](disks-2-names-that-are-slow.md)
-- [A restart forgot that there is a snapshot (disks-3)](disks-3-a-restart-forgot-its-snapshot.md)
-- [New standbys kept nothing for the archive (disks-4)](disks-4-standbys-ignored-the-archive.md)
-- [Two honest peers were not believed that blocks are gone (disks-5)](disks-5-two-peers-were-not-believed.md)
-- [A backup of nothing was reported as a success (disks-6)](disks-6-a-backup-of-nothing.md)
-- [Tests of backups took a block that is known for one that is written (disks-x30)](disks-x30-tests-took-a-known-block-for-a-written-one.md)
-- [One unreadable sector kept a validator from starting (disks-7)](disks-7-a-bad-sector.md)
-- [The mark of an old copy stayed, or was forgotten (disks-8)](disks-8-the-mark-of-an-old-copy.md)
-- [A kill while a key was made or erased left a command that failed for ever (disks-9)](disks-9-kills-around-the-key-file.md)
-- [Damage to the end of the log went unnoticed (disks-10)](disks-10-the-end-of-the-log.md)
-- [A damaged file of opening balances kept a validator from starting (disks-x1)](disks-x1-damaged-opening-balances.md)
-- [Seats changed hands faster than copies were made (history-x1, archive-3)](history-x1-seats-changed-faster-than-copies-were-made.md)
-- [The last holder of unarchived blocks was down, and was replaced (history-x2)](history-x2-the-last-holder-is-down.md)
-- [Old keys could give a standby a false past (history-x3)](history-x3-old-keys-plant-a-false-past.md)
-- [A drained shard counted as archived by an archive that was listed later (history-x4)](history-x4-archived-before-the-archive-was-listed.md)
-- [A dead seat stayed empty after a restart of all while an archive was down (history-x5)](history-x5-an-empty-seat-after-a-restart-of-all.md)
-- [One silent peer kept the blocks below a gap from being copied (history-x6)](history-x6-a-silent-peer-above-a-gap.md)
-- [A standby was ready with blocks that it had only in memory (history-x7)](history-x7-ready-before-the-sync.md)
-- [A leader that serves only its followers stops the shard (known-1, known-2, known-3, agreement-8, known-11)](known-1-a-leader-that-serves-only-its-followers.md)
-- [An honest leader that gates could not reach was kept (known-2)](known-2-a-leader-out-of-reach.md)
-- [A leader that served a few of the fares was kept (known-3, agreement-8)](known-3-a-leader-teaches-patience.md)
-- [A rescue waited for ever for a survivor on a lost branch (known-4)](known-4-a-survivor-on-a-lost-branch.md)
-- [Two liars prolong a bad spell by minutes (known-5)](known-5-liars-prolong-a-bad-spell.md)
-- [A leader that held slices back capped a stream (known-6)](known-6-a-capped-stream.md)
-- [Shards were drained for stalls that were long past (known-7)](known-7-drains-for-old-stalls.md)
-- [A shard's newest stalls were forgotten (money-x11)](money-x11-the-newest-stalls-were-forgotten.md)
-- [An idle shard never found a new governance (known-9)](known-9-an-idle-shard.md)
-- [Declined with a top-up's receipt in hand (known-10)](known-10-declined-after-a-top-up.md)
-- [A leader that was 170 ms late was kept (known-11)](known-11-a-slow-leader.md)
-- [Two tests failed if the machine stood still for seconds (known-12)](known-12-two-tests-and-a-standstill.md)
-- [Two tests replaced a validator before governance had heard that all were up (tests-x1)](tests-x1-a-replacement-just-after-the-start.md)
-- [The SDK's test moved a bucket onto a shard that a busy machine had made slow (tests-x2)](tests-x2-a-move-onto-a-shard-that-seems-slow.md)
-- [A test's `cp` held the ports of other tests' nodes (tests-x3)](tests-x3-a-child-held-other-tests-ports.md)
-- [Two tests asked an archive that had not made its database yet (tests-x4)](tests-x4-an-archive-that-starts-slowly.md)
-- [A test of the gate page let the receipt through before it wrote the fare off (tests-x5)](tests-x5-a-receipt-before-the-write-off.md)
-- [Six tests had become less strict (tests-x6)](tests-x6-tests-that-had-become-less-strict.md)
-- [A far shard changes its honest leader for ever (leaders-x1)](leaders-x1-a-far-shard-changes-its-leader-for-ever.md)
-- [Waiting fares cut a long leader's timeout short (leaders-x2)](leaders-x2-a-long-timeout-is-cut-short.md)
-- [The lab waits out every refusal (leaders-x3)](leaders-x3-the-lab-waits-out-every-refusal.md)
-- [A leader that said `busy` was borne for twice as long as promised (leaders-x9)](leaders-x9-steps-that-did-not-count.md)
-- [A leader charged every fare, and told the gates `busy` (leaders-x10)](leaders-x10-charged-and-told-busy.md)
-- [A leader that took each slice just in time capped a stream (leaders-x11)](leaders-x11-slices-just-in-time.md)
-- [Governance's leader still kept a slow shard from being drained (leaders-x12)](leaders-x12-reports-just-in-time.md)
-- [Governance's leader let a shard's reports expire in its followers' queues (leaders-x13)](leaders-x13-reports-expire-in-the-queue.md)
-- [A follower went on forwarding a fare that it had given up (leaders-x14)](leaders-x14-a-fare-that-was-given-up.md)
-- [Governance deposed honest leaders for reports that were final (leaders-x15)](leaders-x15-blamed-for-a-final-report.md)
-- [Under a short timeout, governance deposed honest leaders for ever (leaders-x16)](leaders-x16-short-timeouts-and-gathered-reports.md)
-- [Blocks that were set far apart had honest leaders deposed for ever (leaders-x20)](leaders-x20-blocks-set-too-far-apart.md)
-- [Governance's leader hid the standbys, and kept its followers busy (money-1, money-5)](money-1-governances-leader-hid-reports.md)
-- [A leader trickles credits, or caps a stream (money-2, known-6)](money-2-a-leader-trickles-credits.md)
-- [Three seconds of skew destroyed every standby (money-3)](money-3-skew-destroyed-standbys.md)
-- [An idle shard held up every "never executed" (money-4)](money-4-an-idle-shard-held-up-denials.md)
-- [Liars of other shards let a leader leave out commands (money-5)](money-5-liars-filled-the-followers-places.md)
-- [Two liars had an honest validator evicted (money-6)](money-6-liars-had-a-validator-evicted.md)
-- [Any validator's key could depose governance's leaders (money-7)](money-7-a-standby-deposed-honest-leaders.md)
-- [Governance's leader stopped the policy's timers (money-8)](money-8-governances-leader-stopped-the-timers.md)
-- [A shard that was switched off made money from old keys (money-9)](money-9-money-from-old-keys.md)
-- [Three keys certify a dropped block to another shard (money-x9)](money-x9-three-keys-and-a-dropped-block.md)
-- [A retired shard's keys made money through a shard that had not heard (money-x10)](money-x10-a-retired-shards-keys.md)
-- [A retired shard's keys gave orders to a closed shard (money-x14)](money-x14-a-closed-shard-took-false-orders.md)
-- [Old keys mislead a validator that was left behind (money-x12)](money-x12-a-validator-left-behind.md)
-- [A seating that only four attest kept a dead validator's seat empty (meet-x1)](meet-x1-a-seating-that-four-attest.md)
-- [Governance's dead seat waited for slices that only that seat could attest (meet-x2)](meet-x2-governances-seat-waits-for-itself.md)
-- [A sound key stayed set aside while a third shard was down (meet-x3)](meet-x3-a-key-that-stays-set-aside.md)
-- [Two shards with three faults each wait for each other (meet-x4)](meet-x4-two-shards-with-three-faults.md)
-- [A key that was set aside could still sign a succession (meet-x5)](meet-x5-a-succession-by-a-key-set-aside.md)
-- [A dead standby kept governance's dead seat empty (meet-x6)](meet-x6-a-challenge-that-no-slice-brings.md)
-- [A shard that has missed a change of governance's keys heeds no preview (meet-x7)](meet-x7-a-preview-after-a-missed-change.md)
-- [A retired shard's keys had another shard erase its own (money-x20)](money-x20-a-bulletin-by-a-retired-shard.md)
-- [A ledger shard's stream could carry governance's orders (money-x21)](money-x21-orders-from-a-ledger-shard.md)
-- [A standby forgot at each start that keys had left governance (money-x22)](money-x22-a-restart-forgot-governances-keys.md)
-- [Two ways round the check of a snapshot's keys (money-x23)](money-x23-two-ways-round-the-check-of-a-snapshot.md)
-- [A validator that catches up believes keys that have left (money-x24)](money-x24-catching-up-by-old-keys.md)
-- [An archive took a false block by keys that it knew to have left (money-x25)](money-x25-an-archive-took-a-block-by-old-keys.md)
-- [A node that has not heard that keys have left believes them (money-x26)](money-x26-a-node-that-knows-only-the-genesis.md)
-- [A shard that was founded or rescued by the warrant of a dropped block served nobody (money-x27)](money-x27-the-warrant-of-a-dropped-block.md)
-- [An added or rescued shard took a thief for governance (money-x30)](money-x30-a-detour-in-governances-successions.md)
-- [False successions in a warrant made a shard's snapshots unreadable (money-x31)](money-x31-a-detour-spoilt-every-snapshot.md)
-- [A validator that had lost its disk attested a branch of the old committee (money-x32)](money-x32-an-emptied-validator-attests-a-false-branch.md)
-- [A word to go on without a shard lasted until its next outage (money-x33)](money-x33-a-word-that-did-not-lapse.md)
-- [A padded warrant made an archive's checkpoint unreadable (money-x34)](money-x34-a-padded-warrant-stopped-an-archive.md)
-- [The last keys of a retired shard could give an archive a false past (money-x28)](money-x28-a-false-past-of-a-retired-shard.md)
-- [A false branch seated the true keys, and made money through a shard that heard everything (money-x35)](money-x35-a-false-branch-that-seats-the-true-keys.md)
-- [A validator took false successions that went beyond those it knew (money-x36)](money-x36-successions-that-nobody-had-heard-of.md)
-- [False warrants were kept from a base, and from the state after a gap (money-x37)](money-x37-false-warrants-in-a-base.md)
-- [A rejoin on a false branch let a validator sign twice on the true one (money-x38)](money-x38-a-rejoin-on-another-branch.md)
-- [A shard that ran let three keys leave the governance in its directory (money-x40)](money-x40-three-keys-behind-the-directory.md)
-- [A validator that had lost its disk took a false rescue by keys that it knew to have left (money-x41)](money-x41-a-false-rescue-after-a-lost-disk.md)
-- [A shard that a thief had taken could retire every other shard's keys (money-x42)](money-x42-a-shard-that-spoke-for-others.md)
-- [After a restart, a validator believed a survivor that it knew to have left (money-x43)](money-x43-a-survivor-that-had-left.md)
-- [An archive ended a living shard on another shard's copy of the directory (money-x44)](money-x44-an-archive-believed-a-copy.md)
-- [A false copy of the directory made a read token forget a living shard (money-x45)](money-x45-a-token-forgot-a-living-shard.md)
-- [A false copy of the directory let a read go back to an account's old owner (money-x50)](money-x50-a-copy-stood-in-for-a-version.md)
-- [An audit believed keys that governance had said were gone (money-x51)](money-x51-an-audit-believed-a-copy.md)
-- [An archive followed shards that a copy had invented (money-x52)](money-x52-followers-of-invented-shards.md)
-- [One shard's credits waited for another that never started (money-x60)](money-x60-credits-waited-for-a-shard-that-never-started.md)
-- [A seat and a rescue waited for each other again (money-x61)](money-x61-a-seat-and-a-rescue-waited-for-each-other.md)
-- [A client waited out a pause for a receipt that it could have had (money-x62)](money-x62-a-receipt-that-was-not-asked-for-again.md)
-- [Credits can wait while governance is down (money-x63)](money-x63-credits-wait-while-governance-is-down.md)
-- [A seat and a retirement wait for each other (money-x64)](money-x64-a-seat-and-a-retirement-wait-for-each-other.md)
-- [A validator went on signing though it could not note a change of keys (money-x39)](money-x39-acquaintances-that-were-not-written.md)
-- [A copy that came in the middle of a step widened an archive's gap (money-x53)](money-x53-a-copy-in-the-middle-of-a-step.md)
-- [An audit believed keys that its own snapshot of governance showed to have left (money-x70)](money-x70-an-audit-ignored-its-own-snapshot.md)
-- [An audit called books unbalanced on the word of keys that it had just seen leave (money-x71)](money-x71-an-audit-ignored-its-last-snapshot.md)
-- [Two liars and one wrong clock held a shard's time (money-10)](money-10-two-liars-and-one-wrong-clock.md)
-- [A closed statement changed (money-11)](money-11-a-closed-statement-changed.md)
-- [A bookmark that a move leaves behind vouches for an old folder (muster-3)](muster-3-a-bookmark-left-behind.md)
-- [A copy of a disk repeated its operator's word (muster-x1)](muster-x1-a-copied-word.md)
-- [A bookmark that could not be kept vouched for an old folder (muster-x2)](muster-x2-a-bookmark-that-stood-still.md)
-- [After a power cut that cost three disks, `status` advised the wrong word (muster-x3)](muster-x3-the-wrong-word.md)
-- [A liar could make a muster blame honest seats (muster-x4)](muster-x4-a-liar-gets-honest-seats-blamed.md)
-- [A second muster carried an operator's word past a reboot (muster-x5)](muster-x5-a-word-and-a-second-muster.md)
-- [A liar that answered only some got all honest seats blamed (muster-x6)](muster-x6-a-liar-answers-only-some.md)
-- [A lost disk testified in a rescue to an epoch that it had left (muster-x20)](muster-x20-a-half-cleared-survivor.md)
-- [After a muster up to an epoch's end, the signed height was too low (muster-x21)](muster-x21-a-half-cleared-signed-height.md)
-- [A newcomer to governance refused the only bulletin there was (muster-x22)](muster-x22-a-newcomer-that-knew-too-much.md)
-- [A second mark made a rescue's newcomers refuse the survivors' snapshots (muster-x23)](muster-x23-a-halt-that-a-second-mark-ended.md)
-- [A muster of the old keys cleared an old disk for the new ones (muster-x30)](muster-x30-a-muster-of-the-old-keys.md)
-- [A seating can overtake the rejoins that follow a muster (muster-x31)](muster-x31-a-seating-overtakes-the-rejoins.md)
-- [Power cuts had a whole sound shard replaced (muster-x32)](muster-x32-power-cuts-replaced-a-sound-shard.md)
-- [The last two validators that saw many power cuts were replaced (muster-x33)](muster-x33-the-last-two-that-saw-the-power-cuts.md)
-- [Power cuts that were dated ahead counted against two seats (muster-x34)](muster-x34-power-cuts-dated-ahead.md)
-- [Blocks that waited for room on a full disk counted as held (disks-x9)](disks-x9-blocks-in-memory-counted-as-held.md)
-- [Four small things that misled operators (operators-x1)](operators-x1-small-things.md)
-- [A read without a token left out the fare just paid (promises-6)](promises-6-a-read-without-a-token.md)
-- [A validator was lost once the seats had changed (promises-7)](promises-7-lost-after-new-seats.md)
-- [One archive was the only copy of history (promises-8)](promises-8-one-archive-was-the-only-copy.md)
-- [A spare with an empty disk was silent for good (promises-9)](promises-9-a-spare-with-an-empty-disk.md)
-- [`pay`, killed near its end and run again, paid twice (promises-10)](promises-10-a-killed-pay.md)
-- [A shard without a quorum keeps its load (promises-11)](promises-11-a-stalled-shard-keeps-its-load.md)
-- [A validator that missed its shard's retirement kept its key (promises-12)](promises-12-a-missed-retirement.md)
-- [The archive let a retired shard go too soon, and told it too seldom (promises-13, promises-12)](promises-13-the-archive-signed-too-soon.md)
-- [Old credits and old successions fill an honest leader's blocks (proofs-1, proofs-2)](proofs-1-old-news-fills-blocks.md)
-- [A padded page of successions filled an honest leader's block (proofs-2)](proofs-2-a-padded-page.md)
-- [A validator that knows nobody who is left needs contacts (rescue-x1)](rescue-x1-only-strangers-are-left.md)
-- [Snapshots failed after thousands of changes of keys (rescue-x2)](rescue-x2-snapshots-after-many-keys.md)
-- [A voter can hold a run that it cannot serve after a rescue (rescue-x3)](rescue-x3-a-run-after-a-rescue.md)
-- [A rescue that was ordered twice could stand for good (rescue-x4)](rescue-x4-a-rescue-overtaken-by-another.md)
-- [Another network's acquaintances could erase a spare's key (rescue-x5)](rescue-x5-acquaintances-of-another-network.md)
-- [Retired keys could keep another from being erased (rescue-x6)](rescue-x6-retired-keys-crowd-out-another.md)
-- [An archive took too few pages of an added shard's snapshot (rescue-x7)](rescue-x7-too-few-pages.md)
-- [Old keys could pad the rejoin before a rescue (rescue-x8)](rescue-x8-a-padded-rejoin.md)
-- [A rescue and a retirement waited for each other (rescue-x9)](rescue-x9-a-rescue-and-a-retirement.md)
-- [A late host undid the placement (runbooks-1)](runbooks-1-late-hosts.md)
-- [Work that was called off was reported as done (runbooks-2, runbooks-8)](runbooks-2-called-off-is-not-done.md)
-- [A shard was drained and retired before it was archived (runbooks-3, runbooks-7)](runbooks-3-retired-before-it-was-archived.md)
-- [A genesis with a time bomb passed the ceremony (runbooks-4)](runbooks-4-a-genesis-with-a-time-bomb.md)
-- [A mistaken rescue could neither end nor be given again (runbooks-5)](runbooks-5-a-mistaken-rescue.md)
-- [Endpoints that no later command could mend (runbooks-6)](runbooks-6-wrong-endpoints.md)
-- [A drained shard that was switched off stopped the tools (runbooks-7)](runbooks-7-a-drained-shard-that-is-off.md)
-- [`drain`, given again half-way, said that the shard was drained (runbooks-8)](runbooks-8-drained-too-soon.md)
-- [`roll` waited for ever for its restart command (runbooks-9)](runbooks-9-roll-waited-for-ever.md)
-- [`up` did not start a standby that had a deleted one's name (runbooks-10)](runbooks-10-a-standby-with-a-used-name.md)
-- [`admin` said "failed" of a command that could still be decided (runbooks-x30)](runbooks-x30-a-sent-command-that-failed.md)
-- [A false checkpoint made a true receipt invalid (second-x1)](second-x1-a-short-receipt-and-a-false-checkpoint.md)
-- [Small frames were huge in memory (security-1)](security-1-frames-that-swell.md)
-- [A stranger's idle connections shut gates out of a gateway (security-2)](security-2-idle-connections.md)
-- [One stolen gate froze a gateway (security-3)](security-3-one-stolen-gate.md)
-- [A stolen access key stopped a shard, and its own replacement (security-4)](security-4-a-stolen-access-key.md)
-- [A gate's token listed all of its merchant's riders (security-5)](security-5-a-gates-token-lists-riders.md)
-- [Retired keys and other shards' validators read all blocks (security-6)](security-6-outsiders-read-blocks.md)
-- [A card that was built to the SDK signed blindly (security-7)](security-7-a-card-signs-blindly.md)
-- [Every local user could read riders' travel (security-9)](security-9-files-open-to-all.md)
-- [A mistyped address of a database was printed with its password (security-10)](security-10-a-password-in-an-error.md)
-- [Commands outlasted their `--timeout` (waits-x1)](waits-x1-commands-that-outlasted-their-timeout.md)
-- [`up` ignored SIGTERM while it looked up a name (waits-x2)](waits-x2-up-and-a-silent-name-server.md)
-- [An unfinished restore said "never executed" of a paid fare (waits-x3)](waits-x3-an-unfinished-restore.md)
-- [One alert paged for good after two replacements, and one was missing (waits-x4)](waits-x4-alerts-after-replacements.md)
-- [A restore that lost one table said "never executed" of a paid fare (waits-x5)](waits-x5-a-table-that-was-not-restored.md)
-- [A stolen access key stopped a shard by dialling again and again (security-x1)](security-x1-ever-new-connections.md)
-- [A stranger's file could still begin a line of its own (security-x2)](security-x2-blanks-that-wrap.md)
-- [`deploy check` passed a genesis that was dated ahead, or lopsided (security-x3)](security-x3-a-genesis-from-the-future.md)
-- [A removed token went on working if the new file had the old time (security-x4)](security-x4-tokens-with-the-old-time.md)
-- [Three small fixes had gaps (security-x5)](security-x5-three-small-leaks.md)
-- [A stolen access key shut out the busy payers of other keys (security-x6)](security-x6-busy-payers-behind-a-thief.md)
-- [A replacement stopped a shard, if the standby's machine had ever rebooted (stops-x1)](stops-x1-a-newcomer-in-doubt.md)
-- [A new or rescued shard waited for all seven, if its standbys had ever rebooted (stops-x2)](stops-x2-founders-in-doubt.md)
-- [Old keys of governance ended a standby's doubt (stops-x20)](stops-x20-old-keys-ended-a-standbys-doubt.md)
-- [Two liars hid a standstill of 29 s (stops-x3)](stops-x3-a-leader-hid-a-standstill.md)
-- [Votes without a quorum hide a standstill (stops-x4)](stops-x4-votes-without-a-quorum.md)
-- [A newcomer that its seating had cleared called no roll (stops-x10)](stops-x10-a-seating-skipped-the-roll-call.md)
-- [A newcomer's next rejoin lacked the token of its seating (stops-x11)](stops-x11-a-newcomer-forgot-its-token.md)
-- [A change of governance's keys that a shard had missed was not counted (stops-x12)](stops-x12-a-change-that-nobody-counted.md)
-- [A shard that was being added heeded no preview, once two keys had left governance (stops-x30)](stops-x30-an-added-shard-heeds-no-preview.md)
-- [The lab's node did not finish erasing its key (lab-x1)](lab-x1-a-steered-node-and-its-erased-key.md)
+| Why seven votes, or five commits? | [quorums](decisions/quorums.md), and their [proof](decisions/proof.md) |
+| How does a receipt take three trips? | [direct ballots](decisions/direct-ballots.md) |
+| When is a leader replaced? | [the failure detector](decisions/failure-detector.md) |
+| Why does every validator check every signature? | [every signature](decisions/every-signature.md), in [lanes](decisions/lanes.md) |
+| What does a write cost? | [the log](decisions/log.md), and [one sync](decisions/one-sync.md) |
+| How does money cross shards? | [slices](decisions/slices.md) |
+| What stops a shard whose disks were put back? | [floors](decisions/floors.md) |
+| What did we write, and what did we take? | [ours and libraries](decisions/ours-and-libraries.md) |
+| Would the tests notice a fault? | [the simulator](decisions/simulator.md), and [weakenings](measurements/weakenings.md) |

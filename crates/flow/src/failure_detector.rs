@@ -1,4 +1,4 @@
-//! L3: what a leader owes, and by when. See `journal/failure-detector.md`.
+//! L3: what a leader owes, and by when. See `journal/decisions/failure-detector.md`.
 //!
 //! Every deadline follows from the network's round trip and from the delays that this validator has met itself. So a
 //! machine that is slow for load grows patient, and nothing that a leader keeps back makes anyone wait longer for it.

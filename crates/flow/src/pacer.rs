@@ -1,4 +1,4 @@
-//! L1: how far apart a leader's blocks are, and how much may be in flight. See `journal/pacing.md`.
+//! L1: how far apart a leader's blocks are, and how much may be in flight. See `journal/decisions/pacing.md`.
 //!
 //! Each block costs seven syncs and a few dozen wake-ups, whatever is in it. When disks and processors are busy, closer
 //! blocks only queue on them. And when they cannot keep up at all, what is in flight must shrink to what they finish

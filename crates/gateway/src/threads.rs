@@ -1,5 +1,5 @@
 //! The gateway's threads. Each has a runtime of its own, and a connection or a session stays on the one that it began on.
-//! `journal/gateway-threads.md` has the designs that lost.
+//! `journal/decisions/gateway-threads.md` has the designs that lost.
 
 use crate::fares::Fares;
 use std::num::NonZeroUsize;

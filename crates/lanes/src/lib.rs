@@ -1,5 +1,5 @@
 //! Ed25519 verification by ZIP-215, with one point in each lane of a vector. It takes variable time, and so is for
-//! public data only. `journal/lanes.md` has the costs.
+//! public data only. `journal/decisions/lanes.md` has the costs.
 //!
 //! `field` has the arithmetic of each kind of processor, and all their unsafe code. `curve`, `batch` and `comb` are written
 //! once over it. Every build has every kind, and asks the processor at run time.

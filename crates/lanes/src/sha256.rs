@@ -1,4 +1,4 @@
-//! SHA-256 of sixteen messages at once, with AVX-512. `journal/hashing-in-lanes.md` has the costs.
+//! SHA-256 of sixteen messages at once, with AVX-512. `journal/decisions/hashing-in-lanes.md` has the costs.
 
 pub const LANES: usize = 16;
 pub const BLOCK: usize = 64;

@@ -1,4 +1,4 @@
-//! What a link costs: the figures of `journal/links.md`. One thread sends bursts of frames, and another echoes them.
+//! What a link costs: the figures of `journal/decisions/links.md`. One thread sends bursts of frames, and another echoes them.
 //!
 //!     cargo run --release -p ridgeline-net --example echo -- FRAME_BYTES FRAMES_PER_BURST BURSTS
 

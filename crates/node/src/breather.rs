@@ -1,5 +1,5 @@
 //! Loading a disk takes seconds of a processor. On a crowded machine, and only while the validator's shard gets on
-//! without it, the loading rests now and then, so that other shards' fares do not wait. See `journal/catching-up.md`.
+//! without it, the loading rests now and then, so that other shards' fares do not wait. See `journal/decisions/catching-up.md`.
 //!
 //! The rests are spent listening to the shard. Whatever is heard there bears only on their length.
 

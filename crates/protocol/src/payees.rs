@@ -2,7 +2,7 @@
 //! a few thousand merchants, so the keys that passed are cached.
 //!
 //! The cache saves time and never changes an answer: it holds whole keys, and only those that passed. So validators
-//! agree whatever their caches hold. journal/payees.md has the costs.
+//! agree whatever their caches hold. journal/decisions/payees.md has the costs.
 
 use crate::{PublicKey, prefetch};
 use std::cell::RefCell;

@@ -1,4 +1,4 @@
-//! Many logs on one disk, each appending at a steady pace: the figures of `journal/log.md`.
+//! Many logs on one disk, each appending at a steady pace: the figures of `journal/decisions/log.md`.
 //!
 //!     cargo run --release -p ridgeline-store --example write_path -- FOLDER WAY LOGS BATCH_BYTES PERIOD_MS SECONDS
 //!

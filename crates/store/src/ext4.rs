@@ -1,4 +1,4 @@
-//! Two savings that are sound, or pay, only on ext4. See `journal/one-sync.md`.
+//! Two savings that are sound, or pay, only on ext4. See `journal/decisions/one-sync.md`.
 
 #[cfg(target_os = "linux")]
 use rustix::fs::{AtFlags, FallocateFlags, FsWord, OFlags, StatxFlags, fallocate, fcntl_getfl, fstatfs, statx};

@@ -37,7 +37,7 @@ pub struct Config {
     pub ignored_archives: Vec<PublicKey>,
     /// N3: it drops blocks that fewer than two archives hold, as after `ridgeline admin lose-history`. That saves the
     /// disk and risks the history, so it is off. It is for disks that are too full for the shard to hear of that command.
-    /// See journal/two-archives.md.
+    /// See journal/decisions/two-archives.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub lose_history: bool,
     /// G4: how often it reports to governance when there is no news. Keep it under half of the policy's

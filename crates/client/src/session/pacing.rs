@@ -1,4 +1,4 @@
-//! How long to wait before sending more, and how much more may be sent. See `journal/hedging.md`.
+//! How long to wait before sending more, and how much more may be sent. See `journal/decisions/hedging.md`.
 
 use protocol::Moment;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! L4: how fast to catch up. See `journal/catching-up.md`.
+//! L4: how fast to catch up. See `journal/decisions/catching-up.md`.
 //!
 //! While a shard gets on without us, no fare waits for us; but on a crowded machine, other shards' fares wait for the
 //! processors that we would take. Only then do we hold back.

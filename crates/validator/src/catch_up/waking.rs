@@ -1,5 +1,5 @@
 //! L4: after a pause, the leader's link holds all that we missed. Verifying and voting on that would be wasted, so it is
-//! sifted first: the newest final certificate stands for all below it. See `journal/catching-up.md`.
+//! sifted first: the newest final certificate stands for all below it. See `journal/decisions/catching-up.md`.
 
 use protocol::wire::ConsensusMessage;
 use protocol::{Moment, Now, PublicKey, Statement, WINDOW};

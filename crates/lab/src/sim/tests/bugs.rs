@@ -1,4 +1,4 @@
-//! One story for each bug that the simulator has found. `journal/bugs.md` tells them in full.
+//! One story for each bug that the simulator has found. `journal/bugs/bugs.md` tells them in full.
 
 use super::story::{GOV, fair_weather, governed, holds, play, recovers_within};
 use crate::sim::checks::Seen;

@@ -1,6 +1,6 @@
 //! What a validator's turn and its sync cost, and the queue for the processors that validators share.
 //!
-//! The prices are those of a Xeon with IFMA, rounded: see `journal/virtual-clock.md`. They know no message of the
+//! The prices are those of a Xeon with IFMA, rounded: see `journal/decisions/virtual-clock.md`. They know no message of the
 //! protocol. Executing a block is paid for by the bytes that it adds to the log.
 
 use crate::sim::world::World;

@@ -1,0 +1,84 @@
+# Decisions
+
+Each entry has a problem, every option that was tried with its numbers, and the choice.
+
+| Agreement | |
+|---|---|
+| [quorums.md](quorums.md) | why seven votes or five commits, and how a new view chooses its start |
+| [proof.md](proof.md) | proving the safety rules for any number of views, heights and epochs |
+| [virtual-clock.md](virtual-clock.md) | exact waits under faults, on any host |
+| [voting.md](voting.md) | what a block's votes and certificates cost |
+| [direct-ballots.md](direct-ballots.md) | a receipt in three trips, and four with a seat down |
+| [failure-detector.md](failure-detector.md) | a short timeout that a slow machine does not trip |
+| [pacing.md](pacing.md) | when a leader makes its next block |
+| [catching-up.md](catching-up.md) | coming back to a busy machine without slowing its fares |
+| [lone-shard.md](lone-shard.md) | what binds a shard that has a machine to itself |
+| [shares.md](shares.md) | three checks of a signature instead of seven: a rule that was taken out again |
+| [every-signature.md](every-signature.md) | why everyone checks every signature again, what that costs, and how a forger is evicted |
+| [floors.md](floors.md) | stopping a shard whose disks were all put back, by what outsiders have seen of it |
+| [runs.md](runs.md) | keeping final blocks fetchable, and whose word to take that we are behind |
+
+| State and money | |
+|---|---|
+| [state-tree.md](state-tree.md) | the accounts as a persistent Merkle tree |
+| [versions.md](versions.md) | why blocks no longer copy that tree's paths |
+| [memory-of-transfers.md](memory-of-transfers.md) | proving an old result to a resend, without a tree of its own |
+| [payees.md](payees.md) | refusing a payee that is off the curve, at next to no cost |
+| [wrong-clocks.md](wrong-clocks.md) | letting block time come back, without ever running a transfer twice |
+| [slices.md](slices.md) | how often credits cross to other shards, and what that costs |
+| [backlog.md](backlog.md) | where credits wait for a shard that is down |
+| [audit.md](audit.md) | adding up the supply of a network that does not stand still |
+
+| Governance | |
+|---|---|
+| [health-reports.md](health-reports.md) | what governance believes, and from whom |
+| [handover.md](handover.md) | moving buckets, with never two owners |
+| [charters.md](charters.md) | trusting the committee of a new or rescued shard |
+| [epochs.md](epochs.md) | why rejoins make nothing grow, who is evicted for them, and the sizes after a simulated year |
+| [retired-shards.md](retired-shards.md) | what an archive and a client may believe of a shard that has retired |
+| [rescue-from-genesis.md](rescue-from-genesis.md) | rescuing a shard whose survivors hold no final certificate |
+
+| Machines | |
+|---|---|
+| [ours-and-libraries.md](ours-and-libraries.md) | what we wrote, and what we took |
+| [lanes.md](lanes.md) | our own batch verifier, for two kinds of processor, and how its bounds are proved |
+| [signatures.md](signatures.md) | eight signatures at a time, in a binary that runs anywhere |
+| [hashing-in-lanes.md](hashing-in-lanes.md) | executing a block: sixteen hashes at once, fewer cold misses, and a lower peak of memory |
+| [cold-code.md](cold-code.md) | saving processor time where the profile is flat |
+| [turns.md](turns.md) | fewer and shorter turns of the loop, and a trial of attestations that share the packets of blocks |
+| [log.md](log.md) | the log's format, and the path of a write |
+| [one-sync.md](one-sync.md) | one sync for each write, with a copy in the end mark |
+| [links.md](links.md) | TLS links, and the node's loop |
+| [fleet.md](fleet.md) | setting up and supervising 343 processes |
+| [deploying.md](deploying.md) | keys on their own hosts, monitoring and backups |
+| [honest-commands.md](honest-commands.md) | commands that report only what they have seen |
+| [saved-files.md](saved-files.md) | reading files as people save them, one receipt file, and revoking a token |
+
+| Clients | |
+|---|---|
+| [hedging.md](hedging.md) | reaching the followers without flooding them |
+| [read-token.md](read-token.md) | reads that include all that a client has seen final |
+| [private-balances.md](private-balances.md) | keeping other people's balances out of receipts and proofs |
+| [settling.md](settling.md) | reads that stop needing a bucket's old owners, and miss nothing meanwhile |
+| [checkpoints.md](checkpoints.md) | starting a client when the validators of the genesis are gone |
+| [gateway.md](gateway.md) | the HTTP gateway, and why only `paid` is a 200 |
+| [gateway-threads.md](gateway-threads.md) | what a fare costs a gateway, and how it uses several cores |
+| [archive.md](archive.md) | searchable history, a feed and statements |
+| [two-archives.md](two-archives.md) | why no block goes until two separate archives hold it, and where the choice to do without is kept |
+| [typescript-verifier.md](typescript-verifier.md) | a second verifier, and how to know that it agrees |
+| [console.md](console.md) | where the web console's files and figures come from |
+
+| Testing | |
+|---|---|
+| [simulator.md](simulator.md) | how we know that the simulator can see a fault; why it missed two critical bugs, and what finds them now |
+| [crash-points.md](crash-points.md) | a crash at every durable write, and the planted faults that it catches |
+| [checker.md](checker.md) | a checker that shares nothing with the ledger |
+| [load.md](load.md) | offering 60,000 fares a second from the machine that serves them |
+| [hostile-input.md](hostile-input.md) | fuzzing, the model of epochs, and sieges |
+| [fast-tests.md](fast-tests.md) | where the tests' time goes, how they share a machine, and a profile for measuring |
+| [stored-network.md](stored-network.md) | a version number for each thing, and a network that every later build must open |
+| [house.md](house.md) | reading all the code in one go: what was mended, and what was left |
+
+| Formats | |
+|---|---|
+| [format-2.md](format-2.md), [format-3.md](format-3.md), [format-4.md](format-4.md) | which fixes needed each format |

@@ -1,0 +1,17 @@
+# Measurements
+
+Runs, in full and with their failures. Today's figures are in [the benchmarks](../../docs/benchmarks.md).
+
+| Entry | |
+|---|---|
+| [weakenings.md](weakenings.md) | whether the tests would notice a weaker safety rule |
+| [scorecard.md](scorecard.md) | one command for every target of the main job, and where `6ab2237` stands |
+| [side-by-side.md](side-by-side.md) | `9f4af7d` in turn with `6ab2237`: the rest of every run, and the host's part in them |
+| [profile-guided.md](profile-guided.md) | a profile-guided build, which was slower |
+| [earlier-figures.md](earlier-figures.md) | the benchmarks of code before `6ab2237`, with plots and yardsticks |
+| [governance-on-real-processes.md](governance-on-real-processes.md) | moves, replacements and drains under load and faults |
+| [separate-machines.md](separate-machines.md) | the network on separate machines |
+| [two-liars.md](two-liars.md) | an independent attempt to stop a shard or governance with two liars: what was run, and what broke |
+| [independent-check.md](independent-check.md) | earlier runs of the check from outside, and every change to it |
+| [soak.md](soak.md) | faults on all 343 processes, and a long run under load |
+| [price-of-format-2.md](price-of-format-2.md) | what the fixes of formats 2 to 4 cost at rush hour |
