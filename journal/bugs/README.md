@@ -1,7 +1,7 @@
 # Bugs
 
 One page each: how it showed, its cause, its fix, its test and its cost. [bugs.md](bugs.md) has the earliest, and why tests had missed them.
-Those that are open are among the [known issues](../../README.md#known-issues).
+Those that are open are among the [known issues](../../docs/known-issues.md).
 
 ## Agreement
 

@@ -15,3 +15,4 @@ Runs, in full and with their failures. Today's figures are in [the benchmarks](.
 | [independent-check.md](independent-check.md) | earlier runs of the check from outside, and every change to it |
 | [soak.md](soak.md) | faults on all 343 processes, and a long run under load |
 | [price-of-format-2.md](price-of-format-2.md) | what the fixes of formats 2 to 4 cost at rush hour |
+| [campaigns.md](campaigns.md) | every campaign of the simulator, and how soon it finds known bugs again |

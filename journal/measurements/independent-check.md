@@ -42,7 +42,7 @@ Authors of fixes had changed the check since `6ab2237`. The review wrote none of
 
 An independent review held real processes to [promises-list.md](../../independent/promises-list.md) on 2027-01-02, on commit `4139cfd` and a busy machine
 (a load of up to about 240 on 32 cores). **No record shows a wrong balance or receipt, or money that was made or lost,** and the check found no new bug.
-Three stories fail as the [known issues](../../README.md#known-issues) say, and one of those loses history. **Of the 78 promises, 38 are broken,** each by a known issue. Most of that takes
+Three stories fail as the [known issues](../../docs/known-issues.md) say, and one of those loses history. **Of the 78 promises, 38 are broken,** each by a known issue. Most of that takes
 faults that these runs do not play. To repeat it, with new seeds, in about 45 minutes:
 
     make independent INDEPENDENT="--seeds 10120 10121 --jobs 2" STORIES="--seed 10120"

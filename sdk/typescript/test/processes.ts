@@ -11,7 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { TARGET } from "./repository.js";
 
-const BINARY = process.env.RIDGELINE_BINARY ?? join(TARGET, "debug/ridgeline");
+export const BINARY = process.env.RIDGELINE_BINARY ?? join(TARGET, "debug/ridgeline");
 export const DEADLINE_MS = 120_000;
 export const PATIENT = { patienceMs: DEADLINE_MS };
 
@@ -19,6 +19,11 @@ export async function eventually(what: string, holds: () => boolean | Promise<bo
   for (const deadline = Date.now() + DEADLINE_MS; !(await holds()); await sleep(20)) {
     assert.ok(Date.now() < deadline, `waited in vain until ${what}`);
   }
+}
+
+/** An address of a test's own, so that no port is in use. */
+export function privateLoopback(): string {
+  return [127, randomInt(1, 255), randomInt(1, 255), randomInt(1, 255)].join(".");
 }
 
 export class Process {
@@ -69,10 +74,8 @@ export class Network {
     this.folder = mkdtempSync(join(TARGET, "network."));
   }
 
-  /** On a loopback address of its own, so that no port is in use. */
   async init(options: string): Promise<void> {
-    const host = [127, randomInt(1, 255), randomInt(1, 255), randomInt(1, 255)].join(".");
-    await this.run(`init --host ${host} --wallets 1000 --merchants 10 --ignore-size ${options}`);
+    await this.run(`init --host ${privateLoopback()} --wallets 1000 --merchants 10 --ignore-size ${options}`);
   }
 
   get genesisJson(): string {

@@ -1,0 +1,87 @@
+# The simulator's campaigns
+
+From 100000 on the seeds were new ones, with crowded machines. The first 50,000 found [four more bugs](../bugs/bugs.md#new-seeds), all mended:
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `2932a92` | 100000..140000 | 3 |
+| `0be1af5` | 100000..150000 | 1 |
+| `f8c1b45` | 150000..170000, and those four | none |
+| `630f920` | 170000..200000 | none |
+| `0006685`; `c5b36a5` | 200000..203000; 203000..208000 | none |
+| `32613eb` | 210000..235000, and about 26,900 of 235000..275000, until it was stopped | none |
+| `b3e9e1e` | 310000..345000 | 1: the simulator had run out of machines |
+| `524a0e4` | 1500..31500 | 1: a rescue that could not end |
+| `841e0cb` | 31500..56500, 350000..365000, and those two | none |
+| `62c0f0b`, with the random liar, `own_log`, `locks` and `service` | about 4,300 of 400000..410000, until it was stopped | none |
+| `efff197` | 410000..414200 | none |
+| `19fb38a` | 500000..540800 | 4: [two bugs](../bugs/bugs.md#what-the-stricter-simulator-found), mended |
+| `41c03ce` | 600000..700000 | 2: two bugs of wrong clocks, mended |
+| `b48570e` | 700000..800000 | 3: needless wake-ups, and one wrong check, both mended |
+| `25f6c64` | 800000..900000 | none |
+| `03cbd2a` | 900000..1000000 | 13: [three bugs in governance](../bugs/bugs.md#what-the-last-check-found), one wrong check, and one order that its operators never gave; all mended |
+| `63b9990` | 1100000..1200000 | 1: a timeout that doubled without cause, mended |
+| `f36b369` | 1200000..1300000 | none |
+| `2f478bc` | 5200000..5235000, every fourth thousand with `--disks many-old` | none |
+| `eebf5d6` | 5400000..5450000, likewise | 3: seeds 5406911, 5441461 and 5445139 are [meet-x3](../bugs/money/meet-x3-a-key-that-stays-set-aside.md), and pass since the fix of that form |
+| `e97fa0d` | 5700000..5750000, likewise | none |
+| `e35f06f` | 5820000..5849000, likewise | none |
+| `346ba74` | 5950000..5955000, likewise | none |
+| `bc2693a` | 6310000..6318000, likewise | 1: seed 6315336 is [leaders-x15](../bugs/leaders/leaders-x15-blamed-for-a-final-report.md), and passes since its fix |
+| `d4fdb04`; `d4be950` | 6320000..6324000; 6500000..6532000, likewise | none |
+| `d2aec63`, since which only the archive's code has changed | 6600000..6658000, likewise | none |
+
+Seeds 0..100000 were last played in full at commit `8ee68df`. There, **all passed.** Of the 76,000 in 1500..30000 and
+52500..100000, so many reached these marks:
+
+| Seeds | Mark |
+|---|---|
+| 45,980 | a start was chosen from tails (18,726: that kept a block which was already final) |
+| 14,863 | a view began during an epoch's end |
+| 22,122 | a validator asked to rejoin while its view was still opening |
+| 11,146 | an old owner sent a credit on (484: and a second one did too) |
+| 2,492 | a resend was answered by a new owner |
+| 12,909 and 5,738 | a standby took a seat in a ledger shard, and in governance |
+| 1,103 and 1,610 | a shard was added, and one was retired |
+| 3,209 | a rescue (1,638: that kept a fare whose fast certificate only its client had seen) |
+
+Earlier commits with governance played over 30,000 more, and [found bugs](../bugs/bugs.md#the-simulator) as rare as
+one seed in 15,000. So a longer campaign may well find more. A seed takes about 0.6 CPU-seconds on a busy machine, in a release build without link-time optimization.
+
+## Known bugs, put back
+
+`model/rediscover.py` copies the sources, takes one fix out, and plays the ordinary seeds from 0:
+
+| With this bug put back | First failing seed at `62c0f0b` | At `41c03ce` |
+|---|---|---|
+| a restart after a snapshot's install goes back to an old view | 2085, by `locks` | 31, by `restarts` |
+| a snapshot's install drops the blocks that were locked or voted for above it | 980, by `locks` | 980, by `locks` |
+| block time never goes back, so clocks that were ahead freeze a shard | | 4, by `recovery` |
+
+Rushes find four more:
+
+| With this bug put back | First failing seed, by `share` |
+|---|---|
+| a leader that serves only its followers is kept | 63 |
+| a leader may trickle credits | 319 |
+| the highest final certificate is dropped | 575 |
+| a leader that keeps the receipts is kept | 1025 |
+
+Their tricks were written after those bugs were known, and seeds draw only the numbers. So this shows that the bugs cannot come back unseen, and
+not that a new trick would be found.
+
+The simulator sees the first wrong step of the bug of the old view, and no seed has gone on to the fork. A change of the code can make a
+seed another run, so expect other numbers of about this size.
+[The journal](../decisions/simulator.md#why-it-missed-two-critical-bugs) says what it took.
+
+## Crash points
+
+Counted before the log had an end mark, which adds changes to every write.
+
+| Scenario | Crash points | Runs |
+|---|---|---|
+| a snapshot is installed | 122 | 266 |
+| a rejoin ends the epoch | 146 | 328 |
+| a replacement ends the epoch | 228 | 530 |
+| a bucket moves | 225 | 553 |
+| a rescue | 665 | 1,499 |
