@@ -14,3 +14,6 @@ review, up to half a timeout later. In between it could suspect the leader. The 
 **Cost.** One more check of a report that is overdue. No format changes.
 
 **Review.** An independent review took out this fix, that of leaders-x16, and both, and saw the tests fail just as is said above.
+
+**Later.** One seed stops reaching its case whenever any timing changes, with no invariant broken. The test now plays that seed and then its mix under other timings, at least thirty.
+All must pass, and four must give up the standby.

@@ -7,7 +7,7 @@ use crate::sim::government::BRISK_REPORTS_MS;
 use crate::sim::mix::{Mix, ms};
 use crate::sim::network::{Class, Effect, Obstacle, Parties};
 use crate::sim::world::World;
-use crate::sim::{Detail, Mark, run};
+use crate::sim::{Detail, Mark};
 use crate::workload::Lie;
 use consensus::VotingState;
 use protocol::wire::ValidatorState;
@@ -358,8 +358,13 @@ fn a_leader_may_drop_blocks_that_never_left_it_once_a_rival_of_the_first_is_fina
 /// leaders-x15. Timeouts are short, and two standbys report between the others. A third dies as it is called to a seat.
 #[test]
 fn no_leader_is_blamed_for_a_report_that_is_final_so_a_dead_standby_is_given_up() {
-    let run = run(6_315_336, Detail::Silent);
-    assert!(run.violation.is_none() && run.marks.contains(&Mark::StandbyGivenUp));
+    const SEED: u64 = 6_315_336;
+    // That seed, and its mix under other timings. Every eighth seed has the same desertion.
+    super::play_until_four_get_there((SEED..).step_by(8).take(90), |seed| {
+        let run = crate::sim::play(Mix { seed, ..Mix::draw(SEED) }, Detail::Silent);
+        assert_eq!(run.violation, None, "with the timing of seed {seed}");
+        run.marks.contains(&Mark::StandbyGivenUp)
+    });
 }
 
 /// Under two seeds: whether anyone blames governance's first leader, when the standbys' reports reach it so much later

@@ -15,6 +15,7 @@ use super::world::World;
 use super::{Campaign, Detail, Disks, Mark, run};
 use clap::ValueEnum;
 use protocol::{Action, ShardId, fixtures};
+use rayon::prelude::*;
 use std::ops::Range;
 
 /// As in the lab's program. With the C library's, a seed spends a seventh of its time allocating.
@@ -25,7 +26,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const SEEDS: u64 = 1500;
 
 fn play_seeds(seeds: Range<u64>, disks: Disks) -> Campaign {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(16);
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let campaign = Campaign::play(seeds, disks, threads, Detail::Silent, |_, _| ());
     assert!(campaign.failures.is_empty(), "{campaign}");
     campaign
@@ -50,18 +51,31 @@ fn the_policy_gives_up_a_standby_that_is_sent_no_state() {
 /// The same among a seed's own faults and liars, under a policy that has little patience.
 #[test]
 fn governed_seeds_pass_while_the_policy_gives_up_standbys() {
-    use rayon::prelude::*;
-    let gives_up = |&seed: &u64| {
+    let gives_up = |seed| {
         let mut mix = Mix::draw(seed);
         mix.government.policy.catch_up_limit_ms = 1000;
         let run = World::new(mix, Detail::Silent).play();
         assert_eq!(run.violation, None, "seed {seed}");
         run.marks.contains(&Mark::StandbyGivenUp)
     };
-    let first = Vec::from_iter((0..).filter(|&seed| Mix::chance_of_government(seed).is_some()).take(30));
-    first.par_iter().for_each(|seed| _ = gives_up(seed));
-    // Few seeds get there. These are the first that do.
-    assert_eq!([93, 101, 133, 144].each_ref().map(gives_up), [true; 4]);
+    play_until_four_get_there(governed_seeds().take(150), gives_up);
+}
+
+fn governed_seeds() -> impl Iterator<Item = u64> {
+    (0..).filter(|&seed| Mix::chance_of_government(seed).is_some())
+}
+
+/// Which seeds reach a rare case changes with any timing. So they are played in order, thirty at a time.
+#[track_caller]
+fn play_until_four_get_there(seeds: impl Iterator<Item = u64>, gets_there: impl Fn(u64) -> bool + Sync) {
+    let mut count = 0;
+    for seeds in Vec::from_iter(seeds).chunks(30) {
+        count += seeds.par_iter().filter(|&&seed| gets_there(seed)).count();
+        if count >= 4 {
+            return;
+        }
+    }
+    panic!("only {count} seeds got there");
 }
 
 #[track_caller]
@@ -97,16 +111,9 @@ fn liars_and_old_disks_that_are_together_four_fork_no_shard() {
 }
 
 fn pass_ungoverned(disks: Disks) {
-    let seeds: Vec<_> = (0..SEEDS).filter(|&seed| Mix::chance_of_government(seed).is_some()).collect();
-    std::thread::scope(|scope| {
-        for share in seeds.chunks(seeds.len().div_ceil(8)) {
-            scope.spawn(move || {
-                for &seed in share {
-                    let run = World::new(disks.vary(Mix::ungoverned(seed)), Detail::Silent).play();
-                    assert_eq!(run.violation, None, "seed {seed}");
-                }
-            });
-        }
+    governed_seeds().take_while(|&seed| seed < SEEDS).par_bridge().for_each(|seed| {
+        let run = World::new(disks.vary(Mix::ungoverned(seed)), Detail::Silent).play();
+        assert_eq!(run.violation, None, "seed {seed}");
     });
 }
 

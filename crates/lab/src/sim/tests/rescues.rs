@@ -9,6 +9,7 @@ use crate::sim::world::World;
 use crate::sim::{Detail, Mark};
 use governance::Role;
 use protocol::{Action, Entry, Height, PublicKey, ShardId, fixtures};
+use rayon::prelude::*;
 use std::ops::Range;
 
 const A: ShardId = ShardId(0);
@@ -199,15 +200,14 @@ fn survivors_with_slow_disks_testify_only_once_their_halt_is_synced() {
 /// Seeds draw their disasters for the middle of the storm. These have all their other faults and liars too.
 #[test]
 fn governed_seeds_pass_with_a_disaster_in_their_first_moments() {
-    let governed = (0..).filter(|&seed| Mix::chance_of_government(seed).is_some());
-    for seed in governed.take(30) {
+    super::governed_seeds().take(30).par_bridge().for_each(|seed| {
         let mut mix = Mix::draw(seed);
         mix.government.disaster = Some(ms(seed % 20));
         for mix in [mix.clone(), mix.without_reboots()] {
             let story = format!("seed {seed}, with reboots: {}", mix.has_reboots);
             assert_eq!(World::new(mix, Detail::Silent).play().violation, None, "{story}");
         }
-    }
+    });
 }
 
 /// The policy does not dismiss it, so its seating stays open. Its last report still counts when the rescue is ordered, or

@@ -133,7 +133,7 @@ impl Scenario {
                 }
             }
         };
-        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
         std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
         results.into_inner().unwrap()
     }
