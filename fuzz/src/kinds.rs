@@ -184,6 +184,7 @@ fn stream_entries() -> Vec<StreamEntry> {
         Order::Flush { round: 1 },
         Order::SetAside { shard, keys, decision: 1, attempt: 1 },
         Order::CountAgain { shard },
+        Order::Rules(protocol::Rules::V5),
     ];
     let confirmations = [
         Confirmation::Holds(vec![(bucket, Generation::default())]),
@@ -191,6 +192,7 @@ fn stream_entries() -> Vec<StreamEntry> {
         Confirmation::Flushed { round: 1, height: Height(1), history },
         Confirmation::KeepsRejoining { validator: key(0), rejoins: 32 },
         Confirmation::Resumed,
+        Confirmation::Switched(protocol::Rules::V5),
         Confirmation::SetAside { keys, decision: 1, attempt: 1 },
     ];
     (changes.map(|it| StreamEntry::Change(Box::new(it))).into_iter())

@@ -2,9 +2,9 @@ use governance::BadCommand;
 use ledger::BadPiece;
 use ledger::opening::OpeningError;
 use protocol::codec::Malformed;
-use protocol::version::SNAPSHOT_LAYOUT;
+use protocol::version::{self, SNAPSHOT_LAYOUT};
 use protocol::wire::Refusal;
-use protocol::{Invalid, ShardId};
+use protocol::{Invalid, Rules, ShardId};
 
 /// Why an entry cannot be the next in a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,6 +34,9 @@ pub enum Rejected {
     TooSoon,
     #[error("{0}")]
     Command(#[from] BadCommand),
+    /// U6: a slice that would switch the shard.
+    #[error("it is of rules {0}, and this build knows only those up to {newest}; run a newer one", newest = Rules::NEWEST)]
+    TooNew(Rules),
 }
 
 impl From<Refusal> for Rejected {
@@ -81,7 +84,7 @@ pub enum BadOpening {
 /// The remedy is always to get the snapshot from somewhere else.
 #[derive(Debug, thiserror::Error)]
 pub enum BadSnapshot {
-    #[error("the snapshot has format version {0}, and this build reads version {SNAPSHOT_LAYOUT}")]
+    #[error("the snapshot {}", version::mismatch(.0, SNAPSHOT_LAYOUT))]
     Version(u16),
     #[error("the snapshot holds a {0}")]
     Malformed(#[from] Malformed),

@@ -6,7 +6,8 @@ use crate::streams::Sent;
 use crate::{Acknowledged, Rejoined};
 use protocol::merkle::Proof;
 use protocol::{
-    Block, BlockId, Committee, Height, Seat, Settlement, ShardId, StateRoots, StreamCounts, Time, TransferId, codec,
+    Block, BlockId, Committee, Height, Rules, Seat, Settlement, ShardId, StateRoots, StreamCounts, Time, TransferId,
+    codec,
 };
 use std::collections::BTreeSet;
 use std::fmt;
@@ -63,6 +64,11 @@ impl Executed {
 
     pub fn time(&self) -> Time {
         self.time
+    }
+
+    /// U4: those in force after it. Only they make a request valid in its children.
+    pub fn rules(&self) -> Rules {
+        self.state.extension.rules()
     }
 
     /// M3: the block's time, without the jumps that are still on probation.

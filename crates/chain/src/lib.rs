@@ -18,6 +18,7 @@ mod epoch;
 mod error;
 mod executed;
 mod execution;
+mod extension;
 mod handover;
 mod machine;
 mod memory;

@@ -55,6 +55,8 @@ impl Execution<'_> {
 
     /// X2, X4: applies the next entry of a stream. It cannot fail. The sender had sent it by `height`.
     pub(crate) fn receive(&mut self, sender: ShardId, height: Height, entry: &StreamEntry) {
+        // U4: whoever sent it had switched, so the operators' command is final.
+        self.state.extension.raise(entry.rules());
         match entry {
             StreamEntry::Credit(credit) => {
                 let (machine, mut outbox) = self.state.machine_and_outbox();
@@ -120,6 +122,7 @@ impl Execution<'_> {
                 self.confirm(Confirmation::SetAside { keys, decision, attempt });
             }
             Order::CountAgain { shard } => _ = Arc::make_mut(&mut self.state.duties).set_aside.remove(shard),
+            &Order::Rules(rules) => self.confirm(Confirmation::Switched(rules)),
             Order::Flush { round } => {
                 let lengths = self.state.streams.table().into_iter().map(|counts| counts.sent).collect();
                 Arc::make_mut(&mut self.state.duties).flush = Some((*round, lengths));
@@ -138,6 +141,7 @@ impl Execution<'_> {
         }
         if let Machine::Governance(governance) = &mut self.state.machine {
             let outgoing = Arc::make_mut(governance).end_block();
+            self.state.extension.raise(governance.rules());
             if governance.directory().version != self.state.directory.version {
                 self.state.directory = governance.directory().clone();
                 self.directory_changed();

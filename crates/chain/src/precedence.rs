@@ -7,7 +7,7 @@ use crate::machine::Machine;
 use crate::state::State;
 use governance::{Governance, Move};
 use ledger::Version;
-use protocol::{Bucket, Change, Confirmation, Generation, Order, Parcel, ShardId, Slice, StreamEntry};
+use protocol::{Bucket, Change, Confirmation, Generation, Order, Parcel, Rules, ShardId, Slice, StreamEntry};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl State {
@@ -15,11 +15,17 @@ impl State {
     pub(crate) fn is_ready_for(&self, slice: &Slice) -> Result<(), Rejected> {
         let seen = self.streams.counts(slice.sender()).received - slice.span().start;
         let mut fresh = slice.entries.iter().skip(seen as usize);
+        let rules = fresh.clone().map(StreamEntry::rules).max().unwrap_or(Rules::V4);
+        if rules > Rules::NEWEST {
+            return Err(Rejected::TooNew(rules));
+        }
         let is_ready = match &self.machine {
             Machine::Ledger(ledger) => {
                 let mut holdings = Holdings { shard: self.committee.shard(), ledger, changed: BTreeMap::new() };
                 fresh.all(|entry| holdings.follow(entry))
             }
+            // U4: governance is the first to switch.
+            Machine::Governance(governance) if rules > governance.rules() => false,
             Machine::Governance(governance) => {
                 let mut confirmed = BTreeSet::new();
                 fresh.all(|entry| awaits(governance, slice.sender(), entry, &mut confirmed))

@@ -3,6 +3,7 @@
 use crate::Acknowledged;
 use crate::duties::Duties;
 use crate::epoch::{KeyChanges, Rejoins};
+use crate::extension::Extension;
 use crate::machine::{Admitted, Machine, Outbox};
 use crate::memory::Horizon;
 use crate::places::Places;
@@ -35,6 +36,7 @@ pub(crate) struct State {
     pub horizon: Horizon,
     /// The hashes of all blocks so far, from the genesis.
     pub history: Frontier,
+    pub extension: Extension,
 }
 
 impl State {
@@ -88,7 +90,7 @@ impl State {
     }
 
     pub fn other_books(&self) -> Hash {
-        other_books(&self.committee, &self.horizon, &self.rejoins, &self.duties, &self.streams.books())
+        other_books(&self.committee, &self.horizon, &self.rejoins, &self.duties, &self.streams.books(), &self.extension)
     }
 }
 
@@ -100,6 +102,7 @@ pub(crate) fn other_books(
     rejoins: &Rejoins,
     duties: &Duties,
     peers: &[(Hash, Acknowledged)],
+    extension: &Extension,
 ) -> Hash {
-    Hash::of(Domain::Bookkeeping, &(own, horizon, rejoins, duties, peers))
+    Hash::of(Domain::Bookkeeping, &(own, horizon, rejoins, duties, peers, extension))
 }

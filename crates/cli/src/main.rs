@@ -44,9 +44,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// N4: builds of one link version can share a network. The format is the version of the rules.
 static VERSION: LazyLock<String> = LazyLock::new(|| {
-    use protocol::version::{LINK_VERSION, RULES_VERSION};
+    use protocol::version::{LINK_VERSION, Rules};
     let (release, verifier, build) = (env!("CARGO_PKG_VERSION"), protocol::Zip215::name(), monitor::build_id());
-    format!("{release} (format {RULES_VERSION}) link {LINK_VERSION} verifier {verifier} build {build}")
+    format!("{release} (format {}) link {LINK_VERSION} verifier {verifier} build {build}", Rules::NEWEST)
 });
 
 const AFTER_HELP: &str = "\

@@ -11,7 +11,7 @@ use crate::{Endpoints, Government, Network, OnProgress, Size, Step, ValidatorId}
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use node::contacts::is_endpoint;
 use node::{NodeConfig, StoreConfig, ValidatorConfig};
-use protocol::version::RULES_VERSION;
+use protocol::version::Rules;
 use protocol::{
     Bucket, Committee, Constitution, Directory, Epoch, Genesis, Member, NetworkId, Opening, Placement, PublicKey,
     SEATS, Scope, Seat, ShardId, Time,
@@ -238,7 +238,7 @@ fn genesis(accounts: &Accounts, openings: Vec<Opening>, founding: Founding) -> R
     };
     let derived_keys = matches!(accounts, Accounts::Derived { .. });
     let time = Time(0) + UNIX_EPOCH.elapsed().context("this machine's clock is set before 1970")?;
-    Ok(Genesis { version: RULES_VERSION, network, derived_keys, time, openings, directory, constitution })
+    Ok(Genesis { version: Rules::NEWEST.0, network, derived_keys, time, openings, directory, constitution })
 }
 
 fn write_synced(path: &Path, bytes: &[u8]) -> Result<()> {

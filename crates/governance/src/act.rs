@@ -3,7 +3,7 @@
 use crate::{Governance, Role};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::archives;
-use protocol::{BlockId, Change, Epoch, Member, Operators, Policy, PublicKey, Run, SEATS, Seat, ShardId};
+use protocol::{BlockId, Change, Epoch, Member, Operators, Policy, PublicKey, Rules, Run, SEATS, Seat, ShardId};
 use std::fmt;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,6 +45,7 @@ pub enum Act {
     GoOnWithout(ShardId),
     /// Closes a shard that nothing needs. It then retires without waiting for the archives.
     GiveUp(ShardId),
+    Upgrade(Rules),
 }
 
 impl Governance {
@@ -56,6 +57,7 @@ impl Governance {
             Act::Found(shard, members) => self.found(shard, *members, decision),
             Act::Retire(shard) => self.retire(shard),
             Act::GiveUp(shard) => self.give_up(shard, decision),
+            Act::Upgrade(rules) => self.upgrade(rules, decision),
             Act::MarkStalled(shard, stalled) => self.mark_stalled(shard, stalled),
             Act::Seat { shard, seat, incoming } => self.begin_seating(shard, seat, incoming, decision),
             Act::ListStandby(member) => self.change(Change::Standby(member)),
@@ -96,6 +98,7 @@ impl fmt::Display for Act {
             Self::Found(shard, members) => write!(f, "found {shard:?} with {}", listed(&**members)),
             Self::Retire(shard) => write!(f, "retire {shard:?} and its validators' keys"),
             Self::GiveUp(shard) => write!(f, "retire {shard:?} and its validators' keys, whatever the archives lack"),
+            Self::Upgrade(rules) => write!(f, "switch every shard to rules {rules}"),
             Self::MarkStalled(shard, true) => write!(f, "mark {shard:?} as stalled"),
             Self::MarkStalled(shard, false) => write!(f, "mark {shard:?} as no longer stalled"),
             Self::Seat { shard, seat, incoming } => {

@@ -1,6 +1,6 @@
 //! G1: which commands governance obeys. One that fails here enters no block, and so changes nothing.
 
-use crate::{Cause, Decision, Governance};
+use crate::{Cause, Decision, Governance, WrongRules};
 use protocol::{Action, Command, Invalid, NetworkId, PublicKey, SignedCommand, Time, Verifier};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,6 +23,8 @@ pub enum BadCommand {
     Expired,
     #[error("governance's clocks have already shown the command's expiry; draft it anew, to expire well after Unix time {}", until.0 / 1_000_000)]
     ExpiryClosed { until: Time },
+    #[error(transparent)]
+    Rules(#[from] WrongRules),
 }
 
 impl Governance {
@@ -67,6 +69,7 @@ impl Governance {
         } else if let Some(until) = self.closed_until(command.expiry) {
             Err(BadCommand::ExpiryClosed { until })
         } else {
+            self.check_rules(&command.action)?;
             Ok(verifier.require(&checks)?)
         }
     }

@@ -18,6 +18,7 @@ mod rescue;
 mod seats;
 mod settling;
 mod shards;
+mod upgrade;
 
 pub use act::Act;
 pub use challenge::Basis;
@@ -30,13 +31,14 @@ pub use refusal::{Refused, Warning};
 pub use rescue::Rescue;
 pub use seats::{Departure, Seating};
 pub use shards::Role;
+pub use upgrade::WrongRules;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use challenge::Challenge;
 use health::Heard;
 use protocol::{
-    Change, Confirmation, Directory, Domain, Genesis, Hash, Operators, Order, Policy, PublicKey, Seat, ShardId,
-    StreamEntry, Time,
+    Change, Confirmation, Directory, Domain, Extension, Genesis, Hash, Operators, Order, Policy, PublicKey, Seat,
+    ShardId, StreamEntry, Time,
 };
 use settling::{Flush, Settling};
 use shards::Shard;
@@ -83,6 +85,8 @@ pub struct Governance {
     /// The decisions of which some work was dropped, in the order in which that happened.
     called_off: VecDeque<u64>,
     totals: Totals,
+    /// U2: it stays last, and no field is added beside it.
+    extension: Extension<upgrade::Added>,
     /// What the block in the making appends to the streams.
     #[borsh(skip)]
     outbox: Vec<(ShardId, StreamEntry)>,
@@ -125,6 +129,7 @@ impl Governance {
             decisions: VecDeque::new(),
             called_off: VecDeque::new(),
             totals: Totals::default(),
+            extension: Extension::new(genesis.rules()),
             outbox: Vec::new(),
         }
     }
@@ -167,6 +172,7 @@ impl Governance {
                 self.settling.on_flushed(shard, Flush { round, height, history })
             }
             Confirmation::Resumed => {}
+            &Confirmation::Switched(rules) => self.on_switched(shard, rules),
             &Confirmation::SetAside { keys, decision, attempt } => self.on_confirmed(shard, keys, decision, attempt),
         }
     }

@@ -28,6 +28,7 @@ pub(crate) fn require(holds: bool, otherwise: Refused) -> Result<(), Refused> {
 impl Governance {
     /// The state may have changed by the time that a signed command arrives, and its plan with it.
     pub fn plan(&self, action: &Action) -> Result<Plan, Refused> {
+        self.check_rules(action)?;
         let mut plan = match action.clone() {
             Action::Move { from, to, buckets } => self.plan_move(from, to, buckets as usize)?,
             Action::MoveRun { run, to } => self.plan_move_of_run(run, to)?,
@@ -95,13 +96,14 @@ impl Governance {
                 require(operators.can_command(), Refused::BadOperators)?;
                 Plan::of([Act::SetOperators(operators)])
             }
+            Action::Upgrade { rules } => Plan::of([Act::Upgrade(rules)]),
             Action::Rescue { shard, survivors } => self.plan_rescue(shard, survivors)?,
         };
         require(!plan.acts.is_empty(), Refused::NothingToDo)?;
         let is_ordered = |shard| {
             let ordered =
                 |act: &Act| matches!(*act, Act::Move { from: it, .. } | Act::Seat { shard: it, .. } if it == shard);
-            plan.acts.iter().any(ordered)
+            plan.acts.iter().any(|act| ordered(act) || matches!(act, Act::Upgrade(_)))
         };
         let waits: Vec<_> = self.directory.notices.stalled.iter().copied().filter(|&shard| is_ordered(shard)).collect();
         plan.warnings.extend(waits.into_iter().map(Warning::Waits));

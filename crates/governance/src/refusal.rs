@@ -1,6 +1,6 @@
 //! Why governance will not do what operators ask, and what they should know if it will.
 
-use crate::Role;
+use crate::{Role, WrongRules};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{PublicKey, ShardId};
 
@@ -61,6 +61,9 @@ pub enum Refused {
     StillDraining(ShardId),
     #[error("shard {0} is closed, so its retirement cannot be called off; `ridgeline status` says what that waits for")]
     Closed(ShardId),
+    /// Only of a dry run.
+    #[error(transparent)]
+    Rules(#[from] WrongRules),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

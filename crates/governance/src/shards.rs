@@ -191,6 +191,7 @@ impl Governance {
         let holds_version = self.directory.version + 1;
         self.shards.push(Shard { decision, holds_version, ..Shard::new(Role::Founding, self.time) });
         self.settling.add_shard(shard);
+        self.tell_new_shard_of_rules(shard);
         self.list_charter(committee, None);
         self.tell_new_shard_of_seatings(shard);
         self.outbox.push((shard, StreamEntry::Change(Box::new(Change::Whole((*self.directory).clone())))));

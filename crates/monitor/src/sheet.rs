@@ -26,10 +26,7 @@ impl Sheet {
     pub(crate) fn of_process(started: SystemTime) -> Self {
         let mut sheet = Self::default();
         let info = Opts::new("ridgeline_build_info", "Always 1")
-            .const_label(
-                "version",
-                format!("{} (format {})", env!("CARGO_PKG_VERSION"), protocol::version::RULES_VERSION),
-            )
+            .const_label("version", format!("{} (format {})", env!("CARGO_PKG_VERSION"), protocol::Rules::NEWEST))
             .const_label("build", crate::build_id().to_string());
         let info = prometheus::Gauge::with_opts(info).expect(FIXED);
         info.set(1.0);

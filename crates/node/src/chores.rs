@@ -113,6 +113,7 @@ impl<D: Disk> Worker<D> {
 
     fn begin(&self, snapshot: Snapshot) -> Option<Saving<D>> {
         let file = SnapshotWriter::begin(&self.disk, snapshot.height(), snapshot.parts());
+        let file = file.map(|file| file.of_rules(snapshot.rules()));
         let file = file.inspect_err(|error| self.give_up(&snapshot, error)).ok()?;
         Some(Saving { snapshot, file, rests_until: Instant::now() })
     }

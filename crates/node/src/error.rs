@@ -32,8 +32,7 @@ pub enum Error {
     #[error("{} belongs to another user, and each has its own bookmarks; run this as the validator's user", .0.display())]
     AnothersBookmark(PathBuf),
     #[error(
-        "the {what} {} has format version {found}, and this build reads version {known}; run the build that wrote it",
-        path.display()
+        "the {what} {} {}; run the build that wrote it", path.display(), protocol::version::mismatch(.found, *.known)
     )]
     Version { what: &'static str, path: PathBuf, found: u64, known: u16 },
     #[error("{0}")]

@@ -3,7 +3,7 @@
 use crate::bookmark::{self, BookmarkFile};
 use crate::{Error, NodeConfig, key_file};
 use chain::Chain;
-use protocol::version::RULES_VERSION;
+use protocol::version::{self, Rules};
 use protocol::{Genesis, PublicKey, ShardId};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::fs::{self, File};
@@ -101,7 +101,7 @@ pub(crate) fn lock_data(folder: &Path, key: PublicKey) -> Result<Folder, Error> 
 }
 
 pub fn read_genesis(path: &Path) -> Result<Genesis, Error> {
-    let genesis: Genesis = read_json("read the genesis", "genesis", RULES_VERSION, path)?;
+    let genesis: Genesis = read_json("read the genesis", "genesis", Rules::NEWEST.0, path)?;
     genesis.validate().map_err(|why| Error::invalid("genesis", path, why))?;
     Ok(genesis)
 }
@@ -120,7 +120,7 @@ pub(crate) fn read_json<T: DeserializeOwned>(
     let bytes = fs::read(path).map_err(Error::file(reading, path))?;
     let text = input::text(&*bytes).map_err(|why| Error::invalid(what, path, why))?;
     match serde_json::from_str(&text) {
-        Ok(Versioned { version }) if version != u64::from(known) => {
+        Ok(Versioned { version }) if !version::reads(version, known) => {
             Err(Error::Version { what, path: path.to_owned(), found: version, known })
         }
         _ => serde_json::from_str(&text).map_err(|why| Error::invalid(what, path, protocol::gist(why))),

@@ -109,6 +109,7 @@ impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
         }
         let end = LogEnd::new(self.log.batches() + 1, newest.last().map_or(&[], |record| &record.bytes));
         self.bookmark.iter_mut().try_for_each(|file| file.change(|it| it.before_write(end)))?;
+        writes(&self.jobs).flat_map(|(_, records)| records).for_each(|record| self.log.raise_layout(record.rules));
         self.log.append(records(&self.jobs))?;
         self.bookmark.iter_mut().try_for_each(|file| file.change(|it| it.after_sync(end)))?;
         if let Some(disk) = self.marked.take() {
@@ -158,7 +159,10 @@ mod tests {
     }
 
     fn write(number: u64) -> Job {
-        Job::Write(WriteId(number), vec![LogRecord { height: Height(number), bytes: number.to_le_bytes().into() }])
+        Job::Write(
+            WriteId(number),
+            vec![LogRecord { height: Height(number), bytes: number.to_le_bytes().into(), ..validator::first_record() }],
+        )
     }
 
     #[test]
@@ -246,7 +250,10 @@ mod tests {
     const LARGE: usize = 3 * store::PAGE_BYTES;
 
     fn large_write(number: u64) -> Job {
-        Job::Write(WriteId(number), vec![LogRecord { height: Height(20 + number), bytes: vec![7; LARGE] }])
+        Job::Write(
+            WriteId(number),
+            vec![LogRecord { height: Height(20 + number), bytes: vec![7; LARGE], ..validator::first_record() }],
+        )
     }
 
     fn synced(writer: &mut Writer<MemoryDisk>) -> Option<WriteId> {

@@ -4,8 +4,8 @@ use crate::archives::WAIVER;
 use crate::error::require;
 use crate::quoting::quoted;
 use crate::{
-    Check, Domain, Hash, Invalid, Member, NetworkId, Operators, Policy, PublicKey, Run, SecretKey, ShardId, Signature,
-    Time,
+    Check, Domain, Hash, Invalid, Member, NetworkId, Operators, Policy, PublicKey, Rules, Run, SecretKey, ShardId,
+    Signature, Time,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -94,6 +94,18 @@ pub enum Action {
     GoOnWithout {
         shard: ShardId,
     },
+    /// U4.
+    Upgrade {
+        rules: Rules,
+    },
+}
+
+impl Action {
+    /// U4: the first that have it. Variants are only appended, so its number tells.
+    pub fn rules(&self) -> Rules {
+        const ACTIONS_OF_RULES_4: u8 = 24;
+        if crate::codec::encode(self)[0] < ACTIONS_OF_RULES_4 { Rules::V4 } else { Rules::V5 }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -206,6 +218,11 @@ impl fmt::Display for Action {
             Self::Abandon { shard } => {
                 write!(f, "retire {shard:?} for good, and give up those of its blocks that the archives lack")
             }
+            Self::Upgrade { rules } => write!(
+                f,
+                "switch every shard to rules {rules}, for good. Validators, archives, gateways and gates that do not \
+                 know those rules will stop working"
+            ),
             Self::Pause => f.write_str("stop governance from acting unprompted"),
             Self::Resume => f.write_str("let governance act unprompted"),
             Self::SetPolicy { policy } => write!(f, "set the policy to {policy}"),

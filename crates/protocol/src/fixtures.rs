@@ -1,6 +1,5 @@
 //! Keys, committees, certificates and transfers for tests, all derived from public labels.
 
-use crate::version::RULES_VERSION;
 use crate::*;
 use std::time::Duration;
 
@@ -69,7 +68,7 @@ pub fn genesis(openings: Vec<Opening>) -> Genesis {
     let operators = Operators { keys: (0..3).map(|number| operator_key(number).public()).collect(), threshold: 2 };
     let constitution = Constitution { operators, ..Constitution::default() };
     Genesis {
-        version: RULES_VERSION,
+        version: Rules::NEWEST.0,
         network: NETWORK,
         derived_keys: true,
         time: START,

@@ -1,6 +1,6 @@
 //! The one thing that a client or a validator takes on trust.
 
-use crate::version::RULES_VERSION;
+use crate::version::{self, Rules};
 use crate::{
     Amount, BlockId, Constitution, Directory, Domain, Epoch, Generation, Hash, Height, NetworkId, Operators, PublicKey,
     Scope, ShardId, Time,
@@ -36,7 +36,7 @@ pub struct Opening {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("it has format version {0}, and this build reads version {RULES_VERSION}")]
+    #[error("it {}", version::mismatch(.0, Rules::NEWEST.0))]
     Version(u16),
     #[error("its directory is not of version 0")]
     Changed,
@@ -57,7 +57,7 @@ pub enum GenesisError {
 impl Genesis {
     pub fn validate(&self) -> Result<(), GenesisError> {
         let directory = &self.directory;
-        if self.version != RULES_VERSION {
+        if !version::reads(self.version, Rules::NEWEST.0) {
             return Err(GenesisError::Version(self.version));
         }
         // Every change adds 1 to it, so a high one would overflow some day.
@@ -87,6 +87,11 @@ impl Genesis {
             return Err(GenesisError::Operators);
         }
         self.checked_supply().map(drop).ok_or(GenesisError::Supply)
+    }
+
+    /// At height 0.
+    pub fn rules(&self) -> Rules {
+        Rules(self.version)
     }
 
     /// M1: all the money that there will ever be. Panics on a genesis that does not validate.

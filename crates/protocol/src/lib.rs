@@ -18,6 +18,7 @@ mod committee;
 mod constitution;
 mod directory;
 mod error;
+mod extension;
 mod finality;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
@@ -59,6 +60,7 @@ pub use committee::{Committee, FAULTS, Member, QUORUM, SEATS, Scope, WEAK_QUORUM
 pub use constitution::{Constitution, Operators, Policy};
 pub use directory::{Change, Directory, Halt, Notices};
 pub use error::Invalid;
+pub use extension::Extension;
 pub use finality::{Committees, FinalHeader, Introduction, Lineage, Succession};
 pub use genesis::{Genesis, GenesisError, Opening};
 pub use hash::{Domain, Hash, Plan, Planned};
@@ -81,4 +83,5 @@ pub use tally::{BallotBox, Tally};
 pub use time::{Moment, Now, Time};
 pub use transfer::{DEFAULT_LIFETIME, GRACE, MAX_LIFETIME, Reference, SignedTransfer, Timing, Transfer, TransferId};
 pub use verifier::{AlreadyChecked, Check, Portable, Verified, Verifier, Zip215};
+pub use version::Rules;
 pub use view_change::{Report, ReportClaim, Suspect, ViewProof, WINDOW};

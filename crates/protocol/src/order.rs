@@ -3,7 +3,7 @@
 
 use crate::{
     Address, Amount, Bucket, ClosedExpiries, Committee, Generation, Height, HistoryRoot, Member, Owners, PublicKey,
-    Run, SEATS, Seat, Settlement, ShardId, Time,
+    Rules, Run, SEATS, Seat, Settlement, ShardId, Time,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -22,6 +22,19 @@ pub enum Order {
     SetAside { shard: ShardId, keys: Swap, decision: u64, attempt: u64 },
     /// X5: the key of `shard` that was last set aside stays for now. Count its attestations again.
     CountAgain { shard: ShardId },
+    /// U4: switch to these rules, and confirm that.
+    Rules(Rules),
+}
+
+impl Order {
+    /// U4: the first that have it.
+    pub fn rules(&self) -> Rules {
+        match self {
+            Self::HandOver { .. } | Self::Seat { .. } | Self::Flush { .. } => Rules::V4,
+            Self::SetAside { .. } | Self::CountAgain { .. } => Rules::V4,
+            Self::Rules(rules) => Rules::V5.max(*rules),
+        }
+    }
 }
 
 /// X5: the two keys of a seat that is about to change hands.
@@ -48,6 +61,19 @@ pub enum Confirmation {
     /// X5: it has set aside the key that this decision replaces, as ordered in that attempt. It names the keys, so that it
     /// confirms no other order of that number: one on a false branch of governance, or the true one after a false preview.
     SetAside { keys: Swap, decision: u64, attempt: u64 },
+    /// U4: it has applied the order to switch to these rules.
+    Switched(Rules),
+}
+
+impl Confirmation {
+    /// U4: the first that have it.
+    pub fn rules(&self) -> Rules {
+        match self {
+            Self::Holds(_) | Self::Sits(_) | Self::Flushed { .. } | Self::KeepsRejoining { .. } => Rules::V4,
+            Self::Resumed | Self::SetAside { .. } => Rules::V4,
+            Self::Switched(rules) => Rules::V5.max(*rules),
+        }
+    }
 }
 
 /// G2: a part of a handover. Anyone can grind keys into one bucket, so a handover may be of any size; a parcel is not.
@@ -70,6 +96,13 @@ pub enum Parcel {
 impl Parcel {
     pub const MAX_ACCOUNTS: usize = 2048;
     pub const MAX_SETTLEMENTS: usize = 1024;
+
+    /// U4: the first that have all that it holds.
+    pub fn rules(&self) -> Rules {
+        match self {
+            Self::Accounts(_) | Self::Memory(_) | Self::Title { .. } => Rules::V4,
+        }
+    }
 
     /// X6. It saturates only for a forged parcel, since the supply fits.
     pub fn value(&self) -> Amount {

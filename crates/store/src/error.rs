@@ -1,4 +1,4 @@
-use protocol::version::PAGE_LAYOUT;
+use protocol::version::{self, PAGE_LAYOUT};
 use std::io;
 use std::path::PathBuf;
 
@@ -6,9 +6,7 @@ use std::path::PathBuf;
 pub enum Error {
     #[error("cannot {action} {file}: {cause}")]
     Io { action: &'static str, file: String, cause: io::Error },
-    #[error(
-        "{file} has format version {found}, and this build reads version {PAGE_LAYOUT}; run the build that wrote it"
-    )]
+    #[error("{file} {}; run the build that wrote it", version::mismatch(.found, PAGE_LAYOUT))]
     Version { file: String, found: u16 },
     #[error("another process is using {}; stop it first, or give this one a folder of its own", .0.display())]
     InUse(PathBuf),

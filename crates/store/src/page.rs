@@ -17,7 +17,7 @@
 
 use crate::error::Doing;
 use crate::{DiskFile, Error, PAGE_BYTES, Page};
-use protocol::version::PAGE_LAYOUT;
+use protocol::version::{self, PAGE_LAYOUT};
 use std::mem;
 use std::ops::Range;
 
@@ -37,6 +37,8 @@ pub(crate) struct Home {
 pub(crate) struct Label {
     pub batch: u64,
     pub claim: u64,
+    /// U6: it says which builds can make sense of the batch's bytes. The pages themselves are alike in all so far.
+    pub layout: u16,
 }
 
 pub(crate) fn pages_for(bytes: usize) -> u64 {
@@ -50,7 +52,7 @@ pub(crate) fn pack(home: Home, label: Label, bytes: &[u8]) -> Vec<Page> {
     for (index, Page(page)) in (0u32..).zip(&mut pages) {
         let piece = pieces.next().unwrap_or_default();
         page[4..6].copy_from_slice(&home.magic);
-        page[6..8].copy_from_slice(&PAGE_LAYOUT.to_le_bytes());
+        page[6..8].copy_from_slice(&label.layout.to_le_bytes());
         page[8..16].copy_from_slice(&home.number.to_le_bytes());
         page[16..24].copy_from_slice(&label.batch.to_le_bytes());
         page[24..32].copy_from_slice(&label.claim.to_le_bytes());
@@ -128,14 +130,15 @@ impl<F: DiskFile> Scan<F> {
         if field(page, 4) != self.home.magic || field(page, 0) != crc32fast::hash(&page.0[4..]).to_le_bytes() {
             return Ok(None);
         }
-        let version = u16::from_le_bytes(field(page, 6));
-        if version != PAGE_LAYOUT {
-            return Err(Error::Version { file: self.name.clone(), found: version });
+        let layout = u16::from_le_bytes(field(page, 6));
+        if !version::reads(layout, PAGE_LAYOUT) {
+            return Err(Error::Version { file: self.name.clone(), found: layout });
         }
         if u64::from_le_bytes(field(page, 8)) != self.home.number {
             return Ok(None);
         }
-        let label = Label { batch: u64::from_le_bytes(field(page, 16)), claim: u64::from_le_bytes(field(page, 24)) };
+        let label =
+            Label { batch: u64::from_le_bytes(field(page, 16)), claim: u64::from_le_bytes(field(page, 24)), layout };
         let length = u32::from_le_bytes(field(page, 32)) as usize;
         let index = u32::from_le_bytes(field(page, 36));
 

@@ -4,7 +4,8 @@ use crate::disk::{numbered, numbers, sync_names};
 use crate::error::Doing;
 use crate::page::{self, Home, Label, Scan};
 use crate::{Disk, DiskFile, Error};
-use protocol::Height;
+use protocol::version::FIRST_LAYOUT;
+use protocol::{Height, Rules};
 
 pub(crate) const PREFIX: &str = "snapshot";
 const UNFINISHED: &str = "snapshot-unfinished";
@@ -52,6 +53,7 @@ pub struct SnapshotWriter<D: Disk> {
     file: D::File,
     height: Height,
     parts: u32,
+    layout: u16,
     parts_written: u32,
     pages_written: u64,
     finished: bool,
@@ -60,7 +62,22 @@ pub struct SnapshotWriter<D: Disk> {
 impl<D: Disk> SnapshotWriter<D> {
     pub fn begin(disk: &D, height: Height, parts: u32) -> Result<Self, Error> {
         let file = disk.create(UNFINISHED).doing("make", UNFINISHED)?;
-        Ok(Self { disk: disk.clone(), file, height, parts, parts_written: 0, pages_written: 0, finished: false })
+        Ok(Self {
+            disk: disk.clone(),
+            file,
+            height,
+            parts,
+            layout: FIRST_LAYOUT,
+            parts_written: 0,
+            pages_written: 0,
+            finished: false,
+        })
+    }
+
+    /// U6: a build that does not know these rules will refuse it, and not pass it over as damaged.
+    pub fn of_rules(mut self, rules: Rules) -> Self {
+        self.layout = rules.0;
+        self
     }
 
     /// The part that `add` expects, or none when it is time to `finish`.
@@ -70,7 +87,11 @@ impl<D: Disk> SnapshotWriter<D> {
 
     pub fn add(&mut self, part: &[u8]) -> Result<(), Error> {
         let index = self.next_part().expect("no more parts than were announced");
-        let pages = page::pack(home(self.height), Label { batch: index.into(), claim: self.parts.into() }, part);
+        let pages = page::pack(
+            home(self.height),
+            Label { batch: index.into(), claim: self.parts.into(), layout: self.layout },
+            part,
+        );
         let (start, end) = (self.pages_written, self.pages_written + pages.len() as u64);
         self.file.write(start, &pages).doing("write", UNFINISHED)?;
         if start / SYNC_EVERY_PAGES != end / SYNC_EVERY_PAGES {

@@ -662,7 +662,7 @@ fn the_formats_are_pinned() {
 
 #[test]
 fn another_version_is_refused_and_left_alone() {
-    for other in [PAGE_LAYOUT - 1, PAGE_LAYOUT + 1] {
+    for other in [3, PAGE_LAYOUT + 1] {
         let disk = disk_with(0..1);
         let mut page = first_page(&disk, &segment(0));
         page.0[6..8].copy_from_slice(&other.to_le_bytes());
@@ -674,7 +674,7 @@ fn another_version_is_refused_and_left_alone() {
         let error = Log::open(disk.clone(), config(), |_, _| {}).err().unwrap();
 
         let expected =
-            format!("log-000000000000 has format version {other}, and this build reads version {PAGE_LAYOUT}");
+            format!("log-000000000000 has format version {other}, and this build reads versions 4 to {PAGE_LAYOUT}");
         assert!(error.to_string().starts_with(&expected), "{error}");
         assert_eq!(disk.changes(), changes);
     }

@@ -3,7 +3,7 @@
 use crate::{Crowding, Event};
 use chain::Snapshot;
 use protocol::wire::{PartId, PeerMessage, Reply, Request};
-use protocol::{Height, Member, Moment, Now, PublicKey};
+use protocol::{Height, Member, Moment, Now, PublicKey, Rules};
 
 /// What a shell drives. It hands over every input that is ready, polls once, carries out the outputs in order, and
 /// sleeps until the next input or the deadline.
@@ -46,6 +46,8 @@ pub struct ReadId(pub u64);
 pub struct LogRecord {
     pub height: Height,
     pub bytes: Vec<u8>,
+    /// U6: only a build that knows these may open a log with the write that holds it.
+    pub rules: Rules,
 }
 
 #[derive(Debug)]

@@ -10,7 +10,7 @@ import { Hash } from "./hash.js";
 import { Key } from "./signature.js";
 import { Network } from "./transfer.js";
 
-const VERSION = 4;
+const VERSIONS: unknown[] = [4, 5];
 
 /** The part of a genesis that concerns a client. */
 export interface Genesis {
@@ -34,7 +34,8 @@ const Whole = struct({
 });
 
 function ensureVersion(version: unknown): void {
-  ensure(version === VERSION, "Malformed", `the genesis has format version ${version}, and this SDK reads ${VERSION}`);
+  const why = `the genesis has format version ${version}, and this SDK reads ${VERSIONS.join(" and ")}`;
+  ensure(VERSIONS.includes(version), "Malformed", why);
 }
 
 /** What pins a genesis. `ridgeline deploy` and `ridgeline gateway` print it. */

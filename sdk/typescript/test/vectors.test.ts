@@ -123,8 +123,8 @@ test("a genesis is the same from JSON and from bytes, and its receipts verify", 
   assert.throws(() => sdk.genesisFromBytes(hexToBytes(`02${VERDICTS.genesis.slice(2)}`)), /version 2/);
   assert.throws(() => sdk.genesisFromJson(JSON.stringify({ ...VECTORS.genesis, version: 3 })), /version 3/);
   assert.throws(() => sdk.genesisFromBytes(hexToBytes(`03${VERDICTS.genesis.slice(2)}`)), /version 3/);
-  assert.throws(() => sdk.genesisFromJson(JSON.stringify({ ...VECTORS.genesis, version: 5 })), /version 5/);
-  assert.throws(() => sdk.genesisFromBytes(hexToBytes(`05${VERDICTS.genesis.slice(2)}`)), /version 5/);
+  assert.throws(() => sdk.genesisFromJson(JSON.stringify({ ...VECTORS.genesis, version: 6 })), /version 6/);
+  assert.throws(() => sdk.genesisFromBytes(hexToBytes(`06${VERDICTS.genesis.slice(2)}`)), /version 6/);
 });
 
 test("Merkle logs have the pinned shape", () => {

@@ -15,6 +15,7 @@ pub use restore::Restore;
 use crate::backlog::Entries;
 use crate::duties::Duties;
 use crate::epoch::Rejoins;
+use crate::extension::Extension;
 use crate::machine::Machine;
 use crate::memory::{BlockResults, Horizon};
 use crate::state::State;
@@ -23,9 +24,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Cutting, Outline, Piece};
 use protocol::codec::{encode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
-use protocol::version::SNAPSHOT_LAYOUT;
 use protocol::{
-    Committee, Directory, Epoch, FinalHeader, Header, Height, Introduction, Link, Record, ShardId, StateRoots,
+    Committee, Directory, Epoch, FinalHeader, Header, Height, Introduction, Link, Record, Rules, ShardId, StateRoots,
     StreamEntry, is_full_page, take_page,
 };
 use std::fmt;
@@ -50,6 +50,8 @@ struct Head {
     duties: Arc<Duties>,
     /// By slot.
     peers: Vec<(Link, Arc<Committee>, Acknowledged)>,
+    /// U2: it stays last, and no field is added beside it.
+    extension: Extension,
 }
 
 /// The block whose state a snapshot holds.
@@ -200,6 +202,11 @@ impl Snapshot {
         self.0.tip.height()
     }
 
+    /// They give it its layout.
+    pub fn rules(&self) -> Rules {
+        self.0.state.extension.rules()
+    }
+
     pub fn parts(&self) -> u32 {
         (self.0.pages.len() + self.plan().len()) as u32
     }
@@ -217,7 +224,7 @@ impl Snapshot {
         let Taken { state, roots, .. } = &*self.0;
         let peers = state.streams.peers().map(|peer| (peer.link.clone(), peer.committee.clone(), peer.acknowledged));
         Head {
-            version: SNAPSHOT_LAYOUT,
+            version: self.rules().0,
             parts: self.parts(),
             introductions: self.0.pages[0].clone(),
             tip: self.0.tip.clone(),
@@ -227,6 +234,7 @@ impl Snapshot {
             rejoins: state.rejoins.clone(),
             duties: state.duties.clone(),
             peers: peers.collect(),
+            extension: state.extension.clone(),
         }
     }
 

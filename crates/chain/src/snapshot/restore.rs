@@ -14,7 +14,7 @@ use governance::Governance;
 use ledger::{Import, Version};
 use protocol::codec::{decode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
-use protocol::version::SNAPSHOT_LAYOUT;
+use protocol::version::{self, SNAPSHOT_LAYOUT};
 use protocol::{
     Committee, Committees, Directory, Epoch, FinalHeader, Genesis, Hash, Header, Height, Introduction, Invalid,
     Lineage, Link, Record, ShardId, StateRoots, StreamCounts, StreamEntry, Verifier, Zip215, is_full_page,
@@ -310,6 +310,7 @@ impl Restore {
             key_changes: KeyChanges::of(&lineage, tip.header.id()),
             rejoins: head.rejoins,
             horizon: head.horizon,
+            extension: head.extension,
             history,
         };
         let roots = state.seal();
@@ -345,7 +346,11 @@ impl Restore {
 impl Head {
     fn decode(part_0: &[u8]) -> Result<Self, BadSnapshot> {
         let version = decode(part_0.get(..size_of_val(&SNAPSHOT_LAYOUT)).unwrap_or_default())?;
-        if version == SNAPSHOT_LAYOUT { Ok(decode(part_0)?) } else { Err(BadSnapshot::Version(version)) }
+        if !version::reads(version, SNAPSHOT_LAYOUT) {
+            return Err(BadSnapshot::Version(version));
+        }
+        let head: Self = decode(part_0)?;
+        certified(head.extension.rules().0 == version, "version").map(|()| head)
     }
 
     /// M5: height 0 has no signers, but whoever starts there must believe the first keys for the blocks that follow.
@@ -399,7 +404,7 @@ impl Head {
         let counts: Vec<_> = self.links().map(|link| link.counts).collect();
         certified(StreamCounts::hash_table(&counts) == self.roots.counts, "links")?;
         let books: Vec<_> = self.peers.iter().map(|(_, committee, acked)| (committee.hash(), *acked)).collect();
-        let others = other_books(own, &self.horizon, &self.rejoins, &self.duties, &books);
+        let others = other_books(own, &self.horizon, &self.rejoins, &self.duties, &books, &self.extension);
         certified(key_changes.bookkeeping(others) == self.roots.bookkeeping, "bookkeeping")
     }
 }

@@ -6,12 +6,12 @@ use protocol::*;
 use ridgeline_chain::{Chain, Rejected};
 use std::time::Duration;
 
-const RIDER: Wallet = (A, 0);
+pub const RIDER: Wallet = (A, 0);
 
-struct Parties {
-    governance: Chain,
-    a: Chain,
-    b: Chain,
+pub struct Parties {
+    pub governance: Chain,
+    pub a: Chain,
+    pub b: Chain,
 }
 
 /// Three of each shard say that it is well.
@@ -32,7 +32,7 @@ fn good_news(time: Time) -> impl Iterator<Item = Entry> {
     [A, B].into_iter().flat_map(move |shard| (0..WEAK_QUORUM).map(move |seat| report(shard, seat)))
 }
 
-fn deliver(from: &Chain, to: &mut Chain, time: Time) -> Vec<Settlement> {
+pub fn deliver(from: &Chain, to: &mut Chain, time: Time) -> Vec<Settlement> {
     let slice = from.slice_for(to);
     to.commit_at(time, [entry(&slice)])
 }
@@ -43,7 +43,7 @@ impl Parties {
     }
 
     /// Orders the rider's bucket to a shard.
-    fn order(&mut self, to: ShardId, time: Time) {
+    pub fn order(&mut self, to: ShardId, time: Time) {
         self.governance.commit_at(time, good_news(time));
         let action = Action::MoveRun { run: Run::of(address(RIDER).bucket()), to };
         let command = self.governance.governance().unwrap().draft(action, time);

@@ -13,3 +13,4 @@ mod network;
 mod skimming;
 mod snapshots;
 mod streams;
+mod upgrades;

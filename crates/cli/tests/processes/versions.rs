@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use std::fs;
 
 const FOLDER: &str = "network/validators/shard-0-seat-3";
-const REFUSAL: &str = "has format version 5, and this build reads version 4";
+const REFUSAL: &str = "has format version 6, and this build reads version";
 
 /// Runs the commands while the file is changed.
 fn refused_with(rig: &Rig, file: &str, change: impl FnOnce(&mut Vec<u8>), commands: &[&str]) {
@@ -21,25 +21,25 @@ fn refused_with(rig: &Rig, file: &str, change: impl FnOnce(&mut Vec<u8>), comman
 
 /// Nothing but the version need be where it was.
 fn from_the_future(bytes: &mut Vec<u8>) {
-    assert_eq!(serde_json::from_slice::<Value>(bytes).unwrap()["version"], 4);
-    *bytes = json!({ "novelty": [], "version": 5 }).to_string().into();
+    assert!(matches!(serde_json::from_slice::<Value>(bytes).unwrap()["version"].as_u64(), Some(4 | 5)));
+    *bytes = json!({ "novelty": [], "version": 6 }).to_string().into();
 }
 
 #[test]
 fn a_genesis_opening_log_snapshot_or_backup_of_another_version_is_refused_and_left_alone() {
     let rig = Rig::stopped(1, |_| ());
-    rig.shell.says("--version", 0, &format!("(format 4) link 5 verifier {} build ", protocol::Zip215::name()));
+    rig.shell.says("--version", 0, &format!("(format 5) link 5 verifier {} build ", protocol::Zip215::name()));
     let node = format!("node {FOLDER}");
     refused_with(&rig, "network/genesis.json", from_the_future, &[&node, "status", "gateway", "archive"]);
 
     let raise_opening = |bytes: &mut Vec<u8>| {
         let version = bytes.windows(2).position(|pair| pair == [4, 0]).unwrap();
-        bytes[version] = 5;
+        bytes[version] = 6;
     };
     refused_with(&rig, "network/openings/shard-0.bin", raise_opening, &[&node]);
 
     let raise_page = |bytes: &mut Vec<u8>| {
-        bytes[6] = 5;
+        bytes[6] = 6;
         let checksum = crc32fast::hash(&bytes[4..4096]);
         bytes[..4].copy_from_slice(&checksum.to_le_bytes());
     };

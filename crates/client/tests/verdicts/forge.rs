@@ -21,7 +21,7 @@ pub fn with<T: Clone>(value: &T, change: impl FnOnce(&mut T)) -> T {
 
 pub fn genesis() -> Genesis {
     let opening = |total| Opening { accounts: 1, total: Amount(total), root: Hash([0xa0; 32]) };
-    fixtures::genesis(vec![opening(u64::MAX - 10_000), opening(10_000)])
+    Genesis { version: Rules::V4.0, ..fixtures::genesis(vec![opening(u64::MAX - 10_000), opening(10_000)]) }
 }
 
 pub fn key(shard: ShardId, epoch: Epoch, seat: Seat) -> SecretKey {

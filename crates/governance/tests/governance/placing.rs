@@ -79,7 +79,7 @@ fn the_root_vouches_for_the_decoded_state() {
     bench.command(Action::Pause);
     let mut bytes = codec::encode(&bench.state);
     assert_eq!(codec::decode::<Governance>(&bytes).unwrap(), bench.state);
-    *bytes.last_mut().unwrap() ^= 1;
+    bytes[0] ^= 1;
     assert_ne!(codec::decode::<Governance>(&bytes).unwrap().root(), bench.state.root());
 }
 

@@ -109,6 +109,7 @@ impl Storage {
         self.chore_done.take().map(|done| self.log.finish_chore(done));
         let end = LogEnd::new(self.log.batches() + 1, &records.last().expect("every write has the voting state").bytes);
         self.bookmark.before_write(end);
+        records.iter().for_each(|record| self.log.raise_layout(record.rules));
         self.log.append(records.iter().map(|record| (record.height, &record.bytes[..])))?;
         self.bookmark.after_sync(end);
         Ok(Some(id))
@@ -116,7 +117,7 @@ impl Storage {
 }
 
 fn save(snapshot: &Snapshot, disk: &MemoryDisk) -> Result<(), store::Error> {
-    let mut writer = SnapshotWriter::begin(disk, snapshot.height(), snapshot.parts())?;
+    let mut writer = SnapshotWriter::begin(disk, snapshot.height(), snapshot.parts())?.of_rules(snapshot.rules());
     while let Some(index) = writer.next_part() {
         writer.add(&snapshot.part(index).expect("it has that many parts"))?;
     }

@@ -13,10 +13,11 @@ pub fn filler(byte: u8) -> Hash {
 }
 
 pub fn genesis() -> Genesis {
-    fixtures::genesis(vec![
+    let openings = vec![
         Opening { accounts: 2, total: Amount(20_000), root: filler(0xa0) },
         Opening { accounts: 1, total: Amount(10_000), root: filler(0xa1) },
-    ])
+    ];
+    Genesis { version: Rules::V4.0, ..fixtures::genesis(openings) }
 }
 
 pub fn committee(epoch: u64) -> Committee {

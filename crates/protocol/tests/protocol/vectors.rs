@@ -267,7 +267,7 @@ fn vectors() -> Value {
             "A directory's hash is the inner node over its hash under domain 7 and the root of the log of its charters.",
             "The `receipts` verify against `genesis`, and prove `transfer`.",
         ],
-        "version": ridgeline_protocol::version::RULES_VERSION,
+        "version": ridgeline_protocol::Rules::V4,
         "accounts": [account(0), account(1)],
         "small_order_keys": small_order_encodings().iter().map(hex::encode).collect::<Vec<_>>(),
         "transfer": {

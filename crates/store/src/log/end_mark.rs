@@ -25,6 +25,7 @@ use crate::disk::sync_names;
 use crate::error::Doing;
 use crate::page::{self, Found, Home, Label, Scan};
 use crate::{Disk, DiskFile, Error, Page, Write};
+use protocol::version::FIRST_LAYOUT;
 use std::io::ErrorKind;
 
 const NAME: &str = "end-mark";
@@ -79,7 +80,7 @@ fn first_page_of(place: u64) -> u64 {
 }
 
 fn count_page(count: u64) -> Page {
-    page::pack(COUNTS, Label { batch: count, claim: 0 }, &[])[0]
+    page::pack(COUNTS, Label { batch: count, claim: 0, layout: FIRST_LAYOUT }, &[])[0]
 }
 
 impl<D: Disk> EndMark<D> {

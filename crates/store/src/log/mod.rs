@@ -22,7 +22,7 @@ use crate::page::{self, Label};
 use crate::{Disk, DiskFile, Error, PAGE_BYTES, Page, Write};
 use chores::Spare;
 use end_mark::{Batch, EndMark};
-use protocol::Height;
+use protocol::{Height, Rules};
 use segment::Segment;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -108,6 +108,12 @@ impl<D: Disk> Log<D> {
         self.next.batch += 1;
         self.released_below = first_kept;
         Ok(())
+    }
+
+    /// U6: from the next append on, and for good, a build that does not know these rules refuses the log. It would
+    /// otherwise take a record that it cannot read for a lost disk, and drop a block that it cannot execute.
+    pub fn raise_layout(&mut self, rules: Rules) {
+        self.next.layout = self.next.layout.max(rules.0);
     }
 
     /// N3: whether to append these records now. Only a start on a full disk says no: its first append would fail, and

@@ -9,6 +9,7 @@ use crate::error::Doing;
 use crate::page::{self, Label, Scan};
 use crate::{Disk, DiskFile, Error};
 use protocol::Height;
+use protocol::version::FIRST_LAYOUT;
 use std::collections::VecDeque;
 use std::fmt;
 
@@ -56,7 +57,7 @@ impl<D: Disk> Log<D> {
         config: Config,
         mut replay: impl FnMut(Height, &[u8]),
     ) -> Result<(Self, Option<Damage>), Error> {
-        let next = Label { batch: 0, claim: 0 };
+        let next = Label { batch: 0, claim: 0, layout: FIRST_LAYOUT };
         let mut survey = Survey { segments: VecDeque::new(), next, last_gap: None, is_mixed: false, unreadable: None };
         for number in numbers(&disk, segment::PREFIX)? {
             survey.read_segment(&disk, number, &mut replay)?;
@@ -180,7 +181,7 @@ impl Survey {
     }
 
     fn note_whole(&mut self, label: Label) {
-        self.next = Label { batch: label.batch + 1, claim: label.claim };
+        self.next = Label { batch: label.batch + 1, ..label };
         self.last_gap.iter_mut().for_each(|gap| gap.spares_the_newest = !self.is_mixed);
     }
 

@@ -9,7 +9,7 @@ use chain::{Chain, Executed, Finalized};
 use consensus::Blocks;
 use protocol::wire::{Archived, FinalRun, MAX_RUN_BLOCKS, MAX_RUN_BYTES};
 use protocol::{
-    AlreadyChecked, Block, BlockId, Certificate, Committee, Epoch, Genesis, Hash, Height, MAX_BLOCK_BYTES, Seat,
+    AlreadyChecked, Block, BlockId, Certificate, Committee, Epoch, Genesis, Hash, Height, MAX_BLOCK_BYTES, Rules, Seat,
     StreamCounts, Time, Verified, Verifier, WINDOW, Warrant, codec,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +33,8 @@ pub struct BlockTree {
     wanted: Option<BlockId>,
     paused: bool,
     unwritten: Vec<Stored>,
+    /// Of any block that was held here, even if it was abandoned.
+    newest_rules: Rules,
     finalized: Vec<(Finalized, Certificate)>,
     /// L4: from the log, of a snapshot that was never saved. The voting state may be in the epoch after it, and no other
     /// honest validator need have it.
@@ -52,6 +54,7 @@ impl BlockTree {
             fetched,
             wanted: None,
             paused: false,
+            newest_rules: Rules::V4,
             unwritten,
             finalized,
             stranded: None,
@@ -94,6 +97,11 @@ impl BlockTree {
         self.unwritten.drain(..)
     }
 
+    /// U6: those that it takes to replay all that is to be written.
+    pub fn newest_rules(&self) -> Rules {
+        self.newest_rules.max(self.chain.tip().rules())
+    }
+
     /// What has become final since the last call, each with its certificate.
     pub fn take_finalized(&mut self) -> Vec<(Finalized, Certificate)> {
         std::mem::take(&mut self.finalized)
@@ -123,6 +131,7 @@ impl BlockTree {
     pub fn hold(&mut self, executed: Executed) -> Arc<Block> {
         let block = executed.block().expect("only the base has no block").clone();
         self.unwritten.push(Stored::Block(block.clone()));
+        self.newest_rules = self.newest_rules.max(executed.rules());
         self.chain.insert(executed);
         block
     }

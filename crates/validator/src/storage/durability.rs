@@ -93,7 +93,8 @@ impl Durability {
         }
         let needed = forced || !waiting.is_empty() || now >= self.write_due || bytes > MAX_UNWRITTEN_BYTES;
         if needed && (bytes > 0 || self.written.as_ref() != Some(voting)) {
-            let state = Stored::Voting(Box::new(voting.clone())).to_record();
+            let state =
+                LogRecord { rules: blocks.newest_rules(), ..Stored::Voting(Box::new(voting.clone())).to_record() };
             bytes += state.bytes.len();
             self.unwritten.push(state);
             self.issued.0 += 1;

@@ -6,7 +6,7 @@ use crate::LogRecord;
 use borsh::{BorshDeserialize, BorshSerialize};
 use consensus::VotingState;
 use protocol::wire::Archived;
-use protocol::{Block, Certificate, Height, Warrant, codec};
+use protocol::{Block, Certificate, Height, Rules, Warrant, codec};
 use std::sync::Arc;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -40,7 +40,7 @@ impl Stored {
             Self::Archived(_, tip) | Self::Spent(_, tip) => tip.next(),
             Self::Born | Self::Voting(_) | Self::Admitted => Height(0),
         };
-        LogRecord { height, bytes: codec::encode(self) }
+        LogRecord { height, bytes: codec::encode(self), rules: Rules::V4 }
     }
 }
 
