@@ -4,6 +4,7 @@
 //! An [`Archive`] answers questions from that database, and knows when it is too far behind to answer them.
 //! `docs/archive.md` is the manual.
 
+mod busy;
 pub mod calendar;
 mod error;
 #[cfg(feature = "fixtures")]
@@ -16,6 +17,7 @@ mod scribe;
 mod seal;
 mod sql;
 mod subtrees;
+mod timeline;
 mod watch;
 
 pub use error::{Error, pause_after};
@@ -23,9 +25,9 @@ pub use follow::{Settings, Share, follow};
 pub use inquiry::{Inquiry, Witnesses};
 pub use progress::Progress;
 pub use query::{
-    Absence, Archive, ArchivedTransfer, Cursor, Direction, Freshness, Line, Movement, Newest, Origin, PROOF_PATIENCE,
-    Page, ProvenBalance, Statement, to_csv,
+    Absence, Archive, ArchivedTransfer, Cursor, Direction, Freshness, Line, MAX_PIECES_AT_ONCE, Movement, Newest,
+    Origin, PROOF_PATIENCE, Page, ProvenBalance, Render, Statement, to_csv,
 };
 pub use scribe::{IfMissing, Indexer};
-pub use sql::{Database, Location, MIN_PATIENCE, restore, within};
+pub use sql::{Database, Location, MAX_READERS, MIN_PATIENCE, restore, within};
 pub use watch::Watch;

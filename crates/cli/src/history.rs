@@ -7,8 +7,8 @@ use crate::saving::save_new;
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Context, Result};
 use archive::{
-    Absence, Archive, ArchivedTransfer, Cursor, Direction, Error, Freshness, Inquiry, Movement, Newest, PROOF_PATIENCE,
-    Page, Witnesses, calendar, to_csv,
+    Absence, Archive, ArchivedTransfer, Cursor, Direction, Error, Freshness, Inquiry, Line, Movement, Newest,
+    PROOF_PATIENCE, Page, Witnesses, calendar, to_csv,
 };
 use client::{ReadToken, SavedReceipt};
 use protocol::{Reference, Time, TransferId};
@@ -275,16 +275,19 @@ pub fn statement(args: StatementArgs, terminal: &Terminal) -> Result<Code> {
         if !reader.check_end(statement.newest())? {
             terminal.warn(UNCHECKED);
         }
-        while let Some(lines) = reader.patiently(|| statement.next_lines())? {
-            reader.remember(statement.token())?;
-            if terminal.is_json() {
-                lines.iter().try_for_each(|line| terminal.stream(line, ""))?;
-            } else {
-                stdout().write_all(to_csv(&lines).as_bytes())?;
-            }
+        let render = if terminal.is_json() { to_json_lines } else { to_csv };
+        let mut piece = reader.patiently(|| statement.next_as(render))?;
+        reader.remember(statement.token())?;
+        while let Some(text) = piece {
+            stdout().write_all(text.as_bytes())?;
+            piece = reader.patiently(|| statement.next_as(render))?;
         }
         Ok(Code::Done)
     })
+}
+
+fn to_json_lines(lines: Vec<Line>) -> String {
+    lines.into_iter().map(|line| serde_json::to_string(&line).expect("a line is JSON") + "\n").collect()
 }
 
 fn show_page<T>(

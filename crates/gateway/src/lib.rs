@@ -14,6 +14,7 @@ mod places;
 mod problem;
 mod routes;
 mod server;
+mod stop;
 mod survey;
 mod threads;
 mod tokens;
@@ -55,6 +56,7 @@ pub struct Gateway {
     survey: Survey,
     audits: Audits,
     pages: Pages,
+    stop: stop::Stop,
 }
 
 /// What a verifier pins, if it does not hold the genesis itself.
@@ -96,6 +98,7 @@ impl Gateway {
             survey,
             audits,
             pages,
+            stop: stop::Stop::default(),
         })
     }
 

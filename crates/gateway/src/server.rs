@@ -2,6 +2,7 @@
 
 use crate::places::{Place, Places, Weighed};
 use crate::routes::Routes;
+use crate::stop::{DRAIN_PATIENCE, LAST_ANSWER_PATIENCE};
 use crate::{Gateway, Origin};
 use axum::body::Body;
 use axum::http::HeaderValue;
@@ -32,8 +33,6 @@ const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 const HEAD_PATIENCE: Duration = Duration::from_secs(120);
 /// A read token that has seen every stream of 49 shards takes 77 KB.
 const MAX_HEAD_BYTES: usize = 96 << 10;
-/// On stopping, for the requests that are under way.
-const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
 const TOKENS_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
@@ -99,8 +98,9 @@ impl Listener {
             }
             failed = &mut accepting => failed?,
         };
+        gateway.stop.begin();
         let _ = stop.send(());
-        let _ = timeout(DRAIN_PATIENCE, stop.closed()).await;
+        let _ = timeout(DRAIN_PATIENCE + LAST_ANSWER_PATIENCE, stop.closed()).await;
         gateway.threads.stop();
         ended
     }
@@ -171,7 +171,10 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, desk: Desk, mut s
         _ = &mut connection => {}
         _ = stopping.changed() => {
             connection.as_mut().graceful_shutdown();
-            let _ = connection.await;
+            // This wakes a request that still waits, which then finds that its time is up.
+            if timeout(DRAIN_PATIENCE, &mut connection).await.is_err() {
+                let _ = connection.await;
+            }
         }
     }
 }

@@ -47,10 +47,8 @@ impl Signing {
 pub(super) fn claim(database: &Database, at: &Location, key: PublicKey, listed: &[PublicKey]) -> Result<(), Error> {
     database.transaction(Durability::Synced, |sql| {
         if let Location::Postgres(_) = at {
-            sql.query("SET LOCAL client_min_messages = warning", &[])?;
             sql.query("SELECT 1::bigint FROM pg_advisory_xact_lock(hashtext('ridgeline signers'))", &[])?;
         }
-        sql.query("CREATE TABLE IF NOT EXISTS signers (place BYTEA NOT NULL PRIMARY KEY, signer BYTEA NOT NULL)", &[])?;
         let place = place(sql, at)?;
         let claimed = sql.query("SELECT signer FROM signers WHERE place = $1", &values![place.clone()])?.pop();
         match claimed.map(|mut row| row.array().map(PublicKey)).transpose()? {

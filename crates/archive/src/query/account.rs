@@ -4,9 +4,9 @@
 use super::owners::Owners;
 use super::transfers::COLUMNS;
 use super::{Archive, ArchivedTransfer, Cursor, Freshness, Newest, Page};
-use crate::Error;
 use crate::progress::{Coverage, Progress};
-use crate::sql::{Connection, Row, Value, values};
+use crate::sql::{Connection, Format, Row, Value, format_of, values};
+use crate::{Error, calendar};
 use client::ReadToken;
 use protocol::{Address, Amount, Generation, Outcome, ShardId, Time};
 
@@ -56,6 +56,10 @@ impl Movement {
         if let Origin::Known(archived) = &self.origin { Some(archived) } else { None }
     }
 
+    pub(super) fn does_not_add_up(&self, account: Address) -> Error {
+        Error::Damaged(format!("the movements of {account} do not add up at {}", calendar::show(self.time())))
+    }
+
     pub(super) fn balance_before(&self) -> Amount {
         Amount(match self.direction {
             Direction::Debit => self.balance.0.saturating_add(self.amount.0),
@@ -76,7 +80,7 @@ pub(super) struct Account<'a> {
     pub archive: &'a Archive,
     pub coverage: &'a Coverage,
     pub address: Address,
-    owners: Owners,
+    pub owners: Owners,
 }
 
 impl Archive {
@@ -116,7 +120,7 @@ impl Archive {
     pub(super) fn account<T>(
         &self,
         address: Address,
-        question: impl FnOnce(&mut Account) -> Result<T, Error>,
+        mut question: impl FnMut(&mut Account) -> Result<T, Error>,
     ) -> Result<T, Error> {
         self.ask(|sql, coverage| {
             let owners = Owners::load(sql, &self.genesis, coverage, address.bucket())?;
@@ -175,17 +179,9 @@ impl Account<'_> {
         Ok(())
     }
 
-    /// Where `time` divides the account's movements: at the last that is dated before it, or else at the start. So one
-    /// that clocks ahead have dated goes with the next that is dated rightly. This reads back through all later ones.
-    pub fn last_before(&mut self, time: Time) -> Result<Cursor, Error> {
-        let and_shown = self.coverage.and_shows("movements");
-        let query = format!(
-            "SELECT time, generation, height, step FROM movements
-             WHERE account = $1 AND generation <= $2 AND time < $3{and_shown}
-             ORDER BY generation DESC, height DESC, step DESC LIMIT 1"
-        );
-        let parameters = values![self.address, self.owners.last_generation_before(time), Cursor::before(time).time()];
-        self.sql.query(&query, &parameters)?.pop().map_or(Ok(Cursor::START), |mut row| Cursor::from_row(&mut row))
+    /// A database lacks them until an archive of this build has written to it.
+    pub fn has_shortcuts(&mut self) -> Result<bool, Error> {
+        Ok(format_of(self.sql, self.archive.genesis.network)? >= Format::SHORTCUTS)
     }
 
     pub fn movements(&mut self, walk: Walk, limit: u32) -> Result<Vec<Movement>, Error> {
@@ -217,6 +213,8 @@ impl Account<'_> {
 
     fn rows(&mut self, beyond: &str, cursor: Cursor, order: &str, limit: u32) -> Result<Vec<Movement>, Error> {
         let and_shown = self.coverage.and_shows("m");
+        // Going back, the cursor must be the index's only upper bound, or the database may start from the other.
+        let generation = if order == "DESC" { "m.generation + 0" } else { "m.generation" };
         let query = format!(
             "SELECT m.time, m.generation, m.height, m.step, m.is_credit, m.amount, m.balance,
                     m.entry, m.sender, m.shard, m.position, {COLUMNS}
@@ -224,7 +222,7 @@ impl Account<'_> {
              LEFT JOIN streams s ON s.shard = m.sender AND s.receiver = m.shard AND s.position = m.position
              LEFT JOIN transfers t ON t.shard = m.sender
                   AND t.height = coalesce(s.height, m.height) AND t.entry = coalesce(s.entry, m.entry)
-             WHERE m.account = $1 AND m.generation <= $2{and_shown}
+             WHERE m.account = $1 AND {generation} <= $2{and_shown}
                AND (m.generation, m.height, m.step) {beyond} ($4, $5, $6)
              ORDER BY m.generation {order}, m.height {order}, m.step {order} LIMIT $3"
         );

@@ -1,11 +1,11 @@
 //! A list is checked as it is read, so that a row which was changed or lost gives an error, and not a wrong list.
 //!
 //! Each movement agrees with its transfer, and its balance follows from the one before. The oldest follows from the opening
-//! balance, and the newest is held against one that the validators prove. None of this costs the writer anything.
+//! balance, and the newest is held against one that the validators prove. If that has moved on, the writer's state bears it out.
 
 use super::account::{Account, Walk};
 use super::{Archive, Cursor, Direction, Movement};
-use crate::{Error, calendar};
+use crate::{Error, busy, calendar};
 use client::{Client, ReadToken};
 use ledger::opening;
 use protocol::{Address, Amount, Height, Outcome, ShardId};
@@ -60,6 +60,12 @@ impl Archive {
             }
             let owner = account.owner();
             if [owner.shard, newest.written.0] != [proven.shard; 2] || owner.height < proven.height {
+                // The next movement would begin with this balance, so there is no need to wait for it.
+                if account.has_shortcuts()?
+                    && busy::balance_since(account.sql, newest.account, newest.written)? == Some(newest.balance)
+                {
+                    return Ok(());
+                }
                 return Err(Error::Behind { shard: owner.shard, time: owner.time });
             }
             let rests_on_false_file = || newest.cursor == Cursor::START && !account.is_opening_file_true();
@@ -92,7 +98,7 @@ impl Account<'_> {
         });
         match oldest.filter(|oldest| opening.is_some_and(|balance| balance != oldest.balance_before())) {
             Some(oldest) if !self.may_lack_blocks(Cursor::START, None) && self.is_opening_file_true() => {
-                Err(self.does_not_add_up(oldest))
+                Err(oldest.does_not_add_up(self.address))
             }
             _ => Ok(opening),
         }
@@ -117,14 +123,10 @@ impl Account<'_> {
                 && (earlier.balance == later.balance_before()
                     || self.may_lack_blocks(earlier.cursor, Some(later.cursor)));
             if !follows {
-                return Err(self.does_not_add_up(later));
+                return Err(later.does_not_add_up(self.address));
             }
         }
         Ok(())
-    }
-
-    pub fn does_not_add_up(&self, at: &Movement) -> Error {
-        Error::Damaged(format!("the movements of {} do not add up at {}", self.address, calendar::show(at.time())))
     }
 
     /// `place` is where the movement's row says that its transfer is, if that is in the same block.

@@ -36,6 +36,12 @@ impl Cursor {
         position
     }
 
+    /// Just after this movement.
+    pub(crate) fn next(self) -> Self {
+        let [time, generation, height, step] = self.0;
+        Self([time, generation, height, step.saturating_add(1)])
+    }
+
     pub(crate) fn from_row(row: &mut Row) -> Result<Self, Error> {
         Ok(Self([row.number()?, row.number()?, row.number()?, row.number()?]))
     }

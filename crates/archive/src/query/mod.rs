@@ -3,10 +3,12 @@
 mod account;
 mod checks;
 mod cursor;
+mod dates;
 mod owners;
 mod seen;
 mod statement;
 mod statement_lines;
+mod statement_pieces;
 mod transfers;
 
 pub use account::{Direction, Movement, Origin};
@@ -14,6 +16,7 @@ pub use checks::{Newest, PROOF_PATIENCE, ProvenBalance};
 pub use cursor::Cursor;
 pub use statement::Statement;
 pub use statement_lines::{Line, to_csv};
+pub use statement_pieces::{MAX_PIECES_AT_ONCE, Render};
 pub use transfers::{Absence, ArchivedTransfer};
 
 use crate::progress::Coverage;
@@ -118,7 +121,7 @@ impl Archive {
         })
     }
 
-    fn ask<T>(&self, question: impl FnOnce(&mut dyn Connection, &Coverage) -> Result<T, Error>) -> Result<T, Error> {
+    fn ask<T>(&self, mut question: impl FnMut(&mut dyn Connection, &Coverage) -> Result<T, Error>) -> Result<T, Error> {
         self.database.with(|sql| {
             sql.begin_reading()?;
             let loaded = Coverage::load(sql, &self.genesis);

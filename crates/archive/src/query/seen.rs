@@ -1,12 +1,15 @@
 //! Q2: the read token of whoever has been shown a list.
 
-use super::account::Account;
-use super::{Archive, ArchivedTransfer, Movement};
+use super::account::{Account, Walk};
+use super::{Archive, ArchivedTransfer, Cursor, Movement};
 use crate::Error;
 use crate::sql::{Connection, values};
 use client::ReadToken;
 use protocol::{Address, Anchor, Outcome, Position, Settlement, codec};
 use std::collections::BTreeMap;
+
+/// Q6: a token remembers the payees of only its latest credits. These many movements are searched for them.
+const LATEST_MOVEMENTS: u32 = 1000;
 
 impl Archive {
     /// As if the reader had the receipt of each.
@@ -27,6 +30,26 @@ impl Archive {
 }
 
 impl Account<'_> {
+    /// Covers every movement up to `last` without reading them all: it has seen all that the account's owners have done,
+    /// as the reader of a balance has. `last` must have been written before this question began.
+    pub fn token_up_to(&mut self, last: Cursor) -> Result<ReadToken, Error> {
+        let latest = self.movements(Walk::Before(last.next()), LATEST_MOVEMENTS)?;
+        // The database may have been replaced by one that has less.
+        self.owner().require(latest.first().is_some_and(|it| it.cursor == last))?;
+        let mut token = self.token_of(&latest)?;
+        for progress in self.coverage.shards.iter().filter(|progress| self.was_in(progress.shard)) {
+            // Q5: the directory that retired a shard stands for all that it did.
+            if progress.retired {
+                token.observe_dependencies(&[], progress.directory_version);
+            } else {
+                token.observe_credits(progress.shard, progress.height, &progress.counts);
+                token.observe_debits(progress.shard, &progress.counts);
+                token.observe_dependencies(&progress.dependencies, progress.directory_version);
+            }
+        }
+        Ok(token)
+    }
+
     pub fn token_of(&mut self, shown: &[Movement]) -> Result<ReadToken, Error> {
         let mut token = token_of(self.sql, &Vec::from_iter(shown.iter().filter_map(Movement::transfer)))?;
         // A credit that is listed without its transfer has no receipt here. It is among those that the owners have applied.

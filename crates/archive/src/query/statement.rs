@@ -4,7 +4,8 @@
 //! reaches its last line has reconciled, and one that lacked or repeated a movement would not reach it.
 
 use super::account::{Account, Walk};
-use super::{Archive, BEHIND_AFTER, CLOSES_AFTER, Cursor, Direction, Line, Movement, Newest, Origin, to_csv};
+use super::statement_pieces::{PIECES_AT_ONCE, Piece, Render, Span};
+use super::{Archive, BEHIND_AFTER, CLOSES_AFTER, Cursor, Line, Movement, Newest, to_csv};
 use crate::{Error, calendar};
 use client::ReadToken;
 use protocol::{Address, Amount, Time};
@@ -13,10 +14,8 @@ use std::time::Duration;
 
 /// Tomorrow has begun in some zone, and a clerk may wait for it. A later day is a slip.
 const MAX_AHEAD: Duration = Duration::from_secs(86_400);
-const LINES_PER_PIECE: u32 = 4096;
 
 /// It is read a piece at a time, since a large merchant's day does not fit in memory.
-#[derive(Clone)]
 pub struct Statement {
     archive: Archive,
     account: Address,
@@ -24,9 +23,10 @@ pub struct Statement {
     /// The day's end, or as much of it as there is so far.
     end: Time,
     last_line: &'static str,
-    /// The movements after the first of these are still to be listed, up to and with the second.
-    cursor: Cursor,
-    last: Cursor,
+    /// What is still to be listed.
+    rest: Span,
+    /// The pieces that it will begin with if all goes well.
+    planned: Vec<Span>,
     begun: bool,
     /// None if the archive has never seen the account's balance change, and so does not know it.
     balance: Option<Amount>,
@@ -57,9 +57,9 @@ impl Archive {
                 start,
                 end,
                 last_line: if is_closed { "closing" } else { "so far" },
-                cursor: account.last_before(start)?,
-                last,
+                rest: Span { after: account.last_before(start)?, last },
                 newest: account.page(Walk::After(last), 1)?.1,
+                planned: Vec::new(),
                 begun: false,
                 balance: opening_balance(account, start..end)?,
                 debits: 0,
@@ -96,7 +96,7 @@ fn opening_balance(account: &mut Account, span: Range<Time>) -> Result<Option<Am
 }
 
 impl Statement {
-    /// Q2: of the pieces so far.
+    /// Q2: of all its lines, as soon as the first piece is read.
     pub fn token(&self) -> &ReadToken {
         &self.token
     }
@@ -108,51 +108,68 @@ impl Statement {
 
     /// The next lines, as CSV.
     pub fn next_piece(&mut self) -> Result<Option<String>, Error> {
-        Ok(self.next_lines()?.as_deref().map(to_csv))
+        self.next_as(to_csv)
     }
 
     /// None after the last. A failed call changes nothing, so one that fails as behind can be made again.
-    pub fn next_lines(&mut self) -> Result<Option<Vec<Line>>, Error> {
+    pub fn next_as(&mut self, render: Render) -> Result<Option<String>, Error> {
         if self.ended {
             return Ok(None);
         }
-        let (movements, token) = self.archive.account(self.account, |account| {
-            let mut movements = account.movements(Walk::After(self.cursor), LINES_PER_PIECE)?;
-            movements.retain(|movement| movement.cursor.position() <= self.last.position());
-            // The database may have been replaced since the statement began, by one that has less.
-            account.coverage.require_whole(self.start..self.end, |shard| account.was_in(shard))?;
-            let reached = movements.last().map_or(self.cursor, |last| last.cursor);
-            if movements.len() < LINES_PER_PIECE as usize && reached.position() < self.last.position() {
-                let owner = account.owner();
-                return Err(Error::Behind { shard: owner.shard, time: owner.time });
-            }
-            let mut balance = self.balance;
-            for movement in &movements {
-                if let Origin::Awaited(shard) = movement.origin {
-                    account.coverage.of(shard).require(false)?;
-                }
-                if balance.replace(movement.balance) != Some(movement.balance_before()) {
-                    return Err(account.does_not_add_up(movement));
-                }
-            }
-            account.token_of(&movements).map(|token| (movements, token))
-        })?;
-        self.token.merge(&token);
-
-        let mut lines = Vec::new();
-        if !std::mem::replace(&mut self.begun, true) {
-            lines.push(Line::opening(self.start, self.balance));
-        }
-        for movement in &movements {
-            (self.cursor, self.balance) = (movement.cursor, Some(movement.balance));
-            let total = if movement.direction == Direction::Debit { &mut self.debits } else { &mut self.credits };
-            *total += u128::from(movement.amount.0);
-            lines.push(Line::of(movement));
-        }
-        if movements.len() < LINES_PER_PIECE as usize {
-            lines.push(Line::last(self.end, self.last_line, self.debits, self.credits, self.balance));
+        let mut text = if self.begun { self.go_on(render) } else { self.begin(render) }?;
+        if self.rest.is_empty() {
+            text += &render(vec![Line::last(self.end, self.last_line, self.debits, self.credits, self.balance)]);
             self.ended = true;
         }
-        Ok(Some(lines))
+        Ok(Some(text))
+    }
+
+    /// Whether its last line has been given.
+    pub fn has_ended(&self) -> bool {
+        self.ended
+    }
+
+    fn begin(&mut self, render: Render) -> Result<String, Error> {
+        let (movements, token) = self.archive.account(self.account, |account| {
+            let first = account.divide(self.rest, 1)?[0];
+            let movements = account.read_piece(first, self.start..self.end)?;
+            let mut token = account.token_of(&movements)?;
+            if first.last != self.rest.last {
+                token.merge(&account.token_up_to(self.rest.last)?);
+            }
+            Ok((movements, token))
+        })?;
+        let text = render(vec![Line::opening(self.start, self.balance)]) + &self.join(Piece::of(&movements, render))?;
+        (self.token, self.begun) = (token, true);
+        Ok(text)
+    }
+
+    fn go_on(&mut self, render: Render) -> Result<String, Error> {
+        let mut spans = std::mem::take(&mut self.planned);
+        let divide = |rest| self.archive.account(self.account, |account| account.divide(rest, *PIECES_AT_ONCE));
+        if spans.first().is_none_or(|first| first.after != self.rest.after) {
+            spans = divide(self.rest)?;
+        }
+        let later = Span { after: spans[spans.len() - 1].last, ..self.rest };
+        let (pieces, planned) =
+            self.archive.read_pieces(self.account, &spans, &(self.start..self.end), render, || divide(later));
+        self.planned = planned.unwrap_or_default();
+        let mut texts = pieces.into_iter().map(|piece| self.join(piece?));
+        let first = texts.next().expect("there is a span")?;
+        // The next call begins with the piece that has failed.
+        Ok([first].into_iter().chain(texts.map_while(Result::ok)).collect::<Vec<_>>().concat())
+    }
+
+    /// Returns its text, if it follows from the lines so far.
+    fn join(&mut self, piece: Piece) -> Result<String, Error> {
+        if let Some((first, last)) = piece.ends {
+            if self.balance != Some(first.balance_before()) {
+                return Err(first.does_not_add_up(self.account));
+            }
+            (self.rest.after, self.balance) = (last.cursor, Some(last.balance));
+        }
+        self.debits += piece.debits;
+        self.credits += piece.credits;
+        Ok(piece.text)
     }
 }

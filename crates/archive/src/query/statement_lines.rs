@@ -50,7 +50,7 @@ impl Line {
 }
 
 /// The heading goes before the opening line.
-pub fn to_csv(lines: &[Line]) -> String {
+pub fn to_csv(lines: Vec<Line>) -> String {
     // Only a reference can need quotes, and it always gets them: a spreadsheet may be set to split or trim at blanks.
     let mut csv = WriterBuilder::new();
     csv.has_headers(false).terminator(Terminator::CRLF).quote_style(QuoteStyle::Never);
@@ -58,8 +58,8 @@ pub fn to_csv(lines: &[Line]) -> String {
         if lines.first().is_some_and(|line| line.kind == "opening") {
             csv.write_record(HEADING)?;
         }
-        let safe = |line: &Line| Line { reference: line.reference.as_deref().map(cell), ..line.clone() };
-        lines.iter().try_for_each(|line| csv.serialize(safe(line)))
+        let safe = |line: Line| Line { reference: line.reference.as_deref().map(cell), ..line };
+        lines.into_iter().try_for_each(|line| csv.serialize(safe(line)))
     })
 }
 

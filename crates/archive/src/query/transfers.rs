@@ -70,13 +70,13 @@ impl Archive {
                 inquiry.pursue();
             }
             coverage.require_transfers(token)?;
-            match absence {
+            match &absence {
                 Absence::AsOf(inquiry) => {
                     let mut running = coverage.shards.iter().filter(|it| !it.retired);
-                    running.try_for_each(|it| self.require_later(sql, it, &inquiry))?;
+                    running.try_for_each(|it| self.require_later(sql, it, inquiry))?;
                     coverage.require_whole(Time(0)..Time(u64::MAX), |_| true)?;
                 }
-                Absence::Expired(expiry) => coverage.require_closed(expiry)?,
+                Absence::Expired(expiry) => coverage.require_closed(*expiry)?,
             }
             Ok(None)
         })

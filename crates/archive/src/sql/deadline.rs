@@ -21,7 +21,7 @@ pub fn within<T>(patience: Duration, work: impl FnOnce() -> T) -> T {
     result
 }
 
-pub(super) fn time_left() -> Duration {
+pub(crate) fn time_left() -> Duration {
     DEADLINE.get().map_or(PATIENCE, |deadline| deadline.saturating_duration_since(Instant::now()))
 }
 

@@ -1,15 +1,19 @@
 //! The little that differs between SQLite and PostgreSQL. Every query is written once, with `$1` for its parameters.
 
 mod deadline;
+mod migrations;
 mod postgres;
 mod sqlite;
 mod value;
 
+pub(crate) use deadline::time_left;
 pub use deadline::{MIN_PATIENCE, within};
+pub(crate) use migrations::{Format, format_of};
 pub use sqlite::restore;
 pub(crate) use value::{Row, Value, values};
 
 use crate::Error;
+use migrations::Schema;
 use protocol::NetworkId;
 use sqlite::Stamp;
 use std::fmt;
@@ -17,10 +21,11 @@ use std::fs::File;
 use std::path::PathBuf;
 use std::sync::{Condvar, Mutex};
 
-/// N4: of the tables, and of the encoded values in them.
-const FORMAT: u64 = 3;
-const SCHEMA: &str = include_str!("schema.sql");
-const MAX_CONNECTIONS: usize = 8;
+const MAX_WRITERS: usize = 8;
+/// The connections of one [`Archive`](crate::Archive) and its clones.
+pub const MAX_READERS: usize = 12;
+/// How often one call connects anew because the server has closed its session. A pooler may hand out several closed ones.
+const MAX_RECONNECTS: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
@@ -67,6 +72,21 @@ pub(crate) enum Durability {
 }
 
 pub(crate) trait Connection: Send {
+    /// Begins one use. In PostgreSQL that is a transaction, and nothing outlasts it: a pooler may lend the session to others.
+    fn enter(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// Ends the use.
+    fn leave(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// Whether a call has failed because the server had ended the session.
+    fn is_closed(&self) -> bool {
+        false
+    }
+
     /// Returns no rows for a statement that has none.
     fn query(&mut self, sql: &str, parameters: &[Value]) -> Result<Vec<Row>, Error>;
 
@@ -85,8 +105,11 @@ pub(crate) trait Connection: Send {
         Ok(())
     }
 
-    /// In a transaction: makes the tables unless they exist, and returns whether it did.
-    fn create(&mut self, schema: &str) -> Result<bool, Error>;
+    /// In a transaction: waits for any other archive that is making or changing the tables.
+    fn lock_schema(&mut self) -> Result<Schema, Error>;
+
+    /// Runs one step of the migrations.
+    fn change_schema(&mut self, step: &str) -> Result<(), Error>;
 
     /// How to get page checksums, if it has none.
     fn advice_on_checksums(&mut self) -> Result<Option<String>, Error>;
@@ -97,7 +120,7 @@ pub(crate) trait Connection: Send {
     }
 
     /// Fails if the database is a copy that is not finished, in which a missing row would pass for "never executed".
-    fn require_whole(&mut self) -> Result<(), Error> {
+    fn require_whole(&mut self, _: Format) -> Result<(), Error> {
         Ok(())
     }
 
@@ -151,7 +174,8 @@ impl Database {
 
     pub(crate) fn new(location: Location, network: NetworkId, writes: bool) -> Self {
         // SQLite has one writer at a time, and a queue is cheaper than its lock.
-        let room = if writes && matches!(location, Location::Sqlite(_)) { 1 } else { MAX_CONNECTIONS };
+        let writers = if matches!(location, Location::Sqlite(_)) { 1 } else { MAX_WRITERS };
+        let room = if writes { writers } else { MAX_READERS };
         let pool = Mutex::new(Pool { idle: Vec::new(), room, stamp: None });
         Self { location, network, writes, pool, returned: Condvar::new(), _lock: None }
     }
@@ -164,7 +188,25 @@ impl Database {
         }
     }
 
-    pub(crate) fn with<T>(&self, work: impl FnOnce(&mut dyn Connection) -> Result<T, Error>) -> Result<T, Error> {
+    /// `work` is begun again if the server closes the session, as it does to idle ones, or when it restarts.
+    pub(crate) fn with<T>(&self, mut work: impl FnMut(&mut dyn Connection) -> Result<T, Error>) -> Result<T, Error> {
+        let mut reconnects = 0..MAX_RECONNECTS;
+        loop {
+            let mut was_closed = false;
+            let result = self.borrow(|sql| {
+                let usable = sql.enter().and_then(|()| migrations::require_usable(sql, self.network));
+                let result = usable.and_then(|_| work(sql));
+                let result = if is_sound_after(&result) { sql.leave().and(result) } else { result };
+                was_closed = result.is_err() && sql.is_closed();
+                result
+            });
+            if !was_closed || reconnects.next().is_none() {
+                return result;
+            }
+        }
+    }
+
+    fn borrow<T>(&self, work: impl FnOnce(&mut dyn Connection) -> Result<T, Error>) -> Result<T, Error> {
         let lock = || self.pool.lock().expect("nothing panics under this lock");
         let (idle, stamp) = {
             let waited = self.returned.wait_timeout_while(lock(), deadline::time_left(), |pool| pool.room == 0);
@@ -177,14 +219,14 @@ impl Database {
             (pool.idle.pop(), stamp)
         };
         let (result, connection) = match idle.map_or_else(|| self.connect(), Ok) {
-            Ok(mut connection) => (connection.require_whole().and_then(|()| work(&mut *connection)), Some(connection)),
+            Ok(mut connection) => (work(&mut *connection), Some(connection)),
             Err(error) => (Err(error), None),
         };
         let is_replaced = self.stamp().map(|it| it.file) != stamp.map(|it| it.file) && stamp.is_some();
         let result =
             if is_replaced { Err(Error::Database("it was replaced while it was read".into())) } else { result };
         // Closing it also rolls back what it had begun.
-        let connection = connection.filter(|_| matches!(result, Ok(_) | Err(Error::Behind { .. } | Error::Gap { .. })));
+        let connection = connection.filter(|_| is_sound_after(&result));
         let mut pool = lock();
         if matches!(result, Err(Error::Database(_))) {
             // The others have probably failed too, and each might take as long to show it.
@@ -202,10 +244,12 @@ impl Database {
         durability: Durability,
         work: impl FnOnce(&mut dyn Connection) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        // A commit whose answer is lost may have happened, so whether to write again is for the caller to say.
+        let (mut work, mut failure) = (Some(work), None);
         self.with(|sql| {
-            sql.begin(durability)?;
-            let result = work(sql)?;
-            sql.commit().map(|()| result)
+            let Some(work) = work.take() else { return Err(failure.clone().expect("only a failure is tried again")) };
+            let result = sql.begin(durability).and_then(|()| work(sql));
+            result.and_then(|it| sql.commit().map(|()| it)).inspect_err(|why| failure = Some(why.clone()))
         })
     }
 
@@ -215,25 +259,13 @@ impl Database {
             Location::Postgres(url) => Box::new(postgres::Postgres::connect(url, self.writes)?),
         };
         if self.writes {
-            sql.begin(Durability::Synced)?;
-            if sql.create(SCHEMA)? {
-                sql.insert("archive", &[&values![FORMAT, self.network.0, 0u64]])?;
-            }
-            sql.query("COMMIT", &[])?;
+            migrations::migrate(&mut *sql, self.network)?;
         }
-        require_archive_of(self.network, &mut *sql).map(|()| sql)
+        Ok(sql)
     }
 }
 
-fn require_archive_of(expected: NetworkId, sql: &mut dyn Connection) -> Result<(), Error> {
-    let rows = sql.query("SELECT format, network FROM archive", &[])?;
-    let mut row = rows.into_iter().next().ok_or_else(|| Error::Damaged("it names no network".into()))?;
-    let (format, network) = (row.number()?, NetworkId(row.array()?));
-    if format != FORMAT {
-        return Err(Error::Unfit(format!("it has format {format}, and this build reads format {FORMAT}")));
-    }
-    if network != expected {
-        return Err(Error::Unfit(format!("it is the archive of network {network}, not of {expected}")));
-    }
-    Ok(())
+/// Whether the connection that gave this may be used again.
+fn is_sound_after<T>(result: &Result<T, Error>) -> bool {
+    result.as_ref().err().is_none_or(|why| why.is_too_soon() || matches!(why, Error::Gap { .. } | Error::NoSuchDay(_)))
 }

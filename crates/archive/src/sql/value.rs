@@ -53,6 +53,15 @@ impl<const N: usize> From<[u8; N]> for Value {
 pub(crate) struct Row(pub std::vec::IntoIter<Value>);
 
 impl Row {
+    pub fn of(columns: usize, value: impl Fn(usize) -> Result<Value, Error>) -> Result<Self, Error> {
+        // Collecting results would grow the list several times for each row.
+        let mut values = Vec::with_capacity(columns);
+        for column in 0..columns {
+            values.push(value(column)?);
+        }
+        Ok(Self(values.into_iter()))
+    }
+
     pub fn number_or_null(&mut self) -> Result<Option<u64>, Error> {
         match self.0.next() {
             Some(Value::Null) => Ok(None),

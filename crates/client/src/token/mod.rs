@@ -107,6 +107,13 @@ impl ReadToken {
         }
     }
 
+    /// From now on, reads show the credit of every debit that `shard` had made with these counts.
+    pub fn observe_debits(&mut self, shard: ShardId, counts: &[StreamCounts]) {
+        for (slot, counts) in counts.iter().enumerate() {
+            self.received.raise((ShardId::from_slot(slot), shard), counts.sent);
+        }
+    }
+
     /// Adds all that `other` has seen.
     pub fn merge(&mut self, other: &Self) {
         self.heights.merge(&other.heights);

@@ -1,5 +1,6 @@
 //! What a merchant asks of the archive. All of it needs the scope `history` of that account.
 
+use super::asking::{Queue, ask_archive, patiently};
 use crate::Gateway;
 use crate::access::{Caller, Scope};
 use crate::extract::{Path, Patience, Query, Seen, SeenHeader, Wait};
@@ -16,52 +17,12 @@ use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 
 const LARGEST_PAGE: u32 = 1000;
 /// An archive writes each shard four times a second.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// So that however many merchants ask, their threads leave the processor to the fares.
-static QUERIES: Semaphore = Semaphore::const_new(4);
-
-/// Asks again for as long as the archive is behind, up to `patience`. That also limits the wait for its database.
-pub(super) async fn ask_archive<T: Send + 'static>(
-    gateway: &Gateway,
-    patience: Duration,
-    mut question: impl FnMut(&Archive) -> Result<T, archive::Error> + Send + 'static,
-) -> Result<T, Problem> {
-    let missing = || Problem::new(Kind::NoArchive, "it was started without --archive");
-    let archive = gateway.archive.clone().ok_or_else(missing)?;
-    Ok(patiently(move |()| question(&archive), (), patience).await?.0)
-}
-
-async fn patiently<S: Send + 'static, T: Send + 'static>(
-    mut work: impl FnMut(&mut S) -> Result<T, archive::Error> + Send + 'static,
-    mut state: S,
-    patience: Duration,
-) -> Result<(T, S), archive::Error> {
-    let started = Instant::now();
-    let deadline = started + patience;
-    loop {
-        let give_up = deadline.max(Instant::now() + archive::MIN_PATIENCE);
-        let attempt = async move {
-            let turn = QUERIES.acquire().await;
-            let left = give_up.saturating_duration_since(Instant::now());
-            spawn_blocking(move || (archive::within(left, || work(&mut state)), work, state, drop(turn))).await
-        };
-        let done = timeout_at(give_up, attempt).await.map_err(|_| archive::Error::no_answer())?;
-        let answer;
-        (answer, work, state, ()) = done.map_err(|why| archive::Error::Database(why.to_string()))?;
-        let pause = archive::pause_after(started.elapsed());
-        match answer {
-            Err(why) if why.is_too_soon() && Instant::now() + pause <= deadline => sleep(pause).await,
-            answer => return answer.map(|answer| (answer, state)),
-        }
-    }
-}
 
 /// Whether the end of an answer is known to lack nothing. It is not if the validators are silent, or the archive lags.
 async fn check_end(gateway: &Gateway, newest: Option<Newest>, patience: Duration) -> Result<bool, Problem> {
@@ -69,7 +30,7 @@ async fn check_end(gateway: &Gateway, newest: Option<Newest>, patience: Duration
     let patience = patience.min(PROOF_PATIENCE);
     let proof = newest.ask_validators(&gateway.reader, patience.max(archive::MIN_PATIENCE));
     let Some(proven) = proof.await else { return Ok(false) };
-    match patiently(move |()| archive.check_newest(&newest, &proven), (), patience).await {
+    match patiently(gateway, Queue::Lists, patience, archive, move |it| it.check_newest(&newest, &proven)).await {
         Err(why) if why.is_too_soon() => Ok(false),
         checked => Ok(checked.map(|_| true)?),
     }
@@ -196,7 +157,7 @@ pub async fn history(
         archive.token_of_movements(account, &page.items).map(|seen| (page, seen))
     };
     let started = Instant::now();
-    let (page, seen) = ask_archive(&gateway, patience, question).await?;
+    let (page, seen) = ask_archive(&gateway, Queue::Lists, patience, question).await?;
     let is_checked = check_end(&gateway, page.newest, patience.saturating_sub(started.elapsed())).await?;
     Ok(list((page, seen), &token, is_checked))
 }
@@ -224,13 +185,13 @@ pub async fn feed(
             let page = archive.feed(account, cursor, limit)?;
             archive.token_of_movements(account, &page.items).map(|seen| (page, seen))
         };
-        let (page, seen) = ask_archive(&gateway, left, question).await?;
+        let (page, seen) = ask_archive(&gateway, Queue::Lists, left, question).await?;
         // News is not held up for the validators: whoever goes on from it would meet any movement that is lost after it.
         if !page.items.is_empty() {
             let is_checked = page.newest.is_none();
             return Ok(list((page, seen), &token, is_checked));
         }
-        if Instant::now() + POLL_INTERVAL > deadline {
+        if Instant::now() + POLL_INTERVAL > deadline || gateway.stop.has_begun() {
             let is_checked = check_end(&gateway, page.newest, Duration::ZERO).await?;
             return Ok(list((page, seen), &token, is_checked));
         }
@@ -269,7 +230,7 @@ pub async fn by_reference(
         let page = archive.by_reference(account, &reference, cursor, limit, &floor)?;
         archive.token_of_transfers(&page.items).map(|seen| (page, seen))
     };
-    Ok(list(ask_archive(&gateway, patience, question).await?, &token, true))
+    Ok(list(ask_archive(&gateway, Queue::Lists, patience, question).await?, &token, true))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -304,27 +265,33 @@ pub async fn statement(
     let day =
         calendar::day(&date, zone.as_deref().unwrap_or("UTC")).map_err(|why| Problem::new(Kind::Malformed, why))?;
     let (started, floor) = (Instant::now(), token.clone());
-    let statement = ask_archive(&gateway, patience, move |it| it.statement(account, day.clone(), &floor)).await?;
-    let next_piece = move |statement, patience| async move {
-        let (piece, statement) = patiently(Statement::next_piece, statement, patience).await?;
-        Ok::<_, archive::Error>(piece.map(|piece| (piece, statement)))
-    };
+    let statement =
+        ask_archive(&gateway, Queue::Statements, patience, move |it| it.statement(account, day.clone(), &floor))
+            .await?;
     // The first piece is all that most statements have, so their failures still get a status.
     let left = || patience.saturating_sub(started.elapsed());
-    let (first, statement) = next_piece(statement, left()).await?.expect("a statement has a first piece");
+    let (first, statement) = patiently(&gateway, Queue::Statements, left(), statement, Statement::next_piece).await?;
     let is_checked = check_end(&gateway, statement.newest(), left()).await?;
-    // Q2: the token goes out before the lines, so the later pieces are read once for it, and again to be sent.
-    let mut ahead = statement.clone();
-    token.merge(ahead.token());
-    while let Some((_, further)) = next_piece(ahead, patience).await? {
-        token.merge(further.token());
-        ahead = further;
-    }
+    token.merge(statement.token());
     let headers = [
         (header::CONTENT_TYPE, "text/csv; charset=utf-8".into()),
         (HeaderName::from_static("read-token"), token.to_string()),
         (HeaderName::from_static("unchecked"), (!is_checked).to_string()),
     ];
-    let pieces = stream::iter([Ok(first)]).chain(stream::try_unfold(statement, move |it| next_piece(it, patience)));
-    Ok((headers, Body::from_stream(pieces)))
+    let rest = stream::try_unfold(statement, move |statement| download(gateway.clone(), statement, patience));
+    Ok((headers, Body::from_stream(stream::iter(first.map(Ok)).chain(rest))))
+}
+
+/// The next piece. An error breaks the connection off, so that the body has neither its last line nor its last chunk.
+async fn download(
+    gateway: Arc<Gateway>,
+    statement: Statement,
+    patience: Duration,
+) -> Result<Option<(String, Statement)>, archive::Error> {
+    if statement.has_ended() {
+        return Ok(None);
+    }
+    let read = patiently(&gateway, Queue::Downloads, patience, statement, Statement::next_piece).await;
+    let (piece, statement) = read.inspect_err(|why| tracing::warn!("a statement was broken off: {why}"))?;
+    Ok(piece.map(|piece| (piece, statement)))
 }

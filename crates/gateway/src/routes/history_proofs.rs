@@ -1,6 +1,6 @@
 //! M5: what ties an old receipt to its shard's true history. It needs no token.
 
-use super::history::ask_archive;
+use super::asking::{Queue, ask_archive};
 use crate::Gateway;
 use crate::extract::{Path, Patience, Query, Wait};
 use crate::json::{Bytes, Number, Shard};
@@ -50,6 +50,8 @@ pub async fn prove_block(
     if shard == ShardId::GOVERNANCE {
         return Err(not_found());
     }
-    let proof = ask_archive(&gateway, patience, move |it| it.prove_block(shard, Height(height), Height(until))).await?;
+    let proof =
+        ask_archive(&gateway, Queue::LookUps, patience, move |it| it.prove_block(shard, Height(height), Height(until)))
+            .await?;
     Ok(Json(HistoryProof { bytes: Bytes::of(&proof.ok_or_else(not_found)?) }))
 }

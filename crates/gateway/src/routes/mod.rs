@@ -1,5 +1,6 @@
 //! Every path, in one list from which both the router and the OpenAPI document are made.
 
+mod asking;
 mod balances;
 mod history;
 mod history_proofs;
@@ -9,6 +10,7 @@ mod parameters;
 mod transfers;
 
 use crate::Gateway;
+use crate::json::Outcome;
 use crate::problem::{self, Kind, Problem};
 use axum::body::HttpBody;
 use axum::extract::Request;
@@ -20,7 +22,9 @@ use futures_util::future::{BoxFuture, FutureExt, ready};
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
@@ -84,7 +88,16 @@ impl Routes {
     /// What holds for every request belongs here, and not in a layer of the router, which fares do not pass.
     pub fn answer(&self, request: Request) -> impl Future<Output = Result<Response, Infallible>> {
         let has_body = !request.body().is_end_stream();
-        self.dispatch(request).map(move |mut response| {
+        let mut answering = self.dispatch(request);
+        // No request needs a timer for this: its connection is woken when the time is up.
+        let answered = poll_fn(move |context| match answering.poll_unpin(context) {
+            Poll::Pending if self.gateway.stop.is_time_up() => {
+                let problem = Problem::new(Kind::Unknown, "the gateway is stopping. Send the same request again");
+                Poll::Ready(problem.with_outcome(Outcome::Unknown).into_response())
+            }
+            polled => polled,
+        });
+        answered.map(move |mut response| {
             // A request may be turned away before its body has arrived, and its connection is then closed. A caller that
             // is not told so would send its next request there, and lose it.
             let must_close = has_body && matches!(response.status().as_u16(), 400 | 401 | 404 | 405 | 413);

@@ -1,5 +1,6 @@
 //! M5, G1: the genesis, and all that leads from it to today's committees. None of it needs a token.
 
+use super::asking::{Queue, ask_archive};
 use crate::Gateway;
 use crate::extract::{Path, Patience, Query, Wait};
 use crate::json::{Bytes, Number, Reading, Shard};
@@ -198,7 +199,7 @@ async fn introductions(
     // A database that does not answer must leave time to ask the shard.
     let (started, is_retired) = (Instant::now(), gateway.reader.directory().await?.is_retired(shard));
     let share = if is_retired { patience } else { Duration::ZERO };
-    let archived = super::history::ask_archive(gateway, share, move |it| it.introductions(shard, known)).await;
+    let archived = ask_archive(gateway, Queue::LookUps, share, move |it| it.introductions(shard, known)).await;
     match archived {
         Ok(found) if !found.is_empty() => return Ok(found),
         Err(_) if is_retired && gateway.archive.is_some() => return Err(Unknown::TimedOut),

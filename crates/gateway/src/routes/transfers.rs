@@ -1,6 +1,6 @@
 //! The main job, and finding out afterwards what became of it.
 
-use super::history::ask_archive;
+use super::asking::{Queue, ask_archive};
 use crate::Gateway;
 use crate::access::{Caller, Scope};
 use crate::extract::{Body, Path, Patience, Query, Seen, SeenHeader, Wait};
@@ -159,7 +159,7 @@ pub async fn look_up(
     let expiry = expiry.map_err(|why| Problem::malformed("expiry", why))?;
     let absence = expiry.map_or_else(|| Absence::AsOf(gateway.witnesses.inquire()), Absence::Expired);
     let seen = token.clone();
-    let found = ask_archive(&gateway, patience, move |archive| {
+    let found = ask_archive(&gateway, Queue::LookUps, patience, move |archive| {
         archive.transfer(id, absence.clone(), &seen)?.map(|archived| archive.receipt(&archived)).transpose()
     });
     let (receipt, _) =

@@ -1,12 +1,17 @@
+//! Each use of a connection is one transaction, and no setting outlasts that, so a pooler may give each another session.
+//! Statements stay prepared only in a session that is known to be our own.
+
 mod address;
 mod tls;
 
 pub(super) use address::Address;
 
 use super::deadline::time_left;
-use super::{Connection, Durability, Row, SCHEMA, Value};
-use crate::Error;
-use futures_util::TryStreamExt;
+use super::migrations::tables_of;
+use super::{Connection, Durability, Format, Row, Schema, Value, values};
+use crate::{Error, calendar};
+use futures_util::StreamExt;
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::error::Error as _;
 use std::pin::pin;
@@ -15,29 +20,44 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
+use tokio_postgres::error::Severity;
 use tokio_postgres::types::{ToSql, Type};
-use tokio_postgres::{Client, Column, Statement};
+use tokio_postgres::{Client, RowStream, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 const CANCEL_PATIENCE: Duration = Duration::from_millis(100);
 /// So that no COPY of a writer that is well lasts as long as a wait may.
 const BYTES_PER_COPY: usize = 4 << 20;
+const ROWS_PER_WAIT: usize = 1024;
 /// Every query walks an index for a page of rows, whatever the planner makes of tables that grow faster than it looks.
-const SETTINGS: &str = "
-    SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off;
-    SET jit = off";
-/// A writer that is frozen must not keep its shard locked against a standby. The server ends one that froze between two
-/// statements, but not within one. So whoever has waited in vain for a lock connects anew, and ends those.
-const WRITER_SETTINGS: &str = "
-    SET application_name = 'ridgeline archive';
-    SET idle_in_transaction_session_timeout = '30s'; SET lock_timeout = '5s';
+/// The server ends a session that freezes between two statements, so that it keeps no locks.
+const ENTER: &str = "
+    BEGIN ISOLATION LEVEL READ COMMITTED;
+    SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL enable_sort = off;
+    SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL enable_material = off;
+    SET LOCAL jit = off; SET LOCAL max_parallel_workers_per_gather = 0;
+    SET LOCAL idle_in_transaction_session_timeout = '30s'";
+/// Gives a row if the session began with this name. A pooler begins its own, and only sets each client's name in them.
+const BEGAN_AS: &str =
+    "SELECT 1::bigint FROM pg_settings WHERE name = 'application_name' AND reset_val = convert_from($1, 'UTF8')";
+const RENAME: &str = "SELECT 1::bigint FROM set_config('application_name', convert_from($1, 'UTF8'), false)";
+/// Of the levels of `synchronous_commit`, only `remote_apply` is stricter than `on`.
+const BEGIN_WRITING: &str = "
+    SET LOCAL application_name = 'ridgeline archive'; SET LOCAL lock_timeout = '5s';
+    SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') <> 'remote_apply'";
+/// A writer that is frozen must not keep its shard locked against a standby, and the server does not end one that froze
+/// within a statement. So whoever has waited in vain for a lock connects anew, and ends those.
+const END_FROZEN_WRITERS: &str = "
     SELECT pg_terminate_backend(pid) FROM pg_stat_activity
     WHERE application_name = 'ridgeline archive' AND usename = current_user AND datname = current_database()
       AND state = 'active' AND wait_event = 'ClientRead' AND query_start < now() - interval '20s'";
 
 pub(super) struct Postgres {
     client: Client,
-    prepared: HashMap<String, Statement>,
+    /// None behind a pooler.
+    prepared: Option<HashMap<String, Statement>>,
+    is_in_transaction: bool,
+    is_closed: Cell<bool>,
     tls: MakeRustlsConnect,
     driver: Driver,
 }
@@ -65,16 +85,22 @@ impl Drop for Driver {
 
 impl Postgres {
     pub fn connect(url: &str, writes: bool) -> Result<Self, Error> {
-        let Address { config, tls } = Address::parse(url)?;
+        let Address { mut config, tls } = Address::parse(url)?;
+        let name = config.get_application_name().unwrap_or("ridgeline").as_bytes().to_vec();
+        let first_name = format!("ridgeline {}", calendar::now().0);
+        config.application_name(&first_name);
         let runtime = Builder::new_current_thread().enable_all().build();
         let driver = Driver(Some(runtime.map_err(|why| Error::Database(why.to_string()))?));
         let connected = driver.run(time_left(), config.connect(tls.clone()));
         let (client, connection) = connected.ok_or_else(Error::no_answer)?.map_err(not_connected)?;
         driver.runtime().spawn(connection);
-        let postgres = Self { client, prepared: HashMap::new(), tls, driver };
-        postgres.execute(SETTINGS)?;
+        let mut postgres =
+            Self { client, prepared: None, is_in_transaction: false, is_closed: Cell::new(false), tls, driver };
+        let is_ours = !postgres.query(BEGAN_AS, &values![first_name.into_bytes()])?.is_empty();
+        postgres.query(RENAME, &values![name])?;
+        postgres.prepared = is_ours.then(HashMap::new);
         if writes {
-            postgres.execute(WRITER_SETTINGS)?;
+            postgres.execute(END_FROZEN_WRITERS)?;
         }
         Ok(postgres)
     }
@@ -86,45 +112,57 @@ impl Postgres {
             self.driver.run(CANCEL_PATIENCE, self.client.cancel_token().cancel_query(self.tls.clone()));
             return Err(Error::no_answer());
         };
-        Ok(answer?)
+        Ok(answer.inspect_err(|why| self.is_closed.set(ends_session(why)))?)
     }
 
     fn execute(&self, statements: &str) -> Result<(), Error> {
         self.wait(self.client.batch_execute(statements))
     }
 
-    fn prepare(&mut self, sql: &str) -> Result<Statement, Error> {
-        if !self.prepared.contains_key(sql) {
-            self.prepared.insert(sql.into(), self.wait(self.client.prepare(sql))?);
-        }
-        Ok(self.prepared[sql].clone())
+    fn start(&mut self, sql: &str, parameters: &[Value]) -> Result<RowStream, Error> {
+        let (values, types) = (borrowed(parameters), Vec::from_iter(parameters.iter().map(type_of)));
+        let statement = match self.prepared.as_ref().map(|prepared| prepared.get(sql)) {
+            None => return self.wait(self.client.query_typed_raw(sql, values.into_iter().zip(types))),
+            Some(Some(known)) => known.clone(),
+            Some(None) => {
+                let new = self.wait(self.client.prepare_typed(sql, &types))?;
+                self.prepared.get_or_insert_default().insert(sql.into(), new.clone());
+                new
+            }
+        };
+        self.wait(self.client.query_raw(&statement, values))
     }
 }
 
 impl Connection for Postgres {
+    fn enter(&mut self) -> Result<(), Error> {
+        self.is_in_transaction = true;
+        self.execute(ENTER)
+    }
+
+    fn leave(&mut self) -> Result<(), Error> {
+        if std::mem::take(&mut self.is_in_transaction) { self.execute("ROLLBACK") } else { Ok(()) }
+    }
+
+    fn is_closed(&self) -> bool {
+        self.is_closed.get()
+    }
+
     fn query(&mut self, sql: &str, parameters: &[Value]) -> Result<Vec<Row>, Error> {
-        let statement = self.prepare(sql)?;
-        let convert = |row: &tokio_postgres::Row| {
-            let value = |(column, about): (usize, &Column)| match *about.type_() {
-                Type::BYTEA => row.try_get::<_, Option<_>>(column).map(|bytes| bytes.map_or(Value::Null, Value::Bytes)),
-                _ => row.try_get::<_, Option<_>>(column).map(|number| number.map_or(Value::Null, Value::Number)),
-            };
-            Ok(Row(row.columns().iter().enumerate().map(value).collect::<Result<Vec<_>, _>>()?.into_iter()))
-        };
-        // A row at a time, since a checkpoint may take longer to arrive than one wait may last.
-        let mut found = pin!(self.wait(self.client.query_raw(&statement, borrowed(parameters)))?);
-        let rows = std::iter::from_fn(|| self.wait(found.try_next()).transpose());
-        rows.map(|row| convert(&row?)).collect()
+        let mut arriving = pin!(self.start(sql, parameters)?.ready_chunks(ROWS_PER_WAIT));
+        let mut found = Vec::new();
+        // As they come, since a checkpoint may take longer to arrive than one wait may last.
+        while let Some(rows) =
+            self.wait(async { arriving.next().await.map(Result::<Vec<_>, _>::from_iter).transpose() })?
+        {
+            rows.iter().try_for_each(|row| convert(row).map(|row| found.push(row)))?;
+        }
+        Ok(found)
     }
 
     fn insert(&mut self, table: &str, rows: &[&[Value]]) -> Result<(), Error> {
         let Some(first) = rows.first() else { return Ok(()) };
-        let type_of = |value: &Value| match value {
-            Value::Null | Value::Number(_) => Type::INT8,
-            Value::Bytes(_) => Type::BYTEA,
-            Value::Word(_) => Type::TEXT,
-        };
-        let statement = self.prepare(&format!("COPY {table} FROM STDIN BINARY"))?;
+        let statement = self.wait(self.client.prepare(&format!("COPY {table} FROM STDIN BINARY")))?;
         let types: Vec<_> = first.iter().map(type_of).collect();
         let size = |value: &Value| if let Value::Bytes(bytes) = value { bytes.len() } else { 8 };
         let mut rows = rows.iter().peekable();
@@ -144,23 +182,25 @@ impl Connection for Postgres {
 
     /// The server can crash alone, and the archive would then need blocks again that it has been given already.
     fn begin(&mut self, _: Durability) -> Result<(), Error> {
-        self.execute("BEGIN; SET LOCAL synchronous_commit = on")
+        self.execute(BEGIN_WRITING)
     }
 
-    fn create(&mut self, schema: &str) -> Result<bool, Error> {
+    fn lock_schema(&mut self) -> Result<Schema, Error> {
         // Several archives may start on an empty database at once.
         self.execute("SELECT pg_advisory_xact_lock(hashtext('ridgeline archive'))")?;
-        let existing = "SELECT 1 FROM pg_tables WHERE tablename = 'archive' AND schemaname = current_schema()";
-        let is_new = self.wait(self.client.query(existing, &[]))?.is_empty();
-        if is_new {
-            if let Some(advice) = self.advice_on_checksums()? {
-                return Err(Error::Unfit(format!(
-                    "a new archive needs page checksums, which this server lacks: {advice}"
-                )));
-            }
-            self.execute(schema)?;
+        let existing = "SELECT 1::bigint FROM pg_tables WHERE tablename = 'archive' AND schemaname = current_schema()";
+        if !self.query(existing, &[])?.is_empty() {
+            return Ok(Schema::Made);
         }
-        Ok(is_new)
+        self.advice_on_checksums()?.map_or(Ok(Schema::Empty), |advice| {
+            Err(Error::Unfit(format!("a new archive needs page checksums, which this server lacks: {advice}")))
+        })
+    }
+
+    fn change_schema(&mut self, step: &str) -> Result<(), Error> {
+        self.execute("SET LOCAL client_min_messages = warning")?;
+        self.execute(step)?;
+        tables_of(step).try_for_each(|table| self.execute(&inherit_grants(table)))
     }
 
     fn advice_on_checksums(&mut self) -> Result<Option<String>, Error> {
@@ -170,9 +210,8 @@ impl Connection for Postgres {
         Ok(is_off.then(|| advice.into()))
     }
 
-    /// A restore may begin while a connection is open, so this is asked before each use.
-    fn require_whole(&mut self) -> Result<(), Error> {
-        if !self.query(&IS_WHOLE, &[])?.is_empty() {
+    fn require_whole(&mut self, format: Format) -> Result<(), Error> {
+        if !self.query(&is_whole(format), &[])?.is_empty() {
             return Ok(());
         }
         Err(Error::Database("it lacks an index or a table's rows, so a restore is under way or has failed".into()))
@@ -181,41 +220,69 @@ impl Connection for Postgres {
     /// The row of `archive` is locked only by a transaction that is the first to fill a table.
     fn commit(&mut self) -> Result<(), Error> {
         self.query(&NOTE_FILLED, &[])?;
-        self.query("COMMIT", &[]).map(drop)
+        self.is_in_transaction = false;
+        self.execute("COMMIT")
     }
+}
+
+/// Whoever may use the table `archive` may do the same with this new one, or a migration would lock the gateways out.
+fn inherit_grants(table: &str) -> String {
+    format!(
+        "DO $$ DECLARE given record; BEGIN
+           FOR given IN SELECT acl.* FROM pg_class, aclexplode(relacl) acl WHERE oid = 'archive'::regclass LOOP
+             EXECUTE format('GRANT %s ON {table} TO %s', given.privilege_type,
+                            CASE given.grantee WHEN 0 THEN 'PUBLIC' ELSE given.grantee::regrole::text END);
+           END LOOP;
+         END $$"
+    )
 }
 
 /// Gives a row if so. `pg_restore` makes a table's indexes only once it has tried to fill that table, and it fills a table
 /// wholly or not at all. No table that has had rows is ever left empty. A restore over old tables doubles the row of `archive`.
-static IS_WHOLE: LazyLock<String> = LazyLock::new(|| {
-    let indexes = indexes(SCHEMA).map(|name| format!("to_regclass('{name}')")).collect::<Vec<_>>().join(", ");
+fn is_whole(format: Format) -> String {
+    let indexes = format.indexes().map(|name| format!("to_regclass('{name}')")).collect::<Vec<_>>().join(", ");
     format!(
         "SELECT filled FROM archive
          WHERE (SELECT count(*) FROM archive) = 1 AND filled & (~({})) = 0 AND num_nulls({indexes}) = 0",
-        tables_with_rows()
+        tables_with_rows(format)
     )
-});
+}
 
 static NOTE_FILLED: LazyLock<String> = LazyLock::new(|| {
-    let now = tables_with_rows();
+    let now = tables_with_rows(Format::NEWEST);
     format!(
         "UPDATE archive SET filled = filled | tables FROM (SELECT {now} AS tables) now WHERE tables & (~filled) <> 0"
     )
 });
 
 /// An expression for what `archive.filled` should be.
-fn tables_with_rows() -> String {
-    let tables = SCHEMA.split("\nCREATE TABLE ").skip(1).filter_map(|statement| statement.split(' ').next());
-    let bits = tables.enumerate().map(|(bit, table)| format!("(EXISTS (TABLE {table})::int << {bit})"));
+fn tables_with_rows(format: Format) -> String {
+    let bits = format.tables().enumerate().map(|(bit, table)| format!("(EXISTS (TABLE {table})::int << {bit})"));
     bits.collect::<Vec<_>>().join(" | ")
 }
 
-fn indexes(schema: &str) -> impl Iterator<Item = String> {
-    schema.split("\nCREATE ").filter_map(|statement| match statement.split(' ').take(2).collect::<Vec<_>>()[..] {
-        ["INDEX", name] => Some(name.into()),
-        ["TABLE", name] if statement.contains("PRIMARY KEY") => Some(format!("{name}_pkey")),
-        _ => None,
+fn ends_session(error: &tokio_postgres::Error) -> bool {
+    // A pooler gives only the severity's text.
+    let is_fatal =
+        error.as_db_error().is_some_and(|it| it.parsed_severity() == Some(Severity::Fatal) || it.severity() == "FATAL");
+    is_fatal || error.is_closed()
+}
+
+fn convert(row: &tokio_postgres::Row) -> Result<Row, Error> {
+    Row::of(row.len(), |column| {
+        Ok(match *row.columns()[column].type_() {
+            Type::BYTEA => row.try_get::<_, Option<_>>(column)?.map_or(Value::Null, Value::Bytes),
+            _ => row.try_get::<_, Option<_>>(column)?.map_or(Value::Null, Value::Number),
+        })
     })
+}
+
+fn type_of(value: &Value) -> Type {
+    match value {
+        Value::Null | Value::Number(_) => Type::INT8,
+        Value::Bytes(_) => Type::BYTEA,
+        Value::Word(_) => Type::TEXT,
+    }
 }
 
 fn borrowed(values: &[Value]) -> Vec<&(dyn ToSql + Sync)> {

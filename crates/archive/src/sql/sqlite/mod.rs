@@ -6,7 +6,7 @@ pub(super) use replacing::{Stamp, lock};
 
 use super::deadline::time_left;
 use super::value::mistyped;
-use super::{Connection, Durability, Row, Value};
+use super::{Connection, Durability, Row, Schema, Value};
 use crate::Error;
 use checksums::{CHECKSUM_BYTES, VFS};
 use rusqlite::types::{Assign, ValueRef};
@@ -42,7 +42,8 @@ pub(super) fn open_file(path: &Path, writes: bool) -> Result<rusqlite::Connectio
         let _making = MAKING.lock();
         drop(std::fs::File::options().write(true).create_new(true).mode(0o600).open(path));
     }
-    let flags = if writes { OpenFlags::default() } else { OpenFlags::SQLITE_OPEN_READ_ONLY };
+    let flags =
+        if writes { OpenFlags::default() } else { OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX };
     let connection = rusqlite::Connection::open_with_flags_and_vfs(path, flags, *VFS)?;
     // It counts only for a file that this connection fills: a new database, or a copy.
     connection.file_control(Some(MAIN_DB), FileControl::ReserveBytes(&mut (CHECKSUM_BYTES as _)))?;
@@ -75,7 +76,7 @@ impl Connection for rusqlite::Connection {
                 ValueRef::Blob(bytes) => Ok(Value::Bytes(bytes.into())),
                 ValueRef::Real(_) | ValueRef::Text(_) => Err(mistyped()),
             };
-            found.push(Row((0..columns).map(value).collect::<Result<Vec<_>, _>>()?.into_iter()));
+            found.push(Row::of(columns, value)?);
         }
         Ok(found)
     }
@@ -103,13 +104,14 @@ impl Connection for rusqlite::Connection {
         Ok(self.execute_batch("ROLLBACK")?)
     }
 
-    fn create(&mut self, schema: &str) -> Result<bool, Error> {
+    fn lock_schema(&mut self) -> Result<Schema, Error> {
         // Asked of the file: the connection's own copy of the schema may be from before another archive made it.
         let is_new = self.query("SELECT 1 FROM sqlite_schema WHERE name = 'archive'", &[])?.is_empty();
-        if is_new {
-            self.execute_batch(&schema.replace("BYTEA", "BLOB").replace("/* clustered */", "WITHOUT ROWID"))?;
-        }
-        Ok(is_new)
+        Ok(if is_new { Schema::Empty } else { Schema::Made })
+    }
+
+    fn change_schema(&mut self, step: &str) -> Result<(), Error> {
+        Ok(self.execute_batch(&step.replace("BYTEA", "BLOB").replace("/* clustered */", "WITHOUT ROWID"))?)
     }
 
     fn advice_on_checksums(&mut self) -> Result<Option<String>, Error> {

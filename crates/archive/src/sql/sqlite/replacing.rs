@@ -1,7 +1,7 @@
 //! Putting a copy in place of a SQLite archive, and how its readers and writers stay out of the way.
 
 use super::{open_file, require_file_name};
-use crate::sql::require_archive_of;
+use crate::sql::format_of;
 use crate::{Error, seal};
 use protocol::NetworkId;
 use std::fs::{self, File, Metadata, Permissions, TryLockError};
@@ -61,7 +61,7 @@ pub fn restore(source: &Path, target: &Path, network: NetworkId) -> Result<Optio
 fn make_copy(source: &Path, copy: &Path, network: NetworkId) -> Result<(), Error> {
     source.metadata().map_err(failed("read", source))?;
     let mut original = open_file(source, false)?;
-    require_archive_of(network, &mut original)?;
+    format_of(&mut original, network)?;
     File::options().write(true).create_new(true).mode(0o600).open(copy).map_err(failed("make", copy))?;
     // One moment of the source, with all that its own log holds, even if it is being written.
     original.execute("VACUUM INTO CAST(? AS TEXT)", [copy.as_os_str().as_encoded_bytes()])?;

@@ -1,6 +1,5 @@
 -- The same tables for SQLite and PostgreSQL. Times are block times, in microseconds since 1970.
 -- Amounts are unsigned, so one of 2^63 or more reads as negative here. "Encoded" is the protocol's canonical encoding.
--- An archive that has a key adds the table `signers`: see follow/signing.rs.
 
 CREATE TABLE archive (
     format BIGINT NOT NULL,

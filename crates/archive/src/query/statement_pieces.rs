@@ -1,0 +1,117 @@
+//! A statement's movements, a piece at a time. Each line takes two look-ups in the database, a hash and some text, which
+//! is too much for one core. So several pieces are read at once, and the statement joins them.
+
+use super::account::{Account, Walk};
+use super::{Archive, Cursor, Direction, Line, Movement, Origin};
+use crate::{Error, sql};
+use protocol::{Address, Time};
+use std::ops::Range;
+use std::sync::LazyLock;
+use std::thread;
+
+const LINES_PER_PIECE: u32 = 4096;
+/// The most connections that one statement uses.
+pub const MAX_PIECES_AT_ONCE: usize = 4;
+pub(super) static PIECES_AT_ONCE: LazyLock<usize> =
+    LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from).min(MAX_PIECES_AT_ONCE));
+/// Of the threads that read them, so that a gateway's fares go first. Linux keeps it for each thread.
+const NICENESS: i32 = 10;
+
+/// Turns lines into text.
+pub type Render = fn(Vec<Line>) -> String;
+
+/// The movements after one, up to and with another.
+#[derive(Clone, Copy)]
+pub(super) struct Span {
+    pub after: Cursor,
+    pub last: Cursor,
+}
+
+impl Span {
+    pub fn is_empty(&self) -> bool {
+        self.after.position() >= self.last.position()
+    }
+}
+
+/// Movements of which each follows from the one before.
+pub(super) struct Piece {
+    pub text: String,
+    /// The first and the last.
+    pub ends: Option<(Movement, Movement)>,
+    pub debits: u128,
+    pub credits: u128,
+}
+
+impl Piece {
+    pub fn of(movements: &[Movement], render: Render) -> Self {
+        let total = |side| movements.iter().filter(|it| it.direction == side).map(|it| u128::from(it.amount.0)).sum();
+        Self {
+            text: render(Vec::from_iter(movements.iter().map(Line::of))),
+            ends: movements.first().cloned().zip(movements.last().cloned()),
+            debits: total(Direction::Debit),
+            credits: total(Direction::Credit),
+        }
+    }
+}
+
+impl Account<'_> {
+    /// The first pieces of a span: at least one, and at most `most`.
+    pub fn divide(&mut self, mut rest: Span, most: usize) -> Result<Vec<Span>, Error> {
+        let mut spans = Vec::new();
+        loop {
+            let last = self.skip(rest.after, LINES_PER_PIECE)?.filter(|it| it.position() < rest.last.position());
+            let last = last.unwrap_or(rest.last);
+            spans.push(Span { after: std::mem::replace(&mut rest.after, last), last });
+            if rest.is_empty() || spans.len() == most {
+                return Ok(spans);
+            }
+        }
+    }
+
+    /// All of one piece of the statement of `period`.
+    pub fn read_piece(&mut self, span: Span, period: Range<Time>) -> Result<Vec<Movement>, Error> {
+        let mut movements = self.movements(Walk::After(span.after), LINES_PER_PIECE)?;
+        movements.retain(|movement| movement.cursor.position() <= span.last.position());
+        // The database may have been replaced since the statement began, by one that has less.
+        self.coverage.require_whole(period, |shard| self.was_in(shard))?;
+        if movements.last().map_or(span.after, |last| last.cursor).position() < span.last.position() {
+            let owner = self.owner();
+            return Err(Error::Behind { shard: owner.shard, time: owner.time });
+        }
+        let mut balance = None;
+        for movement in &movements {
+            if let Origin::Awaited(shard) = movement.origin {
+                self.coverage.of(shard).require(false)?;
+            }
+            if balance.replace(movement.balance).is_some_and(|it| it != movement.balance_before()) {
+                return Err(movement.does_not_add_up(self.address));
+            }
+        }
+        Ok(movements)
+    }
+}
+
+impl Archive {
+    /// Each on a thread of its own, within the caller's time. The caller's thread does something else `meanwhile`.
+    pub(super) fn read_pieces<T>(
+        &self,
+        address: Address,
+        spans: &[Span],
+        period: &Range<Time>,
+        render: Render,
+        meanwhile: impl FnOnce() -> T,
+    ) -> (Vec<Result<Piece, Error>>, T) {
+        let patience = sql::time_left();
+        let read = move |span| {
+            // It is only slower for others if this is refused.
+            let _ = rustix::process::nice(NICENESS);
+            let movements = sql::within(patience, || self.account(address, |it| it.read_piece(span, period.clone())))?;
+            Ok(Piece::of(&movements, render))
+        };
+        thread::scope(|scope| {
+            let readers = Vec::from_iter(spans.iter().map(|&span| scope.spawn(move || read(span))));
+            let other = meanwhile();
+            (readers.into_iter().map(|it| it.join().expect("reading does not panic")).collect(), other)
+        })
+    }
+}

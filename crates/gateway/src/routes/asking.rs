@@ -1,0 +1,75 @@
+//! How routes take turns at the archive. Each kind of question has a queue of its own, so none waits for a slower kind.
+
+use crate::Gateway;
+use crate::problem::{Kind, Problem};
+use archive::{Archive, Error, MAX_PIECES_AT_ONCE, MAX_READERS, MIN_PATIENCE};
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout_at};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Queue {
+    /// What a gate needs: one transfer, or a proof.
+    LookUps,
+    Lists,
+    /// The first piece of a statement, which is all that most have.
+    Statements,
+    /// The later pieces.
+    Downloads,
+}
+
+/// How many of each queue are served at once. They are few, so that merchants leave the processor to the fares.
+const AT_ONCE: [usize; 4] = [3, 3, 2, 1];
+const _: () = assert!(
+    AT_ONCE[0] + AT_ONCE[1] + AT_ONCE[2] + AT_ONCE[3] * MAX_PIECES_AT_ONCE <= MAX_READERS,
+    "no queue waits for another's connection"
+);
+static TURNS: std::sync::LazyLock<[Semaphore; 4]> = std::sync::LazyLock::new(|| AT_ONCE.map(Semaphore::new));
+
+/// Asks again for as long as the archive is behind, up to `patience`. That also limits the wait for its database.
+pub(super) async fn ask_archive<T: Send + 'static>(
+    gateway: &Gateway,
+    queue: Queue,
+    patience: Duration,
+    mut question: impl FnMut(&Archive) -> Result<T, Error> + Send + 'static,
+) -> Result<T, Problem> {
+    let missing = || Problem::new(Kind::NoArchive, "it was started without --archive");
+    let archive = gateway.archive.clone().ok_or_else(missing)?;
+    Ok(patiently(gateway, queue, patience, archive, move |archive| question(archive)).await?.0)
+}
+
+/// The same for work on some `state`, which it gives back.
+pub(super) async fn patiently<S: Send + 'static, T: Send + 'static>(
+    gateway: &Gateway,
+    queue: Queue,
+    patience: Duration,
+    mut state: S,
+    mut work: impl FnMut(&mut S) -> Result<T, Error> + Send + 'static,
+) -> Result<(T, S), Error> {
+    let (started, turns) = (Instant::now(), &TURNS[queue as usize]);
+    let mut deadline = started + patience;
+    loop {
+        let queued = Instant::now();
+        let mut give_up = deadline.max(queued + MIN_PATIENCE);
+        let turn = if queue == Queue::Downloads {
+            // Many downloads slow each other down, but must not break each other off.
+            let turn = turns.acquire().await;
+            (deadline, give_up) = (deadline + queued.elapsed(), give_up + queued.elapsed());
+            turn
+        } else {
+            timeout_at(give_up, turns.acquire()).await.map_err(|_| Error::no_answer())?
+        };
+        let left = give_up.saturating_duration_since(Instant::now());
+        let attempt = spawn_blocking(move || (archive::within(left, || work(&mut state)), work, state, drop(turn)));
+        let done = timeout_at(give_up, attempt).await.map_err(|_| Error::no_answer())?;
+        let answer;
+        (answer, work, state, ()) = done.map_err(|why| Error::Database(why.to_string()))?;
+        let pause = archive::pause_after(started.elapsed());
+        let may_wait = Instant::now() + pause <= deadline && (queue == Queue::Downloads || !gateway.stop.has_begun());
+        match answer {
+            Err(why) if why.is_too_soon() && may_wait => sleep(pause).await,
+            answer => return answer.map(|answer| (answer, state)),
+        }
+    }
+}
