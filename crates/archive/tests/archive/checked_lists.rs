@@ -162,3 +162,30 @@ fn a_damaged_file_of_opening_balances_is_not_held_against_the_database() {
     std::fs::write(shop.openings.path().join(SHARDS[1].to_string()), bytes).unwrap();
     assert_eq!(shop.lengths(), [const { Ok(5) }; 5]);
 }
+
+#[test]
+fn a_busy_account_is_checked_without_waiting_for_the_next_write_and_no_loss_passes() {
+    let lose_newest = "DELETE FROM movements WHERE amount = 3";
+    // As if the disk had lost both writes.
+    let and_the_note = format!("{lose_newest}; DELETE FROM busy_accounts; INSERT INTO busy_accounts SELECT * FROM old");
+    for harm in ["", lose_newest, &and_the_note] {
+        let mut shop = Shop::new(None);
+        let database = rusqlite::Connection::open(shop.books.location.to_string()).unwrap();
+        for amount in 1..=3 {
+            database
+                .execute_batch("DROP TABLE IF EXISTS old; CREATE TEMP TABLE old AS SELECT * FROM busy_accounts")
+                .unwrap();
+            shop.world.pay(shop.wallet, WALLETS, amount, "");
+            shop.books.catch_up(&shop.world, SHARDS);
+        }
+        shop.world.pay(shop.wallet, WALLETS, 4, "");
+        database.execute_batch(harm).unwrap();
+        if harm.is_empty() {
+            assert_eq!(shop.history(9).map(|it| it.len()), Ok(8));
+            continue;
+        }
+        assert!(matches!(shop.history(9), Err(Error::Behind { .. })), "{harm}");
+        shop.books.catch_up(&shop.world, SHARDS);
+        assert!(matches!(shop.history(9), Err(Error::Damaged(_))), "{harm}");
+    }
+}

@@ -269,6 +269,12 @@ pub struct Books {
     _folder: Option<TempDir>,
 }
 
+pub fn in_both_databases(test: impl Fn(World, Books)) {
+    let (server, world) = (ridgeline_archive::fixtures::Postgres::start(), World::new());
+    test(world.clone(), Books::in_sqlite(&world));
+    test(world.clone(), Books::at(server.location(), &world));
+}
+
 impl Books {
     pub fn in_sqlite(world: &World) -> Self {
         let folder = TempDir::new().unwrap();
@@ -285,6 +291,14 @@ impl Books {
             scribes,
             location,
             _folder: None,
+        }
+    }
+
+    /// As another program would.
+    pub fn execute(&self, statements: &str) {
+        match &self.location {
+            Location::Sqlite(path) => rusqlite::Connection::open(path).unwrap().execute_batch(statements).unwrap(),
+            Location::Postgres(url) => ridgeline_archive::fixtures::execute_at(url, statements),
         }
     }
 

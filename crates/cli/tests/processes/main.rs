@@ -4,6 +4,7 @@
 
 mod admin;
 mod archive_damage;
+mod archive_routes;
 mod archives;
 mod backups;
 mod bad_input;
