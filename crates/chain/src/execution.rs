@@ -220,7 +220,7 @@ impl<'a> Execution<'a> {
     /// Works out the places of the accounts that some entries name, and fetches what they will read into the processor's cache.
     pub fn warm(&mut self, entries: &[Entry]) {
         let Machine::Ledger(ledger) = &mut self.state.machine else { return };
-        transfers(entries).for_each(Transfer::prefetch);
+        Transfer::warm(transfers(entries));
         self.state.streams.prefetch_frontiers(entries.len());
         self.records.reserve(entries.len());
         self.places = Places::of(entries);

@@ -1,94 +1,104 @@
-//! A batch as one weighted sum, by Straus's method: all its points share one run of doublings, and whatever is to be added
-//! at a bit is dealt round the lanes.
+//! A batch as one weighted sum, by Straus's method: all its points share one run of doublings. First each lane adds up all
+//! that belongs at one bit, beside bits that have about as much. Then a lone point is doubled through those sums.
 
-use crate::curve::{Curve, Point};
+use crate::curve::Curve;
 use crate::digits::{self, TOP};
-use crate::equation::{Equation, WeightedSum};
 use crate::field::{Bytes, Field};
-use curve25519_dalek::Scalar;
+use crate::hints::{self, Hint};
+use crate::lone::Lone;
+use crate::{Equation, Residue, in_lanes, weights};
 use std::array::from_fn;
 
 /// A table of width `w` has the odd multiples below 2^w.
-const BASE_WIDTH: usize = 8;
+const BASE_WIDTH: usize = 7;
 const KEY_WIDTH: usize = 4;
-/// A weight has half the bits, so it pays for half the table, unless its digits must line up with the keys'.
-const SPARSE_R_WIDTH: usize = 3;
-
-/// Up to this many groups of lanes, digits at every fourth bit fill the lanes better than fewer digits at any bit.
-const MAX_ALIGNED_GROUPS: usize = 3;
+const R_WIDTH: usize = 1;
 
 const fn table_size(width: usize) -> usize {
     1 << (width - 1)
 }
 
+/// The identity, and the base point's table.
+const FIXED_ENTRIES: usize = 1 + table_size(BASE_WIDTH);
+const BITS: usize = TOP + 1;
+
 pub struct Batch<F: Field<N>, const N: usize> {
-    /// The base point's table, and then those of the last batch.
-    tables: Vec<F::Entry>,
-    /// By bit: the entries to add there, and whether to subtract each.
-    picks: [Vec<(u16, bool)>; TOP + 1],
+    /// The fixed entries, and then the tables of the last batch.
+    entries: Vec<F::Entry>,
+    /// How many entries are to be added at each bit.
+    counts: [u16; BITS],
+    /// Row `n` has the `n`th of each bit: twice its place among the entries, and one more if it is subtracted.
+    picks: Vec<[u16; BITS]>,
+    sums: Vec<[F::Entry; N]>,
 }
 
 impl<F: Field<N>, const N: usize> Batch<F, N> {
     pub fn new(curve: &Curve<F, N>, base: &Bytes) -> Self {
-        let mut batch = Self { tables: Vec::new(), picks: from_fn(|_| Vec::new()) };
-        let [(base, _)] = curve.decompress([[base; N]]);
-        batch.tabulate(curve, base, 0, 1, BASE_WIDTH);
-        batch
+        let mut rows = vec![[curve.identity_entry; N]; table_size(BASE_WIDTH)];
+        curve.tabulate_odd(&curve.decompress([base; N]).0, &mut rows);
+        let entries = [curve.identity_entry].into_iter().chain(rows.iter().map(|row| row[0])).collect();
+        let sums = vec![[curve.identity_entry; N]; BITS.div_ceil(N)];
+        Self { entries, counts: [0; BITS], picks: Vec::new(), sums }
     }
 
     /// At most [`MAX_BATCH`](crate::MAX_BATCH) of them.
-    pub fn all_hold(&mut self, curve: &Curve<F, N>, equations: &[Equation]) -> bool {
-        let (sum, is_aligned) = (WeightedSum::of(equations), equations.len() <= MAX_ALIGNED_GROUPS * N);
-        let widths = [if is_aligned { KEY_WIDTH } else { SPARSE_R_WIDTH }, KEY_WIDTH];
-        self.picks.iter_mut().for_each(Vec::clear);
-        self.schedule(&sum.base, 0, BASE_WIDTH, is_aligned);
-        let mut used = table_size(BASE_WIDTH);
-        for (group, scalars) in equations.chunks(N).zip(sum.scalars.chunks(N)) {
-            // Spare lanes repeat the last.
-            let lanes: [_; N] = from_fn(|lane| &group[lane.min(group.len() - 1)]);
-            let points = curve.decompress([lanes.map(|it| &it.r), lanes.map(|it| &it.key)]);
-            for (which, ((point, exists), width)) in points.into_iter().zip(widths).enumerate() {
-                if exists.contains(&false) {
-                    return false;
-                }
-                self.tabulate(curve, point, used, group.len(), width);
-                for pair in scalars {
-                    self.schedule(&pair[which], used, width, is_aligned);
-                    used += table_size(width);
-                }
+    pub fn all_hold(&mut self, curve: &Curve<F, N>, equations: &[Equation], hints: &mut [Hint]) -> bool {
+        if !hints::correct(curve, equations, hints) {
+            return false;
+        }
+        self.counts.fill(0);
+        let (weights, mut base, mut used) = (weights(equations), Residue::default(), FIXED_ENTRIES);
+        for ((group, xs), weights) in equations.chunks(N).zip(hints.chunks(N)).zip(weights.chunks(N)) {
+            let [rs, keys] = [(0, R_WIDTH), (1, KEY_WIDTH)].map(|(which, width)| {
+                let encoded = in_lanes(group).map(|it| [&it.r, &it.key][which]);
+                let (point, first) = (curve.point(in_lanes(xs).map(|it| &it[which]), encoded), used);
+                used += N * table_size(width);
+                self.entries.resize(used.max(self.entries.len()), curve.identity_entry);
+                curve.tabulate_odd(&point, self.entries[first..used].as_chunks_mut().0);
+                first
+            });
+            for (lane, (equation, weight)) in group.iter().zip(weights).enumerate() {
+                let multiplier = weight.multiplier();
+                base = base - multiplier.times(equation.s);
+                self.schedule::<R_WIDTH>(weight, rs + lane, N);
+                self.schedule::<KEY_WIDTH>(&multiplier.times(equation.k), keys + lane, N);
             }
         }
-        self.add_up(curve).has_small_order()[0]
+        self.schedule::<BASE_WIDTH>(&base, 1, 1);
+        self.sum_has_small_order(curve)
     }
 
-    /// Writes a table for each of the first `lanes`, from the entry `at` on.
-    fn tabulate(&mut self, curve: &Curve<F, N>, point: Point<F, N>, at: usize, lanes: usize, width: usize) {
-        let (end, mut twice) = (at + lanes * table_size(width), point);
-        twice.double(1);
-        self.tables.resize(end.max(self.tables.len()), curve.identity_entry);
-        curve.tabulate(point, &curve.entries(&twice), &mut self.tables[at..end], table_size(width));
-    }
-
-    fn schedule(&mut self, scalar: &Scalar, table: usize, width: usize, is_aligned: bool) {
-        let pick =
-            |at: usize, digit: i32| self.picks[at].push((table as u16 + digit.unsigned_abs() as u16 / 2, digit < 0));
-        if is_aligned { digits::aligned(scalar, width, pick) } else { digits::sparse(scalar, width, pick) }
-    }
-
-    fn add_up(&self, curve: &Curve<F, N>) -> Point<F, N> {
-        let (mut sum, mut above) = (curve.identity, None);
-        for (bit, picks) in self.picks.iter().enumerate().rev().filter(|(bit, picks)| *bit == 0 || !picks.is_empty()) {
-            sum.double(above.replace(bit).map_or(0, |above| above - bit));
-            for some in picks.chunks(N) {
-                sum.add(from_fn(|lane| match some.get(lane) {
-                    Some(&(entry, subtract)) => (&self.tables[usize::from(entry)], subtract),
-                    None => (&curve.identity_entry, false),
-                }));
+    /// The table's entries are `stride` apart, from `first` on.
+    fn schedule<const WIDTH: usize>(&mut self, scalar: &Residue, first: usize, stride: usize) {
+        let Self { counts, picks, .. } = self;
+        digits::sparse(scalar, WIDTH, |bit, digit| {
+            let (row, entry) = (usize::from(counts[bit]), first + digit.unsigned_abs() as usize / 2 * stride);
+            if row == picks.len() {
+                picks.push([0; BITS]);
             }
+            picks[row][bit] = (entry << 1) as u16 | u16::from(digit < 0);
+            counts[bit] += 1;
+        });
+    }
+
+    fn sum_has_small_order(&mut self, curve: &Curve<F, N>) -> bool {
+        let mut bits = Vec::from_iter((0..BITS).filter(|&bit| self.counts[bit] > 0));
+        bits.sort_unstable_by_key(|&bit| self.counts[bit]);
+        let mut terms = [None; BITS];
+        for (group, sums) in bits.rchunks(N).zip(&mut self.sums) {
+            let lanes: [_; N] = in_lanes(group).map(|&bit| (bit, usize::from(self.counts[bit])));
+            let row = |nth: usize| {
+                let row = &self.picks[nth.min(self.picks.len() - 1)];
+                from_fn(|lane| {
+                    let pick = usize::from(row[lanes[lane].0]) * usize::from(nth < lanes[lane].1);
+                    (&self.entries[pick >> 1], pick & 1 == 1)
+                })
+            };
+            curve.write_entries(&curve.sum(lanes[N - 1].1.max(2), row), sums);
+            group.iter().zip(&*sums).for_each(|(&bit, sum)| terms[bit] = Some(sum));
         }
-        curve.fold(&mut sum, N);
-        sum
+        Lone::sum_has_small_order(curve, &terms)
     }
 }
 
-const _: () = assert!(table_size(BASE_WIDTH) + crate::MAX_BATCH * 2 * table_size(KEY_WIDTH) <= u16::MAX as usize);
+const _: () = assert!(FIXED_ENTRIES + crate::MAX_BATCH * (table_size(R_WIDTH) + table_size(KEY_WIDTH)) <= 1 << 15);

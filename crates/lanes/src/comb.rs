@@ -4,7 +4,7 @@ use crate::curve::{Curve, Pick};
 use crate::digits::{self, TOP};
 use crate::equation::Equation;
 use crate::field::{Bytes, Field};
-use curve25519_dalek::Scalar;
+use crate::{Residue, in_lanes};
 use std::array::from_fn;
 
 /// The bits of a digit. A pass adds every fourth digit, one from each row of the table.
@@ -19,7 +19,7 @@ pub struct Comb<F: Field<N>, const N: usize>(Vec<F::Entry>);
 impl<F: Field<N>, const N: usize> Comb<F, N> {
     /// None if it is no point.
     pub fn new(curve: &Curve<F, N>, encoded: &Bytes) -> Option<Self> {
-        let [(mut point, exists)] = curve.decompress([[encoded; N]]);
+        let (mut point, exists) = curve.decompress([encoded; N]);
         if !exists[0] {
             return None;
         }
@@ -27,17 +27,18 @@ impl<F: Field<N>, const N: usize> Comb<F, N> {
             point.double(if row == 0 { 0 } else { WIDTH * PASSES });
             curve.entries(&point)[0]
         });
-        let mut entries = vec![curve.identity_entry; ROWS * ROW];
-        for (firsts, rows) in firsts.chunks(N).zip(entries.chunks_mut(N * ROW)) {
-            let (steps, mut first) = (from_fn(|lane| firsts[lane.min(firsts.len() - 1)]), curve.identity);
-            first.add(steps.each_ref().map(|entry| (entry, false)));
-            curve.tabulate(first, &steps, rows, ROW);
+        let (mut entries, mut multiples) = (Vec::with_capacity(ROWS * ROW), vec![[curve.identity_entry; N]; ROW]);
+        for firsts in firsts.chunks(N) {
+            let mut first = curve.identity;
+            first.add(in_lanes(firsts).map(|entry| (entry, false)));
+            curve.tabulate(&first, &first, &mut multiples);
+            entries.extend((0..firsts.len()).flat_map(|lane| multiples.iter().map(move |it| it[lane])));
         }
         Some(Self(entries))
     }
 
     /// Puts what makes `sign · scalar` times the point in each pass's places from `first` on.
-    fn pick<'a>(&'a self, scalar: &Scalar, sign: i32, passes: &mut Passes<'a, F, N>, first: usize) {
+    fn pick<'a>(&'a self, scalar: &Residue, sign: i32, passes: &mut Passes<'a, F, N>, first: usize) {
         digits::balanced(scalar, WIDTH, |at, digit| {
             let (row, pass) = (at / WIDTH / PASSES, at / WIDTH % PASSES);
             if digit != 0 {
@@ -67,7 +68,7 @@ pub fn each_holds<F: Field<N>, const N: usize>(
     let prefetch =
         |pass: usize| picks[..equations.len()].iter().flat_map(|it| &it[pass]).for_each(|it| F::prefetch(it.0));
     prefetch(PASSES - 1);
-    let [(r, exists)] = curve.decompress([from_fn(|lane| &equations[(lane / share).min(equations.len() - 1)].r)]);
+    let (r, exists) = curve.decompress(from_fn(|lane| &equations[(lane / share).min(equations.len() - 1)].r));
 
     let mut sum = curve.identity;
     for pass in (0..PASSES).rev() {

@@ -18,6 +18,9 @@ pub struct Point<F: Field<N>, const N: usize> {
 /// Y + X, Y − X, 2Z and 2dT: points that are ready to be added.
 pub type Addend<F, const N: usize> = [<F as Field<N>>::Factor; 4];
 
+/// Y + X, Y − X, Z and T: points that are ready to be added to.
+type Augend<F, const N: usize> = [<F as Field<N>>::Factor; 4];
+
 /// An entry of a table, and whether to subtract it.
 pub type Pick<'a, F, const N: usize> = (&'a <F as Field<N>>::Entry, bool);
 
@@ -25,6 +28,9 @@ pub struct Curve<F: Field<N>, const N: usize> {
     one: F::Factor,
     d: F::Factor,
     two_d: F::Factor,
+    half: F::Factor,
+    /// 1/2d, and its negative.
+    over_two_d: [F::Factor; 2],
     root_of_minus_one: F::Factor,
     pub identity: Point<F, N>,
     pub identity_entry: F::Entry,
@@ -34,16 +40,19 @@ impl<F: Field<N>, const N: usize> Curve<F, N> {
     pub fn new() -> Self {
         let small = |number: u32| F::load([Scalar::from(number).as_bytes(); N]);
         let times = |a: F::Factor, b: F::Factor| F::one(&Self::mul(&a, &b));
-        let (one, two, n) = (small(1), small(2), small(121_666));
+        let (one, two) = (small(1), small(2));
         // With q = (p − 5)/8, the inverse of n is n^(8q + 3), and a root of −1 is 2^(2q + 1). d is −121,665/121,666.
-        let [n_q, two_q] = Self::to_the_q([n, two]);
-        let [inverse] = Self::shift_and_mul([n_q], 3, &[times(n, times(n, n))]);
-        let d = F::sum([], [&Self::mul(&inverse, &small(121_665))]);
+        let inverse = |n| Self::shift_and_mul(Self::to_the_q([n]), 3, &[times(n, times(n, n))])[0];
+        let [two_q] = Self::to_the_q([two]);
+        let d = F::sum([], [&Self::mul(&inverse(small(121_666)), &small(121_665))]);
+        let over_two_d = Self::mul(&inverse(d), &inverse(two));
         let (zero_product, one_product) = (Self::mul(&small(0), &one), Self::mul(&one, &one));
         Self {
             one,
             d,
             two_d: times(d, two),
+            half: inverse(two),
+            over_two_d: [F::one(&over_two_d), F::sum([], [&over_two_d])],
             root_of_minus_one: times(times(two_q, two_q), two),
             identity: Point { x: zero_product, y: one_product, z: one_product, t: zero_product },
             identity_entry: F::scatter(&[one, one, two, small(0)])[0],
@@ -95,62 +104,157 @@ impl<F: Field<N>, const N: usize> Curve<F, N> {
         )
     }
 
-    fn is_zero(it: &F::Factor) -> [bool; N] {
+    pub fn is_zero(it: &F::Factor) -> [bool; N] {
         Self::store(it).map(|bytes| bytes == [0; 32])
     }
 
-    /// The points, and which of them exist. As ZIP-215 wants, y may be unreduced, and x = 0 may have either sign.
-    pub fn decompress<const K: usize>(&self, encoded: [[&Bytes; N]; K]) -> [(Point<F, N>, [bool; N]); K] {
-        let (one, mul) = (&self.identity.y, Self::mul);
+    /// x² = u/v on the curve. Gives y², which is u + 1, and v.
+    #[inline(always)]
+    fn yy_and_v(&self, encoded: [&Bytes; N]) -> (F::Product, F::Factor) {
+        let y = Self::load(encoded);
+        let yy = Self::mul(&y, &y);
+        (yy, F::sum([&Self::mul(&F::one(&yy), &self.d), &self.identity.y], []))
+    }
+
+    fn load(bytes: [&Bytes; N]) -> F::Factor {
+        F::run(
+            #[inline(always)]
+            || F::load(bytes),
+        )
+    }
+
+    /// None for what is no point. As ZIP-215 wants, y may be unreduced, and x = 0 may have either sign.
+    pub fn find_x<const K: usize>(&self, encoded: [[&Bytes; N]; K]) -> [[Option<Bytes>; N]; K] {
+        let mul = Self::mul;
         F::run(
             #[inline(always)]
             || {
-                // x² = u/v.
-                let [mut y, mut u, mut v, mut uv] = [[self.one; K]; 4];
+                let [mut u, mut v, mut uv] = [[self.one; K]; 3];
                 for i in 0..K {
-                    y[i] = F::load(encoded[i]);
-                    let yy = mul(&y[i], &y[i]);
-                    (u[i], v[i]) = (F::sum([&yy], [one]), F::sum([&mul(&F::one(&yy), &self.d), one], []));
+                    let yy;
+                    (yy, v[i]) = self.yy_and_v(encoded[i]);
+                    u[i] = F::sum([&yy], [&self.identity.y]);
                     uv[i] = F::one(&mul(&u[i], &v[i]));
                 }
-                let (powers, mut points) = (Self::to_the_q(uv), [(self.identity, [false; N]); K]);
-                for (i, (point, exists)) in points.iter_mut().enumerate() {
+                let (powers, mut found) = (Self::to_the_q(uv), [[None; N]; K]);
+                for (i, found) in found.iter_mut().enumerate() {
                     // If u/v has a root, it is u·(uv)^q, or that times the root of −1.
                     let guess = F::one(&mul(&u[i], &powers[i]));
                     let (vxx, u) = (mul(&v[i], &F::one(&mul(&guess, &guess))), mul(&u[i], &self.one));
                     let (is_root, is_turned) =
                         (Self::is_zero(&F::sum([&vxx], [&u])), Self::is_zero(&F::sum([&vxx, &u], [])));
                     let root = mul(&guess, &F::select(is_root, &self.one, &self.root_of_minus_one));
-                    let (plus, minus) = (F::one(&root), F::sum([], [&root]));
-                    let bytes = Self::store(&plus);
-                    let x = F::select(from_fn(|lane| bytes[lane][0] & 1 == encoded[i][lane][31] >> 7), &plus, &minus);
-                    *point = Point { x: mul(&x, &self.one), y: mul(&y[i], &self.one), z: *one, t: mul(&x, &y[i]) };
-                    *exists = from_fn(|lane| is_root[lane] || is_turned[lane]);
+                    let (plus, minus) = (Self::store(&F::one(&root)), Self::store(&F::sum([], [&root])));
+                    *found = from_fn(|lane| {
+                        let x = if has_sign_of(&plus[lane], encoded[i][lane]) { &plus } else { &minus };
+                        (is_root[lane] | is_turned[lane]).then_some(x[lane])
+                    });
                 }
-                points
+                found
             },
+        )
+    }
+
+    /// True only for what [`Self::find_x`] would give: the curve has two x for a y, and reduced they differ in sign.
+    pub fn is_x_of(&self, x: [&Bytes; N], encoded: [&Bytes; N]) -> [bool; N] {
+        let is_on_curve = Self::is_zero(&F::run(
+            #[inline(always)]
+            || {
+                let (x, (yy, v)) = (Self::load(x), self.yy_and_v(encoded));
+                F::sum([&Self::mul(&v, &F::one(&Self::mul(&x, &x))), &self.identity.y], [&yy])
+            },
+        ));
+        from_fn(|lane| is_on_curve[lane] && is_reduced(x[lane]) && has_sign_of(x[lane], encoded[lane]))
+    }
+
+    /// Each `x` must be the right one.
+    pub fn point(&self, x: [&Bytes; N], encoded: [&Bytes; N]) -> Point<F, N> {
+        let (x, y, mul) = (Self::load(x), Self::load(encoded), Self::mul);
+        Point { x: mul(&x, &self.one), y: mul(&y, &self.one), z: self.identity.z, t: mul(&x, &y) }
+    }
+
+    /// The points, and which of them exist.
+    pub fn decompress(&self, encoded: [&Bytes; N]) -> (Point<F, N>, [bool; N]) {
+        let [x] = self.find_x([encoded]);
+        (self.point(x.each_ref().map(|x| x.as_ref().unwrap_or(&[0; 32])), encoded), x.map(|x| x.is_some()))
+    }
+
+    #[inline(always)]
+    fn addend(&self, p: &Point<F, N>) -> Addend<F, N> {
+        let [plus, minus, _, t] = p.augend();
+        [plus, minus, F::sum([&p.z, &p.z], []), F::one(&F::mul(&t, &self.two_d))]
+    }
+
+    pub fn write_entries(&self, p: &Point<F, N>, entries: &mut [F::Entry; N]) {
+        F::run(
+            #[inline(always)]
+            || *entries = F::scatter(&self.addend(p)),
         )
     }
 
     pub fn entries(&self, p: &Point<F, N>) -> [F::Entry; N] {
+        let mut entries = [self.identity_entry; N];
+        self.write_entries(p, &mut entries);
+        entries
+    }
+
+    /// Fills the rows with `first`, `first + step`, `first + 2·step`….
+    pub fn tabulate(&self, first: &Point<F, N>, step: &Point<F, N>, rows: &mut [[F::Entry; N]]) {
         F::run(
             #[inline(always)]
             || {
-                let (plus, minus) = (F::sum([&p.y, &p.x], []), F::sum([&p.y], [&p.x]));
-                F::scatter(&[plus, minus, F::sum([&p.z, &p.z], []), F::one(&F::mul(&F::one(&p.t), &self.two_d))])
+                let (mut next, step, count) = (*first, step.augend(), rows.len());
+                for (nth, row) in rows.iter_mut().enumerate() {
+                    let addend = self.addend(&next);
+                    *row = F::scatter(&addend);
+                    if nth + 1 < count {
+                        next = Point::sum(&step, &addend, [false; N]);
+                    }
+                }
             },
         )
     }
 
-    /// Fills each lane's table with its `first`, `first + step`, `first + 2·step`…. There may be fewer tables than lanes.
-    pub fn tabulate(&self, mut first: Point<F, N>, step: &[F::Entry; N], tables: &mut [F::Entry], size: usize) {
-        for nth in 0..size {
-            if nth > 0 {
-                first.add(step.each_ref().map(|entry| (entry, false)));
-            }
-            let entries = self.entries(&first);
-            tables.chunks_exact_mut(size).zip(&entries).for_each(|(table, entry)| table[nth] = *entry);
+    /// Fills the rows with 1, 3, 5… times `point`.
+    pub fn tabulate_odd(&self, point: &Point<F, N>, rows: &mut [[F::Entry; N]]) {
+        if let [only] = rows {
+            return self.write_entries(point, only);
         }
+        let mut twice = *point;
+        twice.double(1);
+        self.tabulate(point, &twice, rows);
+    }
+
+    /// The sum of `count` rows, which are at least two.
+    pub fn sum<'a>(&self, count: usize, row: impl Fn(usize) -> [Pick<'a, F, N>; N]) -> Point<F, N>
+    where
+        F::Entry: 'a,
+    {
+        F::run(
+            #[inline(always)]
+            || {
+                let ([plus, minus, two_z, two_dt], subtract) = gather::<F, N>(row(0));
+                let mut so_far = [
+                    F::select(subtract, &minus, &plus),
+                    F::select(subtract, &plus, &minus),
+                    F::one(&Self::mul(&two_z, &self.half)),
+                    F::one(&Self::mul(&two_dt, &F::select(subtract, &self.over_two_d[1], &self.over_two_d[0]))),
+                ];
+                let (mut nth, mut picks) = (1, row(1));
+                loop {
+                    let (addend, subtract) = gather::<F, N>(picks);
+                    nth += 1;
+                    // The tables do not fit the first-level cache.
+                    picks = row(nth.min(count - 1));
+                    picks.iter().for_each(|pick| F::prefetch(pick.0));
+                    let sum = Point::sum(&so_far, &addend, subtract);
+                    if nth == count {
+                        return sum;
+                    }
+                    so_far = sum.augend();
+                }
+            },
+        )
     }
 
     /// Each lane gets the sum of its group of `width` neighbours, which is a power of two.
@@ -162,22 +266,47 @@ impl<F: Field<N>, const N: usize> Curve<F, N> {
     }
 }
 
+fn has_sign_of(x: &Bytes, encoded: &Bytes) -> bool {
+    x[0] & 1 == encoded[31] >> 7
+}
+
+/// Whether it is below p = 2^255 − 19.
+fn is_reduced(x: &Bytes) -> bool {
+    let [low, high] = [0, 1].map(|half| u128::from_le_bytes(x.as_chunks().0[half]));
+    (high, low) < (u128::MAX >> 1, u128::MAX - 18)
+}
+
+#[inline(always)]
+fn gather<F: Field<N>, const N: usize>(picks: [Pick<F, N>; N]) -> (Addend<F, N>, [bool; N]) {
+    (F::gather(picks.map(|pick| pick.0)), picks.map(|pick| pick.1))
+}
+
 impl<F: Field<N>, const N: usize> Point<F, N> {
+    #[inline(always)]
+    fn augend(&self) -> Augend<F, N> {
+        [F::sum([&self.y, &self.x], []), F::sum([&self.y], [&self.x]), F::one(&self.z), F::one(&self.t)]
+    }
+
     /// The formula is complete: it holds for all points of the curve.
+    #[inline(always)]
+    fn sum([our_plus, our_minus, z, t]: &Augend<F, N>, addend: &Addend<F, N>, subtract: [bool; N]) -> Self {
+        // Negating a point swaps its Y + X with its Y − X. It also negates its T, which swaps F with G.
+        let [plus, minus, two_z, two_dt] = addend;
+        let a = F::mul(our_minus, &F::select(subtract, plus, minus));
+        let b = F::mul(our_plus, &F::select(subtract, minus, plus));
+        let (e, h) = (F::sum([&b], [&a]), F::sum([&b, &a], []));
+        let (c, d) = (F::mul(t, two_dt), F::mul(z, two_z));
+        let (less, more) = (F::sum([&d], [&c]), F::sum([&d, &c], []));
+        let (f, g) = (F::select(subtract, &more, &less), F::select(subtract, &less, &more));
+        Self { t: F::mul(&e, &h), z: F::mul(&f, &g), x: F::mul(&e, &f), y: F::mul(&g, &h) }
+    }
+
     pub fn add(&mut self, picks: [Pick<F, N>; N]) {
-        let (entries, subtract) = (picks.map(|pick| pick.0), picks.map(|pick| pick.1));
         F::run(
             #[inline(always)]
             || {
-                // Negating a point swaps its Y + X with its Y − X. It also negates its T, which swaps F with G.
-                let [plus, minus, two_z, two_dt]: Addend<F, N> = F::gather(entries);
-                let a = F::mul(&F::sum([&self.y], [&self.x]), &F::select(subtract, &plus, &minus));
-                let b = F::mul(&F::sum([&self.y, &self.x], []), &F::select(subtract, &minus, &plus));
-                let (e, h) = (F::sum([&b], [&a]), F::sum([&b, &a], []));
-                let (c, d) = (F::mul(&F::one(&self.t), &two_dt), F::mul(&F::one(&self.z), &two_z));
-                let (less, more) = (F::sum([&d], [&c]), F::sum([&d, &c], []));
-                let (f, g) = (F::select(subtract, &more, &less), F::select(subtract, &less, &more));
-                (self.t, self.z, self.x, self.y) = (F::mul(&e, &h), F::mul(&f, &g), F::mul(&e, &f), F::mul(&g, &h));
+                let (addend, subtract) = gather::<F, N>(picks);
+                *self = Self::sum(&self.augend(), &addend, subtract);
             },
         )
     }

@@ -1,59 +1,41 @@
-//! Three ways to write a scalar in signed digits. Each calls `emit` with a digit's bit position and its value.
+//! Two ways to write a scalar in signed digits. Each calls `emit` with a digit's bit position and its value.
 
-use curve25519_dalek::Scalar;
+use crate::Residue;
 
 /// A scalar has 253 bits, and no digit is higher than this.
 pub const TOP: usize = 253;
 
-struct Bits([u8; 40]);
-
-impl Bits {
-    fn of(scalar: &Scalar) -> Self {
-        let mut padded = [0; 40];
-        padded[..32].copy_from_slice(scalar.as_bytes());
-        Self(padded)
-    }
-
-    /// At least 57 of them.
-    fn from(&self, at: usize) -> u64 {
-        u64::from_le_bytes(*self.0[at / 8..].first_chunk().expect("it is padded")) >> (at % 8)
-    }
+/// The scalar's bits from the start of a word on.
+fn bits_from(scalar: &Residue, word: usize) -> u128 {
+    let words = scalar.words();
+    u128::from(words[word]) | u128::from(words.get(word + 1).copied().unwrap_or(0)) << 64
 }
 
 /// The fewest odd digits under 2^`width` in size, wherever they fall: the non-adjacent form.
-pub fn sparse(scalar: &Scalar, width: usize, mut emit: impl FnMut(usize, i32)) {
-    const LOOK_AHEAD: usize = 40;
-    let (bits, mut at, mut carry) = (Bits::of(scalar), 0, 0);
-    while at <= TOP {
-        let rest = bits.from(at);
-        let zeros = (rest.wrapping_add(carry).trailing_zeros() as usize).min(LOOK_AHEAD);
-        at += zeros;
-        if zeros < LOOK_AHEAD {
-            let window = ((rest >> zeros) + carry) & ((2 << width) - 1);
-            carry = window >> width;
-            emit(at, window as i32 - ((carry as i32) << (width + 1)));
-            at += width + 1;
+///
+/// A digit is negative, and carries one, just if the top bit of its window is set. Either way the next digit is at the
+/// first bit that differs from that one. So the places follow from where the bits change, with no carry to wait for.
+#[inline(always)]
+pub fn sparse(scalar: &Residue, width: usize, mut emit: impl FnMut(usize, i32)) {
+    let (mut bit_below, mut free_from) = (0, 0_usize);
+    for (word, &low) in scalar.words().iter().enumerate() {
+        let bits = bits_from(scalar, word);
+        let mut changes = (low ^ (low << 1 | bit_below)) & (u64::MAX << free_from.saturating_sub(64 * word));
+        while changes != 0 {
+            let at = changes.trailing_zeros() as usize;
+            emit(64 * word + at, ((bits >> at) as i32 | 1) << (31 - width) >> (31 - width));
+            changes &= (changes | changes.wrapping_neg()) << (width + 1);
+            free_from = 64 * word + at + width + 1;
         }
+        bit_below = low >> 63;
     }
-}
-
-/// An odd digit under 2^`width` in size at every `width` bits. Only an odd number can be written so. An even one is
-/// written as minus its negative, which is the same but for a multiple of the group's order.
-pub fn aligned(scalar: &Scalar, width: usize, mut emit: impl FnMut(usize, i32)) {
-    let (odd, sign) = if scalar.as_bytes()[0] & 1 == 1 { (*scalar, 1) } else { (-scalar, -1) };
-    let Some(top_byte) = odd.as_bytes().iter().rposition(|&byte| byte != 0) else { return };
-    let (bits, last) = (Bits::of(&odd), (8 * top_byte + odd[top_byte].ilog2() as usize) / width * width);
-    for at in (0..last).step_by(width) {
-        emit(at, sign * (((bits.from(at) & ((2 << width) - 1)) | 1) as i32 - (1 << width)));
-    }
-    emit(last, sign * (bits.from(last) | 1) as i32);
 }
 
 /// A digit of at most 2^(`width` − 1) in size, or zero, at every `width` bits. `width` must not divide [`TOP`].
-pub fn balanced(scalar: &Scalar, width: usize, mut emit: impl FnMut(usize, i32)) {
-    let (bits, mut carry) = (Bits::of(scalar), 0);
+pub fn balanced(scalar: &Residue, width: usize, mut emit: impl FnMut(usize, i32)) {
+    let mut carry = 0;
     for at in (0..=TOP).step_by(width) {
-        let window = (bits.from(at) & ((1 << width) - 1)) as i32 + carry;
+        let window = (bits_from(scalar, at / 64) >> (at % 64) & ((1 << width) - 1)) as i32 + carry;
         carry = i32::from(window > 1 << (width - 1));
         emit(at, window - (carry << width));
     }
@@ -62,6 +44,7 @@ pub fn balanced(scalar: &Scalar, width: usize, mut emit: impl FnMut(usize, i32))
 #[cfg(test)]
 mod tests {
     use super::*;
+    use curve25519_dalek::Scalar;
 
     /// Runs of ones and of zeros of every length, which are what carries get wrong.
     fn scalars() -> impl Iterator<Item = Scalar> {
@@ -74,16 +57,15 @@ mod tests {
 
     #[test]
     fn each_form_adds_up_to_its_scalar_in_digits_that_its_table_has() {
-        type Form = fn(&Scalar, usize, &mut dyn FnMut(usize, i32));
-        let forms: [(Form, &[usize], bool); 3] = [
-            (|it, width, emit| sparse(it, width, emit), &[3, 4, 8], true),
-            (|it, width, emit| aligned(it, width, emit), &[4, 8], true),
+        type Form = fn(&Residue, usize, &mut dyn FnMut(usize, i32));
+        let forms: [(Form, &[usize], bool); 2] = [
+            (|it, width, emit| sparse(it, width, emit), &[1, 3, 4, 7, 8], true),
             (|it, width, emit| balanced(it, width, emit), &[6], false),
         ];
         for scalar in scalars() {
             for (form, width, is_odd) in forms.iter().flat_map(|it| it.1.iter().map(|&width| (it.0, width, it.2))) {
                 let mut digits = [0_i32; TOP + 1];
-                form(&scalar, width, &mut |at, digit| {
+                form(&scalar.into(), width, &mut |at, digit| {
                     assert!(if is_odd {
                         digit % 2 != 0 && digit.abs() < 1 << width
                     } else {

@@ -1,7 +1,7 @@
 //! Ed25519 verification by ZIP-215, with one point in each lane of a vector. It takes variable time, and so is for
 //! public data only. `journal/decisions/lanes.md` has the costs.
 //!
-//! `field` has the arithmetic of each kind of processor, and all their unsafe code. `curve`, `batch` and `comb` are written
+//! `field` has the arithmetic of each kind of processor, and all their unsafe code. The rest is written
 //! once over it. Every build has every kind, and asks the processor at run time.
 //!
 //! [`sha256`] stands apart: it has one message in each lane.
@@ -13,11 +13,20 @@ mod comb;
 mod curve;
 mod digits;
 mod equation;
+#[macro_use]
 mod field;
+mod hints;
+mod lone;
 mod regulars;
+mod residue;
 pub mod sha256;
+mod sha512;
+mod weights;
 
-pub use equation::{Equation, WeightedSum};
+pub use equation::{Equation, Signed};
+pub use hints::Hint;
+pub use residue::Residue;
+pub use weights::weights;
 
 use batch::Batch;
 use comb::Comb;
@@ -62,10 +71,17 @@ type Maker = fn() -> Box<dyn Lanes>;
 
 /// One thread's verifier. What it has been asked before changes its speed, and never its answers.
 pub trait Lanes {
-    /// Whether all hold, by their [`WeightedSum`].
-    fn all_hold(&mut self, equations: &[Equation]) -> bool;
+    /// What [`Equation::new`] gives for each, if it gives one for all.
+    fn equations(&self, signed: &[Signed]) -> Option<Vec<Equation>>;
 
-    /// Whether each holds, by a table for each key. That is several times quicker for a few signatures, but a table takes
+    /// Whether all hold, by their sum under [`weights`]. Each has a hint, which changes only how long that takes.
+    /// If they hold, all the hints are right afterwards.
+    fn all_hold(&mut self, equations: &[Equation], hints: &mut [Hint]) -> bool;
+
+    /// Whether each is the encoding of a point.
+    fn are_points(&self, encoded: &[[u8; 32]]) -> Vec<bool>;
+
+    /// Whether each holds, by a table for each key. That is quicker for a few signatures, but a table takes
     /// about 60 KB, and as long to make as three signatures. So this counts how often it is asked about each key, and
     /// gives None until every one has been seen `learn_after` times. It keeps the `max_keys` last used.
     fn each_holds_for_regulars(
@@ -74,6 +90,11 @@ pub trait Lanes {
         learn_after: u8,
         max_keys: usize,
     ) -> Option<Vec<bool>>;
+}
+
+/// The first `N` of a group that is not empty. Spare lanes repeat the last.
+fn in_lanes<T, const N: usize>(group: &[T]) -> [&T; N] {
+    std::array::from_fn(|lane| &group[lane.min(group.len() - 1)])
 }
 
 struct Verifier<F: Field<N>, const N: usize> {
@@ -91,8 +112,19 @@ fn make<F: Field<N> + 'static, const N: usize>() -> Box<dyn Lanes> {
 }
 
 impl<F: Field<N>, const N: usize> Lanes for Verifier<F, N> {
-    fn all_hold(&mut self, equations: &[Equation]) -> bool {
-        equations.chunks(MAX_BATCH).all(|batch| self.batch.all_hold(&self.curve, batch))
+    fn equations(&self, signed: &[Signed]) -> Option<Vec<Equation>> {
+        Equation::of_each::<F, N>(signed)
+    }
+
+    fn all_hold(&mut self, equations: &[Equation], hints: &mut [Hint]) -> bool {
+        assert_eq!(equations.len(), hints.len());
+        let mut batches = equations.chunks(MAX_BATCH).zip(hints.chunks_mut(MAX_BATCH));
+        batches.all(|(batch, hints)| self.batch.all_hold(&self.curve, batch, hints))
+    }
+
+    fn are_points(&self, encoded: &[[u8; 32]]) -> Vec<bool> {
+        let found = encoded.chunks(N).flat_map(|group| self.curve.find_x([in_lanes(group)])[0]);
+        found.take(encoded.len()).map(|x| x.is_some()).collect()
     }
 
     fn each_holds_for_regulars(

@@ -3,8 +3,8 @@
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use ridgeline_lanes::{Equation, Kind, MAX_BATCH, WeightedSum};
-use std::collections::HashSet;
+use num_bigint::BigUint;
+use ridgeline_lanes::{Equation, Hint, Kind, Lanes, MAX_BATCH, weights};
 
 fn times_base(scalar: Scalar) -> [u8; 32] {
     EdwardsPoint::mul_base(&scalar).compress().0
@@ -13,13 +13,13 @@ fn times_base(scalar: Scalar) -> [u8; 32] {
 fn true_equations(count: usize) -> Vec<Equation> {
     let equation = |number: u64| {
         let [secret, nonce, k] = [1, 2, 3].map(|part| Scalar::from(3 * number + part).invert());
-        Equation { key: times_base(secret), r: times_base(nonce), s: nonce + k * secret, k }
+        Equation { key: times_base(secret), r: times_base(nonce), s: (nonce + k * secret).into(), k: k.into() }
     };
     (0..count as u64).map(equation).collect()
 }
 
-fn weights(equations: &[Equation]) -> Vec<Scalar> {
-    WeightedSum::of(equations).scalars.iter().map(|&[weight, _]| weight).collect()
+fn all_hold(lanes: &mut Box<dyn Lanes>, equations: &[Equation]) -> bool {
+    lanes.all_hold(equations, &mut vec![Hint::default(); equations.len()])
 }
 
 /// With k = 0 the key adds nothing to the sum, so only its decompression can refuse it.
@@ -31,11 +31,12 @@ fn a_key_is_a_point_just_if_dalek_says_so() {
     let mut verifiers = Vec::from_iter(Kind::available().filter_map(Kind::verifier));
     for (nth, key) in keys.enumerate() {
         let (mut batch, at) = (honest.clone(), nth % honest.len());
-        batch[at] = Equation { key, r: times_base(Scalar::ONE), s: Scalar::ONE, k: Scalar::ZERO };
+        batch[at] = Equation { key, r: times_base(Scalar::ONE), s: Scalar::ONE.into(), k: Scalar::ZERO.into() };
         let is_point = CompressedEdwardsY(key).decompress().is_some();
         for lanes in &mut verifiers {
-            assert_eq!(lanes.all_hold(&batch), is_point, "{key:?}");
+            assert_eq!(all_hold(lanes, &batch), is_point, "{key:?}");
             let each = Vec::from_iter((0..batch.len()).map(|place| is_point || place != at));
+            assert_eq!(lanes.are_points(&Vec::from_iter(batch[..=at].iter().map(|it| it.key))), each[..=at]);
             assert_eq!(lanes.each_holds_for_regulars(&batch, 1, usize::MAX), Some(each), "{key:?}");
         }
     }
@@ -52,18 +53,48 @@ fn errors_that_cancel_under_the_weights_of_a_true_batch_change_those_weights() {
     for (true_batch, forged) in [(honest.clone(), by_s), (vec![honest[0]; 2], by_k)] {
         assert_ne!(weights(&true_batch), weights(&forged));
         for mut lanes in Kind::available().filter_map(Kind::verifier) {
-            assert!(lanes.all_hold(&true_batch) && !lanes.all_hold(&forged));
+            assert!(all_hold(&mut lanes, &true_batch) && !all_hold(&mut lanes, &forged));
         }
     }
 }
 
 #[test]
-fn the_weights_of_a_batch_all_differ_and_have_128_bits() {
-    let weights = weights(&true_equations(1).repeat(MAX_BATCH));
-    assert_eq!(weights.iter().collect::<HashSet<_>>().len(), MAX_BATCH);
-    for bit in 1..128 {
-        let set = weights.iter().filter(|weight| weight[bit / 8] >> (bit % 8) & 1 == 1).count();
-        assert!((MAX_BATCH / 4..3 * MAX_BATCH / 4).contains(&set), "bit {bit} is set in {set}");
+fn equations_in_lanes_are_those_of_sha2_and_dalek() {
+    let mut rng = fastrand::Rng::with_seed(512);
+    for lanes in Kind::available().filter_map(Kind::verifier) {
+        for count in (0..20).cycle().take(400) {
+            let mut all = vec![([0; 32], [0; 32], [0; 64]); count];
+            for (key, digest, signature) in &mut all {
+                [&mut key[..], digest, signature].into_iter().for_each(|bytes| rng.fill(bytes));
+                signature[63] %= 17;
+            }
+            let signed = Vec::from_iter(all.iter().map(|it| (&it.0, &it.1, &it.2)));
+            assert_eq!(lanes.equations(&signed), signed.iter().copied().map(Equation::new).collect());
+        }
+    }
+}
+
+/// The likeliest cheat is the x of a point's negative, which is on the curve too, under a false equation that it would make true.
+#[test]
+fn no_hint_changes_a_verdict_and_wrong_ones_are_put_right() {
+    let (mut rng, p) = (fastrand::Rng::with_seed(19), (BigUint::from(1_u8) << 255) - 19_u8);
+    for mut lanes in Kind::available().filter_map(Kind::verifier) {
+        for count in (1..=20).cycle().take(300) {
+            let (honest, mut right) = (true_equations(count), vec![Hint::default(); count]);
+            assert!(lanes.all_hold(&honest, &mut right));
+            let mut hints = right.clone();
+            for hint in hints.as_flattened_mut() {
+                let x = BigUint::from_bytes_le(hint);
+                let wrong: [BigUint; 6] = [&p - &x, &p + &x, &p + &p - &x, &p + 19_u8 + &x, &x + 2_u8, BigUint::ZERO];
+                let bytes = wrong.get(rng.usize(..9)).unwrap_or(&x).to_bytes_le();
+                *hint = std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0));
+            }
+            let (mut forged, at) = (honest.clone(), rng.usize(..count));
+            (if rng.bool() { &mut forged[at].r } else { &mut forged[at].key })[31] ^= 0x80;
+            assert!(!lanes.all_hold(&forged, &mut right.clone()) && !lanes.all_hold(&forged, &mut hints.clone()));
+            assert!(lanes.all_hold(&honest, &mut hints));
+            assert_eq!(hints, right);
+        }
     }
 }
 
@@ -71,11 +102,11 @@ fn the_weights_of_a_batch_all_differ_and_have_128_bits() {
 fn every_place_of_a_batch_counts_also_beyond_one_sum() {
     let honest = true_equations(MAX_BATCH + 3);
     for mut lanes in Kind::available().filter_map(Kind::verifier) {
-        assert!(lanes.all_hold(&honest));
+        assert!(all_hold(&mut lanes, &honest));
         for at in 0..honest.len() {
             let mut batch = honest.clone();
-            batch[at].s += Scalar::ONE;
-            assert!(!lanes.all_hold(&batch), "{at}");
+            batch[at].s = batch[at].s + Scalar::ONE.into();
+            assert!(!all_hold(&mut lanes, &batch), "{at}");
         }
     }
 }

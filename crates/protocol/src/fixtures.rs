@@ -190,12 +190,17 @@ struct BareLanes {
 
 impl Verifier for BareLanes {
     fn all_valid(&self, checks: &[Check]) -> bool {
-        let Some(equations) = verifier::equations(checks) else { return false };
         let mut lanes = self.kind.verifier().expect("it is available");
+        let Some(equations) = lanes.equations(&verifier::signed(checks)) else { return false };
         if self.by_tables {
             !lanes.each_holds_for_regulars(&equations, 1, usize::MAX).expect("it learns at once").contains(&false)
         } else {
-            lanes.all_hold(&equations)
+            let mut hints = vec![Hint::default(); checks.len()];
+            let verdict = lanes.all_hold(&equations, &mut hints);
+            assert_eq!(lanes.all_hold(&equations, &mut hints), verdict, "with its own hints");
+            hints.as_flattened_mut()[checks.len()..].reverse();
+            assert_eq!(lanes.all_hold(&equations, &mut hints), verdict, "with the hints of other points");
+            verdict
         }
     }
 }

@@ -82,6 +82,6 @@ pub use stream::{
 pub use tally::{BallotBox, Tally};
 pub use time::{Moment, Now, Time};
 pub use transfer::{DEFAULT_LIFETIME, GRACE, MAX_LIFETIME, Reference, SignedTransfer, Timing, Transfer, TransferId};
-pub use verifier::{AlreadyChecked, Check, Portable, Verified, Verifier, Zip215};
+pub use verifier::{AlreadyChecked, Check, Hint, HintCollector, Hints, Portable, Verified, Verifier, Zip215};
 pub use version::Rules;
 pub use view_change::{Report, ReportClaim, Suspect, ViewProof, WINDOW};

@@ -4,6 +4,7 @@
 //! The cache saves time and never changes an answer: it holds whole keys, and only those that passed. So validators
 //! agree whatever their caches hold. journal/decisions/payees.md has the costs.
 
+use crate::verifier::are_points;
 use crate::{PublicKey, prefetch};
 use std::cell::RefCell;
 
@@ -20,12 +21,18 @@ thread_local! {
 
 /// The same answer as [`PublicKey::is_usable`].
 pub(crate) fn is_usable(key: &PublicKey) -> bool {
-    !key.is_weak() && CACHE.with_borrow_mut(|sets| check_in(&mut sets[set_of(key)], key))
+    !key.is_weak() && CACHE.with_borrow_mut(|sets| check_in(&mut sets[set_of(key)], key, || key.is_usable()))
 }
 
-/// Before [`is_usable`].
-pub(crate) fn prefetch(key: &PublicKey) {
-    CACHE.with_borrow(|sets| prefetch::value(&sets[set_of(key)]));
+/// Before [`is_usable`]. The keys that the cache lacks share their square roots, one in each lane of a vector.
+pub(crate) fn warm<'a>(keys: impl Iterator<Item = &'a PublicKey> + Clone) {
+    CACHE.with_borrow_mut(|sets| {
+        keys.clone().for_each(|key| prefetch::value(&sets[set_of(key)]));
+        let lacking = Vec::from_iter(keys.filter(|key| !sets[set_of(key)].contains(key)).map(|key| key.0));
+        for (key, is_point) in lacking.iter().copied().map(PublicKey).zip(are_points(&lacking).unwrap_or_default()) {
+            check_in(&mut sets[set_of(&key)], &key, || is_point && !key.is_weak());
+        }
+    });
 }
 
 /// Keys are evenly spread already. A payer who aims at one set gains nothing over paying new keys each time.
@@ -33,10 +40,10 @@ fn set_of(key: &PublicKey) -> usize {
     usize::from(u16::from_le_bytes([key.0[0], key.0[1]])) % SETS
 }
 
-fn check_in(set: &mut Set, key: &PublicKey) -> bool {
+fn check_in(set: &mut Set, key: &PublicKey, is_usable: impl Fn() -> bool) -> bool {
     let way = match set.iter().position(|cached| cached == key) {
         Some(way) => way,
-        None if key.is_usable() => WAYS - 1,
+        None if is_usable() => WAYS - 1,
         None => return false,
     };
     set.copy_within(..way, 1);
@@ -47,6 +54,17 @@ fn check_in(set: &mut Set, key: &PublicKey) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn keys_that_are_warmed_together_get_their_own_answers() {
+        let key = |number: u64| PublicKey(crate::Hash::of(crate::Domain::Derived, &number).0);
+        for count in 0..40 {
+            let weak = [PublicKey([0; 32]), PublicKey([0xff; 32])];
+            let keys = Vec::from_iter((100 * count..101 * count).map(key).chain(weak));
+            warm(keys.iter());
+            keys.iter().for_each(|key| assert_eq!(is_usable(key), key.is_usable(), "{key}"));
+        }
+    }
 
     #[test]
     fn the_answer_does_not_depend_on_what_was_asked_before() {

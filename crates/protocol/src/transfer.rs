@@ -61,8 +61,8 @@ impl Transfer {
     }
 
     /// Before [`Transfer::check_form`].
-    pub fn prefetch(&self) {
-        payees::prefetch(&self.payee.0);
+    pub fn warm<'a>(transfers: impl Iterator<Item = &'a Self> + Clone) {
+        payees::warm(transfers.map(|it| &it.payee.0));
     }
 
     pub fn timing(&self, block_time: Time) -> Timing {

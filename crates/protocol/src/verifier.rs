@@ -1,9 +1,13 @@
 //! M6: one signature rule everywhere, ZIP-215, under which single and batch verification always agree.
 
+mod hints;
 mod zip215;
 
+pub use hints::{HintCollector, Hints};
+pub use lanes::Hint;
+pub(crate) use zip215::are_points;
 #[cfg(feature = "fixtures")]
-pub(crate) use zip215::equations;
+pub(crate) use zip215::signed;
 pub use zip215::{Portable, Zip215};
 
 use crate::{Hash, Invalid, PublicKey, Signature};
@@ -27,6 +31,17 @@ pub trait Verifier: Send + Sync {
             return vec![true; checks.len()];
         }
         checks.chunks(1).map(|one| checks.len() > 1 && self.all_valid(one)).collect()
+    }
+
+    /// The same verdict as [`Self::all_valid`], whatever the hints, of which there is one for each check. Right ones save a
+    /// third of the work. A verifier that has a use for them leaves those that it found in their place.
+    fn all_valid_with(&self, checks: &[Check], _: &mut [Hint]) -> bool {
+        self.all_valid(checks)
+    }
+
+    /// Likewise for [`Self::each_valid`].
+    fn each_valid_with(&self, checks: &[Check], _: &mut [Hint]) -> Vec<bool> {
+        self.each_valid(checks)
     }
 
     fn require(&self, checks: &[Check]) -> Result<(), Invalid> {

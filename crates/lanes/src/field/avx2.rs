@@ -66,7 +66,7 @@ struct Product([Ymm; 6]);
 /// By limb, and then by factor.
 #[derive(Clone, Copy)]
 #[repr(align(64))]
-struct Entry([__m256d; 6]);
+struct Entry([Ymm; 6]);
 
 #[inline(always)]
 fn transpose([a, b, c, d]: [__m256d; 4]) -> [__m256d; 4] {
@@ -86,6 +86,7 @@ impl Field<4> for Avx2 {
     type Factor = Factor;
     type Product = Product;
     type Entry = Entry;
+    type Quad = Product;
 
     #[inline(always)]
     fn run<T>(work: impl FnOnce() -> T) -> T {
@@ -114,14 +115,14 @@ impl Field<4> for Avx2 {
 
     #[inline(always)]
     fn gather(entries: [&Entry; 4]) -> [Factor; 4] {
-        let limbs = each!(i in [0 1 2 3 4 5] transpose(each!(lane in [0 1 2 3] entries[lane].0[i])));
+        let limbs = each!(i in [0 1 2 3 4 5] transpose(each!(lane in [0 1 2 3] entries[lane].0[i].0)));
         each!(factor in [0 1 2 3] Factor(each!(i in [0 1 2 3 4 5] Ymm(limbs[i][factor]))))
     }
 
     #[inline(always)]
     fn scatter(factors: &[Factor; 4]) -> [Entry; 4] {
         let limbs = each!(i in [0 1 2 3 4 5] transpose(each!(factor in [0 1 2 3] factors[factor].0[i].0)));
-        each!(lane in [0 1 2 3] Entry(each!(i in [0 1 2 3 4 5] limbs[i][lane])))
+        each!(lane in [0 1 2 3] Entry(each!(i in [0 1 2 3 4 5] Ymm(limbs[i][lane]))))
     }
 
     #[inline(always)]
@@ -155,6 +156,23 @@ impl Field<4> for Avx2 {
     #[inline(always)]
     fn sum<const P: usize, const M: usize>(plus: [&Product; P], minus: [&Product; M]) -> Factor {
         Factor(doubles::sum(plus.map(|it| &it.0), minus.map(|it| &it.0)))
+    }
+
+    #[inline(always)]
+    fn quad_mul(a: &Entry, b: &Entry) -> Product {
+        Self::mul(&Factor(a.0), &Factor(b.0))
+    }
+
+    #[inline(always)]
+    fn quad_sum<const P: usize, const M: usize>(plus: [&Product; P], minus: [&Product; M]) -> Entry {
+        Entry(Self::sum(plus, minus).0)
+    }
+
+    #[inline(always)]
+    fn shuffle(it: &Product, from: [usize; 4]) -> Product {
+        Product(each!(i in [0 1 2 3 4 5] unsafe {
+            Ymm(_mm256_castsi256_pd(super::shuffle(_mm256_castpd_si256(it.0[i].0), from)))
+        }))
     }
 }
 

@@ -1,10 +1,11 @@
 //! The verifiers: ours in lanes where the processor has them, and curve25519-dalek's for the rest and for every refusal.
 
 use super::{Check, Verifier};
+use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
-use lanes::{Equation, Kind, Lanes, MAX_BATCH, WeightedSum};
+use lanes::{Equation, Hint, Kind, Lanes, MAX_BATCH, Signed, weights};
 use std::cell::RefCell;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -58,37 +59,51 @@ impl Zip215 {
     }
 }
 
-/// None if the processor has no lanes, or dalek is the quicker. At most [`MAX_BATCH`] checks.
-fn in_lanes(checks: &[Check]) -> Option<bool> {
+/// Whether each key is a point. None if the processor has no lanes.
+pub(crate) fn are_points(keys: &[[u8; 32]]) -> Option<Vec<bool>> {
+    LANES.with_borrow(|lanes| Some(lanes.as_ref()?.are_points(keys)))
+}
+
+/// None if the processor has no lanes. At most [`MAX_BATCH`] checks.
+fn in_lanes(checks: &[Check], hints: &mut [Hint]) -> Option<bool> {
     LANES.with_borrow_mut(|lanes| {
         let lanes = lanes.as_mut()?;
-        let Some(equations) = equations(checks) else { return Some(false) };
+        let Some(equations) = lanes.equations(&signed(checks)) else { return Some(false) };
         if checks.len() <= FEW
             && let Some(verdicts) =
                 lanes.each_holds_for_regulars(&equations, LEARN_AFTER, MAX_KEYS.load(Ordering::Relaxed))
         {
             return Some(!verdicts.contains(&false));
         }
-        // However few the signatures, a sum has 253 doublings in every lane.
-        let least = if kind() == Some(Kind::Ifma) { 3 } else { 4 };
-        (checks.len() >= least).then(|| lanes.all_hold(&equations))
+        Some(lanes.all_hold(&equations, hints))
     })
 }
 
 impl Verifier for Zip215 {
     fn all_valid(&self, checks: &[Check]) -> bool {
-        checks.chunks(MAX_BATCH).all(|batch| in_lanes(batch) == Some(true) || Portable.all_valid(batch))
+        self.all_valid_with(checks, &mut vec![Hint::default(); checks.len()])
+    }
+
+    fn all_valid_with(&self, checks: &[Check], hints: &mut [Hint]) -> bool {
+        assert_eq!(checks.len(), hints.len());
+        let mut batches = checks.chunks(MAX_BATCH).zip(hints.chunks_mut(MAX_BATCH));
+        batches.all(|(batch, hints)| in_lanes(batch, hints) == Some(true) || Portable.all_valid(batch))
+    }
+
+    fn each_valid(&self, checks: &[Check]) -> Vec<bool> {
+        self.each_valid_with(checks, &mut vec![Hint::default(); checks.len()])
     }
 
     /// A forgery spoils its batch, and then its few neighbours. Only those are checked one by one.
-    fn each_valid(&self, checks: &[Check]) -> Vec<bool> {
-        let judge = |batch: &[Check]| match in_lanes(batch) {
+    fn each_valid_with(&self, checks: &[Check], hints: &mut [Hint]) -> Vec<bool> {
+        assert_eq!(checks.len(), hints.len());
+        let judge = |(batch, hints): (&[Check], _)| match in_lanes(batch, hints) {
             None => Portable.each_valid(batch),
             Some(true) => vec![true; batch.len()],
             Some(false) if batch.len() > FEW => batch.chunks(FEW).flat_map(|few| self.each_valid(few)).collect(),
             Some(false) => batch.chunks(1).map(|one| Portable.all_valid(one)).collect(),
         };
-        checks.chunks(MAX_BATCH).flat_map(judge).collect()
+        checks.chunks(MAX_BATCH).zip(hints.chunks_mut(MAX_BATCH)).flat_map(judge).collect()
     }
 }
 
@@ -97,24 +112,29 @@ pub struct Portable;
 
 impl Verifier for Portable {
     fn all_valid(&self, checks: &[Check]) -> bool {
-        residue(checks).is_some_and(|residue| residue.mul_by_cofactor().is_identity())
+        weighted_sum(checks).is_some_and(|sum| sum.mul_by_cofactor().is_identity())
     }
 }
 
-pub(crate) fn equations(checks: &[Check]) -> Option<Vec<Equation>> {
-    checks.iter().map(|check| Equation::new(&check.key.0, &check.digest.0, &check.signature.0)).collect()
+pub(crate) fn signed(checks: &[Check]) -> Vec<Signed<'_>> {
+    checks.iter().map(|check| (&check.key.0, &check.digest.0, &check.signature.0)).collect()
 }
 
 /// None if a signature or a key is malformed.
-fn residue(checks: &[Check]) -> Option<EdwardsPoint> {
-    let (equations, point) = (equations(checks)?, |bytes| CompressedEdwardsY(bytes).decompress());
-    if let [one] = equations[..] {
+fn weighted_sum(checks: &[Check]) -> Option<EdwardsPoint> {
+    let equations = signed(checks).into_iter().map(Equation::new).collect::<Option<Vec<_>>>()?;
+    let point = |bytes| CompressedEdwardsY(bytes).decompress();
+    if let [Equation { key, r, s, k }] = equations[..] {
         return Some(
-            EdwardsPoint::vartime_double_scalar_mul_basepoint(&one.k, &-point(one.key)?, &one.s) - point(one.r)?,
+            EdwardsPoint::vartime_double_scalar_mul_basepoint(&k.into(), &-point(key)?, &s.into()) - point(r)?,
         );
     }
-    let WeightedSum { scalars, base } = WeightedSum::of(&equations);
-    let points = equations.iter().flat_map(|it| [it.r, it.key]).map(point).chain([Some(ED25519_BASEPOINT_POINT)]);
-    let points = points.collect::<Option<Vec<_>>>()?;
-    Some(EdwardsPoint::vartime_multiscalar_mul(scalars.as_flattened().iter().chain([&base]), points))
+    let (mut scalars, mut points) = (vec![Scalar::ZERO], vec![ED25519_BASEPOINT_POINT]);
+    for (equation, weight) in equations.iter().zip(weights(&equations)) {
+        let [weight, s, k] = [weight, equation.s, equation.k].map(Scalar::from);
+        scalars[0] -= weight * s;
+        scalars.extend([weight, weight * k]);
+        points.extend([point(equation.r)?, point(equation.key)?]);
+    }
+    Some(EdwardsPoint::vartime_multiscalar_mul(scalars, points))
 }
