@@ -24,6 +24,7 @@ pub static UNSIGNED: LazyLock<Vec<PeerMessage>> = LazyLock::new(|| {
     let clients = vec![wire::Subscriber { access_key: 0, name: 1 }];
     let agreement = [
         ConsensusMessage::Audience(wire::Audience { vote, clients, all_seats: true }),
+        ConsensusMessage::Hints(from, protocol::Hints::default()),
         ConsensusMessage::Clock(time),
         ConsensusMessage::ClockCall { asked },
         ConsensusMessage::ClockAnswer { asked, time },

@@ -1,6 +1,6 @@
 //! Which verifier a process uses, and N2: more threads when given cores. A large batch of signatures is cut into a chunk for each.
 
-use protocol::{Check, Verifier, Zip215};
+use protocol::{Check, Hint, Verifier, Zip215};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::sync::Arc;
 use std::{env, io};
@@ -35,18 +35,25 @@ struct Threaded(ThreadPool);
 
 impl Threaded {
     /// The calling thread takes the first chunk.
-    fn by_chunks<T: Clone + Default + Send>(&self, checks: &[Check], verify: fn(&[Check]) -> T) -> Vec<T> {
+    fn by_chunks<T: Clone + Default + Send>(
+        &self,
+        checks: &[Check],
+        hints: &mut [Hint],
+        verify: fn(&Zip215, &[Check], &mut [Hint]) -> T,
+    ) -> Vec<T> {
         let count = (checks.len() / MIN_CHUNK).min(self.0.current_num_threads() + 1);
         if count < 2 || checks.len() < MIN_SHARED_BATCH {
-            return vec![verify(checks)];
+            return vec![verify(&Zip215, checks, hints)];
         }
-        let chunks = checks.chunks(checks.len().div_ceil(count));
+        assert_eq!(checks.len(), hints.len());
+        let size = checks.len().div_ceil(count);
+        let chunks = checks.chunks(size).zip(hints.chunks_mut(size));
         let mut verdicts = vec![T::default(); chunks.len()];
         self.0.in_place_scope(|scope| {
             let mut work = chunks.zip(&mut verdicts);
-            let (own_chunk, own_verdict) = work.next().expect("there are several chunks");
-            work.for_each(|(chunk, verdict)| scope.spawn(move |_| *verdict = verify(chunk)));
-            *own_verdict = verify(own_chunk);
+            let ((own_chunk, own_hints), own_verdict) = work.next().expect("there are several chunks");
+            work.for_each(|((chunk, hints), verdict)| scope.spawn(move |_| *verdict = verify(&Zip215, chunk, hints)));
+            *own_verdict = verify(&Zip215, own_chunk, own_hints);
         });
         verdicts
     }
@@ -54,11 +61,19 @@ impl Threaded {
 
 impl Verifier for Threaded {
     fn all_valid(&self, checks: &[Check]) -> bool {
-        !self.by_chunks(checks, |chunk| Zip215.all_valid(chunk)).contains(&false)
+        self.all_valid_with(checks, &mut vec![Hint::default(); checks.len()])
     }
 
     fn each_valid(&self, checks: &[Check]) -> Vec<bool> {
-        self.by_chunks(checks, |chunk| Zip215.each_valid(chunk)).concat()
+        self.each_valid_with(checks, &mut vec![Hint::default(); checks.len()])
+    }
+
+    fn all_valid_with(&self, checks: &[Check], hints: &mut [Hint]) -> bool {
+        !self.by_chunks(checks, hints, Zip215::all_valid_with).contains(&false)
+    }
+
+    fn each_valid_with(&self, checks: &[Check], hints: &mut [Hint]) -> Vec<bool> {
+        self.by_chunks(checks, hints, Zip215::each_valid_with).concat()
     }
 }
 

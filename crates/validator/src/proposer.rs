@@ -7,7 +7,7 @@ use crate::relay::Relay;
 use crate::storage::block_tree::BlockTree;
 use consensus::Replica;
 use flow::Pacer;
-use protocol::{AlreadyChecked, Entry, Moment, Now, Rejoin, SEATS, Verifier};
+use protocol::{AlreadyChecked, Entry, HintCollector, Moment, Now, Rejoin, SEATS, Verifier};
 
 pub struct Proposer {
     pub pacer: Pacer,
@@ -60,6 +60,8 @@ impl Proposer {
         let (Some(parent), Some(seat)) = (replica.next_parent(blocks), replica.seat()) else { return };
         let chain = blocks.chain();
         let mut draft = chain.draft(chain.get(&parent.hash).expect("the next parent is held"), now.time, seat);
+        let collector = HintCollector::new(verifier);
+        let verifier = &collector;
 
         // Credits go first, so that the block's own transfers can spend them.
         let slices = relay.add_arrivals(&mut draft, blocks.intake.room(), chain, verifier, now.moment, out);
@@ -84,7 +86,7 @@ impl Proposer {
             let block = blocks.hold(executed);
             blocks.intake.proposed(&block);
             self.pacer.proposed(block.header.height, block.body.entries.len(), now.moment);
-            replica.propose(block, subscribers, now.moment);
+            replica.propose(block, collector.finish(), subscribers, now.moment);
         }
     }
 }

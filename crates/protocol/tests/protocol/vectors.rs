@@ -140,6 +140,13 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
     vec![
         ("proposal", agreement(ConsensusMessage::Proposal(Proposal { ballot: ballot(Kind::Propose), block: block() }))),
         ("audience", agreement(ConsensusMessage::Audience(audience))),
+        (
+            "hints",
+            agreement(ConsensusMessage::Hints(
+                Height(5),
+                codec::decode(&codec::encode(&vec![(7_u32, [[1_u8; 32], [2; 32]])])).unwrap(),
+            )),
+        ),
         ("ballot", agreement(ConsensusMessage::SignedStatement(ballot(Kind::Vote)))),
         ("certificate", agreement(ConsensusMessage::Certificate(lock))),
         ("suspect", agreement(ConsensusMessage::Suspect(Suspect::sign(&committee(0), View(2), &key(0))))),
