@@ -7,38 +7,39 @@ use std::collections::vec_deque::{Iter, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-const CHUNK: usize = 256;
+const CHUNK: usize = 32;
 
-/// A run of a stream. It is in shared chunks, so that a snapshot of a long backlog copies nothing.
-#[derive(Clone)]
+/// A run of a stream. It is in shared chunks, so that a snapshot of a long backlog copies little.
+#[derive(Clone, Default)]
 pub(crate) struct Entries {
-    /// The position of the first chunk's first entry.
+    /// The position of the first entry.
     start: u64,
-    /// All but the last are full.
-    chunks: VecDeque<Arc<Vec<StreamEntry>>>,
+    full: VecDeque<Arc<Vec<StreamEntry>>>,
+    filling: Vec<StreamEntry>,
 }
 
 impl Entries {
     fn push(&mut self, entry: StreamEntry) {
-        match self.chunks.back_mut() {
-            Some(last) if last.len() < CHUNK => Arc::make_mut(last).push(entry),
-            _ => self.chunks.push_back(Arc::new(vec![entry])),
+        self.filling.push(entry);
+        if self.filling.len() == CHUNK {
+            self.full.push_back(Arc::new(std::mem::replace(&mut self.filling, Vec::with_capacity(CHUNK))));
         }
     }
 
     fn forget_before(&mut self, position: u64) {
         let whole = (position - self.start) as usize / CHUNK;
-        self.chunks.drain(..whole);
+        self.full.drain(..whole);
         self.start += (whole * CHUNK) as u64;
     }
 
     /// Panics unless all of it is kept.
     pub fn run(&self, run: Range<u64>) -> impl Iterator<Item = &StreamEntry> {
-        run.map(|position| (position - self.start) as usize).map(|at| &self.chunks[at / CHUNK][at % CHUNK])
+        let chunk = |index| self.full.get(index).map_or(&self.filling, Arc::as_ref);
+        run.map(|position| (position - self.start) as usize).map(move |at| &chunk(at / CHUNK)[at % CHUNK])
     }
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Backlog {
     entries: Entries,
     log: Log,
@@ -57,7 +58,7 @@ impl Backlog {
     /// Of a stream whose entries so far are all acknowledged.
     pub fn after(forgotten: &Frontier) -> Self {
         Self {
-            entries: Entries { start: forgotten.len(), chunks: VecDeque::new() },
+            entries: Entries { start: forgotten.len(), ..Entries::default() },
             log: Log::from_frontier(forgotten),
             unusual: VecDeque::new(),
         }
@@ -78,16 +79,26 @@ impl Backlog {
     /// Before a push.
     pub fn prefetch(&self) {
         self.log.prefetch();
-        self.entries.chunks.back().and_then(|chunk| chunk.last()).into_iter().for_each(prefetch::value);
+        self.entries.filling.last().into_iter().for_each(prefetch::value);
     }
 
     /// `leaf` is the entry's hash.
     pub fn push(&mut self, entry: StreamEntry, leaf: Hash) {
+        self.keep(entry);
+        self.log.push(leaf);
+    }
+
+    /// As [`Log::push_known`].
+    pub fn push_known(&mut self, entry: StreamEntry, nodes: &mut &[Hash]) {
+        self.keep(entry);
+        self.log.push_known(nodes);
+    }
+
+    fn keep(&mut self, entry: StreamEntry) {
         if !matches!(entry, StreamEntry::Credit(_)) {
             let (position, bytes, urgent) = (self.kept().end, encoded_len(&entry), entry.is_urgent());
             self.unusual.push_back(Unusual { position, bytes, urgent });
         }
-        self.log.push(leaf);
         self.entries.push(entry);
     }
 

@@ -26,7 +26,7 @@ pub struct Executed {
     /// None if it was skimmed, and is not the tip.
     pub(crate) roots: Option<StateRoots>,
     /// What it appended to the streams.
-    pub(crate) sent: Vec<Sent>,
+    pub(crate) sent: Sent,
     /// It and those of its ancestors that were not final when it was executed, oldest first.
     pub(crate) branch: Vec<Arc<Trace>>,
 }
@@ -114,7 +114,7 @@ impl Executed {
         if peer == self.state.committee.shard() {
             return Some(&self.state.committee);
         }
-        self.state.streams.peer(peer).map(|peer| &*peer.committee)
+        self.state.streams.peer(peer).map(|peer| &**peer.committee)
     }
 
     pub fn last_rejoin(&self, seat: Seat) -> Option<&Rejoined> {

@@ -7,7 +7,7 @@ use crate::machine::{Admitted, Machine};
 use crate::memory::BlockResults;
 use crate::places::Places;
 use crate::state::State;
-use crate::streams::introduced;
+use crate::streams::{Sent, introduced};
 use crate::{BadBlock, Chain, Effect, Executed, Rejected, epoch};
 use governance::Governance;
 use ledger::Version;
@@ -111,7 +111,7 @@ impl<'e> Signatures<'e> {
         'e: 's,
     {
         let introduced = self.introduced.iter().copied().rfind(|committee| committee.shard() == peer);
-        introduced.or_else(|| Some(&state.streams.peer(peer)?.committee))
+        introduced.or_else(|| Some(state.streams.peer(peer)?.committee))
     }
 }
 
@@ -130,6 +130,8 @@ pub(crate) struct Execution<'a> {
     pub places: Places,
     pub transfers: BTreeSet<TransferId>,
     pub records: Vec<Record>,
+    /// Empty until the block is closed.
+    sent: Sent,
     /// None unless they were asked for.
     pub effects: Option<Vec<Effect>>,
     /// G5: it is the first block after a rescue's start.
@@ -158,7 +160,6 @@ impl<'a> Execution<'a> {
         if !time.may_follow(parent.time) {
             return Err(BadBlock::TimeGoesBack);
         }
-        parent.state.streams.prefetch();
         let mut execution = Self {
             chain,
             parent: parent.id,
@@ -169,6 +170,7 @@ impl<'a> Execution<'a> {
             places: Places::default(),
             transfers: BTreeSet::new(),
             records: Vec::new(),
+            sent: Sent::default(),
             effects: None,
             follows_start: charter.is_some(),
             ends_epoch: false,
@@ -221,7 +223,7 @@ impl<'a> Execution<'a> {
     pub fn warm(&mut self, entries: &[Entry]) {
         let Machine::Ledger(ledger) = &mut self.state.machine else { return };
         Transfer::warm(transfers(entries));
-        self.state.streams.prefetch_frontiers(entries.len());
+        self.state.streams.reserve(entries.len());
         self.records.reserve(entries.len());
         self.places = Places::of(entries);
         ledger.warm(self.places.accounts());
@@ -296,7 +298,7 @@ impl<'a> Execution<'a> {
     /// X5: a key that is set aside still counts in a certificate. So its committee must change no other key first, and this
     /// one only for its standby. Otherwise it could help to seat a thief, who would attest in its place.
     fn is_unforeseen(&self, peer: ShardId, successions: &[Succession]) -> bool {
-        let Some(known) = self.state.streams.peer(peer).map(|it| &it.committee) else { return false };
+        let Some(known) = self.state.streams.peer(peer).map(|it| it.committee) else { return false };
         let mut sitting = known.keys();
         successions.iter().filter(|it| it.next.epoch > known.epoch).any(|succession| {
             let before = std::mem::replace(&mut sitting, succession.next.keys());
@@ -316,7 +318,7 @@ impl<'a> Execution<'a> {
         }
         let swaps_of = |key| swaps.clone().filter(move |it| it.leaving == key);
         let standby = slice.source.standby.map(|(key, _)| key).filter(|&key| swaps_of(key).next().is_none());
-        let attesters = introduced(&slice.successions, &peer.committee).unwrap_or(&peer.committee);
+        let attesters = introduced(&slice.successions, peer.committee).unwrap_or(peer.committee);
         let counts = |seat| swaps_of(attesters.key(seat)).all(|it| Some(it.standby) == standby);
         slice.source.signatures.iter().filter(|&&(seat, _)| counts(seat)).count() < QUORUM
     }
@@ -345,7 +347,7 @@ impl<'a> Execution<'a> {
 
     /// X5: the change of keys that governance's `successions` show, if it is the only one and its key is not set aside.
     fn missed_swap(&self, successions: &[Succession]) -> Option<Swap> {
-        let known = &self.state.streams.peer(ShardId::GOVERNANCE)?.committee;
+        let known = self.state.streams.peer(ShardId::GOVERNANCE)?.committee;
         let mut sitting = known.keys();
         let mut swaps = successions.iter().filter(|it| it.next.epoch > known.epoch).flat_map(|succession| {
             let seats = std::mem::replace(&mut sitting, succession.next.keys()).into_iter().zip(succession.next.keys());
@@ -443,11 +445,12 @@ impl<'a> Execution<'a> {
     pub fn close(&mut self) {
         self.close_duties();
         self.forget();
+        self.sent = self.state.streams.take_sent();
     }
 
     pub fn into_executed(self, minutes: BlockResults, roots: Option<StateRoots>) -> Executed {
-        let Self { time, parent_log_bytes: log_bytes, mut branch, mut state, transfers, .. } = self;
-        let (id, minutes, sent) = (minutes.header.id(), Arc::new(minutes), state.streams.take_sent());
+        let Self { time, parent_log_bytes: log_bytes, mut branch, mut state, transfers, sent, .. } = self;
+        let (id, minutes) = (minutes.header.id(), Arc::new(minutes));
         state.history.push(id.hash);
         branch.push(Arc::new(Trace { minutes: minutes.clone(), transfers }));
         Executed { id, time, block: None, log_bytes, minutes: Some(minutes), state, roots, sent, branch }

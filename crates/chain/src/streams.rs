@@ -3,10 +3,10 @@
 
 use crate::Rejected;
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::merkle::{Frontier, Proof, Tree};
+use protocol::merkle::{Frontier, Frontiers, Proof, Tree};
 use protocol::{
     Committee, Directory, Domain, Epoch, Hash, Height, Invalid, Link, Plan, Planned, Retirement, ShardId, Slice,
-    StreamCounts, StreamEntry, Succession, prefetch,
+    StreamCounts, StreamEntry, Succession,
 };
 use std::sync::Arc;
 
@@ -28,41 +28,25 @@ pub struct Acknowledged {
     pub sent_by: Height,
 }
 
-#[derive(Clone)]
-pub(crate) struct Peer {
-    pub link: Link,
-    /// From a change of the link until the seal. For so long the link's `stream` is out of date.
-    is_unsealed: bool,
-    pub stream: Frontier,
+/// Where a shard stands with one peer.
+#[derive(Clone, Copy)]
+pub(crate) struct Peer<'a> {
+    pub link: &'a Link,
     /// X5: the latest that is known.
-    pub committee: Arc<Committee>,
-    committee_hash: Hash,
+    pub committee: &'a Arc<Committee>,
     pub acknowledged: Acknowledged,
 }
 
-impl Peer {
-    pub fn new(link: Link, stream: Frontier, committee: Arc<Committee>, acknowledged: Acknowledged) -> Self {
-        Self { is_unsealed: false, link, stream, committee_hash: committee.hash(), committee, acknowledged }
-    }
+/// What most blocks change of that. It holds no pointer, so a block copies those of all peers as one run of memory.
+#[derive(Clone)]
+struct Dealings {
+    link: Link,
+    acknowledged: Acknowledged,
+    /// From a change of the link until the seal. For so long the link's `stream` is out of date.
+    is_unsealed: bool,
+}
 
-    fn unmet(committee: &Committee) -> Self {
-        let link = Link {
-            peer: committee.shard(),
-            counts: StreamCounts::default(),
-            stream: Hash::ZERO,
-            sent_value: 0,
-            received_value: 0,
-            peer_epoch: committee.epoch,
-        };
-        Self::new(link, Frontier::default(), Arc::new(committee.clone()), Acknowledged::default())
-    }
-
-    fn introduce(&mut self, committee: &Committee) {
-        self.link.peer_epoch = committee.epoch;
-        self.committee_hash = committee.hash();
-        self.committee = Arc::new(committee.clone());
-    }
-
+impl Dealings {
     fn backlog(&self) -> u64 {
         self.link.counts.sent - self.acknowledged.entries
     }
@@ -83,27 +67,54 @@ pub(crate) fn introduced<'a>(successions: &'a [Succession], known: &Committee) -
     successions.iter().map(|succession| &succession.next).rfind(|next| next.epoch > known.epoch)
 }
 
-#[derive(Clone)]
+/// All is by slot. The shard's own is there too, and its counts stay at zero.
+#[derive(Clone, Default)]
 pub(crate) struct Streams {
-    /// By slot. The shard's own is there too, and its counts stay at zero.
-    peers: Vec<Arc<Peer>>,
+    peers: Vec<Dealings>,
+    /// Each with its hash.
+    committees: Arc<Vec<(Arc<Committee>, Hash)>>,
+    /// Without what is `appended`.
+    frontiers: Arc<Frontiers>,
     /// Of the links, as of the last seal.
     links: Tree,
     /// What the block in the making has sent.
-    appended: Vec<Sent>,
+    appended: Vec<(ShardId, StreamEntry)>,
 }
 
-#[derive(Clone)]
+/// What a block has appended to the streams.
+#[derive(Clone, Default)]
 pub(crate) struct Sent {
-    pub to: ShardId,
-    pub entry: StreamEntry,
-    /// The entry's hash.
-    pub leaf: Hash,
+    /// In order of their receivers' slots.
+    pub entries: Vec<(ShardId, StreamEntry)>,
+    /// The nodes that they add to their streams' logs, in the same order.
+    pub nodes: Vec<Hash>,
 }
 
 impl Streams {
     pub fn from_genesis(directory: &Directory) -> Self {
-        Self::of(directory.committees.iter().map(Peer::unmet))
+        let mut streams = Self::default();
+        directory.committees.iter().for_each(|committee| streams.meet(committee));
+        streams
+    }
+
+    /// In the next slot.
+    pub fn add_peer(&mut self, link: Link, stream: &Frontier, committee: Arc<Committee>, acknowledged: Acknowledged) {
+        let hash = committee.hash();
+        self.peers.push(Dealings { link, acknowledged, is_unsealed: true });
+        Arc::make_mut(&mut self.committees).push((committee, hash));
+        Arc::make_mut(&mut self.frontiers).push(stream);
+    }
+
+    fn meet(&mut self, committee: &Committee) {
+        let link = Link {
+            peer: committee.shard(),
+            counts: StreamCounts::default(),
+            stream: Hash::ZERO,
+            sent_value: 0,
+            received_value: 0,
+            peer_epoch: committee.epoch,
+        };
+        self.add_peer(link, &Frontier::default(), Arc::new(committee.clone()), Acknowledged::default());
     }
 
     /// G1, G5: learns of new shards, of later committees and of retirements. Returns the shards that it learned of.
@@ -112,7 +123,7 @@ impl Streams {
         for listed in &directory.committees {
             let shard = listed.shard();
             match self.peer(shard) {
-                None => self.peers.push(Arc::new(Peer { is_unsealed: true, ..Peer::unmet(listed) })),
+                None => self.meet(listed),
                 Some(peer) if listed.epoch > peer.committee.epoch => self.introduce(listed),
                 Some(_) => continue,
             }
@@ -130,70 +141,61 @@ impl Streams {
     }
 
     pub fn introduce(&mut self, committee: &Committee) {
-        self.peer_mut(committee.shard()).introduce(committee);
+        self.peer_mut(committee.shard()).link.peer_epoch = committee.epoch;
+        Arc::make_mut(&mut self.committees)[committee.shard().slot()] = (Arc::new(committee.clone()), committee.hash());
     }
 
-    pub fn of(peers: impl Iterator<Item = Peer>) -> Self {
-        let (peers, mut links) = (Vec::from_iter(peers.map(Arc::new)), Tree::default());
-        let mut plan = Plan::default();
-        links.plan(peers.iter(), &mut plan, |peer, leaf, plan| plan.of(Domain::Link, &peer.link, leaf));
-        plan.run();
-        Self { peers, links, appended: Vec::new() }
+    pub fn peer(&self, shard: ShardId) -> Option<Peer<'_>> {
+        (shard.slot() < self.peers.len()).then(|| self.peer_in(shard.slot()))
     }
 
-    /// Every block counts its references to all the peers, and reads them all.
-    pub fn prefetch(&self) {
-        self.peers().for_each(prefetch::counted);
+    pub fn peers(&self) -> impl ExactSizeIterator<Item = Peer<'_>> {
+        (0..self.peers.len()).map(|slot| self.peer_in(slot))
     }
 
-    /// Before so many entries. Few are not worth it.
-    pub fn prefetch_frontiers(&self, entries: usize) {
-        if 4 * entries >= self.peers.len() {
-            self.peers().for_each(|peer| peer.stream.prefetch());
-        }
+    #[inline]
+    fn peer_in(&self, slot: usize) -> Peer<'_> {
+        let Dealings { link, acknowledged, .. } = &self.peers[slot];
+        Peer { link, committee: &self.committees[slot].0, acknowledged: *acknowledged }
     }
 
-    pub fn peer(&self, shard: ShardId) -> Option<&Peer> {
-        self.peers.get(shard.slot()).map(Arc::as_ref)
-    }
-
-    pub fn peers(&self) -> impl ExactSizeIterator<Item = &Peer> {
-        self.peers.iter().map(Arc::as_ref)
-    }
-
-    fn peer_mut(&mut self, shard: ShardId) -> &mut Peer {
-        let peer = Arc::make_mut(&mut self.peers[shard.slot()]);
+    fn peer_mut(&mut self, shard: ShardId) -> &mut Dealings {
+        let peer = &mut self.peers[shard.slot()];
         peer.is_unsealed = true;
         peer
     }
 
     pub fn counts(&self, peer: ShardId) -> StreamCounts {
-        self.peer(peer).map(|peer| peer.link.counts).unwrap_or_default()
+        self.peers.get(peer.slot()).map(|peer| peer.link.counts).unwrap_or_default()
     }
 
     pub fn table(&self) -> Vec<StreamCounts> {
-        self.peers().map(|peer| peer.link.counts).collect()
+        self.peers.iter().map(|peer| peer.link.counts).collect()
     }
 
     pub fn total_backlog(&self) -> u64 {
-        self.peers().map(Peer::backlog).sum()
+        self.peers.iter().map(Dealings::backlog).sum()
     }
 
     /// X4: whether the stream to `to` is too far behind for new transfers. Credits passing through are never refused.
     pub fn is_backed_up(&self, to: ShardId) -> bool {
-        let backlog = self.peer(to).map_or(0, Peer::backlog);
+        let backlog = self.peers.get(to.slot()).map_or(0, Dealings::backlog);
         backlog >= MAX_BACKLOG || backlog >= LONG_BACKLOG && self.total_backlog() >= MAX_TOTAL_BACKLOG
     }
 
     /// X1: returns the entry's position in the stream.
     pub fn send(&mut self, to: ShardId, entry: StreamEntry) -> u64 {
-        let peer = self.peer_mut(to);
-        let (position, leaf) = (peer.link.counts.sent, entry.hash());
-        peer.stream.push(leaf);
-        peer.link.counts.sent += 1;
-        peer.link.sent_value += u128::from(entry.value().0);
-        self.appended.push(Sent { to, entry, leaf });
+        let link = &mut self.peer_mut(to).link;
+        let position = link.counts.sent;
+        link.counts.sent += 1;
+        link.sent_value += u128::from(entry.value().0);
+        self.appended.push((to, entry));
         position
+    }
+
+    /// Makes room for so many more to be sent.
+    pub fn reserve(&mut self, entries: usize) {
+        self.appended.reserve(entries);
     }
 
     /// Whether a checked slice follows on, and is worth its place in a block.
@@ -208,7 +210,7 @@ impl Streams {
         }
         let is_news = span.end > cursor
             || peer.acknowledged_after(slice) != peer.acknowledged
-            || introduced(&slice.successions, &peer.committee).is_some();
+            || self.introduced_by(slice).is_some();
         if is_news { Ok(()) } else { Err(Rejected::Stale) }
     }
 
@@ -220,30 +222,40 @@ impl Streams {
         peer.acknowledged = peer.acknowledged_after(slice);
         peer.link.counts.received += fresh.len() as u64;
         peer.link.received_value += fresh.iter().map(|entry| u128::from(entry.value().0)).sum::<u128>();
-        if let Some(committee) = introduced(&slice.successions, &peer.committee) {
-            peer.introduce(committee);
+        if let Some(committee) = self.introduced_by(slice) {
+            self.introduce(committee);
         }
         fresh
     }
 
+    fn introduced_by<'a>(&self, slice: &'a Slice) -> Option<&'a Committee> {
+        introduced(&slice.successions, &self.committees[slice.sender().slot()].0)
+    }
+
+    /// After a block's last entry: hashes what it has sent into the streams.
+    pub fn take_sent(&mut self) -> Sent {
+        let mut entries = std::mem::take(&mut self.appended);
+        if entries.is_empty() {
+            return Sent::default();
+        }
+        entries.sort_by_cached_key(|(to, _)| to.slot());
+        let leaves = Hash::of_each(Domain::StreamEntry, entries.iter().map(|(_, entry)| entry));
+        let (frontiers, nodes) = self.frontiers.with(entries.iter().map(|(to, _)| to.slot()).zip(leaves));
+        self.frontiers = Arc::new(frontiers);
+        Sent { entries, nodes }
+    }
+
     /// The links that changed are hashed once the plan has run.
     pub fn plan<'a>(&'a mut self, plan: &mut Plan<'a>) {
-        self.links.plan(self.peers.iter_mut(), plan, |peer, leaf, plan| {
-            if !peer.is_unsealed {
-                return Planned::known(leaf);
-            }
-            let Peer { link, stream, is_unsealed, .. } = Arc::make_mut(peer);
-            *is_unsealed = false;
-            link.plan(stream, leaf, plan)
+        assert!(self.appended.is_empty(), "what a block has sent is taken before its seal");
+        let peers = self.peers.iter_mut().zip(Arc::make_mut(&mut self.frontiers).roots());
+        self.links.plan(peers, plan, |(peer, root), leaf, plan| {
+            if std::mem::take(&mut peer.is_unsealed) { peer.link.plan(root, leaf, plan) } else { Planned::known(leaf) }
         });
     }
 
-    pub fn take_sent(&mut self) -> Vec<Sent> {
-        std::mem::take(&mut self.appended)
-    }
-
     fn sealed_links(&self) -> &Tree {
-        assert!(self.peers().all(|peer| !peer.is_unsealed), "the streams have changed since they were sealed");
+        assert!(self.peers.iter().all(|peer| !peer.is_unsealed), "the streams have changed since they were sealed");
         &self.links
     }
 
@@ -257,6 +269,6 @@ impl Streams {
 
     /// What the links do not certify.
     pub fn books(&self) -> Vec<(Hash, Acknowledged)> {
-        self.peers().map(|peer| (peer.committee_hash, peer.acknowledged)).collect()
+        self.committees.iter().zip(&self.peers).map(|(&(_, hash), peer)| (hash, peer.acknowledged)).collect()
     }
 }

@@ -8,7 +8,7 @@ use crate::error::certified;
 use crate::machine::Machine;
 use crate::memory::{BlockResults, Memory};
 use crate::state::{State, other_books};
-use crate::streams::{Peer, Streams};
+use crate::streams::{Sent, Streams};
 use crate::{BadSnapshot, Chain, Executed};
 use governance::Governance;
 use ledger::{Import, Version};
@@ -297,12 +297,13 @@ impl Restore {
             memory.push(hash, Arc::new(minutes));
         }
         let (frontiers, backlogs): (Vec<_>, Vec<_>) = streams.into_iter().unzip();
-        let peers = head.peers.into_iter().zip(frontiers);
-        let peers =
-            peers.map(|((link, committee, acknowledged), stream)| Peer::new(link, stream, committee, acknowledged));
+        let mut streams = Streams::default();
+        for ((link, committee, acknowledged), stream) in head.peers.into_iter().zip(&frontiers) {
+            streams.add_peer(link, stream, committee, acknowledged);
+        }
         let mut state = State {
             machine,
-            streams: Streams::of(peers),
+            streams,
             directory: head.directory,
             directory_hash: Some(head.roots.directory),
             duties: head.duties,
@@ -330,7 +331,7 @@ impl Restore {
                 minutes,
                 state,
                 roots: Some(roots),
-                sent: vec![],
+                sent: Sent::default(),
                 branch: vec![],
             }),
             final_header: Some(*tip),
