@@ -78,7 +78,7 @@ impl Hash {
             values.zip(&mut hashes).for_each(|(value, hash)| *hash = Self::of(domain, value));
             return hashes;
         }
-        let mut plan = Plan::with_capacity(hashes.len());
+        let mut plan = Plan::with_room(0, hashes.len(), padded_len(size_of::<T>()) * hashes.len());
         for (value, hash) in values.zip(&mut hashes) {
             plan.of(domain, value, Cell::from_mut(hash));
         }
@@ -88,7 +88,12 @@ impl Hash {
 
     /// An inner node of any Merkle tree.
     pub fn node(left: &Self, right: &Self) -> Self {
-        Self::finish(INITIAL_STATE, padded_node(left, right).as_chunks().0)
+        let mut bytes = [0; 2 * BLOCK];
+        bytes[0] = Domain::Node as u8;
+        bytes[1..33].copy_from_slice(&left.0);
+        bytes[33..65].copy_from_slice(&right.0);
+        pad(&mut bytes, 65, 65);
+        Self::finish(INITIAL_STATE, bytes.as_chunks().0)
     }
 
     #[inline]
@@ -96,21 +101,6 @@ impl Hash {
         compress256(&mut state, padded);
         Self(*state.map(u32::to_be_bytes).as_flattened().first_chunk().expect("eight words"))
     }
-}
-
-#[inline]
-fn padded_node(left: &Hash, right: &Hash) -> [u8; 2 * BLOCK] {
-    let mut bytes = [0; _];
-    bytes[0] = Domain::Node as u8;
-    write_halves(&mut bytes, left, right);
-    pad(&mut bytes, 65, 65);
-    bytes
-}
-
-#[inline]
-fn write_halves(node: &mut [u8; 2 * BLOCK], left: &Hash, right: &Hash) {
-    node[1..33].copy_from_slice(&left.0);
-    node[33..65].copy_from_slice(&right.0);
 }
 
 #[inline]

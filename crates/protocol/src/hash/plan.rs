@@ -1,12 +1,12 @@
 //! Hashes that are noted first and worked out together, a level at a time, so that they can share a vector's lanes.
 
-use super::{Domain, Hash, pad, padded_len, padded_node, write_halves};
+use super::{Domain, Hash, pad, padded_len};
 use borsh::BorshSerialize;
-use lanes::sha256::{self, BLOCK, INITIAL_STATE, LANES};
+use lanes::sha256::{self, BLOCK, INITIAL_STATE, LANES, Sha256};
 use std::cell::Cell;
 
 /// A step of all the lanes takes as long as this many blocks one by one.
-pub(super) const BLOCKS_PER_STEP: usize = 7;
+pub(super) const BLOCKS_PER_STEP: usize = 6;
 /// A plan that has copied more than this works out what it has, so that it stays in the cache.
 const MAX_PADDED_BYTES: usize = 60 << 10;
 
@@ -16,10 +16,12 @@ const END: u32 = u32::MAX;
 
 /// Each hash is written to a cell of the caller's, by the time that [`Plan::run`] returns.
 pub struct Plan<'a> {
-    jobs: Vec<Job<'a>>,
-    /// The newest job of each list: those of the first level, longest first, and then one for each later level. A job needs
-    /// only the results of earlier levels.
-    lists: Vec<u32>,
+    nodes: Vec<Node<'a>>,
+    messages: Vec<Message<'a>>,
+    /// The newest message of each length, among those that need no other hash.
+    by_length: [u32; LENGTHS],
+    /// A hash needs only those of earlier levels.
+    levels: Vec<Level>,
     /// The messages, one after another.
     padded: Vec<u8>,
 }
@@ -38,24 +40,29 @@ pub struct Planned<'a> {
     level: usize,
 }
 
+/// The newest of each kind. Each names the one before it as `next`.
 #[derive(Clone, Copy)]
-struct Job<'a> {
-    input: Input<'a>,
+struct Level {
+    node: u32,
+    message: u32,
+}
+
+const EMPTY: Level = Level { node: END, message: END };
+
+struct Node<'a> {
+    halves: [&'a Cell<Hash>; 2],
     into: &'a Cell<Hash>,
-    /// In its list.
     next: u32,
 }
 
-#[derive(Clone, Copy)]
-enum Input<'a> {
-    Node(&'a Cell<Hash>, &'a Cell<Hash>),
-    /// Some blocks of `padded`, into which a hash may have to be copied first, at the byte `gap`.
-    Message {
-        first: u16,
-        blocks: u32,
-        gap: u32,
-        inner: Option<&'a Cell<Hash>>,
-    },
+/// Some blocks of `padded`, into which a hash may have to be copied first, at the byte `gap`.
+struct Message<'a> {
+    first: u32,
+    blocks: u32,
+    gap: u32,
+    inner: Option<&'a Cell<Hash>>,
+    into: &'a Cell<Hash>,
+    next: u32,
 }
 
 impl<'a> Planned<'a> {
@@ -71,14 +78,18 @@ impl<'a> Planned<'a> {
 }
 
 impl<'a> Plan<'a> {
-    /// With room for about so many hashes.
+    /// With room for about so many hashes, most of them nodes.
     pub fn with_capacity(hashes: usize) -> Self {
-        let mut lists = Vec::with_capacity(4 * LENGTHS);
-        lists.resize(LENGTHS, END);
+        Self::with_room(hashes, hashes / 4, BLOCK * hashes)
+    }
+
+    pub(super) fn with_room(nodes: usize, messages: usize, bytes: usize) -> Self {
         Self {
-            jobs: Vec::with_capacity(hashes),
-            lists,
-            padded: Vec::with_capacity((3 * BLOCK * hashes).min(MAX_PADDED_BYTES + 16 * BLOCK)),
+            nodes: Vec::with_capacity(nodes),
+            messages: Vec::with_capacity(messages),
+            by_length: [END; _],
+            levels: Vec::new(),
+            padded: Vec::with_capacity(bytes.min(MAX_PADDED_BYTES) + 16 * BLOCK),
         }
     }
 
@@ -86,8 +97,11 @@ impl<'a> Plan<'a> {
     pub fn of<T: BorshSerialize + ?Sized>(&mut self, domain: Domain, value: &T, into: &'a Cell<Hash>) -> Planned<'a> {
         let start = self.begin(domain);
         self.write(value);
-        let input = self.end(start, 0, None);
-        self.add(0, input, into)
+        let (first, blocks) = self.end(start);
+        let newest = &mut self.by_length[LENGTHS.min(blocks as usize) - 1];
+        let next = std::mem::replace(newest, self.messages.len() as u32);
+        self.messages.push(Message { first, blocks, gap: 0, inner: None, into, next });
+        Planned { hash: into, level: 1 }
     }
 
     /// As [`Hash::of`] of `(before, inner, after)`.
@@ -99,20 +113,33 @@ impl<'a> Plan<'a> {
     ) -> Planned<'a> {
         let start = self.begin(domain);
         self.write(before);
-        let gap = self.padded.len();
+        let (gap, index) = (self.padded.len() as u32, self.messages.len() as u32);
         self.write(&(Hash::ZERO, after));
-        let input = self.end(start, gap, Some(inner.hash));
-        self.add(inner.level, input, into)
+        let (first, blocks) = self.end(start);
+        let next = std::mem::replace(&mut self.level(inner.level).message, index);
+        self.messages.push(Message { first, blocks, gap, inner: Some(inner.hash), into, next });
+        Planned { hash: into, level: inner.level + 1 }
     }
 
     /// As [`Hash::node`]. It may be written over one of its halves, if nothing else needs that.
     #[inline]
     pub fn node(&mut self, left: Planned<'a>, right: Planned<'a>, into: &'a Cell<Hash>) -> Planned<'a> {
-        self.add(left.level.max(right.level), Input::Node(left.hash, right.hash), into)
+        let (level, index) = (left.level.max(right.level), self.nodes.len() as u32);
+        let next = std::mem::replace(&mut self.level(level).node, index);
+        self.nodes.push(Node { halves: [left.hash, right.hash], into, next });
+        Planned { hash: into, level: level + 1 }
     }
 
     pub fn run(mut self) {
         self.work();
+    }
+
+    #[inline]
+    fn level(&mut self, level: usize) -> &mut Level {
+        if self.levels.len() <= level {
+            self.levels.resize(level + 32, EMPTY);
+        }
+        &mut self.levels[level]
     }
 
     #[inline]
@@ -129,96 +156,85 @@ impl<'a> Plan<'a> {
         value.serialize(&mut self.padded).expect("encoding into memory cannot fail");
     }
 
+    /// Returns the message's first block, and how many it has.
     #[inline]
-    fn end(&mut self, start: usize, gap: usize, inner: Option<&'a Cell<Hash>>) -> Input<'a> {
+    fn end(&mut self, start: usize) -> (u32, u32) {
         let len = self.padded.len() - start;
         // A fixed length needs no call of `memset`.
         self.padded.extend_from_slice(&[0; BLOCK + 8]);
         self.padded.truncate(start + padded_len(len));
         pad(&mut self.padded[start..], len, len as u64);
-        let small = |number| u32::try_from(number).expect("no message has gigabytes");
-        Input::Message { first: (start / BLOCK) as u16, blocks: small(padded_len(len) / BLOCK), gap: small(gap), inner }
-    }
-
-    #[inline]
-    fn add(&mut self, level: usize, input: Input<'a>, into: &'a Cell<Hash>) -> Planned<'a> {
-        let list = match input {
-            _ if level > 0 => LENGTHS + level - 1,
-            Input::Node(..) => LENGTHS - 2,
-            Input::Message { blocks, .. } => LENGTHS.saturating_sub(blocks as usize),
-        };
-        while self.lists.len() <= list {
-            self.lists.push(END);
-        }
-        let next = std::mem::replace(&mut self.lists[list], self.jobs.len() as u32);
-        self.jobs.push(Job { input, into, next });
-        Planned { hash: into, level: level + 1 }
+        assert!(u32::try_from(self.padded.len()).is_ok(), "no message has gigabytes");
+        ((start / BLOCK) as u32, (padded_len(len) / BLOCK) as u32)
     }
 
     fn work(&mut self) {
-        let mut batch = Batch {
-            in_lanes: sha256::detect(),
-            padded: &mut self.padded,
-            jobs: [None; _],
-            len: 0,
-            nodes: [padded_node(&Hash::ZERO, &Hash::ZERO); _],
-        };
-        for (list, newest) in self.lists.iter_mut().enumerate() {
-            let mut next = std::mem::replace(newest, END);
-            while let Some(job) = self.jobs.get(next as usize) {
-                batch.push(job);
-                next = job.next;
+        let lanes = sha256::detect();
+        let longest_first = std::mem::replace(&mut self.by_length, [END; _]).into_iter().rev();
+        hash_messages(&self.messages, longest_first, &mut self.padded, lanes);
+        for level in self.levels.drain(..) {
+            if level.message != END {
+                hash_messages(&self.messages, [level.message], &mut self.padded, lanes);
             }
-            if list + 1 >= LENGTHS && batch.len > 0 {
-                batch.work();
+            if level.node != END {
+                hash_nodes(&self.nodes, level.node, lanes);
             }
         }
-        self.jobs.clear();
+        self.nodes.clear();
+        self.messages.clear();
         self.padded.clear();
     }
 }
 
-/// Jobs of one level, at most one for each lane.
-struct Batch<'b, 'a> {
-    in_lanes: Option<sha256::Digests>,
-    padded: &'b mut [u8],
-    jobs: [Option<&'b Job<'a>>; LANES],
-    len: usize,
-    /// The message of each job that is a node.
-    nodes: [[u8; 2 * BLOCK]; LANES],
-}
-
-impl<'b, 'a> Batch<'b, 'a> {
-    #[inline]
-    fn push(&mut self, job: &'b Job<'a>) {
-        match job.input {
-            Input::Node(left, right) => write_halves(&mut self.nodes[self.len], &left.get(), &right.get()),
-            Input::Message { gap, inner: Some(inner), .. } => {
-                self.padded[gap as usize..][..size_of::<Hash>()].copy_from_slice(&inner.get().0);
-            }
-            Input::Message { inner: None, .. } => {}
+/// Those of one list, a batch at a time.
+fn hash_nodes(nodes: &[Node], mut next: u32, lanes: Option<Sha256>) {
+    let (mut halves, mut cells) = ([[[0; 32]; 2]; LANES], [nodes[next as usize].into; LANES]);
+    while next != END {
+        let mut len = 0;
+        while let Some(node) = nodes.get(next as usize).filter(|_| len < LANES) {
+            halves[len] = [node.halves[0].get().0, node.halves[1].get().0];
+            cells[len] = node.into;
+            (next, len) = (node.next, len + 1);
         }
-        self.jobs[self.len] = Some(job);
-        self.len += 1;
-        if self.len == LANES {
-            self.work();
+        let cells = cells[..len].iter();
+        match lanes.filter(|_| len > BLOCKS_PER_STEP) {
+            Some(lanes) => {
+                cells.zip(&(lanes.nodes)(Domain::Node as u8, &halves)).for_each(|(into, &it)| into.set(Hash(it)))
+            }
+            None => cells.zip(&halves).for_each(|(into, it)| into.set(Hash::node(&Hash(it[0]), &Hash(it[1])))),
         }
     }
+}
 
-    fn work(&mut self) {
-        let jobs = self.jobs[..std::mem::take(&mut self.len)].iter().flatten();
-        let (mut messages, mut total, mut longest) = ([&[][..]; LANES], 0, 0);
-        for ((job, node), message) in jobs.clone().zip(&self.nodes).zip(&mut messages) {
-            *message = match job.input {
-                Input::Node(..) => node.as_chunks().0,
-                Input::Message { first, blocks, .. } => &self.padded.as_chunks().0[first.into()..][..blocks as usize],
-            };
-            (total, longest) = (total + message.len(), longest.max(message.len()));
+/// Those of some lists, which may share a batch.
+fn hash_messages(messages: &[Message], lists: impl IntoIterator<Item = u32>, padded: &mut [u8], lanes: Option<Sha256>) {
+    let Some(any) = messages.first() else { return };
+    let (mut batch, mut len) = ([any; LANES], 0);
+    for mut next in lists {
+        while let Some(message) = messages.get(next as usize) {
+            if let Some(inner) = message.inner {
+                padded[message.gap as usize..][..size_of::<Hash>()].copy_from_slice(&inner.get().0);
+            }
+            batch[len] = message;
+            (next, len) = (message.next, (len + 1) % LANES);
+            if len == 0 {
+                hash_batch(&batch, padded, lanes);
+            }
         }
-        match self.in_lanes.filter(|_| total > BLOCKS_PER_STEP * longest) {
-            Some(digests) => jobs.zip(&digests(&messages)).for_each(|(job, &it)| job.into.set(Hash(it))),
-            None => jobs.zip(messages).for_each(|(job, it)| job.into.set(Hash::finish(INITIAL_STATE, it))),
-        }
+    }
+    hash_batch(&batch[..len], padded, lanes);
+}
+
+fn hash_batch(batch: &[&Message], padded: &[u8], lanes: Option<Sha256>) {
+    let (mut blocks, mut total, mut longest) = ([&[][..]; LANES], 0, 0);
+    for (message, blocks) in batch.iter().zip(&mut blocks) {
+        *blocks = &padded.as_chunks().0[message.first as usize..][..message.blocks as usize];
+        (total, longest) = (total + blocks.len(), longest.max(blocks.len()));
+    }
+    let cells = batch.iter().map(|message| message.into);
+    match lanes.filter(|_| total > BLOCKS_PER_STEP * longest) {
+        Some(lanes) => cells.zip(&(lanes.digests)(&blocks)).for_each(|(into, &it)| into.set(Hash(it))),
+        None => cells.zip(&blocks).for_each(|(into, it)| into.set(Hash::finish(INITIAL_STATE, it))),
     }
 }
 
