@@ -9,7 +9,7 @@ use protocol::{
     Block, BlockId, Committee, Height, Rules, Seat, Settlement, ShardId, StateRoots, StreamCounts, Time, TransferId,
     codec,
 };
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -31,10 +31,13 @@ pub struct Executed {
     pub(crate) branch: Vec<Arc<Trace>>,
 }
 
+/// Only ever looked up, so no result depends on its order.
+pub(crate) type TransferIds = HashSet<TransferId, foldhash::fast::RandomState>;
+
 /// What a block's descendants must know of it for as long as it is not in the final memory (M3).
 pub(crate) struct Trace {
     pub minutes: Arc<BlockResults>,
-    pub transfers: BTreeSet<TransferId>,
+    pub transfers: TransferIds,
 }
 
 impl Trace {

@@ -2,7 +2,7 @@
 //! steps: `vet` checks its proofs and lists its signatures, `screen` asks whether the state allows it, and `apply`
 //! changes the state and cannot fail.
 
-use crate::executed::Trace;
+use crate::executed::{Trace, TransferIds};
 use crate::machine::{Admitted, Machine};
 use crate::memory::BlockResults;
 use crate::places::Places;
@@ -16,7 +16,6 @@ use protocol::{
     Invalid, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Member, Position, Previewed, QUORUM, Record, Rejoin, Seat, ShardId,
     SignedCommand, Slice, StateRoots, Succession, Swap, Time, Transfer, TransferId,
 };
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// An entry whose proofs hold. `T` is as much as is known of it if it is a transfer.
@@ -128,7 +127,7 @@ pub(crate) struct Execution<'a> {
     pub branch: Vec<Arc<Trace>>,
     pub state: State,
     pub places: Places,
-    pub transfers: BTreeSet<TransferId>,
+    pub transfers: TransferIds,
     pub records: Vec<Record>,
     /// Empty until the block is closed.
     sent: Sent,
@@ -168,7 +167,7 @@ impl<'a> Execution<'a> {
             branch: branch.to_vec(),
             state: parent.state.clone(),
             places: Places::default(),
-            transfers: BTreeSet::new(),
+            transfers: TransferIds::default(),
             records: Vec::new(),
             sent: Sent::default(),
             effects: None,
@@ -225,6 +224,7 @@ impl<'a> Execution<'a> {
         Transfer::warm(transfers(entries));
         self.state.streams.reserve(entries.len());
         self.records.reserve(entries.len());
+        self.transfers.reserve(entries.len());
         self.places = Places::of(entries);
         ledger.warm(self.places.accounts());
     }

@@ -20,7 +20,7 @@ pub use version::{TooLittle, Version};
 
 use accounts::Accounts;
 use buckets::{Buckets, Holding};
-use protocol::{AccountProof, Address, Amount, Bucket, Generation, Hash, Place, Plan};
+use protocol::{AccountProof, Address, Amount, Bucket, Generation, Hash, Place, Plan, Run};
 
 /// An address with its place in the tree, which takes a hash to work out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +54,8 @@ impl Account {
     }
 }
 
+type Generations = Vec<(Run, Generation)>;
+
 /// The default holds no bucket.
 #[derive(Clone, Default)]
 pub struct Ledger {
@@ -64,6 +66,18 @@ impl Ledger {
     /// Q3: how many owners the bucket has had. None if it is not held here.
     pub fn generation(&self, bucket: Bucket) -> Option<Generation> {
         self.served(bucket).map(|holding| holding.owners.generation)
+    }
+
+    /// The same of all that are held here, in ascending order.
+    fn generations(&self) -> Generations {
+        let mut runs = Generations::new();
+        for (bucket, Holding { owners, .. }) in self.holdings().filter(|(_, holding)| !holding.owners.is_empty()) {
+            match runs.last_mut() {
+                Some((run, same)) if run.end() == bucket.index() && *same == owners.generation => run.len += 1,
+                _ => runs.push((Run::of(bucket), owners.generation)),
+            }
+        }
+        runs
     }
 
     /// None if its bucket is not held here.

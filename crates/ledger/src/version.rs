@@ -9,10 +9,10 @@
 
 use crate::buckets::Subtree;
 use crate::undo::Undo;
-use crate::{Account, Ledger};
+use crate::{Account, Generations, Ledger};
 use protocol::{AccountProof, Amount, Bucket, Generation, Hash, Plan};
 use std::collections::hash_map::{Entry, HashMap};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 /// With more changes than this in its bucket, a read has the version made whole, which then serves all later reads.
 const MAX_UNDONE_FOR_A_READ: usize = 32;
@@ -22,7 +22,9 @@ const MAX_UNDONE_FOR_A_READ: usize = 32;
 pub struct Version {
     sealed: Arc<Sealed>,
     /// Of the accounts that were looked up for a change, which may not have come. They are sorted before they are applied.
-    changes: HashMap<Account, Change>,
+    changes: HashMap<Account, Change, foldhash::fast::RandomState>,
+    /// As [`Ledger::generations`]. Every fare asks for three, and only [`Version::rearrange`] changes any.
+    generations: Arc<OnceLock<Generations>>,
     overflowed: bool,
 }
 
@@ -53,7 +55,9 @@ pub struct TooLittle {
 impl Version {
     /// Q3: how many owners the bucket has had. None if it is not held here.
     pub fn generation(&self, bucket: Bucket) -> Option<Generation> {
-        self.sealed.find(|_| None, |ledger| ledger.generation(bucket))
+        let runs = self.generations.get_or_init(|| self.sealed.find(|_| None, Ledger::generations));
+        let &(run, generation) = runs.get(runs.partition_point(|(run, _)| run.end() <= bucket.index()))?;
+        (run.first <= bucket).then_some(generation)
     }
 
     /// None if its bucket is not held here.
@@ -142,6 +146,7 @@ impl Version {
         if Arc::get_mut(&mut self.sealed).is_none() {
             self.sealed = Sealed::new(self.sealed.whole());
         }
+        self.generations = Arc::default();
         self.sealed.whole_mut(change)
     }
 
@@ -183,7 +188,7 @@ impl Version {
 
 impl From<Ledger> for Version {
     fn from(ledger: Ledger) -> Self {
-        Self { sealed: Sealed::new(ledger), changes: HashMap::new(), overflowed: false }
+        Self { sealed: Sealed::new(ledger), ..Self::default() }
     }
 }
 

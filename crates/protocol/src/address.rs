@@ -33,17 +33,27 @@ impl Address {
 }
 
 /// Where an account sits. Its first bits name its bucket, and the rest lead down that bucket's tree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place(Hash);
+
+impl std::hash::Hash for Place {
+    /// Nobody can grind many keys into one last word.
+    #[inline]
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        state.write_u64(u64::from_le_bytes(self.0.0.as_chunks().0[3]));
+    }
+}
 
 impl Place {
     pub const BITS: usize = 256;
 
+    #[inline]
     pub fn bucket(&self) -> Bucket {
         Bucket::new(usize::from(u16::from_be_bytes([self.0.0[0], self.0.0[1]])) >> (16 - Bucket::BITS))
     }
 
     /// Whether the way to the account turns right at `depth` below the root of all buckets.
+    #[inline]
     pub fn goes_right(&self, depth: usize) -> bool {
         self.0.0[depth / 8] & (0x80 >> (depth % 8)) != 0
     }

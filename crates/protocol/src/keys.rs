@@ -26,7 +26,7 @@ impl PublicKey {
         static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> = LazyLock::new(|| EIGHT_TORSION.map(|p| y_of(p.compress().0)));
         let y = y_of(self.0);
         let at_least_p = y[0] >= 0xed && y[1..31] == [0xff; 30] && y[31] == 0x7f;
-        at_least_p || SMALL_ORDER.contains(&y)
+        at_least_p || SMALL_ORDER.iter().any(|small| small[0] == self.0[0] && *small == y)
     }
 
     /// Whether a secret key for it can exist.
