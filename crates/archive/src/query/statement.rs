@@ -130,15 +130,8 @@ impl Statement {
     }
 
     fn begin(&mut self, render: Render) -> Result<String, Error> {
-        let (movements, token) = self.archive.account(self.account, |account| {
-            let first = account.divide(self.rest, 1)?[0];
-            let movements = account.read_piece(first, self.start..self.end)?;
-            let mut token = account.token_of(&movements)?;
-            if first.last != self.rest.last {
-                token.merge(&account.token_up_to(self.rest.last)?);
-            }
-            Ok((movements, token))
-        })?;
+        let (movements, token) =
+            self.archive.account(self.account, |it| it.read_first_piece(self.rest, self.start..self.end))?;
         let text = render(vec![Line::opening(self.start, self.balance)]) + &self.join(Piece::of(&movements, render))?;
         (self.token, self.begun) = (token, true);
         Ok(text)

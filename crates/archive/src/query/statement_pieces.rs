@@ -4,12 +4,15 @@
 use super::account::{Account, Walk};
 use super::{Archive, Cursor, Direction, Line, Movement, Origin};
 use crate::{Error, sql};
+use client::ReadToken;
 use protocol::{Address, Time};
 use std::ops::Range;
 use std::sync::LazyLock;
 use std::thread;
 
 const LINES_PER_PIECE: u32 = 4096;
+/// Of a statement that has several, so that it begins soon.
+const LINES_OF_FIRST_PIECE: u32 = 256;
 /// The most connections that one statement uses.
 pub const MAX_PIECES_AT_ONCE: usize = 4;
 pub(super) static PIECES_AT_ONCE: LazyLock<usize> =
@@ -59,18 +62,34 @@ impl Account<'_> {
     pub fn divide(&mut self, mut rest: Span, most: usize) -> Result<Vec<Span>, Error> {
         let mut spans = Vec::new();
         loop {
-            let last = self.skip(rest.after, LINES_PER_PIECE)?.filter(|it| it.position() < rest.last.position());
-            let last = last.unwrap_or(rest.last);
-            spans.push(Span { after: std::mem::replace(&mut rest.after, last), last });
+            let span = self.cut(rest, LINES_PER_PIECE)?;
+            rest.after = span.last;
+            spans.push(span);
             if rest.is_empty() || spans.len() == most {
                 return Ok(spans);
             }
         }
     }
 
-    /// All of one piece of the statement of `period`.
-    pub fn read_piece(&mut self, span: Span, period: Range<Time>) -> Result<Vec<Movement>, Error> {
-        let mut movements = self.movements(Walk::After(span.after), LINES_PER_PIECE)?;
+    /// The first movements of the statement of `period`, and the read token of all of it (Q2).
+    pub fn read_first_piece(&mut self, all: Span, period: Range<Time>) -> Result<(Vec<Movement>, ReadToken), Error> {
+        if self.cut(all, LINES_PER_PIECE)?.last == all.last {
+            let movements = self.read_piece(all, LINES_PER_PIECE, period)?;
+            return self.token_of(&movements).map(|token| (movements, token));
+        }
+        let first = self.cut(all, LINES_OF_FIRST_PIECE)?;
+        Ok((self.read_piece(first, LINES_OF_FIRST_PIECE, period)?, self.token_up_to(all.last)?))
+    }
+
+    /// Its first movements, at most so many.
+    fn cut(&mut self, span: Span, lines: u32) -> Result<Span, Error> {
+        let last = self.skip(span.after, lines)?.filter(|it| it.position() < span.last.position());
+        Ok(Span { last: last.unwrap_or(span.last), ..span })
+    }
+
+    /// All of a span that was cut to so many lines.
+    fn read_piece(&mut self, span: Span, lines: u32, period: Range<Time>) -> Result<Vec<Movement>, Error> {
+        let mut movements = self.movements(Walk::After(span.after), lines)?;
         movements.retain(|movement| movement.cursor.position() <= span.last.position());
         // The database may have been replaced since the statement began, by one that has less.
         self.coverage.require_whole(period, |shard| self.was_in(shard))?;
@@ -105,7 +124,9 @@ impl Archive {
         let read = move |span| {
             // It is only slower for others if this is refused.
             let _ = rustix::process::nice(NICENESS);
-            let movements = sql::within(patience, || self.account(address, |it| it.read_piece(span, period.clone())))?;
+            let movements = sql::within(patience, || {
+                self.account(address, |it| it.read_piece(span, LINES_PER_PIECE, period.clone()))
+            })?;
             Ok(Piece::of(&movements, render))
         };
         thread::scope(|scope| {

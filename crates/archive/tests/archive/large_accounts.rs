@@ -40,7 +40,7 @@ fn a_large_statement_has_each_movement_once_and_never_ends_if_one_is_lost() {
         assert!(lines[MOVEMENTS + 1].contains(",closing,11005,11000,995,"), "{}", lines[MOVEMENTS + 1]);
 
         // Within a piece, at the start of one, and at the end of one.
-        for lost in [21_000, 3 * 4096, 2 * 4096 - 1] {
+        for lost in [21_000, 256 + 3 * 4096, 256 + 2 * 4096 - 1] {
             let mut download = statement(&books, shop);
             let mut text = download.next_piece().unwrap().unwrap();
             let cursor = all[lost].cursor.to_string();

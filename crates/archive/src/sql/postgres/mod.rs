@@ -198,7 +198,7 @@ impl Connection for Postgres {
     }
 
     fn change_schema(&mut self, step: &str) -> Result<(), Error> {
-        self.execute("SET LOCAL client_min_messages = warning")?;
+        self.execute("SET LOCAL client_min_messages = warning; SET LOCAL statement_timeout = 0")?;
         self.execute(step)?;
         tables_of(step).try_for_each(|table| self.execute(&inherit_grants(table)))
     }
@@ -241,9 +241,11 @@ fn inherit_grants(table: &str) -> String {
 /// wholly or not at all. No table that has had rows is ever left empty. A restore over old tables doubles the row of `archive`.
 fn is_whole(format: Format) -> String {
     let indexes = format.indexes().map(|name| format!("to_regclass('{name}')")).collect::<Vec<_>>().join(", ");
+    // A migration may have added tables since the format was read.
+    let known = (1u64 << format.tables().count()) - 1;
     format!(
         "SELECT filled FROM archive
-         WHERE (SELECT count(*) FROM archive) = 1 AND filled & (~({})) = 0 AND num_nulls({indexes}) = 0",
+         WHERE (SELECT count(*) FROM archive) = 1 AND filled & {known} & (~({})) = 0 AND num_nulls({indexes}) = 0",
         tables_with_rows(format)
     )
 }
