@@ -279,8 +279,12 @@ pub fn statement(args: StatementArgs, terminal: &Terminal) -> Result<Code> {
         let mut piece = reader.patiently(|| statement.next_as(render))?;
         reader.remember(statement.token())?;
         while let Some(text) = piece {
-            stdout().write_all(text.as_bytes())?;
-            piece = reader.patiently(|| statement.next_as(render))?;
+            piece = thread::scope(|scope| {
+                let writing = scope.spawn(|| stdout().write_all(text.as_bytes()));
+                let next = reader.patiently(|| statement.next_as(render));
+                writing.join().expect("writing does not panic")?;
+                anyhow::Ok(next?)
+            })?;
         }
         Ok(Code::Done)
     })

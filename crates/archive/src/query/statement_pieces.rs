@@ -10,13 +10,16 @@ use std::ops::Range;
 use std::sync::LazyLock;
 use std::thread;
 
-const LINES_PER_PIECE: u32 = 4096;
+/// A statement of up to so many lines is one piece, so it is given whole or not at all.
+const LINES_OF_ONLY_PIECE: u32 = 4096;
+const LINES_PER_PIECE: u32 = 2048;
 /// Of a statement that has several, so that it begins soon.
 const LINES_OF_FIRST_PIECE: u32 = 256;
 /// The most connections that one statement uses.
-pub const MAX_PIECES_AT_ONCE: usize = 4;
+pub const MAX_PIECES_AT_ONCE: usize = 8;
+/// Two for each core, since a reader waits for PostgreSQL about half of the time.
 pub(super) static PIECES_AT_ONCE: LazyLock<usize> =
-    LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from).min(MAX_PIECES_AT_ONCE));
+    LazyLock::new(|| (2 * thread::available_parallelism().map_or(1, usize::from)).min(MAX_PIECES_AT_ONCE));
 /// Of the threads that read them, so that a gateway's fares go first. Linux keeps it for each thread.
 const NICENESS: i32 = 10;
 
@@ -73,8 +76,8 @@ impl Account<'_> {
 
     /// The first movements of the statement of `period`, and the read token of all of it (Q2).
     pub fn read_first_piece(&mut self, all: Span, period: Range<Time>) -> Result<(Vec<Movement>, ReadToken), Error> {
-        if self.cut(all, LINES_PER_PIECE)?.last == all.last {
-            let movements = self.read_piece(all, LINES_PER_PIECE, period)?;
+        if self.cut(all, LINES_OF_ONLY_PIECE)?.last == all.last {
+            let movements = self.read_piece(all, LINES_OF_ONLY_PIECE, period)?;
             return self.token_of(&movements).map(|token| (movements, token));
         }
         let first = self.cut(all, LINES_OF_FIRST_PIECE)?;

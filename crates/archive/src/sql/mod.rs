@@ -23,7 +23,7 @@ use std::sync::{Condvar, Mutex};
 
 const MAX_WRITERS: usize = 8;
 /// The connections of one [`Archive`](crate::Archive) and its clones.
-pub const MAX_READERS: usize = 12;
+pub const MAX_READERS: usize = 16;
 /// How often one call connects anew because the server has closed its session. A pooler may hand out several closed ones.
 const MAX_RECONNECTS: usize = 3;
 
