@@ -64,6 +64,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [gateway.md](gateway.md) | the HTTP gateway, and why only `paid` is a 200 |
 | [gateway-threads.md](gateway-threads.md) | what a fare costs a gateway, and how it uses several cores |
 | [archive.md](archive.md) | searchable history, a feed and statements |
+| [archive-reads.md](archive-reads.md) | fast dates and statements for a large merchant; poolers and migrations |
 | [two-archives.md](two-archives.md) | why no block goes until two separate archives hold it, and where the choice to do without is kept |
 | [typescript-verifier.md](typescript-verifier.md) | a second verifier, and how to know that it agrees |
 | [console.md](console.md) | where the web console's files and figures come from |

@@ -1,0 +1,76 @@
+# Reading a large merchant's history
+
+**The problem.** An independent review found that four statements made a gateway's archive look down to its gates, that a date was
+found by reading all of an account's later movements, and that a large statement sent no header for seconds. And since lists are
+[checked as they are read](../bugs/clients/clients-x35-a-list-can-lack-a-damaged-line.md), a busy account's history waited for the archive's next write.
+
+**The method.** Real validators of two shards took 2,000,000 fares from 100,000 wallets to one merchant. The build from before archived them
+into SQLite (1.3 GB) and PostgreSQL 15 (about 3 GB, with 2 GB of buffers), which were then migrated. That took 2 s in PostgreSQL. The gateway and its callers
+had four cores. PostgreSQL shared the others with compilers, at loads from 11 to 44, and that alone doubled its figures.
+[The manual](../../docs/archive.md#how-fast-it-answers) has the last ones. Ten million movements, and a database that is larger than memory, were not run.
+
+## Queues
+
+One semaphore of four served all questions. Beside 50 statements, three of three look-ups failed after 5 s. Each kind now has its own
+queue and connections: p99 33 ms in PostgreSQL, and 14 in SQLite. A larger semaphore would only move the limit, and take the fares' cores.
+All downloads share one turn, on threads of low priority. Waiting for it counts against no deadline, or a crowd would break its own downloads off.
+
+## Dates
+
+| Option | |
+|---|---|
+| An index by account and date | Two more scattered writes a fare, where writing is the limit. And dates can go back, so the latest date is not the last movement |
+| Bisecting the account's heights | Wrong once dates go back, unless a table lists every setback |
+| A timeline: for each shard and second, the last block dated in it or before | Chosen. It ascends whatever the clocks did, and costs two statements a write |
+
+The first two were weighed on paper. A random date in PostgreSQL went from 404 ms (median; the slowest of 31 took 890) to 10 to 18.
+The timeline is only a hint. If the account's next movement contradicts it, the reader walks back as before.
+
+## Statements
+
+The header's read token had to cover every line, so the gateway read each statement twice. A large one now gets the token that a
+balance would give, from the shard's progress, with the payees of its last 1,000 lines. It has seen more than it shows, so a later read may wait for more.
+A trailer would be exact, but `fetch` cannot read one.
+
+A line costs the gateway 7 to 10 µs here, with no part above 8%, and the database two look-ups. One core cannot do a million in 5 s, so pieces are read side by side.
+Each checks its first line against the row before it, and the statement checks each joint again.
+
+| PostgreSQL, each step on top of the last | Seconds a million | |
+|---|---|---|
+| Four pieces of 4,096 at once | 6.7 | |
+| Prepared statements; the next pieces' bounds are found meanwhile; fewer copies | 4.1 | not timed apart. 5.4 to 5.9 on a busier machine |
+| Eight pieces of 2,048, since readers wait for the server | 4.1 | against 5.9 just before |
+| The command writes while it reads | 3.8 | against its own 4.8 just before |
+
+A first piece of 256 lines took the first byte from about 100 ms to 35 to 81.
+
+## A busy account
+
+Its proven balance is always ahead of the archive, so the check waited for the next row, and saw that it followed from the newest. That row's balance
+is the writer's word, from its state in memory. So the writer now gives that word with each write, for a shard's 256 busiest accounts, in one row that names its height.
+A note that is old, missing or different proves nothing, and the reader then waits as before. The validators are still asked.
+
+Side by side on PostgreSQL, with 400 fares a second to the merchant, a first page went from 227 ms (median; p99 297) to 20 (36). In SQLite it takes 9 to 11.
+In one pair of runs, writing 150,000 fares took 8.0 s with this note and the timeline, and 7.6 s without them.
+
+On paper: validators that prove past balances would keep old states for it; a last balance for every account is one more scattered write a fare; and
+answering as of the last proof would break the read token.
+
+## Sessions
+
+Every use of a PostgreSQL connection is one transaction with `SET LOCAL`, so a pooler's other clients inherit nothing.
+**A wrong guess** was that prepared statements could go for everyone. A look-up went from 4 ms to 12, a date took 27 instead of 10 to 18, and the model test ran for minutes.
+They are now kept if the session began with the name that we connected by, which a pooler's does not.
+
+A read whose session is closed begins again. A write does only if it had not begun, since a commit whose answer is lost may have happened.
+
+## Migrations
+
+The steps are files of SQL for both databases, and the number is the `format` that older builds already check. `refinery` and its like keep
+a table of their own, and one set of files for each dialect. A new table would have locked out gateways whose role was granted the old ones, so it inherits their grants.
+Readers may not write, so they read older formats, slowly.
+
+## Not built
+
+Ranges of days, business days, totals and a search of outgoing references. Fast totals need sums that the writer keeps, and that search another
+index with a row for each fare. Both cost the writer, so they belong with partitioning.
