@@ -2,10 +2,11 @@
 """A rolling restart under load: `ridgeline roll` restarts every validator while the lab offers fares and checks them.
 
     cargo build --release
-    benchmarks/rolling.py [--shards 4] [--at-once 1] [--seconds 60] [--signal TERM]
+    benchmarks/rolling.py [--shards 4] [--at-once 1] [--seconds 60] [--signal TERM] [--to OTHER/ridgeline]
 
 Each shard gets its share of rush hour's load and accounts. It fails if any fare takes over 500 ms, or the load ends
-before the roll does. The figures are in docs/deploying.md.
+before the roll does. With --to it rolls forward to that build and back again, and the limit is 300 ms.
+The figures are in docs/deploying.md.
 """
 import argparse
 import json
@@ -24,6 +25,7 @@ from pathlib import Path
 from rush import FARES_PER_SHARD, MERCHANTS, WALLETS_PER_SHARD, Phase, print_phases
 
 LIMIT_MS = 500
+UPGRADE_LIMIT_MS = 300
 WARM_S = 5
 
 
@@ -64,6 +66,12 @@ class Validators:
             process.wait()
 
 
+def roll_to(validators: Validators, program: Path, options: list[str | Path]) -> subprocess.CompletedProcess[str]:
+    """Every validator must come back with that program's build."""
+    validators.ridgeline, build = program, subprocess.check_output([program, "--version"], text=True).split()[-1]
+    return subprocess.run([program, "roll", "--build", build, *options], stdout=subprocess.PIPE, text=True)
+
+
 def measure(args, scratch, validators, accounts):
     network, out = ["--dir", validators.network], scratch / "run"
     subprocess.run([validators.ridgeline, "status", "--wait", "120", *network], check=True, stdout=subprocess.DEVNULL)
@@ -73,21 +81,28 @@ def measure(args, scratch, validators, accounts):
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as lab:
         time.sleep(start + WARM_S - time.time())
         options = ["--restart", validators.command, "--at-once", str(args.at_once), "--json", *network]
-        roll = subprocess.run([validators.ridgeline, "roll", *options], stdout=subprocess.PIPE, text=True)
+        if args.to:
+            rolls = [roll_to(validators, program, options) for program in (args.to, validators.ridgeline)]
+        else:
+            rolls = [subprocess.run([validators.ridgeline, "roll", *options], stdout=subprocess.PIPE, text=True)]
         rolled_s = time.time() - start - WARM_S
         said = lab.communicate()[0]
-    if lab.returncode or roll.returncode:
-        return said[-800:] + roll.stdout[-400:]
+    if lab.returncode or any(roll.returncode for roll in rolls):
+        return said[-800:] + "".join(roll.stdout[-400:] for roll in rolls)
+    restarted = [json.loads(roll.stdout.splitlines()[-1])["restarted"] for roll in rolls]
+    if not all(restarted):
+        return "a roll restarted nobody: --to must be another build"
 
     after_s, report = args.seconds - WARM_S - rolled_s, json.loads((out / "report.json").read_text())
-    print(f"{json.loads(roll.stdout.splitlines()[-1])['restarted']} validators restarted in {rolled_s:.1f} s")
+    print(f"{' and '.join(map(str, restarted))} validators restarted in {rolled_s:.1f} s")
     rest = [Phase("rolling", rolled_s), Phase("after", after_s)] if after_s >= 1 else [Phase("rolling", args.seconds - WARM_S)]
     print_phases(out, [Phase("before", WARM_S), *rest], set())
     longest = report["wait_ms"]["max"]
     print(f"{report['verdict']}: {report['pays']['paid']} paid, {report['view_changes']} view changes, longest wait {longest} ms")
     if after_s < 1:
         return "the load ended before the roll did: give more --seconds"
-    return None if longest is not None and longest <= LIMIT_MS else f"a fare took over {LIMIT_MS} ms"
+    limit_ms = UPGRADE_LIMIT_MS if args.to else LIMIT_MS
+    return None if longest is not None and longest <= limit_ms else f"a fare took over {limit_ms} ms"
 
 
 def main():
@@ -98,6 +113,7 @@ def main():
     parser.add_argument("--prepare", type=int, default=15, help="seconds in which the lab signs the fares")
     parser.add_argument("--signal", choices=["TERM", "KILL"], default="TERM", help="how a validator is stopped")
     parser.add_argument("--bin", type=Path, default=Path(__file__).parent.parent / "target/release")
+    parser.add_argument("--to", type=Path, help="the `ridgeline` of another build, to roll to and back from")
     args = parser.parse_args()
     scratch, ridgeline = Path(tempfile.mkdtemp(prefix="rolling-")), args.bin / "ridgeline"
     try:

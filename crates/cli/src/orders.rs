@@ -94,7 +94,11 @@ pub fn pending(state: &Governance) -> Vec<Order> {
         };
         Some(order(None, vec![shard], format!("{verb} shard {shard}"), waits_for))
     });
-    rescues.chain(seatings).chain(departures).chain(moves).chain(roles).collect()
+    let upgrade = state.upgrade_under_way().map(|(decision, shards)| {
+        let waits_for = format!("{shards:?} to confirm");
+        order(Some(decision), shards, format!("switch to rules {}", state.rules()), waits_for)
+    });
+    rescues.chain(upgrade).chain(seatings).chain(departures).chain(moves).chain(roles).collect()
 }
 
 /// G2: for a command that is held up by a shard which holds no bucket.

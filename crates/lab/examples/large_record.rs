@@ -44,7 +44,7 @@ fn main() -> Result<()> {
     let mut shards = open(&addresses)?;
     let funding =
         Funding { derived: vec![Derived { label: "wallet".into(), count, balance: OPENING }], listed: vec![] };
-    Setup { genesis: (**shards[0].chain.genesis()).clone(), funding, parts: 1 }.write(&run)?;
+    Setup { genesis: (**shards[0].chain.genesis()).clone(), funding, parts: 1, began: None }.write(&run)?;
     let recorder = Recorder::create(&run, 0)?;
 
     let (merchants, busy) = (&addresses[..MERCHANTS.min(addresses.len())], seconds * BLOCKS_PER_S);

@@ -190,22 +190,37 @@ mod tests {
         assert_eq!((is_reached, began.elapsed().as_secs() < HANG_S), (true, true));
     }
 
-    #[tokio::test]
-    async fn a_dialler_of_another_version_is_refused_and_told_ours() {
+    /// Returns our answer, and what we made of it.
+    async fn greeted_with(hello: &[u8]) -> ([u8; HELLO_BYTES], Result<(), LinkError>) {
         let (validator, listener, member) = listening().await;
         let newer = async {
             let tls = Tls::new(&wallet(1)).dial([127, 0, 0, 1].into()).unwrap();
             let mut link = Link::new(TcpStream::connect(&member.endpoint).await.unwrap(), tls).unwrap();
             secure(&mut link).await.unwrap();
-            link.outbox().extend(NEXT_VERSION);
+            link.outbox().extend(hello);
             hear_hello(&mut link).await.unwrap()
         };
-        let answering = async { validator.answer(listener.accept().await.unwrap().0).await };
+        let answering = async {
+            let mut link = validator.answer(listener.accept().await.unwrap().0).await?.link;
+            link.outbox().extend(hello::encode(NETWORK, Word::Welcome));
+            Ok(poll_fn(|context| link.poll_flush(context)).await?)
+        };
+        tokio::join!(newer, answering)
+    }
 
-        let (heard, answered) = tokio::join!(newer, answering);
+    #[tokio::test]
+    async fn a_dialler_of_the_next_release_is_let_in_and_told_to_speak_our_version() {
+        let (heard, answered) = greeted_with(NEXT_VERSION).await;
+
+        assert_eq!((&heard, answered.is_ok()), (b"ridgeline\x05\x00a fixture's net.w", true));
+    }
+
+    #[tokio::test]
+    async fn a_dialler_of_another_version_is_refused_and_told_ours() {
+        let (heard, answered) = greeted_with(b"ridgeline\x07\x00a fixture's net.c").await;
 
         assert_eq!(&heard, b"ridgeline\x05\x00a fixture's net.m");
-        assert!(matches!(answered, Err(LinkError::Version(6))));
+        assert!(matches!(answered, Err(LinkError::Version(7))));
     }
 
     #[tokio::test]

@@ -44,14 +44,17 @@ pub(crate) fn decode(hello: &[u8; HELLO_BYTES], ours: NetworkId) -> Result<Word,
         return Err(LinkError::NotRidgeline);
     };
     let version = u16::from_le_bytes([low, high]);
-    if version != LINK_VERSION {
+    let word = WORDS.into_iter().find(|&(known, _)| known == letter).map(|(_, word)| word);
+    // U6: the next release speaks our version too, and our answer tells it to.
+    let will_speak_ours = version == LINK_VERSION + 1 && matches!(word, Some(Word::Iam(_)));
+    if version != LINK_VERSION && !will_speak_ours {
         return Err(LinkError::Version(version));
     }
     let theirs = NetworkId(network.try_into().expect("a hello has a fixed length"));
     if theirs != ours {
         return Err(LinkError::Network { ours, theirs });
     }
-    WORDS.into_iter().find(|&(known, _)| known == letter).map(|(_, word)| word).ok_or(LinkError::NotRidgeline)
+    word.ok_or(LinkError::NotRidgeline)
 }
 
 #[cfg(test)]

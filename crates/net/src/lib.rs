@@ -27,6 +27,8 @@
 //! of four bytes, little-endian, and that many bytes.
 
 mod error;
+#[cfg(feature = "fixtures")]
+pub mod fixtures;
 mod handshake;
 mod hello;
 mod link;

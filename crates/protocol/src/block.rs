@@ -3,8 +3,8 @@
 use crate::codec::{read_padded, write_padded};
 use crate::error::require;
 use crate::{
-    Check, Committee, Domain, Epoch, Hash, Height, Invalid, Seat, SecretKey, ShardId, Signature, SignedCommand,
-    SignedHealth, SignedTransfer, Slice, SuccessionPage, Time, codec,
+    Check, Committee, Domain, Epoch, Hash, Height, Invalid, Rules, Seat, SecretKey, ShardId, Signature, SignedCommand,
+    SignedHealth, SignedTransfer, Slice, StreamEntry, SuccessionPage, Time, codec,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -117,6 +117,13 @@ pub struct Block {
 }
 
 impl Block {
+    /// U6: those that it takes to decode its previews. They switch no shard, since their blocks may not be final.
+    pub fn previewed_rules(&self) -> Rules {
+        let previews =
+            self.body.entries.iter().filter_map(|it| if let Entry::Preview(slice) = it { Some(slice) } else { None });
+        previews.flat_map(|slice| &slice.entries).map(StreamEntry::rules).fold(Rules::V4, Rules::max)
+    }
+
     /// A block that is not within them can never be executed, so it is not worth keeping, checking or passing on.
     pub fn is_within_limits(&self) -> bool {
         self.body.entries.len() <= MAX_BLOCK_ENTRIES

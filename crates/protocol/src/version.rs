@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// In the hello of every link. It rises when the messages change.
+/// In the hello of every link. It rises when the messages change, and with new rules, by one in a release. A build
+/// speaks the last release's too (U6), but version 4 is not spoken (U7).
 pub const LINK_VERSION: u16 = 5;
 
 /// The rules by which a shard's blocks execute. A genesis's `version` names those of height 0, and operators raise

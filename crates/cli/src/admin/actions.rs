@@ -5,7 +5,7 @@ use super::send::How;
 use crate::keys::public_key;
 use anyhow::{Result, ensure};
 use protocol::archives::WAIVER;
-use protocol::{Action, Address, Bucket, Member, Operators, PublicKey, Run, SEATS, ShardId};
+use protocol::{Action, Address, Bucket, Member, Operators, PublicKey, Rules, Run, SEATS, ShardId};
 
 #[derive(clap::Subcommand)]
 pub enum Wish {
@@ -211,6 +211,13 @@ pub enum Wish {
         #[command(flatten)]
         how: How,
     },
+    /// Switch the network to the newest rules that this build knows, for good
+    ///
+    /// Fares flow meanwhile. First run this build on every archive, gateway, gate, validator and standby: the last release
+    /// cannot read what follows. It refuses while a validator or standby is too old, and lists those that are silent. It
+    /// cannot see archives, gateways or gates.
+    #[command(after_help = "Example:\n  ridgeline admin upgrade --dry-run")]
+    Upgrade(How),
     /// Restart a shard that has lost three or more validators for good, from what the survivors hold
     ///
     /// This is the one step that rests on your word and not on a certificate. Whoever signs vouches that the survivors
@@ -279,6 +286,7 @@ impl Wish {
                 );
                 (Action::RevokeAccess { key }, how)
             }
+            Self::Upgrade(how) => (Action::Upgrade { rules: Rules::NEWEST }, how),
             Self::Pause(how) => (Action::Pause, how),
             Self::Resume(how) => (Action::Resume, how),
             Self::SetPolicy { settings, how } => {

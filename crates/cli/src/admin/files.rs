@@ -80,7 +80,8 @@ pub fn sign_with(signed: &mut SignedCommand, keys: &[SecretKey], vouches: bool) 
 /// One command with the signatures of all its copies. Each copy is verified, so that a bad signature displaces no good one.
 pub fn read(files: &[PathBuf]) -> Result<SignedCommand> {
     let read_one = |file: &PathBuf| -> Result<SignedCommand> {
-        let signed: SignedCommand = crate::saving::parse(&fs::read(file)?)?;
+        let signed: SignedCommand =
+            crate::saving::parse(&fs::read(file)?).context("it is damaged, or a newer build drafted it")?;
         ensure!(Zip215.all_valid(&signed.checks()?), "a signature does not match: it was changed after it was signed");
         Ok(signed)
     };

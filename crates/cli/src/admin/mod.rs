@@ -7,6 +7,7 @@ mod follow;
 mod history;
 mod names;
 mod send;
+mod upgrade;
 
 use crate::connection::connected;
 use crate::terminal::{Code, Terminal};

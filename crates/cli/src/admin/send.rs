@@ -64,7 +64,7 @@ pub struct SubmitArgs {
 impl Admin<'_> {
     pub(super) async fn command(&self, action: Action, how: &How, state: &Governance) -> Result<Code> {
         let state = &self.await_reports(&action, state).await?;
-        let planned = self.show_plan(&action, state);
+        let planned = self.show_plan(&action, state).await;
         if planned != Code::Done || how.dry_run {
             return Ok(planned);
         }
@@ -97,7 +97,7 @@ impl Admin<'_> {
             return Ok(self.turn_down(why));
         }
         let state = &self.await_reports(&signed.command.action, state).await?;
-        let planned = self.show_plan(&signed.command.action, state);
+        let planned = self.show_plan(&signed.command.action, state).await;
         if planned != Code::Done || args.dry_run {
             return Ok(planned);
         }
@@ -115,7 +115,7 @@ impl Admin<'_> {
         Ok(state)
     }
 
-    fn show_plan(&self, action: &Action, state: &Governance) -> Code {
+    async fn show_plan(&self, action: &Action, state: &Governance) -> Code {
         let of_history = match history::judge(action, self.network.genesis(), &state.directory().archives) {
             Ok(warning) => warning.map(String::from),
             Err(why) => return self.refuse(why),
@@ -124,8 +124,13 @@ impl Admin<'_> {
             Ok(plan) => plan,
             Err(why) => return self.refuse(silence(&why, state).unwrap_or_else(|| why.to_string())),
         };
+        let of_builds = match self.judge_builds(action, state.directory()).await {
+            Ok(warnings) => warnings,
+            Err(why) => return self.refuse(why),
+        };
         let acts: Vec<_> = plan.acts.iter().map(ToString::to_string).collect();
-        let warnings: Vec<_> = plan.warnings.iter().map(ToString::to_string).chain(of_history).collect();
+        let warnings: Vec<_> =
+            plan.warnings.iter().map(ToString::to_string).chain(of_history).chain(of_builds).collect();
         let mut lines = vec![format!("Command: {action}."), "Plan:".into()];
         lines.extend(acts.iter().map(|act| format!("  {act}")));
         lines.extend(warnings.iter().map(|warning| format!("Mind: {warning}.")));

@@ -8,7 +8,7 @@ use client::Client;
 use fleet::Network;
 use governance::Governance;
 use protocol::wire::Status;
-use protocol::{BuildId, Condition, Member, NetworkId, PublicKey, Seat, ShardId, Time};
+use protocol::{BuildId, Condition, Member, NetworkId, PublicKey, Rules, Seat, ShardId, Time};
 use serde::Serialize;
 use std::time::{Duration, SystemTime};
 
@@ -67,6 +67,8 @@ pub struct Named {
 
 #[derive(Serialize)]
 pub struct Overview {
+    /// A shard that has yet to switch to them is listed among the orders.
+    pub rules: Rules,
     pub paused: bool,
     pub decisions: u64,
     pub last_decision: Option<String>,
@@ -188,6 +190,7 @@ impl Overview {
             Standby { named: name(member), state, build }
         };
         Self {
+            rules: state.rules(),
             paused: state.policy().paused,
             decisions: state.totals().decisions,
             last_decision: state

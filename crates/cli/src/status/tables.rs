@@ -4,7 +4,7 @@ use super::health::Health;
 use super::survey::{Named, Shard, Standby, Survey};
 use crate::terminal::grouped;
 use protocol::wire::Status;
-use protocol::{FAULTS, SEATS, Seat, ShardId};
+use protocol::{FAULTS, Rules, SEATS, Seat, ShardId};
 use std::collections::BTreeMap;
 
 /// Of a list that may be long. `--json` has all.
@@ -133,6 +133,10 @@ fn footer(survey: &Survey) -> Vec<String> {
         "Governance is {policy}. Spare standbys: {spares} of {standbys}. Decisions so far: {decisions}."
     ));
     lines.extend(overview.last_decision.iter().map(|last| format!("The last: {last}")));
+    lines.push(match overview.rules {
+        rules @ Rules::NEWEST => format!("Rules: {rules}."),
+        rules => format!("Rules: {rules}. `ridgeline admin upgrade` switches to rules {}.", Rules::NEWEST),
+    });
     lines.extend((!overview.retired.is_empty()).then(|| format!("Retired: {:?}", overview.retired)));
     lines
 }

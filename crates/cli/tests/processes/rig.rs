@@ -82,6 +82,11 @@ impl Rig {
 
     /// Stopped.
     pub fn planned(change: impl FnOnce(&mut Plan)) -> Self {
+        Self::opening_with(protocol::Rules::NEWEST, change)
+    }
+
+    /// Stopped.
+    pub fn opening_with(rules: protocol::Rules, change: impl FnOnce(&mut Plan)) -> Self {
         let shell = Shell::new();
         let (accounts, endpoints) =
             (Accounts::Derived { wallets: WALLETS, merchants: MERCHANTS }, Endpoints::private_loopback());
@@ -92,7 +97,12 @@ impl Rig {
         let config = Tuning::default();
         let mut plan = Plan { shards: 1, standbys: 0, accounts, endpoints, config, government };
         change(&mut plan);
-        let network = Network::create(shell.path("network"), &plan, &|_| ()).unwrap();
+        let mut network = Network::create(shell.path("network"), &plan, &|_| ()).unwrap();
+        if rules != network.genesis().rules() {
+            let genesis = protocol::Genesis { version: rules.0, ..(**network.genesis()).clone() };
+            shell.write("network/genesis.json", &serde_json::to_string(&genesis).unwrap());
+            network = Network::open(shell.path("network")).unwrap();
+        }
         let validators = supervise(network.clone());
 
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();

@@ -7,12 +7,15 @@ use crate::rig::{DEADLINE, eventually};
 use crate::service::{Caller, Service};
 use crate::shell::{Shell, private_host};
 use archive::fixtures::Postgres;
+use clap::Parser;
 use serde_json::{Map, Value, json};
+use std::collections::BTreeSet;
 use std::fs;
-use std::process::Command;
+use std::process::{Child, Command};
 
 const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
 const WAIT_S: u64 = DEADLINE.as_secs();
+const LOAD_VARIABLE: &str = "STORED_LOAD";
 
 struct Stored {
     shell: Shell,
@@ -59,6 +62,30 @@ impl Stored {
         keyed.map(|folder| Service::spawn(self.shell.command("node").arg(folder))).collect()
     }
 
+    fn start_archives(&self, postgres: &Postgres) -> [Service; 2] {
+        let second = format!("archive --sign-after 1 --key postgres.key --database {}", postgres.url());
+        [self.start("archive --sign-after 1"), self.start(&second)]
+    }
+
+    /// The running test once more, as the lab: only a new process can be given this copy's address.
+    fn start_load(&self) -> Child {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["--exact", std::thread::current().name().unwrap(), "--nocapture"]);
+        command.env(LOAD_VARIABLE, "run --network network --out run --rate 25 --seconds 20 --wallets 24 --merchants 3");
+        command.envs(self.shell.env.clone()).current_dir(self.shell.path("")).spawn().unwrap()
+    }
+
+    /// Of all pages of all validators' logs and snapshots.
+    fn layouts(&self) -> BTreeSet<u8> {
+        let folders = fs::read_dir(self.shell.path("network/validators")).unwrap();
+        let files = folders.flat_map(|folder| fs::read_dir(folder.unwrap().path().join("data"))).flatten();
+        let of_file = |bytes: Vec<u8>| {
+            let pages = bytes.as_chunks::<4096>().0.iter().filter(|page| page[4] == b'R');
+            Vec::from_iter(pages.map(|page| page[6]))
+        };
+        files.flat_map(|file| fs::read(file.unwrap().path())).flat_map(of_file).collect()
+    }
+
     fn let_the_orders_finish(&self) {
         let (shell, mut status) = (&self.shell, Value::Null);
         assert_eq!(self.expected["orders"].as_array().unwrap().len(), 3);
@@ -77,13 +104,13 @@ impl Stored {
         assert!((4..7).all(|lost| seat(2, lost).contains("standby")), "{}", of(2));
     }
 
-    fn read_the_balances(&self) {
+    fn read_the_balances(&self, balances: &Map<String, Value>) {
         let gateway = self.start("gateway --listen 127.0.0.1:0");
         let caller = Caller::of(&gateway).with("Read-Token", self.shell.read("sdk/read-token"));
         let balance = |token: &str, account: &str| {
             caller.bearing(&self.shell.read(token)).get_patiently(&format!("/v1/accounts/{account}/balance"))
         };
-        for (account, due) in self.each("balances") {
+        for (account, due) in balances {
             assert_eq!(balance("books.token", account).json["balance"], due.to_string(), "{account}");
         }
         assert_eq!(balance("gate.token", self.text("alice")).status, 403);
@@ -93,7 +120,10 @@ impl Stored {
     fn read_the_archive(&self, database: &str, new_fare: &Value) {
         let ask = |line: &str, code| self.shell.json(&format!("{line} --database {database} --timeout {WAIT_S}"), code);
         assert_eq!(ask(&format!("lookup {}", new_fare["id"].as_str().unwrap()), 0)["amount"], new_fare["amount"]);
-        assert_keeps(&ask("history m0 --limit 100", 0)["items"], &self.expected["history"]["items"]);
+        let (items, old) = (&ask("history m0 --limit 1000", 0)["items"], &self.expected["history"]["items"]);
+        let but_the_load =
+            items.as_array().unwrap().iter().filter(|item| item["time"].to_string().contains(self.text("day")));
+        assert_keeps(&but_the_load.cloned().collect(), old);
 
         let line = format!("statement m0 {} --database {database} --timeout {WAIT_S}", self.text("day"));
         let [statement, _] = self.shell.run(&line, 0);
@@ -131,13 +161,10 @@ fn it_finishes_its_orders_takes_fares_and_has_all_its_money_and_history() {
     let shell = &stored.shell;
     postgres.execute(&shell.read("postgres.sql"));
     let _validators = stored.start_validators();
-    let _archives = [
-        stored.start("archive --sign-after 1"),
-        stored.start(&format!("archive --sign-after 1 --key postgres.key --database {}", postgres.url())),
-    ];
+    let _archives = stored.start_archives(&postgres);
 
     stored.let_the_orders_finish();
-    stored.read_the_balances();
+    stored.read_the_balances(stored.each("balances"));
 
     // The wallets are in all three shards.
     let pay = |from: &str, to| shell.json(&format!("pay --from {from} --to {to} --amount 7 --timeout {WAIT_S}"), 0);
@@ -151,6 +178,62 @@ fn it_finishes_its_orders_takes_fares_and_has_all_its_money_and_history() {
     stored.read_the_archive(&postgres.url(), &fare);
     let resend = format!("pay --resend network/client/unsettled/{} --timeout {WAIT_S}", stored.unsettled());
     assert_eq!(shell.json(&resend, 0)["amount"], 5);
+}
+
+/// U7. Every fare of the stored network is replayed by the checker too, from the genesis.
+#[test]
+fn it_is_upgraded_under_load_and_all_that_was_saved_goes_on_working() {
+    if let Ok(line) = std::env::var(LOAD_VARIABLE) {
+        return offer_load(&line);
+    }
+    let (stored, postgres) = (Stored::unpack(), Postgres::start());
+    let shell = &stored.shell;
+    postgres.execute(&shell.read("postgres.sql"));
+    let validators = stored.start_validators();
+    let _archives = stored.start_archives(&postgres);
+    stored.let_the_orders_finish();
+    shell.says("status", 0, "Rules: 4. `ridgeline admin upgrade`");
+    assert_eq!(stored.layouts(), BTreeSet::from([4]), "the last release could not take over again");
+
+    let mut load = stored.start_load();
+    let takings = || shell.json(&format!("balance m0 --timeout {WAIT_S}"), 0)["balance"].clone();
+    let before = takings();
+    eventually("fares flow", || takings() != before);
+    shell.events(&format!("admin upgrade --timeout {WAIT_S}"), 0);
+    let at_the_switch = takings();
+    assert!(load.wait().unwrap().success(), "the lab's checker has not passed");
+    assert_ne!(takings(), at_the_switch, "the load ended before the switch");
+    assert_eq!(shell.json("status", 0)["governance"]["rules"], 5);
+    assert_eq!(stored.layouts(), BTreeSet::from([4, 5]));
+    shell.says("admin upgrade", 8, "has rules 5 already");
+
+    // Logs that hold both rules are replayed, and a backup of rules 4 catches up across the switch.
+    drop(validators);
+    fs::remove_dir_all(shell.path("network/validators/shard-1-seat-0/data")).unwrap();
+    shell.json("restore backups/shard-1-seat-0 network/validators/shard-1-seat-0", 0);
+    let _validators = stored.start_validators();
+    shell.json(&format!("status --wait {WAIT_S}"), 0);
+
+    let fare = shell.json(&format!("pay --from alice.key --to m1 --amount 7 --timeout {WAIT_S}"), 0);
+    assert_eq!(fare["balance"], 893);
+    stored.read_the_balances(json!({ stored.text("alice"): 893 }).as_object().unwrap());
+    assert_eq!(shell.json(&format!("audit --timeout {WAIT_S}"), 0)["outcome"], "balanced");
+    stored.read_the_archive("network/archive.sqlite", &fare);
+    stored.read_the_archive(&postgres.url(), &fare);
+}
+
+fn offer_load(line: &str) {
+    #[derive(Parser)]
+    struct Arguments {
+        #[command(flatten)]
+        options: lab::run::Options,
+    }
+    let options = Arguments::parse_from(line.split(' ')).options;
+    let report = lab::run::run(&options, &Default::default()).unwrap().unwrap();
+    println!("{report}");
+    assert_eq!(report.verdict as u8, 0);
+    let report = serde_json::to_value(&report).unwrap();
+    assert_eq!(report["unknown_because"], json!({}));
 }
 
 /// One at a time, since in a running shard the peers would make up for a file that is no longer read.

@@ -3,6 +3,8 @@
 
 use crate::rig::{Rig, eventually, seat};
 use crate::service::Service;
+use fleet::ValidatorId;
+use protocol::Rules;
 use serde_json::{Value, json};
 use std::fs;
 
@@ -57,6 +59,49 @@ fn a_genesis_opening_log_snapshot_or_backup_of_another_version_is_refused_and_le
     rig.shell.json(&back_up, 0);
     fs::remove_dir_all(rig.network.data(seat(3))).unwrap();
     refused_with(&rig, "backup/backup.json", from_the_future, &[&format!("restore backup {FOLDER}")]);
+}
+
+#[test]
+fn an_upgrade_is_refused_by_name_while_anyone_is_too_old_and_lists_the_silent() {
+    let rig = Rig::opening_with(Rules::V4, |plan| plan.standbys = 1);
+    rig.validators.start_all(&|_| ()).unwrap();
+    rig.wait_ready();
+    rig.kill([seat(2), seat(5), ValidatorId::Standby(0)]);
+    let old = [seat(2), ValidatorId::Standby(0)].map(|id| {
+        let key = node::key_file::read(&rig.shell.path(&format!("network/validators/{id}/validator.key"))).unwrap();
+        rig.block_on(async {
+            let listener = tokio::net::TcpListener::bind(&rig.network.member(id).endpoint).await.unwrap();
+            tokio::spawn(net::fixtures::last_release(key, rig.network.genesis().network, listener)).abort_handle()
+        })
+    });
+    let rules = || rig.shell.json("status --timeout 30", 0)["governance"]["rules"].clone();
+
+    let refusal = rig.shell.json("admin upgrade --timeout 100", 8);
+    let (too_old, silent) = refusal["reason"].as_str().unwrap().split_once("Mind").unwrap();
+    assert!(too_old.contains("0/2 (shard-0-seat-2)") && too_old.contains("standby (standby-0)"), "{refusal}");
+    assert!(silent.contains("0/5 (shard-0-seat-5)") && rules() == 4, "{refusal}");
+
+    old.iter().for_each(|task| task.abort());
+    let plan = rig.shell.events("admin upgrade --draft upgrade.json --timeout 100", 0).remove(0);
+    assert_eq!(plan["warnings"].as_array().unwrap().len(), 3, "{plan}");
+
+    let drafted = rig.shell.read("upgrade.json");
+    let sign = |file, text: String| {
+        rig.shell.write(file, &text);
+        rig.shell.json(
+            &format!("admin sign {file} --key network/operators/operator-0.key --key network/operators/operator-1.key"),
+            0,
+        )
+    };
+    sign("later.json", drafted.replace("\"rules\": 5", "\"rules\": 6"));
+    rig.shell.says("admin submit later.json --timeout 100", 8, "this build knows no rules 6");
+    rig.shell.write("novel.json", &drafted.replace("upgrade", "novelty"));
+    rig.shell.refuses("admin show novel.json", 1, "a newer build drafted it");
+    assert_eq!(rules(), 4);
+
+    sign("upgrade.json", drafted);
+    rig.shell.events("admin submit upgrade.json --timeout 100", 0);
+    assert_eq!(rules(), 5);
 }
 
 #[test]

@@ -28,3 +28,4 @@ mod sleepers;
 mod standstills;
 mod stolen_keys;
 mod top_ups;
+mod upgrades;

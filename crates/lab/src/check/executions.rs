@@ -2,26 +2,26 @@
 
 use super::replay::Replay;
 use crate::lie::is_junk_payer;
-use protocol::{Bucket, Outcome, Settlement, Transfer, TransferId};
+use protocol::{Bucket, Outcome, Settlement, Time, Transfer, TransferId};
 use rayon::prelude::*;
 use std::sync::atomic::AtomicBool;
 
 pub struct Execution {
     pub settlement: Settlement,
     pub payee: Bucket,
-    /// Some client sent it. A liar is the client of its own empty accounts.
+    /// Some client sent it, or it is from before the record. A liar is the client of its own empty accounts.
     pub sent: AtomicBool,
     /// Some client holds a receipt with exactly this result.
     pub told: AtomicBool,
 }
 
 impl Execution {
-    pub fn new(settlement: Settlement, transfer: &Transfer) -> Self {
+    pub fn new(settlement: Settlement, transfer: &Transfer, began: Option<Time>) -> Self {
         let is_junk = settlement.outcome == Outcome::Declined && is_junk_payer(&transfer.payer);
         Self {
             settlement,
             payee: transfer.payee.bucket(),
-            sent: AtomicBool::new(is_junk),
+            sent: AtomicBool::new(is_junk || Some(transfer.expiry) < began),
             told: AtomicBool::new(false),
         }
     }

@@ -95,6 +95,7 @@ pub fn all(
             height: Height(0),
             time: genesis.time,
             genesis_time: genesis.time,
+            began: record.setup.began,
             records: Frontier::default(),
             claims_passed: 0,
             logs,
@@ -110,6 +111,7 @@ pub fn all(
 struct Books<'a> {
     replay: Replay,
     network: NetworkId,
+    began: Option<Time>,
     holdings: Holdings<'a>,
     /// By sender: the accounts whose title has not come yet.
     arriving: HashMap<ShardId, Vec<(Address, Amount)>>,
@@ -141,7 +143,7 @@ impl Books<'_> {
                 Entry::Transfer(signed) => {
                     let settlement = self.transfer(&signed.transfer, index);
                     self.record(settlement);
-                    self.replay.executions.push(Execution::new(settlement, &signed.transfer));
+                    self.replay.executions.push(Execution::new(settlement, &signed.transfer, self.began));
                 }
                 Entry::Slice(slice) => self.slice(slice),
                 Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) | Entry::Successions(_) | Entry::Preview(_) => {

@@ -44,6 +44,9 @@ pub struct Setup {
     pub funding: Funding,
     /// How many [`Recorder`]s write to it, numbered from 0.
     pub parts: u32,
+    /// For a network that ran before: nobody need have recorded sending the transfers that had expired by then.
+    #[serde(default)]
+    pub began: Option<protocol::Time>,
 }
 
 /// The opening balances, as a recipe: the checker makes them for itself.

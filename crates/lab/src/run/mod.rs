@@ -114,7 +114,8 @@ fn record(
         derived("merchant", population.merchants, MERCHANT_OPENING),
     ];
     let funding = Funding { derived, listed: Vec::new() };
-    Setup { genesis: Genesis::clone(genesis), funding, parts: share.count }.write(&options.out)?;
+    let began = testbed.is_none().then(clock::calendar);
+    Setup { genesis: Genesis::clone(genesis), funding, parts: share.count, began }.write(&options.out)?;
     let recorder = Recorder::create(&options.out, share.index)?;
     let busy_patience = Duration::from_millis(options.load.busy_patience_ms);
     let keys = std::iter::once(network.access_key()?).chain((1..sites.count()).map(access_key_of_site)).collect();

@@ -24,11 +24,12 @@ pub fn standby(number: usize) -> (SecretKey, Member) {
 }
 
 impl Cast {
-    pub fn of(shards: usize, government @ Government { standbys, policy, .. }: &Government) -> Rc<Self> {
+    pub fn of(shards: usize, government @ Government { rules, standbys, policy, .. }: &Government) -> Rc<Self> {
         thread_local!(static MADE: RefCell<Vec<Rc<Cast>>> = RefCell::default());
         let fits = |cast: &Rc<Self>| {
             let Genesis { openings, directory, constitution, .. } = &*cast.genesis;
             (openings.len(), directory.standbys.len(), &constitution.policy) == (shards, *standbys, policy)
+                && cast.genesis.rules() == *rules
         };
         MADE.with_borrow_mut(|made| {
             if !made.iter().any(fits) {
@@ -56,6 +57,7 @@ impl Cast {
         };
         let (files, openings): (Vec<_>, Vec<_>) = (0..shards as u16).map(ShardId).map(open).unzip();
         let mut genesis = fixtures::genesis(openings);
+        genesis.version = government.rules.0;
         genesis.constitution.policy = government.policy.clone();
         genesis.directory.standbys = (0..government.standbys).map(|number| standby(number).1).collect();
         let genesis = Arc::new(genesis);

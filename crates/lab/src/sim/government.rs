@@ -3,7 +3,7 @@
 use super::mix::{ms, pick, span};
 use super::operators::{WISHES, Wish};
 use fastrand::Rng;
-use protocol::Policy;
+use protocol::{Policy, Rules};
 use std::fmt;
 use std::time::Duration;
 
@@ -12,6 +12,10 @@ pub const BRISK_REPORTS_MS: u32 = 600;
 
 #[derive(Clone)]
 pub struct Government {
+    /// Of the genesis.
+    pub rules: Rules,
+    /// U4: when the operators first try to raise them.
+    pub upgrade: Option<Duration>,
     /// In the genesis. Operators hire more.
     pub standbys: usize,
     pub policy: Policy,
@@ -30,6 +34,8 @@ impl Government {
     /// It only keeps the directory.
     pub fn idle() -> Self {
         Self {
+            rules: Rules::NEWEST,
+            upgrade: None,
             standbys: 0,
             policy: Policy { paused: true, ..Policy::default() },
             wishes: Vec::new(),
@@ -75,6 +81,7 @@ impl Government {
             ambushed_percent: pick(rng, &[0, 20, 60]),
             lag: (rng.u8(..25) == 0).then(|| span(rng, ms(60), ms(250))),
             disaster: (rng.u8(..8) == 0).then(|| span(rng, storm / 4, storm * 3 / 4)),
+            ..Self::idle()
         }
     }
 }
@@ -88,6 +95,7 @@ impl fmt::Display for Government {
             "  {} standbys; lag {:?}; a disaster at {:?}; {:?}",
             self.standbys, self.lag, self.disaster, self.policy
         )?;
+        writeln!(f, "  rules {}; an upgrade at {:?}", self.rules, self.upgrade)?;
         write!(f, "  a command every {:?} from {wishes:?}, {}% ambushed", self.between_commands, self.ambushed_percent)
     }
 }

@@ -6,7 +6,7 @@ use super::government::{BRISK_REPORTS_MS, Government};
 use crate::workload::Lie;
 use clap::ValueEnum;
 use fastrand::Rng;
-use protocol::{Seat, ShardId};
+use protocol::{Rules, Seat, ShardId};
 use std::fmt;
 use std::time::Duration;
 
@@ -113,6 +113,17 @@ impl Mix {
             Some(mut rng) => mix.governed(&mut rng),
             None => mix,
         }
+        .with_drawn_rules()
+    }
+
+    /// U3, U4: one seed in four opens with rules 4, and most of those upgrade in the storm. It is drawn apart from all else.
+    fn with_drawn_rules(mut self) -> Self {
+        let mut rng = Rng::with_seed(self.seed ^ u64::from_le_bytes(*b"upgrades")).fork();
+        if rng.u8(..4) == 0 {
+            self.government.rules = Rules::V4;
+            self.government.upgrade = (rng.u8(..5) > 0).then(|| self.storm * rng.u32(..90) / 100);
+        }
+        self
     }
 
     /// G3, X5: whether `acquaintances.json` outlives a process. Lower seeds play as they did when bugs were found by them.

@@ -103,6 +103,7 @@ impl World {
         self.begin_storm();
         self.keep_tapping();
         self.keep_commanding();
+        self.mix.government.upgrade.into_iter().for_each(|at| self.agenda.after(at, Self::keep_upgrading));
         self.keep_vouching(Vec::new());
         self.agenda.after(self.mix.storm, Self::begin_lull);
         let (mut steps, mut fingerprint) = (0, DefaultHasher::new());

@@ -131,7 +131,7 @@ impl BlockTree {
     pub fn hold(&mut self, executed: Executed) -> Arc<Block> {
         let block = executed.block().expect("only the base has no block").clone();
         self.unwritten.push(Stored::Block(block.clone()));
-        self.newest_rules = self.newest_rules.max(executed.rules());
+        self.newest_rules = self.newest_rules.max(executed.rules()).max(block.previewed_rules());
         self.chain.insert(executed);
         block
     }

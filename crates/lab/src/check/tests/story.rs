@@ -78,7 +78,7 @@ impl Story {
         let funding = Funding { derived: vec![wallets], listed: Vec::new() };
         let mut story = Self {
             chains: genesis.directory.shards().zip([Vec::new()].into_iter().chain(files)).map(start).collect(),
-            setup: Setup { genesis: (*genesis).clone(), funding, parts: 1 },
+            setup: Setup { genesis: (*genesis).clone(), funding, parts: 1, began: None },
             time: fixtures::START,
             nonce: 0,
             blocks: Vec::new(),

@@ -8,6 +8,7 @@ mod durability;
 mod equivocation;
 mod floors;
 mod forks;
+mod layouts;
 mod locks;
 mod money;
 mod own_log;
@@ -119,6 +120,7 @@ impl Checks {
             ("floors", Box::<floors::Floors>::default()),
             ("equivocation", Box::<equivocation::Equivocation>::default()),
             ("own_log", Box::<own_log::OwnLog>::default()),
+            ("layouts", Box::<layouts::Layouts>::default()),
             ("locks", Box::<locks::Locks>::default()),
             ("deadlines", Box::<deadlines::Deadlines>::default()),
         ];

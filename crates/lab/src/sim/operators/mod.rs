@@ -14,7 +14,7 @@ use super::recovery::Phase;
 use super::world::World;
 use client::{CommandError, Governed, Operation, Unknown};
 use governance::BadCommand;
-use protocol::{Action, Command, NetworkId, SecretKey, SignedCommand, Time, fixtures};
+use protocol::{Action, Command, NetworkId, Rules, SecretKey, SignedCommand, Time, fixtures};
 use std::time::Duration;
 
 const COMMAND_LIFE: Duration = ms(60_000);
@@ -47,6 +47,18 @@ impl World {
         }
         let pause = self.rng.u64(..=2 * self.mix.government.between_commands.as_micros() as u64);
         self.agenda.after(Duration::from_micros(pause), Self::keep_commanding);
+    }
+
+    /// U4: the command waits for its turn, and is given anew if it expires.
+    pub fn keep_upgrading(&mut self) {
+        if self.phase != Phase::Storm || self.checks.truth.governance.rules() == Rules::NEWEST {
+            return;
+        }
+        if self.operators.awaited.is_none() {
+            self.lay_ambush();
+            self.command(Action::Upgrade { rules: Rules::NEWEST });
+        }
+        self.agenda.after(ms(50), Self::keep_upgrading);
     }
 
     fn draft(&self, action: Action) -> Command {

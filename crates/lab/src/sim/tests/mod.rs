@@ -7,6 +7,7 @@ mod rescues;
 mod rollbacks;
 mod rushes;
 mod story;
+mod upgrades;
 
 use super::checks::Seen;
 use super::mix::{FIRST_TO_KEEP_ACQUAINTANCES, Mix, ms};

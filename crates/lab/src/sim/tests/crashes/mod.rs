@@ -11,7 +11,7 @@ use crate::sim::machine::Fate;
 use crate::sim::mix::{Mix, ms};
 use crate::sim::network::{Class, Parties};
 use crate::sim::world::World;
-use protocol::{Action, Epoch, Moment, Policy, Seat, ShardId, View, fixtures};
+use protocol::{Action, Epoch, Moment, Policy, Rules, Seat, ShardId, View, fixtures};
 use store::MemoryDisk;
 use sweep::Scenario;
 use sweep::Victim::{Alone, WithItsShard};
@@ -262,6 +262,36 @@ fn while_a_bucket_moves() {
 #[test]
 fn while_a_bucket_moves_between_snapshots() {
     bucket_move().with_many_snapshots().survives_every_crash();
+}
+
+/// U4: the network switches from rules 4.
+fn upgrade() -> Scenario {
+    let mut mix = quiet(1, 0);
+    mix.government.rules = Rules::V4;
+    Scenario {
+        mix,
+        arrange: |world| world.in_turn(1, |_, _| Action::Upgrade { rules: Rules::V5 }),
+        has_begun: World::has_commanded,
+        is_done: World::has_carried_out_its_decisions,
+        victims: vec![
+            Alone("the leader", |world| world.leader(A)),
+            Alone("a follower", |world| world.follower(A)),
+            Alone("governance's leader", |world| world.leader(GOV)),
+            Alone("a follower in governance", |world| world.follower(GOV)),
+            WithItsShard("the leader", |world| world.leader(A)),
+            WithItsShard("governance's leader", |world| world.leader(GOV)),
+        ],
+    }
+}
+
+#[test]
+fn while_the_rules_switch() {
+    upgrade().survives_every_crash();
+}
+
+#[test]
+fn while_the_rules_switch_between_snapshots() {
+    upgrade().with_many_snapshots().survives_every_crash();
 }
 
 /// A rescue's first leader is a survivor.

@@ -1,0 +1,50 @@
+//! U6: who would be left behind by an upgrade. New rules come with a new link version, so a hello tells, and its layout
+//! is the same in every build.
+
+use super::Admin;
+use futures_util::future::join_all;
+use net::LinkError;
+use protocol::version::LINK_VERSION;
+use protocol::{Action, Directory, Member};
+use std::time::Duration;
+
+const HELLO_PATIENCE: Duration = Duration::from_secs(5);
+
+impl Admin<'_> {
+    /// Fails while a validator or standby is too old for an upgrade. Otherwise it warns of each that is silent.
+    pub(super) async fn judge_builds(&self, action: &Action, directory: &Directory) -> Result<Vec<String>, String> {
+        let Action::Upgrade { rules } = action else { return Ok(Vec::new()) };
+        fleet::allow_all_open_files().map_err(|why| format!("{why:#}"))?;
+        let (stranger, network) = (node::key_file::generate(), self.network.genesis().network);
+        let patience = HELLO_PATIENCE.min(self.patience() / 2);
+        let greet = async |member| {
+            let answer = tokio::time::timeout(patience, net::probe(&stranger, network, member)).await;
+            (self.name(member, directory), answer.unwrap_or(Err(LinkError::TimedOut)))
+        };
+        let (mut old, mut silent) = (Vec::new(), Vec::new());
+        for (name, answer) in join_all(directory.validators().map(greet)).await {
+            match answer {
+                Ok(()) => {}
+                Err(LinkError::Version(version)) if version < LINK_VERSION => old.push(name),
+                Err(why) => silent.push(format!(
+                    "{name} is silent ({why}). Unless its build knows rules {rules}, it cannot take part again"
+                )),
+            }
+        }
+        if old.is_empty() {
+            return Ok(silent);
+        }
+        let refusal = format!(
+            "these run a build that is too old for rules {rules}: {}. Restart them with this one first",
+            old.join("; ")
+        );
+        Err([vec![refusal], silent].concat().join(".\nMind: "))
+    }
+
+    fn name(&self, Member { key, endpoint }: &Member, directory: &Directory) -> String {
+        let place =
+            directory.seat_of(key).map_or("the standby".into(), |(shard, seat)| format!("validator {shard}/{seat}"));
+        let folder = self.network.find(key).map_or(format!("{key:?}"), |id| id.to_string());
+        format!("{place} ({folder}) at {endpoint}")
+    }
+}
