@@ -63,7 +63,9 @@ def summaries(facts):
             status = {PAID: 200, DECLINED: 402, EXPIRED: 410}[settlement.outcome] if row["kind"] == "pay" else 200
             told = row["answer"]["receipt"]
             right = row["status"] == status and row["answer"]["outcome"] == settlement.outcome
-        if not right or any(str(told[field]) != str(value) for field, value in true.items()):
+        if settlement.seal and "balance" not in told and row["kind"] == "lookup" and settlement.outcome != PAID:
+            del true["balance"]  # the archive has no movement to take it from
+        if not right or any(str(told.get(field)) != str(value) for field, value in true.items()):
             yield f"line {row['line']}: the answer does not say what its receipt proves"
     for row, reading in facts.readings:
         header, told = reading.at.header, row["answer"]["reading"]

@@ -3,10 +3,11 @@
 import base64
 from collections import defaultdict, namedtuple
 from datetime import datetime, timedelta
+from functools import reduce
 
 from formats import PAID, Refused, decode, require
 from record import EPOCH
-from verifier import Verifier
+from verifier import Verifier, opened
 
 Seen = namedtuple("Seen", "row proof")  # a verified receipt or reading, and the exchange that brought it
 Sent = namedtuple("Sent", "row transfer valid")
@@ -53,6 +54,13 @@ class Facts:
                 self.refusals.append((row, refusal))
         for row in rows:
             self.prove(row)
+        signatures = defaultdict(set)
+        for row, transfer, _ in self.sent:
+            signatures[transfer.id].add(signed_bytes(row)[-64:])
+        self.receipts = [Seen(row, reduce(opened, signatures[it.transfer.id], it)) for row, it in self.receipts]
+        for seen in [seen for seen in self.receipts if seen.proof.settlement.balance is None]:
+            self.receipts.remove(seen)
+            self.refusals.append((seen.row, Refused("no signature that was sent opens its balance")))
         self.feeds = defaultdict(list)
         for row in self.rows["feed"]:
             if row["status"] == 200:

@@ -51,7 +51,7 @@ FinalHeader = namedtuple("FinalHeader", "header certificate")
 Committee = namedtuple("Committee", "network shard epoch keys seated_by raw")
 Proof = namedtuple("Proof", "len start outside")
 Route = namedtuple("Route", "shard position generation")
-Settlement = namedtuple("Settlement", "id expiry shard height index outcome route balance bucket generation raw")
+Settlement = namedtuple("Settlement", "id expiry shard height index outcome route balance bucket generation raw seal")
 Receipt = namedtuple("Receipt", "transfer settlement proof certified ancestor")
 Roots = namedtuple("Roots", "machine counts directory raw")
 AccountProof = namedtuple("AccountProof", "account page within_bucket generation owners above_bucket")
@@ -141,11 +141,13 @@ class Decoder:
     def settlement(self):
         start = self.at
         fixed = self.fields("32sQHQI")
-        outcome, route = (PAID, DECLINED, EXPIRED)[self.number(1, 3)], None
+        is_sealed, kind = divmod(self.number(1, 6), 3)
+        outcome, route = (PAID, DECLINED, EXPIRED)[kind], None
         if outcome == PAID:
             route = Route(self.number(2), self.option(lambda: self.number(8)), self.number(4))
-        rest = self.number(8), self.number(2, 16384), self.number(4)
-        return Settlement(*fixed, outcome, route, *rest, self.since(start))
+        seal = (self.take(16), self.number(8)) if is_sealed else None
+        rest = None if seal else self.number(8), self.number(2, 16384), self.number(4)
+        return Settlement(*fixed, outcome, route, *rest, self.since(start), seal)
 
     def receipt(self):
         first = self.transfer(), self.settlement(), self.proof(), self.final_header()

@@ -4,7 +4,7 @@ import json
 import pathlib
 
 from formats import Decoder, Refused, address, bucket_of, decode, is_weak, signature_is_good
-from verifier import Token, Verifier, balance_in
+from verifier import Token, Verifier, balance_in, opened
 
 CRATES = pathlib.Path(__file__).parent.parent / "crates"
 
@@ -30,7 +30,7 @@ def cases():
     for case in verdicts["signatures"]:
         good = signature_is_good(*(bytes.fromhex(case[field]) for field in ("key", "message", "signature")))
         yield case["name"], good == (case["verdict"] == "ok")
-    for section in "transfers", "receipts", "readings", "attested_balances", "directories":
+    for section in "transfers", "receipts", "sealed_receipts", "readings", "attested_balances", "directories":
         for case in verdicts[section]:
             verifier, data, verdict = (
                 verifier_for(bytes.fromhex(verdicts["genesis"])),
@@ -44,6 +44,11 @@ def cases():
                     verifier.transfer(*decode("signed_transfer", data))
                 elif section == "receipts":
                     verifier.receipt(decode("receipt", data))
+                elif section == "sealed_receipts":
+                    verifier.receipt(receipt := decode("receipt", data))
+                    balance = opened(receipt, bytes.fromhex(case["signature"])).settlement.balance
+                    if balance != (case["balance"] and int(case["balance"])):
+                        verdict = "another balance"
                 elif section == "attested_balances":
                     attested = decode("attested_balance", data)
                     verifier.attested_balance(attested, decode("reading", bytes.fromhex(case["reading"])))

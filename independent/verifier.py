@@ -9,6 +9,7 @@ from formats import (
     PAID,
     ZERO,
     Committee,
+    Receipt,
     Succession,
     digest,
     encode_list,
@@ -57,6 +58,14 @@ def signed_by_validators(network, shard, statement):
 
 def anchored(receipt):
     return receipt.ancestor[0] if receipt.ancestor else receipt.certified.header
+
+
+def opened(receipt: Receipt, signature: bytes) -> Receipt:
+    """With its payer's balance, if that is sealed under this signature."""
+    pad, seal = digest(20, signature), receipt.settlement.seal
+    if not seal or seal[0] != pad[8:24]:
+        return receipt
+    return receipt._replace(settlement=receipt.settlement._replace(balance=seal[1] ^ int.from_bytes(pad[:8], "little")))
 
 
 def balance_in(reading):

@@ -43,7 +43,7 @@ class Client:
         if self.name:
             self.token = answer.get("read_token") or self.token
         if answer.get("receipt"):
-            row.update(Bytes(answer["receipt"]["bytes"]).receipt())
+            row.update(Bytes(answer["receipt"]["bytes"]).receipt(self.network.sent))
         elif answer.get("reading"):
             row.update(Bytes(answer["reading"]["bytes"]).reading(), balance=int(answer["balance"]))
         elif "items" in answer:

@@ -102,13 +102,17 @@ class Bytes:
         self.at += 65 * signatures
         return {"block": [shard, height, block], "kind": kind, "signatures": signatures}
 
-    def receipt(self):
+    def receipt(self, sent):
         self.take("104x")
         self.skip_list(1)
         id, *position, outcome = self.take("8x32s8xHQIB")
+        is_sealed, outcome = divmod(outcome, 3)
         if outcome == 0 and self.take("2xB")[0]:
             self.take("8x")
-        (balance,) = self.take(("4x" if outcome == 0 else "") + "Q6x16x")
+        check, balance = self.take(("4x" if outcome == 0 else "") + f"{16 * is_sealed}sQ6x16x")
+        if is_sealed:
+            pad = digest(20, base64.b64decode(sent.get(id.hex(), {}).get("bytes", ""))[-64:])
+            balance = balance ^ int.from_bytes(pad[:8], "little") if check == pad[8:24] else None
         self.skip_list(32)
         settled = [("paid", "declined", "expired")[outcome], *position, balance]
         return {"of": id.hex(), "settled": settled, **self.final_header()}

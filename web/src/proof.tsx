@@ -33,7 +33,8 @@ export function Proof({ receipt, client, genesis }: { receipt: sdk.Receipt; clie
     ],
     [
       `${grouped(transfer.amount)} ${settlement.outcome.kind}`,
-      `transfer ${shortened(settlement.id)}, which leaves the card with ${grouped(settlement.balance)}`,
+      `transfer ${shortened(settlement.id)}` +
+        (settlement.balance === null ? "" : `, which leaves the card with ${grouped(settlement.balance)}`),
     ],
   ];
   return (

@@ -6,8 +6,8 @@ use protocol::{Address, Amount, Bucket, Credit, Generation, Order, Record, Route
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effect {
-    /// A transfer of this block. The payee's balance after it is known if the payee is held here.
-    Settled { settlement: Settlement, payee_balance: Option<Amount> },
+    /// A transfer of this block, and the balances after it. The payee's is known if the payee is held here.
+    Settled { settlement: Settlement, payer_balance: Amount, payee_balance: Option<Amount> },
     /// The credit at `position` of the stream from `sender` was applied, and left its payee with `balance`.
     Landed { sender: ShardId, position: u64, credit: Credit, generation: Generation, balance: Amount },
     /// G2: such a credit found its bucket gone, and is now at `onward` in the stream to `to`.
@@ -19,9 +19,12 @@ pub enum Effect {
 impl Execution<'_> {
     /// Right after a transfer to `payee` was settled.
     pub(crate) fn note_settled(&mut self, payee: Address) {
+        let (Some(_), Some(Record::Settlement(unsealed))) = (&self.effects, self.records.last()) else { return };
+        let payer_balance = unsealed.balance.plain().expect("it was settled just now");
+        self.seal_balances();
         if let (Some(effects), Some(&Record::Settlement(settlement))) = (&mut self.effects, self.records.last()) {
             let payee_balance = self.state.machine.ledger().and_then(|ledger| ledger.balance(&Account::new(payee)));
-            effects.push(Effect::Settled { settlement, payee_balance });
+            effects.push(Effect::Settled { settlement, payer_balance, payee_balance });
         }
     }
 

@@ -14,13 +14,13 @@ use ledger::Version;
 use protocol::{
     AlreadyChecked, BlockId, Body, Check, Committee, Confirmation, Domain, Entry, FAULTS, Hash, Header, Health, Height,
     Invalid, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Member, Position, Previewed, QUORUM, Record, Rejoin, Seat, ShardId,
-    SignedCommand, Slice, StateRoots, Succession, Swap, Time, Transfer, TransferId,
+    Signature, SignedCommand, Slice, StateRoots, Succession, Swap, Time, Transfer, TransferId,
 };
 use std::sync::Arc;
 
 /// An entry whose proofs hold. `T` is as much as is known of it if it is a transfer.
 pub(crate) enum Checked<'e, T> {
-    Transfer(TransferId, T),
+    Transfer(TransferId, T, &'e Signature),
     Slice(&'e Slice),
     Rejoin(&'e Rejoin),
     Command(&'e SignedCommand),
@@ -33,7 +33,7 @@ pub(crate) enum Checked<'e, T> {
 
 impl<T> Checked<'_, T> {
     pub fn transfer_id(&self) -> Option<&TransferId> {
-        if let Self::Transfer(id, _) = self { Some(id) } else { None }
+        if let Self::Transfer(id, ..) = self { Some(id) } else { None }
     }
 }
 
@@ -58,7 +58,7 @@ impl<'e> Signatures<'e> {
             Entry::Transfer(signed) => {
                 let id = self.ids.next().map_or_else(|| signed.transfer.id(), |hash| TransferId(hash.0));
                 self.checks.push(signed.check_by(id));
-                Ok(Checked::Transfer(id, &signed.transfer))
+                Ok(Checked::Transfer(id, &signed.transfer, &signed.signature))
             }
             Entry::Slice(slice) => {
                 let (sender, epoch) = (slice.sender(), slice.source.header.epoch);
@@ -131,6 +131,8 @@ pub(crate) struct Execution<'a> {
     pub records: Vec<Record>,
     /// Empty until the block is closed.
     sent: Sent,
+    /// V1: the records whose balances are yet to be sealed, each with its transfer's signature.
+    pub unsealed: Vec<(usize, Signature)>,
     /// None unless they were asked for.
     pub effects: Option<Vec<Effect>>,
     /// G5: it is the first block after a rescue's start.
@@ -170,6 +172,7 @@ impl<'a> Execution<'a> {
             transfers: TransferIds::default(),
             records: Vec::new(),
             sent: Sent::default(),
+            unsealed: Vec::new(),
             effects: None,
             follows_start: charter.is_some(),
             ends_epoch: false,
@@ -225,6 +228,7 @@ impl<'a> Execution<'a> {
         self.state.streams.reserve(entries.len());
         self.records.reserve(entries.len());
         self.transfers.reserve(entries.len());
+        self.unsealed.reserve(entries.len());
         self.places = Places::of(entries);
         ledger.warm(self.places.accounts());
     }
@@ -243,9 +247,9 @@ impl<'a> Execution<'a> {
     pub fn screen<'e>(&self, entry: Vetted<'e>) -> Result<Screened<'e>, Rejected> {
         match entry {
             // M3: a validator with an older tip remembers more, but only of what `admit` refuses as closed.
-            Checked::Transfer(id, _) if self.has_executed(&id) => Err(Rejected::Duplicate),
-            Checked::Transfer(id, transfer) => {
-                Ok(Checked::Transfer(id, self.state.admit(transfer, self.time, &self.places)?))
+            Checked::Transfer(id, ..) if self.has_executed(&id) => Err(Rejected::Duplicate),
+            Checked::Transfer(id, transfer, signature) => {
+                Ok(Checked::Transfer(id, self.state.admit(transfer, self.time, &self.places)?, signature))
             }
             Checked::Slice(slice) if self.waits_for_governance_to_vouch_for(slice.sender()) => {
                 Err(Rejected::AwaitsGovernance)
@@ -368,12 +372,13 @@ impl<'a> Execution<'a> {
 
     pub fn apply(&mut self, index: usize, entry: Screened) {
         match entry {
-            Checked::Transfer(id, admitted) => {
+            Checked::Transfer(id, admitted, signature) => {
                 let position = Position { shard: self.chain.shard(), height: self.height(), index: index as u32 };
                 let payee = admitted.transfer.payee;
                 let (machine, mut outbox) = self.state.machine_and_outbox();
                 self.records.push(Record::Settlement(machine.settle(id, admitted, position, &mut outbox)));
                 self.transfers.insert(id);
+                self.seal_later(signature);
                 self.note_settled(payee);
             }
             Checked::Slice(slice) => {
@@ -443,6 +448,7 @@ impl<'a> Execution<'a> {
 
     /// After the last entry.
     pub fn close(&mut self) {
+        self.seal_balances();
         self.close_duties();
         self.forget();
         self.sent = self.state.streams.take_sent();

@@ -31,6 +31,7 @@ impl Execution<'_> {
     /// M3: the buckets' remembered settlements that are within their grace, oldest first. The expiries of the rest are
     /// closed. A bucket that has been here before has brought some of them a second time.
     fn remembered(&mut self, run: Run) -> Vec<Settlement> {
+        self.seal_balances();
         let blocks =
             (self.state.horizon.first_remembered.0..).map_while(|height| self.remembered_block(Height(height)));
         let records = blocks.flat_map(|minutes| &minutes.records).chain(&self.records);

@@ -26,6 +26,7 @@ mod orders;
 mod places;
 mod precedence;
 mod proofs;
+mod sealing;
 mod skimming;
 mod snapshot;
 mod standstill;

@@ -96,6 +96,7 @@ impl Machine {
                 }
             }
         };
+        let balance = balance.into();
         Settlement { id, expiry: transfer.expiry, position, outcome, balance, bucket: payer.bucket(), generation }
     }
 

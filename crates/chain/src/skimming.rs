@@ -58,7 +58,7 @@ fn only_moves_money(Block { header, body }: &Block) -> bool {
 
 fn taken_on_trust(entry: &Entry) -> Checked<'_, &Transfer> {
     match entry {
-        Entry::Transfer(signed) => Checked::Transfer(signed.transfer.id(), &signed.transfer),
+        Entry::Transfer(signed) => Checked::Transfer(signed.transfer.id(), &signed.transfer, &signed.signature),
         Entry::Slice(slice) => Checked::Slice(slice),
         _ => unreachable!("a block that is skimmed only moves money"),
     }

@@ -169,11 +169,9 @@ pub struct LookupArgs {
 pub fn lookup(args: LookupArgs, terminal: &Terminal) -> Result<Code> {
     Reader::run(args.reader, terminal, |reader| {
         let (Reader { archive, gate }, token) = (reader, reader.gate.token()?);
-        let (archive, id, started) = (archive.clone(), args.id, Instant::now());
+        let (asked, id, started) = (archive.clone(), args.id, Instant::now());
         let find = move |absence: Absence, timeout| {
-            patiently(timeout, || {
-                archive.transfer(id, absence.clone(), &token)?.map(|it| archive.receipt(&it)).transpose()
-            })
+            patiently(timeout, || asked.transfer(id, absence.clone(), &token)?.map(|it| asked.receipt(&it)).transpose())
         };
         let found = match args.expiry {
             Some(expiry) => find(Absence::Expired(expiry), gate.patience),
@@ -196,7 +194,7 @@ pub fn lookup(args: LookupArgs, terminal: &Terminal) -> Result<Code> {
         };
         gate.remember_receipt(&receipt).context(OWN_FOLDER)?;
         args.receipt.iter().try_for_each(|path| save_new(path, &SavedReceipt::whole(&receipt, &committees)))?;
-        Ok(crate::receipt::show(&receipt, None, gate.genesis(), terminal))
+        Ok(crate::receipt::show(&receipt, archive.payer_balance(&receipt)?, None, gate.genesis(), terminal))
     })
 }
 

@@ -2,7 +2,7 @@
 
 use crate::terminal::{Code, Terminal, grouped};
 use client::Summary;
-use protocol::{Genesis, Outcome, Receipt, SEATS, Strength, Verified};
+use protocol::{Amount, Genesis, Outcome, Receipt, SEATS, Strength, Verified};
 use serde::Serialize;
 
 /// What `verify` went by, to judge whether the receipt's keys still sit.
@@ -22,7 +22,14 @@ struct Shown {
     rests_on: Option<Basis>,
 }
 
-pub fn show(receipt: &Verified<Receipt>, rests_on: Option<Basis>, genesis: &Genesis, terminal: &Terminal) -> Code {
+/// `balance` is the payer's after it, if that is known (V1).
+pub fn show(
+    receipt: &Verified<Receipt>,
+    balance: Option<Amount>,
+    rests_on: Option<Basis>,
+    genesis: &Genesis,
+    terminal: &Terminal,
+) -> Code {
     let Receipt { transfer, settlement, anchor, .. } = &**receipt;
     let amount = grouped(transfer.amount.0);
     let headline = match settlement.outcome {
@@ -35,9 +42,10 @@ pub fn show(receipt: &Verified<Receipt>, rests_on: Option<Basis>, genesis: &Gene
     let certificate = &anchor.certified.certificate;
     let kind = if certificate.strength() == Some(Strength::Fast) { "fast" } else { "commit" };
     let position = settlement.position;
+    let after = balance.map(|balance| format!("  (balance after: {})", grouped(balance.0))).unwrap_or_default();
     let mut lines = vec![
         headline,
-        format!("  from      {}  (balance after: {})", transfer.payer, grouped(settlement.balance.0)),
+        format!("  from      {}{after}", transfer.payer),
         format!("  to        {}", transfer.payee),
         format!("  transfer  {}", settlement.id),
         format!("  final     in shard {}, at height {}, entry {}", position.shard, position.height, position.index),
@@ -49,6 +57,6 @@ pub fn show(receipt: &Verified<Receipt>, rests_on: Option<Basis>, genesis: &Gene
     if genesis.derived_keys {
         lines.push("  network   a demo, with public keys: this is not money".into());
     }
-    terminal.result(Shown { summary: Summary::of(receipt), rests_on }, lines.join("\n"));
+    terminal.result(Shown { summary: Summary { balance, ..Summary::of(receipt) }, rests_on }, lines.join("\n"));
     settlement.outcome.into()
 }

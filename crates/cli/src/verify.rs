@@ -7,10 +7,11 @@ use crate::history::patiently;
 use crate::receipt::Basis;
 use crate::terminal::{Code, Terminal};
 use crate::{NetworkDir, fresh, receipt, seconds};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use archive::Archive;
 use client::{BadReceipt, Checkpoint, Client, Options, SavedReceipt};
 use fleet::Network;
+use protocol::version::{self, RECEIPT_LAYOUT};
 use protocol::{
     Anchor, Committees, Directory, Header, Height, HistoryRoot, Invalid, Receipt, ShardId, Time, Verified, codec,
 };
@@ -72,6 +73,15 @@ enum Keys {
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open(&args.network.dir)?;
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
+    // N4: the rest of a later version's file may make no sense here, and yet be true.
+    let found = crate::saving::parse::<serde_json::Value>(&bytes).ok().and_then(|file| file["version"].as_u64());
+    if let Some(found) = found.filter(|&found| found > RECEIPT_LAYOUT.into()) {
+        bail!(
+            "the receipt {} {}; check it with a newer build",
+            args.file.display(),
+            version::mismatch(found, RECEIPT_LAYOUT)
+        );
+    }
     let offline = || verify_offline(&bytes, &network, stored_checkpoint(&network).as_ref());
     let archive = Archive::new(args.database.location(&network), network.genesis().clone());
     let verdict = match offline() {
@@ -99,7 +109,15 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         gate.remember_receipt(&receipt).map(|()| (receipt, basis)).map_err(doubt)
     });
     let (outcome, code, summary, why) = match verdict {
-        Ok((receipt, basis)) => return Ok(receipt::show(&receipt, Some(basis), gate.genesis(), terminal)),
+        Ok((receipt, basis)) => {
+            return Ok(receipt::show(
+                &receipt,
+                receipt.settlement.balance.plain(),
+                Some(basis),
+                gate.genesis(),
+                terminal,
+            ));
+        }
         Err(Doubt::Invalid(why)) => ("invalid", Code::Invalid, "proves nothing", why),
         Err(Doubt::Unknown(why) | Doubt::Unheard(why) | Doubt::Unintroduced(_, why)) => {
             ("unknown", Code::Unknown, "could not be checked", why)

@@ -6,7 +6,7 @@
 
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use protocol::codec;
-use protocol::version::RECEIPT_LAYOUT;
+use protocol::version::{self, RECEIPT_LAYOUT};
 use protocol::{
     Address, Amount, Committees, Epoch, Genesis, Hash, Height, Introduction, Invalid, NetworkId, Receipt, ShardId,
     Strength, Time, TransferId, Verified, View, Zip215,
@@ -48,8 +48,9 @@ pub struct Summary {
     pub payee: Address,
     pub amount: Amount,
     pub reference: String,
-    /// The payer's, after it.
-    pub balance: Amount,
+    /// The payer's, after it. A file leaves a sealed one out (V1), so that it can be handed on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub balance: Option<Amount>,
     /// Of its block.
     pub time: Time,
     pub shard: ShardId,
@@ -80,7 +81,7 @@ impl Summary {
             payee: transfer.payee,
             amount: transfer.amount,
             reference: transfer.reference.as_str().into(),
-            balance: settlement.balance,
+            balance: settlement.balance.plain(),
             time: anchor.header().time,
             shard: settlement.position.shard,
             height: settlement.position.height,
@@ -95,7 +96,7 @@ impl Summary {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadReceipt {
-    #[error("the receipt has format version {0}, and this build reads version {RECEIPT_LAYOUT}")]
+    #[error("the receipt {}", version::mismatch(.0, RECEIPT_LAYOUT))]
     Version(u16),
     #[error("the receipt's proof is damaged: {0}")]
     Malformed(String),
@@ -132,7 +133,7 @@ impl SavedReceipt {
         let needs_epoch = left_out.last().map(|introduction| introduction.committee().epoch);
         let proof = ReceiptProof { receipt: (**receipt).clone(), introductions: carried.to_vec() };
         let proof = BASE64.encode(codec::encode(&proof));
-        Self { version: RECEIPT_LAYOUT, summary: Summary::of(receipt), proof, needs_epoch }
+        Self { version: receipt.settlement.rules().0, summary: Summary::of(receipt), proof, needs_epoch }
     }
 
     /// From a receipt's bare bytes, which carry no introductions. If `committees` ends before its keys, it says so and is
@@ -141,9 +142,10 @@ impl SavedReceipt {
         let header = &receipt.anchor.certified.header;
         let latest = committees.lineage(header.shard).map(|lineage| lineage.latest());
         let is_later = latest.is_none_or(|latest| latest.epoch < header.epoch && latest.signers() != header.signers);
+        let version = receipt.settlement.rules().0;
         let (summary, needs_epoch) = (Summary::of(&receipt), is_later.then_some(header.epoch));
         let proof = BASE64.encode(codec::encode(&ReceiptProof { receipt, introductions: Vec::new() }));
-        Self { version: RECEIPT_LAYOUT, summary, proof, needs_epoch }
+        Self { version, summary, proof, needs_epoch }
     }
 
     /// Checks the proof, and that the summary says exactly what is proven.
@@ -158,7 +160,7 @@ impl SavedReceipt {
         network: NetworkId,
         committees: &mut Committees,
     ) -> Result<Verified<Receipt>, BadReceipt> {
-        if self.version != RECEIPT_LAYOUT {
+        if !version::reads(self.version, RECEIPT_LAYOUT) {
             return Err(BadReceipt::Version(self.version));
         }
         let bytes = BASE64.decode(&self.proof).map_err(|error| BadReceipt::Malformed(error.to_string()))?;

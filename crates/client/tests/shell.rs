@@ -33,7 +33,7 @@ fn decline(transfer: &Transfer) -> Reply {
         expiry: transfer.expiry,
         position: Position { shard: SHARD, height: Height(1), index: 0 },
         outcome: Outcome::Declined,
-        balance: Amount::ZERO,
+        balance: Amount::ZERO.into(),
         bucket: transfer.payer.bucket(),
         generation: Generation(1),
     };

@@ -132,13 +132,14 @@ impl From<&archive::ArchivedTransfer> for Transfer {
 /// The proof of an outcome. Only `bytes` can be verified; the rest is the gateway's word for what they say.
 #[derive(Debug, Serialize, ToSchema)]
 pub(crate) struct Receipt {
-    /// It shows the payer's balance, so a look-up leaves it out unless the caller may see that.
+    /// Under rules 4 it shows the payer's balance, and a look-up then leaves it out unless the caller may see that.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     bytes: Option<Bytes>,
     #[serde(flatten)]
     transfer: Transfer,
-    /// The payer's, after it. It is there if `bytes` is.
+    /// The payer's, after it. It is there for whoever shows the signature that was executed, and for the payer's `history`
+    /// unless the transfer is sealed and moved no money.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     balance: Option<Number>,
@@ -165,25 +166,20 @@ pub(crate) struct Settled {
 }
 
 impl Settled {
-    pub fn new(receipt: &Verified<protocol::Receipt>, mut token: ReadToken) -> Self {
+    /// M5: without the payer's `balance`, it holds no bytes that would show it.
+    pub fn new(receipt: &Verified<protocol::Receipt>, balance: Option<protocol::Amount>, mut token: ReadToken) -> Self {
         token.observe_receipt(receipt);
         let protocol::Receipt { transfer, settlement, anchor, .. } = &**receipt;
         let certificate = &anchor.certified.certificate;
         let is_fast = certificate.strength() == Some(Strength::Fast);
         let receipt = Receipt {
-            bytes: Some(Bytes::of(&**receipt)),
+            bytes: (balance.is_some() || settlement.balance.plain().is_none()).then(|| Bytes::of(&**receipt)),
             transfer: Transfer::new(transfer, settlement, anchor.header().time),
-            balance: Some(settlement.balance.0.into()),
+            balance: balance.map(|balance| balance.0.into()),
             epoch: certificate.statement.epoch.0.into(),
             certificate: if is_fast { Certificate::Fast } else { Certificate::Commit },
         };
         Self { outcome: settlement.outcome.into(), receipt, read_token: token.to_string() }
-    }
-
-    /// M5: for one who may know the outcome, but not the payer's balance.
-    pub fn without_proof(mut self) -> Self {
-        (self.receipt.bytes, self.receipt.balance) = (None, None);
-        self
     }
 }
 

@@ -41,6 +41,7 @@ pub enum Domain {
     Signers = 17,
     KeyChanges = 18,
     Seating = 19,
+    Pad = 20,
     // Digests that get signed.
     Transfer = 32,
     Statement = 33,

@@ -100,7 +100,8 @@ impl Parcel {
     /// U4: the first that have all that it holds.
     pub fn rules(&self) -> Rules {
         match self {
-            Self::Accounts(_) | Self::Memory(_) | Self::Title { .. } => Rules::V4,
+            Self::Accounts(_) | Self::Title { .. } => Rules::V4,
+            Self::Memory(settlements) => settlements.iter().map(Settlement::rules).fold(Rules::V4, Rules::max),
         }
     }
 

@@ -1,12 +1,14 @@
 //! M3 to M5: what became of a transfer, and the proof of it that a gate holds.
 
+use crate::codec::refuse;
 use crate::error::require;
 use crate::merkle::Proof;
 use crate::{
-    Amount, Bucket, Committees, Domain, FinalHeader, Generation, Hash, Header, Height, Invalid, ShardId, Time,
-    Transfer, TransferId, Verified, Verifier,
+    Bucket, Committees, Domain, FinalHeader, Generation, Hash, Header, Height, Invalid, PayerBalance, Rules, ShardId,
+    Time, Transfer, TransferId, Verified, Verifier,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
 
 /// Where a transfer was executed. `index` counts all the entries of the block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -27,7 +29,7 @@ pub struct CreditRoute {
 }
 
 /// The final outcomes of M4.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Paid(CreditRoute),
     /// The payer had too little.
@@ -46,17 +48,58 @@ impl Outcome {
 }
 
 /// The result of one transfer. A shard remembers it until `expiry` plus the grace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Settlement {
     pub id: TransferId,
     pub expiry: Time,
     pub position: Position,
     pub outcome: Outcome,
     /// The payer's balance after it.
-    pub balance: Amount,
+    pub balance: PayerBalance,
     /// The payer's bucket, and its generation then.
     pub bucket: Bucket,
     pub generation: Generation,
+}
+
+/// V1: what is added to an outcome's tag if the balance is sealed. The seal's check then ends the outcome.
+const SEALED: u8 = 3;
+
+impl Settlement {
+    /// U4: the first that have it.
+    pub fn rules(&self) -> Rules {
+        if self.balance.check.is_some() { Rules::V5 } else { Rules::V4 }
+    }
+}
+
+impl BorshSerialize for Settlement {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { id, expiry, position, outcome, balance, bucket, generation } = self;
+        let (tag, route) = match outcome {
+            Outcome::Paid(route) => (0, Some(route)),
+            Outcome::Declined => (1, None),
+            Outcome::Expired => (2, None),
+        };
+        (id, expiry, position, tag + balance.check.map_or(0, |_| SEALED)).serialize(writer)?;
+        route.iter().try_for_each(|route| route.serialize(writer))?;
+        balance.check.iter().try_for_each(|check| check.serialize(writer))?;
+        (balance.bytes, bucket, generation).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Settlement {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (id, expiry, position, tag): (_, _, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
+        let outcome = match tag {
+            0 | 3 => Outcome::Paid(CreditRoute::deserialize_reader(reader)?),
+            1 | 4 => Outcome::Declined,
+            2 | 5 => Outcome::Expired,
+            _ => return refuse("this build knows no such outcome"),
+        };
+        let check = (tag >= SEALED).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        let (bytes, bucket, generation) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { id, expiry, position, outcome, balance: PayerBalance { bytes, check }, bucket, generation })
+    }
 }
 
 /// Something that a block attests, and that can be proven by itself.

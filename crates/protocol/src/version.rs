@@ -40,7 +40,7 @@ pub const OPENING_LAYOUT: u16 = 4;
 /// Of a backup's manifest.
 pub const BACKUP_LAYOUT: u16 = 4;
 /// Of a receipt that is saved as JSON.
-pub const RECEIPT_LAYOUT: u16 = 4;
+pub const RECEIPT_LAYOUT: u16 = 5;
 
 /// Of every kind of file. It and all later ones are read for ever.
 pub const FIRST_LAYOUT: u16 = 4;

@@ -7,7 +7,7 @@ import type { Directory } from "./directory.js";
 import { ensure, Invalid, type Reason, Unknown, type Verdict } from "./errors.js";
 import { type Gateway, type GatewayOptions, Gateways, type Patience } from "./gateway.js";
 import { type Genesis, genesisFromBytes, genesisHash } from "./genesis.js";
-import type { Receipt } from "./receipt.js";
+import { openReceipt, type Receipt } from "./receipt.js";
 import { parseReceipt } from "./saved.js";
 import { ReadToken } from "./token.js";
 import {
@@ -200,6 +200,6 @@ export class Client {
     }
     const receipt = await this.#trust.receipt(answer.bytes("receipt"), gateway, isForgotten);
     ensure(receipt.settlement.id === id, "WrongSubject", "the receipt is another transfer's");
-    return receipt;
+    return openReceipt(receipt, signature);
   }
 }

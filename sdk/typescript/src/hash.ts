@@ -21,6 +21,7 @@ const DOMAINS = {
   counts: 13,
   charter: 16,
   signers: 17,
+  pad: 20,
   transfer: 32,
   statement: 33,
   balance: 41,

@@ -13,7 +13,7 @@ export type { Patience } from "./gateway.js";
 export { type Genesis, genesisFromBytes, genesisFromJson, genesisHash } from "./genesis.js";
 export { Proof } from "./hash.js";
 export { Reading, verifyReading } from "./reading.js";
-export { anchoredHeader, Receipt, verifyInHistory, verifyReceipt } from "./receipt.js";
+export { anchoredHeader, openReceipt, Receipt, verifyInHistory, verifyReceipt } from "./receipt.js";
 export { formatReceipt, parseReceipt, type SavedReceipt } from "./saved.js";
 export { ReadToken } from "./token.js";
 export {

@@ -7,7 +7,8 @@ import { type Committees, Introduction } from "./committees.js";
 import { ensure, parsing } from "./errors.js";
 import { anchoredHeader, Receipt } from "./receipt.js";
 
-const VERSION = 4;
+/** A file has the later one only if its balance is sealed. */
+const VERSIONS = ["4", "5"];
 /** Enough for about twelve changes of keys. Older ones are left out. */
 const MAX_INTRODUCTION_BYTES = 16 << 10;
 /** A string, with its colon if it is a name; or a number. */
@@ -35,7 +36,7 @@ function summaryOf(receipt: Receipt) {
     payee: transfer.payee,
     amount: transfer.amount,
     reference: transfer.reference,
-    balance: settlement.balance,
+    ...(settlement.seal ? {} : { balance: settlement.balance }),
     time: header.time,
     shard: shardName(settlement.position.shard),
     height: settlement.position.height,
@@ -62,7 +63,7 @@ export function formatReceipt(receipt: Receipt, committees: Committees): string 
     ([name, value]) => `    "${name}": ${typeof value === "string" ? JSON.stringify(value) : value}`,
   );
   const fields = [
-    `"version": ${VERSION}`,
+    `"version": ${VERSIONS[receipt.settlement.seal ? 1 : 0]}`,
     `"summary": {\n${summary.join(",\n")}\n  }`,
     `"proof": "${base64.encode(encode(ReceiptProof, { receipt, introductions }))}"`,
     ...(lastLeftOut < 0 ? [] : [`"needs_epoch": ${path[lastLeftOut]?.epoch}`]),
@@ -86,7 +87,8 @@ function parseText(text: string): SavedReceipt {
   });
   const file = parsing("this is not a receipt file, or it is damaged", () => ({ ...JSON.parse(exact) }));
   ensure(typeof file.proof === "string", "Malformed", "this is not a receipt file: it has no proof");
-  ensure(file.version === String(VERSION), "Malformed", `this SDK reads only receipts of format version ${VERSION}`);
+  const readable = `this SDK reads only receipts of format version ${VERSIONS.join(" or ")}`;
+  ensure(VERSIONS.includes(file.version), "Malformed", readable);
   const bytes = parsing("the receipt's proof is damaged", () => base64.decode(file.proof));
   const saved = decode(ReceiptProof, bytes);
   // A reader might take an unknown or repeated field for proven.

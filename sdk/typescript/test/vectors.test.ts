@@ -50,6 +50,15 @@ const JUDGES: Record<string, (it: Case) => void> = {
     const committees = committeesAfter(it.after);
     sdk.verifyReceipt(read(sdk.Receipt, it.bytes), genesis.network, committees);
   },
+  sealed_receipts(it) {
+    const [committees, receipt] = [committeesAfter(), read(sdk.Receipt, it.bytes)];
+    const opened = sdk.openReceipt(receipt, it.signature);
+    sdk.verifyReceipt(opened, genesis.network, committees);
+    assert.equal(opened.settlement.balance?.toString() ?? null, it.balance);
+    // Its file shows no more than its bytes do.
+    assert.deepEqual(sdk.parseReceipt(sdk.formatReceipt(opened, committees)).receipt, receipt);
+    assert.equal(sdk.formatReceipt(opened, committees), sdk.formatReceipt(receipt, committees));
+  },
   readings(it) {
     const [committees, reading] = [committeesAfter(it.after), read(sdk.Reading, it.bytes)];
     sdk.verifyReading(reading, committees);

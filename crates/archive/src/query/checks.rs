@@ -137,12 +137,14 @@ impl Account<'_> {
         let is_in_place = |(shard, entry)| {
             (at.shard, at.height.0, u64::from(at.index)) == (shard, movement.cursor.position()[1], entry)
         };
+        // V1: one that is sealed is held only against its neighbours.
+        let shows = |balance| settlement.balance.plain().is_none_or(|plain| plain == balance);
         let is_its_side = match movement.direction {
             // The settlement of a transfer to oneself shows the balance after both halves.
             Direction::Debit if transfer.payee == transfer.payer => {
-                transfer.payer == self.address && movement.balance_before() == settlement.balance
+                transfer.payer == self.address && shows(movement.balance_before())
             }
-            Direction::Debit => transfer.payer == self.address && movement.balance == settlement.balance,
+            Direction::Debit => transfer.payer == self.address && shows(movement.balance),
             Direction::Credit => transfer.payee == self.address,
         };
         let is_paid = matches!(settlement.outcome, Outcome::Paid(_));

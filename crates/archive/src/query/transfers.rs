@@ -132,6 +132,23 @@ impl Archive {
         })
     }
 
+    /// The payer's balance after a transfer. If that is sealed (V1), it is the archive's word, and known only for a paid one.
+    pub fn payer_balance(&self, Receipt { transfer, settlement, .. }: &Receipt) -> Result<Option<Amount>, Error> {
+        if let Some(plain) = settlement.balance.plain() {
+            return Ok(Some(plain));
+        }
+        // A transfer to oneself has two movements.
+        let query =
+            "SELECT balance FROM movements WHERE account = $1 AND generation = $2 AND height = $3 AND entry = $4
+                     ORDER BY step DESC LIMIT 1";
+        let Position { height, index, .. } = settlement.position;
+        let row = self
+            .database
+            .with(|sql| sql.query(query, &values![transfer.payer, settlement.generation, height, index]))?
+            .pop();
+        row.map(|mut row| row.number().map(Amount)).transpose()
+    }
+
     /// M5: as good as the one that the gate got, with the committees by which it was verified here.
     pub fn receipt(&self, archived: &ArchivedTransfer) -> Result<(Verified<Receipt>, Committees), Error> {
         let ArchivedTransfer { transfer, settlement, .. } = archived.clone();

@@ -10,16 +10,17 @@ use std::sync::{Arc, Mutex};
 #[test]
 fn transfers_settle_in_order_and_show_the_payers_balance() {
     let mut a = open(A);
-    let settled = a.commit([
-        pay((A, 0), (A, 4), 600, 0),
-        pay((A, 0), (A, 4), 600, 1),
-        pay((A, 4), (B, 0), 600, 2),
-        pay((A, 1), (A, 1), 700, 3),
-        pay((A, 5), (A, 0), 1, 4),
-    ]);
+    let fares = [
+        transfer((A, 0), (A, 4), 600, 0),
+        transfer((A, 0), (A, 4), 600, 1),
+        transfer((A, 4), (B, 0), 600, 2),
+        transfer((A, 1), (A, 1), 700, 3),
+        transfer((A, 5), (A, 0), 1, 4),
+    ];
+    let settled = a.commit(fares.iter().map(signed));
 
     let paid = |shard, position| Outcome::Paid(CreditRoute { shard, position, generation: Generation(1) });
-    let results: Vec<_> = settled.iter().map(|settled| (settled.outcome, settled.balance.0)).collect();
+    let results: Vec<_> = settled.iter().zip(&fares).map(|(it, fare)| (it.outcome, opened(it, fare))).collect();
     let declined = Outcome::Declined;
     assert_eq!(
         results,

@@ -10,6 +10,7 @@ mod handovers;
 mod memory;
 mod model;
 mod network;
+mod sealing;
 mod skimming;
 mod snapshots;
 mod streams;

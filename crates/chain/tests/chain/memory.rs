@@ -36,7 +36,7 @@ fn a_new_transfer_is_live_then_expired_then_refused() {
     let result = |time| {
         let executed = a.child(a.tip(), time, [signed(&fare)]);
         let settled = *executed.settlements().next().unwrap();
-        (settled.outcome.word(), settled.balance.0, executed.counts(B).sent)
+        (settled.outcome.word(), opened(&settled, &fare), executed.counts(B).sent)
     };
     let refusal = |time| a.rejection_on(a.tip(), time, signed(&fare));
     assert_eq!(refusal(fare.expiry - MAX_LIFETIME - TICK), Rejected::Refused(Refusal::TooEarly));

@@ -165,7 +165,8 @@ impl World {
             return;
         }
         for settled in chain.adopt(executed) {
-            assert_eq!((settled.outcome.word(), settled.balance.0), model.settled[&settled.id]);
+            let transfer = self.transfers[us].iter().find(|transfer| transfer.id() == settled.id).unwrap();
+            assert_eq!((settled.outcome.word(), opened(&settled, transfer)), model.settled[&settled.id]);
         }
         if step.restarts {
             *chain = restore(chain.shard(), &parts(chain)).unwrap();
@@ -196,7 +197,7 @@ impl World {
     fn assert_receipts(&self) {
         for (chain, transfers) in self.chains.iter().zip(&self.transfers) {
             for transfer in transfers.iter().filter(|transfer| chain.tip().time() <= transfer.expiry + GRACE) {
-                let found = chain.receipt(transfer).map(|settled| (settled.outcome.word(), settled.balance.0));
+                let found = chain.receipt(transfer).map(|settled| (settled.outcome.word(), opened(&settled, transfer)));
                 assert_eq!(found, self.model.settled.get(&transfer.id()).copied());
             }
         }

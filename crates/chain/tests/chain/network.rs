@@ -83,6 +83,12 @@ pub fn signed(transfer: &Transfer) -> Entry {
     Entry::Transfer(transfer.clone().sign(payer))
 }
 
+/// V1: the balance that the transfer's payer reads in its settlement.
+pub fn opened(settlement: &Settlement, transfer: &Transfer) -> u64 {
+    let Entry::Transfer(signed) = signed(transfer) else { unreachable!() };
+    settlement.balance.open(&signed.signature).unwrap().0
+}
+
 /// For tests of bulk, which verify with [`AlreadyChecked`].
 pub fn unsigned(transfer: Transfer) -> Entry {
     Entry::Transfer(SignedTransfer { transfer, signature: Signature([0; 64]) })

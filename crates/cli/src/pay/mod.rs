@@ -15,8 +15,8 @@ use archive::{Absence, Archive, calendar};
 use client::{Payment, ReadToken, SavedReceipt, Unknown};
 use protocol::wire::Refusal;
 use protocol::{
-    Address, Amount, DEFAULT_LIFETIME, GRACE, Invalid, MAX_LIFETIME, Outcome, Receipt, Reference, SignedTransfer, Time,
-    Timing, Transfer, Verified, Zip215,
+    Address, Amount, DEFAULT_LIFETIME, GRACE, Invalid, MAX_LIFETIME, Outcome, Receipt, Reference, Signature,
+    SignedTransfer, Time, Timing, Transfer, Verified, Zip215,
 };
 use serde_json::json;
 use std::fs;
@@ -142,8 +142,14 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     // From here on money may have moved, so nothing may end in the exit code that says it has not.
     let archive = args.database.existing(&gate.network).filter(|_| args.order.is_none());
     let archive = archive.map(|location| Archive::new(location, gate.network.genesis().clone()));
-    let sending =
-        Sending { gate: &gate, terminal, transfer: signed.transfer.clone(), file, receipt_file: args.receipt };
+    let sending = Sending {
+        gate: &gate,
+        terminal,
+        transfer: signed.transfer.clone(),
+        signature: signed.signature,
+        file,
+        receipt_file: args.receipt,
+    };
     if let Some(Ok(code)) = archive.as_ref().map(|archive| sending.ask_archive(archive, Duration::ZERO)) {
         return Ok(code);
     }
@@ -191,6 +197,7 @@ struct Sending<'a> {
     gate: &'a Gate,
     terminal: &'a Terminal,
     transfer: Transfer,
+    signature: Signature,
     /// Where the signed transfer is.
     file: PathBuf,
     receipt_file: Option<PathBuf>,
@@ -223,7 +230,8 @@ impl Sending<'_> {
                 .unknown(&format!("{why:#}"), "Mend that first, so that a later balance includes the transfer.");
         }
         let kept = self.keep(saved);
-        let code = receipt::show(receipt, None, self.gate.genesis(), self.terminal);
+        let balance = receipt.settlement.balance.open(&self.signature);
+        let code = receipt::show(receipt, balance, None, self.gate.genesis(), self.terminal);
         match kept {
             Ok(()) if matches!(receipt.settlement.outcome, Outcome::Paid(_)) => {
                 // If this fails it stays unsettled, which stops a second payment just as well.

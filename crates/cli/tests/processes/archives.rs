@@ -343,10 +343,14 @@ fn assert_receipts(rig: &Rig, payments: &[Payment]) {
     rig.shell.write("stranger/genesis.json", &rig.shell.read("network/genesis.json"));
     for receipt in payments.iter().step_by(payments.len() / 20).filter_map(Payment::receipt) {
         let id = receipt.settlement.id;
-        rig.shell.json(&format!("lookup {id} --receipt {id}.json --timeout 100"), 0);
+        let found = rig.shell.json(&format!("lookup {id} --receipt {id}.json --timeout 100"), 0);
+        let payer = (0..).map(Wallet).find(|wallet| wallet.address() == receipt.transfer.payer).unwrap();
+        let signature = receipt.transfer.clone().sign(&payer.key()).signature;
+        assert_eq!(found["balance"], receipt.settlement.balance.open(&signature).unwrap().0);
+        let verified = rig.shell.json(&format!("verify {id}.json --dir stranger"), 0);
         assert_eq!(
-            rig.shell.json(&format!("verify {id}.json --dir stranger"), 0)["balance"],
-            receipt.settlement.balance.0
+            (&verified["id"], &verified["block"], verified.get("balance")),
+            (&found["id"], &found["block"], None)
         );
     }
 }

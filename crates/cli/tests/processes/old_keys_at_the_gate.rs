@@ -43,7 +43,7 @@ fn receipt(transfer: Transfer, outcome: Outcome, header: Header) -> Receipt {
         expiry: transfer.expiry,
         position: Position { shard: SHARD, height: header.height, index: 0 },
         outcome,
-        balance: Amount::ZERO,
+        balance: Amount::ZERO.into(),
         bucket: transfer.payer.bucket(),
         generation: Generation(1),
     };

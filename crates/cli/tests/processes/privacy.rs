@@ -4,11 +4,14 @@ use crate::admin::{self, admin};
 use crate::rig::{Rig, SHARD, WALLETS, seat};
 use crate::service::{Answer, Caller, Service, add_token, decode, gateway};
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
+use curve25519_dalek::EdwardsPoint;
+use curve25519_dalek::scalar::{Scalar, clamp_integer};
 use fleet::Derived::{self, Merchant, Wallet};
 use net::{Event, Links};
 use protocol::wire::{Reply, Request};
 use protocol::*;
 use serde_json::Value;
+use sha2::{Digest, Sha512};
 use std::collections::HashMap;
 
 /// In its text, or in any of its bytes.
@@ -53,10 +56,31 @@ fn verified_balance(rig: &Rig, caller: &Caller, account: Address) -> BalanceClai
     claim
 }
 
+/// As a signer with another nonce would.
+fn signed_anew(transfer: &Transfer, payer: &SecretKey) -> SignedTransfer {
+    let secret = Scalar::from_bytes_mod_order(clamp_integer(*Sha512::digest(payer.seed()).first_chunk().unwrap()));
+    let nonce = Scalar::from(0xd1ce_u64);
+    let r = EdwardsPoint::mul_base(&nonce).compress().0;
+    let k = Scalar::from_bytes_mod_order_wide(&Sha512::digest([r, payer.public().0, transfer.id().0].concat()).into());
+    let signature = Signature([r, (nonce + k * secret).to_bytes()].concat().try_into().unwrap());
+    SignedTransfer { transfer: transfer.clone(), signature }
+}
+
 #[test]
-fn a_receipt_goes_only_to_the_payers_scope_or_to_whoever_has_the_signed_transfer() {
+fn a_receipt_of_rules_4_goes_only_to_the_payers_scope_or_to_whoever_has_the_signed_transfer() {
+    who_sees_the_payers_balance(Rules::V4);
+}
+
+#[test]
+fn a_sealed_receipt_goes_to_the_payee_too_and_opens_only_to_the_signature_that_was_executed() {
+    who_sees_the_payers_balance(Rules::V5);
+}
+
+fn who_sees_the_payers_balance(rules: Rules) {
     const LEFT: u64 = 10_000 - 1234;
-    let rig = Rig::start(1);
+    let (rig, is_sealed) = (Rig::opening_with(rules, |_| ()), rules >= Rules::V5);
+    rig.validators.start_all(&|_| ()).unwrap();
+    rig.wait_ready();
     let (rider, shop) = (Wallet(0).address(), Merchant(0).address());
     let scopes =
         ["pay".into(), format!("history:{shop},balance:{shop}"), format!("history:{rider}"), "history:all".into()];
@@ -78,7 +102,25 @@ fn a_receipt_goes_only_to_the_payers_scope_or_to_whoever_has_the_signed_transfer
         let found = look_up(narrow);
         assert_eq!((&found.json["outcome"], &found.json["receipt"]["amount"]), (&"paid".into(), &"1234".into()));
         assert!(!shows_balance(&found, LEFT), "{}", found.text);
+        assert_eq!(found.json["receipt"]["bytes"].is_string(), is_sealed);
     }
+    assert!(shows_balance(&paid, LEFT));
+    let twin = signed_anew(&fare.transfer, &Wallet(0).key());
+    for answer in [gate.pay(&twin), look_up(&gate.with("Transfer-Signature", twin.signature))] {
+        assert_eq!((answer.status, shows_balance(&answer, LEFT)), (200, !is_sealed), "{}", answer.text);
+    }
+
+    assert_eq!(
+        rig.shell.json("pay --from w1 --to m1 --amount 1234 --receipt r.json --timeout 100", 0)["balance"],
+        LEFT
+    );
+    let file: Value = serde_json::from_str(&rig.shell.read("r.json")).unwrap();
+    assert_eq!((&file["version"], holds(&file, "-", &LEFT.to_le_bytes())), (&rules.0.into(), !is_sealed));
+    assert_eq!(
+        [&file["summary"], &rig.shell.json("verify r.json", 0)].map(|it| it["balance"].is_null()),
+        [is_sealed; 2]
+    );
+
     let today = &archive::calendar::show(crate::rig::now())[..10];
     for page in ["history", "feed", "transfers?reference=r", "balance", &format!("statements/{today}")] {
         let answer = payee.get_patiently(&format!("/v1/accounts/{shop}/{page}"));

@@ -34,6 +34,9 @@ fn a_genesis_opening_log_snapshot_or_backup_of_another_version_is_refused_and_le
     let node = format!("node {FOLDER}");
     refused_with(&rig, "network/genesis.json", from_the_future, &[&node, "status", "gateway", "archive"]);
 
+    rig.shell.write("receipt.json", r#"{ "novelty": [], "version": 6 }"#);
+    rig.shell.refuses("verify receipt.json", 1, REFUSAL);
+
     let raise_opening = |bytes: &mut Vec<u8>| {
         let version = bytes.windows(2).position(|pair| pair == [4, 0]).unwrap();
         bytes[version] = 6;

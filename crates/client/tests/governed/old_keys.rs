@@ -90,7 +90,7 @@ fn paid(transfer: &Transfer, height: Height) -> Settlement {
         expiry: transfer.expiry,
         position: Position { shard: A, height, index: 0 },
         outcome: Outcome::Paid(CreditRoute { shard: A, position: None, generation }),
-        balance: Amount::ZERO,
+        balance: Amount::ZERO.into(),
         bucket: transfer.payer.bucket(),
         generation,
     }

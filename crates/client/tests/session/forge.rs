@@ -75,7 +75,7 @@ impl Settled {
             expiry: transfer.expiry,
             position: Position { shard: header.shard, height: header.height, index },
             outcome: outcome(index),
-            balance: Amount(9750),
+            balance: Amount(9750).into(),
             bucket: transfer.payer.bucket(),
             generation: Generation(1),
         };

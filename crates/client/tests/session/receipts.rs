@@ -39,7 +39,7 @@ fn seven_votes_or_five_commits_are_final() {
         let op = stage.pay(&fare(0));
         stage.reply(A, 0, Settled::paying(&[fare(0)]).signed(kind, 0, seats));
         let Payment::Paid(receipt) = stage.payment(op) else { panic!("not paid") };
-        assert_eq!((&receipt.transfer, receipt.settlement.balance), (&fare(0).transfer, Amount(9750)));
+        assert_eq!((&receipt.transfer, receipt.settlement.balance), (&fare(0).transfer, Amount(9750).into()));
         assert_eq!((stage.session.pending(), stage.session.deadline()), (0, Moment::NEVER));
     }
 }
@@ -118,7 +118,9 @@ fn refuses_an_altered_result() {
     assert_refused(Invalid::BadProof, |block| {
         tampered(block.fast(), |_, settlement| settlement.outcome = Outcome::Declined)
     });
-    assert_refused(Invalid::BadProof, |block| tampered(block.fast(), |_, settlement| settlement.balance = Amount(1)));
+    assert_refused(Invalid::BadProof, |block| {
+        tampered(block.fast(), |_, settlement| settlement.balance = Amount(1).into())
+    });
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod forge;
 mod keys;
 mod readings;
 mod receipts;
+mod sealed;
 
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use borsh::BorshDeserialize;
@@ -34,6 +35,7 @@ fn cases() -> Value {
             "transfers: `bytes` are a SignedTransfer.",
             "receipts, readings: admit the `introductions` that `after` names, in order, and then verify `bytes`.",
             "The verdict is that of the first of these to fail. A true reading of an account shows `balance`.",
+            "sealed_receipts: as receipts. In a good one, `signature` opens `balance`, or nothing if that is null.",
             "attested_balances: as readings, for the Reading `reading` and then its AttestedBalance `bytes`.",
             "directories: whether the Reading `reading` proves the Directory `bytes`.",
             "tokens: one story. Add each `receipt` or `reading` to a token that begins empty, and its text is `token`.",
@@ -44,6 +46,7 @@ fn cases() -> Value {
         "transfers": keys::transfers(),
         "introductions": receipts::introductions(),
         "receipts": receipts::receipts(),
+        "sealed_receipts": sealed::receipts(),
         "readings": readings::readings(),
         "attested_balances": balances::attested_balances(),
         "directories": readings::directories(),
@@ -135,6 +138,16 @@ fn receipts_get_their_verdicts() {
             Err(BadReceipt::RetiredKeys(_)) => Ok(()),
             verified => verified.map(drop).map_err(malformed),
         }
+    });
+}
+
+#[test]
+fn sealed_receipts_get_their_verdicts_and_open_only_to_their_signature() {
+    judge("sealed_receipts", |case| {
+        let receipt = decode::<Receipt>(&case["bytes"])?.verify(&committees(case)?, &Zip215)?;
+        let balance = receipt.settlement.balance.open(&decode(&case["signature"])?);
+        assert_eq!(json!(balance.map(|balance| balance.to_string())), case["balance"]);
+        Ok(())
     });
 }
 

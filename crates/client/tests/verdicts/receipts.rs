@@ -15,7 +15,7 @@ pub fn paid(shard: ShardId, height: u64) -> Settlement {
         expiry: transfer.expiry,
         position: Position { shard, height: Height(height), index: 3 },
         outcome: Outcome::Paid(CreditRoute { shard: PEER, position: Some(4), generation: Generation(1) }),
-        balance: Amount(u64::MAX - 10_250),
+        balance: Amount(u64::MAX - 10_250).into(),
         bucket: transfer.payer.bucket(),
         generation: Generation(1),
     }
@@ -186,7 +186,7 @@ fn proofs() -> Vec<(&'static str, &'static str, String)> {
         ("another amount", "WrongSubject", altered(&|it| it.transfer.amount.0 += 1)),
         ("another amount, and its id", "BadProof", rewritten),
         ("declined, passed off as paid", "BadProof", hex(&passed_off)),
-        ("another balance", "BadProof", altered(&|it| it.settlement.balance.0 += 1)),
+        ("another balance", "BadProof", altered(&|it| it.settlement.balance = Amount(u64::MAX - 10_249).into())),
         ("a hash left over", "BadProof", altered(&|it| it.proof.outside.push(Hash::ZERO))),
         ("a hash missing", "BadProof", altered(&|it| it.proof.outside.truncate(2))),
         ("hashes in another order", "BadProof", altered(&|it| it.proof.outside.swap(0, 1))),

@@ -12,7 +12,7 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use client::{Payment, ReadToken, Unknown};
-use protocol::{Invalid, Signature, SignedTransfer};
+use protocol::{Invalid, Receipt, Signature, SignedTransfer, Verified};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,12 +49,14 @@ pub async fn submit(
 ) -> Result<Response, Problem> {
     caller.require(Scope::Pay)?;
     let signed: SignedTransfer = submission.bytes.decode().map_err(|why| Problem::malformed("bytes", why))?;
+    let signature = signed.signature;
     let counted = gateway.counters.begin();
     let payment = pay(&gateway, &caller, signed, &mut token, patience).await;
     counted.end(&payment);
-    let unpaid = |kind, detail, receipt| Problem::new(kind, detail).with_receipt(Settled::new(receipt, token.clone()));
+    let settled = |it: &Verified<Receipt>, token| Settled::new(it, it.settlement.balance.open(&signature), token);
+    let unpaid = |kind, detail, receipt| Problem::new(kind, detail).with_receipt(settled(receipt, token.clone()));
     match &*payment {
-        Payment::Paid(receipt) => Ok(Settled::new(receipt, token).into_response()),
+        Payment::Paid(receipt) => Ok(settled(receipt, token).into_response()),
         Payment::Declined(receipt) => Err(unpaid(Kind::Declined, "the payer had too little", receipt)),
         Payment::Expired(receipt) => Err(unpaid(Kind::Expired, "it reached its shard after its expiry", receipt)),
         Payment::Invalid(why) => Err(Problem::new(Kind::Invalid, why).with_outcome(Outcome::Invalid)),
@@ -131,8 +133,8 @@ impl<S: Send + Sync> FromRequestParts<S> for Shown {
 /// transfer that the read token has seen, nor before the archive has every shard up to the time of the request.
 /// Without `expiry`, the gateway asks the validators to be sure of that, which takes a second or two. With a shorter
 /// `wait_ms`, a transfer that is not there is `behind`.
-/// Scope: `pay`, or the `history` of its payer or its payee. The receipt's `bytes` and `balance` show the payer's balance,
-/// so they take the payer's `history`, or the header `Transfer-Signature`.
+/// Scope: `pay`, or the `history` of its payer or its payee. The receipt's `balance` takes the payer's `history`, or the
+/// header `Transfer-Signature`. So do the `bytes` of a receipt of rules 4, which show it.
 #[utoipa::path(get, path = "/v1/transfers/{id}", tag = "archive", security(("token" = [])),
     params(("id" = TransferId, Path), Hints, Shown, Wait, SeenHeader),
     responses(
@@ -160,22 +162,23 @@ pub async fn look_up(
     let absence = expiry.map_or_else(|| Absence::AsOf(gateway.witnesses.inquire()), Absence::Expired);
     let seen = token.clone();
     let found = ask_archive(&gateway, Queue::LookUps, patience, move |archive| {
-        archive.transfer(id, absence.clone(), &seen)?.map(|archived| archive.receipt(&archived)).transpose()
+        let Some(archived) = archive.transfer(id, absence.clone(), &seen)? else { return Ok(None) };
+        let (receipt, _) = archive.receipt(&archived)?;
+        Ok(Some((archive.payer_balance(&receipt)?, receipt)))
     });
-    let (receipt, _) =
+    let (balance, receipt) =
         found.await?.ok_or_else(|| Problem::new(Kind::NotFound, format!("no shard has executed {id}")))?;
     let parties = [receipt.transfer.payer, receipt.transfer.payee];
     if !is_gate && !parties.into_iter().any(|party| caller.may(Scope::History(Some(party)))) {
         return Err(caller.lacks("history of the payer or the payee"));
     }
-    let mut may_see_balance = caller.may(Scope::History(Some(receipt.transfer.payer)));
+    let mut balance = balance.filter(|_| caller.may(Scope::History(Some(receipt.transfer.payer))));
     if let Some(signature) = signature {
         let signed = SignedTransfer { transfer: receipt.transfer.clone(), signature };
-        may_see_balance = gateway.payers.is_signed_by_its_payer(signed).await?;
-        if !may_see_balance {
+        if !gateway.payers.is_signed_by_its_payer(signed).await? {
             return Err(Problem::malformed("Transfer-Signature", "it is not the payer's signature of this transfer"));
         }
+        balance = receipt.settlement.balance.open(&signature).or(balance);
     }
-    let settled = Settled::new(&receipt, token);
-    Ok(Json(if may_see_balance { settled } else { settled.without_proof() }))
+    Ok(Json(Settled::new(&receipt, balance, token)))
 }

@@ -69,7 +69,7 @@ pub fn describe(settlement: &Settlement) -> String {
     };
     let (word, credit) = (outcome.word(), credit.unwrap_or_default());
     format!(
-        "{word} as entry {} of block {} of shard {} (balance {balance}{credit})",
+        "{word} as entry {} of block {} of shard {} (balance {balance:?}{credit})",
         position.index, position.height, position.shard
     )
 }

@@ -17,8 +17,8 @@ use anyhow::Result;
 use protocol::merkle::Frontier;
 use protocol::{
     Address, Amount, Block, Bucket, Change, Credit, CreditRoute, Entry, GRACE, Generation, Height, MAX_LIFETIME,
-    NetworkId, Order, Outcome, Parcel, Position, Route, Run, Settlement, ShardId, Slice, StreamEntry, Time, Transfer,
-    TransferId,
+    NetworkId, Order, Outcome, Pad, Parcel, PayerBalance, Position, Route, Rules, Run, Settlement, ShardId,
+    SignedTransfer, Slice, StreamEntry, Time, Transfer, TransferId,
 };
 use rayon::prelude::*;
 use std::collections::{HashMap, HashSet};
@@ -87,6 +87,7 @@ pub fn all(
         let mut books = Books {
             replay,
             network: genesis.network,
+            rules: genesis.rules(),
             holdings: Holdings::new(log.shard, genesis.directory.placement.clone(), opening),
             arriving: HashMap::new(),
             memories: Vec::new(),
@@ -111,6 +112,7 @@ pub fn all(
 struct Books<'a> {
     replay: Replay,
     network: NetworkId,
+    rules: Rules,
     began: Option<Time>,
     holdings: Holdings<'a>,
     /// By sender: the accounts whose title has not come yet.
@@ -141,7 +143,7 @@ impl Books<'_> {
         for (index, entry) in (0..).zip(&block.body.entries) {
             match entry {
                 Entry::Transfer(signed) => {
-                    let settlement = self.transfer(&signed.transfer, index);
+                    let settlement = self.transfer(signed, index);
                     self.record(settlement);
                     self.replay.executions.push(Execution::new(settlement, &signed.transfer, self.began));
                 }
@@ -165,8 +167,8 @@ impl Books<'_> {
         self.memory.note(settlement.expiry, settlement);
     }
 
-    /// M1 to M4.
-    fn transfer(&mut self, transfer: &Transfer, index: u32) -> Settlement {
+    /// M1 to M4, V1.
+    fn transfer(&mut self, SignedTransfer { transfer, signature }: &SignedTransfer, index: u32) -> Settlement {
         let Transfer { payer, payee, amount, expiry, .. } = *transfer;
         let (shard, bucket, time) = (self.replay.shard, payer.bucket(), self.time);
         let home = self.holdings.route(bucket);
@@ -193,6 +195,8 @@ impl Books<'_> {
         };
         let position = Position { shard, height: self.height, index };
         let balance = self.balance(&payer);
+        let balance =
+            if self.rules >= Rules::V5 { PayerBalance::sealed(balance, &Pad::of(signature)) } else { balance.into() };
         Settlement { id: transfer.id(), expiry, position, outcome, balance, bucket, generation: home.generation }
     }
 
@@ -246,6 +250,7 @@ impl Books<'_> {
             }
         }
         for (position, entry) in span.zip(&slice.entries).filter(|&(position, _)| position >= cursor) {
+            self.rules = self.rules.max(entry.rules());
             let crossing = match entry {
                 StreamEntry::Credit(credit) if !is_governance => self.receive_credit(credit, (from, position)),
                 StreamEntry::Parcel(parcel) if !is_governance => self.receive_parcel(parcel, from),

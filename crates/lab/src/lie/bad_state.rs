@@ -129,7 +129,7 @@ fn spoil_reply(reply: &mut Reply, stage: &mut Stage) {
             for (settlement, _) in settlements {
                 match stage.rng.u8(..3) {
                     0 => settlement.outcome = Outcome::Declined,
-                    1 => settlement.balance = Amount(settlement.balance.0 ^ 1),
+                    1 => settlement.balance = Amount(settlement.balance.plain().unwrap_or_default().0 ^ 1).into(),
                     _ => settlement.position.height = settlement.position.height.next(),
                 }
             }

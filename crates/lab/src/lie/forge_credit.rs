@@ -131,7 +131,7 @@ fn receipt(transfer: &Transfer, stage: &mut Stage) -> Option<Reply> {
         expiry: transfer.expiry,
         position: Position { shard, height: tip.header.height, index: 0 },
         outcome: Outcome::Paid(CreditRoute { shard, position: None, generation }),
-        balance: Amount(1),
+        balance: Amount(1).into(),
         bucket: transfer.payer.bucket(),
         generation,
     };

@@ -205,23 +205,25 @@ pub struct Proven {
     pub height: Height,
     /// None for a reading.
     pub index: Option<u32>,
-    pub balance: Amount,
+    /// None if the gate's signature does not open it (V1).
+    pub balance: Option<Amount>,
     pub credit: Option<CreditRoute>,
 }
 
 impl Proven {
-    pub fn by_receipt(receipt: &Receipt) -> Self {
+    pub fn by_receipt(receipt: &Receipt, signature: &protocol::Signature) -> Self {
         let (settlement, position) = (&receipt.settlement, receipt.settlement.position);
         let credit = if let Outcome::Paid(route) = settlement.outcome { Some(route) } else { None };
-        let proven = Self::under(&receipt.anchor.certified.certificate, position.height, settlement.balance);
+        let proven =
+            Self::under(&receipt.anchor.certified.certificate, position.height, settlement.balance.open(signature));
         Self { index: Some(position.index), credit, ..proven }
     }
 
     pub fn by_reading(reading: &Reading, balance: Amount) -> Self {
-        Self::under(&reading.at.certificate, reading.at.header.height, balance)
+        Self::under(&reading.at.certificate, reading.at.header.height, Some(balance))
     }
 
-    fn under(certificate: &Certificate, height: Height, balance: Amount) -> Self {
+    fn under(certificate: &Certificate, height: Height, balance: Option<Amount>) -> Self {
         let (statement, is_fast) = (certificate.statement, certificate.strength() == Some(Strength::Fast));
         Self { epoch: statement.epoch, view: statement.view, is_fast, height, index: None, balance, credit: None }
     }

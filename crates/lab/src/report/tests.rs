@@ -8,7 +8,7 @@ const BEGAN: Time = Time(1_000_000_000);
 /// A fare of shard 0, whose credit has the position of its row in the stream to shard 1.
 fn paid(row: u32, at_ms: u64, wait_ms: u64) -> Answer {
     let credit = Some(CreditRoute { shard: ShardId(1), position: Some(row.into()), generation: Generation(1) });
-    let (epoch, view, height, balance) = (Epoch(1), View(2), Height(3), Amount(5));
+    let (epoch, view, height, balance) = (Epoch(1), View(2), Height(3), Some(Amount(5)));
     let proven = Proven { epoch, view, is_fast: true, height, index: Some(4), balance, credit };
     Answer { word: Word::Paid, proven: Some(proven), ..unproven(row, Op::Pay, Word::Unknown, at_ms, wait_ms) }
 }

@@ -276,17 +276,18 @@ impl Gate<'_> {
         let exchange = || Exchange { row: number.into(), client, asked, answered: recorder.stamp(calendar()) };
         match done {
             Done::Pay(payment) => {
+                let signed = cards.signed(number);
                 if let Some(receipt) = payment.receipt() {
                     token.into_iter().for_each(|token| token.observe_receipt(receipt));
                     answer.shard = receipt.settlement.position.shard;
-                    answer.proven = Some(Proven::by_receipt(receipt));
+                    answer.proven = Some(Proven::by_receipt(receipt, &signed.signature));
                 }
                 if let Payment::Unknown(why) = payment {
                     self.count_unknown(why);
                 }
                 answer.word = word(&payment);
                 let attempt = if op == Op::Pay { Attempt::First } else { Attempt::Resend };
-                recorder.pay(exchange(), attempt, &cards.signed(number), heard(&payment));
+                recorder.pay(exchange(), attempt, &signed, heard(&payment));
             }
             Done::Read(Ok(read)) => {
                 token.into_iter().for_each(|token| token.merge(&read.token));

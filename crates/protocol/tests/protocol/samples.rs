@@ -40,7 +40,7 @@ pub fn settlement() -> Settlement {
         expiry: transfer.expiry,
         position: Position { shard: SHARD, height: Height(5), index: 1 },
         outcome: Outcome::Paid(CreditRoute { shard: PEER, position: Some(4), generation: Generation(2) }),
-        balance: Amount(9750),
+        balance: Amount(9750).into(),
         bucket: transfer.payer.bucket(),
         generation: Generation(1),
     }

@@ -231,6 +231,15 @@ fn bytes(value: &impl BorshSerialize) -> String {
     hex::encode(codec::encode(value))
 }
 
+/// As they lie in a settlement of rules 4.
+fn outcomes() -> Value {
+    let entry = |outcome: Outcome| {
+        let bytes = codec::encode(&Settlement { outcome, ..settlement() });
+        (outcome.word(), hex::encode(&bytes[54..bytes.len() - 14]))
+    };
+    [settlement().outcome, Outcome::Declined, Outcome::Expired].map(entry).into_iter().collect()
+}
+
 fn table<T: BorshSerialize>(values: impl IntoIterator<Item = (&'static str, T)>) -> Value {
     values.into_iter().map(|(name, value)| (name, bytes(&value))).collect()
 }
@@ -322,7 +331,7 @@ fn vectors() -> Value {
         },
         "stream_entries": table(stream_entries()),
         "receipts": table([("fast", receipt()), ("commit_of_a_later_block", late_receipt())]),
-        "outcomes": table([("paid", settlement().outcome), ("declined", Outcome::Declined), ("expired", Outcome::Expired)]),
+        "outcomes": outcomes(),
         "refusals": table([
             ("busy", Refusal::Busy),
             ("not_ready", Refusal::NotReady),

@@ -75,7 +75,7 @@ mod finality {
     #[test]
     fn a_receipt_with_another_balance() {
         let (mut story, row, _) = with_local_fare();
-        story.receipt(row).settlement.balance = Amount(901);
+        story.receipt(row).settlement.balance = Amount(901).into();
         assert_breaks(&story, &[(Finality, "(balance 901)")]);
     }
 
@@ -344,7 +344,7 @@ mod money {
         let row = story.pay(payer, payee, 1001);
         story.close();
         let outcome = Outcome::Paid(CreditRoute { shard: EAST, position: None, generation: Generation(1) });
-        let paid = Settlement { outcome, balance: Amount::ZERO, ..story.receipt(row).settlement };
+        let paid = Settlement { outcome, balance: Amount::ZERO.into(), ..story.receipt(row).settlement };
         story.receipt(row).settlement = paid;
         story.block_of(row).settlements = vec![paid];
         story.collude();

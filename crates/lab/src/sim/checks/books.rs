@@ -8,6 +8,7 @@ use crate::lie::is_junk_payer;
 use crate::sim::cast::Cast;
 use crate::sim::memo::Memo;
 use protocol::{Address, Amount, Block, Change, Credit, Entry, GRACE, Generation, Genesis, Header, Height, Order};
+use protocol::{Pad, PayerBalance, Rules};
 use protocol::{Parcel, Position, Route, Run, ShardId, SignedTransfer, Slice, StreamEntry, Time, TransferId, Verifier};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +19,8 @@ pub struct Books {
     accounts: BTreeMap<Address, Account>,
     /// Where each shard believes an account to be, if that is not where the genesis put it.
     hearsay: BTreeMap<(ShardId, Address), Route>,
+    /// U4: of the shards that have applied a stream's entry.
+    rules: BTreeMap<ShardId, Rules>,
     fates: BTreeMap<TransferId, Fate>,
     memories: BTreeMap<ShardId, Memory<TransferId>>,
     /// By sender and receiver.
@@ -44,7 +47,7 @@ pub struct Fate {
     pub position: Position,
     /// One of M4's words.
     pub outcome: &'static str,
-    pub balance: Amount,
+    pub balance: PayerBalance,
     /// The shard to which the credit was sent, and its place in that stream. None if it was applied at once.
     pub credit: Option<(ShardId, u64)>,
     /// The stage of the payer's life that it left.
@@ -94,9 +97,9 @@ impl Books {
             let shard = cast.genesis.directory.shard_of(&address);
             (address, Account { owners: vec![shard], life: vec![Holding { shard, from: Height(0), balance }] })
         };
-        let (accounts, (hearsay, fates, memories, streams)) =
+        let (accounts, (hearsay, rules, fates, memories, streams)) =
             ((0..cast.accounts.len()).map(open).collect(), Default::default());
-        Self { genesis: cast.genesis.clone(), verifier, accounts, hearsay, fates, memories, streams }
+        Self { genesis: cast.genesis.clone(), verifier, accounts, hearsay, rules, fates, memories, streams }
     }
 
     /// Oldest first. The last holds the account, or is about to.
@@ -175,6 +178,10 @@ impl Books {
         Ok(())
     }
 
+    fn rules(&self, shard: ShardId) -> Rules {
+        self.rules.get(&shard).copied().unwrap_or(self.genesis.rules())
+    }
+
     fn memory(&mut self, header: &Header) -> &mut Memory<TransferId> {
         self.memories.entry(header.shard).or_default()
     }
@@ -202,6 +209,9 @@ impl Books {
         };
         let (debited, balance) = self.holding(&payer, shard, height).expect("it was just debited");
         let position = Position { shard, height, index };
+        let is_sealed = self.rules(shard) >= Rules::V5;
+        let balance =
+            if is_sealed { PayerBalance::sealed(balance, &Pad::of(&signed.signature)) } else { balance.into() };
         let fate = Fate { position, outcome, balance, credit, debited, credited, forwardings: 0, payer, payee, expiry };
         self.memory(header).note(expiry, id);
         self.fates.insert(id, fate).map_or(Ok(()), |first| Err(format!("{id:?} executes again, after {first:?}")))
@@ -257,6 +267,7 @@ impl Books {
             stream.landed.extend(is_new.then_some(header.height));
             let is_due = is_governed || item.as_ref().is_some_and(|item| self.matches(entry, item));
             ensure(is_due, || format!("{entry:?} is at {at} from {from:?}, where the books have {item:?}"))?;
+            self.rules.insert(header.shard, self.rules(header.shard).max(entry.rules()));
             match item {
                 _ if !is_new => {}
                 Some(item) => self.take_in(entry, item, header),
