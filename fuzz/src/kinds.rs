@@ -193,6 +193,7 @@ fn stream_entries() -> Vec<StreamEntry> {
         Confirmation::Flushed { round: 1, height: Height(1), history },
         Confirmation::KeepsRejoining { validator: key(0), rejoins: 32 },
         Confirmation::Resumed,
+        Confirmation::Mark,
         Confirmation::Switched(protocol::Rules::V5),
         Confirmation::SetAside { keys, decision: 1, attempt: 1 },
     ];

@@ -450,6 +450,7 @@ impl<'a> Execution<'a> {
     pub fn close(&mut self) {
         self.seal_balances();
         self.close_duties();
+        self.mark();
         self.forget();
         self.sent = self.state.streams.take_sent();
     }

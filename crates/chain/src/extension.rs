@@ -7,4 +7,7 @@ pub(crate) type Extension = protocol::Extension<Added>;
 
 /// A switch begins with the default, and so does an added shard. Every block hashes all of it, so keep it small.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Added {}
+pub(crate) struct Added {
+    /// R9: a transfer has run, and no stream has grown in its block or since.
+    pub owes_mark: bool,
+}

@@ -21,6 +21,7 @@ mod execution;
 mod extension;
 mod handover;
 mod machine;
+mod marks;
 mod memory;
 mod orders;
 mod places;

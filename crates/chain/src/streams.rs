@@ -177,6 +177,16 @@ impl Streams {
         self.peers.iter().map(Dealings::backlog).sum()
     }
 
+    /// Whether the block in the making has sent anything.
+    pub fn have_grown(&self) -> bool {
+        !self.appended.is_empty()
+    }
+
+    /// Whether all of the stream to `to` is.
+    pub fn is_acknowledged(&self, to: ShardId) -> bool {
+        self.peer(to).is_some_and(|peer| peer.acknowledged.entries == peer.link.counts.sent)
+    }
+
     /// X4: whether the stream to `to` is too far behind for new transfers. Credits passing through are never refused.
     pub fn is_backed_up(&self, to: ShardId) -> bool {
         let backlog = self.peers.get(to.slot()).map_or(0, Dealings::backlog);

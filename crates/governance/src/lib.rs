@@ -171,7 +171,7 @@ impl Governance {
             &Confirmation::Flushed { round, height, history } => {
                 self.settling.on_flushed(shard, Flush { round, height, history })
             }
-            Confirmation::Resumed => {}
+            Confirmation::Resumed | Confirmation::Mark => {}
             &Confirmation::Switched(rules) => self.on_switched(shard, rules),
             &Confirmation::SetAside { keys, decision, attempt } => self.on_confirmed(shard, keys, decision, attempt),
         }

@@ -63,6 +63,8 @@ pub enum Confirmation {
     SetAside { keys: Swap, decision: u64, attempt: u64 },
     /// U4: it has applied the order to switch to these rules.
     Switched(Rules),
+    /// R9: it has run transfers that no other shard has seen. Governance need only acknowledge this.
+    Mark,
 }
 
 impl Confirmation {
@@ -71,6 +73,7 @@ impl Confirmation {
         match self {
             Self::Holds(_) | Self::Sits(_) | Self::Flushed { .. } | Self::KeepsRejoining { .. } => Rules::V4,
             Self::Resumed | Self::SetAside { .. } => Rules::V4,
+            Self::Mark => Rules::V5,
             Self::Switched(rules) => Rules::V5.max(*rules),
         }
     }

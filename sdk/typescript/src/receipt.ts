@@ -1,7 +1,21 @@
 // M3 to M5: what became of a transfer, and the proof of it that a gate holds.
 
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { type Codec, decode, type Hex, hex, limited, option, pair, struct, u8, u32, u64, type Value, variants } from "./borsh.js";
+import {
+  type Codec,
+  decode,
+  type Hex,
+  hex,
+  limited,
+  option,
+  pair,
+  struct,
+  u8,
+  u32,
+  u64,
+  type Value,
+  variants,
+} from "./borsh.js";
 import { FinalHeader, Header, headerHash, Shard } from "./certificate.js";
 import type { Committees } from "./committees.js";
 import { Bucket } from "./directory.js";

@@ -7,6 +7,7 @@ mod clocks;
 mod epochs;
 mod forgeries;
 mod handovers;
+mod marks;
 mod memory;
 mod model;
 mod network;

@@ -158,6 +158,24 @@ fn nor_does_a_shard_that_has_only_taken_credits() {
     assert_rolled_back(&mut network, A, Outsider::Shard(B));
 }
 
+/// R9. The second fare runs while the first one's mark is under way.
+#[test]
+fn nor_does_a_lone_shard_whose_only_trace_is_a_mark() {
+    for earlier_fares in [0, 1] {
+        let mut network = start(1);
+        let ours = keys(&network, A);
+        (0..earlier_fares).for_each(|_| pay(&mut network, A, A));
+        let old = copy(&network, &ours);
+        pay(&mut network, A, A);
+        network.wait(millis(1500));
+        let newest = put_back(&mut network, old);
+        assert_rolled_back(&mut network, A, Outsider::Shard(GOV));
+
+        put_back(&mut network, newest);
+        assert_goes_on(&mut network, &ours);
+    }
+}
+
 #[test]
 fn nor_does_governance() {
     let mut network = start(1);

@@ -42,7 +42,7 @@ impl Step {
         match entry {
             StreamEntry::Order(_) => Some(Self::Order),
             StreamEntry::Parcel(_) => Some(Self::Parcels),
-            StreamEntry::Confirmation(_) => Some(Self::Confirmation),
+            StreamEntry::Confirmation(_) => entry.is_urgent().then_some(Self::Confirmation),
             StreamEntry::Change(change) if matches!(**change, Change::Routes(_)) => Some(Self::NewRoutes),
             StreamEntry::Change(_) | StreamEntry::Credit(_) => None,
         }
