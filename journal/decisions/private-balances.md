@@ -17,7 +17,7 @@ The payer's balance is in the settlement, under the block's root. It cannot be t
 | Drop the readable `balance`, and keep `bytes` | hides nothing |
 | Keep giving receipts to `pay` tokens that know the id | a merchant has a gate's token, and its history lists every id |
 | Take the exact `expiry` as proof of holding the transfer, so that old gates need no change | it is the block's time plus a usual lifetime, and can be guessed |
-| Seal the balance under the payer's signature | the full answer, since it also covers a receipt that is handed on. It changes the rules, and is not built |
+| Seal the balance under the payer's signature | the full answer, since it also covers a receipt that is handed on. It changes the rules, and came later, with [format 5](format-5.md) |
 | **The receipt goes to the payer's scope, or to whoever shows the signature; others get the outcome** | chosen. An old gate must add one header |
 
 The signature travels in a header, since proxies log URLs. The answer without a proof keeps its readable fields under `receipt`, so
