@@ -25,7 +25,8 @@ fn finalizing_one_branch_abandons_its_rivals_and_undoes_them() {
     let finalized = a.make_final(&won_2);
     assert_eq!(ids(&finalized.blocks), [won_1.id(), won_2.id()]);
     assert_eq!(ids(&finalized.abandoned), [lost_1.id(), lost_2.id(), lost_3.id()]);
-    assert_eq!((a.holds((A, 0)), a.backlog(), a.recall(&lost_fare.id())), (950, 0, None));
+    // R9: the backlog is the mark of the fare that won.
+    assert_eq!((a.holds((A, 0)), a.backlog(), a.tip().counts(B).sent, a.recall(&lost_fare.id())), (950, 1, 0, None));
     assert!(a.get(&lost_3.id().hash).is_none() && a.get(&pending.id().hash).is_some());
     assert_eq!(a.final_hash(Height(1)), Some(won_1.id().hash));
     assert_eq!(a.execute(&lost_2, block(&lost_3), &Zip215).unwrap_err(), BadBlock::Detached);
@@ -33,7 +34,7 @@ fn finalizing_one_branch_abandons_its_rivals_and_undoes_them() {
     assert!(a.make_final(&won_1).blocks.is_empty());
 
     a.make_final(&pending);
-    assert_eq!((a.holds((A, 0)), a.backlog()), (50, 1));
+    assert_eq!((a.holds((A, 0)), a.backlog(), a.tip().counts(B).sent), (50, 2, 1));
 }
 
 #[test]

@@ -27,6 +27,13 @@ fn verified(shell: &Shell, file: &str) -> Value {
     said
 }
 
+/// V1: `pay` shows it, and a saved receipt does not.
+fn without_balance(paid: &Value) -> Value {
+    let mut rest = paid.clone();
+    rest.as_object_mut().unwrap().remove("balance").unwrap();
+    rest
+}
+
 #[test]
 fn a_new_account_is_paid_pays_and_is_declined() {
     let rig = Rig::start(2);
@@ -51,7 +58,7 @@ fn a_new_account_is_paid_pays_and_is_declined() {
     assert_eq!(unsettled(&rig), 0);
 
     rig.validators.stop_all();
-    assert_eq!(verified(shell, "paid.json"), paid);
+    assert_eq!(verified(shell, "paid.json"), without_balance(&paid));
     assert_eq!(shell.json("verify declined.json", 3)["outcome"], "declined");
     shell.write("forged.json", &shell.read("paid.json").replace(": 700", ": 7000"));
     shell.says("verify forged.json", 5, "proves nothing");
@@ -98,7 +105,7 @@ fn an_unknown_outcome_is_settled_by_resending_and_paid_once() {
     let advice = unknown["resend"].as_str().unwrap().strip_prefix("ridgeline ").unwrap();
     let paid = shell.json(&format!("{advice} --timeout 100"), 0);
     assert_eq!(unsettled(&rig), 0);
-    assert_eq!(verified(shell, "fare.json"), paid);
+    assert_eq!(verified(shell, "fare.json"), without_balance(&paid));
     let again = shell.json("pay --resend copy.json --timeout 100", 0);
     assert_eq!((&again["id"], &again["height"]), (&unknown["id"], &paid["height"]));
     assert_eq!(balance(&rig, "w0"), 9750);
@@ -145,7 +152,7 @@ fn a_resend_that_no_shard_can_answer_is_settled_by_the_archive() {
 
     rig.validators.stop_all();
     let resent = shell.json("pay --resend paid.json --receipt receipt.json", 0);
-    assert_eq!(verified(shell, "receipt.json"), resent);
+    assert_eq!(verified(shell, "receipt.json"), without_balance(&resent));
     assert_eq!(without_certificate(resent), without_certificate(paid));
 }
 

@@ -204,7 +204,7 @@ fn a_long_past_of_earlier_committees_is_backfilled_across_restarts_and_from_one_
     // Until the first blocks have left the validators' memory, and their hashes with them.
     network.until("there are many blocks", |network| network.foremost(A).status().final_height > Height(4000));
     network.close_gates();
-    network.wait(secs(150));
+    network.wait(secs(152));
     let keys = network.committee(A).keys();
     assert_eq!(network.foremost(A).chain().final_hash(Height(4000)), None);
     network.carry_out(Action::Replace { validator: keys[0], standby: None });

@@ -785,7 +785,8 @@ fn forged_with_three_keys_after(look: impl FnOnce(&Network)) -> (Network, Signed
     let mut certificate = fixtures::certify(A, votes[&2].statement, [leader, accomplice, unaware]);
     certificate.signatures.extend(votes.iter().map(|(&seat, vote)| (Seat::new(seat), vote.signature)));
     certificate.signatures.sort_by_key(|&(seat, _)| seat);
-    let settlement = paid(&signed.transfer, header.height);
+    let balance = protocol::PayerBalance::sealed(Amount::ZERO, &protocol::Pad::of(&signed.signature));
+    let settlement = Settlement { balance, ..paid(&signed.transfer, header.height) };
     assert_eq!(Record::Settlement(settlement).hash(), header.records, "the block holds this settlement alone");
     let anchor = Anchor { certified: FinalHeader { header, certificate }, ancestor: None };
     let receipt = Receipt { transfer: signed.transfer.clone(), settlement, proof: alone(), anchor };
