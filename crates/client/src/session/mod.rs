@@ -19,7 +19,8 @@ mod vouching;
 pub use checkpoint::Checkpoint;
 
 use crate::{Done, OpId, Operation, Unknown};
-use pay::Fare;
+use foldhash::HashMap;
+use pay::{Copies, Fare};
 use protocol::wire::{Refusal, Reply, Request};
 use protocol::{
     Committees, Directory, Genesis, Height, Member, Moment, NetworkId, Now, PublicKey, Reading, Seat, ShardId,
@@ -121,7 +122,9 @@ struct Timers(BTreeSet<(Moment, Timer)>);
 
 impl Timers {
     fn set(&mut self, timer: Timer, due: &mut Moment, to: Moment) {
-        self.0.remove(&(*due, timer));
+        if *due != Moment::NEVER {
+            self.0.remove(&(*due, timer));
+        }
         *due = to;
         if to != Moment::NEVER {
             self.0.insert((to, timer));
@@ -156,8 +159,9 @@ pub struct Session {
     /// By slot.
     shards: Vec<Shard>,
     senders: BTreeMap<PublicKey, Sender>,
-    fares: BTreeMap<OpId, Box<Fare>>,
-    fares_by_id: BTreeSet<(TransferId, OpId)>,
+    /// The order of these two differs from run to run, so nothing may act in it.
+    fares: HashMap<OpId, Box<Fare>>,
+    fares_by_id: HashMap<TransferId, Copies>,
     queries: BTreeMap<OpId, Box<Query>>,
     timers: Timers,
     last_op: OpId,
@@ -182,8 +186,8 @@ impl Session {
             governed_height: Height(0),
             shards: genesis.directory.committees.iter().cloned().map(Shard::new).collect(),
             senders: BTreeMap::new(),
-            fares: BTreeMap::new(),
-            fares_by_id: BTreeSet::new(),
+            fares: HashMap::default(),
+            fares_by_id: HashMap::default(),
             queries: BTreeMap::new(),
             timers: Timers::default(),
             last_op: OpId(0),

@@ -38,7 +38,9 @@ pub(super) struct Driver {
     links: Links,
     wanted: HashMap<PublicKey, Wanted>,
     redials: BTreeSet<(Moment, PublicKey)>,
-    callers: HashMap<OpId, Caller>,
+    callers: foldhash::HashMap<OpId, Caller>,
+    /// Every request is encoded here.
+    frame: Vec<u8>,
     starts_since_sweep: usize,
     began: Instant,
 }
@@ -51,7 +53,8 @@ impl Driver {
             links,
             wanted: HashMap::new(),
             redials: BTreeSet::new(),
-            callers: HashMap::new(),
+            callers: HashMap::default(),
+            frame: Vec::new(),
             starts_since_sweep: 0,
             began: Instant::now(),
         }
@@ -142,8 +145,12 @@ impl Driver {
                     roster_changed = true;
                 }
                 Output::Disconnect(key) => roster_changed |= self.wanted.remove(&key).is_some(),
-                // The session sends again whatever a full queue drops.
-                Output::Send(key, request) => _ = self.links.send(Remote::Validator(key), &codec::encode(&request)),
+                Output::Send(key, request) => {
+                    self.frame.clear();
+                    borsh::to_writer(&mut self.frame, &request).expect("encoding into memory cannot fail");
+                    // The session sends again whatever a full queue drops.
+                    self.links.send(Remote::Validator(key), &self.frame);
+                }
                 // A caller may have stopped listening.
                 Output::Done(op, done) => match self.callers.remove(&op).expect("every operation has a caller") {
                     Caller::Waiting(caller) => drop(caller.send(done)),

@@ -52,7 +52,7 @@ impl<'a> Book<'a> {
     }
 }
 
-/// Only the signatures are kept: the rest of a transfer follows from its row.
+/// Only the signatures and their keys are kept: the rest of a transfer follows from its row.
 pub struct Cards<'a> {
     pub book: &'a Book<'a>,
     network: NetworkId,
@@ -62,6 +62,8 @@ pub struct Cards<'a> {
     pub planned_start: Time,
     /// By row.
     signatures: Vec<[u8; 64]>,
+    /// By row too. A look into the book, of a gigabyte at rush hour, would miss every cache.
+    payers: Vec<[u8; 32]>,
 }
 
 impl<'a> Cards<'a> {
@@ -72,7 +74,9 @@ impl<'a> Cards<'a> {
         for &row in rows.iter().filter(|&&row| all[row as usize].op == Op::Pay) {
             wanted[row as usize] = true;
         }
-        let mut cards = Self { book, network, salt: fastrand::u64(..), planned_start: Time(0), signatures: Vec::new() };
+        let payers = all.par_iter().map(|row| book.address(row.from).0.0).collect();
+        let mut cards =
+            Self { book, network, payers, salt: fastrand::u64(..), planned_start: Time(0), signatures: Vec::new() };
         cards.planned_start = start.unwrap_or_else(|| {
             let signing = cards.time_to_sign(rows);
             calendar() + signing
@@ -110,7 +114,7 @@ impl<'a> Cards<'a> {
         let row = &self.book.workload.rows[number as usize];
         Transfer {
             network: self.network,
-            payer: self.book.address(row.from),
+            payer: Address(PublicKey(self.payers[number as usize])),
             payee: self.book.address(row.to),
             amount: row.amount,
             nonce: (u128::from(self.salt) << 64 | u128::from(number)).to_le_bytes(),
