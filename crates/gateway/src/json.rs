@@ -9,8 +9,10 @@ use borsh::BorshSerialize;
 use client::ReadToken;
 use protocol::{Strength, Verified, codec};
 use serde::{Deserialize, Serialize};
+use std::fmt::Write;
 use utoipa::ToSchema;
 
+const ADDRESS_CHARACTERS: usize = 63;
 const USUAL_SETTLED_BYTES: usize = 2560;
 
 /// An unsigned 64-bit number, as text: JavaScript's numbers are exact only up to 2^53.
@@ -52,9 +54,18 @@ impl From<protocol::Time> for Time {
 }
 
 /// An account.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Deserialize, ToSchema)]
 #[schema(value_type = String, pattern = "^toll1[02-9ac-hj-np-z]{58}$")]
 pub(crate) struct Address(pub protocol::Address);
+
+/// In one piece. Bech32 writes a character at a time, and JSON would look for escapes in each apart.
+impl Serialize for Address {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut text = String::with_capacity(ADDRESS_CHARACTERS);
+        write!(text, "{}", self.0).map_err(serde::ser::Error::custom)?;
+        serializer.serialize_str(&text)
+    }
+}
 
 /// A ledger shard's number, or `gov`.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -183,11 +194,20 @@ impl Settled {
     }
 }
 
-/// As `axum::Json`, whose buffer would grow five times on the way.
+/// As `axum::Json`, whose buffer would grow five times on the way. And base64 needs no escapes, so the receipt's bytes,
+/// which are three quarters of the answer, are put in as they are.
 impl IntoResponse for Settled {
-    fn into_response(self) -> Response {
+    fn into_response(mut self) -> Response {
+        const FIELD: &[u8] = br#""bytes":""#;
+        let base64 = self.receipt.bytes.as_mut().map(|Bytes(text)| std::mem::take(text));
         let mut json = Vec::with_capacity(USUAL_SETTLED_BYTES);
         serde_json::to_writer(&mut json, &self).expect("it is JSON");
+        if let Some(base64) = base64 {
+            let field = json.windows(FIELD.len()).position(|it| it == FIELD).expect("it was written, empty");
+            let rest = json.split_off(field + FIELD.len());
+            json.extend_from_slice(base64.as_bytes());
+            json.extend_from_slice(&rest);
+        }
         ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from(json)).into_response()
     }
 }
@@ -213,6 +233,38 @@ impl From<&Verified<protocol::Reading>> for Reading {
             epoch: header.epoch.0.into(),
             time: header.time.into(),
             directory_version: header.directory_version.into(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn settled() -> Settled {
+        let address = || Address(protocol::Address(protocol::PublicKey([7; 32])));
+        let transfer = Transfer {
+            outcome: Outcome::Paid,
+            id: TransferId(protocol::TransferId([1; 32])),
+            payer: address(),
+            payee: address(),
+            amount: 250.into(),
+            reference: r#""bytes":"é"#.into(),
+            time: protocol::Time(0).into(),
+            shard: Shard(protocol::ShardId(0)),
+            height: 1.into(),
+            index: 0,
+        };
+        let (bytes, balance) = (Some(Bytes::of(&[0xfb_u8; 1000])), Some(5.into()));
+        let receipt = Receipt { bytes, transfer, balance, epoch: 0.into(), certificate: Certificate::Fast };
+        Settled { outcome: Outcome::Paid, receipt, read_token: ReadToken::default().to_string() }
+    }
+
+    #[tokio::test]
+    async fn an_answer_has_the_bytes_that_serde_would_write() {
+        for settled in [settled(), settled().without_proof()] {
+            let expected = serde_json::to_vec(&settled).unwrap();
+            assert_eq!(axum::body::to_bytes(settled.into_response().into_body(), usize::MAX).await.unwrap(), expected);
         }
     }
 }
