@@ -8,8 +8,8 @@
 
 use crate::fares::{Fares, Turn};
 use client::{Client, Connector, Done, Operation, Options, Payment, Unknown};
-use foldhash::{HashMap, HashMapExt};
 use protocol::{Directory, Invalid, ShardId, SignedTransfer, Verifier, Zip215};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;

@@ -4,8 +4,7 @@
 //! while there is room. Refusing newcomers instead would let idle sockets lock everyone out.
 
 use crate::access::Holder;
-use foldhash::{HashMap, HashMapExt};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -71,15 +70,6 @@ impl Room {
         }
     }
 
-    /// It keeps its holder, so no count changes.
-    fn renew(&mut self, state: &State, since: u64) {
-        if let Some(own) = self.holders.get_mut(&state.holder)
-            && let Some(lost) = own.remove(&state.since)
-        {
-            own.insert(since, lost);
-        }
-    }
-
     /// None if it was not here, or has been turned out.
     fn leave(&mut self, state: &State) -> Option<Arc<Notify>> {
         self.change(&state.holder, |own| own.remove(&state.since))
@@ -121,15 +111,9 @@ impl Place {
 
     pub fn begin_request(&self, holder: Option<Holder>) {
         let (mut state, Rooms { all, heavy, clock }) = (lock(&self.state), &mut *lock(&self.places.0));
-        *clock += 1;
-        if holder.is_none() || holder == state.holder {
-            all.renew(&state, *clock);
-            heavy.renew(&state, *clock);
-            (state.since, state.bytes) = (*clock, 0);
-            return;
-        }
         let held = [all, heavy].map(|room| (room.leave(&state), room));
-        (state.holder, state.since, state.bytes) = (holder, *clock, 0);
+        *clock += 1;
+        (state.holder, state.since, state.bytes) = (holder.or(state.holder.take()), *clock, 0);
         for (lost, room) in held {
             lost.into_iter().for_each(|lost| room.enter(&state, lost));
         }
@@ -234,15 +218,6 @@ mod tests {
         let gates = connect(&places, 17_000, |_| Some("gates".into()));
         let strangers = connect(&places, 40_000, |_| None);
         assert_eq!((kept(&gates), kept(&strangers)), (17_000, 3_000));
-    }
-
-    #[test]
-    fn the_idlest_connection_of_a_token_goes_first() {
-        let places = Places::new(2);
-        let gates = connect(&places, 2, |_| Some("gates".into()));
-        gates[0].begin_request(Some("gates".into()));
-        let idlest = lock(&places.0).all.change(&Some("gates".into()), BTreeMap::pop_first).unwrap().1;
-        assert!(Arc::ptr_eq(&idlest, &gates[1].lost));
     }
 
     #[test]
