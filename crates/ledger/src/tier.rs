@@ -5,6 +5,7 @@
 
 use protocol::{Hash, Plan, Planned, prefetch};
 use std::cell::Cell;
+use std::collections::VecDeque;
 
 pub(crate) const LEVELS: usize = 7;
 pub(crate) const SLOTS: usize = 1 << LEVELS;
@@ -27,6 +28,15 @@ impl Bits {
 
     fn set(&mut self, node: usize) {
         self.0[node / 64] |= 1 << (node % 64);
+    }
+
+    fn descending(mut self) -> impl Iterator<Item = usize> {
+        std::iter::from_fn(move || {
+            let word = self.0.iter().rposition(|&bits| bits != 0)?;
+            let bit = self.0[word].ilog2() as usize;
+            self.0[word] ^= 1 << bit;
+            Some(64 * word + bit)
+        })
     }
 }
 
@@ -79,38 +89,34 @@ impl<T> Tier<T> {
         &'a mut self,
         root: &'a Cell<Hash>,
         plan: &mut Plan<'a>,
-        leaf: impl FnMut(&'a mut T, &'a Cell<Hash>, &mut Plan<'a>) -> Option<Planned<'a>>,
+        mut leaf: impl FnMut(&'a mut T, &'a Cell<Hash>, &mut Plan<'a>) -> Option<Planned<'a>>,
     ) -> Option<Planned<'a>> {
         let hashes = Cell::from_mut(&mut self.hashes[..]).as_slice_of_cells();
-        Sealing { unsealed: std::mem::take(&mut self.unsealed), hashes, plan, leaf }.changed(1, &mut self.slots, root)
-    }
-}
-
-struct Sealing<'a, 'p, F> {
-    unsealed: Bits,
-    hashes: &'a [Cell<Hash>],
-    plan: &'p mut Plan<'a>,
-    leaf: F,
-}
-
-impl<'a, F> Sealing<'a, '_, F> {
-    /// `slots` are those below the node. Returns None if all are vacant.
-    fn changed<T>(&mut self, node: usize, slots: &'a mut [Option<T>], into: &'a Cell<Hash>) -> Option<Planned<'a>>
-    where
-        F: FnMut(&'a mut T, &'a Cell<Hash>, &mut Plan<'a>) -> Option<Planned<'a>>,
-    {
-        into.set(Hash::ZERO);
-        if let [slot] = slots {
-            return (self.leaf)(slot.as_mut()?, into, self.plan);
+        let (mut unsealed, mut slots) = (std::mem::take(&mut self.unsealed), self.slots.iter_mut());
+        unsealed.set(1);
+        // Nodes come last first, so the halves that each needs are the oldest that wait here.
+        let mut waiting = VecDeque::new();
+        for node in unsealed.descending() {
+            let into = if node == 1 { root } else { &hashes[node] };
+            into.set(Hash::ZERO);
+            let planned = if let Some(slot) = node.checked_sub(SLOTS) {
+                let held = slots.nth_back(slots.len() - 1 - slot).and_then(Option::as_mut);
+                held.and_then(|held| leaf(held, into, plan))
+            } else {
+                let mut half = |half| if unsealed.has(half) { waiting.pop_front().flatten() } else { None };
+                let (right, left) = (half(2 * node + 1), half(2 * node));
+                let (left_hash, right_hash) = (&hashes[2 * node], &hashes[2 * node + 1]);
+                let is_held = left.or(right).is_some() || [left_hash.get(), right_hash.get()] != [Hash::ZERO; 2];
+                is_held.then(|| {
+                    plan.node(
+                        left.unwrap_or(Planned::known(left_hash)),
+                        right.unwrap_or(Planned::known(right_hash)),
+                        into,
+                    )
+                })
+            };
+            waiting.push_back(planned);
         }
-        let (left, right) = slots.split_at_mut(slots.len() / 2);
-        let [left, right] = [(2 * node, left), (2 * node + 1, right)].map(|(half, slots)| {
-            let hash = &self.hashes[half];
-            let planned = if self.unsealed.has(half) { self.changed(half, slots, hash) } else { None };
-            planned.unwrap_or(Planned::known(hash))
-        });
-        let is_vacant = |half: Planned, node: usize| half.is_known() && self.hashes[node].get() == Hash::ZERO;
-        let is_held = !(is_vacant(left, 2 * node) && is_vacant(right, 2 * node + 1));
-        is_held.then(|| self.plan.node(left, right, into))
+        waiting.pop_front().flatten()
     }
 }
