@@ -23,6 +23,8 @@ mod error;
 mod events;
 mod floor_links;
 mod folder;
+#[cfg(target_os = "linux")]
+mod huge_pages;
 pub mod key_file;
 mod process;
 mod recovery;

@@ -87,7 +87,8 @@ pub fn run_with<C: Core>(
         None => found.judge(&mut Bookmark::default()),
     };
     let Recovered { log, mut replay, damage, .. } = found;
-    forgo_huge_pages();
+    #[cfg(target_os = "linux")]
+    crate::huge_pages::take_the_last();
     if let Some(damage) = damage {
         tracing::warn!("the log is damaged: {damage}");
     }
@@ -159,13 +160,6 @@ fn listen(folder: &Path, address: &str) -> Result<TcpListener, Error> {
         io::ErrorKind::AddrInUse => Error::PortInUse(address.to_owned()),
         _ => Error::Listen { address: address.to_owned(), cause },
     })
-}
-
-/// The accounts are loaded by now, and keep theirs. From here on, a buffer of a few kilobytes that lands on a new huge
-/// page would have two megabytes cleared while a fare waits: on a virtual machine, for ten milliseconds.
-fn forgo_huge_pages() {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
 /// Raises the soft limit, which is often 1,024, as far as the hard one allows.
