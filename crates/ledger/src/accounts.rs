@@ -1,18 +1,13 @@
 //! The accounts of one bucket. Their tree is canonical: its shape depends on who has money, never on how they got it.
 
-use crate::slab::{SLAB_CAPACITY, Slab};
 use crate::{Account, PIECE_ACCOUNTS};
-use protocol::{Address, Amount, Bucket, Hash, PAGE_CAPACITY, Plan, Planned, prefetch};
+use protocol::{Address, Amount, Bucket, Domain, Hash, PAGE_CAPACITY, Plan, Planned, prefetch};
 use std::cell::Cell;
 // It has no weak count, so asking whether a node is shared is a plain load, not an atomic exchange.
 use triomphe::Arc;
 
 /// Stands for a hash that is yet to be worked out. Nothing hashes to it, and an `Option` would make every node larger.
-pub(crate) const UNSEALED: Hash = Hash::ZERO;
-
-/// A split that shrinks to this becomes a slab. It is well below the capacity, so that no account can make it go to and fro.
-const MERGED_AT: usize = SLAB_CAPACITY / 2;
-const _: () = assert!(MERGED_AT >= PAGE_CAPACITY);
+const UNSEALED: Hash = Hash::ZERO;
 
 /// A subtree. Its hash sits in its parent, so that hashing a path reads nothing beside the path.
 #[derive(Clone)]
@@ -23,7 +18,8 @@ pub(crate) struct Accounts {
 
 #[derive(Clone)]
 enum Node {
-    Slab(Slab),
+    /// In order of address, and with no room to spare.
+    Page(Arc<[(Address, Amount)]>),
     Split(Arc<Split>),
 }
 
@@ -37,14 +33,20 @@ struct Split {
 impl Accounts {
     /// The subtree at `depth` of accounts that are distinct, in order of place, and agree on the way to it.
     pub fn of(sorted: &[(Account, Amount)], depth: usize) -> Self {
-        if sorted.len() <= SLAB_CAPACITY {
-            return Self { hash: UNSEALED, node: Node::Slab(Slab::of(sorted, depth)) };
+        if sorted.len() <= PAGE_CAPACITY {
+            return Self::page(sorted.iter().map(|(account, balance)| (account.address, *balance)).collect());
         }
-        Self::split(halve(sorted, depth).map(|half| Self::of(half, depth + 1)))
+        let (left, right) = sorted.split_at(sorted.partition_point(|(account, _)| !account.place.goes_right(depth)));
+        Self::split([Self::of(left, depth + 1), Self::of(right, depth + 1)])
     }
 
     pub fn empty() -> Self {
-        Self::of(&[], Bucket::BITS)
+        Self::page(Arc::from_iter([]))
+    }
+
+    fn page(mut page: Arc<[(Address, Amount)]>) -> Self {
+        unshared(&mut page).sort_unstable();
+        Self { hash: UNSEALED, node: Node::Page(page) }
     }
 
     pub fn split(halves: [Self; 2]) -> Self {
@@ -54,94 +56,77 @@ impl Accounts {
 
     pub fn len(&self) -> usize {
         match &self.node {
-            Node::Slab(slab) => slab.len(),
+            Node::Page(page) => page.len(),
             Node::Split(split) => split.len,
         }
     }
 
-    /// Of a sealed subtree at `depth` that is more than a page.
-    pub fn halves(&self, depth: usize) -> [Self; 2] {
-        if let Node::Split(split) = &self.node {
-            return split.halves.clone();
+    pub fn halves(&self) -> Option<&[Self; 2]> {
+        match &self.node {
+            Node::Page(_) => None,
+            Node::Split(split) => Some(&split.halves),
         }
-        let mut halves = halve(&self.by_place(), depth).map(|half| Self::of(half, depth + 1));
-        halves.iter_mut().for_each(|half| _ = half.seal());
-        halves
-    }
-
-    fn by_place(&self) -> Vec<(Account, Amount)> {
-        by_place(&Vec::from_iter(self.iter()))
     }
 
     /// Page by page, from left to right.
     pub fn iter(&self) -> impl Iterator<Item = (Address, Amount)> {
         let mut ahead = vec![self];
-        let slabs = std::iter::from_fn(move || {
+        let pages = std::iter::from_fn(move || {
             loop {
                 match &ahead.pop()?.node {
-                    Node::Slab(slab) => return Some(slab),
+                    Node::Page(page) => return Some(page),
                     Node::Split(split) => ahead.extend(split.halves.iter().rev()),
                 }
             }
         });
-        slabs.flat_map(Slab::iter)
+        pages.flat_map(|page| page.iter().copied())
     }
 
     pub fn balance(&self, account: &Account) -> Amount {
-        let (slab, depth) = self.descend(account, |_| ());
-        slab.prefetch();
-        slab.page(depth, account, |_| ()).balance(account)
+        let found = self.descend(account, |_| ()).iter().find(|(address, _)| *address == account.address);
+        found.map_or(Amount::ZERO, |&(_, balance)| balance)
     }
 
     /// The account's page, and the siblings on the way down to it.
     pub fn prove(&self, account: &Account) -> (Vec<(Address, Amount)>, Vec<Hash>) {
         let mut siblings = Vec::new();
-        let mut pass = |sibling: &Hash| siblings.push(sealed(*sibling));
-        let (slab, depth) = self.descend(account, &mut pass);
-        (slab.page(depth, account, pass).to_vec(), siblings)
+        let page = self.descend(account, |sibling| siblings.push(sibling.hash())).to_vec();
+        (page, siblings)
     }
 
-    /// The account's slab, and its depth.
-    fn descend(&self, account: &Account, mut pass: impl FnMut(&Hash)) -> (&Slab, usize) {
+    fn descend(&self, account: &Account, mut pass: impl FnMut(&Self)) -> &[(Address, Amount)] {
         let (mut here, mut depth) = (self, Bucket::BITS);
         loop {
             match &here.node {
-                Node::Slab(slab) => return (slab, depth),
+                Node::Page(page) => return page,
                 Node::Split(split) => {
                     let side = usize::from(account.place.goes_right(depth));
-                    pass(&split.halves[1 - side].hash);
+                    pass(&split.halves[1 - side]);
                     (here, depth) = (&split.halves[side], depth + 1);
                 }
             }
         }
     }
 
-    /// Of accounts in these buckets, in any order. All go down a level at a time, so that their cache misses overlap.
-    pub fn balances<'a>(
-        wanted: impl Iterator<Item = (&'a Self, &'a Account)>,
-        mut found: impl FnMut(&Account, Amount),
-    ) {
-        let mut ways = Vec::with_capacity(wanted.size_hint().1.unwrap_or(0));
-        ways.extend(wanted);
-        let (mut slabs, mut depth) = (Vec::with_capacity(ways.len()), Bucket::BITS);
-        while !ways.is_empty() {
-            ways.retain_mut(|(here, account)| match &here.node {
-                Node::Slab(slab) => {
-                    slab.prefetch();
-                    slabs.push((slab, depth, *account));
-                    false
+    /// Takes each way from its bucket down to its page. All go a level at a time, so that their cache misses overlap.
+    pub fn descend_together(ways: &mut [(&Self, &Account)]) {
+        let (mut open, mut depth) = (ways.len(), Bucket::BITS);
+        while open > 0 {
+            for at in (0..open).rev() {
+                let (here, account) = ways[at];
+                match &here.node {
+                    Node::Page(page) => {
+                        prefetch::counted(&**page);
+                        open -= 1;
+                        ways.swap(at, open);
+                    }
+                    Node::Split(split) => {
+                        prefetch::counted(&**split);
+                        ways[at].0 = &split.halves[usize::from(account.place.goes_right(depth))];
+                    }
                 }
-                Node::Split(split) => {
-                    prefetch::counted(&**split);
-                    *here = &split.halves[usize::from(account.place.goes_right(depth))];
-                    true
-                }
-            });
+            }
             depth += 1;
-        }
-        let pages = slabs.iter().map(|&(slab, depth, account)| (slab.page(depth, account, |_| ()), account));
-        for (page, account) in Vec::from_iter(pages.inspect(|(page, _)| page.prefetch())) {
-            found(account, page.balance(account));
         }
     }
 
@@ -154,7 +139,7 @@ impl Accounts {
     fn set_below(&mut self, depth: usize, account: &Account, balance: Amount) -> isize {
         self.hash = UNSEALED;
         let growth = match &mut self.node {
-            Node::Slab(slab) => slab.set(depth, account, balance),
+            Node::Page(page) => set_in_page(page, account.address, balance),
             Node::Split(split) => {
                 let split = Arc::make_mut(split);
                 let half = &mut split.halves[usize::from(account.place.goes_right(depth))];
@@ -163,12 +148,10 @@ impl Accounts {
                 growth
             }
         };
-        let fits = match &self.node {
-            Node::Slab(slab) => slab.len() <= SLAB_CAPACITY,
-            Node::Split(split) => split.len > MERGED_AT,
-        };
-        if !fits {
-            *self = Self::of(&self.by_place(), depth);
+        match &self.node {
+            Node::Page(page) if page.len() > PAGE_CAPACITY => *self = Self::of(&by_place(page), depth),
+            Node::Split(split) if split.len <= PAGE_CAPACITY => *self = Self::page(self.iter().collect()),
+            _ => {}
         }
         growth
     }
@@ -185,7 +168,7 @@ impl Accounts {
         let (is_sealed, hash) = (self.hash != UNSEALED, Cell::from_mut(&mut self.hash));
         match &mut self.node {
             _ if is_sealed => Planned::known(hash),
-            Node::Slab(slab) => slab.plan(hash, plan),
+            Node::Page(page) => plan.of(Domain::Page, &**page, hash),
             Node::Split(split) => {
                 let [left, right] = &mut Arc::make_mut(split).halves;
                 let (left, right) = (left.plan(plan), right.plan(plan));
@@ -195,18 +178,34 @@ impl Accounts {
     }
 
     pub fn hash(&self) -> Hash {
-        sealed(self.hash)
+        assert!(self.hash != UNSEALED, "the ledger has changed since it was sealed");
+        self.hash
     }
 }
 
-fn sealed(hash: Hash) -> Hash {
-    assert!(hash != UNSEALED, "the ledger has changed since it was sealed");
-    hash
+fn set_in_page(page: &mut Arc<[(Address, Amount)]>, address: Address, balance: Amount) -> isize {
+    match (page.binary_search_by(|(other, _)| other.cmp(&address)), balance) {
+        (Err(_), Amount::ZERO) => 0,
+        (Ok(at), Amount::ZERO) => {
+            *page = page[..at].iter().chain(&page[at + 1..]).copied().collect();
+            -1
+        }
+        (Ok(at), _) => {
+            unshared(page)[at].1 = balance;
+            0
+        }
+        (Err(at), _) => {
+            *page = page[..at].iter().chain(&[(address, balance)]).chain(&page[at..]).copied().collect();
+            1
+        }
+    }
 }
 
-/// Those that go left at `depth`, and those that go right.
-pub(crate) fn halve(sorted: &[(Account, Amount)], depth: usize) -> [&[(Account, Amount)]; 2] {
-    sorted.split_at(sorted.partition_point(|(account, _)| !account.place.goes_right(depth))).into()
+fn unshared(page: &mut Arc<[(Address, Amount)]>) -> &mut [(Address, Amount)] {
+    if !page.is_unique() {
+        *page = Arc::from(&page[..]);
+    }
+    Arc::get_mut(page).expect("it was just copied")
 }
 
 pub(crate) fn with_places(balances: impl Iterator<Item = (Address, Amount)>) -> Vec<(Account, Amount)> {

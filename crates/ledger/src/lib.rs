@@ -9,7 +9,6 @@ mod buckets;
 mod handover;
 pub mod opening;
 mod pieces;
-mod slab;
 #[cfg(test)]
 mod tests;
 mod tier;
@@ -87,13 +86,12 @@ impl Ledger {
     }
 
     /// As [`Self::balance`] of each account that is held here, but far faster than one by one when caches are cold.
-    fn balances_of(&self, accounts: &[Account], mut found: impl FnMut(&Account, Amount)) {
-        // More at once would push each other out of the cache.
-        for accounts in accounts.chunks(256) {
-            accounts.iter().for_each(|account| self.buckets.prefetch(account.bucket()));
-            let held = accounts.iter().filter_map(|account| Some((&self.served(account.bucket())?.accounts, account)));
-            Accounts::balances(held, &mut found);
-        }
+    fn balances_of<'a>(&'a self, accounts: &'a [Account]) -> impl ExactSizeIterator<Item = (&'a Account, Amount)> {
+        accounts.iter().for_each(|account| self.buckets.prefetch(account.bucket()));
+        let mut ways = Vec::with_capacity(accounts.len());
+        ways.extend(accounts.iter().filter_map(|account| Some((&self.served(account.bucket())?.accounts, account))));
+        Accounts::descend_together(&mut ways);
+        ways.into_iter().map(|(page, account)| (account, page.balance(account)))
     }
 
     /// Panics unless the account's bucket is held here.

@@ -73,14 +73,14 @@ impl Ledger {
 
 fn cut(accounts: &Accounts, most: usize) -> Vec<Cutting> {
     let (mut cuttings, mut splits) = (Vec::new(), Vec::new());
-    let mut ahead = Vec::from_iter((accounts.len() > 0).then(|| (accounts.clone(), Bucket::BITS)));
-    while let Some((subtree, depth)) = ahead.pop() {
-        if subtree.len() > most {
-            let [left, right] = subtree.halves(depth);
-            splits.push([left.hash(), right.hash()]);
-            ahead.extend([(right, depth + 1), (left, depth + 1)]);
-        } else {
-            cuttings.push(Cutting { splits: std::mem::take(&mut splits), subtree });
+    let mut ahead = Vec::from_iter((accounts.len() > 0).then_some(accounts));
+    while let Some(subtree) = ahead.pop() {
+        match subtree.halves() {
+            Some([left, right]) if subtree.len() > most => {
+                splits.push([left.hash(), right.hash()]);
+                ahead.extend([right, left]);
+            }
+            _ => cuttings.push(Cutting { splits: std::mem::take(&mut splits), subtree: subtree.clone() }),
         }
     }
     cuttings

@@ -99,10 +99,11 @@ impl Version {
     /// Looks up accounts that are about to change, far faster than one by one. Only the newest version gains by it.
     pub fn warm(&mut self, accounts: &[Account]) {
         if let Form::Whole(ledger) = &*self.sealed.lock() {
-            self.changes.reserve(accounts.len());
-            ledger.balances_of(accounts, |account, balance| {
+            let balances = ledger.balances_of(accounts);
+            self.changes.reserve(balances.len());
+            for (account, balance) in balances {
                 self.changes.entry(*account).or_insert(Change { before: balance, after: balance });
-            });
+            }
         }
     }
 
