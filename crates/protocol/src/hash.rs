@@ -79,7 +79,7 @@ impl Hash {
             values.zip(&mut hashes).for_each(|(value, hash)| *hash = Self::of(domain, value));
             return hashes;
         }
-        let mut plan = Plan::with_room(0, hashes.len(), padded_len(size_of::<T>()) * hashes.len());
+        let mut plan = Plan::for_values::<T>(hashes.len(), 0);
         for (value, hash) in values.zip(&mut hashes) {
             plan.of(domain, value, Cell::from_mut(hash));
         }

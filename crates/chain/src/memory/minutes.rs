@@ -1,7 +1,7 @@
 //! What is remembered of one block: its header and its records, but not its body.
 
-use protocol::merkle::{Log, Proof, Tree};
-use protocol::{Domain, GRACE, Hash, Header, MAX_LIFETIME, Plan, Record, Settlement, Time};
+use protocol::merkle::{Proof, Tree};
+use protocol::{Domain, GRACE, Hash, Header, MAX_LIFETIME, Plan, Planned, Record, Settlement, Time};
 
 /// The root of each run of this many records is kept, so that proving one resend does not hash a whole large block
 /// again. It is a power of two, so each run is a subtree of the block's log.
@@ -18,9 +18,7 @@ pub(crate) struct BlockResults {
 impl BlockResults {
     /// `header` is given the root of the records.
     pub fn new(records: Vec<Record>, header: impl FnOnce(Hash) -> Header) -> Self {
-        let (mut tree, mut plan) = (Tree::default(), Plan::with_capacity(2 * records.len()));
-        tree.plan(records.iter(), &mut plan, |record, leaf, plan| plan.of(Domain::Record, record, leaf));
-        plan.run();
+        let tree = tree_of(&records);
         let run_from = |first: usize| tree.subtree(first as u64..records.len().min(first + RUN) as u64);
         let (run_roots, header) = ((0..records.len()).step_by(RUN).map(run_from).collect(), header(tree.root()));
         let last_expiry = records.iter().map(|Record::Settlement(settled)| settled.expiry).fold(header.time, Time::max);
@@ -43,15 +41,20 @@ impl BlockResults {
     }
 
     pub fn prove(&self, records: &[u32]) -> Vec<(Settlement, Proof)> {
-        let runs: Log = self.run_roots.iter().copied().collect();
-        let mut logs: Vec<Option<Log>> = vec![None; self.run_roots.len()];
+        let (mut runs, mut plan) = (Tree::default(), Plan::default());
+        runs.plan(self.run_roots.iter(), &mut plan, |&root, leaf, _| {
+            leaf.set(root);
+            Planned::known(leaf)
+        });
+        plan.run();
+        let mut trees: Vec<Option<Tree>> = vec![None; self.run_roots.len()];
         let prove = |&record: &u32| {
             let (run, at) = (record as usize / RUN, record as usize % RUN);
-            let members = self.records[run * RUN..].iter().take(RUN);
-            let log = logs[run].get_or_insert_with(|| Hash::of_each(Domain::Record, members).into_iter().collect());
-            let mut outside = siblings(&runs, run);
-            let on_the_left = run.count_ones() as usize;
-            outside.splice(on_the_left..on_the_left, siblings(log, at));
+            let members = &self.records[run * RUN..self.records.len().min((run + 1) * RUN)];
+            let within = trees[run].get_or_insert_with(|| tree_of(members)).prove(at as u64).outside;
+            let above = runs.prove(run as u64).outside;
+            let (left, right) = above.split_at(run.count_ones() as usize);
+            let outside = [left, &within, right].concat();
             let proof = Proof { len: self.records.len() as u64, start: record.into(), outside };
             (*self.settlement(record as usize), proof)
         };
@@ -59,6 +62,9 @@ impl BlockResults {
     }
 }
 
-fn siblings(log: &Log, leaf: usize) -> Vec<Hash> {
-    log.prove(leaf as u64..leaf as u64 + 1, log.kept().end).outside
+fn tree_of(records: &[Record]) -> Tree {
+    let (mut tree, mut plan) = (Tree::default(), Plan::for_values::<Record>(records.len(), records.len()));
+    tree.plan(records.iter(), &mut plan, |record, leaf, plan| plan.of(Domain::Record, record, leaf));
+    plan.run();
+    tree
 }

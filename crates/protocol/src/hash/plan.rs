@@ -83,7 +83,12 @@ impl<'a> Plan<'a> {
         Self::with_room(hashes, hashes / 4, BLOCK * hashes)
     }
 
-    pub(super) fn with_room(nodes: usize, messages: usize, bytes: usize) -> Self {
+    /// With room for so many values of one type, and so many nodes.
+    pub fn for_values<T>(values: usize, nodes: usize) -> Self {
+        Self::with_room(nodes, values, padded_len(size_of::<T>()) * values)
+    }
+
+    fn with_room(nodes: usize, messages: usize, bytes: usize) -> Self {
         Self {
             nodes: Vec::with_capacity(nodes),
             messages: Vec::with_capacity(messages),

@@ -1,6 +1,6 @@
 //! A log that keeps every node, so that its leaves can change.
 
-use super::{Proof, halves};
+use super::{Proof, around, halves};
 use crate::{Hash, Plan, Planned};
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -38,10 +38,14 @@ impl Tree {
         self.nodes[place_of(&span)]
     }
 
+    /// It hashes nothing. Panics if the tree is empty.
     pub fn prove(&self, leaf: u64) -> Proof {
-        let perfect = |level, index| Ok::<_, Infallible>(self.subtree(index << level..(index + 1) << level));
-        let Ok(proof) = Proof::assemble(leaf..leaf + 1, self.len(), perfect);
-        proof
+        let mut outside = Vec::with_capacity(self.len().ilog2() as usize + 1);
+        let Ok(()) = around::<Infallible>(0..self.len(), &(leaf..leaf + 1), &mut |span| {
+            outside.push(self.subtree(span));
+            Ok(())
+        });
+        Proof { len: self.len(), start: leaf, outside }
     }
 
     fn len(&self) -> u64 {
