@@ -262,7 +262,9 @@ mod tests {
 
     #[tokio::test]
     async fn an_answer_has_the_bytes_that_serde_would_write() {
-        for settled in [settled(), settled().without_proof()] {
+        let mut without_proof = settled();
+        without_proof.receipt.bytes = None;
+        for settled in [settled(), without_proof] {
             let expected = serde_json::to_vec(&settled).unwrap();
             assert_eq!(axum::body::to_bytes(settled.into_response().into_body(), usize::MAX).await.unwrap(), expected);
         }
