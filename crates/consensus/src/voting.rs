@@ -343,8 +343,15 @@ impl VotingState {
         self.entered_by.clone().or_else(|| self.lock.clone().map(ViewProof::Certified))
     }
 
-    pub fn has_voted_in_view(&self) -> bool {
-        self.marks.vote.is_some_and(|Mark(epoch, view, _)| (epoch, view) == (self.epoch, self.view))
+    /// R2: a leader's first proposal of a view leaves only once this is true on its disk.
+    pub fn has_opened_or_voted(&self) -> bool {
+        let is_current = |Mark(epoch, view, _)| (epoch, view) == (self.epoch, self.view);
+        self.marks.vote.is_some_and(is_current) || self.marks.open.is_some_and(is_current)
+    }
+
+    /// The start for which we have signed `Open`, until the view has its first lock.
+    pub fn opening(&self) -> Option<BlockId> {
+        self.opened.filter(|_| !self.is_open())
     }
 
     pub fn epoch(&self) -> Epoch {

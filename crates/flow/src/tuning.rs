@@ -28,6 +28,9 @@ pub const FAR_ROUND_TRIP: Duration = Duration::from_millis(2);
 /// L1: a congested leader has ballots sent only to this many clients of a block, or to none. Each costs seven packets.
 pub const MAX_SUBSCRIBERS_WHEN_CONGESTED: usize = 2;
 
+/// L2: between the blocks that go ahead of a view's first lock. All clients resend at once, and the first must not cost the rest a turn.
+pub const EARLY_BLOCK_INTERVAL: Duration = Duration::from_millis(1);
+
 /// L3: an idle leader still makes a block this often, so that time advances.
 pub const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 

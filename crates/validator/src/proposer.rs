@@ -7,11 +7,14 @@ use crate::relay::Relay;
 use crate::storage::block_tree::BlockTree;
 use consensus::Replica;
 use flow::Pacer;
+use flow::tuning::EARLY_BLOCK_INTERVAL;
 use protocol::{AlreadyChecked, Entry, HintCollector, Moment, Now, Rejoin, SEATS, Verifier};
 
 pub struct Proposer {
     pub pacer: Pacer,
     rejoins: [Option<Rejoin>; SEATS],
+    /// L2: when the next block may go, for as long as the view is opening.
+    early_turn: Moment,
 }
 
 /// Where a block's entries come from.
@@ -23,7 +26,11 @@ pub struct Sources<'a> {
 
 impl Proposer {
     pub fn new(config: &Config) -> Self {
-        Self { pacer: Pacer::new(config.spacing(), config.timing().leader_timeout), rejoins: Default::default() }
+        Self {
+            pacer: Pacer::new(config.spacing(), config.timing().leader_timeout),
+            rejoins: Default::default(),
+            early_turn: Moment(0),
+        }
     }
 
     /// The rejoin's signature must have been checked.
@@ -39,8 +46,9 @@ impl Proposer {
         }
         let others_wait = relay.has_arrivals() || self.rejoins.iter().any(Option::is_some);
         let work_at = if others_wait { Moment(0) } else { clients.pool.ready_at().min(clients.docket.ready_at()) };
-        let turn = self.pacer.next_turn(clients.pool.queued(), replica.rounds()).max(blocks.intake.next_turn());
-        work_at.max(turn).min(replica.idle_block_due())
+        let turn = self.pacer.next_turn(clients.pool.queued(), replica.rounds());
+        let turn = if replica.voting().is_open() { turn } else { self.early_turn };
+        work_at.max(turn).max(blocks.intake.next_turn()).min(replica.idle_block_due())
     }
 
     pub fn propose_if_due(
@@ -56,6 +64,7 @@ impl Proposer {
             return;
         }
         self.pacer.tried(now.moment);
+        self.early_turn = now.moment + EARLY_BLOCK_INTERVAL;
         clients.pool.throttle(self.pacer.is_congested(replica.rounds()));
         let (Some(parent), Some(seat)) = (replica.next_parent(blocks), replica.seat()) else { return };
         let chain = blocks.chain();

@@ -19,10 +19,10 @@ pub(super) struct ViewChange {
     pub conviction: Option<Reason>,
     /// L1: we had given this leader up before the last epoch ended. Nothing that it does in this view undoes that.
     pub was_deposed: bool,
-    suspecting: Option<Reason>,
+    pub suspecting: Option<Reason>,
     suspect_due: Moment,
     /// R6: a `Suspect` leaves only once this view is on our disk, so that a muster will hear of it.
-    is_on_disk: bool,
+    pub is_on_disk: bool,
     /// When to repeat our report or open, and as leader the new view.
     opening_due: Moment,
     reports: Vec<Verified<Report>>,

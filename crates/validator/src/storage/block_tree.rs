@@ -344,7 +344,9 @@ impl Blocks for BlockTree {
     }
 
     fn execute(&mut self, block: &Arc<Block>, verifier: &dyn Verifier) -> bool {
-        self.intake.checked(block, self.chain.get(&block.header.parent).expect("the parent was obtained"));
+        if self.chain.get(&block.header.hash()).is_none() {
+            self.intake.checked(block, self.chain.get(&block.header.parent).expect("the parent was obtained"));
+        }
         self.check(block, verifier)
     }
 
