@@ -27,6 +27,8 @@ struct Peer {
     round_trip: Option<RoundTrip>,
     /// Its last few round trips, as they were measured.
     samples: [Duration; 3],
+    /// How long its ballots take to reach its disk, by its own word.
+    ballot_time: Duration,
     /// A round trip that began before this includes a stall of our own.
     timed_from: Moment,
 }
@@ -69,6 +71,7 @@ impl Peers {
 
     pub(crate) fn time_heartbeat(&mut self, seat: Seat, heartbeat: &Heartbeat, now: Moment) {
         let peer = &mut self.0[seat.index()];
+        peer.ballot_time = Duration::from_millis(heartbeat.ballot_ms.into());
         peer.earlier_echo = peer.to_echo.replace((heartbeat.sent_at, now)).filter(|&(at, _)| at <= heartbeat.sent_at);
         if let Some(echo) = heartbeat.echo.filter(|echo| (peer.timed_from..=now).contains(echo)) {
             let sample = now.since(echo);
@@ -94,6 +97,21 @@ impl Peers {
     /// Whether all of its last few round trips took longer than that.
     pub(crate) fn is_slower_than(&self, seat: Seat, limit: Duration) -> bool {
         self.0[seat.index()].samples.iter().all(|&sample| sample > limit)
+    }
+
+    pub(crate) fn ballot_time(&self, seat: Seat) -> Duration {
+        self.0[seat.index()].ballot_time
+    }
+
+    /// The most by which recent round trips to two peers, the leader apart, have exceeded the network's share.
+    pub(crate) fn second_worst_delay(&self, leader: Seat, now: Moment) -> Duration {
+        let delay = |peer: &Peer| Some(peer.samples.into_iter().max()?.saturating_sub(peer.round_trip?.least));
+        let mut delays = [Duration::ZERO; SEATS];
+        for seat in Seat::all().filter(|&seat| seat != leader && !self.is_quiet(seat, now)) {
+            delays[seat.index()] = delay(&self.0[seat.index()]).unwrap_or_default();
+        }
+        delays.sort_unstable();
+        delays[SEATS - 2]
     }
 
     pub(crate) fn heard_at(&self, seat: Seat) -> Moment {

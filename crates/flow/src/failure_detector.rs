@@ -3,10 +3,11 @@
 //! Every deadline follows from the network's round trip and from the delays that this validator has met itself. So a
 //! machine that is slow for load grows patient, and nothing that a leader keeps back makes anyone wait longer for it.
 
+use crate::Backoff;
 use crate::detours::Detours;
 use crate::peak::Peak;
+use crate::tempo::Tempo;
 use crate::tuning::*;
-use crate::{Backoff, TokenBucket};
 use protocol::{Height, Moment};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -40,9 +41,12 @@ pub struct FailureDetector {
     /// How late we have woken, and how long our ballots have taken to leave.
     delays: Peak,
     signed_at: Option<Moment>,
-    /// How far blocks had gained on [`BUSY_BLOCK_INTERVAL`] when we last signed one.
-    gained: Duration,
-    blocks: TokenBucket,
+    /// How long the last few ballots took to leave.
+    ballot_times: [Duration; 3],
+    /// The delay of the second slowest other follower. If the leader lies, at most one of those does.
+    followers_delay: Duration,
+    busy: Tempo,
+    brisk: Tempo,
     /// What clients cause must never lengthen the timeout for silence, so there are two of these.
     views: Backoff,
     inclusion: Backoff,
@@ -63,8 +67,10 @@ impl FailureDetector {
             round_trip: RoundTrip::default(),
             delays: Peak::new(DELAYS_REMEMBERED, DELAY_AT_START, now),
             signed_at: None,
-            gained: Duration::ZERO,
-            blocks: TokenBucket::default(),
+            ballot_times: Default::default(),
+            followers_delay: Duration::ZERO,
+            busy: Tempo::new(BUSY_BLOCK_INTERVAL),
+            brisk: Tempo::new(BRISK_BLOCK_INTERVAL),
             views: Backoff::new(FREE_FAILURES, MAX_DOUBLINGS),
             inclusion: Backoff::new(FREE_FAILURES, MAX_DOUBLINGS),
             detours: Detours::new(least_timeout),
@@ -79,10 +85,25 @@ impl FailureDetector {
 
     /// What a fare may be kept waiting for.
     fn short_timeout(&self) -> Duration {
-        let RoundTrip { usual, least } = self.round_trip;
-        let undisturbed = self.least_timeout.max(least * ROUND_TRIPS_PER_TIMEOUT);
-        let delay = self.delays.get().max(usual.saturating_sub(least));
-        self.views.apply(undisturbed).max(heartbeat_interval(undisturbed) + delay * DELAYS_PER_TIMEOUT)
+        self.views.apply(self.undisturbed()).max(heartbeat_interval(self.undisturbed()) + self.allowance())
+    }
+
+    fn undisturbed(&self) -> Duration {
+        self.least_timeout.max(self.round_trip.least * ROUND_TRIPS_PER_TIMEOUT)
+    }
+
+    /// For the delays that a leader may meet on machines like ours.
+    fn allowance(&self) -> Duration {
+        self.delays.get().max(self.round_trip.usual.saturating_sub(self.round_trip.least)) * DELAYS_PER_TIMEOUT
+    }
+
+    /// For how long the leader may be silent. That of a brisk shard sends its heartbeat sooner, and has no less of a margin.
+    fn silence_timeout(&self) -> Duration {
+        if !self.is_brisk() {
+            return self.timeout();
+        }
+        let interval = brisk_heartbeat_interval(self.undisturbed());
+        self.views.apply(interval * 3).max(interval + self.allowance())
     }
 
     /// For all that no rider waits for.
@@ -96,13 +117,26 @@ impl FailureDetector {
     }
 
     fn is_busy(&self) -> bool {
-        self.gained > BUSY_AFTER
+        self.busy.is_reached()
     }
 
-    /// As leader: for how long we may send nothing, or keep a final certificate to ourselves. We hurry well before our
-    /// followers would call the shard busy, and not on a machine so full that its blocks are further apart than that.
+    pub fn is_brisk(&self) -> bool {
+        self.brisk.is_reached()
+    }
+
+    /// As leader: for how long we may send nothing. The fuller the machine, the further apart its blocks, and the longer that is.
     pub fn max_silence(&self) -> Duration {
-        heartbeat_interval(if self.gained > BUSY_AFTER / 2 { self.least_timeout } else { self.grace() / 2 })
+        if self.brisk.is_near() { brisk_heartbeat_interval(self.least_timeout) } else { self.max_unannounced() }
+    }
+
+    /// As leader: for how long we may keep a final certificate to ourselves.
+    pub fn max_unannounced(&self) -> Duration {
+        heartbeat_interval(if self.busy.is_near() { self.least_timeout } else { self.grace() / 2 })
+    }
+
+    /// What each of our last few ballots has taken to reach the disk.
+    pub fn ballot_time(&self) -> Duration {
+        self.ballot_times.into_iter().min().unwrap_or_default()
     }
 
     /// For this long after our own start or pause, a leader that is missing may only be starting too.
@@ -112,6 +146,10 @@ impl FailureDetector {
 
     pub fn set_round_trip(&mut self, to_quorum: RoundTrip) {
         self.round_trip = to_quorum;
+    }
+
+    pub fn set_followers_delay(&mut self, second_worst: Duration) {
+        self.followers_delay = second_worst.min(MAX_DELAY);
     }
 
     /// We run `late` after we meant to. If we were paused, the leader may have been paused with us.
@@ -132,16 +170,17 @@ impl FailureDetector {
         self.signed_at.get_or_insert(now);
         if self.unfinished.back().is_none_or(|&(last, _)| last < height) {
             self.unfinished.push_back((height, now));
-            self.blocks.charge(BUSY_BLOCK_INTERVAL, now);
-            self.blocks.cap_debt(BUSY_AFTER * 2, now);
-            self.gained = self.blocks.debt(now);
+            self.busy.count_block(now);
+            self.brisk.count_block(now);
         }
     }
 
     /// A ballot of ours is on disk.
     pub fn released(&mut self, now: Moment) {
         if let Some(signed_at) = self.signed_at.take() {
-            self.delays.record(now.since(signed_at).min(MAX_DELAY), now);
+            let took = now.since(signed_at).min(MAX_DELAY);
+            self.delays.record(took, now);
+            self.ballot_times = [took, self.ballot_times[0], self.ballot_times[1]];
         }
     }
 
@@ -185,18 +224,28 @@ impl FailureDetector {
         }
         self.restart_clocks(now);
         // If it lives, it answers our news of the view within a round trip.
-        self.heard_at = heard_at.max(now - self.timeout() / 2);
+        self.heard_at = heard_at.max(now + self.timeout() / 2 - self.silence_timeout());
         (self.view_began, self.is_opening) = (now, true);
     }
 
     /// A round trip to the leader should take no longer.
     pub fn max_round_trip(&self) -> Duration {
-        self.round_trip.usual + (self.timeout() - heartbeat_interval(self.least_timeout)).max(self.timeout() / 3)
+        self.round_trip.usual + self.max_lateness()
+    }
+
+    /// What the leader's links or its disk may add, time after time.
+    pub fn max_lateness(&self) -> Duration {
+        (self.timeout() - heartbeat_interval(self.least_timeout)).max(self.timeout() / 3)
+    }
+
+    /// The leader may need the votes of followers that are slower than we are.
+    fn for_a_quorum(&self, timeout: Duration) -> Duration {
+        timeout.max(self.round_trip.least * 2 + self.followers_delay * 2)
     }
 
     /// When a fare that we forwarded at `since` must be final.
     pub fn fare_deadline(&self, since: Moment) -> Moment {
-        (since + self.inclusion.apply(self.short_timeout() * 2)).max(self.excused_until)
+        (since + self.inclusion.apply(self.for_a_quorum(self.short_timeout()) * 2)).max(self.excused_until)
     }
 
     /// The same for any other entry.
@@ -220,13 +269,13 @@ impl FailureDetector {
     fn deadlines(&self, leading: bool) -> [(Duty, Moment); 2] {
         // A leader's own suspicion deposes it at once, so it leaves the first word to its followers.
         let (timeout, long) = (self.timeout(), self.long_timeout() * if leading { 3 } else { 1 });
-        let patience = if leading { long } else { timeout };
+        let patience = self.for_a_quorum(if leading { long } else { timeout });
         let finality = match self.unfinished.front() {
             _ if self.is_opening => self.view_began + (patience * 3).min(long * 2),
             Some(&(_, since)) => since + patience * 2,
             None => self.progress_at + IDLE_BLOCK_INTERVAL + long * 2,
         };
-        let heartbeat = if leading { Moment::NEVER } else { self.heard_at + timeout };
+        let heartbeat = if leading { Moment::NEVER } else { self.heard_at + self.silence_timeout() };
         [(Duty::Heartbeat, heartbeat), (Duty::Finality, finality)]
             .map(|(duty, due)| (duty, due.max(self.excused_until)))
     }

@@ -6,6 +6,7 @@ mod detours;
 mod failure_detector;
 mod pacer;
 mod peak;
+mod tempo;
 mod token_bucket;
 pub mod tuning;
 

@@ -39,6 +39,11 @@ pub(crate) fn heartbeat_interval(least_timeout: Duration) -> Duration {
     least_timeout * 2 / 3
 }
 
+/// L3: the same in a brisk shard, whose leader may be silent for three of these.
+pub(crate) fn brisk_heartbeat_interval(least_timeout: Duration) -> Duration {
+    least_timeout / 4
+}
+
 /// L3: a second round and the news of its end take two and a half round trips, and get two timeouts.
 pub const ROUND_TRIPS_PER_TIMEOUT: u32 = 3;
 
@@ -61,6 +66,10 @@ pub const LONG_TIMEOUT: Duration = Duration::from_millis(200);
 /// L3: a shard is busy once its blocks have gained [`BUSY_AFTER`] on this interval.
 pub const BUSY_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
 pub const BUSY_AFTER: Duration = Duration::from_millis(400);
+
+/// L1, L3: and brisk once they have gained as much on this one. Blocks are that close only on machines with room to spare,
+/// so only a brisk shard spends packets on a shorter wait.
+pub const BRISK_BLOCK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// L3: a view that is shorter than this has failed, and each such span of progress forgives one failure.
 pub const SETTLING_TIME: Duration = Duration::from_secs(2);

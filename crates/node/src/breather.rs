@@ -114,6 +114,7 @@ impl<'a> Breather<'a> {
 /// G4: says that we are on our way, and no more.
 fn greeting(sent_at: Moment) -> PeerMessage {
     let (epoch, view, final_height) = Default::default();
-    let heartbeat = Heartbeat { epoch, view, final_height, active: false, proposal: None, sent_at, echo: None };
+    let heartbeat =
+        Heartbeat { epoch, view, final_height, active: false, proposal: None, sent_at, echo: None, ballot_ms: 0 };
     PeerMessage::Consensus(ConsensusMessage::Heartbeat(heartbeat))
 }

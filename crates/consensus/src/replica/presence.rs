@@ -66,9 +66,10 @@ impl Presence {
         self.phase = Phase::Done;
     }
 
-    /// L3: a leader that is sending anyway lets its followers time it, a few times a second.
-    pub fn greet_now_and_then(&mut self, now: Moment) {
-        if self.gossip_due.since(now) < GOSSIP_INTERVAL * 4 / 5 {
+    /// L3: a leader that is sending anyway lets its followers time it, several times a second.
+    pub fn greet_now_and_then(&mut self, is_brisk: bool, now: Moment) {
+        let interval = GOSSIP_INTERVAL / if is_brisk { 25 } else { 5 };
+        if self.gossip_due.since(now) < GOSSIP_INTERVAL - interval {
             self.gossip_due = now;
         }
     }
@@ -237,6 +238,7 @@ impl Replica {
             proposal: self.follow.shown,
             sent_at: now,
             echo: self.peers.echo(seat, self.is_leader(), now),
+            ballot_ms: self.detector.ballot_time().as_millis().try_into().unwrap_or(u8::MAX),
         };
         self.send([seat], ConsensusMessage::Heartbeat(heartbeat));
     }
@@ -251,6 +253,7 @@ impl Replica {
         self.peers.time_heartbeat(from, heartbeat, now);
         self.detector
             .set_round_trip(RoundTrip { usual: self.peers.round_trip(), least: self.peers.least_round_trip() });
+        self.detector.set_followers_delay(self.peers.second_worst_delay(self.leader(), now));
         if heartbeat.epoch == self.voting.epoch() && heartbeat.view < self.voting.view() {
             self.show_view([from]);
         }

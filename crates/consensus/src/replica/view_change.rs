@@ -75,7 +75,8 @@ impl Replica {
             Some(Reason::SteppedDown)
         } else {
             let gone = self.peers.is_link_down(leader) || self.peers.is_quiet(leader, now) && !self.voting.is_open();
-            let slow = self.peers.is_slower_than(leader, self.detector.max_round_trip());
+            let slow = self.peers.is_slower_than(leader, self.detector.max_round_trip())
+                || self.peers.ballot_time(leader) > self.detector.max_lateness();
             gone.then_some(Reason::Unreachable).or(slow.then_some(Reason::Slow)).filter(|_| judge_presence)
         };
         self.change.conviction.or(evident).or(overdue).or(self.change.grievance)

@@ -117,6 +117,7 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
         proposal: Some(ballot(Kind::Propose)),
         sent_at: Moment(7),
         echo: Some(Moment(8)),
+        ballot_ms: 0,
     };
     let roll_answer = RollAnswer {
         nonce: [0x55; 16],

@@ -298,7 +298,8 @@ fn lead_with(
         world.overheard = Some(vec![(Seat::new(LEADER), statement.sign(&scope, &secret))]);
         world.leader_says(ConsensusMessage::Proposal(Proposal { ballot, block }));
         let (epoch, view, final_height, sent_at) = (Epoch(0), View(0), Height(0), Moment(0));
-        let beat = Heartbeat { epoch, view, final_height, active: true, proposal: None, sent_at, echo: None };
+        let beat =
+            Heartbeat { epoch, view, final_height, active: true, proposal: None, sent_at, echo: None, ballot_ms: 0 };
         (1..bytes * 100 / bytes_per_second).for_each(|_| world.leader_says(ConsensusMessage::Heartbeat(beat.clone())));
 
         let votes = world.overheard.iter().flatten().filter(|(_, ballot)| ballot.statement == statement);

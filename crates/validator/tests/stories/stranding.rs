@@ -42,7 +42,8 @@ fn boasting_liars_cannot_hide_the_only_validator_that_is_ahead() {
 
     shard.tamper(|from, _, _| AT_ONCE.filter(|_| from < 5));
     let (epoch, view, final_height, sent_at) = (Epoch(0), View(0), Height(u64::MAX), Moment(0));
-    let boast = Heartbeat { epoch, view, final_height, active: true, proposal: None, sent_at, echo: None };
+    let boast =
+        Heartbeat { epoch, view, final_height, active: true, proposal: None, sent_at, echo: None, ballot_ms: 0 };
     let boast = |liar| Input::Message(key(liar), PeerMessage::Consensus(ConsensusMessage::Heartbeat(boast.clone())));
     for _ in 0..10 {
         (1..5).for_each(|seat| _ = shard.flood(seat, [5, 6].map(boast)));

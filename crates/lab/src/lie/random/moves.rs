@@ -278,7 +278,7 @@ impl Turn<'_> {
         let Leadership { epoch, leader, .. } = self.stage.leadership();
         let (view, final_height, proposal) = (self.view(), self.height(), self.ballot_of(leader));
         let (active, sent_at) = (!self.stage.one_in(8), self.stage.now.moment);
-        Heartbeat { epoch, view, final_height, active, proposal, sent_at, echo: None }
+        Heartbeat { epoch, view, final_height, active, proposal, sent_at, echo: None, ballot_ms: self.stage.rng.u8(..) }
     }
 
     fn muster_answer(&mut self, nonce: [u8; 16]) -> Option<MusterAnswer> {

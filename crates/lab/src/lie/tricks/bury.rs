@@ -157,8 +157,16 @@ impl Lead {
         self.followers[2..].rotate_left(2);
         self.turn_ends = stage.now.moment + TURN;
         let (Leadership { epoch, view, .. }, sent_at) = (self.leadership, stage.now.moment);
-        let beat =
-            Heartbeat { epoch, view, final_height: Height(0), active: true, proposal: None, sent_at, echo: None };
+        let beat = Heartbeat {
+            epoch,
+            view,
+            final_height: Height(0),
+            active: true,
+            proposal: None,
+            sent_at,
+            echo: None,
+            ballot_ms: 0,
+        };
         stage.tell(self.followers.clone(), ConsensusMessage::Heartbeat(beat));
     }
 }
