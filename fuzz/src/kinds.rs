@@ -58,6 +58,8 @@ pub static UNSIGNED: LazyLock<Vec<PeerMessage>> = LazyLock::new(|| {
         Relay::Slice(slice.clone()),
         Relay::WantSlice { from: 0, known: epoch },
         Relay::Leadership(leadership),
+        Relay::WantView(epoch, view),
+        Relay::View(ViewProof::Suspected { epoch, left: view, signatures: Vec::new() }),
         Relay::Successions(page),
         Relay::WantAttested(attestation),
         Relay::Attested(attestation, secret(0).sign(&attestation.digest(&SAMPLES.chain.committee().scope))),

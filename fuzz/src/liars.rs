@@ -301,6 +301,7 @@ impl Plot<'_> {
             proposal,
             sent_at,
             echo,
+            ballot_ms: 0,
         })
     }
 

@@ -182,6 +182,8 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
         ("slice", relay(Relay::Slice(Box::new(slice())))),
         ("want_slice", relay(Relay::WantSlice { from: 2, known: Epoch(1) })),
         ("leadership", relay(Relay::Leadership(LEADERSHIP))),
+        ("want_view", relay(Relay::WantView(Epoch(1), View(2)))),
+        ("view", relay(Relay::View(suspected(&[0, 1, 2, 4, 6])))),
         ("want_attested", relay(Relay::WantAttested(slice().source.attestation()))),
         ("attested", relay(Relay::Attested(slice().source.attestation(), slice().source.signatures[0].1))),
         ("preview", relay(Relay::Preview(Box::new(slice())))),
