@@ -6,7 +6,7 @@
 use super::Replica;
 use super::follow::{MAX_WAITING, insert_bounded};
 use flow::tuning::FAR_ROUND_TRIP;
-use protocol::wire::{Audience, MAX_SUBSCRIBERS, Subscriber};
+use protocol::wire::{Audience, ConsensusMessage, MAX_SUBSCRIBERS, Subscriber};
 use protocol::{BallotBox, Height, Kind, Moment, QUORUM, Seat, SignedStatement, Statement};
 use std::collections::BTreeMap;
 
@@ -23,9 +23,19 @@ impl Replica {
         self.peers.least_round_trip() >= FAR_ROUND_TRIP
     }
 
+    pub(super) fn name_audience(&mut self, audience: Audience) {
+        self.send(self.others(), ConsensusMessage::Audience(audience.clone()));
+        self.on_audience(self.leader(), audience);
+    }
+
     pub(super) fn on_audience(&mut self, from: Seat, audience: Audience) {
         if from == self.leader() && self.is_current(&audience.vote) && audience.clients.len() <= MAX_SUBSCRIBERS {
-            insert_bounded(&mut self.audiences.by_height, audience.vote.block.height, audience, MAX_WAITING);
+            let (block, is_widened) = (audience.vote.block, audience.all_seats && !self.goes_to_all(&audience.vote));
+            insert_bounded(&mut self.audiences.by_height, block.height, audience, MAX_WAITING);
+            if is_widened && self.is_active() {
+                let again = self.voting.repeat_vote(block);
+                self.cast(again);
+            }
         }
     }
 
