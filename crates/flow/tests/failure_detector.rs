@@ -68,8 +68,32 @@ impl Follower {
 
 #[test]
 fn silence_is_borne_for_three_round_trips_and_at_least_the_setting() {
-    let borne = [0, 2, 20, 60].map(|round_trip| Follower::new(round_trip, 5).wait(false));
+    let borne = [0, 2, 20, 60].map(|round_trip| Follower::new(round_trip, 15).wait(false));
     assert_eq!(borne, [60, 60, 60, 180].map(|waited| (Duty::Heartbeat, waited)));
+}
+
+#[test]
+fn only_a_brisk_shard_bears_less_and_its_leader_keeps_its_margin() {
+    let borne_and_margin = |block_interval, delay| {
+        let mut follower = Follower::new(20, block_interval);
+        follower.vote(delay);
+        follower.follow(100, block_interval);
+        let borne = follower.wait(false).1;
+        (borne, borne - follower.detector.max_silence().as_millis() as u64)
+    };
+    assert_eq!([0, 10, 30].map(|delay| borne_and_margin(5, delay)), [(45, 30), (55, 40), (135, 120)]);
+    assert_eq!([0, 10, 30].map(|delay| borne_and_margin(10, delay)), [(60, 20), (80, 40), (160, 120)]);
+}
+
+#[test]
+fn slow_followers_give_the_leader_longer_to_finish_a_block_but_not_to_be_silent() {
+    let waits = [true, false].map(|hears_leader| {
+        let mut follower = Follower::new(20, 15);
+        follower.detector.set_followers_delay(ms(100));
+        follower.vote(0);
+        follower.wait(hears_leader)
+    });
+    assert_eq!(waits, [(Duty::Finality, 480), (Duty::Heartbeat, 60)]);
 }
 
 #[test]
@@ -176,6 +200,7 @@ fn a_leader_that_leaves_most_fares_to_its_followers_goes_at_once_but_only_twice_
 
 #[test]
 fn a_leader_sends_quick_heartbeats_only_while_its_followers_may_expect_them() {
-    let silences = [5, 45, 70, 1_000].map(|interval| Follower::new(20, interval).detector.max_silence().as_millis());
-    assert_eq!(silences, [40, 40, 66, 66]);
+    let silences =
+        [5, 10, 45, 70, 1_000].map(|interval| Follower::new(20, interval).detector.max_silence().as_millis());
+    assert_eq!(silences, [15, 40, 40, 66, 66]);
 }

@@ -1,6 +1,7 @@
 //! The waits that `docs/guarantees.md` promises, at a shard's share of rush hour. All times are in milliseconds.
 //!
-//! Faults begin at 3 s, when validators have measured their network and their machines.
+//! Faults begin at 3 s, when validators have measured their network and their machines. The bounds on a leader's faults are
+//! under the promised ones, by what real processes add.
 
 use super::Figures;
 use super::tests::figures;
@@ -52,29 +53,45 @@ fn a_receipt_takes_four_trips_with_two_followers_silent_or_slow() {
 }
 
 #[test]
+fn the_moments_at_which_followers_fail_or_flap_stay_within_the_same_bound() {
+    assert_p99(58.0, "--rtt-ms 20", "3700,kill,0,4,");
+    let flaps = [3_600, 4_100, 4_600].map(|at| format!("{at},pause,0,4+5, {},resume,0,faulted,", at + 200));
+    assert_p99(58.0, "--rtt-ms 20", &flaps.join(" "));
+}
+
+#[test]
 fn followers_that_were_throttled_count_again_soon_after() {
     assert_p99(58.0, "--rtt-ms 20", "500,throttle,0,4+5,0.2 3000,throttle,0,faulted,0 3300,pause,0,2+3,");
 }
 
 #[test]
 fn a_killed_leader_costs_a_view_change() {
-    assert_longest(110.0, 20.0, "3000,kill,0,leader,");
-    assert_longest(330.0, 60.0, "3000,kill,0,leader,");
+    assert_longest(100.0, 20.0, "3000,kill,0,leader,");
+    assert_longest(280.0, 60.0, "3000,kill,0,leader,");
 }
 
 #[test]
 fn a_leader_that_is_paused_cut_off_or_late_costs_a_timeout_more() {
-    for fault in ["pause,0,leader,", "isolate,0,leader,", "delay,0,leader,70", "delay,0,leader,180"] {
-        assert_longest(170.0, 20.0, &format!("3000,{fault}"));
+    assert_longest(150.0, 20.0, "3000,pause,0,leader,");
+    assert_longest(150.0, 20.0, "3000,isolate,0,leader,");
+    for late in [30, 50, 70, 180] {
+        assert_longest(150.0, 20.0, &format!("3000,delay,0,leader,{late}"));
     }
-    assert_longest(170.0, 20.0, "3000,clock,0,leader,60000");
-    assert_longest(100.0, 2.0, "3000,pause,0,leader,");
-    assert_longest(510.0, 60.0, "3000,pause,0,leader,");
+    assert_longest(150.0, 20.0, "3000,clock,0,leader,60000");
+    assert_longest(80.0, 2.0, "3000,pause,0,leader,");
+    assert_longest(470.0, 60.0, "3000,pause,0,leader,");
+}
+
+#[test]
+fn a_leader_on_a_slow_disk_is_deposed() {
+    for sync in [30, 50, 100] {
+        assert_longest(150.0, 20.0, &format!("3000,slow-disk,0,leader,{sync}"));
+    }
 }
 
 #[test]
 fn a_leader_and_its_successor_are_passed_together() {
-    assert_longest(220.0, 20.0, "3000,pause,0,0+1,");
+    assert_longest(200.0, 20.0, "3000,pause,0,0+1,");
 }
 
 #[test]
