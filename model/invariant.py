@@ -6,9 +6,10 @@ Only THEOREMS has to be believed. A mistake in the rest would make the proof fai
 
 from types import SimpleNamespace
 
+from protocol import has_opened_or_voted
 from state import SIGNATURES, Voting
 from world import FIRST_VIEW, Block, Epoch, Validator, View
-from world import above, earlier_epoch, earlier_view, ends, extends, follows, on_one_chain, subterms
+from world import above, earlier_epoch, earlier_view, ends, extends, follows, higher, on_one_chain, subterms
 from z3 import And, Const, Consts, Exists, ForAll, Implies, Not, Or
 
 n = Const("n", Validator)
@@ -29,7 +30,16 @@ def no_equivocation(s):
     return Implies(And(s.sent.vote(n, e, v, a), s.sent.vote(n, e, v, b)), on_one_chain(a, b))
 
 
-THEOREMS = [no_fork, no_equivocation]
+def no_rival_proposals(s):
+    """Nor does it propose two blocks for one height of a view."""
+    return proposes_once(s.sent)
+
+
+def proposes_once(signed):
+    return Implies(And(signed.propose(n, e, v, a), signed.propose(n, e, v, b)), Or(a == b, higher(a, b), higher(b, a)))
+
+
+THEOREMS = [no_fork, no_equivocation, no_rival_proposals]
 
 CLAUSES, LEMMAS = {}, {}
 
@@ -124,6 +134,22 @@ def nothing_signed_ahead(s, place, signed):
 @in_memory_and_on_disk
 def silent_after_loss(s, place, signed):
     return Implies(And(place.in_epoch(n, e), s.begun_before_loss(n, e)), place.recovering(n))
+
+
+@in_memory_and_on_disk
+def proposals_are_marked(s, place, signed):
+    return Implies(signed.propose(n, e, v, b), has_opened_or_voted(signed, n, e, v))
+
+
+@clause
+def proposals_are_remembered(s):
+    is_known = Or(s.proposed(n, e, v, b), s.stepped_down(n, e, v), s.begun_before_loss(n, e))
+    return Implies(s.signed.propose(n, e, v, b), is_known)
+
+
+@clause
+def one_proposal(s):
+    return proposes_once(s.signed)
 
 
 @clause

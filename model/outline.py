@@ -15,6 +15,7 @@ CONSEQUENCES = {
     "no_fork": """no_fork_in_epoch end_extends_final certificates_have_locks locks_stay_in_epoch
         earlier_epochs_have_ended""",
     "no_equivocation": "sent_was_signed votes_on_one_chain",
+    "no_rival_proposals": "sent_was_signed one_proposal",
 }
 
 # A clause after some actions, from these before them. Every step may also use the clause itself, and ALWAYS.
@@ -40,6 +41,11 @@ PRESERVATION = {
         "begin_epoch": "old_ends_predate_loss",
         "rejoined": "old_ends_predate_loss earlier_epochs_have_ended end_extends_final",
     },
+    "proposals_are_remembered": {
+        "crash": "proposals_are_marked",
+        "lose_disk": "signed_in_begun_epochs",
+    },
+    "one_proposal": {"propose": "proposals_are_remembered"},
     "votes_on_one_chain": {"vote": "head_covers_votes", "repeat_vote": "tail_was_voted_for"},
     "one_open": {"open_view": "open_is_remembered lock_is_proven"},
     "votes_wait_for_opening": {"vote repeat_vote": "lock_is_proven"},

@@ -7,7 +7,7 @@ delay and repeat anything, and every leader may be Byzantine. `us` is the acting
 from state import State, Voting, overwrite
 from world import FAULTS, FIRST_EPOCH, FIRST_VIEW, GENESIS, HONEST, SEATS, Block, Bool, Epoch, Validator, View
 from world import above, at_least, earlier_epoch, earlier_view, ends, extends, follows, higher, is_child
-from z3 import And, BoolVal, Const, ForAll, If, Implies, Not, Or
+from z3 import And, BoolVal, Const, Exists, ForAll, If, Implies, Not, Or
 
 FAST_QUORUM = 7
 LOCK_QUORUM = 5
@@ -58,6 +58,23 @@ def outranks(view, block, other_view, other_block):
 
 def in_tail(us, block):
     return And(above(block, us.lock), extends(us.head, block))
+
+
+def has_opened_or_voted(signatures, validator, epoch, view):
+    """What the marks say."""
+    block = Const("marked", Block)
+    statement = validator, epoch, view, block
+    return Exists(block, Or(signatures.vote(*statement), signatures.open(*statement)))
+
+
+def propose(shard, us, block: Block):
+    """L2, R2, in replica/lead.rs. Anyone may lead. A leader that has the view's lock votes in the same write."""
+    earlier = Const("earlier", Block)
+    shard.require(has_opened_or_voted(shard.signed, us.id, us.epoch, us.view))
+    shard.require(Not(shard.stepped_down(us.id, us.epoch, us.view)))
+    shard.require(ForAll(earlier, Implies(shard.proposed(us.id, us.epoch, us.view, earlier), higher(block, earlier))))
+    shard.proposed.add(us.id, us.epoch, us.view, block)
+    shard.sign("propose", us, block)
 
 
 def vote(shard, us, block: Block):
@@ -190,6 +207,8 @@ def sync(shard, us):
 
 def crash(shard, us):
     """S7, R2: the validator starts again from its disk. The signatures that waited are gone."""
+    shard.proposed.update([us.id], False)
+    shard.stepped_down.update([us.id], lambda *view: has_opened_or_voted(shard.sent, us.id, *view))
     overwrite(shard.memory, shard.disk, us.id)
     overwrite(shard.signed, shard.sent, us.id)
 
@@ -217,7 +236,7 @@ def rejoined(shard, us, last: Epoch, view: View, block: Block):
     us.recovering = BoolVal(False)
 
 
-ACTIONS = [vote, repeat_vote, take_lock, commit, enter, report, open_view, begin_epoch]
+ACTIONS = [propose, vote, repeat_vote, take_lock, commit, enter, report, open_view, begin_epoch]
 ACTIONS += [sync, crash, lose_disk, rejoined]
 
 

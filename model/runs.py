@@ -10,6 +10,7 @@ def a_long_life(run):
     a = ["a" * height for height in range(10)]
     run.ends = {a[4]: 0, a[7]: 1}
     run.vote("ABCDE", a[1])
+    run.do("propose", "A", block=a[1])
     run.do("repeat_vote", "A", block=a[1])
     run.vote("ABC", a[2], a[3])
     run.commit("ABC", 0, a[2])
@@ -182,6 +183,14 @@ def open_twice(run, crash=False):
 
 def forget_an_open(run):
     open_twice(run, crash=True)
+
+
+def forget_an_early_proposal(run):
+    run.report("ABC", 1)
+    run.open("A", "", heard="ABC")
+    run.do("propose", "A", block="a")
+    run.crash("A")
+    run.do("propose", "A", block="b")
 
 
 def forget_a_vote(run):

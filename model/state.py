@@ -20,6 +20,7 @@ VOTING = {
 
 # What a signature covers, beside its signer, epoch and view.
 SIGNATURES = {
+    "propose": [Block],
     "vote": [Block],
     "open": [Block],
     "commit": [Block],
@@ -57,6 +58,9 @@ class State:
         self.memory, self.disk = self._voting("memory"), self._voting("disk")
         # `signed` is `sent`, and what still waits for a sync.
         self.signed, self.sent = self._signatures("signed"), self._signatures("sent")
+        # `Lead` in replica/lead.rs, which no disk holds.
+        self.proposed = self._table("process.proposed", Validator, Epoch, View, Block, Bool)
+        self.stepped_down = self._table("process.stepped_down", Validator, Epoch, View, Bool)
         # History, which no validator stores. The invariant speaks of it.
         self.begun = self._table("history.begun", Epoch, Bool)
         self.origin = self._table("history.origin", Epoch, Block)

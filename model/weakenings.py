@@ -119,6 +119,16 @@ WEAKENINGS = {
     "S8: the origin keeps its old view": Weakening(
         {"it.lock_view == FIRST_VIEW, ": ""}, STARTS_ON_FINAL, runs.rank_the_origin_by_its_old_view
     ),
+    "R2: a leader that has only opened leads on": Weakening(
+        {
+            "has_opened_or_voted(shard.sent, us.id, *view)": (
+                "Exists(Const('voted', Block), shard.sent.vote(us.id, *view, Const('voted', Block)))"
+            )
+        },
+        "crash keeps proposals_are_remembered",
+        runs.forget_an_early_proposal,
+        breaks="no_rival_proposals",
+    ),
     "R3: an earlier rejoin passes for this one": Weakening(
         {"Not(shard.final_before_loss(us.id, last, any_view, block))": "BoolVal(True)"},
         "rejoined keeps silent_after_loss (memory)",
