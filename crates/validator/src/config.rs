@@ -7,7 +7,8 @@ use std::time::Duration;
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
     /// L3: the least for which a leader of a busy shard may be silent before it is suspected. It grows by itself
-    /// on a wide network or a slow machine, and is at least 200 in a quiet shard.
+    /// on a wide network or a slow machine, and is at least 200 in a quiet shard. While blocks are under 10 ms apart,
+    /// heartbeats are quicker, and three quarters of it are enough.
     pub leader_timeout_ms: u32,
     /// The longest that a leader waits for the last two votes before it starts the second round, when both came in
     /// time just before. At 0 the second round always runs.
