@@ -172,6 +172,10 @@ impl FailureDetector {
             self.unfinished.push_back((height, now));
             self.busy.count_block(now);
             self.brisk.count_block(now);
+            // By now we have timed dozens of ballots under load.
+            if self.is_brisk() {
+                self.delays.drop_assumption();
+            }
         }
     }
 

@@ -103,6 +103,17 @@ fn a_quiet_shard_and_a_new_process_are_in_no_hurry() {
 }
 
 #[test]
+fn a_new_process_goes_by_its_own_delays_as_soon_as_its_shard_is_brisk() {
+    let timeouts = [5, 30].map(|block_interval| {
+        let mut follower = Follower::new(20, 1_000);
+        follower.detector = FailureDetector::new(ms(60), follower.now);
+        follower.follow(1_000, block_interval);
+        follower.detector.timeout()
+    });
+    assert_eq!(timeouts, [ms(60), ms(200)]);
+}
+
+#[test]
 fn a_leaders_own_silences_teach_nothing() {
     let mut follower = Follower::new(20, 5);
     for silence in [59, 100, 200, 400] {

@@ -95,6 +95,13 @@ fn a_leader_and_its_successor_are_passed_together() {
 }
 
 #[test]
+fn shards_that_lose_their_leaders_together_soon_find_each_others_new_ones() {
+    let figures =
+        figures("--shards 4 --wallets 10000 --merchants 500 --seconds 4 --rtt-ms 20", "3000,pause,all,leader,");
+    assert!(figures.credit_ms.max.ms().unwrap() <= 750.0, "{figures}");
+}
+
+#[test]
 fn a_leader_that_keeps_fares_waiting_is_deposed_whatever_else_it_does() {
     for lie in ["equivocate", "withhold", "censor", "bad-state", "mute", "starve", "busy", "junk"] {
         assert_longest(550.0, 20.0, &format!("3000,lie,0,0+4,{lie}"));
