@@ -49,6 +49,11 @@ impl Checker for Durability {
         let disk = &self.0[&who.machine];
         let holds = match message {
             ConsensusMessage::SignedStatement(ballot) => disk.bears_out(&ballot.statement),
+            // R2: a restart must know that it may have proposed.
+            ConsensusMessage::Proposal(proposal) => {
+                let Statement { epoch, view, .. } = proposal.ballot.statement;
+                disk.marks.vote.max(disk.marks.open) >= Some(Mark(epoch, view, Height(0)))
+            }
             ConsensusMessage::Report(report) => disk.marks.report >= Some(Mark::of_report(&report.claim)),
             ConsensusMessage::Suspect(suspect) => disk.view >= (suspect.epoch, suspect.view),
             ConsensusMessage::MusterAnswer(answer) => disk.view >= (answer.epoch, answer.view),
