@@ -4,7 +4,7 @@
 
 use super::{Stage, Tactic, forgery};
 use protocol::wire::{ConsensusMessage, Leadership, PeerMessage, Refusal, Relay, Reply, Request};
-use protocol::{BlockId, Entry, Moment, Seat, SignedTransfer};
+use protocol::{BlockId, Entry, Moment, Seat, SignedTransfer, ViewProof};
 use std::time::Duration;
 use validator::{Input, Output};
 
@@ -38,6 +38,11 @@ impl Tactic for Censor {
                 let ours = Seat::all().find(|&seat| stage.is_ours(&stage.committee().key(seat)));
                 let hint = Leadership { leader: ours.unwrap_or_default(), ..stage.leadership() };
                 stage.send(vec![*from], PeerMessage::Relay(Relay::Leadership(hint)));
+                return None;
+            }
+            Input::Message(from, PeerMessage::Relay(Relay::WantView(epoch, view))) => {
+                let unsigned = ViewProof::Suspected { epoch: *epoch, left: *view, signatures: Vec::new() };
+                stage.send(vec![*from], PeerMessage::Relay(Relay::View(unsigned)));
                 return None;
             }
             Input::Message(_, PeerMessage::Consensus(ConsensusMessage::SignedStatement(ballot)))

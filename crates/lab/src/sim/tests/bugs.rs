@@ -322,10 +322,10 @@ fn a_leader_may_drop_blocks_that_never_left_it_once_a_rival_of_the_first_is_fina
         let slow = world.seat(1);
         world.machines[slow].process.iter_mut().for_each(|process| process.storage.slowness = 10_000);
         world.stop(world.seat(0), true);
-        once(world, |world| voting(world, 1).lock_view() == View(1) && voting(world, 1).tail().len() >= 2, overtake);
+        once(world, |world| voting(world, 1).lock_view() == View(1) && voting(world, 1).tail().len() >= 6, overtake);
     }
 
-    /// The others finalize one block in view 2, and then enter a view that never opens.
+    /// The others finalize the first blocks of view 2, and then enter a view that never opens.
     fn overtake(world: &mut World) {
         let lock = voting(world, 1).lock_block().height;
         world.cut(Parties::ALL, Parties::machines([world.seat(1)]), None);
