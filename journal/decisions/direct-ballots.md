@@ -49,7 +49,7 @@ With round trips under 2 ms nothing skips the leader. A client can also do witho
 
 ## Not built
 
-Proposing behind the `NewView`, before the view's first lock, would save one more trip of each view change. It needs changes to R2 and L6, and the bounds are met without it.
+Proposing behind the `NewView`, before the view's first lock, would save one more trip of each view change. It needs changes to R2 and L6, and the bounds are met without it. [It was built later](view-change.md).
 
 ## An independent review
 

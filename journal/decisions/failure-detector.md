@@ -54,6 +54,8 @@ Real processes could be run only beside other work, at a load average of about 1
 
 ## What is left
 
+[Later work](view-change.md) took up all of these but the two on detours.
+
 - The scorecard's virtual rows, one seed, miss by a little where faults follow one another: p99 59 to 62 against 58 with followers on slow disks, throttled or flapping,
   and 66 a second after a leader stutters; a longest wait of 171 to 180 against 170 with a leader late, paused or on a very slow disk.
 - Real processes at a load average of 150, with a follower and then the leader paused, still lost leaders by the rule on detours, as far as their logs tell. Clients that hold back did not end that.
