@@ -157,8 +157,7 @@ impl Accounts {
     }
 
     pub fn seal(&mut self) -> Hash {
-        let pages = self.len().min(PIECE_ACCOUNTS) / (PAGE_CAPACITY / 2) + 1;
-        let mut plan = Plan::for_values::<[(Address, Amount); PAGE_CAPACITY / 2]>(pages, pages);
+        let mut plan = Plan::with_capacity(self.len().min(PIECE_ACCOUNTS) / 4 + 1);
         self.plan(&mut plan);
         plan.run();
         self.hash

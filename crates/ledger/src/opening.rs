@@ -14,10 +14,7 @@ use triomphe::Arc;
 pub const MAGIC: &[u8; 16] = b"ridgeline-opens\n";
 const HEAD_BYTES: usize = MAGIC.len() + 2;
 const ACCOUNT_BYTES: usize = 40;
-/// The allocator sets aside half a megabyte or more for each size of buffer above 10 KiB, and among huge pages all of that
-/// is resident. So the buffers of a piece are smaller, and that of a bucket does not grow step by step.
-const ACCOUNTS_AT_ONCE: usize = 128;
-const ROOM_FOR_A_BUCKET: usize = 8192;
+const ACCOUNTS_AT_ONCE: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OpeningError {
@@ -149,7 +146,7 @@ fn build(
 ) -> Result<(Ledger, Opening), OpeningError> {
     let owners = Arc::new(Owners::of(&[shard]));
     let (mut sorted, mut total) = (sorted.peekable(), Amount::ZERO);
-    let (mut holdings, mut members) = (Vec::new(), Vec::<(Account, Amount)>::with_capacity(ROOM_FOR_A_BUCKET));
+    let (mut holdings, mut members) = (Vec::new(), Vec::<(Account, Amount)>::new());
     for bucket in placement.buckets_of(shard) {
         members.clear();
         while let Some((account, balance)) = sorted.next_if(|(account, _)| account.bucket() == bucket) {
