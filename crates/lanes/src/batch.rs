@@ -2,7 +2,7 @@
 //! that belongs at one bit, beside bits that have about as much. Then a lone point is doubled through those sums.
 
 use crate::curve::Curve;
-use crate::digits::{self, TOP};
+use crate::digits;
 use crate::field::{Bytes, Field};
 use crate::hints::{self, Hint};
 use crate::lone::Lone;
@@ -20,7 +20,7 @@ const fn table_size(width: usize) -> usize {
 
 /// The identity, and the base point's table.
 const FIXED_ENTRIES: usize = 1 + table_size(BASE_WIDTH);
-const BITS: usize = TOP + 1;
+const BITS: usize = 256;
 
 pub struct Batch<F: Field<N>, const N: usize> {
     /// The fixed entries, and then the tables of the last batch.
@@ -81,21 +81,38 @@ impl<F: Field<N>, const N: usize> Batch<F, N> {
         });
     }
 
+    /// A counting sort.
+    fn bits_by_count(&self) -> [u8; BITS] {
+        let (mut starts, mut bits) = (vec![0; self.picks.len() + 2], [0; BITS]);
+        self.counts.iter().for_each(|&count| starts[usize::from(count) + 1] += 1);
+        (1..starts.len()).for_each(|count| starts[count] += starts[count - 1]);
+        for (bit, &count) in self.counts.iter().enumerate() {
+            bits[starts[usize::from(count)]] = bit as u8;
+            starts[usize::from(count)] += 1;
+        }
+        bits
+    }
+
     fn sum_has_small_order(&mut self, curve: &Curve<F, N>) -> bool {
-        let mut bits = Vec::from_iter((0..BITS).filter(|&bit| self.counts[bit] > 0));
-        bits.sort_unstable_by_key(|&bit| self.counts[bit]);
+        let (bits, count) = (self.bits_by_count(), |bit: u8| usize::from(self.counts[usize::from(bit)]));
+        let bits = &bits[bits.partition_point(|&bit| count(bit) == 0)..];
         let mut terms = [None; BITS];
         for (group, sums) in bits.rchunks(N).zip(&mut self.sums) {
-            let lanes: [_; N] = in_lanes(group).map(|&bit| (bit, usize::from(self.counts[bit])));
-            let row = |nth: usize| {
-                let row = &self.picks[nth.min(self.picks.len() - 1)];
-                from_fn(|lane| {
-                    let pick = usize::from(row[lanes[lane].0]) * usize::from(nth < lanes[lane].1);
-                    (&self.entries[pick >> 1], pick & 1 == 1)
-                })
-            };
-            curve.write_entries(&curve.sum(lanes[N - 1].1.max(2), row), sums);
-            group.iter().zip(&*sums).for_each(|(&bit, sum)| terms[bit] = Some(sum));
+            let lanes: [_; N] = in_lanes(group).map(|&bit| (bit, count(bit)));
+            let sum = curve.sum(
+                lanes[N - 1].1.max(2),
+                #[inline(always)]
+                |nth| {
+                    let (row, mut picks) = (&self.picks[nth.min(self.picks.len() - 1)], [(&self.entries[0], false); N]);
+                    for (&(bit, count), into) in lanes.iter().zip(&mut picks) {
+                        let pick = usize::from(row[usize::from(bit)]) * usize::from(nth < count);
+                        *into = (&self.entries[pick >> 1], pick & 1 == 1);
+                    }
+                    picks
+                },
+            );
+            curve.write_entries(&sum, sums);
+            group.iter().zip(&*sums).for_each(|(&bit, sum)| terms[usize::from(bit)] = Some(sum));
         }
         Lone::sum_has_small_order(curve, &terms)
     }

@@ -240,13 +240,10 @@ impl<F: Field<N>, const N: usize> Curve<F, N> {
                     F::one(&Self::mul(&two_z, &self.half)),
                     F::one(&Self::mul(&two_dt, &F::select(subtract, &self.over_two_d[1], &self.over_two_d[0]))),
                 ];
-                let (mut nth, mut picks) = (1, row(1));
+                let mut nth = 1;
                 loop {
-                    let (addend, subtract) = gather::<F, N>(picks);
+                    let (addend, subtract) = gather::<F, N>(row(nth));
                     nth += 1;
-                    // The tables do not fit the first-level cache.
-                    picks = row(nth.min(count - 1));
-                    picks.iter().for_each(|pick| F::prefetch(pick.0));
                     let sum = Point::sum(&so_far, &addend, subtract);
                     if nth == count {
                         return sum;
