@@ -27,6 +27,8 @@ pub struct Attesting {
     pub began_at: Moment,
     /// What each member has asked of us, until we have a final block at that height.
     asked: BTreeMap<PublicKey, Vec<Attestation>>,
+    /// Whether the last turn left the answers to the next.
+    has_put_off: bool,
 }
 
 /// The gathering of signatures for one header.
@@ -102,7 +104,7 @@ impl Attesting {
         }
     }
 
-    /// Answers, asks, and sends the slices that are attested. Says whether it has asked about a new header.
+    /// Asks, and sends the slices that are attested. Says whether it has asked about a new header.
     pub fn advance(
         &mut self,
         replica: &Replica,
@@ -111,7 +113,6 @@ impl Attesting {
         now: Moment,
         out: &mut Outbox,
     ) -> bool {
-        self.answer(replica, chain, key, out);
         if self.rounds.values().all(|round| round.waiting.is_empty()) {
             return false;
         }
@@ -158,7 +159,12 @@ impl Attesting {
         has_begun
     }
 
-    fn answer(&mut self, replica: &Replica, chain: &Chain, key: &SecretKey, out: &mut Outbox) {
+    /// If a ballot of ours waits for the disk, the answers wait one turn, which the sync will bring, to share its packet.
+    pub fn answer(&mut self, replica: &Replica, chain: &Chain, key: &SecretKey, ballot_waits: bool, out: &mut Outbox) {
+        self.has_put_off = ballot_waits && !self.has_put_off && !self.asked.is_empty();
+        if self.has_put_off {
+            return;
+        }
         self.asked.retain(|&asker, asked| {
             asked.retain(|&attestation| {
                 if let Some(signature) = sign(attestation, replica, chain, key) {

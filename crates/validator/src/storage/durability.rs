@@ -133,6 +133,11 @@ impl Durability {
         self.held.pop_front_if(|&mut (write, _)| write <= synced).map(|(_, message)| message)
     }
 
+    /// Whether any message waits for a sync.
+    pub fn holds_any(&self) -> bool {
+        !self.held.is_empty()
+    }
+
     /// How long a write usually takes to be synced.
     pub fn sync_time(&self) -> Duration {
         self.sync_time

@@ -488,8 +488,9 @@ impl Validator {
         if self.is_behind_its_keys() {
             return;
         }
-        let keys = (&self.setup.key, &*self.verifier);
-        if self.relay.attesting.advance(&self.replica, self.blocks.chain(), keys, now, &mut self.out) {
+        let Self { replica, blocks, setup, out, relay: Relay { attesting, .. }, .. } = self;
+        attesting.answer(replica, blocks.chain(), &setup.key, self.durability.holds_any(), out);
+        if attesting.advance(replica, blocks.chain(), (&setup.key, &*self.verifier), now, out) {
             self.replica.announce_final();
             self.send_and_write(now);
         }
@@ -505,9 +506,10 @@ impl Validator {
         }
         let lacks_below = lacks_below.filter(|_| has_room && self.durability.leads_to_tip());
         self.inquire(now);
+        let next_block = self.next_block();
         let Self { replica, blocks, clients, relay, out, .. } = self;
         let chain = blocks.chain();
-        relay.advance(replica, chain, now, out);
+        relay.advance(replica, chain, next_block, now, out);
         clients.reads.expire(now, out);
         clients.reads.awaited().for_each(|peer| relay.hurry(peer, chain, now, out));
         let listed = blocks.successors.as_ref();

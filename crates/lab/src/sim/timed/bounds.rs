@@ -119,3 +119,12 @@ fn a_machine_that_is_slow_for_load_deposes_nobody_and_sheds_its_direct_ballots()
 fn disks_that_all_turn_slow_depose_nobody() {
     assert_p99(250.0, "--rtt-ms 20", "3000,slow-disk,0,0+1+2+3+4+5+6,50");
 }
+
+/// With requests and answers in packets of their own, a block takes 27.
+#[test]
+fn attestations_share_the_packets_of_blocks() {
+    let spacing = "--set shortest_block_interval_ms=30 --set longest_block_interval_ms=30";
+    let figures = figures(&format!("--shards 2 --wallets 10000 --seconds 4 --from-ms 2000 --rtt-ms 20 {spacing}"), "");
+    let fares_a_block = figures.final_per_s / 2.0 * figures.block_interval_ms / 1000.0;
+    assert!(figures.per_fare["packets_between_validators"] * fares_a_block < 24.0, "{figures}");
+}
