@@ -7,7 +7,6 @@ use crate::field::{Bytes, Field};
 use crate::hints::{self, Hint};
 use crate::lone::Lone;
 use crate::{Equation, Residue, in_lanes, weights};
-use std::array::from_fn;
 
 /// A table of width `w` has the odd multiples below 2^w.
 const BASE_WIDTH: usize = 7;
