@@ -3,7 +3,7 @@
 use crate::Config;
 use crate::clients::ClientService;
 use crate::outbox::Outbox;
-use crate::relay::Relay;
+use crate::relay::{Relay, WithAttestations};
 use crate::storage::block_tree::BlockTree;
 use consensus::Replica;
 use flow::Pacer;
@@ -70,11 +70,19 @@ impl Proposer {
         let chain = blocks.chain();
         let mut draft = chain.draft(chain.get(&parent.hash).expect("the next parent is held"), now.time, seat);
         let collector = HintCollector::new(verifier);
-        let verifier = &collector;
+        let (bringers, attestations) = relay.arrivals.attestations(chain, now.moment);
+        let verifier = &WithAttestations::new(&collector, attestations);
+        let room = self.pacer.room().min(blocks.intake.room());
+        let mut taken = clients.take(room, verifier, now.moment, out);
+        for (&forger, _) in bringers.iter().zip(verifier.verdicts()).filter(|(_, holds)| !**holds) {
+            relay.arrivals.shun(forger, now.moment);
+        }
 
         // Credits go first, so that the block's own transfers can spend them.
         let slices = relay.add_arrivals(&mut draft, blocks.intake.room(), chain, verifier, now.moment, out);
-        let taken = clients.take(self.pacer.room().min(blocks.intake.room_beside(slices)), verifier, now.moment, out);
+        if let more @ 1.. = self.pacer.room().min(blocks.intake.room_beside(slices)) - room {
+            taken.extend(clients.take(more, verifier, now.moment, out));
+        }
         let entries: Vec<_> = taken.iter().map(|(_, transfer)| Entry::Transfer(transfer.clone())).collect();
         draft.warm(&entries);
         for ((id, transfer), entry) in taken.into_iter().zip(entries) {
