@@ -91,7 +91,7 @@ impl Pacer {
         }
     }
 
-    fn interval(&self, rounds: Rounds) -> Duration {
+    pub fn interval(&self, rounds: Rounds) -> Duration {
         let congestion = rounds.congestion;
         let widest = congestion * self.spacing.factor;
         let closest = congestion.max(UNNOTICED).min(widest);

@@ -21,7 +21,7 @@ pub struct Config {
     /// L3: above 40, either interval raises `leader_timeout_ms` to twice itself, up to 200. Neither counts for more than
     /// half of that timeout, or for more than 250.
     pub longest_block_interval_ms: u32,
-    /// X3: how often each stream gets a slice when all of many streams are busy. With few, it is more often.
+    /// X3: how often each stream gets a slice when all of many streams are busy. With few, or with room, it is more often.
     pub slice_interval_ms: u32,
     /// M7: the transfers a second that one payer gets on one connection.
     pub payer_rate: u32,

@@ -55,6 +55,11 @@ impl Intake {
         self.per_entry * (entries + old_bytes / OLD_BYTES_PER_ENTRY + headers * ENTRIES_PER_HEADER) as u32
     }
 
+    /// Whether the leader has used a good part of its burst.
+    pub fn is_strained(&self) -> bool {
+        self.paid_at > self.now + LEADERS_BURST / 4
+    }
+
     pub fn allows_vote(&self) -> bool {
         self.paid_at <= self.now + VOTERS_BURST
     }

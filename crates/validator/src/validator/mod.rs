@@ -345,6 +345,8 @@ impl Validator {
             }
         }
         self.proposer.pacer.finalized(self.blocks.tip().height, self.replica.rounds(), now);
+        let interval = self.proposer.pacer.interval(self.replica.rounds());
+        self.relay.block_interval = (!self.blocks.intake.is_strained()).then_some(interval);
         self.forwarder.finalized(&self.clients, &self.replica, self.blocks.chain(), now);
         self.clients.reads.retry(self.blocks.chain(), &mut self.out);
         self.announce_decisions();

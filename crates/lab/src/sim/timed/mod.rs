@@ -3,6 +3,8 @@
 
 #[cfg(test)]
 mod bounds;
+#[cfg(test)]
+mod credits;
 mod figures;
 mod options;
 mod processors;
