@@ -53,3 +53,19 @@ test that.
 interval now grows from 76% busy, and has doubled at 86% (`32613eb`). We could not show a gain: with the portable verifier and a
 silent follower, p99 was 246 and 65 before, and 74 and 81 after, and the host's mood decided more than the change. It stays because
 slices are three tenths of the signatures, and credits paid only 25 ms for it in the quiet pair.
+
+## Following the pacer
+
+A fleet has room where one machine has none, so one interval cannot suit both. All streams are now served within 24 of the pacer's intervals, between 180 ms and the setting.
+With blocks 30 ms apart that is the setting, as before. On the virtual clock, with 16 shards and 20 ms round trips:
+
+| | Before | Now |
+|---|---|---|
+| with room, 1,600 fares a second: credits' p50, p99 | 151, 314 | 81, 137 |
+| the same: checks a fare | 59 | 74 |
+| 30 ms blocks, 4,000 a second, a leader is paused: the slowest credit | 841 | 629 |
+
+The last row is from sending first to a shard whose slices show a new leader. Before, a credit waited one turn for that news, and another for its stream.
+At 1,600 fares a second that gained nothing (1,047 and 1,093). A leader with no credits for a shard said nothing to it for 750 ms, so its acknowledgements now go in turn as its view begins.
+
+**Not met:** p99 500 ms with 48 shards on one machine. By the first table it takes an interval near 250, and 9% more CPU, on a machine that has none to spare.

@@ -13,7 +13,7 @@ planned hashes or the single sync. This virtual machine counts no instructions.
 |---|---|---|---|---|---|
 | A turn that only brings fares polls no part | nothing | 503 → 482 | 4.2% | 258,000 → 258,000 | both |
 | The wrapper wakes a leader once for a fare | the first | 458 → 450 | 1.7% | 276,000 → 256,000 | **the lab's** |
-| Attestations share the packets of blocks (held back, see below) | both | 496 → 467 | 5.8% | 255,000 → 233,000 | both |
+| Attestations share the packets of blocks | both | 496 → 467 | 5.8% | 255,000 → 233,000 | both |
 | **All three** | nothing | 457 → 414 | **9.5%** | 280,000 → 241,000 | |
 
 In the last row, p50 and p99 in ms went from 52.5 and 71.8 to 52.9 and 71.8 for fares, from 152 and 269 to 143 and 255 for credits, and from 24.9 and 129 to
@@ -32,11 +32,10 @@ demands: that no part forgets its deadline.
 for its next block. Every poll first hands over all that is due, so each fare gets its whole delay and makes the same block. Reads and all other requests are still
 handed over on time. A resend may be answered one turn later, as by a leader that rests.
 
-## Attestations that ride: built, and held back
+## Attestations that ride
 
-This is not in the product yet: it is commits `e61c15e` to `2ffec70`. It shifts the timing of every slice, and two fault tests rest on that timing. Seed 6315336 (`no_leader_is_blamed_for_a_report_that_is_final_…`) then breaks
-no invariant, but no longer gives up a standby. And `a_restart_gives_no_credit_to_a_survivor_that_has_left_since` orders a replacement when no standby counts as reporting, probably
-because it has just stopped dropping their reports. Both need replacements that are as strict, and an independent review of those.
+This was held back at first. It shifts the timing of every slice, and two fault tests rested on that timing. One had a pinned seed, and now finds its own.
+`a_restart_gives_no_credit_to_a_survivor_that_has_left_since` dropped all health reports, and ordered a replacement before the standbys had reported again. It now waits for them.
 
 A round of attestations began on a timer of its own, and cost six packets each way. Now a new header waits for a block that is nearly due,
 and the request leaves with the proposal. A follower whose vote waits for the disk puts its answer off by one turn, so both leave together. It is one turn and not
@@ -87,8 +86,8 @@ and a fare's from 59.9 to 60.3. It is not in the product. It would be the next t
 ## What is left
 
 A fare still takes about five system calls under the wrapper: 1.4 `epoll_wait`, 1.1 reads, 0.7 sends, 0.6 settings of the timer and 0.5 writes to the disk (2 shards, 52 ms blocks).
-Before these changes the kernel had a fifth of the samples, tokio 4%, and `net`, `node` and TLS together 4%, with no single function worth a rewrite. Not built: certificates and slices
-that join a block's batch of signatures. With [the lanes](lanes.md), we guess that each would save 2 µs a fare.
+Before these changes the kernel had a fifth of the samples, tokio 4%, and `net`, `node` and TLS together 4%, with no single function worth a rewrite. Certificates and slices
+have since joined a block's batch of signatures ([sums.md](sums.md)).
 
 ## An independent review
 
