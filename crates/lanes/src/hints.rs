@@ -1,4 +1,4 @@
-//! An encoded point has y and the sign of x. Finding x takes a square root, and the two of a signature are a third of its cost.
+//! An encoded point has y and the sign of x. Finding x takes a square root, and the two of a signature are a quarter of its cost.
 //! Checking an x that someone else has found takes four products.
 
 use crate::curve::Curve;

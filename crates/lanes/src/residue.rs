@@ -1,5 +1,5 @@
 //! Integers modulo the group's order, by fiat-crypto's proven arithmetic. dalek's `Scalar` unpacks, reduces and packs around
-//! every operation, which takes three times as long.
+//! every operation.
 
 use crate::field::Bytes;
 use curve25519_dalek::Scalar;

@@ -34,7 +34,7 @@ pub trait Verifier: Send + Sync {
     }
 
     /// The same verdict as [`Self::all_valid`], whatever the hints, of which there is one for each check. Right ones save a
-    /// third of the work. A verifier that has a use for them leaves those that it found in their place.
+    /// quarter of the work. A verifier that has a use for them leaves those that it found in their place.
     fn all_valid_with(&self, checks: &[Check], _: &mut [Hint]) -> bool {
         self.all_valid(checks)
     }
