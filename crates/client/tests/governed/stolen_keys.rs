@@ -405,8 +405,12 @@ fn a_restart_gives_no_credit_to_a_survivor_that_has_left_since() {
     network.kill([victim]);
     network.see_through(rescue);
     let rescued = network.committee(A);
-    // Their reports were dropped too, and governance seats no standby that is silent.
-    network.until("the standbys report again", |network| network.state().spares().len() == 3);
+    // Their reports were dropped too. Those from before may lapse with any block, and governance seats no silent standby.
+    let resumed = network.now().time;
+    network.until("the standbys report again", |network| {
+        let reports = network.state().spares().into_iter().filter_map(|it| network.state().report(&it.key));
+        reports.filter(|report| report.time >= resumed).count() >= 3
+    });
     first[3..6].iter().for_each(|&validator| _ = network.carry_out(Action::Replace { validator, standby: None }));
 
     network.meddle(move |_, to, it| to != victim || matches!(it, PeerMessage::Membership(_)));
