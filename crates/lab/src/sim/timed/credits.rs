@@ -6,7 +6,7 @@ const LOAD: &str = "--shards 16 --wallets 10000 --rate 1600 --seconds 2 --from-m
 
 /// A figure of the credits' waits, in ms.
 fn credits(figure: &str, options: &str, faults: &str) -> f64 {
-    let waits = figures(&format!("{LOAD} {options}"), faults).credit_ms;
+    let waits = figures(format!("{LOAD} {options}").trim_end(), faults).credit_ms;
     serde_json::to_value(waits).unwrap()[figure].as_f64().unwrap()
 }
 
