@@ -63,9 +63,10 @@ With blocks 30 ms apart that is the setting, as before. On the virtual clock, wi
 |---|---|---|
 | with room, 1,600 fares a second: credits' p50, p99 | 151, 314 | 81, 137 |
 | the same: checks a fare | 59 | 74 |
-| 30 ms blocks, 4,000 a second, a leader is paused: the slowest credit | 841 | 629 |
 
-The last row is from sending first to a shard whose slices show a new leader. Before, a credit waited one turn for that news, and another for its stream.
-At 1,600 fares a second that gained nothing (1,047 and 1,093). A leader with no credits for a shard said nothing to it for 750 ms, so its acknowledgements now go in turn as its view begins.
+**Tried, and taken out:** sending first to a shard whose slices show a new leader ("relay: let slices follow the pacer, and serve a new leader first").
+With 16 shards, 30 ms blocks and a paused leader, the slowest credit went from 841 to 629 ms at 4,000 fares a second, but from 1,047 to 1,093 at 1,600.
+We guessed that a leader with no credits for a shard stayed unknown to it. Early acknowledgements gave 946, and heeding the view of a stale slice 935.
+Its test asked for 700, which is one turn and a view change, and failed. We did not find what the slowest credit waits for.
 
 **Not met:** p99 500 ms with 48 shards on one machine. By the first table it takes an interval near 250, and 9% more CPU, on a machine that has none to spare.

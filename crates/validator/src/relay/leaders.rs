@@ -6,7 +6,7 @@ use crate::outbox::Outbox;
 use chain::Chain;
 use consensus::Replica;
 use protocol::wire::{self, PeerMessage};
-use protocol::{FAULTS, Moment, PublicKey, Seat, ShardId, Slice, Verifier, ViewProof};
+use protocol::{FAULTS, Moment, Seat, ShardId, Verifier, ViewProof};
 use std::time::Duration;
 
 /// A busy stream among few is acknowledged sooner, and a view change is over by then.
@@ -33,28 +33,6 @@ impl Relay {
                 let (epoch, view) = outflow.seen.max((committee.epoch, Default::default()));
                 out.send(committee.key(seat), PeerMessage::Relay(wire::Relay::WantView(epoch, view)));
             }
-        }
-    }
-
-    /// A slice whose only news is its view goes in no block, so a leader checks its attestations here.
-    pub fn on_stale_slice(
-        &mut self,
-        from: PublicKey,
-        slice: &Slice,
-        chain: &Chain,
-        verifier: &dyn Verifier,
-        now: Moment,
-    ) {
-        if let Some(committee) = chain.tip().peer_committee(slice.sender())
-            && let Some(outflow) = self.outflows.get_mut(&slice.sender())
-            && (committee.epoch, slice.source.view) > outflow.seen
-            && let Ok(checks) = slice.source.checks(committee)
-        {
-            if !verifier.all_valid(&checks) {
-                return self.arrivals.shun(from, now);
-            }
-            outflow.follow_view(committee, slice.source.view);
-            self.send_at = now;
         }
     }
 
