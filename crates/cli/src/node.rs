@@ -26,7 +26,7 @@ pub struct Args {
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     node::log_to_stderr();
-    node::run(&args.folder, node::Options { restored_backup: args.restored_backup })?;
+    node::run(&args.folder, node::Options { restored_backup: args.restored_backup, during_sync: None })?;
     terminal.for_programs(serde_json::json!({ "event": "stopped" }));
     Ok(Code::Done)
 }

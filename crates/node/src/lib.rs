@@ -5,7 +5,9 @@
 //!
 //! | Thread | Module | Work |
 //! |---|---|---|
-//! | the caller's | `shell`, `writer` | the links, the validator, its timer, and one synced write a turn |
+//! | the caller's | `shell`, `sockets`, `writer` | the links, the validator, its timer, and one synced write a turn |
+//! | `sync`, once needed | `syncer` | that write, while syncs are slow |
+//! | `sockets`, only with four `verify-N` or more | `sockets::thread` | the links, TLS, encoding and decoding |
 //! | `chores`, once needed, at a low priority | `chores` | snapshots, the next segment, reads of the log |
 //! | `verify-N`, only if the config asks for them | `verifier` | large batches of signatures |
 //! | `monitor`, only if the config asks for it | `watch` | metrics, health and readiness |
@@ -29,6 +31,8 @@ pub mod key_file;
 mod process;
 mod recovery;
 mod shell;
+mod sockets;
+mod syncer;
 mod verifier;
 mod vouching;
 mod watch;
@@ -44,6 +48,7 @@ pub use process::{Options, run, run_with};
 pub use recovery::{Recovered, format, recover};
 pub use shell::Waker;
 pub use store::Config as StoreConfig;
+pub use syncer::SLOW_SYNC;
 pub use validator::Config as ValidatorConfig;
 pub use verifier::choose_verifier;
 pub use vouching::{Word, vouch};

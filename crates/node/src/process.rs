@@ -5,6 +5,8 @@ use crate::breather::Breather;
 use crate::clock::Clock;
 use crate::folder::{OLD_COPY_FILE, RETIRED_FILE, erase_key, lock_data, read_opening, retire};
 use crate::shell::{Ending, Shell, news_channel};
+use crate::sockets::{SocketThread, Sockets};
+use crate::syncer::Syncer;
 use crate::watch::Watch;
 use crate::writer::Writer;
 use crate::{CONFIG_FILE, DATA_FOLDER, Error, KEY_FILE, NodeConfig, Recovered, Waker, acquaintances, key_file};
@@ -24,11 +26,15 @@ use validator::{Core, Setup, Validator};
 
 /// Enough for all the clients, peers and strangers that the links allow.
 const OPEN_FILES: u64 = 16_384;
+/// N2: so many `verify_threads` say that there are cores to spare, for the sockets and for large writes too.
+const MANY_THREADS: usize = 4;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     /// R3: the data folder is a copy from the past, so nothing is signed until a rejoin is final.
     pub restored_backup: bool,
+    /// Runs as a part of each sync of the log, on its thread. Tests make a slow disk with it.
+    pub during_sync: Option<fn()>,
 }
 
 /// Runs the validator of `folder` on this thread until SIGTERM or SIGINT, until governance retires it, or until its
@@ -122,16 +128,25 @@ pub fn run_with<C: Core>(
     let core = wrap(validator, waker.clone());
     let mut writer = Writer::new(log, disk, waker.clone());
     (writer.bookmark, writer.marked) = (bookmark, marked);
+    let has_spare_cores = config.verify_threads >= MANY_THREADS;
+    let mut syncer = Syncer::new(writer, waker.clone(), has_spare_cores, options.during_sync);
+    let (identity, network) = (key.clone(), genesis.network);
+    let open = move || Ok(Sockets::new(Links::validator(&identity, network, listener)?, clock));
     let ending = runtime.block_on(async {
         waker.stop_on_signals()?;
-        let links = Links::validator(&key, genesis.network, listener)?;
-        io::Result::Ok(Shell::new(core, folder, links, &mut writer, news, clock)?.run().await)
+        io::Result::Ok(if has_spare_cores {
+            Shell::new(core, folder, SocketThread::start(open).await?, &mut syncer, news, clock)?.run().await
+        } else {
+            Shell::new(core, folder, open()?, &mut syncer, news, clock)?.run().await
+        })
     });
     runtime.shutdown_background();
-    writer.finish();
+    let last_sync = syncer.finish();
 
     let disk_failed = |cause| Error::DiskFailed { path: folder.join(DATA_FOLDER), cause };
-    if ending.map_err(Error::Resources)?.map_err(disk_failed)? == Ending::Retired {
+    if ending.map_err(Error::Resources)?.and_then(|ending| last_sync.map(|()| ending)).map_err(disk_failed)?
+        == Ending::Retired
+    {
         retire(folder, key.public())?;
         let _ = std::fs::remove_file(crate::bookmark_path(key.public()));
     }

@@ -1,7 +1,4 @@
 //! S7, N3: the log's end of the loop. All of a turn's writes share one append.
-//!
-//! The loop itself waits for its syncs. It has little else to do before its vote may leave, and handing the write to
-//! another thread costs two more wake-ups, which on a full machine take longer than the disk does.
 
 use crate::bookmark::{BookmarkFile, LogEnd};
 use crate::chores::{Chores, Task};
@@ -58,6 +55,10 @@ impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
 
     pub fn give(&mut self, job: Job) {
         self.jobs.push(job);
+    }
+
+    pub fn unwritten_bytes(&self) -> usize {
+        records(&self.jobs).map(|(_, bytes)| bytes.len()).sum()
     }
 
     pub fn is_idle(&self) -> bool {

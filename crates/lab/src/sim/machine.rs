@@ -270,8 +270,9 @@ impl World {
     }
 
     pub fn run_machine(&mut self, index: usize) {
+        let syncs_block = self.mix.syncs_block && !self.has_slow_syncs(index);
         let (party, now, machine) = (Party::Machine(index), self.now(), &mut self.machines[index]);
-        let is_blocked = |process: &Process| process.paused || self.mix.syncs_block && process.storage.is_syncing();
+        let is_blocked = |process: &Process| process.paused || syncs_block && process.storage.is_syncing();
         let Some(process) = machine.process.as_mut().filter(|it| !is_blocked(it)) else { return };
         if now < process.rests_until {
             return machine.alarm.set(process.rests_until, party, &mut self.agenda);
@@ -282,8 +283,7 @@ impl World {
         let process = self.machines[index].process.as_mut().expect("it is running");
         // After a sync the node polls once before it reads its sockets, however long they have waited.
         let mut inputs = std::mem::take(&mut process.inbox);
-        let synced: Vec<_> =
-            inputs.extract_if(.., |it| self.mix.syncs_block && matches!(it, Input::Synced(_))).collect();
+        let synced: Vec<_> = inputs.extract_if(.., |it| syncs_block && matches!(it, Input::Synced(_))).collect();
         if !synced.is_empty() {
             self.take_turn(index, synced);
         }

@@ -40,7 +40,7 @@ pub struct Mix {
     pub largest_burst: usize,
     pub one_way: Duration,
     pub disk_sync: Duration,
-    /// Whether a process does nothing else while it waits for a sync, as the node does. If not, it goes on handling input.
+    /// Whether a process does nothing else while it waits for a sync, as the node does on a fast disk.
     pub syncs_block: bool,
     /// The longest that saving a snapshot takes, beyond its syncs.
     pub snapshot_time: Duration,

@@ -1,4 +1,4 @@
-//! A bad network and a slow disk around one validator. Its sockets stay open throughout, so nobody is told that
+//! A bad network around one validator. Its sockets stay open throughout, so nobody is told that
 //! anything is wrong.
 
 use super::distances::Distances;
@@ -13,7 +13,7 @@ use validator::{Core, Input, Output};
 pub struct Impairments {
     /// Added to all that it sends.
     pub delay: Duration,
-    /// Added to each sync. The node's loop waits for its syncs, so the validator hears and does nothing meanwhile.
+    /// Added to each sync, on the thread of the node that makes it.
     pub slow_disk: Duration,
     /// The most that it sends, to all together. Zero is no limit.
     pub kbit_per_s: u64,
@@ -46,16 +46,14 @@ pub struct Impaired<C> {
     leaving: Wires<Output>,
     /// Links that opened or closed behind a cut. The validator learns of them when it heals.
     unnoticed: Vec<Input>,
-    /// When the slow sync that is under way began, and the inputs that wait for its end.
-    syncing: Option<(Moment, Vec<Input>)>,
     /// Gagged, and that moment has come.
     is_mute: bool,
 }
 
 impl<C: Core> Impaired<C> {
     pub fn new(core: C, distances: Distances) -> Self {
-        let (impairments, arriving, uplink, leaving, unnoticed, syncing) = Default::default();
-        Self { core, impairments, distances, arriving, uplink, leaving, unnoticed, syncing, is_mute: false }
+        let (impairments, arriving, uplink, leaving, unnoticed) = Default::default();
+        Self { core, impairments, distances, arriving, uplink, leaving, unnoticed, is_mute: false }
     }
 
     pub fn set(&mut self, impairments: Impairments) {
@@ -84,9 +82,8 @@ impl<C: Core> Impaired<C> {
     /// For a core that will not use a fare before its own deadline. Each poll begins with all that has arrived by then,
     /// so a fare gets its whole delay and still makes the same block, without a wake-up that no real network would cause.
     pub fn deadline_but_for_fares(&self) -> Moment {
-        let own = self.syncing.as_ref().map_or(self.core.deadline(), |(began, _)| *began + self.impairments.slow_disk);
         let arrival = self.arriving.next_due_of(|input| !matches!(input, Input::Request(_, Request::Pay(_))));
-        own.min(arrival).min(self.uplink.next_due()).min(self.leaving.next_due())
+        self.core.deadline().min(arrival).min(self.uplink.next_due()).min(self.leaving.next_due())
     }
 
     fn is_cut(&self, input: &Input) -> bool {
@@ -99,27 +96,8 @@ impl<C: Core> Impaired<C> {
 
     fn deliver_arrivals(&mut self, now: Now) {
         while let Some(input) = self.arriving.take(now.moment) {
-            self.deliver(input, now);
+            self.core.handle(input, now);
         }
-    }
-
-    fn deliver(&mut self, input: Input, now: Now) {
-        match &mut self.syncing {
-            Some((_, waiting)) => waiting.push(input),
-            None if matches!(input, Input::Synced(_)) && !self.impairments.slow_disk.is_zero() => {
-                self.syncing = Some((now.moment, vec![input]));
-            }
-            None => self.core.handle(input, now),
-        }
-    }
-
-    /// What the validator has to say, unless it is still waiting for its disk.
-    fn poll_core(&mut self, now: Now) -> Vec<Output> {
-        let slow_disk = self.impairments.slow_disk;
-        if let Some((_, waiting)) = self.syncing.take_if(|(began, _)| *began + slow_disk <= now.moment) {
-            waiting.into_iter().for_each(|input| self.core.handle(input, now));
-        }
-        if self.syncing.is_some() { Vec::new() } else { self.core.poll(now) }
     }
 
     fn put_on_wires(&mut self, output: Output, sent: Moment) {
@@ -142,14 +120,14 @@ impl<C: Core> Core for Impaired<C> {
                 self.arriving.put(self.distances.of_sender(&input), now.moment, input);
                 self.deliver_arrivals(now);
             }
-            _ => self.deliver(input, now),
+            _ => self.core.handle(input, now),
         }
     }
 
     fn poll(&mut self, now: Now) -> Vec<Output> {
         self.deliver_arrivals(now);
         let mut outputs = Vec::new();
-        let said = self.poll_core(now);
+        let said = self.core.poll(now);
         self.is_mute |= self.impairments.gagged && said.iter().any(is_fast_receipt);
         for output in said {
             match output {

@@ -16,7 +16,9 @@ use anyhow::{Context, Result};
 use protocol::{Moment, Now, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, sync_channel};
+use std::time::Duration;
 use std::{io, thread};
 use validator::{Core, Input, Output};
 
@@ -32,12 +34,16 @@ pub struct Conditions {
     pub accomplices: Vec<PublicKey>,
 }
 
+static SLOW_DISK_US: AtomicU64 = AtomicU64::new(0);
+
 /// Runs the validator of `folder` until it is told to stop.
 pub fn run_steered(folder: &Path) -> Result<()> {
     let first = next_conditions()?.context("a steered node expects its conditions on standard input")?;
     // Whether a key that cannot be read is an error is for the node to say. A retired one is erased on purpose.
     let key = node::key_file::read(&folder.join(node::KEY_FILE));
-    node::run_with(folder, node::Options::default(), |validator, waker| {
+    let slow_disk = || thread::sleep(Duration::from_micros(SLOW_DISK_US.load(Ordering::Relaxed)));
+    let options = node::Options { during_sync: Some(slow_disk), ..node::Options::default() };
+    node::run_with(folder, options, |validator, waker| {
         let key = key.expect("the node has read the same key");
         let (sender, changes) = sync_channel(16);
         thread::spawn(move || {
@@ -68,6 +74,7 @@ struct Steered {
 
 impl Steered {
     fn obey(&mut self, conditions: Conditions) {
+        SLOW_DISK_US.store(conditions.impairments.slow_disk.as_micros() as u64, Ordering::Relaxed);
         self.core.set(conditions.impairments);
         self.core.inner_mut().set(conditions.lie, conditions.accomplices);
         self.clock_offset_ms = conditions.clock_offset_ms;

@@ -129,17 +129,6 @@ fn an_isolated_validator_loses_messages_for_good_and_learns_of_closed_links_once
 }
 
 #[test]
-fn a_slow_sync_holds_up_all_that_arrives_meanwhile() {
-    let mut core = impaired(Impairments { slow_disk: Duration::from_millis(40), ..Impairments::default() });
-    core.handle(Input::Synced(WriteId(1)), at(0));
-    core.handle(request(), at(5));
-
-    assert!(core.poll(at(39)).is_empty());
-    assert_eq!(core.deadline(), at(40).moment);
-    assert!(matches!(core.poll(at(40))[..], [Output::Write(..), Output::Reply(..)]));
-}
-
-#[test]
 fn a_throttle_counts_each_copy_and_lets_its_queue_go_when_it_is_removed() {
     let Input::Message(_, sent) = message(NEAR, 1) else { unreachable!() };
     let a_copy_in_10_ms = protocol::codec::encode(&sent).len() as u64 * 8 / 10;

@@ -86,7 +86,7 @@ async fn a_damaged_log_an_empty_disk_and_a_restored_backup_each_need_one_rejoin(
     assert_eq!(shard.epoch_when_active(2).await, 2);
 
     shard.stop(3);
-    shard.try_start(3, Options { restored_backup: true }).unwrap();
+    shard.try_start(3, Options { restored_backup: true, ..Options::default() }).unwrap();
     assert_eq!(shard.epoch_when_active(3).await, 3);
 
     for seat in 1..=3 {

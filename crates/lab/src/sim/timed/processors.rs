@@ -140,6 +140,11 @@ impl World {
         self.watch_outputs(machine, outputs);
     }
 
+    /// Whether the node would leave its syncs to another thread. False unless the run is timed.
+    pub fn has_slow_syncs(&self, machine: usize) -> bool {
+        self.timed.as_ref().is_some_and(|it| it.sync + it.script.slow_disk(machine) >= node::SLOW_SYNC)
+    }
+
     /// How long a batch takes that begins as the turn ends. None unless the run is timed.
     pub fn exact_sync(&mut self, machine: usize) -> Option<Duration> {
         let timed = self.timed.as_ref()?;

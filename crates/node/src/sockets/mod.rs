@@ -1,0 +1,115 @@
+//! The links' end of the loop: frames become the core's inputs, and its outputs become frames.
+
+mod thread;
+
+use crate::clock::Clock;
+use crate::floor_links::FloorLinks;
+use net::{Event, LinkError, Links, Remote};
+use protocol::{Moment, PublicKey, codec};
+use std::collections::HashSet;
+use validator::{ClientId, Input, Output};
+
+pub(crate) use thread::SocketThread;
+
+/// The sockets as the loop sees them, whichever thread serves them.
+pub(crate) trait Network {
+    /// Takes a `Send`, a `Reply` or a `Roster`.
+    fn send(&mut self, output: Output);
+
+    fn flush(&mut self, now: Moment);
+
+    fn has_unread(&self) -> bool;
+
+    /// Waits until there may be something to receive. It is safe to cancel.
+    async fn ready(&mut self);
+
+    /// Hands over one turn's inputs.
+    async fn receive(&mut self, now: Moment, take: impl FnMut(Input));
+}
+
+pub(crate) struct Sockets {
+    links: Links,
+    floor_links: FloorLinks,
+    /// Validators whose refusal is in the operator's log already.
+    refusing: HashSet<PublicKey>,
+    clock: Clock,
+}
+
+impl Sockets {
+    pub fn new(links: Links, clock: Clock) -> Self {
+        Self { links, floor_links: FloorLinks::default(), refusing: HashSet::new(), clock }
+    }
+
+    /// Each input comes with the size of its frame.
+    fn read(&mut self, mut take: impl FnMut(Input, usize)) {
+        self.links.receive(|event| {
+            let bytes = if let Event::Frame(_, frame) = event { frame.len() } else { 0 };
+            let input = match event {
+                Event::Frame(Remote::Validator(key), bytes) => {
+                    let message = codec::decode(bytes)?;
+                    self.floor_links.carried(key, &message);
+                    Input::Message(key, message)
+                }
+                Event::Frame(Remote::Client(id), bytes) => Input::Request(ClientId(id), codec::decode(bytes)?),
+                Event::Up(Remote::Client(id)) => Input::Connected(ClientId(id)),
+                Event::Down(Remote::Client(id), why) => {
+                    tracing::debug!("client {id} is gone: {why}");
+                    Input::Disconnected(ClientId(id))
+                }
+                Event::Up(Remote::Validator(key)) => {
+                    self.refusing.remove(&key);
+                    Input::LinkUp(key)
+                }
+                Event::Down(Remote::Validator(key), why) => {
+                    let misbehaved = matches!(why, LinkError::Malformed(_) | LinkError::FrameTooLarge { .. });
+                    if (why.is_refusal() || misbehaved) && self.refusing.insert(key) {
+                        tracing::warn!("no link to the validator {key:?}: {why}");
+                    } else {
+                        tracing::debug!("no link to the validator {key:?}: {why}");
+                    }
+                    Input::LinkDown(key)
+                }
+            };
+            take(input, bytes);
+            Ok(())
+        });
+    }
+}
+
+impl Network for Sockets {
+    /// L4: a frame that the links drop is sent again by whoever still needs it.
+    fn send(&mut self, output: Output) {
+        match output {
+            Output::Send(validators, message) => {
+                let frame = codec::encode(&message);
+                for key in validators {
+                    self.floor_links.sending(key, &message, || self.links.is_up(key), || self.clock.moment());
+                    self.links.send(Remote::Validator(key), &frame);
+                }
+            }
+            Output::Reply(ClientId(id), reply) => drop(self.links.send(Remote::Client(id), &codec::encode(&reply))),
+            Output::Roster(roster) => {
+                self.links.set_roster(&roster.validators, &roster.access_keys);
+                self.links.set_departed(&roster.departed);
+            }
+            other => unreachable!("{other:?} is not for the sockets"),
+        }
+    }
+
+    fn flush(&mut self, now: Moment) {
+        self.links.flush();
+        self.floor_links.take_unneeded(now).into_iter().for_each(|key| self.links.hang_up(key));
+    }
+
+    fn has_unread(&self) -> bool {
+        self.links.has_unread()
+    }
+
+    async fn ready(&mut self) {
+        self.links.ready().await;
+    }
+
+    async fn receive(&mut self, _: Moment, mut take: impl FnMut(Input)) {
+        self.read(|input, _| take(input));
+    }
+}
