@@ -6,6 +6,7 @@
 //!
 //! Nothing here has a socket, a file, a thread or a clock.
 
+mod admission;
 mod backlog;
 mod chain;
 mod charters;
@@ -34,6 +35,7 @@ mod standstill;
 mod state;
 mod streams;
 
+pub use admission::{Admission, Candidate};
 pub use chain::{Chain, Finalized};
 pub use draft::Draft;
 pub use effects::Effect;

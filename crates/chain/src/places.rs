@@ -19,23 +19,27 @@ impl Places {
     pub fn of(entries: &[Entry]) -> Self {
         let named =
             entries.iter().map(|entry| if let Entry::Slice(slice) = entry { slice.entries.len() } else { 2 }).sum();
+        let addresses = entries.iter().flat_map(|entry| {
+            let (parties, credits) = match entry {
+                Entry::Transfer(signed) => (Some([signed.transfer.payer, signed.transfer.payee]), &[][..]),
+                Entry::Slice(slice) => (None, &slice.entries[..]),
+                _ => (None, &[][..]),
+            };
+            parties.into_iter().flatten().chain(credits.iter().filter_map(payee))
+        });
+        Self::of_addresses(named, addresses)
+    }
+
+    /// There are at most `named` of them.
+    pub fn of_addresses(named: usize, all: impl Iterator<Item = Address>) -> Self {
         let (mut addresses, mut slots) = (Vec::with_capacity(named), vec![VACANT; (4 * named).next_power_of_two()]);
-        let mut add = |address: Address| {
+        all.for_each(|address| {
             let fits = |&slot: &usize| addresses.get(slots[slot] as usize).is_none_or(|there| *there == address);
             if let Some(slot) = probes(&address, slots.len()).find(fits).filter(|&slot| slots[slot] == VACANT) {
                 slots[slot] = addresses.len() as u32;
                 addresses.push(address);
             }
-        };
-        for entry in entries {
-            match entry {
-                Entry::Transfer(signed) => {
-                    [signed.transfer.payer, signed.transfer.payee].into_iter().for_each(&mut add)
-                }
-                Entry::Slice(slice) => slice.entries.iter().filter_map(payee).for_each(&mut add),
-                _ => {}
-            }
-        }
+        });
         Self { accounts: Account::each(&addresses).collect(), slots }
     }
 

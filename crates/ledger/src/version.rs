@@ -91,6 +91,14 @@ impl Version {
         self.sealed.find(|_| None, Ledger::accounts)
     }
 
+    /// In this version or a later one, whichever is at hand. An account whose bucket is not held here has none.
+    pub fn rough_balances(&self, accounts: &[Account]) -> Vec<Amount> {
+        // They are found in any order.
+        let mut found = HashMap::with_capacity_and_hasher(accounts.len(), foldhash::fast::RandomState::default());
+        self.sealed.find(|_| None, |ledger| found.extend(ledger.balances_of(accounts).map(|(it, has)| (*it, has))));
+        accounts.iter().map(|account| found.get(account).copied().unwrap_or(Amount::ZERO)).collect()
+    }
+
     /// At most, since the changes were last applied.
     pub fn changed_accounts(&self) -> usize {
         self.changes.len()

@@ -15,7 +15,7 @@ use crate::ClientId;
 use crate::mempool::{Mempool, Pending, Taken};
 use crate::outbox::Outbox;
 use allowance::{ClientRateLimit, Listings};
-use chain::{Chain, Executed, Rejected};
+use chain::{Admission, Candidate, Chain, Executed, Rejected};
 use docket::Docket;
 use protocol::wire::{Leadership, Refusal, Reply};
 use protocol::{Entry, Height, Invalid, Moment, Now, Outcome, Settlement, SignedTransfer, TransferId, Verifier};
@@ -82,15 +82,15 @@ impl ClientService {
     pub fn pay(
         &mut self,
         client: ClientId,
-        id: TransferId,
+        candidate: Candidate,
         signed: SignedTransfer,
-        chain: &Chain,
+        admission: &Admission,
         verifier: &dyn Verifier,
         now: Now,
     ) -> Result<(), Refusal> {
         self.allowance(client, now.moment)?;
         // M3: a resend gets the same result.
-        if let Some(recalled) = chain.recall(&id) {
+        if let Some(recalled) = admission.chain().recall(&candidate.id) {
             // M5: the receipt shows the payer's balance, so it is not for one who merely knows what the transfer says.
             if !verifier.all_valid(&[signed.check()]) {
                 self.afford(client, Work::Forgery, now.moment)?;
@@ -99,7 +99,7 @@ impl ClientService {
             self.owed.entry((recalled.height, client)).or_default().push(recalled.record);
             return self.afford(client, Work::Recall, now.moment).or(Ok(()));
         }
-        self.queue(client, id, signed, chain, verifier, now).inspect_err(|_| {
+        self.queue(client, candidate, signed, admission, verifier, now).inspect_err(|_| {
             self.clients.entry(client).and_modify(|allowance| allowance.charge(Work::Refusal, now.moment));
         })
     }
@@ -107,20 +107,19 @@ impl ClientService {
     fn queue(
         &mut self,
         client: ClientId,
-        id: TransferId,
+        candidate: Candidate,
         signed: SignedTransfer,
-        chain: &Chain,
+        admission: &Admission,
         verifier: &dyn Verifier,
         now: Now,
     ) -> Result<(), Refusal> {
-        let transfer = &signed.transfer;
-        chain.admit(transfer, now.time)?;
+        let Candidate { id, is_funded } = candidate;
+        admission.admit(&signed.transfer, now.time)?;
         if self.pool.compare(&id, &signed, verifier) {
             self.afford(client, Work::Forgery, now.moment)?;
             return Err(Refusal::Invalid(Invalid::BadSignature));
         }
-        let funded = chain.balance(&transfer.payer) >= Some(transfer.amount);
-        let taken = !self.disk_low && self.pool.submit(client, id, signed, funded, now.moment);
+        let taken = !self.disk_low && self.pool.submit(client, id, signed, is_funded, now.moment);
         if taken { Ok(()) } else { Err(Refusal::Busy) }
     }
 

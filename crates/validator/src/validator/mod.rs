@@ -28,12 +28,12 @@ use crate::storage::budget::Budget;
 use crate::storage::durability::Durability;
 use crate::storage::holdings::Holdings;
 use crate::storage::pieces::Unwritten;
-use crate::{Core, Event, Input, Output, Setup};
+use crate::{ClientId, Core, Event, Input, Output, Setup};
 use chain::{Chain, Executed, MAX_OPTIONAL_REJOINS};
 use consensus::{Blocks, Note, Outgoing, Replica};
 use floors::FloorCalls;
 use protocol::wire::{ConsensusMessage, Leadership, PeerMessage, Request, Status, ValidatorState};
-use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, Strength, Verifier};
+use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, SignedTransfer, Strength, Verifier};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -57,6 +57,8 @@ pub struct Validator {
     durability: Durability,
     retention: Retention,
     clients: ClientService,
+    /// The transfers among the latest inputs, until they are admitted together.
+    arrived: Vec<(ClientId, SignedTransfer)>,
     proposer: Proposer,
     forwarder: Forwarder,
     relay: Relay,
@@ -96,8 +98,12 @@ struct Counters {
 
 impl Core for Validator {
     fn handle(&mut self, input: Input, now: Now) {
+        let is_fare = matches!(input, Input::Request(_, Request::Pay(_)));
+        if !is_fare {
+            self.admit_arrived(now);
+        }
         // Most of a leader's turns bring only fares. Those are answered at once, or wait for a block.
-        if !(matches!(input, Input::Request(_, Request::Pay(_))) && self.replica.is_leader()) {
+        if !(is_fare && self.replica.is_leader()) {
             self.duties_due = None;
         }
         match input {
@@ -137,6 +143,7 @@ impl Core for Validator {
     }
 
     fn poll(&mut self, now: Now) -> Vec<Output> {
+        self.admit_arrived(now);
         if self.duties_due.is_some() && now.moment < self.deadline() {
             self.clients.send_receipts(self.blocks.chain(), now.moment, &mut self.out);
             return self.out.take();
@@ -211,6 +218,7 @@ impl Validator {
             durability: Durability::new(config.snapshot_every_bytes, logged_bytes, entropy[0]),
             retention,
             clients: ClientService::new(config.payer_rate),
+            arrived: Vec::new(),
             proposer: Proposer::new(config),
             forwarder: Forwarder::new(config),
             relay: Relay::new(millis(config.slice_interval_ms)),

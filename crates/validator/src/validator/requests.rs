@@ -4,11 +4,14 @@ use super::Validator;
 use crate::ClientId;
 use crate::clients::{Read, Work, attest_balance, show_state};
 use crate::server::{Asker, Want};
+use chain::Candidate;
 use protocol::wire::{Archived, PartId, Refusal, Reply, Request, ValidatorState};
 use protocol::{BalanceProof, Entry, Height, Moment, Now, SignedCommand, SignedTransfer, codec};
 
 const MAX_SUCCESSIONS: usize = 64;
 const MAX_HASHES: usize = 4096;
+/// What is fetched ahead for so many transfers still fits the processor's cache.
+const ADMITTED_TOGETHER: usize = 64;
 
 impl Validator {
     pub(super) fn on_request(&mut self, client: ClientId, request: Request, now: Now) {
@@ -63,14 +66,27 @@ impl Validator {
     }
 
     fn on_pay(&mut self, client: ClientId, signed: SignedTransfer, now: Now) {
-        let id = signed.transfer.id();
-        let taken = self
-            .ready(now.moment)
-            .and_then(|()| self.clients.pay(client, id, signed, self.blocks.chain(), &*self.verifier, now));
-        if let Err(why) = taken {
-            self.out.reply(client, Reply::NotTaken { id, why });
-        } else if !self.replica.is_leader() && self.blocks.chain().recall(&id).is_some() {
-            self.forwarder.answered_for_leader(id, &mut self.replica, now.moment);
+        self.arrived.push((client, signed));
+        if self.arrived.len() == ADMITTED_TOGETHER {
+            self.admit_arrived(now);
+        }
+    }
+
+    /// Before any other input or a poll, so nothing overtakes a transfer.
+    pub(super) fn admit_arrived(&mut self, now: Now) {
+        if self.arrived.is_empty() {
+            return;
+        }
+        let (ready, chain) = (self.ready(now.moment), self.blocks.chain());
+        let (admission, candidates) = chain.admission(self.arrived.iter().map(|(_, signed)| &signed.transfer));
+        for ((client, signed), candidate @ Candidate { id, .. }) in self.arrived.drain(..).zip(candidates) {
+            let taken =
+                ready.and_then(|()| self.clients.pay(client, candidate, signed, &admission, &*self.verifier, now));
+            if let Err(why) = taken {
+                self.out.reply(client, Reply::NotTaken { id, why });
+            } else if !self.replica.is_leader() && chain.recall(&id).is_some() {
+                self.forwarder.answered_for_leader(id, &mut self.replica, now.moment);
+            }
         }
     }
 
