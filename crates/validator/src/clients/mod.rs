@@ -32,7 +32,7 @@ pub struct ClientService {
     clients: BTreeMap<ClientId, ClientRateLimit>,
     pub listings: Listings,
     /// The records that each client is owed of each block. They go out together, under one certificate.
-    owed: BTreeMap<(Height, ClientId), Vec<u32>>,
+    owed: BTreeMap<Height, BTreeMap<ClientId, Vec<u32>>>,
     /// N3.
     pub disk_low: bool,
 }
@@ -96,7 +96,7 @@ impl ClientService {
                 self.afford(client, Work::Forgery, now.moment)?;
                 return Err(Refusal::Invalid(Invalid::BadSignature));
             }
-            self.owed.entry((recalled.height, client)).or_default().push(recalled.record);
+            self.owed.entry(recalled.height).or_default().entry(client).or_default().push(recalled.record);
             return self.afford(client, Work::Recall, now.moment).or(Ok(()));
         }
         self.queue(client, candidate, signed, admission, verifier, now).inspect_err(|_| {
@@ -183,19 +183,25 @@ impl ClientService {
 
     fn settle(&mut self, id: &TransferId, height: Height, record: u32) {
         for client in self.pool.remove(id).into_iter().flat_map(|pending| pending.waiters) {
-            self.owed.entry((height, client)).or_default().push(record);
+            self.owed.entry(height).or_default().entry(client).or_default().push(record);
         }
     }
 
     /// M5: sends what is owed.
     pub fn send_receipts(&mut self, chain: &Chain, now: Moment, out: &mut Outbox) {
-        for ((height, client), records) in std::mem::take(&mut self.owed) {
-            if let Some(allowance) = self.clients.get_mut(&client)
-                && height >= chain.first_remembered()
-            {
-                let (anchor, settlements) = (Box::new(chain.anchor(height)), chain.prove(height, &records));
-                allowance.charge(Work::Proof(settlements.first().map_or(0, |(_, proof)| proof.len)), now);
-                out.reply(client, Reply::Settled { anchor, settlements });
+        for (height, mut owed) in std::mem::take(&mut self.owed) {
+            owed.retain(|client, _| self.clients.contains_key(client));
+            if owed.is_empty() || height < chain.first_remembered() {
+                continue;
+            }
+            // Proving hashes the block's records again, so it is done once for all clients.
+            let records = Vec::from_iter(owed.values().flatten().copied());
+            let (anchor, mut proven) = (Box::new(chain.anchor(height)), chain.prove(height, &records).into_iter());
+            for (client, records) in owed {
+                let settlements = Vec::from_iter(proven.by_ref().take(records.len()));
+                let work = Work::Proof(settlements.first().map_or(0, |(_, proof)| proof.len));
+                self.clients.entry(client).and_modify(|allowance| allowance.charge(work, now));
+                out.reply(client, Reply::Settled { anchor: anchor.clone(), settlements });
             }
         }
     }
