@@ -125,8 +125,9 @@ impl Pacer {
         }
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.flights.is_empty()
+    /// When the oldest and the newest block in flight were proposed.
+    pub fn flights_began(&self) -> Option<[Moment; 2]> {
+        Some([self.flights.front()?.proposed_at, self.flights.back()?.proposed_at])
     }
 
     /// How many transfers the next block may take.
