@@ -168,8 +168,7 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
 
     /// At rush hour a fare arrives every millisecond, and waking for it costs more than taking it in.
     fn rest(&mut self, length: Duration) -> bool {
-        // A flood would not be read as fast as it comes.
-        let rests = length > MIN_REST && !self.network.has_unread();
+        let rests = length > MIN_REST && self.network.can_rest();
         if rests {
             std::thread::sleep(length);
         }

@@ -18,7 +18,8 @@ pub(crate) trait Network {
 
     fn flush(&mut self, now: Moment);
 
-    fn has_unread(&self) -> bool;
+    /// Whether the loop may let inputs gather, to save wake-ups.
+    fn can_rest(&self) -> bool;
 
     /// Waits until there may be something to receive. It is safe to cancel.
     async fn ready(&mut self);
@@ -101,8 +102,9 @@ impl Network for Sockets {
         self.floor_links.take_unneeded(now).into_iter().for_each(|key| self.links.hang_up(key));
     }
 
-    fn has_unread(&self) -> bool {
-        self.links.has_unread()
+    /// A flood would not be read as fast as it comes.
+    fn can_rest(&self) -> bool {
+        !self.links.has_unread()
     }
 
     async fn ready(&mut self) {

@@ -132,8 +132,9 @@ impl Network for SocketThread {
         }
     }
 
-    fn has_unread(&self) -> bool {
-        !self.shared.mailbox().inputs.is_empty()
+    /// With cores to spare, fares are better admitted and verified before their block is due.
+    fn can_rest(&self) -> bool {
+        false
     }
 
     async fn ready(&mut self) {
