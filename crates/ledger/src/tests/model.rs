@@ -196,3 +196,11 @@ fn a_version_outlives_very_many_descendants() {
     }
     assert_eq!((first.balance(&account), last.balance(&account)), (Some(Amount::ZERO), Some(Amount(50_000))));
 }
+
+#[test]
+fn balances_that_are_looked_up_together_come_in_order_from_any_depth() {
+    let ledger = open(&funded(200));
+    let accounts = Vec::from_iter([foreign()].iter().chain(&*HELD).chain(&HELD[..9]).copied().map(Account::new));
+    let one_by_one = Vec::from_iter(accounts.iter().map(|it| ledger.balance(it).unwrap_or(Amount::ZERO)));
+    assert_eq!(Version::from(ledger).rough_balances(&accounts), one_by_one);
+}
