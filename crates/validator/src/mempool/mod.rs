@@ -39,13 +39,13 @@ const FORGER_SHUNNED_FOR: Duration = Duration::from_secs(10);
 
 pub struct Mempool {
     /// Only ever looked up, or walked in a way that does not depend on its order.
-    pending: HashMap<TransferId, Pending>,
+    pending: HashMap<TransferId, Pending, foldhash::fast::RandomState>,
     forwarded: Rotation,
     ready: Rotation,
     /// Transfers of busy payers: for each access key that has any, by when their turn comes.
     delayed: BTreeMap<u64, BTreeSet<(Moment, TransferId, ClientId)>>,
     /// When each payer's allowance is used up to. It is kept per connection, as the payer is not verified yet.
-    allowances: HashMap<(ClientId, Option<Address>), Moment>,
+    allowances: HashMap<(ClientId, Option<Address>), Moment, foldhash::fast::RandomState>,
     payer_spacing: Duration,
     least_payer_spacing: Duration,
     /// Since when we have led this view, if we do.
@@ -82,11 +82,11 @@ impl Mempool {
     pub fn new(payer_rate: u32) -> Self {
         let payer_spacing = Duration::from_secs(1) / payer_rate.max(1);
         Self {
-            pending: HashMap::new(),
+            pending: HashMap::default(),
             forwarded: Rotation::default(),
             ready: Rotation::default(),
             delayed: BTreeMap::new(),
-            allowances: HashMap::new(),
+            allowances: HashMap::default(),
             payer_spacing,
             least_payer_spacing: payer_spacing,
             leading_since: None,
@@ -219,7 +219,7 @@ impl Mempool {
             ids.push(id);
             if !std::mem::replace(&mut pending.verified, true) {
                 unverified.push(id);
-                checks.push(pending.transfer.check());
+                checks.push(pending.transfer.check_by(id));
             }
         }
         let verdicts = unverified.into_iter().zip(verifier.each_valid(&checks));
