@@ -125,9 +125,8 @@ impl Pacer {
         }
     }
 
-    /// When the oldest and the newest block in flight were proposed.
-    pub fn flights_began(&self) -> Option<[Moment; 2]> {
-        Some([self.flights.front()?.proposed_at, self.flights.back()?.proposed_at])
+    pub fn is_idle(&self) -> bool {
+        self.flights.is_empty()
     }
 
     /// How many transfers the next block may take.

@@ -81,7 +81,3 @@ pub const FREE_FAILURES: u32 = protocol::FAULTS as u32;
 pub const MAX_DOUBLINGS: u32 = 6;
 
 const _: () = assert!(BUSY_AFTER.as_micros() >= protocol::WINDOW as u128 * BUSY_BLOCK_INTERVAL.as_micros());
-
-/// The longest that a leader lets inputs gather: between blocks, and while its block is on the wire.
-pub const MAX_REST: Duration = Duration::from_millis(12);
-pub const MAX_REST_IN_FLIGHT: Duration = Duration::from_millis(4);

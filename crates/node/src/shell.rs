@@ -16,6 +16,8 @@ use validator::{Core, Input, Output, WriteId};
 
 const MAX_NEWS: usize = 64;
 const MIN_REST: Duration = Duration::from_millis(1);
+/// A read may have to wait this long.
+const MAX_REST: Duration = Duration::from_millis(12);
 
 /// From other threads to the loop.
 pub(crate) enum News {
@@ -153,7 +155,7 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
     async fn wait(&mut self) -> Option<News> {
         let (deadline, now) = (self.core.deadline(), self.clock.moment());
         let busy = deadline <= now || !self.news.is_empty() || self.syncer.has_work();
-        if busy || self.rest(deadline.since(now).min(self.core.rest(now))) {
+        if busy || self.rest(deadline.since(now)) {
             // Look at the sockets even so: after a long turn, the leader must be heard before it is found silent (L3).
             tokio::task::yield_now().await;
             return None;
@@ -167,10 +169,10 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
     }
 
     /// At rush hour a fare arrives every millisecond, and waking for it costs more than taking it in.
-    fn rest(&mut self, length: Duration) -> bool {
-        let rests = length > MIN_REST && self.network.can_rest();
+    fn rest(&mut self, until_deadline: Duration) -> bool {
+        let rests = until_deadline > MIN_REST && self.core.can_rest() && self.network.can_rest();
         if rests {
-            std::thread::sleep(length);
+            std::thread::sleep(until_deadline.min(MAX_REST));
         }
         rests
     }

@@ -4,7 +4,6 @@ use crate::{Crowding, Event};
 use chain::Snapshot;
 use protocol::wire::{PartId, PeerMessage, Reply, Request};
 use protocol::{Height, Member, Moment, Now, PublicKey, Rules};
-use std::time::Duration;
 
 /// What a shell drives. It hands over every input that is ready, polls once, carries out the outputs in order, and
 /// sleeps until the next input or the deadline.
@@ -16,10 +15,10 @@ pub trait Core {
     /// When to poll again if nothing arrives.
     fn deadline(&self) -> Moment;
 
-    /// For how long no fare would gain by any input's being handled, unless the deadline comes first. The shell may let
-    /// inputs gather for that long, and wake once for them all.
-    fn rest(&self, _now: Moment) -> Duration {
-        Duration::ZERO
+    /// Whether no fare would gain by any input's being handled before the deadline. The shell may then let inputs
+    /// gather for a few milliseconds, and wake once for them all.
+    fn can_rest(&self) -> bool {
+        false
     }
 }
 

@@ -34,7 +34,6 @@ use false_start::FalseStart;
 use fastrand::Rng;
 use protocol::{Moment, Now, PublicKey, SecretKey};
 use stage::Stage;
-use std::time::Duration;
 use validator::{Core, Input, Output, Validator};
 
 /// One way of lying. Whatever a method returns goes on to the validator inside, or out to the world.
@@ -153,7 +152,7 @@ impl Core for Liar {
         self.tactics.iter().map(|tactic| tactic.deadline()).fold(self.stage.validator.deadline(), Moment::min)
     }
 
-    fn rest(&self, now: Moment) -> Duration {
-        if self.tactics.is_empty() { self.stage.validator.rest(now) } else { Duration::ZERO }
+    fn can_rest(&self) -> bool {
+        self.tactics.is_empty() && self.stage.validator.can_rest()
     }
 }

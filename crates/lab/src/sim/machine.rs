@@ -20,6 +20,7 @@ use validator::{Acquaintances, Config, Core, Crowding, Event, Input, Output, Set
 
 /// As in the node's loop.
 const MIN_REST: Duration = ms(1);
+const MAX_REST: Duration = ms(12);
 
 /// The standbys that follow no shard yet count as one of their own, so that faults hit them too.
 pub const SPARE: ShardId = ShardId(u16::MAX - 1);
@@ -292,9 +293,8 @@ impl World {
 
         let Machine { process: Some(process), alarm, .. } = &mut self.machines[index] else { return };
         let deadline = Moment(process.began.0.saturating_add(process.core.deadline().0));
-        let rest = deadline.since(now).min(process.core.rest(Moment(now.0 - process.began.0)));
-        if rest > MIN_REST && !process.storage.is_syncing() {
-            process.rests_until = now + rest;
+        if deadline.since(now) > MIN_REST && process.core.can_rest() && !process.storage.is_syncing() {
+            process.rests_until = deadline.min(now + MAX_REST);
         }
         process.rests_until = process.rests_until.max(busy_until);
         alarm.set(deadline.max(now + Duration::from_micros(1)), party, &mut self.agenda);

@@ -47,8 +47,8 @@ impl Distances {
         Self { usual: one_way, ..Self::default() }
     }
 
-    pub fn of_clients(&self) -> impl Iterator<Item = Duration> {
-        self.clients.values().copied().chain([self.usual])
+    pub fn are_all_zero(&self) -> bool {
+        self.usual.is_zero() && self.validators.is_empty() && self.clients.values().all(Duration::is_zero)
     }
 
     pub fn of_sender(&self, input: &Input) -> Duration {

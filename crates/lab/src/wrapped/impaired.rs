@@ -9,9 +9,6 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use validator::{Core, Input, Output};
 
-/// On a crowded machine a rest may end this much too late.
-const AWAKE_AHEAD: Duration = Duration::from_millis(2);
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Impairments {
     /// Added to all that it sends.
@@ -89,14 +86,6 @@ impl<C: Core> Impaired<C> {
         self.core.deadline().min(arrival).min(self.uplink.next_due()).min(self.leaving.next_due())
     }
 
-    /// The core's own rest. But an input's delay runs from when the node reads it, so the node is awake as the last fares
-    /// come that can make `next_block`. A rest can only lengthen a delay.
-    pub fn rest_before(&self, next_block: Moment, now: Moment) -> Duration {
-        let last_calls = self.distances.of_clients().filter(|it| !it.is_zero()).map(|one_way| next_block - one_way);
-        let until = |last_call: Moment| last_call.since(now).saturating_sub(AWAKE_AHEAD);
-        last_calls.filter(|&it| it > now).map(until).fold(self.core.rest(now), Duration::min)
-    }
-
     fn is_cut(&self, input: &Input) -> bool {
         match input {
             Input::Message(peer, _) | Input::LinkUp(peer) | Input::LinkDown(peer) => !self.impairments.reaches(peer),
@@ -163,6 +152,11 @@ impl<C: Core> Core for Impaired<C> {
 
     fn deadline(&self) -> Moment {
         self.deadline_but_for_fares().min(self.arriving.next_due())
+    }
+
+    /// An input's delay runs from when it is handed over, so resting would lengthen it.
+    fn can_rest(&self) -> bool {
+        self.distances.are_all_zero() && self.core.can_rest()
     }
 }
 

@@ -102,7 +102,7 @@ impl Core for Steered {
         if fares_can_wait { self.core.deadline_but_for_fares() } else { self.core.deadline() }
     }
 
-    fn rest(&self, now: Moment) -> Duration {
-        self.core.rest_before(self.core.inner().validator().next_block(), now)
+    fn can_rest(&self) -> bool {
+        self.core.can_rest()
     }
 }

@@ -36,10 +36,6 @@ impl Core for Echo {
     fn deadline(&self) -> Moment {
         Moment::NEVER
     }
-
-    fn rest(&self, _: Moment) -> Duration {
-        Duration::from_millis(12)
-    }
 }
 
 fn impaired(impairments: Impairments) -> Impaired<Echo> {
@@ -86,13 +82,6 @@ fn a_fare_that_wakes_nobody_gets_its_whole_delay_and_holds_up_no_other_request()
         core.inner().fares
     });
     assert_eq!((fares_taken_by, core.deadline()), ([0, 1], at(23).moment));
-}
-
-#[test]
-fn a_leader_is_awake_for_the_last_fares_that_can_make_its_next_block() {
-    let core = Impaired::new(Echo::default(), Distances::uniform(Duration::from_millis(10)));
-    let rests = [0, 10, 19, 21].map(|ms| core.rest_before(at(30).moment, at(ms).moment).as_millis());
-    assert_eq!(rests, [12, 8, 0, 12]);
 }
 
 #[test]

@@ -121,7 +121,7 @@ impl Core for Watched {
         self.validator.deadline()
     }
 
-    fn rest(&self, now: Moment) -> Duration {
-        self.validator.rest(now)
+    fn can_rest(&self) -> bool {
+        self.validator.can_rest()
     }
 }

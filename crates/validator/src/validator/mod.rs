@@ -32,7 +32,6 @@ use crate::{ClientId, Core, Event, Input, Output, Setup};
 use chain::{Chain, Executed, MAX_OPTIONAL_REJOINS};
 use consensus::{Blocks, Note, Outgoing, Replica};
 use floors::FloorCalls;
-use flow::tuning::{MAX_REST, MAX_REST_IN_FLIGHT};
 use protocol::wire::{ConsensusMessage, Leadership, PeerMessage, Request, Status, ValidatorState};
 use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, SignedTransfer, Strength, Verifier};
 use std::collections::BTreeSet;
@@ -178,19 +177,9 @@ impl Core for Validator {
         self.duties_due.unwrap_or_else(|| self.next_duty()).min(self.next_block())
     }
 
-    /// A leader whose next block is already due at a set time, and who expects no vote yet.
-    fn rest(&self, now: Moment) -> Duration {
-        if !self.is_gathering_fares() {
-            return Duration::ZERO;
-        }
-        match self.proposer.pacer.flights_began().map(|it| it.map(|at| at + self.replica.rounds().round_trip)) {
-            None => MAX_REST,
-            // Blocks this far apart say that processor time is short.
-            Some([first_votes, last_votes]) if last_votes < self.next_block() => {
-                first_votes.since(now).min(MAX_REST_IN_FLIGHT)
-            }
-            Some(_) => Duration::ZERO,
-        }
+    /// A leader between blocks, whose next one is already due at a set time.
+    fn can_rest(&self) -> bool {
+        self.proposer.pacer.is_idle() && self.is_gathering_fares()
     }
 }
 
@@ -261,8 +250,7 @@ impl Validator {
         self
     }
 
-    /// When it next means to propose.
-    pub fn next_block(&self) -> Moment {
+    fn next_block(&self) -> Moment {
         self.proposer.deadline(&self.replica, &self.blocks, &self.clients, &self.relay)
     }
 
