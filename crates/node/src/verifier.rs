@@ -1,8 +1,5 @@
 //! Which verifier a process uses, and N2: more threads when given cores. A large batch of signatures is cut into a chunk for each.
 
-mod prefetch;
-
-use prefetch::Prefetcher;
 use protocol::{Check, Hint, Verifier, Zip215};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::sync::Arc;
@@ -31,13 +28,10 @@ pub(crate) fn with_threads(threads: usize) -> io::Result<Arc<dyn Verifier>> {
         return Ok(Arc::new(Zip215));
     }
     let pool = ThreadPoolBuilder::new().num_threads(threads).thread_name(|index| format!("verify-{index}")).build();
-    Ok(Arc::new(Threaded { pool: pool.map_err(io::Error::other)?, prefetcher: Arc::default() }))
+    Ok(Arc::new(Threaded(pool.map_err(io::Error::other)?)))
 }
 
-struct Threaded {
-    pool: ThreadPool,
-    prefetcher: Arc<Prefetcher>,
-}
+struct Threaded(ThreadPool);
 
 impl Threaded {
     /// The calling thread takes the first chunk.
@@ -47,7 +41,7 @@ impl Threaded {
         hints: &mut [Hint],
         verify: fn(&Zip215, &[Check], &mut [Hint]) -> T,
     ) -> Vec<T> {
-        let count = (checks.len() / MIN_CHUNK).min(self.pool.current_num_threads() + 1);
+        let count = (checks.len() / MIN_CHUNK).min(self.0.current_num_threads() + 1);
         if count < 2 || checks.len() < MIN_SHARED_BATCH {
             return vec![verify(&Zip215, checks, hints)];
         }
@@ -55,7 +49,7 @@ impl Threaded {
         let size = checks.len().div_ceil(count);
         let chunks = checks.chunks(size).zip(hints.chunks_mut(size));
         let mut verdicts = vec![T::default(); chunks.len()];
-        self.pool.in_place_scope(|scope| {
+        self.0.in_place_scope(|scope| {
             let mut work = chunks.zip(&mut verdicts);
             let ((own_chunk, own_hints), own_verdict) = work.next().expect("there are several chunks");
             work.for_each(|((chunk, hints), verdict)| scope.spawn(move |_| *verdict = verify(&Zip215, chunk, hints)));
@@ -79,21 +73,7 @@ impl Verifier for Threaded {
     }
 
     fn each_valid_with(&self, checks: &[Check], hints: &mut [Hint]) -> Vec<bool> {
-        let mut verdicts = self.prefetcher.take_valid(checks, hints);
-        let open = Vec::from_iter((0..checks.len()).filter(|&at| !verdicts[at]));
-        let (rest, mut found): (Vec<_>, Vec<_>) = open.iter().map(|&at| (checks[at], hints[at])).unzip();
-        let judged = self.by_chunks(&rest, &mut found, Zip215::each_valid_with).concat();
-        for ((at, verdict), hint) in open.into_iter().zip(judged).zip(found) {
-            (verdicts[at], hints[at]) = (verdict, hint);
-        }
-        verdicts
-    }
-
-    fn prefetch(&self, checks: &[Check]) {
-        if let Some(batch) = self.prefetcher.gather(checks) {
-            let prefetcher = self.prefetcher.clone();
-            self.pool.spawn(move || prefetcher.verify(batch));
-        }
+        self.by_chunks(checks, hints, Zip215::each_valid_with).concat()
     }
 }
 

@@ -44,10 +44,6 @@ pub trait Verifier: Send + Sync {
         self.each_valid(checks)
     }
 
-    /// These will soon be asked about in [`Self::each_valid_with`]. A verifier with idle threads may begin. No verdict
-    /// depends on that.
-    fn prefetch(&self, _: &[Check]) {}
-
     fn require(&self, checks: &[Check]) -> Result<(), Invalid> {
         if self.all_valid(checks) { Ok(()) } else { Err(Invalid::BadSignature) }
     }

@@ -79,20 +79,15 @@ impl Validator {
         }
         let (ready, chain) = (self.ready(now.moment), self.blocks.chain());
         let (admission, candidates) = chain.admission(self.arrived.iter().map(|(_, signed)| &signed.transfer));
-        let mut next_block = Vec::new();
         for ((client, signed), candidate @ Candidate { id, .. }) in self.arrived.drain(..).zip(candidates) {
-            let check = signed.check_by(id);
             let taken =
                 ready.and_then(|()| self.clients.pay(client, candidate, signed, &admission, &*self.verifier, now));
             if let Err(why) = taken {
                 self.out.reply(client, Reply::NotTaken { id, why });
-            } else if self.replica.is_leader() {
-                next_block.push(check);
-            } else if chain.recall(&id).is_some() {
+            } else if !self.replica.is_leader() && chain.recall(&id).is_some() {
                 self.forwarder.answered_for_leader(id, &mut self.replica, now.moment);
             }
         }
-        self.verifier.prefetch(&next_block);
     }
 
     fn on_governance(
