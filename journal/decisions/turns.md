@@ -93,3 +93,19 @@ have since joined a block's batch of signatures ([sums.md](sums.md)).
 
 It found nothing to mend. A fare at a leader changes only the pool, its connection's allowance and the receipts owed. A short turn sends those, and works out afresh when the next block is due, so no deadline is lost.
 The wrapper never hands a fare over early. It can be a turn late with the fare that fills a block, which errs against us. Nothing that landed touches attestations.
+
+## What lost later: short rests in flight, and an allocator that never purges
+
+The aim was to halve the shell's part of a fare, about a quarter of the whole. **It is missed, and nothing below was kept.**
+
+`validator: let a leader rest while its block is on the wire` slept for 4 ms at a time until votes could come, and let a wrapped leader rest too. On paper it saved 3%.
+Two networks side by side on four cores of a busy Xeon, 15 s, blocks set to 30 ms. µs a fare, without and with it, for two runs:
+
+| | Against no rests at all | Against rests between blocks |
+|---|---|---|
+| 3 shards each, cores full | 382 → 382; 389 → 387 | 371 → 381; 400 → 407 |
+| 2 shards each | 507 → 485; 491 → 493 | |
+
+With 2 shards the median read was 1 ms slower. We guess that a leader which waits for a core already finds several fares when it gets one, so the gain goes just where it is needed.
+
+`MIMALLOC_PURGE_DELAY=-1` gave 428 → 413 and 428 → 433. Not built: resumed handshakes, since the key exchanges had 0.5% of a short profile of rush hour; and an `epoll` of our own in place of tokio's, on paper 2%.
