@@ -188,6 +188,7 @@ fn stream_entries() -> Vec<StreamEntry> {
         Order::SetAside { shard, keys, decision: 1, attempt: 1 },
         Order::CountAgain { shard },
         Order::Rules(protocol::Rules::V5),
+        Order::Roles([(protocol::fixtures::access_key().public(), protocol::Roles::READ)].into_iter().collect()),
     ];
     let confirmations = [
         Confirmation::Holds(vec![(bucket, Generation::default())]),

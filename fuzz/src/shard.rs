@@ -153,7 +153,7 @@ impl Shard {
         let (key, verifier) = (secret(seat).clone(), Arc::new(Remembering));
         let setup = Setup { key, config: self.config.clone(), verifier, entropy: [self.starts; 32] };
         self.validators[seat] = Some(replay.finish(setup, self.now()));
-        self.give(seat, Input::Connected(GATE));
+        self.give(seat, Input::Connected(GATE, fixtures::access_key().public()));
     }
 
     pub fn at(&self, seat: usize) -> &Validator {

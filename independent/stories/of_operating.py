@@ -363,7 +363,7 @@ def access(network):
         return network.run("balance m0 --dir guest --timeout 3")[0] == 0
 
     wrong += ["a key that is not listed"] * is_let_in()
-    network.must(f"admin grant-access {key}")
+    network.must(f"admin grant-access {key} --roles read")
     until("the key is let in", is_let_in)
     network.must(f"admin revoke-access {key}")
     wrong += ["a revoked key"] * (not wait_for(lambda: not is_let_in(), 20))

@@ -4,8 +4,8 @@ use crate::books::{Cut, Ends};
 use crate::{Patience, Source};
 use chain::{BadSnapshot, Chain, Restore};
 use client::Unknown;
-use protocol::wire::PartId;
-use protocol::{Genesis, Height, SEATS, Seat, ShardId, Zip215};
+use protocol::wire::{PartId, Refusal};
+use protocol::{Genesis, Height, SEATS, Seat, ShardId, WEAK_QUORUM, Zip215};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::spawn_blocking;
@@ -93,6 +93,7 @@ async fn from_any<T: Send + 'static>(
 ) -> Result<T, Unavailable> {
     let seats = patience.before_the_end(source.seats(shard)).await.unwrap_or(std::array::from_fn(Seat::new));
     let (started, mut asked) = (Instant::now(), 0);
+    let mut forbidden = [false; SEATS];
     loop {
         let seat = seats[(skip + asked) % SEATS];
         let attempt = async {
@@ -107,9 +108,12 @@ async fn from_any<T: Send + 'static>(
         let is_early =
             matches!(pulled, Err(Failure::Silent(Unknown::Refused(_)) | Failure::NoFinalBlock | Failure::Uninformed));
         let may_pass = is_early && started.elapsed() < patience.each;
+        // V4: one of three is honest.
+        forbidden[seat.index()] = matches!(pulled, Err(Failure::Silent(Unknown::Refused(Refusal::Lacks(_)))));
+        let is_forbidden = forbidden.iter().filter(|&&said| said).count() >= WEAK_QUORUM;
         match pulled {
             Ok(pulled) => return Ok(pulled),
-            Err(why) if patience.is_over() || (asked >= LAPS * SEATS && !may_pass) => {
+            Err(why) if is_forbidden || patience.is_over() || (asked >= LAPS * SEATS && !may_pass) => {
                 return Err(Unavailable { shard, seat, why });
             }
             Err(_) if asked % SEATS == 0 => sleep(BETWEEN_LAPS).await,

@@ -69,6 +69,11 @@ impl Executed {
         self.time
     }
 
+    /// V4: those of the access keys, after it.
+    pub fn roles(&self) -> &protocol::RoleTable {
+        &self.state.extension.roles
+    }
+
     /// U4: those in force after it. Only they make a request valid in its children.
     pub fn rules(&self) -> Rules {
         self.state.extension.rules()

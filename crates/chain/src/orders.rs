@@ -122,6 +122,7 @@ impl Execution<'_> {
                 self.confirm(Confirmation::SetAside { keys, decision, attempt });
             }
             Order::CountAgain { shard } => _ = Arc::make_mut(&mut self.state.duties).set_aside.remove(shard),
+            Order::Roles(roles) => self.state.extension.roles = roles.clone(),
             &Order::Rules(rules) => self.confirm(Confirmation::Switched(rules)),
             Order::Flush { round } => {
                 let lengths = self.state.streams.table().into_iter().map(|counts| counts.sent).collect();

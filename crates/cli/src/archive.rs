@@ -73,7 +73,7 @@ impl DatabaseArg {
 }
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
-    let network = Network::open(&args.network.dir)?;
+    let network = Network::open_as_archive(&args.network.dir)?;
     if args.reopen_days {
         let database = Database::for_writing(args.database.location(&network), network.genesis().network)?;
         let shards = Indexer::reopen_days(&database)?;

@@ -75,6 +75,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     }
     let network = Network::open(&args.network.dir)?;
     let (genesis, connector) = (network.genesis().clone(), network.connector()?);
+    let auditor = Network::open_as_archive(network.dir())?.connector()?;
     let tls = args.tls_cert.zip(args.tls_key).map(|(certificates, key)| Tls::load(&certificates, &key)).transpose()?;
     ensure!(
         tls.is_some() || args.plain_http || args.listen.ip().is_loopback(),
@@ -98,6 +99,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         let by_default = if args.share_port { NonZeroUsize::MIN } else { gateway::default_cores() };
         let cores = args.cores.and_then(|it| NonZeroUsize::new(it.into())).unwrap_or(by_default);
         let gateway = Gateway::new(connector, access, archive, cores).context("cannot start the gateway's threads")?;
+        let gateway = gateway.auditing_with(auditor);
         let gateway = gateway.with_pages(pages);
         let _monitor = args.monitor.start(gateway.watch())?;
         let text = format!("Listening on {url}. Ctrl-C stops it.\nClients should pin the genesis {hash}");

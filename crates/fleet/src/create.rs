@@ -3,8 +3,8 @@
 use crate::balances::Balances;
 use crate::endpoints::Place;
 use crate::network::{
-    ACCESS_KEY_FILE, GENESIS_FILE, MEMBER_FILE, OPENINGS_FOLDER, OPERATORS_ACCESS_KEY_FILE, VALIDATORS_FOLDER,
-    opening_file,
+    ACCESS_KEY_FILE, ARCHIVES_ACCESS_KEY_FILE, GENESIS_FILE, MEMBER_FILE, OPENINGS_FOLDER, OPERATORS_ACCESS_KEY_FILE,
+    VALIDATORS_FOLDER, opening_file,
 };
 use crate::progress::Meter;
 use crate::{Endpoints, Government, Network, OnProgress, Size, Step, ValidatorId};
@@ -14,7 +14,7 @@ use node::{NodeConfig, StoreConfig, ValidatorConfig};
 use protocol::version::Rules;
 use protocol::{
     Bucket, Committee, Constitution, Directory, Epoch, Genesis, Member, NetworkId, Opening, Placement, PublicKey,
-    SEATS, Scope, Seat, ShardId, Time,
+    Roles, SEATS, Scope, Seat, ShardId, Time,
 };
 use rayon::prelude::*;
 use std::fs::{self, File};
@@ -112,7 +112,7 @@ pub(crate) struct Founding {
     /// Governance's seats, then each shard's, then the standbys.
     pub members: Vec<Member>,
     pub standbys: usize,
-    pub access_keys: Vec<PublicKey>,
+    pub access_keys: Vec<(PublicKey, Roles)>,
     pub archives: Vec<PublicKey>,
     pub constitution: Constitution,
 }
@@ -156,12 +156,17 @@ pub(crate) fn in_new_folder(
 fn make_all_keys(dir: &Path, plan: &Plan, places: &[Place], progress: OnProgress) -> Result<Founding> {
     let members = make_validators(dir, plan, places, progress)?;
     let mut access_keys = Vec::new();
-    for file in [ACCESS_KEY_FILE, OPERATORS_ACCESS_KEY_FILE] {
+    let client_roles = plan.government.client_roles;
+    for (file, roles) in [
+        (ACCESS_KEY_FILE, client_roles),
+        (OPERATORS_ACCESS_KEY_FILE, Roles::ALL),
+        (ARCHIVES_ACCESS_KEY_FILE, Roles::ALL),
+    ] {
         let key = node::key_file::generate();
         node::key_file::write(&dir.join(file), &key)?;
-        access_keys.push(key.public());
+        access_keys.push((key.public(), roles));
     }
-    access_keys.extend(&plan.government.access_keys);
+    access_keys.extend(plan.government.access_keys.iter().map(|&key| (key, client_roles)));
 
     let site = |(member, place): (&Member, &Place)| Some((member.key, place.site.clone()?));
     let constitution = Constitution {
@@ -232,13 +237,22 @@ fn genesis(accounts: &Accounts, openings: Vec<Opening>, founding: Founding) -> R
         placement: Placement::even(openings.len()),
         committees: seated.as_chunks().0.iter().enumerate().map(committee).collect(),
         standbys: standbys.to_vec(),
-        access_keys,
+        access_keys: access_keys.iter().map(|&(key, _)| key).collect(),
         archives,
         notices: Default::default(),
     };
     let derived_keys = matches!(accounts, Accounts::Derived { .. });
     let time = Time(0) + UNIX_EPOCH.elapsed().context("this machine's clock is set before 1970")?;
-    Ok(Genesis { version: Rules::NEWEST.0, network, derived_keys, time, openings, directory, constitution })
+    Ok(Genesis {
+        version: Rules::NEWEST.0,
+        network,
+        derived_keys,
+        time,
+        openings,
+        directory,
+        constitution,
+        roles: access_keys,
+    })
 }
 
 fn write_synced(path: &Path, bytes: &[u8]) -> Result<()> {

@@ -16,6 +16,8 @@ pub struct Government {
     pub archives: Vec<PublicKey>,
     /// N1: access keys, besides the two that are made with the network.
     pub access_keys: Vec<PublicKey>,
+    /// V4: the roles of those, and of `access.key`. The archives' and the operators' keys have all.
+    pub client_roles: protocol::Roles,
 }
 
 #[derive(Clone, Debug)]
@@ -34,6 +36,7 @@ impl Default for Government {
             policy: Policy::default(),
             archives: Vec::new(),
             access_keys: Vec::new(),
+            client_roles: protocol::Roles::READ,
         }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! genesis.json                 all that anyone trusts; written last, so its presence means that the rest is there
-//! access.key                   lets a client connect; it cannot move money
+//! access.key                   lets a gateway or a command connect, and read balances; it cannot move money
+//! archives-access.key          the same, for archives: it also reads blocks and snapshots
 //! operators-access.key         the same, for operators' commands alone: it goes to no gateway or archive
 //! contacts                     optional: validators that a client asks for the directory, `KEY HOST:PORT` on each line
 //! client/                      what clients keep between runs, such as their checkpoint
@@ -24,6 +25,7 @@ use std::{fmt, fs};
 
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
 pub(crate) const ACCESS_KEY_FILE: &str = "access.key";
+pub(crate) const ARCHIVES_ACCESS_KEY_FILE: &str = "archives-access.key";
 pub(crate) const OPERATORS_ACCESS_KEY_FILE: &str = "operators-access.key";
 pub(crate) const OPENINGS_FOLDER: &str = "openings";
 pub(crate) const VALIDATORS_FOLDER: &str = "validators";
@@ -88,9 +90,18 @@ impl Network {
     /// M7: it connects with the operators' own access key, if the folder has one. The thief of a key can crowd out its
     /// other holders, and must not keep out those who are to revoke it.
     pub fn open_as_operator(dir: impl AsRef<Path>) -> Result<Self> {
+        Self::open_preferring(dir, OPERATORS_ACCESS_KEY_FILE)
+    }
+
+    /// V4: it connects with the archives' access key, which may follow, if the folder has one.
+    pub fn open_as_archive(dir: impl AsRef<Path>) -> Result<Self> {
+        Self::open_preferring(dir, ARCHIVES_ACCESS_KEY_FILE)
+    }
+
+    fn open_preferring(dir: impl AsRef<Path>, access_key_file: &'static str) -> Result<Self> {
         let mut network = Self::open(dir)?;
-        if network.dir.join(OPERATORS_ACCESS_KEY_FILE).exists() {
-            network.access_key_file = OPERATORS_ACCESS_KEY_FILE;
+        if network.dir.join(access_key_file).exists() {
+            network.access_key_file = access_key_file;
         }
         Ok(network)
     }

@@ -102,6 +102,11 @@ impl Gateway {
         })
     }
 
+    /// V4: audits need an access key that may follow, which the gateway's own need not.
+    pub fn auditing_with(self, connector: Connector) -> Self {
+        Self { audits: Audits::new(connector), ..self }
+    }
+
     pub fn with_pages(self, pages: Pages) -> Self {
         Self { pages, ..self }
     }

@@ -3,7 +3,7 @@
 use crate::{Governance, Role};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::archives;
-use protocol::{BlockId, Change, Epoch, Member, Operators, Policy, PublicKey, Rules, Run, SEATS, Seat, ShardId};
+use protocol::{BlockId, Change, Epoch, Member, Operators, Policy, PublicKey, Roles, Rules, Run, SEATS, Seat, ShardId};
 use std::fmt;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,6 +46,7 @@ pub enum Act {
     /// Closes a shard that nothing needs. It then retires without waiting for the archives.
     GiveUp(ShardId),
     Upgrade(Rules),
+    SetRoles(PublicKey, Roles),
 }
 
 impl Governance {
@@ -66,7 +67,8 @@ impl Governance {
                 self.change(Change::Dismiss(key));
             }
             Act::SetSite(key, site) => drop(self.sites.insert(key, site)),
-            Act::SetAccessKeys(keys) => self.change(Change::AccessKeys(keys)),
+            Act::SetAccessKeys(keys) => self.set_access_keys(keys),
+            Act::SetRoles(key, roles) => self.set_roles(key, roles),
             Act::SetArchives(keys) => self.set_archives(keys),
             Act::GoOnWithout(shard) => {
                 // X5: the word lapses once the shard shows a later directory, so there must be one.
@@ -107,6 +109,7 @@ impl fmt::Display for Act {
             Self::ListStandby(member) => write!(f, "list the standby {}", listed([member])),
             Self::Dismiss(key) => write!(f, "dismiss the standby {key:?}, and retire its key"),
             Self::SetSite(key, site) => write!(f, "put {key:?} in site {site}"),
+            Self::SetRoles(key, roles) => write!(f, "set the roles of the access key {key:?} to {roles}"),
             Self::SetAccessKeys(keys) => write!(f, "let clients connect with the access keys {keys:?}, and no others"),
             Self::SetArchives(keys) if keys.contains(&archives::WAIVER) => {
                 write!(

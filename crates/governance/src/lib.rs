@@ -4,6 +4,7 @@
 //! functions from the state to [`Act`]s. What an act begins is then seen through, block by block and confirmation by
 //! confirmation, in `moves` and `settling` (G2), `seats` (G3), `shards` and `rescue` (G5).
 
+mod access;
 mod act;
 mod challenge;
 mod commands;
@@ -129,7 +130,7 @@ impl Governance {
             decisions: VecDeque::new(),
             called_off: VecDeque::new(),
             totals: Totals::default(),
-            extension: Extension::new(genesis.rules()),
+            extension: Extension::opening(genesis.rules(), upgrade::Added::at_genesis(genesis)),
             outbox: Vec::new(),
         }
     }

@@ -76,10 +76,13 @@ impl Governance {
                 require(site.len() <= MAX_NAME, Refused::BadName)?;
                 Plan::of([Act::SetSite(validator, site)])
             }
-            Action::GrantAccess { key } => {
-                self.require_unused(key)?;
-                require(self.directory.access_keys.len() < MAX_LISTED, Refused::Full)?;
-                Plan::of([Act::SetAccessKeys([&self.directory.access_keys[..], &[key]].concat())])
+            Action::GrantAccess { key } => Plan::of([self.plan_grant(key)?]),
+            // The roles go first, so that no shard ever lists the key with others.
+            Action::GrantAccessWith { key, roles } => Plan::of([Act::SetRoles(key, roles), self.plan_grant(key)?]),
+            Action::SetRoles { key, roles } => {
+                require(self.directory.access_keys.contains(&key), Refused::NoSuchAccessKey(key))?;
+                let table = &self.extension.roles;
+                Plan::of((!table.is_set() || table.of(&key) != roles).then_some(Act::SetRoles(key, roles)))
             }
             Action::RevokeAccess { key } => {
                 let rest: Vec<_> = self.directory.access_keys.iter().copied().filter(|other| *other != key).collect();
@@ -103,11 +106,17 @@ impl Governance {
         let is_ordered = |shard| {
             let ordered =
                 |act: &Act| matches!(*act, Act::Move { from: it, .. } | Act::Seat { shard: it, .. } if it == shard);
-            plan.acts.iter().any(|act| ordered(act) || matches!(act, Act::Upgrade(_)))
+            plan.acts.iter().any(|act| ordered(act) || matches!(act, Act::Upgrade(_) | Act::SetRoles(..)))
         };
         let waits: Vec<_> = self.directory.notices.stalled.iter().copied().filter(|&shard| is_ordered(shard)).collect();
         plan.warnings.extend(waits.into_iter().map(Warning::Waits));
         Ok(plan)
+    }
+
+    fn plan_grant(&self, key: PublicKey) -> Result<Act, Refused> {
+        self.require_unused(key)?;
+        require(self.directory.access_keys.len() < MAX_LISTED, Refused::Full)?;
+        Ok(Act::SetAccessKeys([&self.directory.access_keys[..], &[key]].concat()))
     }
 
     /// Of a ledger shard that is not retired.

@@ -64,6 +64,8 @@ pub enum Refused {
     /// Only of a dry run.
     #[error(transparent)]
     Rules(#[from] WrongRules),
+    #[error("{0} is not an access key; `ridgeline admin settings` lists them")]
+    NoSuchAccessKey(PublicKey),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

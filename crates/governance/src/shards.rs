@@ -192,6 +192,7 @@ impl Governance {
         self.shards.push(Shard { decision, holds_version, ..Shard::new(Role::Founding, self.time) });
         self.settling.add_shard(shard);
         self.tell_new_shard_of_rules(shard);
+        self.tell_new_shard_of_roles(shard);
         self.list_charter(committee, None);
         self.tell_new_shard_of_seatings(shard);
         self.outbox.push((shard, StreamEntry::Change(Box::new(Change::Whole((*self.directory).clone())))));

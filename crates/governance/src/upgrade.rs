@@ -2,7 +2,7 @@
 
 use crate::Governance;
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Action, Order, Rules, ShardId};
+use protocol::{Action, Genesis, Order, RoleTable, Rules, ShardId};
 use std::collections::BTreeSet;
 
 /// All of governance's state that came after rules 4. A switch begins with the default.
@@ -10,6 +10,14 @@ use std::collections::BTreeSet;
 pub(crate) struct Added {
     /// The latest. None while the rules are those of the genesis.
     upgrade: Option<Upgrade>,
+    /// V4.
+    pub roles: RoleTable,
+}
+
+impl Added {
+    pub fn at_genesis(genesis: &Genesis) -> Self {
+        Self { roles: genesis.role_table(), ..Self::default() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

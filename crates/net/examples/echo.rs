@@ -35,7 +35,7 @@ async fn round_trip(links: &mut Links, key: PublicKey, frame: &[u8], burst: usiz
         links.ready().await;
         links.receive(|event| {
             match event {
-                Event::Up(_) => {}
+                Event::Up(..) => {}
                 Event::Frame(..) => awaited -= 1,
                 Event::Down(_, why) => panic!("{why}"),
             }

@@ -62,7 +62,7 @@ impl End {
         let _ = timeout(Duration::from_millis(1), self.links.ready()).await;
         self.links.receive(|event| {
             match event {
-                Event::Up(remote) => self.ups.push(remote),
+                Event::Up(remote, _) => self.ups.push(remote),
                 Event::Down(remote, why) => self.downs.push((remote, why)),
                 Event::Frame(_, MALFORMED) => codec::decode::<()>(MALFORMED)?,
                 Event::Frame(remote, bytes) => self.frames.push((remote, bytes.to_vec())),

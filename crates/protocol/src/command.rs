@@ -4,8 +4,8 @@ use crate::archives::WAIVER;
 use crate::error::require;
 use crate::quoting::quoted;
 use crate::{
-    Check, Domain, Hash, Invalid, Member, NetworkId, Operators, Policy, PublicKey, Rules, Run, SecretKey, ShardId,
-    Signature, Time,
+    Check, Domain, Hash, Invalid, Member, NetworkId, Operators, Policy, PublicKey, Roles, Rules, Run, SecretKey,
+    ShardId, Signature, Time,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,16 @@ pub enum Action {
     /// U4.
     Upgrade {
         rules: Rules,
+    },
+    /// V4. The other keys keep theirs.
+    SetRoles {
+        key: PublicKey,
+        roles: Roles,
+    },
+    /// `GrantAccess` and `SetRoles`, in one round of signing.
+    GrantAccessWith {
+        key: PublicKey,
+        roles: Roles,
     },
 }
 
@@ -201,6 +211,10 @@ impl fmt::Display for Action {
                 write!(f, "count the validator {validator} as being in site {}", quoted(site))
             }
             Self::GrantAccess { key } => write!(f, "let clients connect with the access key {key}"),
+            Self::GrantAccessWith { key, roles } => {
+                write!(f, "let clients connect with the access key {key}, and set its roles to {roles}")
+            }
+            Self::SetRoles { key, roles } => write!(f, "set the roles of the access key {key} to {roles}"),
             Self::RevokeAccess { key } => write!(f, "revoke the access key {key}"),
             Self::AddArchive { key } if *key == *WAIVER => f.write_str(
                 "let validators drop blocks that fewer than two archives hold. Receipts and statements may be lost for good",

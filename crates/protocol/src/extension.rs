@@ -17,11 +17,16 @@ pub struct Extension<T> {
 
 impl<T: Default> Extension<T> {
     pub fn new(rules: Rules) -> Self {
-        Self { rules, state: Arc::default() }
+        Self::opening(rules, T::default())
     }
 }
 
 impl<T> Extension<T> {
+    /// At a genesis. Under rules 4, `state` must be the default.
+    pub fn opening(rules: Rules, state: T) -> Self {
+        Self { rules, state: Arc::new(state) }
+    }
+
     pub fn rules(&self) -> Rules {
         self.rules
     }

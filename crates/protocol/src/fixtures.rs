@@ -75,6 +75,7 @@ pub fn genesis(openings: Vec<Opening>) -> Genesis {
         openings,
         directory,
         constitution,
+        roles: Vec::new(),
     }
 }
 

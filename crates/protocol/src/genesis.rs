@@ -3,11 +3,12 @@
 use crate::version::{self, Rules};
 use crate::{
     Amount, BlockId, Constitution, Directory, Domain, Epoch, Generation, Hash, Height, NetworkId, Operators, PublicKey,
-    Scope, ShardId, Time,
+    RoleTable, Roles, Scope, ShardId, Time,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::io::{self, Read};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,6 +24,23 @@ pub struct Genesis {
     pub directory: Directory,
     #[serde(default)]
     pub constitution: Constitution,
+    /// V4: a row for each access key, in their order. With no rows it takes no bytes, and all keys have all roles.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[borsh(serialize_with = "write_roles", deserialize_with = "read_roles")]
+    pub roles: Vec<(PublicKey, Roles)>,
+}
+
+fn write_roles<W: io::Write>(rows: &[(PublicKey, Roles)], writer: &mut W) -> io::Result<()> {
+    if rows.is_empty() { Ok(()) } else { BorshSerialize::serialize(rows, writer) }
+}
+
+fn read_roles<R: Read>(reader: &mut R) -> io::Result<Vec<(PublicKey, Roles)>> {
+    let mut first = [0];
+    if reader.read(&mut first)? == 0 {
+        return Ok(Vec::new());
+    }
+    let rows = Vec::deserialize_reader(&mut first.chain(reader))?;
+    if rows.is_empty() { crate::codec::refuse("an empty list of roles is left out") } else { Ok(rows) }
 }
 
 /// A shard's opening balances, in brief. The balances themselves are in a file that only its validators need.
@@ -52,6 +70,8 @@ pub enum GenesisError {
     Supply,
     #[error("its operators' keys are not distinct and usable, or its threshold is not between one and their number")]
     Operators,
+    #[error("its `roles` need version 5, and one row for each access key, in the same order")]
+    Roles,
 }
 
 impl Genesis {
@@ -86,12 +106,21 @@ impl Genesis {
         if *operators != Operators::default() && !operators.can_command() {
             return Err(GenesisError::Operators);
         }
+        let has_all_rows = self.roles.iter().map(|(key, _)| key).eq(&directory.access_keys);
+        if !self.roles.is_empty() && (self.rules() < Rules::V5 || !has_all_rows) {
+            return Err(GenesisError::Roles);
+        }
         self.checked_supply().map(drop).ok_or(GenesisError::Supply)
     }
 
     /// At height 0.
     pub fn rules(&self) -> Rules {
         Rules(self.version)
+    }
+
+    /// At height 0.
+    pub fn role_table(&self) -> RoleTable {
+        if self.roles.is_empty() { RoleTable::default() } else { self.roles.iter().copied().collect() }
     }
 
     /// M1: all the money that there will ever be. Panics on a genesis that does not validate.

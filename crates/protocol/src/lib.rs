@@ -38,6 +38,7 @@ mod quoting;
 mod reading;
 mod receipt;
 mod retirement;
+mod roles;
 mod sealing;
 mod stream;
 mod tally;
@@ -76,6 +77,7 @@ pub use quoting::gist;
 pub use reading::{AccountProof, BucketHead, Floor, Owners, PAGE_CAPACITY, Reading, page_hash};
 pub use receipt::{Anchor, CreditRoute, Outcome, Position, Receipt, Record, Settlement};
 pub use retirement::{HistoryRoot, Retirement};
+pub use roles::{AccessRole, RoleTable, Roles};
 pub use sealing::{Pad, PayerBalance};
 pub use stream::{
     Credit, Link, MAX_SLICE_BYTES, MAX_SLICE_ENTRIES, MAX_SUCCESSIONS, PREVIEW_QUORUM, Previewed, Slice, StreamCounts,

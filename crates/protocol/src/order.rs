@@ -3,7 +3,7 @@
 
 use crate::{
     Address, Amount, Bucket, ClosedExpiries, Committee, Generation, Height, HistoryRoot, Member, Owners, PublicKey,
-    Rules, Run, SEATS, Seat, Settlement, ShardId, Time,
+    RoleTable, Rules, Run, SEATS, Seat, Settlement, ShardId, Time,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -24,6 +24,8 @@ pub enum Order {
     CountAgain { shard: ShardId },
     /// U4: switch to these rules, and confirm that.
     Rules(Rules),
+    /// V4: serve clients by these from now on.
+    Roles(RoleTable),
 }
 
 impl Order {
@@ -32,6 +34,7 @@ impl Order {
         match self {
             Self::HandOver { .. } | Self::Seat { .. } | Self::Flush { .. } => Rules::V4,
             Self::SetAside { .. } | Self::CountAgain { .. } => Rules::V4,
+            Self::Roles(_) => Rules::V5,
             Self::Rules(rules) => Rules::V5.max(*rules),
         }
     }

@@ -58,7 +58,8 @@ pub enum Input {
     LinkUp(PublicKey),
     /// The last link to this validator has closed, or a dial was refused. A silent link says nothing.
     LinkDown(PublicKey),
-    Connected(ClientId),
+    /// The link has proven that the client holds this access key.
+    Connected(ClientId, PublicKey),
     Request(ClientId, Request),
     Disconnected(ClientId),
     /// This write and all before it are on disk.

@@ -2,7 +2,7 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { array, bool, decode, encode, type Hex, list, pair, string, struct, u16, u32, u64 } from "./borsh.js";
+import { array, bool, decode, encode, type Hex, limited, list, pair, string, struct, u16, u32, u64 } from "./borsh.js";
 import { GOVERNANCE } from "./certificate.js";
 import { Directory } from "./directory.js";
 import { ensure, parsing } from "./errors.js";
@@ -20,6 +20,20 @@ export interface Genesis {
   directory: Directory;
 }
 
+const Rows = limited(
+  list(pair(Key, struct({ read: bool, follow: bool }))),
+  (rows) => rows.length > 0,
+  "an empty list of roles is left out",
+);
+
+/** Of the access keys. A genesis that has none ends before them. */
+const Roles: typeof Rows = {
+  read: (input) => (input.left === 0 ? [] : Rows.read(input)),
+  write(rows, output) {
+    if (rows.length > 0) Rows.write(rows, output);
+  },
+};
+
 const Whole = struct({
   version: u16,
   network: Network,
@@ -31,6 +45,7 @@ const Whole = struct({
   operatorThreshold: u32,
   policy: pair(bool, array(u32, 12)),
   sites: list(pair(Key, string)),
+  roles: Roles,
 });
 
 function ensureVersion(version: unknown): void {

@@ -5,7 +5,7 @@ use super::send::How;
 use crate::keys::public_key;
 use anyhow::{Result, ensure};
 use protocol::archives::WAIVER;
-use protocol::{Action, Address, Bucket, Member, Operators, PublicKey, Rules, Run, SEATS, ShardId};
+use protocol::{Action, Address, Bucket, Member, Operators, PublicKey, Roles, Rules, Run, SEATS, ShardId};
 
 #[derive(clap::Subcommand)]
 pub enum Wish {
@@ -146,11 +146,29 @@ pub enum Wish {
         #[command(flatten)]
         how: How,
     },
+    /// Say what the holders of an access key may see
+    ///
+    /// Every key may pay. `read` adds all balances, which a gateway needs. `follow` adds blocks and snapshots, and so all
+    /// riders' travel, which archives and audits need. It holds for open connections too, once their shard has heard.
+    #[command(
+        after_help = "Examples:\n  ridgeline admin set-roles 8c41f2 read\n  ridgeline admin set-roles 8c41f2 none"
+    )]
+    SetRoles {
+        /// Its address, or the start of its public key
+        key: String,
+        /// All that it is to have: `none`, `read`, `follow` or `read,follow`
+        roles: Roles,
+        #[command(flatten)]
+        how: How,
+    },
     /// Let clients connect with another access key
     GrantAccess {
         /// Its public key, or the address that `ridgeline keygen` printed
         #[arg(value_parser = public_key)]
         key: PublicKey,
+        /// As in `set-roles`. Without this it only pays, unless the network has never set a role: then it has all
+        #[arg(long)]
+        roles: Option<Roles>,
         #[command(flatten)]
         how: How,
     },
@@ -276,7 +294,9 @@ impl Wish {
             Self::SetSite { validator, site, how } => {
                 (Action::SetSite { validator: names.validator(&validator)?, site }, how)
             }
-            Self::GrantAccess { key, how } => (Action::GrantAccess { key }, how),
+            Self::GrantAccess { key, roles: None, how } => (Action::GrantAccess { key }, how),
+            Self::GrantAccess { key, roles: Some(roles), how } => (Action::GrantAccessWith { key, roles }, how),
+            Self::SetRoles { key, roles, how } => (Action::SetRoles { key: names.access_key(&key)?, roles }, how),
             Self::RevokeAccess { key, how } => {
                 let key = names.access_key(&key)?;
                 ensure!(

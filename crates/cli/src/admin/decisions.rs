@@ -117,7 +117,8 @@ pub fn settings(state: &Governance, terminal: &Terminal) -> Result<Code> {
     lines.push(format!("Operators: any {} of", operators.threshold));
     lines.extend(listed(&operators.keys));
     lines.push("Access keys".into());
-    lines.extend(listed(access_keys));
+    lines.extend(state.access_keys().map(|(key, roles)| format!("  {key}  roles: {roles}")));
+    let roles: Value = state.access_keys().map(|(key, roles)| (key.to_string(), json!(roles))).collect();
     let loses_history = state.directory().archives.contains(&WAIVER);
     let archives = without_waiver(&state.directory().archives);
     lines.push("Archives".into());
@@ -126,7 +127,7 @@ pub fn settings(state: &Governance, terminal: &Terminal) -> Result<Code> {
         loses_history.then(|| "  and they are enough, however few: the operators have said `lose-history`".into()),
     );
     let next = state.next_sequence();
-    let json = json!({ "policy": policy, "operators": operators, "access_keys": access_keys, "archives": archives, "lose_history": loses_history, "next_command": next });
+    let json = json!({ "policy": policy, "operators": operators, "access_keys": access_keys, "roles": roles, "archives": archives, "lose_history": loses_history, "next_command": next });
     terminal.answer(json, lines.join("\n"))
 }
 

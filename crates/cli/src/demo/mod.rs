@@ -55,7 +55,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
-    let network = Network::open(&args.network.dir)?;
+    let network = Network::open_as_operator(&args.network.dir)?;
     let (genesis, connector) = (network.genesis().clone(), network.connector()?);
     ensure!(genesis.derived_keys, "{} is not a demo network: riders need its keys", network.dir().display());
     let pages = args.console.as_deref().map(Pages::load).transpose()?.unwrap_or_default();

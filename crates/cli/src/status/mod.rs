@@ -20,6 +20,9 @@ const WAIT_INTERVAL: Duration = Duration::from_millis(200);
 /// The waits that may follow each other: for governance, twice for the shards' directory, and twice for the statuses.
 const STEPS: u32 = 5;
 
+const ALL_ROLES: &str = "PRIVACY: every access key can read all riders' travel. Under rules 5, \
+    `ridgeline admin set-roles KEY read` takes that from a gateway's.";
+
 const EXAMPLES: &str = "\
 Examples:
   ridgeline status
@@ -82,6 +85,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         lines.push(CONTACTS_HINT.into());
     }
     lines.extend((survey.missing_archives > 0).then(|| format!("HISTORY: {}.", protocol::archives::TOO_FEW)));
+    lines.extend(survey.all_keys_have_all_roles.then(|| ALL_ROLES.to_owned()));
     let is_empty = |it: &&survey::Shard| it.shard != ShardId::GOVERNANCE && it.buckets == 0 && !it.takes_transfers();
     lines.extend(survey.shards.iter().filter(is_empty).map(|it| crate::orders::way_past_empty_shard(it.shard)));
     let waited_in_vain = !args.wait.is_zero() && survey.shards.iter().any(|shard| shard.ready < SEATS);

@@ -21,6 +21,8 @@ pub struct Survey {
     pub derived_keys: bool,
     /// N3: how many more must be listed before validators drop any block.
     pub missing_archives: usize,
+    /// V4. False while governance does not answer.
+    pub all_keys_have_all_roles: bool,
     pub shards: Vec<Shard>,
     /// None while it does not answer.
     pub governance: Option<Overview>,
@@ -124,6 +126,9 @@ impl Survey {
             network: network.genesis().network,
             derived_keys: network.genesis().derived_keys,
             missing_archives: protocol::archives::missing(network.genesis(), &directory.archives),
+            all_keys_have_all_roles: state
+                .as_ref()
+                .is_some_and(|it| it.access_keys().all(|(_, roles)| roles == protocol::Roles::ALL)),
             shards: shards.collect(),
             governance: state.as_ref().map(|state| Overview::of(state, name)),
         })

@@ -346,7 +346,7 @@ fn access_keys_endpoints_the_policy_and_the_operators_are_changed() {
     let gate_can_read = || shell.command("balance m0 --dir gate --timeout 2").output().unwrap().status.success();
 
     assert!(!gate_can_read());
-    admin(&rig, &format!("grant-access {}", gate["address"].as_str().unwrap()));
+    admin(&rig, &format!("grant-access {} --roles read", gate["address"].as_str().unwrap()));
     eventually("the gate is let in", gate_can_read);
     shell.says(
         &format!("admin revoke-access {} --dir gate", gate["key"].as_str().unwrap()),

@@ -26,7 +26,7 @@ fn exchange(rig: &Rig, to: ValidatorId, key: &SecretKey, network: NetworkId, fra
                         reply => ending = Some(Ok(reply)),
                     },
                     Event::Down(_, why) => ending = Some(Err(why.to_string())),
-                    Event::Up(_) => (),
+                    Event::Up(..) => (),
                 }
                 Ok(())
             });

@@ -31,6 +31,7 @@ mod read_tokens;
 mod reboots;
 mod retirements;
 mod rig;
+mod roles;
 mod rollbacks;
 mod rolling;
 mod saved_files;

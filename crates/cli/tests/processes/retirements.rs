@@ -163,7 +163,7 @@ fn an_archive_skips_to_no_snapshot_by_keys_that_it_knows_to_have_left() {
     let _archive = Service::start(&rig, "archive --accept-gaps");
     let lie = async {
         let mut links = Links::validator(&key, rig.network.genesis().network, listener).unwrap();
-        links.set_roster([], &[rig.network.access_key().unwrap().public()]);
+        links.set_roster([], &rig.network.genesis().directory.access_keys);
         let mut asked = Vec::new();
         while asked.len() < 2 {
             links.ready().await;
@@ -213,7 +213,7 @@ fn an_archive_skips_to_no_saved_snapshot_by_old_keys_from_which_no_blocks_lead_o
     let _archive = Service::start(&rig, "archive --accept-gaps");
     let lie = async {
         let mut links = Links::validator(&key, rig.network.genesis().network, listener).unwrap();
-        links.set_roster([], &[rig.network.access_key().unwrap().public()]);
+        links.set_roster([], &rig.network.genesis().directory.access_keys);
         let (mut was_followed, mut has_offered) = (false, false);
         loop {
             links.ready().await;
@@ -415,10 +415,10 @@ fn an_archive_that_accepts_a_gap_keeps_no_false_succession_of_governance() {
     let seat_of = |id| state.committee().seat_of(&rig.network.member(id).key);
     let founders = Vec::from_iter((0..8).map(ValidatorId::Standby).filter(|&id| seat_of(id).is_some()));
     rig.kill(founders.clone());
-    let (access_key, is_over) = (rig.network.access_key().unwrap().public(), AtomicBool::new(false));
+    let (access_keys, is_over) = (rig.network.genesis().directory.access_keys.clone(), AtomicBool::new(false));
     let serve = async |key: SecretKey, listener: TcpListener, is_liar: bool| {
         let mut links = Links::validator(&key, genesis.network, listener).unwrap();
-        links.set_roster([], &[access_key]);
+        links.set_roster([], &access_keys);
         while !is_over.load(Ordering::Relaxed) {
             let _ = tokio::time::timeout(Duration::from_millis(100), links.ready()).await;
             let mut questions = Vec::new();
@@ -506,7 +506,7 @@ fn an_archive_that_is_behind_takes_no_false_block_by_keys_that_it_knows_to_have_
     let _archive = Service::start(&rig, "archive");
     let lie = async {
         let mut links = Links::validator(&keys[1], genesis.network, listener).unwrap();
-        links.set_roster([], &[rig.network.access_key().unwrap().public()]);
+        links.set_roster([], &rig.network.genesis().directory.access_keys);
         // The second question shows that the first answer has arrived.
         let mut asked = 0;
         while asked < 2 {
@@ -590,7 +590,7 @@ impl Thief {
             let listener = TcpListener::bind(&rig.network.member(seat(at)).endpoint).unwrap();
             listener.set_nonblocking(true).unwrap();
             let mut links = Links::validator(&self.keys[at], rig.network.genesis().network, listener).unwrap();
-            links.set_roster([], &[rig.network.access_key().unwrap().public()]);
+            links.set_roster([], &rig.network.genesis().directory.access_keys);
             loop {
                 links.ready().await;
                 let mut questions = Vec::new();

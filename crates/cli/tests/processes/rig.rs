@@ -93,13 +93,14 @@ impl Rig {
         // These tests say where accounts are and who sits where, so governance acts only when it is told to.
         // Nor does it refuse their moves because this machine's disk has made a shard seem slow.
         let policy = Policy { paused: true, slow_ms: u32::MAX, ..Policy::default() };
-        let government = Government { policy, ..Government::default() };
+        // They pay and fetch blocks with one key.
+        let government = Government { policy, client_roles: protocol::Roles::ALL, ..Government::default() };
         let config = Tuning::default();
         let mut plan = Plan { shards: 1, standbys: 0, accounts, endpoints, config, government };
         change(&mut plan);
         let mut network = Network::create(shell.path("network"), &plan, &|_| ()).unwrap();
         if rules != network.genesis().rules() {
-            let genesis = protocol::Genesis { version: rules.0, ..(**network.genesis()).clone() };
+            let genesis = protocol::Genesis { version: rules.0, roles: Vec::new(), ..(**network.genesis()).clone() };
             shell.write("network/genesis.json", &serde_json::to_string(&genesis).unwrap());
             network = Network::open(shell.path("network")).unwrap();
         }

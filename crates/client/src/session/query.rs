@@ -6,7 +6,7 @@ use super::shard::Link;
 use super::{Output, Sender, Session, Timer};
 use crate::{Done, OpId, Question, Unknown};
 use protocol::wire::{MAX_REQUEST_BYTES, Refusal, Reply, Request};
-use protocol::{Invalid, Moment, Now, SEATS, Seat, ShardId, SignedCommand, codec};
+use protocol::{Invalid, Moment, Now, SEATS, Seat, ShardId, SignedCommand, WEAK_QUORUM, codec};
 use std::time::Duration;
 
 /// A question has no other seat to turn to, and its answer may be large or wait for the next block.
@@ -28,6 +28,8 @@ pub(super) struct Query {
     /// How many requests this shard has had.
     pub asked: u32,
     awaited: [bool; SEATS],
+    /// V4: the seats that say that our access key lacks a role.
+    forbidden: [bool; SEATS],
     why: Option<Unknown>,
     started: Moment,
     due: Moment,
@@ -42,6 +44,7 @@ impl Session {
             next: first.seat,
             asked: 0,
             awaited: [false; SEATS],
+            forbidden: [false; SEATS],
             why: None,
             started: now,
             due: Moment::NEVER,
@@ -70,6 +73,7 @@ impl Session {
         self.shards[query.shard.slot()].queries.remove(&op);
         self.shards[first.shard.slot()].queries.insert(op);
         (query.shard, query.next, query.asked, query.awaited) = (first.shard, first.seat, 0, [false; SEATS]);
+        query.forbidden = [false; SEATS];
         self.ask_next(op, now);
     }
 
@@ -171,7 +175,10 @@ impl Session {
         let query = self.queries.get_mut(&op).expect("a query without an answer goes on");
         let shard = query.shard;
         query.why = Some(why);
-        if let Purpose::Question(..) = query.purpose {
+        query.forbidden[from.seat.index()] = matches!(why, Unknown::Refused(Refusal::Lacks(_)));
+        // One of three is honest, so asking on is no use.
+        let is_forbidden = query.forbidden.iter().filter(|&&said| said).count() >= WEAK_QUORUM;
+        if is_forbidden || matches!(query.purpose, Purpose::Question(..)) {
             return self.abandon_query(op, why);
         }
         // Once every seat has been asked, haste is no use: the timer sets the pace.

@@ -54,7 +54,7 @@ async fn exchange(links: &mut Links, contact: &Member, request: Request) -> Resu
                     reply => answer = Some(Ok(reply)),
                 },
                 Event::Down(_, why) => drop(answer.get_or_insert(Err(why.to_string()))),
-                Event::Up(_) => {}
+                Event::Up(..) => {}
             }
             Ok(())
         });

@@ -115,7 +115,7 @@ impl Driver {
                 Event::Frame(Remote::Validator(key), bytes) => {
                     self.session.handle_reply(key, codec::decode(bytes)?, now)
                 }
-                Event::Up(Remote::Validator(key)) => {
+                Event::Up(Remote::Validator(key), _) => {
                     self.session.handle_link_up(key, now);
                     self.wanted.entry(key).and_modify(|wanted| wanted.redial_pause = FIRST_REDIAL_PAUSE);
                 }
@@ -129,7 +129,7 @@ impl Driver {
                         }
                     }
                 }
-                Event::Frame(..) | Event::Up(_) | Event::Down(..) => unreachable!("a client has no clients"),
+                Event::Frame(..) | Event::Up(..) | Event::Down(..) => unreachable!("a client has no clients"),
             }
             Ok(())
         });

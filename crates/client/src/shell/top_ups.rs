@@ -36,10 +36,15 @@ impl Client {
         let may_be_declined = |_: &ReadToken| Time::from(SystemTime::now()) <= transfer.expiry + CLOCK_ERROR;
         let Some(mut awaited) = token.awaited_by(transfer.payer).filter(may_be_declined) else { return Ok(patience) };
         let began = Instant::now();
-        self.balance(transfer.payer, &mut awaited, patience).await.map_err(|why| match why {
-            Unknown::TimedOut | Unknown::Refused(Refusal::Behind) => Unknown::AwaitingCredit,
-            other => other,
-        })?;
+        match self.balance(transfer.payer, &mut awaited, patience).await {
+            Ok(_) => {}
+            // V4: a read ends early on the word of three, and each withholds only an answer that covers the token.
+            Err(Unknown::Refused(Refusal::Lacks(_))) if began.elapsed() < patience => {}
+            Err(Unknown::TimedOut | Unknown::Refused(Refusal::Behind | Refusal::Lacks(_))) => {
+                return Err(Unknown::AwaitingCredit);
+            }
+            Err(other) => return Err(other),
+        }
         token.mark_landed(transfer.payer);
         Ok(patience.saturating_sub(began.elapsed()))
     }

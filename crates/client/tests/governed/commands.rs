@@ -103,7 +103,7 @@ fn a_leader_that_leaves_a_command_out_is_deposed() {
     let command = Some(Box::new(network.endorse(Action::Pause)));
     for follower in network.committee(GOV).keys().into_iter().filter(|&key| key != censor) {
         let request = Request::Governance { ticket: 0, command: command.clone() };
-        network.give(follower, Input::Connected(validator::ClientId(1)), millis(0));
+        network.give(follower, Input::Connected(validator::ClientId(1), fixtures::access_key().public()), millis(0));
         network.give(follower, Input::Request(validator::ClientId(1), request), millis(1));
     }
     network.until("the command is decided", |network| network.state().policy().paused);

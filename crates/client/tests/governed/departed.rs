@@ -166,7 +166,7 @@ fn the_forgotten_validators_of_a_retired_shard_keep_their_keys_until_the_archive
     let height = network.state().directory().retirement(B).unwrap().history.height;
     let word = Archived::sign(&network.committee(B).scope, height, &archive);
     for key in keys {
-        network.give(key, Input::Connected(GATE), millis(1));
+        network.give(key, Input::Connected(GATE, protocol::fixtures::access_key().public()), millis(1));
         network.give(key, Input::Request(GATE, Request::Archived { ticket: 0, word }), secs(1));
     }
     network.until("all have erased their keys", |network| keys.iter().all(|key| network.machines[key].retired));

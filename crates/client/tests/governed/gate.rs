@@ -235,7 +235,7 @@ impl Network {
         let now = self.now();
         if self.gate.links.contains(&key) && self.validator(key).is_some() {
             self.gate.session.handle_link_up(key, now);
-            self.give(key, Input::Connected(GATE), Duration::ZERO);
+            self.give(key, Input::Connected(GATE, fixtures::access_key().public()), Duration::ZERO);
         } else {
             self.gate.session.handle_link_down(key, now);
         }

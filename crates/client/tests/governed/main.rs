@@ -20,6 +20,7 @@ mod power_cuts;
 mod reads;
 mod rejoins;
 mod rescue;
+mod roles;
 mod rollbacks;
 mod seats;
 mod setting_aside;

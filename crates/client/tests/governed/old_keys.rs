@@ -766,7 +766,7 @@ fn forged_with_three_keys_after(look: impl FnOnce(&Network)) -> (Network, Signed
             _ => from != key_of(leader),
         }
     });
-    network.give(key_of(leader), Input::Connected(GATE), millis(1));
+    network.give(key_of(leader), Input::Connected(GATE, fixtures::access_key().public()), millis(1));
     network.give(key_of(leader), Input::Request(GATE, Request::Pay(signed.clone())), millis(2));
     network.wait(millis(50));
     let (header, votes) = kept.lock().unwrap().clone();

@@ -966,7 +966,7 @@ fn lead_an_emptied_validator_astray(recall: fn(Acquaintances) -> Acquaintances) 
     let directory = branch.genesis.directory.clone();
     let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
     let (fare, leader) = (branch.sign(of(B, RIDERS), of(A, MERCHANTS)), branch.leader(B));
-    branch.give(leader, Input::Connected(GATE), millis(1));
+    branch.give(leader, Input::Connected(GATE, fixtures::access_key().public()), millis(1));
     branch.give(leader, Input::Request(GATE, Request::Pay(fare)), millis(2));
     branch.wait(secs(3));
 
@@ -1049,7 +1049,7 @@ fn replay_the_order_on_a_false_branch(has_acquaintances: bool) {
     let directory = branch.genesis.directory.clone();
     let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
     let (fare, leader) = (branch.sign(of(B, RIDERS), of(A, MERCHANTS)), branch.leader(B));
-    branch.give(leader, Input::Connected(GATE), millis(1));
+    branch.give(leader, Input::Connected(GATE, fixtures::access_key().public()), millis(1));
     branch.give(leader, Input::Request(GATE, Request::Pay(fare)), millis(2));
     branch.wait(secs(3));
 
@@ -1130,7 +1130,7 @@ fn show_a_false_succession(has_governance_heard: bool) -> Network {
     let directory = branch.genesis.directory.clone();
     let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
     let (fare, leader) = (branch.sign(of(B, RIDERS), of(A, MERCHANTS)), branch.leader(B));
-    branch.give(leader, Input::Connected(GATE), millis(1));
+    branch.give(leader, Input::Connected(GATE, fixtures::access_key().public()), millis(1));
     branch.give(leader, Input::Request(GATE, Request::Pay(fare)), millis(2));
     branch.wait(secs(3));
     assert_eq!(branch.committee(B).keys(), network.committee(B).keys());
@@ -1422,7 +1422,7 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat, twist: Tw
     let directory = branch.genesis.directory.clone();
     let of = |shard, mut all: Range<u64>| all.find(|&it| directory.shard_of(&address(it)) == shard).unwrap();
     let (fare, leader) = (branch.sign(of(B, RIDERS), of(A, MERCHANTS)), branch.leader(B));
-    branch.give(leader, Input::Connected(GATE), millis(1));
+    branch.give(leader, Input::Connected(GATE, fixtures::access_key().public()), millis(1));
     branch.give(leader, Input::Request(GATE, Request::Pay(fare)), millis(2));
     branch.wait(secs(3));
     if let Some(slice) = slices.try_iter().last() {
@@ -1955,7 +1955,7 @@ fn drop_the_block_with(
             _ => (seat != leader || left_behind.len() == 2) && is_linked(from, to),
         }
     });
-    network.give(first[leader], Input::Connected(GATE), millis(1));
+    network.give(first[leader], Input::Connected(GATE, fixtures::access_key().public()), millis(1));
     network.give(first[leader], input, millis(2));
     network.wait(millis(50));
     network.until("four have voted", |_| kept.lock().unwrap().1.len() == 4);

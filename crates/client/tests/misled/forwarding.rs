@@ -30,7 +30,7 @@ fn a_follower_stops_forwarding_a_fare_that_it_has_given_up_and_takes_it_again() 
     let pay = |network: &mut Network| {
         network.give(follower, Input::Request(client, Request::Pay(fare.clone())), millis(1));
     };
-    network.give(follower, Input::Connected(client), millis(0));
+    network.give(follower, Input::Connected(client, protocol::fixtures::access_key().public()), millis(0));
     pay(&mut network);
     assert!(is_forwarded_within(&mut network, secs(8)));
     assert!(is_forwarded_within(&mut network, secs(4)), "it has let the fare go before its pool has");

@@ -76,7 +76,7 @@ pub fn assemble(
     let founding = Founding {
         standbys: topology.standbys.into(),
         members,
-        access_keys: keys(&topology.access_keys),
+        access_keys: topology.roles(),
         archives: topology.listed_archives(),
         constitution,
     };
@@ -145,9 +145,10 @@ pub fn check(topology: &Topology, part: &Part, dir: &Path) -> Result<Network> {
         *found == constitution(topology, &members),
         "the genesis has other operators, policy or sites than the topology"
     );
+    let roles = network.genesis().role_table();
     ensure!(
-        directory.access_keys == keys(&topology.access_keys),
-        "the genesis has other access keys than the topology"
+        directory.access_keys.iter().map(|key| (*key, roles.of(key))).eq(topology.roles()),
+        "the genesis has other access keys than the topology, or gives them other roles"
     );
     ensure!(
         directory.archives == topology.listed_archives(),

@@ -5,7 +5,7 @@ use crate::{Derived, Government, OperatorKeys};
 use anyhow::{Context, Result, ensure};
 use node::contacts::is_endpoint;
 use protocol::archives::{MIN_ARCHIVES, WAIVER};
-use protocol::{Address, Bucket, FAULTS, Policy, PublicKey, SEATS};
+use protocol::{Address, Bucket, FAULTS, Policy, PublicKey, Roles, SEATS};
 use serde::Deserialize;
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -20,7 +20,14 @@ pub struct Topology {
     pub standbys: u16,
     pub(super) operators: Vec<Address>,
     pub(super) threshold: u32,
-    pub(super) access_keys: Vec<Address>,
+    /// V4: these have all roles...
+    access_keys: Vec<Address>,
+    /// ...these may read accounts...
+    #[serde(default)]
+    gateway_access_keys: Vec<Address>,
+    /// ...and these only pay.
+    #[serde(default)]
+    paying_access_keys: Vec<Address>,
     /// N3: validators keep their logs for these.
     #[serde(default)]
     pub(super) archive_keys: Vec<Address>,
@@ -117,11 +124,26 @@ impl Topology {
         Ok(topology)
     }
 
+    /// Every access key, with its roles.
+    pub(super) fn roles(&self) -> Vec<(PublicKey, Roles)> {
+        let lists = [
+            (&self.access_keys, Roles::ALL),
+            (&self.gateway_access_keys, Roles::READ),
+            (&self.paying_access_keys, Roles::NONE),
+        ];
+        lists.into_iter().flat_map(|(list, roles)| list.iter().map(move |address| (address.0, roles))).collect()
+    }
+
     /// Refuses keys that cannot be the operators' own. With the example's, nobody could ever command the network or
     /// connect to it, and its validators would fill their disks for an archive that cannot exist.
     pub fn check_keys(&self) -> Result<()> {
-        let lists =
-            [("operators", &self.operators), ("access_keys", &self.access_keys), ("archive_keys", &self.archive_keys)];
+        let lists = [
+            ("operators", &self.operators),
+            ("access_keys", &self.access_keys),
+            ("gateway_access_keys", &self.gateway_access_keys),
+            ("paying_access_keys", &self.paying_access_keys),
+            ("archive_keys", &self.archive_keys),
+        ];
         let mut flaws = Vec::new();
         for (list, addresses) in lists {
             for &address in addresses {

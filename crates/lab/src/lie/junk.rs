@@ -79,7 +79,7 @@ impl Junk {
             };
             let client = ClientId(FIRST_CONNECTION + self.sent % CONNECTIONS);
             if self.sent < CONNECTIONS {
-                stage.validator.handle(Input::Connected(client), stage.now);
+                stage.validator.handle(Input::Connected(client, protocol::fixtures::access_key().public()), stage.now);
             }
             stage.validator.handle(Input::Request(client, Request::Pay(transfer.sign(payer))), stage.now);
             self.sent += 1;

@@ -51,7 +51,7 @@ use testbed::Testbed;
 
 /// Returns the report, or nothing if this was one of several parts. An error means that the run is void.
 pub fn run(options: &Options, teardown: &Teardown) -> Result<Option<Report>> {
-    let elsewhere = options.network.as_ref().map(Network::open).transpose()?;
+    let elsewhere = options.network.as_ref().map(Network::open_as_archive).transpose()?;
     let sites = options.load_sites()?;
     let workload = {
         let _step = Step::new("preparing the workload");

@@ -60,7 +60,8 @@ impl Testbed {
             accounts: Accounts::Derived { wallets: population.wallets.into(), merchants: population.merchants.into() },
             endpoints: Endpoints::private_loopback(),
             config: Tuning::default(),
-            government: Government::default(),
+            // The observer and the audit share the gates' keys.
+            government: Government { client_roles: protocol::Roles::ALL, ..Government::default() },
         };
         plan.government.access_keys.extend((1..sites.count()).map(|site| access_key_of_site(site).public()));
         for setting in &options.policy {

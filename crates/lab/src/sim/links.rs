@@ -141,7 +141,7 @@ impl World {
         match packet {
             Packet::Dial(client) if process.links.past_clients.insert(client) => {
                 process.links.clients.insert(client, gate);
-                self.give(index, Input::Connected(client));
+                self.give(index, Input::Connected(client, protocol::fixtures::access_key().public()));
             }
             Packet::Request(client, request) if process.links.clients.contains_key(&client) => {
                 self.give(index, Input::Request(client, request));

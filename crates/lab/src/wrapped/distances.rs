@@ -54,7 +54,7 @@ impl Distances {
     pub fn of_sender(&self, input: &Input) -> Duration {
         match input {
             Input::Message(peer, _) | Input::LinkUp(peer) | Input::LinkDown(peer) => self.of_validator(peer),
-            Input::Connected(client) | Input::Request(client, _) | Input::Disconnected(client) => {
+            Input::Connected(client, _) | Input::Request(client, _) | Input::Disconnected(client) => {
                 self.of_client(client)
             }
             _ => Duration::ZERO,

@@ -89,7 +89,7 @@ impl<C: Core> Impaired<C> {
     fn is_cut(&self, input: &Input) -> bool {
         match input {
             Input::Message(peer, _) | Input::LinkUp(peer) | Input::LinkDown(peer) => !self.impairments.reaches(peer),
-            Input::Connected(_) | Input::Request(..) | Input::Disconnected(_) => self.impairments.isolated,
+            Input::Connected(..) | Input::Request(..) | Input::Disconnected(_) => self.impairments.isolated,
             _ => false,
         }
     }
@@ -114,7 +114,7 @@ impl<C: Core> Core for Impaired<C> {
             _ if self.is_cut(&input) => self.unnoticed.push(input),
             Input::LinkUp(_)
             | Input::LinkDown(_)
-            | Input::Connected(_)
+            | Input::Connected(..)
             | Input::Request(..)
             | Input::Disconnected(_) => {
                 self.arriving.put(self.distances.of_sender(&input), now.moment, input);

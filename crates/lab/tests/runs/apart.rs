@@ -18,7 +18,7 @@ fn two_machines_share_the_load_on_a_network_that_neither_runs() {
     let network = Network::create(rig.path("elsewhere"), &plan, &|_| ()).unwrap();
     let supervisor = Supervisor::new(network, |_, folder| fleet::node_command(LAB.as_ref(), folder)).unwrap();
     supervisor.start_all(&|_| ()).and_then(|()| supervisor.wait_ready(Duration::from_secs(120), &|_| ())).unwrap();
-    for file in ["genesis.json", "access.key"] {
+    for file in ["genesis.json", "archives-access.key"] {
         std::fs::create_dir_all(rig.path("copy")).unwrap();
         std::fs::copy(rig.path("elsewhere").join(file), rig.path("copy").join(file)).unwrap();
     }

@@ -57,7 +57,7 @@ impl Siege {
             accounts,
             endpoints: Endpoints::private_loopback(),
             config,
-            government: Default::default(),
+            government: fleet::Government { client_roles: protocol::Roles::ALL, ..Default::default() },
         };
         let network = Network::create(rig.path("besieged"), &plan, &|_| ()).unwrap();
         let validators = Supervisor::new(network.clone(), move |_, folder| {

@@ -37,8 +37,8 @@ pub enum Remote {
 /// A remote's frames come only between its `Up` and its `Down`.
 #[derive(Debug)]
 pub enum Event<'a> {
-    /// There is a link now, after none.
-    Up(Remote),
+    /// There is a link now, after none. The other end has proven that it holds this key.
+    Up(Remote, PublicKey),
     Frame(Remote, &'a [u8]),
     /// Its last link has closed, or a dial has failed while it had none. What was queued for it is dropped.
     Down(Remote, LinkError),
@@ -243,7 +243,7 @@ impl Links {
         self.line_up(id);
         self.unflushed.push(id);
         match siblings.len() {
-            0 => self.notices.push_back(Event::Up(remote)),
+            0 => self.notices.push_back(Event::Up(remote, key)),
             LINKS_PER_PEER.. => self.close(siblings[0], LinkError::Closed),
             _ => {}
         }

@@ -52,12 +52,12 @@ impl Sockets {
                     Input::Message(key, message)
                 }
                 Event::Frame(Remote::Client(id), bytes) => Input::Request(ClientId(id), codec::decode(bytes)?),
-                Event::Up(Remote::Client(id)) => Input::Connected(ClientId(id)),
+                Event::Up(Remote::Client(id), key) => Input::Connected(ClientId(id), key),
                 Event::Down(Remote::Client(id), why) => {
                     tracing::debug!("client {id} is gone: {why}");
                     Input::Disconnected(ClientId(id))
                 }
-                Event::Up(Remote::Validator(key)) => {
+                Event::Up(Remote::Validator(key), _) => {
                     self.refusing.remove(&key);
                     Input::LinkUp(key)
                 }

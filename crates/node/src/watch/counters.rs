@@ -30,7 +30,7 @@ impl Counters {
 
     pub fn input(&mut self, input: &Input) {
         match input {
-            Input::Connected(_) => self.clients += 1,
+            Input::Connected(..) => self.clients += 1,
             Input::Disconnected(_) => self.clients = self.clients.saturating_sub(1),
             Input::SnapshotFailed(_) => self.failed_snapshots += 1,
             Input::DiskLow(low) => self.disk_low = *low,
@@ -57,7 +57,7 @@ fn reason(refusal: &Refusal) -> usize {
         Refusal::Busy => 0,
         Refusal::NotReady | Refusal::Behind | Refusal::Gone => 1,
         Refusal::Moved(_) => 2,
-        Refusal::Invalid(_) => 3,
+        Refusal::Invalid(_) | Refusal::Lacks(_) => 3,
         Refusal::TooEarly | Refusal::PastGrace => 4,
     }
 }

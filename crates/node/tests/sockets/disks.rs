@@ -158,7 +158,7 @@ fn a_restart_releases_what_an_archive_has_signed_for_before_its_first_write() {
     let releases = |outputs: &[Output]| outputs.iter().any(|output| matches!(output, Output::Prune(Height(1))));
     let mut log = vec![validator::first_record().bytes];
     let (mut validator, word) = (start(&log), Archived::sign(&genesis.scope(shard), Height(1), &archive));
-    validator.handle(Input::Connected(ClientId(1)), now());
+    validator.handle(Input::Connected(ClientId(1), fixtures::access_key().public()), now());
     validator.handle(Input::Request(ClientId(1), Request::Archived { ticket: 1, word }), now());
     let outputs = validator.poll(now());
     assert!(releases(&outputs));

@@ -15,7 +15,7 @@ async fn provoke(mut links: Links, victim: &Member, frame: &[u8]) -> (bool, Link
         tokio::time::timeout(PATIENCE, links.ready()).await.expect("the link stays open");
         links.receive(|event| {
             match event {
-                Event::Up(_) => was_up = true,
+                Event::Up(..) => was_up = true,
                 Event::Down(_, why) => ending = Some(why),
                 Event::Frame(..) => {}
             }

@@ -3,9 +3,9 @@
 use super::{Archived, FinalRun, FloorCheck, PartId, SnapshotPart, Witnessed};
 use crate::merkle::Proof;
 use crate::{
-    Address, Anchor, BalanceProof, Directory, Epoch, Floor, Hash, Header, Height, Introduction, Invalid, Process,
-    PublicKey, Reading, Seat, Settlement, ShardId, Signature, SignedCommand, SignedStatement, SignedTransfer, Time,
-    TransferId, View,
+    AccessRole, Address, Anchor, BalanceProof, Directory, Epoch, Floor, Hash, Header, Height, Introduction, Invalid,
+    Process, PublicKey, Reading, Seat, Settlement, ShardId, Signature, SignedCommand, SignedStatement, SignedTransfer,
+    Time, TransferId, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -169,6 +169,8 @@ pub enum Refusal {
     Gone,
     #[error("{0}")]
     Invalid(Invalid),
+    #[error("this access key lacks the role `{0}`; use one that has it, or see `ridgeline admin set-roles --help`")]
+    Lacks(AccessRole),
 }
 
 /// Who leads, as one validator sees it.

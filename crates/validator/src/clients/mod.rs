@@ -1,5 +1,6 @@
 //! Where clients are served: transfers come in, and receipts and readings go out.
 
+mod access;
 mod allowance;
 mod balances;
 mod docket;
@@ -14,17 +15,22 @@ pub use reads::Read;
 use crate::ClientId;
 use crate::mempool::{Mempool, Pending, Taken};
 use crate::outbox::Outbox;
+use access::Access;
 use allowance::{ClientRateLimit, Listings};
 use chain::{Admission, Candidate, Chain, Executed, Rejected};
 use docket::Docket;
 use protocol::wire::{Leadership, Refusal, Reply};
-use protocol::{Entry, Height, Invalid, Moment, Now, Outcome, Settlement, SignedTransfer, TransferId, Verifier};
+use protocol::{
+    AccessRole, Entry, Height, Invalid, Moment, Now, Outcome, PublicKey, Settlement, SignedTransfer, TransferId,
+    Verifier,
+};
 use reads::Reads;
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use subscribers::Subscribers;
 
 pub struct ClientService {
+    pub access: Access,
     pub pool: Mempool,
     pub reads: Reads,
     pub docket: Docket,
@@ -41,6 +47,7 @@ impl ClientService {
     pub fn new(payer_rate: u32) -> Self {
         let (reads, subscribers, clients, listings, owed) = Default::default();
         Self {
+            access: Access::default(),
             pool: Mempool::new(payer_rate),
             reads,
             docket: Docket::new(),
@@ -52,7 +59,8 @@ impl ClientService {
         }
     }
 
-    pub fn connect(&mut self, client: ClientId, leadership: Leadership, out: &mut Outbox) {
+    pub fn connect(&mut self, client: ClientId, key: PublicKey, leadership: Leadership, out: &mut Outbox) {
+        self.access.connect(client, key);
         self.clients.insert(client, ClientRateLimit::default());
         out.reply(client, Reply::Leadership(leadership));
     }
@@ -60,6 +68,7 @@ impl ClientService {
     pub fn disconnect(&mut self, client: ClientId) {
         self.clients.remove(&client);
         self.subscribers.forget(client);
+        self.access.forget(client);
     }
 
     pub fn announce(&self, leadership: Leadership, out: &mut Outbox) {
@@ -89,13 +98,17 @@ impl ClientService {
         now: Now,
     ) -> Result<(), Refusal> {
         self.allowance(client, now.moment)?;
+        let chain = admission.chain();
+        let recalled = chain.recall(&candidate.id);
+        // M5: a receipt is not for one who merely knows what the transfer says. V4: the pool treats a payer who cannot
+        // pay differently, so a key that may not read could otherwise find a balance with forgeries.
+        let must_prove = recalled.is_some() || self.access.require(client, AccessRole::Read, chain).is_err();
+        if must_prove && !verifier.all_valid(&[signed.check()]) {
+            self.afford(client, Work::Forgery, now.moment)?;
+            return Err(Refusal::Invalid(Invalid::BadSignature));
+        }
         // M3: a resend gets the same result.
-        if let Some(recalled) = admission.chain().recall(&candidate.id) {
-            // M5: the receipt shows the payer's balance, so it is not for one who merely knows what the transfer says.
-            if !verifier.all_valid(&[signed.check()]) {
-                self.afford(client, Work::Forgery, now.moment)?;
-                return Err(Refusal::Invalid(Invalid::BadSignature));
-            }
+        if let Some(recalled) = recalled {
             self.owed.entry(recalled.height).or_default().entry(client).or_default().push(recalled.record);
             return self.afford(client, Work::Recall, now.moment).or(Ok(()));
         }

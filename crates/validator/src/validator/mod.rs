@@ -110,7 +110,9 @@ impl Core for Validator {
             Input::Message(from, message) => self.on_message(from, message, now),
             Input::LinkUp(peer) => self.on_link(peer, true, now.moment),
             Input::LinkDown(peer) => self.on_link(peer, false, now.moment),
-            Input::Connected(client) => self.clients.connect(client, self.replica.leadership(), &mut self.out),
+            Input::Connected(client, key) => {
+                self.clients.connect(client, key, self.replica.leadership(), &mut self.out)
+            }
             Input::Request(client, request) => self.on_request(client, request, now),
             Input::Disconnected(client) => {
                 self.clients.disconnect(client);
@@ -146,12 +148,12 @@ impl Core for Validator {
         self.admit_arrived(now);
         if self.duties_due.is_some() && now.moment < self.deadline() {
             self.clients.send_receipts(self.blocks.chain(), now.moment, &mut self.out);
-            return self.out.take();
+            return self.take_outputs();
         }
         self.oversee(now);
         if self.is_standby() {
             self.server.advance(&self.blocks, now.moment, &mut self.out);
-            return self.out.take();
+            return self.take_outputs();
         }
         self.call_for_floors(now.moment);
         self.release_synced(now);
@@ -167,7 +169,7 @@ impl Core for Validator {
         self.do_chores(now.moment);
         self.attest(now.moment);
         self.duties_due = Some(self.next_duty());
-        self.out.take()
+        self.take_outputs()
     }
 
     fn deadline(&self) -> Moment {

@@ -1,9 +1,9 @@
 //! Where each request from a client goes.
 
 use super::Validator;
-use crate::ClientId;
 use crate::clients::{Read, Work, attest_balance, show_state};
 use crate::server::{Asker, Want};
+use crate::{ClientId, Output};
 use chain::Candidate;
 use protocol::wire::{Archived, PartId, Refusal, Reply, Request, ValidatorState};
 use protocol::{BalanceProof, Entry, Height, Moment, Now, SignedCommand, SignedTransfer, codec};
@@ -15,6 +15,9 @@ const ADMITTED_TOGETHER: usize = 64;
 
 impl Validator {
     pub(super) fn on_request(&mut self, client: ClientId, request: Request, now: Now) {
+        if let Some(refusal) = self.clients.access.turn_away(client, &request, self.chain()) {
+            return self.out.reply(client, refusal);
+        }
         let (ticket, served) = match request {
             Request::Pay(signed) => return self.on_pay(client, signed, now),
             Request::Subscribe { name } => return self.clients.subscribers.subscribe(client, name),
@@ -63,6 +66,13 @@ impl Validator {
         if let Err(why) = served {
             self.out.reply(client, Reply::Refused { ticket, why });
         }
+    }
+
+    /// V4: the only way out of the outbox.
+    pub(super) fn take_outputs(&mut self) -> Vec<Output> {
+        let mut outputs = self.out.take();
+        self.clients.access.screen(&mut outputs, self.chain());
+        outputs
     }
 
     fn on_pay(&mut self, client: ClientId, signed: SignedTransfer, now: Now) {

@@ -77,7 +77,7 @@ fn nothing_is_signed_for_a_false_proof_or_a_block_that_is_not_final_here() {
 fn one_connection_gets_only_its_allowance_of_signatures() {
     let mut shard = after_a_fare();
     let request = attest(&proof_at(&shard, 2));
-    shard.flood(2, [Input::Connected(ClientId(1))]);
+    shard.flood(2, [Input::Connected(ClientId(1), fixtures::access_key().public())]);
     shard.flood(2, (0..4000).map(|_| Input::Request(ClientId(1), request.clone())));
 
     let count = |is: fn(&Reply) -> bool| shard.meddling.replies.iter().filter(|(_, reply)| is(reply)).count();

@@ -96,7 +96,7 @@ fn a_client_cannot_multiply_ballots_by_giving_its_connections_one_name() {
 #[test]
 fn a_forged_copy_that_comes_first_earns_neither_proofs_nor_a_receipt() {
     let (mut shard, gate, forger) = (far_shard(), ClientId(0), ClientId(u64::MAX));
-    shard.flood(0, [Input::Connected(forger)]);
+    shard.flood(0, [Input::Connected(forger, protocol::fixtures::access_key().public())]);
     subscribe(&mut shard, forger);
     let (genuine, mut forged) = (own_transfer(0), own_transfer(0));
     forged.signature.0[7] ^= 1;
@@ -116,7 +116,7 @@ fn a_follower_gives_the_receipt_for_a_copy_that_it_has_not_checked_only_if_it_is
 
 fn receipts_for_a_copy_that_comes_with_finality(copy: SignedTransfer) -> usize {
     let (mut shard, client, certificate) = (Shard::honest(), ClientId(u64::MAX), Rc::new(RefCell::new(None)));
-    shard.flood(1, [Input::Connected(client)]);
+    shard.flood(1, [Input::Connected(client, protocol::fixtures::access_key().public())]);
     let kept = certificate.clone();
     shard.tamper(move |_, to, message| match message {
         PeerMessage::Consensus(ConsensusMessage::Certificate(it)) if to == 1 && it.is_final() => {

@@ -132,7 +132,7 @@ fn many_connections_together_cannot_have_listings_without_end() {
     let mut shard = Shard::honest();
     shard.wait(Duration::from_millis(100));
     let clients = (1..=100).map(ClientId);
-    shard.flood(2, clients.clone().map(Input::Connected));
+    shard.flood(2, clients.clone().map(|client| Input::Connected(client, fixtures::access_key().public())));
 
     let ask = |client| Input::Request(client, Request::Directory { ticket: 0 });
     shard.flood(2, clients.cycle().take(50_000).map(ask));
@@ -148,7 +148,7 @@ fn a_queue_of_small_answers_does_not_wake_a_validator_for_each() {
     let mut shard = Shard::honest();
     shard.wait(Duration::from_secs(5));
     let clients = (1..=16).map(ClientId);
-    shard.flood(2, clients.clone().map(Input::Connected));
+    shard.flood(2, clients.clone().map(|client| Input::Connected(client, fixtures::access_key().public())));
     let ask = |client| Input::Request(client, Request::Blocks { ticket: 0, from: Height(1) });
     let answered =
         |shard: &Shard| shard.meddling.replies.iter().filter(|(_, it)| matches!(it, Reply::Blocks { .. })).count();
@@ -171,7 +171,7 @@ fn one_connection_cannot_take_all_the_places_for_reads_that_wait() {
         Input::Request(ClientId(client), Request::Read { ticket: 0, account: None, floor })
     };
     let next = shard.status(2).final_height.next();
-    shard.flood(2, [Input::Connected(ClientId(1))]);
+    shard.flood(2, [Input::Connected(ClientId(1), fixtures::access_key().public())]);
     shard.flood(2, (0..5000).map(|_| read(1, Height(u64::MAX))).chain([read(0, next)]));
 
     shard.submit(&fare(0, 10), [0]);

@@ -21,7 +21,7 @@ fn hints_used(spoil: fn(&mut [u8])) -> usize {
     });
     let (client, fares) = (ClientId(9), Vec::from_iter((0..FARES).map(own_transfer)));
     let requests = fares.iter().map(|fare| Input::Request(client, Request::Pay(fare.clone())));
-    shard.flood(0, [Input::Connected(client)].into_iter().chain(requests));
+    shard.flood(0, [Input::Connected(client, protocol::fixtures::access_key().public())].into_iter().chain(requests));
     shard.wait(Duration::from_millis(300));
     assert!(fares.iter().all(|fare| shard.validator(2).chain().recall(&fare.transfer.id()).is_some()));
     assert_eq!(shard.validator(2).status().view_changes, 0);

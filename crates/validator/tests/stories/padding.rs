@@ -431,7 +431,7 @@ fn assert_keeps_up(
     let payer = |it| Payer { chain: first_chain(&genesis, it), fare: fare_from(placement, it), hashes: Log::default() };
     let (mut payers, fare): (Vec<_>, _) = ((1..48).map(ShardId).map(payer).collect(), fare_from(placement, VICTIM));
     let cursor = |world: &World, payer: &Payer| world.validators[2].chain().tip().counts(payer.chain.shard()).received;
-    world.deliver([(LEADER, Input::Connected(client))].into());
+    world.deliver([(LEADER, Input::Connected(client, fixtures::access_key().public()))].into());
     world.logged_bytes = 0;
     for step in 0..rounds * STEPS_PER_SLICE {
         let pay = |number| (LEADER, Input::Request(client, Request::Pay(unsigned(&fare, number))));

@@ -154,7 +154,7 @@ fn clients_that_cling_to_old_snapshots_do_not_get_them_served_to_a_peer() {
     let mut shard = Shard::honest();
     let ask = |client, part| Input::Request(ClientId(client), Request::Snapshot { ticket: 0, part });
     let mut pinned = Vec::new();
-    shard.flood(2, (1..=3).map(|client| Input::Connected(ClientId(client))));
+    shard.flood(2, (1..=3).map(|client| Input::Connected(ClientId(client), fixtures::access_key().public())));
     for step in 0..100 {
         shard.wait(Duration::from_millis(100));
         if step % 11 == 0 && pinned.len() < 3 {

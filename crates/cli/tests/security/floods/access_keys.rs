@@ -51,7 +51,7 @@ async fn pester(mut links: Links, victims: Vec<Member>, request: Request, window
         let mut failed = Vec::new();
         links.receive(|event| {
             match event {
-                Event::Up(remote) => {
+                Event::Up(remote, _) => {
                     was_up[place(remote)] = true;
                     flood.up.fetch_add(1, Relaxed);
                 }

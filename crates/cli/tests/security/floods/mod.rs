@@ -15,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// An access key of its own, as a gate or a gateway would be given. The folder's key stays the operators'.
 fn grant_access(rig: &Rig) -> SecretKey {
     let key = node::key_file::generate();
-    rig.shell.events(&format!("admin grant-access {} --timeout 100", key.public()), 0);
+    rig.shell.events(&format!("admin grant-access {} --roles read,follow --timeout 100", key.public()), 0);
     std::thread::sleep(Duration::from_secs(3));
     key
 }

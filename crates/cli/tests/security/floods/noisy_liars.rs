@@ -57,7 +57,7 @@ fn lie(rig: &Rig, shard: ShardId, seat: usize, is_noisy: Arc<AtomicBool>) {
         links.set_roster([], &genesis.directory.access_keys);
         while Arc::strong_count(&is_noisy) > 1 {
             links.receive(|event| {
-                if let Event::Up(client) = event {
+                if let Event::Up(client, _) = event {
                     clients.push(client);
                 }
                 Ok(())

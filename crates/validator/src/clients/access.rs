@@ -1,0 +1,90 @@
+//! V4: who may see what. Roles are those of the last final block, so a validator that lags has nothing to show from
+//! after a role was taken away.
+
+use crate::{ClientId, Output};
+use chain::Chain;
+use protocol::wire::{Refusal, Reply, Request};
+use protocol::{AccessRole, PublicKey};
+use std::collections::BTreeMap;
+
+/// The access key of each connection.
+#[derive(Default)]
+pub struct Access(BTreeMap<ClientId, PublicKey>);
+
+impl Access {
+    pub fn connect(&mut self, client: ClientId, key: PublicKey) {
+        self.0.insert(client, key);
+    }
+
+    pub fn forget(&mut self, client: ClientId) {
+        self.0.remove(&client);
+    }
+
+    pub fn require(&self, client: ClientId, role: AccessRole, chain: &Chain) -> Result<(), Refusal> {
+        // A bulletin can let a new key in before the stream has brought its roles.
+        let key = self.0.get(&client).filter(|key| chain.directory().access_keys.contains(key));
+        let roles = chain.tip().roles().of(key.ok_or(Refusal::NotReady)?);
+        if roles.has(role) { Ok(()) } else { Err(Refusal::Lacks(role)) }
+    }
+
+    /// The refusal of a request that is not worth working on.
+    pub fn turn_away(&self, client: ClientId, request: &Request, chain: &Chain) -> Option<Reply> {
+        self.refusal(client, needed_to_ask(request)?, chain)
+    }
+
+    /// Every reply passes here as it leaves, since a request may have waited while its role was taken away.
+    pub fn screen(&self, outputs: &mut [Output], chain: &Chain) {
+        for output in outputs {
+            if let Output::Reply(client, reply) = output
+                && let Some(refusal) = needed_to_see(reply).and_then(|need| self.refusal(*client, need, chain))
+            {
+                *reply = refusal;
+            }
+        }
+    }
+
+    fn refusal(&self, client: ClientId, (ticket, role): (u64, AccessRole), chain: &Chain) -> Option<Reply> {
+        self.require(client, role, chain).err().map(|why| Reply::Refused { ticket, why })
+    }
+}
+
+/// With the ticket. Neither match has a catch-all arm, so that no new message goes unjudged.
+fn needed_to_ask(request: &Request) -> Option<(u64, AccessRole)> {
+    match *request {
+        Request::Blocks { ticket, .. } | Request::Snapshot { ticket, .. } | Request::SavedSnapshot { ticket, .. } => {
+            Some((ticket, AccessRole::Follow))
+        }
+        Request::AttestBalance { ticket, .. } => Some((ticket, AccessRole::Read)),
+        // Only its answer is withheld. A payer must still learn that a bucket has moved (G2), or a credit has come (Q6).
+        Request::Read { .. } => None,
+        Request::Pay(_)
+        | Request::Subscribe { .. }
+        | Request::Successions { .. }
+        | Request::Directory { .. }
+        | Request::Status { .. }
+        | Request::Hashes { .. }
+        | Request::Governance { .. }
+        | Request::Archived { .. }
+        | Request::Witnessed { .. } => None,
+    }
+}
+
+fn needed_to_see(reply: &Reply) -> Option<(u64, AccessRole)> {
+    match reply {
+        Reply::Blocks { ticket, .. } | Reply::Snapshot { ticket, .. } => Some((*ticket, AccessRole::Follow)),
+        Reply::Reading { ticket, reading } => reading.account.is_some().then_some((*ticket, AccessRole::Read)),
+        Reply::BalanceAttested { ticket, .. } => Some((*ticket, AccessRole::Read)),
+        Reply::Settled { .. }
+        | Reply::Proposed { .. }
+        | Reply::Ballot(_)
+        | Reply::NotTaken { .. }
+        | Reply::Leadership(_)
+        | Reply::Successions { .. }
+        | Reply::Directory { .. }
+        | Reply::Status { .. }
+        | Reply::Hashes { .. }
+        | Reply::Governance { .. }
+        | Reply::Archived { .. }
+        | Reply::Refused { .. } => None,
+    }
+}
