@@ -8,7 +8,7 @@ use crate::progress::{Coverage, Progress};
 use crate::sql::{Connection, Format, Row, Value, format_of, values};
 use crate::{Error, calendar};
 use client::ReadToken;
-use protocol::{Address, Amount, Generation, Outcome, ShardId, Time};
+use protocol::{Address, Amount, Generation, Outcome, Position, Settlement, ShardId, Time, Transfer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -186,6 +186,19 @@ impl Account<'_> {
 
     pub fn movements(&mut self, walk: Walk, limit: u32) -> Result<Vec<Movement>, Error> {
         Ok(self.page(walk, limit)?.0)
+    }
+
+    /// After a transfer that this account has paid. Its movement is checked against those on both sides, as in a list.
+    pub fn balance_after(&mut self, transfer: &Transfer, settlement: &Settlement) -> Result<Amount, Error> {
+        let query = "SELECT time, generation, height, step, balance FROM movements
+                     WHERE account = $1 AND generation = $2 AND height = $3 AND entry = $4 AND is_credit = $5";
+        let Position { height, index, .. } = settlement.position;
+        // A transfer to oneself ends with its credit.
+        let is_credit = transfer.payee == self.address;
+        let row = self.sql.query(query, &values![self.address, settlement.generation, height, index, is_credit])?.pop();
+        let mut row = row.ok_or_else(|| Error::Damaged(format!("it has lost a movement of {}", self.address)))?;
+        self.page(Walk::Before(Cursor::from_row(&mut row)?.next()), 2)?;
+        row.number().map(Amount)
     }
 
     /// They are checked against each other, and against the nearest on the other side of the cursor, so no loss hides between

@@ -6,7 +6,7 @@ use crate::{Error, Inquiry, Progress};
 use client::ReadToken;
 use protocol::merkle::Log;
 use protocol::{
-    Address, Amount, Committees, Hash, Introduction, NetworkId, Position, QUORUM, Receipt, Record, Reference,
+    Address, Amount, Committees, Hash, Introduction, NetworkId, Outcome, Position, QUORUM, Receipt, Record, Reference,
     Settlement, Time, Transfer, TransferId, Verified, Zip215, codec,
 };
 
@@ -132,21 +132,20 @@ impl Archive {
         })
     }
 
-    /// The payer's balance after a transfer. If that is sealed (V1), it is the archive's word, and known only for a paid one.
+    /// The payer's balance after a transfer. If that is sealed (V1), it comes from the payer's movement, so it is known only
+    /// for a paid one. Damage to the movements costs the balance alone, since the receipt is good without it.
     pub fn payer_balance(&self, Receipt { transfer, settlement, .. }: &Receipt) -> Result<Option<Amount>, Error> {
-        if let Some(plain) = settlement.balance.plain() {
-            return Ok(Some(plain));
+        let plain = settlement.balance.plain();
+        if plain.is_some() || !matches!(settlement.outcome, Outcome::Paid(_)) {
+            return Ok(plain);
         }
-        // A transfer to oneself has two movements.
-        let query =
-            "SELECT balance FROM movements WHERE account = $1 AND generation = $2 AND height = $3 AND entry = $4
-                     ORDER BY step DESC LIMIT 1";
-        let Position { height, index, .. } = settlement.position;
-        let row = self
-            .database
-            .with(|sql| sql.query(query, &values![transfer.payer, settlement.generation, height, index]))?
-            .pop();
-        row.map(|mut row| row.number().map(Amount)).transpose()
+        match self.account(transfer.payer, |payer| payer.balance_after(transfer, settlement)) {
+            Err(why @ Error::Damaged(_)) => {
+                tracing::warn!("the balance after {} is left out: {why}", settlement.id);
+                Ok(None)
+            }
+            balance => balance.map(Some),
+        }
     }
 
     /// M5: as good as the one that the gate got, with the committees by which it was verified here.

@@ -131,6 +131,27 @@ fn nor_is_one_from_postgres() {
     }
 }
 
+/// V1. Wallet 0 pays its oldest movement, one in the middle, one to itself, and its newest.
+#[test]
+fn a_look_up_shows_no_sealed_balance_from_a_row_that_is_changed_or_lost() {
+    in_both_databases(|mut world, mut books| {
+        let fares = [(WALLETS, 1), (WALLETS, 2), (0, 3), (WALLETS, 4)];
+        let fares = fares.map(|(payee, amount)| (world.pay(0, payee, amount, ""), world.balance(0)));
+        let declined = world.pay(0, WALLETS, OPENING, "");
+        books.catch_up(&world, SHARDS);
+        assert_eq!(books.archive.payer_balance(&declined), Ok(None));
+        for (receipt, left) in &fares {
+            let amount = receipt.transfer.amount.0;
+            books.execute(&format!("UPDATE movements SET balance = balance + 1 WHERE amount = {amount}"));
+            assert_eq!(books.archive.payer_balance(receipt), Ok(None), "{amount}");
+            books.execute(&format!("UPDATE movements SET balance = balance - 1 WHERE amount = {amount}"));
+            assert_eq!(books.archive.payer_balance(receipt), Ok(Some(*left)), "{amount}");
+        }
+        books.execute("DELETE FROM movements WHERE amount = 3 AND is_credit = 1");
+        assert_eq!(books.archive.payer_balance(&fares[2].0), Ok(None));
+    });
+}
+
 #[test]
 fn an_archive_that_lags_the_proven_balance_is_behind_and_not_damaged() {
     let mut shop = Shop::new(None);

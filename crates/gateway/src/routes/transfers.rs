@@ -15,7 +15,7 @@ use client::{Payment, ReadToken, Unknown};
 use protocol::{Invalid, Receipt, Signature, SignedTransfer, Verified};
 use serde::Deserialize;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use utoipa::{IntoParams, ToSchema};
 
 #[derive(Deserialize, ToSchema)]
@@ -160,25 +160,27 @@ pub async fn look_up(
     let expiry = hints.expiry.as_deref().map(calendar::parse).transpose();
     let expiry = expiry.map_err(|why| Problem::malformed("expiry", why))?;
     let absence = expiry.map_or_else(|| Absence::AsOf(gateway.witnesses.inquire()), Absence::Expired);
-    let seen = token.clone();
+    let (seen, began) = (token.clone(), Instant::now());
     let found = ask_archive(&gateway, Queue::LookUps, patience, move |archive| {
-        let Some(archived) = archive.transfer(id, absence.clone(), &seen)? else { return Ok(None) };
-        let (receipt, _) = archive.receipt(&archived)?;
-        Ok(Some((archive.payer_balance(&receipt)?, receipt)))
+        archive.transfer(id, absence.clone(), &seen)?.map(|archived| archive.receipt(&archived)).transpose()
     });
-    let (balance, receipt) =
+    let (receipt, _) =
         found.await?.ok_or_else(|| Problem::new(Kind::NotFound, format!("no shard has executed {id}")))?;
     let parties = [receipt.transfer.payer, receipt.transfer.payee];
     if !is_gate && !parties.into_iter().any(|party| caller.may(Scope::History(Some(party)))) {
         return Err(caller.lacks("history of the payer or the payee"));
     }
-    let mut balance = balance.filter(|_| caller.may(Scope::History(Some(receipt.transfer.payer))));
+    let mut balance = None;
     if let Some(signature) = signature {
         let signed = SignedTransfer { transfer: receipt.transfer.clone(), signature };
         if !gateway.payers.is_signed_by_its_payer(signed).await? {
             return Err(Problem::malformed("Transfer-Signature", "it is not the payer's signature of this transfer"));
         }
-        balance = receipt.settlement.balance.open(&signature).or(balance);
+        balance = receipt.settlement.balance.open(&signature);
+    }
+    if balance.is_none() && caller.may(Scope::History(Some(receipt.transfer.payer))) {
+        let (asked, left) = (Receipt::clone(&receipt), patience.saturating_sub(began.elapsed()));
+        balance = ask_archive(&gateway, Queue::LookUps, left, move |archive| archive.payer_balance(&asked)).await?;
     }
     Ok(Json(Settled::new(&receipt, balance, token)))
 }
