@@ -7,8 +7,12 @@ use ridgeline_archive::fixtures::Postgres;
 use ridgeline_archive::{Archive, Cursor, Database, Error, Location};
 use std::time::Duration;
 
-const BACK_TO_FORMAT_3: &str = "DROP TABLE signers; DROP TABLE timeline; DROP TABLE busy_accounts;
-                                UPDATE archive SET format = 3, filled = filled & 32767";
+/// As the runbook tells operators to.
+fn back_to_format_3() -> String {
+    let (_, section) = include_str!("../../../../docs/runbooks.md").split_once("### Going back to format 4").unwrap();
+    let is_code = |line: &&str| line.starts_with("    ");
+    section.lines().skip_while(|line| !is_code(line)).take_while(is_code).collect()
+}
 
 /// Wallet 0 pays under clocks that jump both ways, and moves to another shard half-way.
 fn live_under_wild_clocks(world: &mut World, books: &mut Books) {
@@ -48,7 +52,7 @@ fn dates_are_found_alike_before_a_migration_after_it_and_with_rows_of_the_timeli
         live_under_wild_clocks(&mut world, &mut books);
         let as_written = divisions(&books);
         books.execute("CREATE TABLE written AS SELECT * FROM timeline");
-        books.execute(BACK_TO_FORMAT_3);
+        books.execute(&back_to_format_3());
         assert_eq!(divisions(&books), as_written, "by reading back through every movement");
 
         drop(Database::for_writing(books.location.clone(), world.genesis.network).unwrap());
@@ -61,6 +65,26 @@ fn dates_are_found_alike_before_a_migration_after_it_and_with_rows_of_the_timeli
         books.execute("DELETE FROM timeline WHERE second = (SELECT min(second) FROM timeline)");
         assert_eq!(divisions(&books), as_written);
     });
+}
+
+/// U6.
+#[test]
+fn the_runbooks_way_back_leaves_the_tables_of_the_last_release_with_all_history() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    world.pay(0, WALLETS, 1, "");
+    books.catch_up(&world, SHARDS);
+    let before = books.history(0, &ReadToken::default()).unwrap();
+    books.execute(&back_to_format_3());
+
+    let released = rusqlite::Connection::open_in_memory().unwrap();
+    released.execute_batch(include_str!("../../src/sql/migrations/003-tables.sql")).unwrap();
+    released.execute_batch("INSERT INTO archive VALUES (3, '', 0)").unwrap();
+    let query = "SELECT group_concat(name ORDER BY name) || (SELECT format FROM archive) FROM sqlite_schema
+                 WHERE name NOT LIKE 'sqlite%'";
+    let [found, expected] = [rusqlite::Connection::open(books.location.to_string()).unwrap(), released]
+        .map(|it| it.query_row(query, [], |row| row.get::<_, String>(0)).unwrap());
+    assert_eq!((found, books.history(0, &ReadToken::default())), (expected, Ok(before)));
 }
 
 #[test]
@@ -91,7 +115,7 @@ fn a_role_that_could_read_before_a_migration_can_read_after_it() {
     world.pay(0, WALLETS, 1, "");
     world.pass(DAY * 2);
     books.catch_up(&world, SHARDS);
-    server.execute(BACK_TO_FORMAT_3);
+    server.execute(&back_to_format_3());
     server.execute("CREATE ROLE \"Reader\" LOGIN; GRANT SELECT ON ALL TABLES IN SCHEMA public TO \"Reader\"");
     books.archive =
         Archive::new(Location::Postgres(server.url().replace("ridgeline@", "Reader@")), world.genesis.clone());
@@ -107,7 +131,7 @@ fn a_migration_that_fails_leaves_the_older_format() {
     in_both_databases(|mut world, mut books| {
         world.pay(0, WALLETS, 1, "");
         books.catch_up(&world, SHARDS);
-        books.execute(BACK_TO_FORMAT_3);
+        books.execute(&back_to_format_3());
         books.execute("CREATE VIEW busy_accounts AS SELECT 1");
         assert!(Database::for_writing(books.location.clone(), world.genesis.network).is_err());
         // This fails if the step before the failed one has stayed.
