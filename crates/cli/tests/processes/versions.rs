@@ -22,9 +22,11 @@ fn refused_with(rig: &Rig, file: &str, change: impl FnOnce(&mut Vec<u8>), comman
 }
 
 /// Nothing but the version need be where it was.
-fn from_the_future(bytes: &mut Vec<u8>) {
-    assert!(matches!(serde_json::from_slice::<Value>(bytes).unwrap()["version"].as_u64(), Some(4 | 5)));
-    *bytes = json!({ "novelty": [], "version": 6 }).to_string().into();
+fn from_the_future(present: u16) -> impl FnOnce(&mut Vec<u8>) {
+    move |bytes| {
+        assert_eq!(serde_json::from_slice::<Value>(bytes).unwrap()["version"], present);
+        *bytes = json!({ "novelty": [], "version": 6 }).to_string().into();
+    }
 }
 
 #[test]
@@ -32,7 +34,7 @@ fn a_genesis_opening_log_snapshot_or_backup_of_another_version_is_refused_and_le
     let rig = Rig::stopped(1, |_| ());
     rig.shell.says("--version", 0, &format!("(format 5) link 5 verifier {} build ", protocol::Zip215::name()));
     let node = format!("node {FOLDER}");
-    refused_with(&rig, "network/genesis.json", from_the_future, &[&node, "status", "gateway", "archive"]);
+    refused_with(&rig, "network/genesis.json", from_the_future(5), &[&node, "status", "gateway", "archive"]);
 
     rig.shell.write("receipt.json", r#"{ "novelty": [], "version": 6 }"#);
     rig.shell.refuses("verify receipt.json", 1, REFUSAL);
@@ -61,7 +63,7 @@ fn a_genesis_opening_log_snapshot_or_backup_of_another_version_is_refused_and_le
     fs::remove_file(rig.shell.path(&snapshot)).unwrap();
     rig.shell.json(&back_up, 0);
     fs::remove_dir_all(rig.network.data(seat(3))).unwrap();
-    refused_with(&rig, "backup/backup.json", from_the_future, &[&format!("restore backup {FOLDER}")]);
+    refused_with(&rig, "backup/backup.json", from_the_future(4), &[&format!("restore backup {FOLDER}")]);
 }
 
 #[test]

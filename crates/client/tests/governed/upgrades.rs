@@ -97,6 +97,27 @@ fn a_view_change_drops_the_switching_block_and_the_next_leader_switches() {
     network.audit();
 }
 
+/// R9. Every fare of a lone shard wants a mark.
+#[test]
+fn marks_neither_pile_up_nor_slow_fares_while_governance_is_down() {
+    let [before, after] = [Rules::V4, Rules::V5].map(|rules| {
+        let mut network = Network::start_with(rules, Setting::paused(1, 0));
+        network.open_gates();
+        network.wait(secs(2));
+        let (began, keys) = (network.now().moment, network.committee(GOV).keys());
+        network.kill(keys);
+        network.wait(secs(30));
+        assert_eq!(network.foremost(A).chain().backlog(), u64::from(rules == Rules::V5));
+        let longest_wait = network.gate.longest_wait(began, network.now().moment);
+
+        network.close_gates();
+        network.boot(keys);
+        network.until("the marks are acknowledged", |network| network.foremost(A).chain().backlog() == 0);
+        longest_wait
+    });
+    assert!(after <= before + before / 10, "{after:?} against {before:?}");
+}
+
 fn switches(entry: &protocol::Entry) -> bool {
     matches!(entry, protocol::Entry::Slice(slice) if slice.entries.iter().any(|it| it.rules() == Rules::V5))
 }

@@ -77,10 +77,17 @@ fn no_bucket_is_in_two_moves_and_rebalancing_undoes_them() {
 fn the_root_vouches_for_the_decoded_state() {
     let mut bench = Bench::new(2, |_| ());
     bench.command(Action::Pause);
-    let mut bytes = codec::encode(&bench.state);
+    let bytes = codec::encode(&bench.state);
     assert_eq!(codec::decode::<Governance>(&bytes).unwrap(), bench.state);
-    bytes[0] ^= 1;
-    assert_ne!(codec::decode::<Governance>(&bytes).unwrap().root(), bench.state.root());
+    let root = |bytes: &[u8]| codec::decode::<Governance>(bytes).map(|state| state.root());
+    // U2: without its extension, it is a state of rules 4.
+    let extension = (0..bytes.len()).rfind(|&end| root(&bytes[..end]).is_ok()).unwrap();
+    assert_ne!(root(&bytes[..extension]).unwrap(), bench.state.root());
+    for at in [0, extension - 1] {
+        let mut bytes = bytes.clone();
+        bytes[at] ^= 1;
+        assert_ne!(root(&bytes).unwrap(), bench.state.root());
+    }
 }
 
 /// The seats of shard A's first two validators are in the north, as is the only standby, unless `site` says otherwise.
