@@ -1,3 +1,4 @@
+use crate::tuning::MAX_RETRY_PAUSE;
 use protocol::Moment;
 use std::time::Duration;
 
@@ -13,6 +14,11 @@ pub struct Backoff {
 impl Backoff {
     pub const fn new(free_failures: u32, max_doublings: u32) -> Self {
         Self { free_failures, max_doublings, failures: 0, counted_from: Moment(0) }
+    }
+
+    /// For a request, which is over before its pause could come down: `first`, doubled for each earlier attempt.
+    pub fn pause(first: Duration, attempts: u32) -> Duration {
+        first.saturating_mul(1 << attempts.min(16)).min(MAX_RETRY_PAUSE.max(first))
     }
 
     pub fn apply(&self, wait: Duration) -> Duration {

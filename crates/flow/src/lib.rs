@@ -3,15 +3,21 @@
 mod backoff;
 mod crowding;
 mod detours;
+mod ewma;
 mod failure_detector;
 mod pacer;
 mod peak;
+mod retry_budget;
+mod service;
 mod tempo;
 mod token_bucket;
 pub mod tuning;
 
 pub use backoff::Backoff;
 pub use crowding::{Crowding, Restraint};
+pub use ewma::Ewma;
 pub use failure_detector::{Duty, FailureDetector, RoundTrip};
 pub use pacer::{Pacer, Rounds, Spacing};
+pub use retry_budget::RetryBudget;
+pub use service::{Effort, Service};
 pub use token_bucket::TokenBucket;

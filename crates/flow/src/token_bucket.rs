@@ -14,6 +14,10 @@ impl TokenBucket {
         self.full_at.since(now)
     }
 
+    pub fn full_at(&self) -> Moment {
+        self.full_at
+    }
+
     pub fn is_full(&self, now: Moment) -> bool {
         self.full_at <= now
     }
@@ -30,6 +34,10 @@ impl TokenBucket {
             self.charge(cost, now);
         }
         allowed
+    }
+
+    pub fn refund(&mut self, cost: Duration) {
+        self.full_at = self.full_at - cost;
     }
 
     /// Forgives the debt beyond `max`.

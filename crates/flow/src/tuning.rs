@@ -8,6 +8,9 @@ pub const RATE_LIMIT_BURST: Duration = Duration::from_millis(500);
 /// M7: what one rate-limited message of a peer is charged, so 200 a second of each kind. Honest peers send a few.
 pub const PEER_MESSAGE_COST: Duration = Duration::from_millis(5);
 
+/// M2: a client's pause between two attempts grows no further, so it soon finds a shard that is back.
+pub const MAX_RETRY_PAUSE: Duration = Duration::from_secs(2);
+
 /// R7: a validator in doubt calls for floors once nothing has become final for this long. An idle shard takes half of it.
 pub const FLOOR_CALL_WHEN_STILL_FOR: Duration = Duration::from_secs(2);
 

@@ -8,7 +8,6 @@ mod checkpoint;
 mod detour;
 mod govern;
 mod leader;
-mod pacing;
 mod pay;
 mod query;
 mod read;
@@ -46,7 +45,8 @@ pub struct Options {
     pub hedge_after: Duration,
     /// A transfer that is refused as busy, and that no validator holds, ends as unknown once it is this old. Riders
     /// who kept trying for longer would keep an overloaded shard from recovering. While few are open
-    /// at that shard, it is first shown to the followers, since the leader may be a censor.
+    /// at that shard, it is first shown to the followers, since the leader may be a censor. The time for which the shard
+    /// has plainly been overloaded counts too, up to a second. So by default a lasting overload is told at once.
     pub busy_patience: Duration,
     /// G4: a transfer for a shard that the directory marks as stalled ends as unknown once it is this old.
     pub stalled_patience: Duration,
@@ -175,7 +175,7 @@ impl Session {
     pub fn new(genesis: &Genesis, options: Options, verifier: Arc<dyn Verifier>) -> Self {
         Self {
             vouched: Vouched::new(genesis, options.trust_genesis),
-            options,
+            options: options.clone(),
             network: genesis.network,
             verifier,
             committees: Committees::new(genesis),
@@ -184,7 +184,7 @@ impl Session {
             directory_quiet_until: Moment(0),
             doubts: 0,
             governed_height: Height(0),
-            shards: genesis.directory.committees.iter().cloned().map(Shard::new).collect(),
+            shards: genesis.directory.committees.iter().map(|it| Shard::new(it.clone(), options.hedge_after)).collect(),
             senders: BTreeMap::new(),
             fares: HashMap::default(),
             fares_by_id: HashMap::default(),

@@ -1,10 +1,10 @@
 //! Requests with tickets. Any one validator can answer them, so they go round the table, one seat at a time.
 
-use super::pacing::backoff;
 use super::read::Reader;
 use super::shard::Link;
 use super::{Output, Sender, Session, Timer};
 use crate::{Done, OpId, Question, Unknown};
+use flow::Backoff;
 use protocol::wire::{MAX_REQUEST_BYTES, Refusal, Reply, Request};
 use protocol::{Invalid, Moment, Now, SEATS, Seat, ShardId, SignedCommand, WEAK_QUORUM, codec};
 use std::time::Duration;
@@ -200,8 +200,8 @@ impl Session {
         let (seat, wait) = match query.purpose {
             Purpose::Question(seat, _) => (state.is_up(seat).then_some(seat), ASK_AGAIN_AFTER),
             _ => {
-                let usual = state.waits.usual(self.options.hedge_after).max(Duration::from_millis(1));
-                (query.next.round().find(|&seat| state.is_up(seat)), backoff(usual, query.asked / SEATS as u32))
+                let usual = state.service.usual_wait().max(Duration::from_millis(1));
+                (query.next.round().find(|&seat| state.is_up(seat)), Backoff::pause(usual, query.asked / SEATS as u32))
             }
         };
         if let Some(seat) = seat {

@@ -2,8 +2,8 @@
 
 use super::ballots::Assembly;
 use super::leader::LeaderGuess;
-use super::pacing::{Budget, Waits};
 use crate::{OpId, Unknown};
+use flow::{RetryBudget, Service, TokenBucket};
 use protocol::wire::Reply;
 use protocol::{Committee, Epoch, FinalHeader, Lineage, Moment, SEATS, Seat, codec};
 use std::collections::{BTreeSet, VecDeque};
@@ -41,9 +41,7 @@ pub(super) struct Peer {
 /// M7: a reply that fails has cost the check of a certificate. Its sender pays for that in time, and is not heard while
 /// it is too far behind.
 #[derive(Default)]
-pub(super) struct Debt {
-    paid_at: Moment,
-}
+pub(super) struct Debt(TokenBucket);
 
 impl Debt {
     const CREDIT: Duration = Duration::from_secs(2);
@@ -51,11 +49,11 @@ impl Debt {
     const FOR_A_SLIP: Duration = Duration::from_millis(20);
 
     pub fn charge(&mut self, may_be_honest: bool, now: Moment) {
-        self.paid_at = self.paid_at.max(now) + if may_be_honest { Self::FOR_A_SLIP } else { Self::FOR_A_LIE };
+        self.0.charge(if may_be_honest { Self::FOR_A_SLIP } else { Self::FOR_A_LIE }, now);
     }
 
     pub fn is_too_high(&self, now: Moment) -> bool {
-        self.paid_at > now + Self::CREDIT
+        self.0.debt(now) > Self::CREDIT
     }
 }
 
@@ -99,7 +97,7 @@ pub(super) struct Shard {
     pub leader: LeaderGuess,
     /// The target to which all of `fares` have been offered.
     pub followed: Option<(Seat, Link)>,
-    pub waits: Waits,
+    pub service: Service,
     pub assembly: Assembly,
     /// Whether a receipt has been dropped because its committee could not be proven.
     pub has_dropped_receipts: bool,
@@ -107,10 +105,10 @@ pub(super) struct Shard {
     pub fares: BTreeSet<OpId>,
     /// Fares that wait for the budget to be shown to the followers.
     pub to_hedge: BTreeSet<OpId>,
-    pub hedge_budget: Budget,
+    pub hedge_budget: RetryBudget,
     /// Fares that wait for the budget to go to the leader again.
     pub to_resend: BTreeSet<OpId>,
-    pub resend_budget: Budget,
+    pub resend_budget: RetryBudget,
     pub budget_due: Moment,
     pub busy_until: Moment,
 
@@ -122,7 +120,7 @@ pub(super) struct Shard {
 }
 
 impl Shard {
-    pub fn new(committee: Committee) -> Self {
+    pub fn new(committee: Committee, least_wait: Duration) -> Self {
         Self {
             assembly: Assembly::new(&committee),
             committee,
@@ -132,13 +130,13 @@ impl Shard {
             peers: Default::default(),
             leader: LeaderGuess::default(),
             followed: None,
-            waits: Waits::default(),
+            service: Service::new(least_wait),
             has_dropped_receipts: false,
             fares: BTreeSet::new(),
             to_hedge: BTreeSet::new(),
-            hedge_budget: Budget::new(10, 8),
+            hedge_budget: RetryBudget::new(10, 8),
             to_resend: BTreeSet::new(),
-            resend_budget: Budget::new(100, 256),
+            resend_budget: RetryBudget::new(100, 256),
             budget_due: Moment::NEVER,
             busy_until: Moment(0),
             queries: BTreeSet::new(),

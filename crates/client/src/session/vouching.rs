@@ -322,7 +322,8 @@ impl Session {
 
     /// It may be older than the one before, which was then false.
     fn route_by(&mut self, directory: Arc<Directory>, now: Moment) {
-        self.shards.extend(directory.committees.iter().skip(self.shards.len()).cloned().map(Shard::new));
+        let added = directory.committees.iter().skip(self.shards.len());
+        self.shards.extend(added.map(|it| Shard::new(it.clone(), self.options.hedge_after)));
         let before = std::mem::replace(&mut self.directory, directory.clone());
         for shard in self.all_shards() {
             self.shards[shard.slot()].disputes += u64::from(self.is_disputed(shard));
