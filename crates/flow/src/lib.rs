@@ -1,7 +1,7 @@
 //! Decisions about speed. Measurements and `now` come in, and decisions go out. No safety rule depends on any of them.
 
 mod backoff;
-mod crowding;
+mod congestion;
 mod detours;
 mod ewma;
 mod failure_detector;
@@ -14,7 +14,7 @@ mod token_bucket;
 pub mod tuning;
 
 pub use backoff::Backoff;
-pub use crowding::{Crowding, Restraint};
+pub use congestion::{Congestion, Restraint};
 pub use ewma::Ewma;
 pub use failure_detector::{Duty, FailureDetector, RoundTrip};
 pub use pacer::{Pacer, Rounds, Spacing};

@@ -4,7 +4,7 @@
 //! blocks only queue on them. And when they cannot keep up at all, what is in flight must shrink to what they finish
 //! well within a timeout; the rest waits in the pool, where it can be told that the shard is busy.
 
-use crate::Crowding;
+use crate::Congestion;
 use crate::tuning::{FAR_ROUND_TRIP, MAX_SUBSCRIBERS_WHEN_CONGESTED};
 use protocol::{Height, Moment, WINDOW};
 use std::collections::VecDeque;
@@ -19,11 +19,8 @@ const ROUND_AIMED_AT: Duration = Duration::from_millis(100);
 
 /// No rider would notice closer blocks than this, and they would cost three times the processor time.
 const UNNOTICED: Duration = Duration::from_millis(4);
-/// Between these percentages of crowding, blocks go from one round apart to the full spacing.
-const ROOMY: u32 = 10;
-const CROWDED: u32 = 50;
-/// Up to this the full spacing is doubled: on a crowded machine, closer blocks do not help the slowest fares.
-const DOUBLED_UP_TO: Duration = Duration::from_millis(25);
+/// A machine that cannot keep up gets blocks this many times the excess apart, up to twice the longest interval.
+const OVERLOADED_FACTOR: u32 = 3;
 /// L3: blocks are not spaced so widely that followers would depose us, whatever the settings say. The limit is half of
 /// the leader's timeout, within these bounds. Clients turn to the followers after 500 ms at most, however long that is.
 const WIDEST_SETTING: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(250));
@@ -31,7 +28,7 @@ const WIDEST_SETTING: (Duration, Duration) = (Duration::from_millis(40), Duratio
 /// The operator's settings.
 #[derive(Clone, Copy, Debug)]
 pub struct Spacing {
-    /// On a crowded machine, blocks are this many times the congestion apart.
+    /// Blocks are twice this many times the excess of a round apart.
     pub factor: u32,
     pub shortest: Duration,
     pub longest: Duration,
@@ -42,12 +39,10 @@ pub struct Spacing {
 pub struct Rounds {
     /// To a quorum, by the network alone.
     pub round_trip: Duration,
-    /// How much longer than that it takes a quorum to vote.
-    pub congestion: Duration,
+    pub congestion: Congestion,
 }
 
 pub struct Pacer {
-    pub crowding: Option<Crowding>,
     spacing: Spacing,
     tried_at: Moment,
     /// How many entries may be in flight.
@@ -67,7 +62,6 @@ impl Pacer {
     pub fn new(spacing: Spacing, least_timeout: Duration) -> Self {
         let widest = (least_timeout / 2).clamp(WIDEST_SETTING.0, WIDEST_SETTING.1);
         Self {
-            crowding: None,
             spacing: Spacing {
                 shortest: spacing.shortest.min(widest),
                 longest: spacing.longest.min(widest),
@@ -92,28 +86,18 @@ impl Pacer {
     }
 
     pub fn interval(&self, rounds: Rounds) -> Duration {
-        let congestion = rounds.congestion;
-        let widest = congestion * self.spacing.factor;
-        let closest = congestion.max(UNNOTICED).min(widest);
-        // On a wide network a closer block gains a rider less than the processor time that it takes costs the others.
-        let thrifty = DOUBLED_UP_TO.min(2 * widest).max(rounds.round_trip * 3 / 2);
-        let widest = if self.crowding.is_some() { widest.max(thrifty) } else { widest };
-        let crowding = self.crowding.map_or(CROWDED, Crowding::percent).clamp(ROOMY, CROWDED);
-        let spacing = closest + (widest - closest) * (crowding - ROOMY) / (CROWDED - ROOMY);
-        let for_machines = self.stretch(spacing.min(self.spacing.longest)).max(congestion.min(spacing));
+        let (Spacing { factor, longest, .. }, excess) = (self.spacing, rounds.congestion.excess());
+        let closest = UNNOTICED.min(rounds.congestion.quickest_round() * factor);
+        let for_slack = (excess * 2 * factor).max(closest).min(longest);
+        let for_machines = for_slack.max((excess * OVERLOADED_FACTOR).min(longest * 2));
         // A window of blocks must last for a round trip.
         let for_network = rounds.round_trip * 2 / WINDOW as u32;
         for_machines.max(for_network).max(self.spacing.shortest)
     }
 
-    /// On a machine that is nearly full, waits rise so steeply that any processor time saved is worth a later block.
-    fn stretch(&self, interval: Duration) -> Duration {
-        interval + interval.mul_f64(0.75 * self.crowding.map_or(0.0, Crowding::excess))
-    }
-
     /// Whether blocks are as far apart as they may be, and rounds still take a good part of that.
     pub fn is_congested(&self, rounds: Rounds) -> bool {
-        rounds.congestion > self.spacing.longest / 2
+        rounds.congestion.excess() > self.spacing.longest / 4
     }
 
     /// To how many clients of a block the ballots may go. Their packets must not add to what congests a machine.
@@ -172,22 +156,31 @@ mod tests {
         Duration::from_millis(count)
     }
 
-    /// The interval in ms, and whether any number of clients get ballots.
-    fn decide(share_in_use: f64, round_trip: u64, congestion: u64) -> (u64, bool) {
-        let mut pacer = Pacer::new(Spacing { factor: 6, shortest: ms(0), longest: ms(40) }, ms(60));
-        pacer.crowding = Some(Crowding::of(share_in_use));
-        let rounds = Rounds { round_trip: ms(round_trip), congestion: ms(congestion) };
+    /// The interval in ms, and whether any number of clients get ballots, after rounds of these lengths in turn.
+    fn decide(round_trip: u64, rounds: &[u64], entries: usize) -> (u64, bool) {
+        let pacer = Pacer::new(Spacing { factor: 6, shortest: ms(0), longest: ms(30) }, ms(60));
+        let mut congestion = Congestion::default();
+        for (number, &round) in (0..400).zip(rounds.iter().cycle()) {
+            congestion.record(ms(round), entries, Moment(10_000 * number));
+        }
+        let rounds = Rounds { round_trip: ms(round_trip), congestion };
         (pacer.next_turn(1, rounds).0 / 1_000, pacer.max_subscribers(rounds) > MAX_SUBSCRIBERS_WHEN_CONGESTED)
     }
 
     #[test]
     fn a_busier_machine_gets_fewer_blocks_and_fewer_packets() {
-        let decisions = [(0.0, 2), (0.2, 2), (0.6, 2), (0.6, 10), (0.9, 10)].map(|it| decide(it.0, 20, it.1));
-        assert_eq!(decisions, [(5, true), (10, true), (30, false), (40, false), (70, false)]);
+        let decisions = [23, 25, 32, 52, 122].map(|slower| decide(20, &[22, slower], 10));
+        assert_eq!(decisions, [(5, true), (14, true), (30, false), (46, false), (60, false)]);
+    }
+
+    #[test]
+    fn a_steady_sync_a_large_block_and_one_slow_round_are_no_congestion() {
+        let one_slow = [[22; 399].as_slice(), &[90]].concat();
+        assert_eq!([decide(20, &[70], 10), decide(20, &[22, 26], 200), decide(20, &one_slow, 10)], [(5, true); 3]);
     }
 
     #[test]
     fn a_window_of_blocks_lasts_two_round_trips_and_a_near_network_needs_no_direct_ballots() {
-        assert_eq!([decide(0.0, 60, 1), decide(0.0, 1, 1)], [(15, true), (4, false)]);
+        assert_eq!([decide(60, &[61], 10), decide(1, &[2], 10)], [(15, true), (4, false)]);
     }
 }

@@ -20,7 +20,6 @@ mod chores;
 mod clock;
 mod config;
 pub mod contacts;
-mod crowding;
 mod error;
 mod events;
 mod floor_links;

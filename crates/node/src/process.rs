@@ -13,7 +13,7 @@ use crate::{CONFIG_FILE, DATA_FOLDER, Error, KEY_FILE, NodeConfig, Recovered, Wa
 use monitor::Monitor;
 use net::Links;
 use protocol::wire::{Status, ValidatorState};
-use protocol::{Genesis, SecretKey};
+use protocol::Genesis;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use std::cell::RefCell;
 use std::io;
@@ -21,7 +21,6 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
 use store::{Disk, Folder};
-use tokio::runtime::Runtime;
 use validator::{Core, Setup, Validator};
 
 /// Enough for all the clients, peers and strangers that the links allow.
@@ -82,7 +81,7 @@ pub fn run_with<C: Core>(
     }
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Error::Resources)?;
-    let mut found = load(folder, &config, &genesis, &key, &disk, &runtime)?;
+    let mut found = load(folder, &config, &genesis, &disk)?;
     let mut bookmark = BookmarkFile::open(key.public(), folder).inspect_err(|why| tracing::warn!("{why}")).ok();
     if bookmark.is_none() {
         // R5: one that is left standing would later vouch for the folder as it is now.
@@ -154,16 +153,8 @@ pub fn run_with<C: Core>(
     Ok(())
 }
 
-fn load(
-    folder: &Path,
-    config: &NodeConfig,
-    genesis: &Arc<Genesis>,
-    key: &SecretKey,
-    disk: &Folder,
-    runtime: &Runtime,
-) -> Result<Recovered<Folder>, Error> {
-    let committee = config.shard.and_then(|shard| genesis.directory.committee(shard));
-    let breather = RefCell::new(Breather::new(runtime, key, committee));
+fn load(folder: &Path, config: &NodeConfig, genesis: &Arc<Genesis>, disk: &Folder) -> Result<Recovered<Folder>, Error> {
+    let breather = RefCell::new(Breather::new());
     let breathe = || breather.borrow_mut().breathe();
     let opening = || read_opening(folder, config, genesis.clone(), breathe);
     crate::recover(disk.clone(), config.store.clone(), genesis, config.shard, opening, breathe)

@@ -2,7 +2,6 @@
 
 use crate::acquaintances::Keeper;
 use crate::clock::{Alarm, Clock};
-use crate::crowding::CrowdingMeter;
 use crate::sockets::Network;
 use crate::syncer::Syncer;
 use crate::writer::Job;
@@ -101,7 +100,6 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
     }
 
     pub async fn run(mut self) -> Result<Ending, store::Error> {
-        let mut crowding = CrowdingMeter::start(self.clock.moment());
         loop {
             self.acquaintances.try_again()?;
             let ended = self.syncer.collect()?;
@@ -117,9 +115,6 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
 
             let mut first = self.wait().await;
             let now = self.clock.now();
-            if let Some(crowding) = crowding.read_if_due(now.moment) {
-                self.core.handle(Input::Crowding(crowding), now);
-            }
             while let Some(news) = first.take().or_else(|| self.news.try_recv().ok()) {
                 match news {
                     News::Input(input) => self.core.handle(*input, now),

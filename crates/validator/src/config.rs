@@ -13,11 +13,11 @@ pub struct Config {
     /// The longest that a leader waits for the last two votes before it starts the second round, when both came in
     /// time just before. At 0 the second round always runs.
     pub longest_lock_hold_ms: u32,
-    /// On a crowded machine, blocks are spaced this many times the delay that disks and processors add to a round...
+    /// L1: blocks are spaced twice this many times the delay that queues for disks and processors add to a round...
     pub block_spacing_factor: u32,
     /// ...but at least this far apart...
     pub shortest_block_interval_ms: u32,
-    /// ...and at most this far while anything waits, or three quarters more on a machine that is nearly full.
+    /// ...and at most this far while anything waits, or twice as far on a machine that cannot keep up.
     /// L3: above 40, either interval raises `leader_timeout_ms` to twice itself, up to 200. Neither counts for more than
     /// half of that timeout, or for more than 250.
     pub longest_block_interval_ms: u32,
@@ -32,6 +32,10 @@ pub struct Config {
     pub snapshot_every_bytes: u64,
     /// L4: how much of the newest final blocks stays in memory for peers that are behind. The rest comes from disk.
     pub recent_blocks_bytes: usize,
+    /// L4: it catches up gently even if its leader meets no congestion. That spares other programs on its host, and leaves
+    /// the shard short of a validator for longer, so it is off. See journal/decisions/catching-up.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub catch_up_gently: bool,
     /// N3: archives that must have a block before it may leave the log, besides those that the directory lists.
     pub archives: Vec<PublicKey>,
     /// Listed archives that it does not wait for. It is for disks that are too full for the shard to hear of a removal.
@@ -58,12 +62,13 @@ impl Default for Config {
             longest_lock_hold_ms: 100,
             block_spacing_factor: 6,
             shortest_block_interval_ms: 0,
-            longest_block_interval_ms: 40,
+            longest_block_interval_ms: 30,
             slice_interval_ms: 700,
             payer_rate: 5_000,
             shard_rate: 10_000,
             snapshot_every_bytes: 256 << 20,
             recent_blocks_bytes: 2 << 20,
+            catch_up_gently: false,
             archives: Vec::new(),
             ignored_archives: Vec::new(),
             lose_history: false,

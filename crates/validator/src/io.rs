@@ -1,6 +1,6 @@
 //! All that passes between a validator and its shell: the node in production, the simulator in tests.
 
-use crate::{Crowding, Event};
+use crate::Event;
 use chain::Snapshot;
 use protocol::wire::{PartId, PeerMessage, Reply, Request};
 use protocol::{Height, Member, Moment, Now, PublicKey, Rules};
@@ -75,8 +75,6 @@ pub enum Input {
     DiskLow(bool),
     /// N3: how many more bytes the disk takes before it is low. About once a second, if the shell can measure it.
     DiskRoom(u64),
-    /// A few times a second, if the shell can measure it.
-    Crowding(Crowding),
 }
 
 #[derive(Debug)]

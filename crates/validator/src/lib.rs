@@ -26,7 +26,6 @@ mod validator;
 
 pub use config::Config;
 pub use event::Event;
-pub use flow::{Crowding, Restraint};
 pub use io::{Acquaintances, ClientId, Core, Handover, Input, LogRecord, Output, ReadId, Roster, WriteId};
 pub use replay::{Replay, Setup};
 pub use storage::pieces::Piece;

@@ -5,7 +5,7 @@ use super::cast::standby;
 use super::checks::Seen;
 use super::faults::{Milestone, Taint};
 use super::links::Links;
-use super::mix::{Mix, ms, pick};
+use super::mix::{Mix, ms};
 use super::network::Party;
 use super::storage::Storage;
 use super::world::World;
@@ -16,7 +16,7 @@ use protocol::wire::ValidatorState;
 use protocol::{Genesis, Moment, Now, PublicKey, Seat, SecretKey, ShardId, Time, fixtures};
 use std::time::Duration;
 use store::MemoryDisk;
-use validator::{Acquaintances, Config, Core, Crowding, Event, Input, Output, Setup, Validator};
+use validator::{Acquaintances, Config, Core, Event, Input, Output, Setup, Validator};
 
 /// As in the node's loop.
 const MIN_REST: Duration = ms(1);
@@ -178,7 +178,8 @@ impl World {
         let mut entropy = [0; 32];
         self.rng.fill(&mut entropy);
         let (key, who) = (machine.key.clone(), machine.who);
-        let config = Config { acquaintances: machine.acquaintances.clone(), ..self.mix.validator.clone() };
+        let (acquaintances, catch_up_gently) = (machine.acquaintances.clone(), self.mix.has_crowds);
+        let config = Config { acquaintances, catch_up_gently, ..self.mix.validator.clone() };
         let setup = Setup { key: key.clone(), config, verifier: self.verifier.clone(), entropy };
         let clocks = self.clocks(index, now);
         let opened = Storage::recover(machine, &self.mix, &self.cast, setup, clocks);
@@ -197,18 +198,6 @@ impl World {
         machine.taint.restarted();
         machine.alarm.set(now, Party::Machine(index), &mut self.agenda);
         self.set_lie(index, self.machines[index].lie);
-        if self.mix.has_crowds {
-            self.tell_of_crowds(index, self.machines[index].life, 0.9);
-        }
-    }
-
-    /// Twice a second, for as long as this process lives. It mostly stays as it was.
-    fn tell_of_crowds(&mut self, index: usize, life: u32, share: f64) {
-        if self.machines[index].life == life && self.machines[index].process.is_some() {
-            self.give(index, Input::Crowding(Crowding::of(share)));
-            let next = if self.rng.u8(..4) == 0 { pick(&mut self.rng, &[0.0, 0.3, 0.6, 0.9, 0.9]) } else { share };
-            self.agenda.after(ms(500), move |world| world.tell_of_crowds(index, life, next));
-        }
     }
 
     /// Ends the process at once. With power, its machine closes its connections.

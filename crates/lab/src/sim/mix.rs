@@ -44,7 +44,7 @@ pub struct Mix {
     pub syncs_block: bool,
     /// The longest that saving a snapshot takes, beyond its syncs.
     pub snapshot_time: Duration,
-    /// Whether validators are told how crowded their machines are. Where they are not, they never hold back.
+    /// Whether validators catch up gently, as on a crowded machine.
     pub has_crowds: bool,
     /// The longest that a process takes to wake.
     pub wake_up: Duration,

@@ -153,6 +153,10 @@ impl Errand {
 }
 
 impl CatchUp {
+    pub fn new(always_gently: bool) -> Self {
+        Self { straggling: Straggling::new(always_gently), ..Self::default() }
+    }
+
     pub fn watch_shard(&mut self, replica: &Replica, blocks: &BlockTree, now: Now) {
         self.straggling.watch(replica, blocks.chain().tip(), self.snapshot.is_some(), now);
     }

@@ -1,12 +1,12 @@
 //! L4: how fast to catch up. See `journal/decisions/catching-up.md`.
 //!
 //! While a shard gets on without us, no fare waits for us; but on a crowded machine, other shards' fares wait for the
-//! processors that we would take. Only then do we hold back.
+//! processors that we would take. The leader then spaces its blocks, and only then do we hold back.
 
 use super::waking::Waking;
-use crate::{Crowding, Restraint};
 use chain::Executed;
 use consensus::Replica;
+use flow::Restraint;
 use protocol::wire::ConsensusMessage;
 use protocol::{Height, Moment, Now, PublicKey, WINDOW};
 use std::time::Duration;
@@ -34,7 +34,6 @@ const LAG_PER_SPEED: Duration = Duration::from_secs(60);
 pub struct Straggling {
     pub waking: Waking,
     restraint: Restraint,
-    crowding: Option<Crowding>,
     is_straggler: bool,
     is_recovering: bool,
     /// If we are not polled by then, we have been paused.
@@ -50,6 +49,10 @@ pub struct Straggling {
 }
 
 impl Straggling {
+    pub fn new(always_gently: bool) -> Self {
+        Self { restraint: Restraint::new(always_gently), ..Self::default() }
+    }
+
     /// `is_fetching` says whether a snapshot is on its way.
     pub(super) fn watch(&mut self, replica: &Replica, tip: &Executed, is_fetching: bool, now: Now) {
         self.notice_waking(now.moment);
@@ -74,15 +77,6 @@ impl Straggling {
         }
     }
 
-    pub fn on_crowding(&mut self, crowding: Crowding) {
-        self.crowding = Some(crowding);
-        if self.is_straggler {
-            self.restraint.adjust(crowding);
-        } else {
-            self.restraint = Restraint::at_first(crowding);
-        }
-    }
-
     /// A new view may need us.
     pub fn hurry(&mut self) {
         self.shard_moves_until = Moment(0);
@@ -101,6 +95,10 @@ impl Straggling {
     /// `leader` is its sender, if that leads.
     pub fn ignores(&mut self, message: &ConsensusMessage, leader: Option<PublicKey>, now: Now) -> bool {
         self.notice_waking(now.moment);
+        if let (ConsensusMessage::Proposal(proposal), Some(_)) = (message, leader) {
+            let header = &proposal.block.header;
+            self.restraint.saw_proposal(header.height, header.time, proposal.block.body.entries.len());
+        }
         let is_past = |height| self.is_straggler && self.is_long_past(height);
         let is_useless = match message {
             ConsensusMessage::Proposal(proposal) => is_past(proposal.block.header.height),
@@ -144,8 +142,6 @@ impl Straggling {
         now: Moment,
     ) {
         let least = if self.is_recovering { MIN_SPEED_RECOVERING } else { MIN_SPEED };
-        // On a machine that is full even so, half of that.
-        let least = least / (1.0 + self.crowding.map_or(0.0, Crowding::excess));
         let speed = least + lag.div_duration_f64(LAG_PER_SPEED);
         let rest = self.restraint.rest(REST_PER_BYTE_OF_BLOCKS.mul_f64(bytes as f64));
         self.rests_until = (now + rest).min(asked_at + span.div_f64(speed));

@@ -137,10 +137,6 @@ impl Core for Validator {
                 }
             }
             Input::DiskRoom(bytes) => self.budget.room = bytes,
-            Input::Crowding(crowding) => {
-                (self.proposer.pacer.crowding, self.relay.crowding) = (Some(crowding), Some(crowding));
-                self.catch_up.straggling.on_crowding(crowding);
-            }
         }
     }
 
@@ -224,7 +220,7 @@ impl Validator {
             proposer: Proposer::new(config),
             forwarder: Forwarder::new(config),
             relay: Relay::new(millis(config.slice_interval_ms)),
-            catch_up: CatchUp::default(),
+            catch_up: CatchUp::new(config.catch_up_gently),
             backfill: Backfill::default(),
             pieces: Unwritten::default(),
             base: Base::default(),

@@ -2,15 +2,14 @@
 
 use crate::stage::{Shard, fare, key};
 use consensus::{Note, Reason};
-use protocol::SEATS;
 use protocol::wire::{ConsensusMessage, PeerMessage};
-use ridgeline_validator::{Config, Crowding, Input};
+use ridgeline_validator::{Config, Input};
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-const ROOMY: f64 = 0.1;
-const FULL: f64 = 0.95;
+const ROOMY: bool = false;
+const FULL: bool = true;
 const AWAY: Duration = Duration::from_secs(4);
 
 /// A shard whose leader gets 400 fares a second.
@@ -20,14 +19,12 @@ struct Busy {
 }
 
 impl Busy {
-    fn new(crowding: f64) -> Self {
-        let mut shard = Shard::honest();
-        (0..SEATS).for_each(|seat| _ = shard.flood(seat, [Input::Crowding(Crowding::of(crowding))]));
-        Self { shard, fares: 0 }
+    fn new(catch_up_gently: bool) -> Self {
+        Self { shard: Shard::honest_with(Config { catch_up_gently, ..Config::default() }), fares: 0 }
     }
 
     /// Seats 5 and 6 have just been let in again.
-    fn after_an_absence(crowding: f64) -> Self {
+    fn after_an_absence(crowding: bool) -> Self {
         let mut busy = Self::new(crowding);
         busy.shard.set_network(|from, to, _| from < 5 && to < 5);
         busy.go_on_until(|shard| shard.elapsed() >= AWAY);
@@ -150,8 +147,8 @@ fn a_link_that_closed_while_we_were_paused_is_not_held_against_the_leader() {
 
 #[test]
 fn a_validator_that_is_seldom_polled_has_not_been_paused() {
-    let mut shard = Shard::honest_with(Config { leader_timeout_ms: 30_000, ..Config::default() });
-    (0..SEATS).for_each(|seat| _ = shard.flood(seat, [Input::Crowding(Crowding::of(FULL))]));
+    let mut shard =
+        Shard::honest_with(Config { leader_timeout_ms: 30_000, catch_up_gently: FULL, ..Config::default() });
     shard.wait(Duration::from_millis(2250));
 
     shard.sleep(Duration::from_millis(600));

@@ -64,7 +64,6 @@ pub fn play(options: &Options) -> Result<Figures> {
         taps: Taps::new(workload, options.load.patience()),
     }));
     (0..world.machines.len()).for_each(|machine| world.start(machine));
-    world.report_crowding();
     world.begin_taps();
     world.begin_script();
 
@@ -101,6 +100,7 @@ impl Options {
             gates: self.gateways.into(),
             government,
             disk_sync: self.sync()?,
+            has_crowds: tuning.validator.catch_up_gently,
             validator: tuning.validator,
             store: tuning.store,
             ..Mix::fair_weather(shards, Duration::ZERO)

@@ -7,20 +7,15 @@ use crate::sim::world::World;
 use protocol::{Moment, PublicKey};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
-use validator::{Crowding, Input, Output};
+use validator::{Input, Output};
 
 const TURN: Duration = Duration::from_micros(20);
 /// At each end. All that one turn sends to one party is one packet.
 const PACKET: Duration = Duration::from_micros(10);
 pub const SIGNATURE_CHECK: Duration = Duration::from_micros(10);
 const BYTE_WRITTEN: Duration = Duration::from_nanos(60);
-/// A node reads its machine's load every 60 to 500 ms.
-const CROWDING_READ_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Processors {
-    shared: Option<u16>,
-    /// Since the validators were last told how crowded the machine is.
-    used: Duration,
     /// None if every validator has one of its own.
     idle: Option<u16>,
     queue: VecDeque<usize>,
@@ -32,14 +27,7 @@ pub struct Processors {
 
 impl Processors {
     pub fn new(shared: Option<u16>, machines: usize) -> Self {
-        Self {
-            shared,
-            used: Duration::ZERO,
-            idle: shared,
-            queue: VecDeque::new(),
-            granted: None,
-            busy_until: vec![Moment(0); machines],
-        }
+        Self { idle: shared, queue: VecDeque::new(), granted: None, busy_until: vec![Moment(0); machines] }
     }
 
     pub fn busy_until(&self, machine: usize) -> Moment {
@@ -54,15 +42,6 @@ pub struct Turn {
 }
 
 impl World {
-    /// As the node does. With a processor each, nobody is crowded.
-    pub fn report_crowding(&mut self) {
-        let processors = &mut self.timed().processors;
-        let used = std::mem::take(&mut processors.used).div_duration_f64(CROWDING_READ_EVERY);
-        let crowding = Crowding::of(processors.shared.map_or(0.0, |cores| used / f64::from(cores)));
-        (0..self.machines.len()).for_each(|machine| self.give(machine, Input::Crowding(crowding)));
-        self.agenda.after(CROWDING_READ_EVERY, Self::report_crowding);
-    }
-
     /// Whether the machine may run now. If not, it is woken when it may.
     pub fn claim_processor(&mut self, machine: usize) -> bool {
         let Some(Processors { idle: Some(idle), queue, granted, .. }) =
@@ -129,7 +108,6 @@ impl World {
             (self.verifier.checks() - turn.checks_before, turn.packets_in + peers.len() + clients.len());
         let cost = TURN + PACKET * packets as u32 + SIGNATURE_CHECK * checks as u32 + BYTE_WRITTEN * written as u32;
         let now = self.now();
-        self.timed().processors.used += cost;
         let busy_until = &mut self.timed().processors.busy_until[machine];
         *busy_until = now.max(*busy_until) + cost;
         if let Some(counts) = self.counts() {
