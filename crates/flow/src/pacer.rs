@@ -76,13 +76,18 @@ impl Pacer {
     /// When a block may be made, if this many transfers wait.
     pub fn next_turn(&self, waiting: usize, rounds: Rounds) -> Moment {
         // A sliver of a block would cost as much as a whole one.
-        if self.room() < waiting.min(self.limit / 2).clamp(1, FULL_BLOCK) {
+        if self.room() < waiting.clamp(1, self.full_block()) {
             Moment::NEVER
-        } else if waiting >= self.limit.min(FULL_BLOCK) {
+        } else if waiting >= self.full_block() {
             Moment(0)
         } else {
             self.tried_at + self.interval(rounds)
         }
+    }
+
+    /// So many transfers wait for no interval.
+    pub fn full_block(&self) -> usize {
+        self.limit / 2
     }
 
     pub fn interval(&self, rounds: Rounds) -> Duration {

@@ -64,7 +64,7 @@ impl Default for Config {
             shortest_block_interval_ms: 0,
             longest_block_interval_ms: 30,
             slice_interval_ms: 700,
-            payer_rate: 5_000,
+            payer_rate: 10_000,
             shard_rate: 10_000,
             snapshot_every_bytes: 256 << 20,
             recent_blocks_bytes: 2 << 20,

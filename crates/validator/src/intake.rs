@@ -3,6 +3,7 @@
 //! Each validator keeps its own account, by its stopwatch. It only ever delays a vote or a proposal, so no block's
 //! validity depends on it.
 
+use crate::mempool::Spare;
 use chain::Executed;
 use protocol::{Block, Entry, Moment, codec};
 use std::collections::BTreeMap;
@@ -72,6 +73,13 @@ impl Intake {
     /// How many transfers that block may take.
     pub fn room(&self) -> usize {
         (self.now + LEADERS_BURST + THROTTLED_INTERVAL).since(self.paid_at).div_duration_f64(self.per_entry) as usize
+    }
+
+    /// M7: half of the burst is kept for riders, so that busy payers never make their blocks wait for the rate.
+    pub fn spare(&self) -> Spare {
+        let from = self.paid_at - LEADERS_BURST / 2;
+        let ahead = (self.now + LEADERS_BURST / 2).since(self.paid_at.max(self.now));
+        Spare { transfers: ahead.div_duration_f64(self.per_entry) as usize + usize::from(from <= self.now), from }
     }
 
     /// Many slices put the next block far off. So fares get room in proportion, or liars could crowd them out with slices.

@@ -65,7 +65,8 @@ impl Proposer {
         }
         self.pacer.tried(now.moment);
         self.early_turn = now.moment + EARLY_BLOCK_INTERVAL;
-        clients.pool.throttle(self.pacer.is_congested(replica.rounds()));
+        clients.pool.throttle(self.pacer.is_congested(replica.rounds()), blocks.intake.spare());
+        clients.pool.limit.full_block = self.pacer.full_block();
         let (Some(parent), Some(seat)) = (replica.next_parent(blocks), replica.seat()) else { return };
         let chain = blocks.chain();
         let mut draft = chain.draft(chain.get(&parent.hash).expect("the next parent is held"), now.time, seat);

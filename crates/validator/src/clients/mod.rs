@@ -44,11 +44,11 @@ pub struct ClientService {
 }
 
 impl ClientService {
-    pub fn new(payer_rate: u32) -> Self {
+    pub fn new(payer_rate: u32, shard_rate: u32) -> Self {
         let (reads, subscribers, clients, listings, owed) = Default::default();
         Self {
             access: Access::default(),
-            pool: Mempool::new(payer_rate),
+            pool: Mempool::new(payer_rate, shard_rate),
             reads,
             docket: Docket::new(),
             subscribers,
@@ -127,6 +127,9 @@ impl ClientService {
         now: Now,
     ) -> Result<(), Refusal> {
         let Candidate { id, is_funded } = candidate;
+        if self.pool.sheds(client, &id, now.moment) {
+            return Err(Refusal::Busy);
+        }
         admission.admit(&signed.transfer, now.time)?;
         if self.pool.compare(&id, &signed, verifier) {
             self.afford(client, Work::Forgery, now.moment)?;

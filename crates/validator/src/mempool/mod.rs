@@ -3,10 +3,13 @@
 //! Signatures are checked only when transfers are taken out, a batch at a time. A follower takes few.
 
 mod rotation;
+#[cfg(test)]
+mod tests;
 
 pub use rotation::Source;
 
 use crate::ClientId;
+use flow::QueueLimit;
 use protocol::{Address, Moment, SEATS, Seat, SignedTransfer, TransferId, Verifier};
 use rotation::Rotation;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -18,9 +21,6 @@ const CAPACITY: usize = 1 << 16;
 const KEPT_FOR_OTHER_KEYS: usize = CAPACITY / 8;
 /// L3: how many entries each follower may have with the leader at once.
 pub const FORWARDING_QUOTA: usize = 16;
-/// A leader that has kept a connection's transfers waiting this long is overloaded, and says so.
-const MAX_QUEUE: Duration = Duration::from_millis(250);
-const SHORT_QUEUE: usize = 256;
 /// A payer that comes again within this time is a busy one, and goes after the riders of its access key.
 const RIDERS_GAP: Duration = Duration::from_millis(10);
 /// A busy payer may run this far ahead of its rate at once; its further transfers wait, but no longer than the second.
@@ -29,9 +29,9 @@ const MAX_PAYER_DELAY: Duration = Duration::from_secs(2);
 /// For an access key with fewer than this many of them waiting, the limits on busy payers' transfers are twice as high.
 const FEW_DELAYED: usize = 1024;
 /// On a congested shard, a busy payer's rate falls to this fraction of the setting at the least.
-const MAX_THROTTLED: u32 = 8;
+const MAX_THROTTLED: u32 = 16;
 /// All the payers of a connection who cannot pay share this fraction of one payer's rate.
-const UNFUNDED_SHARE: u32 = 4;
+const UNFUNDED_SHARE: u32 = 8;
 const MAX_STAY: Duration = Duration::from_secs(10);
 const MAX_WAITERS: usize = 8;
 /// One forgery has a whole batch checked again, signature by signature.
@@ -48,10 +48,22 @@ pub struct Mempool {
     allowances: HashMap<(ClientId, Option<Address>), Moment, foldhash::fast::RandomState>,
     payer_spacing: Duration,
     least_payer_spacing: Duration,
-    /// Since when we have led this view, if we do.
-    leading_since: Option<Moment>,
+    is_leading: bool,
+    pub limit: QueueLimit,
+    spare: Spare,
     /// Until when each follower's forwards are ignored. An honest one verifies what it forwards.
     shunned_until: [Moment; SEATS],
+}
+
+/// M8: what busy payers may take of the shard's rate without making riders wait for it.
+#[derive(Clone, Copy)]
+pub struct Spare {
+    pub transfers: usize,
+    pub from: Moment,
+}
+
+impl Spare {
+    const ALL: Self = Self { transfers: usize::MAX, from: Moment(0) };
 }
 
 pub struct Pending {
@@ -79,7 +91,7 @@ pub struct Taken {
 }
 
 impl Mempool {
-    pub fn new(payer_rate: u32) -> Self {
+    pub fn new(payer_rate: u32, shard_rate: u32) -> Self {
         let payer_spacing = Duration::from_secs(1) / payer_rate.max(1);
         Self {
             pending: HashMap::default(),
@@ -89,7 +101,9 @@ impl Mempool {
             allowances: HashMap::default(),
             payer_spacing,
             least_payer_spacing: payer_spacing,
-            leading_since: None,
+            is_leading: false,
+            limit: QueueLimit::new(shard_rate),
+            spare: Spare::ALL,
             shunned_until: Default::default(),
         }
     }
@@ -109,7 +123,7 @@ impl Mempool {
                 return false;
             }
             match self.next_turn(client, funded.then_some(transfer.transfer.payer), now) {
-                Turn::Rider => self.ready.push(source, id, now),
+                Turn::Rider => self.ready.push(source, id),
                 Turn::At(turn) => drop(self.delayed.entry(client.key()).or_default().insert((turn, id, client))),
                 Turn::TooFar => return false,
             }
@@ -123,12 +137,18 @@ impl Mempool {
         true
     }
 
-    fn has_room(&self, source: Source, now: Moment) -> bool {
-        let (queued, since) = self.ready.backlog(source).unwrap_or((0, now));
-        let overloaded = self.leading_since.is_some_and(|leading| now.since(since.max(leading)) > MAX_QUEUE);
-        let within_share = self.len() < CAPACITY / 2 || queued * self.ready.turns_per_turn_of(source) < CAPACITY / 2;
+    /// Says so before any work is spent on the transfer.
+    pub fn sheds(&mut self, client: ClientId, id: &TransferId, now: Moment) -> bool {
+        self.limit.is_overloaded(now) && !self.contains(id) && !self.has_room(Source::Client(client), now)
+    }
+
+    fn has_room(&mut self, source: Source, now: Moment) -> bool {
+        let ahead = self.ready.len_of(source) * self.ready.turns_per_turn_of(source);
+        let within_share = self.len() < CAPACITY / 2 || ahead < CAPACITY / 2;
         let kept = if self.ready.len_of_key(source) < KEPT_FOR_OTHER_KEYS { 0 } else { KEPT_FOR_OTHER_KEYS };
-        self.len() + kept < CAPACITY && within_share && !(overloaded && queued > SHORT_QUEUE)
+        self.len() + kept < CAPACITY
+            && within_share
+            && (!self.is_leading || self.limit.admits(ahead.min(self.ready.len()), now))
     }
 
     fn next_turn(&mut self, client: ClientId, payer: Option<Address>, now: Moment) -> Turn {
@@ -146,7 +166,9 @@ impl Mempool {
     }
 
     /// With each block: busy payers give way quickly while the shard is congested, and slowly get their rate back.
-    pub fn throttle(&mut self, congested: bool) {
+    pub fn throttle(&mut self, congested: bool, spare: Spare) {
+        // However many riders one access key brings, the busy payers of another keep their turns.
+        self.spare = Spare { transfers: spare.transfers.max(self.ready.len()), ..spare };
         let spacing = if congested { self.payer_spacing * 5 / 4 } else { self.payer_spacing * 15 / 16 };
         self.payer_spacing = spacing.clamp(self.least_payer_spacing, self.least_payer_spacing * MAX_THROTTLED);
     }
@@ -177,7 +199,7 @@ impl Mempool {
 
     /// L3: a follower's entries go ahead of all others, within its quota.
     pub fn accept_forwarded(&mut self, from: Seat, id: TransferId, transfer: SignedTransfer, now: Moment) {
-        let queued = self.forwarded.backlog(Source::Peer(from)).map_or(0, |(queued, _)| queued);
+        let queued = self.forwarded.len_of(Source::Peer(from));
         if queued >= 2 * FORWARDING_QUOTA || now < self.shunned_until[from.index()] {
             return;
         }
@@ -187,24 +209,25 @@ impl Mempool {
             pending.vouched_by = Some(from);
         }
         if !pending.taken {
-            self.forwarded.push(Source::Peer(from), id, now);
+            self.forwarded.push(Source::Peer(from), id);
         }
     }
 
     /// L5: a transfer that is in no block any more.
     pub fn give_back(&mut self, id: TransferId, transfer: SignedTransfer, now: Moment) {
         self.entry(id, transfer, now).taken = false;
-        self.ready.push(Source::Returned, id, now);
+        self.ready.push(Source::Returned, id);
     }
 
     /// L5: whatever the last leader had of ours is due again.
-    pub fn begin_view(&mut self, leading: bool, now: Moment) {
-        self.leading_since = leading.then_some(now);
+    pub fn begin_view(&mut self, leading: bool) {
+        (self.is_leading, self.spare) = (leading, Spare::ALL);
+        self.limit.begin_view();
         let mut taken: Vec<_> = self.pending.iter_mut().filter(|(_, pending)| pending.taken).collect();
         taken.sort_unstable_by_key(|(id, pending)| (pending.came_at, **id));
         for (&id, pending) in taken {
             pending.taken = false;
-            self.ready.push(Source::Returned, id, now);
+            self.ready.push(Source::Returned, id);
         }
     }
 
@@ -222,6 +245,9 @@ impl Mempool {
                 checks.push(pending.transfer.check_by(id));
             }
         }
+        if self.ready.len() == 0 {
+            self.limit.drained(now);
+        }
         let verdicts = unverified.into_iter().zip(verifier.each_valid(&checks));
         let forged: Vec<_> =
             verdicts.filter(|&(_, valid)| !valid).filter_map(|(id, _)| self.pending.remove_entry(&id)).collect();
@@ -237,10 +263,12 @@ impl Mempool {
         self.delayed.retain(|_, delayed| {
             if let Some(&(turn, id, client)) = delayed.first()
                 && turn <= now
+                && self.spare.transfers > 0
                 && self.ready.len_of_key(Source::Client(client)) == 0
             {
                 delayed.pop_first();
-                self.ready.push(Source::Client(client), id, now);
+                self.spare.transfers -= 1;
+                self.ready.push(Source::Client(client), id);
             }
             !delayed.is_empty()
         });
@@ -297,77 +325,6 @@ impl Mempool {
     /// From when on `take` may give something.
     pub fn ready_at(&self) -> Moment {
         let turns = self.delayed.values().filter_map(BTreeSet::first).map(|&(turn, ..)| turn);
-        if self.queued() > 0 { Moment(0) } else { turns.min().unwrap_or(Moment::NEVER) }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use protocol::wire::CONNECTION_BITS;
-    use protocol::{AlreadyChecked, fixtures};
-
-    /// What a connection has sent stays when it closes, so the limit on a key's connections does not bound its queues.
-    #[test]
-    fn ever_new_connections_of_one_key_take_neither_all_places_nor_all_turns() {
-        let (mut pool, mut fare) = (Mempool::new(5000), fixtures::transfer(0, 0, 1, 0));
-        let mut offer = |key: u64, connection: u64, number: u64| {
-            fare.transfer.payer.0.0[..8].copy_from_slice(&number.to_le_bytes());
-            let (client, id) = (ClientId(key << CONNECTION_BITS | connection), fare.transfer.id());
-            pool.submit(client, id, fare.clone(), true, Moment(1_000_000)).then_some(id)
-        };
-        let stolen = (0..70_000).filter_map(|number| offer(1, number / 2, number)).count();
-        let honest: BTreeSet<_> = (70_000..70_500).filter_map(|number| offer(2, 35_000, number)).collect();
-        assert!(stolen > CAPACITY / 2);
-        assert_eq!(honest.len(), 500);
-
-        let taken = pool.take(1000, &AlreadyChecked, Moment(1_000_000)).good;
-        assert_eq!(taken.iter().filter(|(id, _)| honest.contains(id)).count(), 500);
-    }
-
-    /// Offers fares of one connection, each under an id of its own, and returns those that got in.
-    fn offer(pool: &mut Mempool, key: u64, connection: u64, payers: impl Iterator<Item = u64>, funded: bool) -> Ids {
-        let (client, mut fare) = (ClientId(key << CONNECTION_BITS | connection), fixtures::transfer(0, 0, 1, 0));
-        let offer = |payer: u64| {
-            fare.transfer.payer.0.0[..8].copy_from_slice(&payer.to_le_bytes());
-            fare.transfer.amount = protocol::Amount(pool.len() as u64 + 1);
-            let id = fare.transfer.id();
-            pool.submit(client, id, fare.clone(), funded, Moment(1_000_000)).then_some(id)
-        };
-        payers.filter_map(offer).collect()
-    }
-
-    type Ids = BTreeSet<TransferId>;
-
-    fn taken_of(ids: &Ids, pool: &mut Mempool, most: usize) -> usize {
-        pool.take(most, &AlreadyChecked, Moment(3_000_000)).good.iter().filter(|(id, _)| ids.contains(id)).count()
-    }
-
-    #[test]
-    fn busy_payers_and_those_who_cannot_pay_wait_for_no_riders_of_another_key() {
-        for funded in [true, false] {
-            let mut pool = Mempool::new(5000);
-            offer(&mut pool, 1, 0, 1..5000, true);
-            let honest = offer(&mut pool, 2, 1, std::iter::repeat_n(0, 100), funded);
-            assert_eq!(taken_of(&honest, &mut pool, 200), 100);
-        }
-    }
-
-    #[test]
-    fn the_busy_payers_of_one_key_take_neither_all_places_nor_all_turns_of_anothers() {
-        let mut pool = Mempool::new(5000);
-        let stolen = offer(&mut pool, 1, 0, (0..30_000).map(|number| 1 + number / 50), true);
-        assert!(stolen.len() > CAPACITY / 3);
-        let honest = offer(&mut pool, 2, 1, std::iter::repeat_n(0, 500), true);
-        assert_eq!(honest.len(), 500);
-        assert_eq!(taken_of(&honest, &mut pool, 1000), 500);
-    }
-
-    #[test]
-    fn a_busy_payer_goes_after_the_riders_of_its_own_key() {
-        let mut pool = Mempool::new(5000);
-        let busy = offer(&mut pool, 1, 0, std::iter::repeat_n(0, 100), true);
-        offer(&mut pool, 1, 1, 1..=100, true);
-        assert_eq!(taken_of(&busy, &mut pool, 101), 1);
+        if self.queued() > 0 { Moment(0) } else { turns.min().unwrap_or(Moment::NEVER).max(self.spare.from) }
     }
 }

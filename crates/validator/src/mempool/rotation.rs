@@ -2,7 +2,7 @@
 //! then each key's connections, since whoever has a key can open one connection after another.
 
 use crate::ClientId;
-use protocol::{Moment, Seat, TransferId};
+use protocol::{Seat, TransferId};
 use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,12 +27,12 @@ pub struct Rotation {
 }
 
 impl Rotation {
-    pub fn push(&mut self, source: Source, id: TransferId, now: Moment) {
+    pub fn push(&mut self, source: Source, id: TransferId) {
         let queues = self.keys.entry(source.key()).or_insert_with(|| {
             self.turns.push_back(source.key());
             Queues::default()
         });
-        queues.push(source, id, now);
+        queues.push(source, id);
     }
 
     pub fn pop(&mut self) -> Option<TransferId> {
@@ -69,35 +69,33 @@ impl Rotation {
         self.turns.len() * self.keys.get(&source.key()).map_or(0, |queues| queues.turns.len())
     }
 
-    /// How many of a source's transfers wait, and since when the first does.
-    pub fn backlog(&self, source: Source) -> Option<(usize, Moment)> {
-        let queue = self.keys.get(&source.key())?.queues.get(&source)?;
-        Some((queue.len(), queue.front()?.1))
+    pub fn len_of(&self, source: Source) -> usize {
+        self.keys.get(&source.key()).and_then(|it| it.queues.get(&source)).map_or(0, VecDeque::len)
     }
 }
 
 /// Those of one access key.
 #[derive(Default)]
 struct Queues {
-    queues: BTreeMap<Source, VecDeque<(TransferId, Moment)>>,
+    queues: BTreeMap<Source, VecDeque<TransferId>>,
     turns: VecDeque<Source>,
     len: usize,
 }
 
 impl Queues {
-    fn push(&mut self, source: Source, id: TransferId, now: Moment) {
+    fn push(&mut self, source: Source, id: TransferId) {
         let queue = self.queues.entry(source).or_insert_with(|| {
             self.turns.push_back(source);
             VecDeque::new()
         });
-        queue.push_back((id, now));
+        queue.push_back(id);
         self.len += 1;
     }
 
     fn pop(&mut self) -> Option<TransferId> {
         let source = self.turns.pop_front()?;
         let queue = self.queues.get_mut(&source).expect("every turn has its queue");
-        let (id, _) = queue.pop_front().expect("empty queues are removed");
+        let id = queue.pop_front().expect("empty queues are removed");
         if queue.is_empty() {
             self.queues.remove(&source);
         } else {
@@ -109,7 +107,7 @@ impl Queues {
 
     fn retain(&mut self, keep: impl Fn(&TransferId) -> bool) {
         self.queues.retain(|_, queue| {
-            queue.retain(|(id, _)| keep(id));
+            queue.retain(&keep);
             !queue.is_empty()
         });
         self.turns.retain(|source| self.queues.contains_key(source));

@@ -215,7 +215,7 @@ impl Validator {
             floor_calls: None,
             durability: Durability::new(config.snapshot_every_bytes, logged_bytes, entropy[0]),
             retention,
-            clients: ClientService::new(config.payer_rate),
+            clients: ClientService::new(config.payer_rate, config.shard_rate),
             arrived: Vec::new(),
             proposer: Proposer::new(config),
             forwarder: Forwarder::new(config),
@@ -304,7 +304,7 @@ impl Validator {
             if leads_on && !self.replica.is_leader() {
                 self.forwarder.begin_epoch(&self.replica, self.blocks.chain(), now.moment);
             } else {
-                self.clients.pool.begin_view(self.replica.is_leader(), now.moment);
+                self.clients.pool.begin_view(self.replica.is_leader());
                 self.forwarder.begin_view(now.moment);
                 self.replica.detector_mut().leader_changed(now.moment);
             }

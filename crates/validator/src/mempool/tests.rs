@@ -1,0 +1,68 @@
+
+use super::*;
+use protocol::wire::CONNECTION_BITS;
+use protocol::{AlreadyChecked, fixtures};
+
+/// What a connection has sent stays when it closes, so the limit on a key's connections does not bound its queues.
+#[test]
+fn ever_new_connections_of_one_key_take_neither_all_places_nor_all_turns() {
+    let (mut pool, mut fare) = (Mempool::new(5000, 10_000), fixtures::transfer(0, 0, 1, 0));
+    let mut offer = |key: u64, connection: u64, number: u64| {
+        fare.transfer.payer.0.0[..8].copy_from_slice(&number.to_le_bytes());
+        let (client, id) = (ClientId(key << CONNECTION_BITS | connection), fare.transfer.id());
+        pool.submit(client, id, fare.clone(), true, Moment(1_000_000)).then_some(id)
+    };
+    let stolen = (0..70_000).filter_map(|number| offer(1, number / 2, number)).count();
+    let honest: BTreeSet<_> = (70_000..70_500).filter_map(|number| offer(2, 35_000, number)).collect();
+    assert!(stolen > CAPACITY / 2);
+    assert_eq!(honest.len(), 500);
+
+    let taken = pool.take(1000, &AlreadyChecked, Moment(1_000_000)).good;
+    assert_eq!(taken.iter().filter(|(id, _)| honest.contains(id)).count(), 500);
+}
+
+/// Offers fares of one connection, each under an id of its own, and returns those that got in.
+fn offer(pool: &mut Mempool, key: u64, connection: u64, payers: impl Iterator<Item = u64>, funded: bool) -> Ids {
+    let (client, mut fare) = (ClientId(key << CONNECTION_BITS | connection), fixtures::transfer(0, 0, 1, 0));
+    let offer = |payer: u64| {
+        fare.transfer.payer.0.0[..8].copy_from_slice(&payer.to_le_bytes());
+        fare.transfer.amount = protocol::Amount(pool.len() as u64 + 1);
+        let id = fare.transfer.id();
+        pool.submit(client, id, fare.clone(), funded, Moment(1_000_000)).then_some(id)
+    };
+    payers.filter_map(offer).collect()
+}
+
+type Ids = BTreeSet<TransferId>;
+
+fn taken_of(ids: &Ids, pool: &mut Mempool, most: usize) -> usize {
+    pool.take(most, &AlreadyChecked, Moment(3_000_000)).good.iter().filter(|(id, _)| ids.contains(id)).count()
+}
+
+#[test]
+fn busy_payers_and_those_who_cannot_pay_wait_for_no_riders_of_another_key() {
+    for funded in [true, false] {
+        let mut pool = Mempool::new(5000, 10_000);
+        offer(&mut pool, 1, 0, 1..5000, true);
+        let honest = offer(&mut pool, 2, 1, std::iter::repeat_n(0, 100), funded);
+        assert_eq!(taken_of(&honest, &mut pool, 200), 100);
+    }
+}
+
+#[test]
+fn the_busy_payers_of_one_key_take_neither_all_places_nor_all_turns_of_anothers() {
+    let mut pool = Mempool::new(5000, 10_000);
+    let stolen = offer(&mut pool, 1, 0, (0..30_000).map(|number| 1 + number / 50), true);
+    assert!(stolen.len() > CAPACITY / 3);
+    let honest = offer(&mut pool, 2, 1, std::iter::repeat_n(0, 500), true);
+    assert_eq!(honest.len(), 500);
+    assert_eq!(taken_of(&honest, &mut pool, 1000), 500);
+}
+
+#[test]
+fn a_busy_payer_goes_after_the_riders_of_its_own_key() {
+    let mut pool = Mempool::new(5000, 10_000);
+    let busy = offer(&mut pool, 1, 0, std::iter::repeat_n(0, 100), true);
+    offer(&mut pool, 1, 1, 1..=100, true);
+    assert_eq!(taken_of(&busy, &mut pool, 101), 1);
+}
