@@ -7,7 +7,7 @@ use std::time::Duration;
 /// The quickest round counts for between one and two of these. So a shard soon gets used to a farther quorum.
 const QUICKEST_REMEMBERED: Duration = Duration::from_millis(500);
 /// Rounds differ by this much on an idle machine...
-const JITTER: Duration = Duration::from_micros(600);
+const JITTER: Duration = Duration::from_micros(1_250);
 /// ...and by this much for each entry. Otherwise large blocks would count as slow, and be made larger still.
 const WORK_PER_ENTRY: Duration = Duration::from_micros(20);
 /// One slow round counts for at most this, beyond twice the average.
@@ -25,7 +25,7 @@ pub struct Congestion {
     period_began: Moment,
     /// Of the last period and the present one.
     quickest: [Option<Duration>; 2],
-    excess: Ewma<8>,
+    excess: Ewma<16>,
 }
 
 impl Congestion {

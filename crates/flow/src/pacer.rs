@@ -12,15 +12,16 @@ use std::time::Duration;
 
 /// A larger block would keep its first transfer waiting while the last is verified.
 const FULL_BLOCK: usize = 2048;
-const MIN_IN_FLIGHT: usize = 256;
-const MAX_IN_FLIGHT: usize = 2 * FULL_BLOCK;
+/// A shard's share of rush hour still gets through when rounds take 400 ms, as they may for other shards' load.
+const MIN_IN_FLIGHT: usize = 512;
+const MAX_IN_FLIGHT: usize = 4 * FULL_BLOCK;
 /// What is in flight should become final within this, besides the network's own delay.
 const ROUND_AIMED_AT: Duration = Duration::from_millis(100);
 
 /// No rider would notice closer blocks than this, and they would cost three times the processor time.
 const UNNOTICED: Duration = Duration::from_millis(4);
 /// A machine that cannot keep up gets blocks this many times the excess apart, up to twice the longest interval.
-const OVERLOADED_FACTOR: u32 = 3;
+const OVERLOADED_FACTOR: u32 = 4;
 /// L3: blocks are not spaced so widely that followers would depose us, whatever the settings say. The limit is half of
 /// the leader's timeout, within these bounds. Clients turn to the followers after 500 ms at most, however long that is.
 const WIDEST_SETTING: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(250));
@@ -28,7 +29,7 @@ const WIDEST_SETTING: (Duration, Duration) = (Duration::from_millis(40), Duratio
 /// The operator's settings.
 #[derive(Clone, Copy, Debug)]
 pub struct Spacing {
-    /// Blocks are twice this many times the excess of a round apart.
+    /// Blocks are three times this, times the excess of a round, apart.
     pub factor: u32,
     pub shortest: Duration,
     pub longest: Duration,
@@ -68,7 +69,7 @@ impl Pacer {
                 ..spacing
             },
             tried_at: Moment(0),
-            limit: MAX_IN_FLIGHT / 4,
+            limit: 2 * MIN_IN_FLIGHT,
             flights: VecDeque::new(),
         }
     }
@@ -87,13 +88,13 @@ impl Pacer {
 
     /// So many transfers wait for no interval.
     pub fn full_block(&self) -> usize {
-        self.limit / 2
+        FULL_BLOCK.min(self.limit / 2)
     }
 
     pub fn interval(&self, rounds: Rounds) -> Duration {
         let (Spacing { factor, longest, .. }, excess) = (self.spacing, rounds.congestion.excess());
         let closest = UNNOTICED.min(rounds.congestion.quickest_round() * factor);
-        let for_slack = (excess * 2 * factor).max(closest).min(longest);
+        let for_slack = (excess * 3 * factor).max(closest).min(longest);
         let for_machines = for_slack.max((excess * OVERLOADED_FACTOR).min(longest * 2));
         // A window of blocks must last for a round trip.
         let for_network = rounds.round_trip * 2 / WINDOW as u32;
@@ -174,7 +175,7 @@ mod tests {
 
     #[test]
     fn a_busier_machine_gets_fewer_blocks_and_fewer_packets() {
-        let decisions = [23, 25, 32, 52, 122].map(|slower| decide(20, &[22, slower], 10));
+        let decisions = [23, 25, 32, 46, 122].map(|slower| decide(20, &[22, slower], 10));
         assert_eq!(decisions, [(5, true), (14, true), (30, false), (46, false), (60, false)]);
     }
 

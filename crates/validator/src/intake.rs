@@ -75,16 +75,15 @@ impl Intake {
         (self.now + LEADERS_BURST + THROTTLED_INTERVAL).since(self.paid_at).div_duration_f64(self.per_entry) as usize
     }
 
-    /// M7: half of the burst is kept for riders, so that busy payers never make their blocks wait for the rate.
-    pub fn spare(&self) -> Spare {
-        let from = self.paid_at - LEADERS_BURST / 2;
-        let ahead = (self.now + LEADERS_BURST / 2).since(self.paid_at.max(self.now));
-        Spare { transfers: ahead.div_duration_f64(self.per_entry) as usize + usize::from(from <= self.now), from }
-    }
-
     /// Many slices put the next block far off. So fares get room in proportion, or liars could crowd them out with slices.
     pub fn room_beside(&self, slices: usize) -> usize {
         self.room().max(slices * FARES_PER_SLICE)
+    }
+
+    /// M7: half of the burst is kept for riders, so that busy payers never make their blocks wait for the rate.
+    pub fn spare_beside(&self, slices: usize) -> Spare {
+        let halved = Self { paid_at: self.paid_at + LEADERS_BURST / 2, ..*self };
+        Spare { transfers: halved.room_beside(slices), from: halved.next_turn() }
     }
 }
 

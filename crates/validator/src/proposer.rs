@@ -65,7 +65,7 @@ impl Proposer {
         }
         self.pacer.tried(now.moment);
         self.early_turn = now.moment + EARLY_BLOCK_INTERVAL;
-        clients.pool.throttle(self.pacer.is_congested(replica.rounds()), blocks.intake.spare());
+        clients.pool.throttle(self.pacer.is_congested(replica.rounds()), blocks.intake.spare_beside(0));
         clients.pool.limit.full_block = self.pacer.full_block();
         let (Some(parent), Some(seat)) = (replica.next_parent(blocks), replica.seat()) else { return };
         let chain = blocks.chain();
@@ -81,7 +81,9 @@ impl Proposer {
 
         // Credits go first, so that the block's own transfers can spend them.
         let slices = relay.add_arrivals(&mut draft, blocks.intake.room(), chain, verifier, now.moment, out);
-        if let more @ 1.. = self.pacer.room().min(blocks.intake.room_beside(slices)) - room {
+        if slices > 0 {
+            clients.pool.spare_at_least(blocks.intake.spare_beside(slices).transfers.saturating_sub(taken.len()));
+            let more = self.pacer.room().min(blocks.intake.room_beside(slices)) - taken.len();
             taken.extend(clients.take(more, verifier, now.moment, out));
         }
         let entries: Vec<_> = taken.iter().map(|(_, transfer)| Entry::Transfer(transfer.clone())).collect();

@@ -173,6 +173,10 @@ impl Mempool {
         self.payer_spacing = spacing.clamp(self.least_payer_spacing, self.least_payer_spacing * MAX_THROTTLED);
     }
 
+    pub fn spare_at_least(&mut self, transfers: usize) {
+        self.spare.transfers = self.spare.transfers.max(transfers);
+    }
+
     fn entry(&mut self, id: TransferId, transfer: SignedTransfer, now: Moment) -> &mut Pending {
         let fresh =
             || Pending { transfer, waiters: Vec::new(), came_at: now, verified: false, vouched_by: None, taken: false };

@@ -1,4 +1,3 @@
-
 use super::*;
 use protocol::wire::CONNECTION_BITS;
 use protocol::{AlreadyChecked, fixtures};
