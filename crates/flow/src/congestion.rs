@@ -7,9 +7,10 @@ use std::time::Duration;
 /// The quickest round counts for between one and two of these. So a shard soon gets used to a farther quorum.
 const QUICKEST_REMEMBERED: Duration = Duration::from_millis(500);
 /// Rounds differ by this much on an idle machine...
-const JITTER: Duration = Duration::from_micros(1_250);
-/// ...and by this much for each entry. Otherwise large blocks would count as slow, and be made larger still.
-const WORK_PER_ENTRY: Duration = Duration::from_micros(20);
+const JITTER: Duration = Duration::from_micros(1_400);
+/// ...and by this much for each entry beyond a usual block's. Otherwise large blocks would count as slow, and be made larger still.
+const WORK_PER_ENTRY: Duration = Duration::from_micros(60);
+const USUAL_ENTRIES: usize = 40;
 /// One slow round counts for at most this, beyond twice the average.
 const MAX_SURPRISE: Duration = Duration::from_millis(3);
 
@@ -34,7 +35,8 @@ impl Congestion {
             (self.period_began, self.quickest) = (now, [self.quickest[1], None]);
         }
         self.quickest[1] = Some(self.quickest[1].map_or(round, |it| it.min(round)));
-        let excess = round.saturating_sub(self.quickest_round() + JITTER + WORK_PER_ENTRY * entries as u32);
+        let work = WORK_PER_ENTRY * entries.saturating_sub(USUAL_ENTRIES) as u32;
+        let excess = round.saturating_sub(self.quickest_round() + JITTER + work);
         self.excess.record(excess.min(self.excess() * 2 + MAX_SURPRISE));
     }
 

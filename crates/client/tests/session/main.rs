@@ -4,6 +4,7 @@ mod ballots;
 mod following;
 mod forge;
 mod hedging;
+mod load;
 mod moves;
 mod noise;
 mod reads;

@@ -6,6 +6,8 @@ mod bounds;
 #[cfg(test)]
 mod credits;
 mod figures;
+#[cfg(test)]
+mod loads;
 mod options;
 mod processors;
 mod script;

@@ -1,0 +1,85 @@
+//! What `docs/guarantees.md` promises under too much load, or an uneven one. Round trips are 20 ms, and times are in ms.
+
+use super::Figures;
+use super::tests::{figures, try_to_play};
+use std::fmt::Write;
+
+/// Gates pass `busy` on at once.
+#[track_caller]
+fn overloaded(options: &str) -> Figures {
+    let common = "--wallets 10000 --merchants 500 --rtt-ms 20 --busy-patience-ms 0 --seconds 4 --from-ms 1000";
+    let figures = try_to_play(&format!("{common} {options}"), "").unwrap();
+    assert!(figures.violations.is_empty() && figures.view_changes == 0, "{figures}");
+    assert!(figures.given_up_ms.p99.ms().unwrap() <= 100.0, "{}", figures.given_up_ms);
+    figures
+}
+
+#[test]
+fn an_overloaded_shard_keeps_its_rate_and_its_leader_and_soon_answers_everyone() {
+    for rate in [10_000, 50_000] {
+        let figures = overloaded(&format!("--shards 1 --set shard_rate=5000 --rate {rate}"));
+        let served = &figures.served_wait_ms;
+        assert!(figures.final_per_s >= 4_500.0 && served.p99.ms().unwrap() <= 200.0, "{served}\n{figures}");
+    }
+}
+
+#[test]
+fn an_overloaded_machine_keeps_its_rate_and_its_leaders() {
+    let [twice, five_times] =
+        [12_000, 30_000].map(|rate| overloaded(&format!("--shards 1 --cores 1 --gateways 2 --rate {rate}")));
+    assert!(five_times.final_per_s >= 0.9 * twice.final_per_s, "{twice}\n{five_times}");
+    for served in [twice.served_wait_ms, five_times.served_wait_ms] {
+        assert!(served.p99.ms().unwrap() <= 200.0, "{served}");
+    }
+}
+
+#[test]
+fn followers_that_return_to_a_full_machine_together_depose_nobody_and_cause_no_copies() {
+    let options = "--shards 4 --cores 2 --gateways 1 --wallets 10000 --seconds 6 --from-ms 500 --rtt-ms 20";
+    let figures = figures(options, "1000,pause,all,4+5, 3500,resume,all,faulted,");
+    assert!(figures.view_changes == 0 && figures.wait_ms.p99.ms().unwrap() <= 130.0, "{figures}");
+    // One fare in fifty is followed by a read.
+    assert!(figures.per_fare["packets_from_gateways"] < 1.04, "{figures}");
+}
+
+/// For 3 s, 1,250 riders a second pay, and each of `payers` does every so many µs. Returns the riders' p99, and how many
+/// of the others' transfers got no receipt.
+fn beside_riders(payers: &[&str], every_us: usize) -> (u64, usize) {
+    let (folder, mut trace, mut is_rider) =
+        (tempfile::tempdir().unwrap(), "at_us,op,from,to,amount\n".to_owned(), vec![]);
+    for at in 0..3_000_000 {
+        let rider = (at % 800 == 0).then(|| format!("w{}", 10 + at / 800));
+        for payer in rider.as_deref().iter().chain(payers.iter().filter(|_| at % every_us == 0)) {
+            writeln!(trace, "{at},pay,{payer},m1,1").unwrap();
+            is_rider.push(!payers.contains(payer));
+        }
+    }
+    std::fs::write(folder.path().join("trace.csv"), trace).unwrap();
+    std::fs::write(folder.path().join("genesis.json"), r#"{"shards":1,"wallets":4000,"merchants":2}"#).unwrap();
+    let options = format!("--rtt-ms 20 --workload {0} --requests {0}/requests.csv", folder.path().display());
+    let figures = try_to_play(&options, "").unwrap();
+    assert!(figures.violations.is_empty() && figures.view_changes == 0, "{figures}");
+
+    let (mut waits, mut unpaid) = (Vec::new(), 0);
+    for row in csv::Reader::from_path(folder.path().join("requests.csv")).unwrap().deserialize() {
+        let (row, _, at, answered, _): (usize, String, u64, Option<u64>, String) = row.unwrap();
+        if is_rider[row] {
+            waits.push((answered.expect("every rider is paid") - at) / 1_000);
+        }
+        unpaid += usize::from(answered.is_none());
+    }
+    waits.sort_unstable();
+    (waits[waits.len() * 99 / 100], unpaid)
+}
+
+#[test]
+fn one_account_pays_8000_a_second_and_riders_do_not_notice() {
+    let (p99, unpaid) = beside_riders(&["m0"], 125);
+    assert!(p99 <= 58 && unpaid == 0, "{p99}, {unpaid}");
+}
+
+#[test]
+fn five_wallets_flood_and_riders_do_not_notice() {
+    let (p99, _) = beside_riders(&["w0", "w1", "w2", "w3", "w4"], 200);
+    assert!(p99 <= 58, "{p99}");
+}
