@@ -7,7 +7,7 @@ import math
 import statistics
 from array import array
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import rush
@@ -55,7 +55,8 @@ class Figures:
     def __init__(self, run: Run) -> None:
         self.run = run
         self.riders, self.hot, self.reads = Waits(), Waits(), Waits()
-        receipts_us = array("q")
+        # The first of each fare, whether its tap or a resend brought it.
+        receipts_us: dict[int, int] = {}
         with open(run.requests, newline="") as file:
             for row, op, at_us, answered_us, outcome, *_ in itertools.islice(csv.reader(file), 1, None):
                 if op != "resend":
@@ -64,9 +65,10 @@ class Figures:
                     is_served = outcome not in ("unknown", "expired")
                     waits.at_us.append(int(at_us))
                     waits.ms.append((int(answered_us) - int(at_us)) / 1e3 if is_served else math.inf)
-                    if is_served and op == "pay":
-                        receipts_us.append(int(answered_us))
-        self.receipts_us = sorted(receipts_us)
+                if op != "read" and outcome not in ("unknown", "expired"):
+                    fare = run.originals.get(int(row), int(row))
+                    receipts_us[fare] = min(int(answered_us), receipts_us.get(fare, int(answered_us)))
+        self.receipts_us = sorted(receipts_us.values())
 
     def _field(self, path: str) -> Any:
         value: Any = self.run.report
@@ -104,7 +106,9 @@ class Figures:
         return 1e6 * (last - first) / (window.end_us - window.start_us)
 
     def percent_of_best_rate(self, window: Window) -> float:
-        return 100 * self.final_per_s(window) / max(map(self.final_per_s, self._windows()))
+        """Without the first half second of any phase, in which a shard may run ahead of its rate (M8)."""
+        rates = [self.final_per_s(replace(it, start_us=it.start_us + 500_000)) for it in (window, *self._windows())]
+        return 100 * rates[0] / max(rates)
 
     def restart_to_vote(self, window: Window) -> float:
         restarts = [number(it["vote_ms"]) for it in self._field("restarts") if window.has(it["started_ms"])]

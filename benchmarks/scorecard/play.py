@@ -1,8 +1,9 @@
 """Plays one case with one build's lab."""
 
+import csv
 import json
 import subprocess
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +29,20 @@ class Run:
     report: dict[str, Any]
     requests: Path
     hot_rows: set[int]
+    originals: dict[int, int] = field(default_factory=dict)
+
+
+def originals(trace: Path) -> dict[int, int]:
+    """For the row of each resend, that of the pay which it repeats."""
+    latest: dict[str, int] = {}
+    found = {}
+    with open(trace, newline="") as file:
+        for number, row in enumerate(csv.DictReader(file)):
+            if row["op"] == "pay":
+                latest[row["from"]] = number
+            elif row["op"] == "resend":
+                found[number] = latest[row["from"]]
+    return found
 
 
 def call(*command: object) -> str:
@@ -63,4 +78,5 @@ def play(lab: Path, setup: str, case: Case, seed: int, folder: Path, more: list[
         requests = folder / "run/requests.csv"
         call(lab, "run", "--out", folder / "run", *options)
         report = (folder / "run/report.json").read_text()
-    return Run(case, json.loads(report), requests, hot_rows)
+    has_resends = any(phase.resend_ms for phase in case.phases)
+    return Run(case, json.loads(report), requests, hot_rows, originals(folder / "trace.csv") if has_resends else {})

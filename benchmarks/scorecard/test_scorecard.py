@@ -44,6 +44,14 @@ class Scorecard(unittest.TestCase):
         self.assertEqual([figure(name)[0] for name in ("unpaid", "hot_unpaid", "view_changes")], [1, 1, 3])
         self.assertRaises(CannotPlay, figure, "restart_to_vote")
 
+    def test_a_fare_counts_once_towards_the_rate_whichever_copy_is_answered(self):
+        rows = ["0,pay,1,100000,paid", "1,pay,2,600000,paid", "2,pay,3,700000,paid", "3,pay,4,,unknown"]
+        rows += ["4,resend,5,2600000,paid", "5,resend,6,2700000,paid"]
+        (self.folder / "requests.csv").write_text("\n".join(["header", *rows]))
+        case = Case("", [rush.Phase(name, 2) for name in ("full", "over")], shards=1)
+        figures = Figures(Run(case, {}, self.folder / "requests.csv", set(), originals={4: 3, 5: 2}))
+        self.assertEqual(measure(figures, Row("", "", figure="percent_of_best_rate", phases=["over"]))[0], 50)
+
     def test_the_worst_run_decides(self):
         card, row = Card("avx2", {}), Row("", "", targets={"roomy": 50, "packed": 50}, avx2_allowance=True)
         card.line("packed", row, Result([35, 70], ["", ""]))
