@@ -16,7 +16,7 @@ const FULL_BLOCK: usize = 2048;
 const MIN_IN_FLIGHT: usize = 512;
 const MAX_IN_FLIGHT: usize = 4 * FULL_BLOCK;
 /// What is in flight should become final within this, besides the network's own delay.
-const ROUND_AIMED_AT: Duration = Duration::from_millis(100);
+const ROUND_AIMED_AT: Duration = Duration::from_millis(50);
 
 /// No rider would notice closer blocks than this, and they would cost three times the processor time.
 const UNNOTICED: Duration = Duration::from_millis(4);

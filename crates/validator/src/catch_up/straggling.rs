@@ -23,12 +23,14 @@ const MAX_FIRST_REST: Duration = Duration::from_secs(3);
 const REST_PER_BYTE_OF_BLOCKS: Duration = Duration::from_nanos(2000);
 const REST_PER_BYTE_OF_SNAPSHOT: Duration = Duration::from_nanos(400);
 const MAX_REST_AFTER_PARTS: Duration = Duration::from_millis(500);
-/// We skim blocks at least this many times as fast as they were made, which costs about as much as voting on them would...
+/// We fetch blocks at least this many times as fast as they were made...
 const MIN_SPEED: f64 = 3.0;
 /// ...or this many if our disk was lost, since a shard that came to need us could then no longer let us in (R4)...
 const MIN_SPEED_RECOVERING: f64 = 4.0;
 /// ...and once more for each such span that we are behind.
 const LAG_PER_SPEED: Duration = Duration::from_secs(60);
+/// An answer that has queued for processors adds this many times that to the rest, until the speed is halved.
+const REST_PER_DELAY: u32 = 16;
 
 #[derive(Default)]
 pub struct Straggling {
@@ -36,6 +38,7 @@ pub struct Straggling {
     restraint: Restraint,
     is_straggler: bool,
     is_recovering: bool,
+    round_trip: Duration,
     /// If we are not polled by then, we have been paused.
     missed_at: Moment,
     /// The last such moment that we did miss.
@@ -66,6 +69,7 @@ impl Straggling {
         let (was_straggler, lag) = (self.is_straggler, now.time.since(tip.time()));
         self.is_straggler = !self.restraint.is_none() && self.is_long_past(tip.id().height) && lag > TIME_BEHIND;
         self.is_recovering = replica.voting().is_recovering() || replica.is_mustering();
+        self.round_trip = replica.peers().least_round_trip();
         self.missed_at = (now.moment + TIME_BEHIND).max(replica.deadline().max(now.moment) + OVERSLEPT);
         self.has_jumped &= self.is_long_past(tip.id().height);
         if !self.holds_back(now.moment) {
@@ -144,7 +148,8 @@ impl Straggling {
         let least = if self.is_recovering { MIN_SPEED_RECOVERING } else { MIN_SPEED };
         let speed = least + lag.div_duration_f64(LAG_PER_SPEED);
         let rest = self.restraint.rest(REST_PER_BYTE_OF_BLOCKS.mul_f64(bytes as f64));
-        self.rests_until = (now + rest).min(asked_at + span.div_f64(speed));
+        let (unhindered, delay) = (span.div_f64(speed), now.since(asked_at + self.round_trip));
+        self.rests_until = (now + rest).min(asked_at + unhindered + unhindered.min(delay * REST_PER_DELAY));
     }
 
     /// Says for how much longer we now rest.
