@@ -50,7 +50,7 @@ class Scorecard(unittest.TestCase):
         (self.folder / "requests.csv").write_text("\n".join(["header", *rows]))
         case = Case("", [rush.Phase(name, 2) for name in ("full", "over")], shards=1)
         figures = Figures(Run(case, {}, self.folder / "requests.csv", set(), originals={4: 3, 5: 2}))
-        self.assertEqual(measure(figures, Row("", "", figure="percent_of_best_rate", phases=["over"]))[0], 50)
+        self.assertAlmostEqual(measure(figures, Row("", "", figure="percent_of_best_rate", phases=["over"]))[0], 50)
 
     def test_the_worst_run_decides(self):
         card, row = Card("avx2", {}), Row("", "", targets={"roomy": 50, "packed": 50}, avx2_allowance=True)
