@@ -1,7 +1,7 @@
 //! X3: finds the new leader of another shard. Its slices name it, but not if it has none, or sends them to a leader that
 //! we have lost too.
 
-use super::{OVERLOADED_ROUND, Relay};
+use super::{OVERLOADED_EXCESS, Relay};
 use crate::outbox::Outbox;
 use chain::Chain;
 use consensus::Replica;
@@ -15,7 +15,7 @@ const ASK_AFTER: Duration = Duration::from_millis(250);
 impl Relay {
     /// Asks the seats that would lead next, one at each review. Each may cost a handshake, so a slow machine does not.
     pub(super) fn ask_for_views(&mut self, replica: &Replica, chain: &Chain, now: Moment, out: &mut Outbox) {
-        if !replica.is_leader() || replica.rounds().congestion > OVERLOADED_ROUND {
+        if !replica.is_leader() || replica.rounds().congestion.excess() > OVERLOADED_EXCESS {
             return;
         }
         for (&peer, outflow) in &mut self.outflows {
