@@ -11,6 +11,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [direct-ballots.md](direct-ballots.md) | a receipt in three trips, and four with a seat down |
 | [failure-detector.md](failure-detector.md) | a short timeout that a slow machine does not trip |
 | [view-change.md](view-change.md) | what a lost leader costs, trip by trip |
+| [overload.md](overload.md) | when a leader says `busy`, and what busy payers get |
 | [pacing.md](pacing.md) | when a leader makes its next block |
 | [catching-up.md](catching-up.md) | coming back to a busy machine without slowing its fares |
 | [lone-shard.md](lone-shard.md) | what binds a shard that has a machine to itself |

@@ -110,3 +110,20 @@ turned off. With the last two changes, the worst half second of 48 restarts on e
   half second has a p99 of about 400 ms. Answering the door more slowly would mend it, and help a flood keep honest clients out.
 - Without IFMA the machine has no room for any of this. On the Xeon with the portable verifier, two returners a shard gave p99
   1,119 at the full speed and 606 when it is halved on a full machine (one run each), which is why it is.
+
+## Without the host's load
+
+This replaces the third condition of the rule. A follower reads the pacer's verdict off the proposals: blocks of eight entries or more that are 10 to 25 ms apart
+give it from no restraint to all. It then fetches at three times the shard's speed, and at half of that if its answers have queued.
+A validator that loads its disk hears no proposals. It rests for twelve times as long as its own thread has queued for a processor, and at most three quarters of the time.
+It no longer listens to its shard meanwhile, nor tells it that it is on its way. `catch_up_gently` gives full restraint always, for a host that has other work.
+
+| 32 shards on 32 EPYC cores, once each | By the host's load | Now |
+|---|---|---|
+| two followers a shard return after 4 s: p99 of the worst 100 ms | 175 | 167 |
+| one a shard restarts: the same; until the last votes | 191; 8,621 | 211; 2,404 |
+
+**Not mended.** On the virtual clock, with 4 shards on 2 processors, the half second in which eight stragglers finish has p99 about 400 ms, by either rule. Their last run seems to reach
+the proposals that they have kept, and up to two seconds of blocks are executed in one turn, which the model never interrupts. Resting longer after a slow answer, which came after the runs above, did nothing for it.
+
+The stories of stragglers and the simulator's seeds now set `catch_up_gently` where they told of a crowded machine. The stories' assertions are the same. In a seed, restraint no longer comes and goes.

@@ -62,3 +62,25 @@ seconds, against 1,712 before. If receipts take over 500 ms, a fare may be hedge
 **Cost.** Without sockets, in a portable release build on a busy machine (one run of 30,000 fares), a session spends
 10 µs a fare when a block settles 25 of its fares, 34 µs when it settles 6, and 187 µs with `verify_each`. Nearly all
 of that is the certificate. A process with several sessions should therefore divide shards among them, not riders.
+
+## Load is no failure
+
+**The problem.** On a full machine every leader was deposed about twice, at any load near the limit. In a run of 6 shards on 4 cores, all 81 suspicions that were
+not joined ones said "its clients keep turning to its followers".
+
+**The cause.** The usual wait was averaged over fares, with a memory of eight. A block's receipts come oldest first, so after each block the client knew only the waits
+of its youngest fares, and hardly any deviation. The oldest of the next block were then "late". Their copies cost processor time, and counted against the leader.
+
+**Now** (`flow/service.rs`):
+- One sample a block, of its oldest fare. A fare is late after at least twice the mean.
+- A receipt that took a hedge is no sign that the leader serves us. It used to be, so a starving leader put off each hedge by serving the last.
+- `Busy` is believed of a leader that refuses 50 fares a second and serves others in blocks of 64. A payer that gets 50 receipts a second is not taken for a victim.
+  A liar can act both, so they hold for 10 s at a stretch. An overload that lasts longer still changes leaders.
+
+| Each once | Before | After |
+|---|---|---|
+| this change alone: 6 shards on 4 cores of a busy Xeon, 7,500 a second. View changes; p50; p99; unpaid | 6; 184; 501; 0 | 1; 144; 630; 3 |
+| the same at 9,500 a second | 12; 538; never; 4,851 | 0; 187; 611; 115 |
+| with the new pacer, on the virtual clock: longest wait under `censor`, `starve`, `junk`, `busy` | [about 500 to 650](failure-detector.md), on one shard | 329, 316, 335, 282, on two |
+
+Not built: followers that count no detours while the shard is at its rate. A liar that pays itself at that rate could then serve nobody.

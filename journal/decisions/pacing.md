@@ -175,3 +175,23 @@ Tried: `busy` once a connection's oldest fare has queued for 30 ms with 512 ahea
 At 12,500 a second the median wait fell from about 445 to 125 ms, and p99 of those served stayed above a second, since clients retry for that long. At 25,000, with
 clients that give up at the first `busy`, p99 of those served rose from 620 to 2,240 ms. The likely cause: with short queues few fares are open, so a client takes the
 leader for a censor and holds each fare for the followers. The client must change with it, so the old rule stays.
+
+## The pacer of today
+
+Both trials above have since been replaced; [overload.md](overload.md) has the second. The host's load made blocks 7 to 20 ms apart on a machine with room, and saw no shared disk.
+The interval is now 18 times the smoothed excess of a round over the quickest of the last second, less 1.4 ms, up to 30 ms. If four times the excess is more, it is that, up to 60.
+
+32 EPYC cores without IFMA, round trips of 20 ms, 8 s, once each. The trials had a factor of 12 and [the new client](hedging.md#load-is-no-failure). Cells give p99, the interval, and busy cores.
+
+| Shards | By the host's load | Excess, nothing forgiven | 0.6 ms forgiven | 1.2 ms |
+|---|---|---|---|---|
+| 4 | 47; 7; 5 | 57; 15; 3 | 51; 10; 4 | 46; 7; 5 |
+| 24 | 79; 30; 16 | 74; 26; 17 | 74; 22; 20 | |
+| 36 | 147; 40; 25 | 151; 33; 26 | 145; 31; 26 | |
+
+So rounds differ by over a millisecond on an idle machine, and the plain rule was too eager there. We forgive that, and climb more steeply beyond.
+On a half-full machine this pacer spends more processors than the old one.
+
+- **A large block is slow by its own work.** With 20 µs forgiven for each entry, a shard that jumped to 9,400 fares a second had p99 87 ms for 1.5 s, and then 41. Now it is 60 µs, beyond 40 entries.
+- **We thought that a small limit in flight was harmless.** With 48 shards on that machine, view changes fell from 50 to none, but 7,733 fares were refused against 1,233, with four cores idle.
+  The likely cause: 256 in flight allow 1,280 a second when other shards' load makes rounds take 200 ms. The least is now 512.
