@@ -36,7 +36,8 @@ is right about the seven. It overlooked that another shard had applied the credi
 - An archive's word has no nonce. Whoever holds an access key can replay an old one, and so cut short the 10 s for which that archive is awaited. That matters
   only beside five old disks.
 - A survivor in doubt holds the floors against its own blocks, since survivors call no muster. One with an intact disk that missed the last block, beside peers
-  who lost its final certificate in the same power cut, waits for `trust-disk`.
+  who lost its final certificate in the same power cut, waits for `trust-disk`. The simulator's seed 8800024 later met just that, and failed for want of an operator
+  who follows the runbook. Its operators now do.
 - A fare within one shard leaves no trace in another. Only an archive witnesses it, until the next slice.
 
 ## Measured

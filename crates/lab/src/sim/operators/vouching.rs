@@ -42,8 +42,13 @@ impl World {
         let lies = |it: &Machine| it.who.role != Role::Honest && self.phase != Phase::Calm;
         let liars = seats.iter().filter(|it| lies(it)).count();
         let is_whole = liars == 0 && standings.iter().all(Option::is_some);
+        let may_vouch = self.phase != Phase::Storm && machine.taint == Taint::Clean;
         match replica.standing() {
-            ValidatorState::InDoubt if self.phase != Phase::Storm && machine.taint == Taint::Clean => {
+            // As the runbook says of a rescue's survivor that has rebooted, and has only missed the last blocks (R7).
+            ValidatorState::Halted if may_vouch => {
+                machine.validator()?.status().floor.is_rolled_back.then_some(Word::Current)
+            }
+            ValidatorState::InDoubt if may_vouch => {
                 (!is_whole && count(ValidatorState::Active) < QUORUM + liars).then_some(Word::Current)
             }
             ValidatorState::Recovering if self.mix.has_many_old_disks && !replica.is_mustering() => {
