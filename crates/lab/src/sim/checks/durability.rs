@@ -47,18 +47,20 @@ impl Checker for Durability {
         }
         let Some((who, message)) = seen.honest_message() else { return Ok(()) };
         let disk = &self.0[&who.machine];
+        let seat_in = |epoch| truth.committee(who.shard, epoch).and_then(|it| it.seat_of(&who.key));
         let holds = match message {
             ConsensusMessage::SignedStatement(ballot) => disk.bears_out(&ballot.statement),
-            // R2: a restart must know that it may have proposed.
+            // R2: a restart must know that it may have made a block.
             ConsensusMessage::Proposal(proposal) => {
                 let Statement { epoch, view, .. } = proposal.ballot.statement;
-                disk.marks.vote.max(disk.marks.open) >= Some(Mark(epoch, view, Height(0)))
+                let is_its_own = seat_in(epoch) == Some(proposal.block.body.proposer);
+                !is_its_own || disk.marks.vote.max(disk.marks.open) >= Some(Mark(epoch, view, Height(0)))
             }
             ConsensusMessage::Report(report) => disk.marks.report >= Some(Mark::of_report(&report.claim)),
             ConsensusMessage::Suspect(suspect) => disk.view >= (suspect.epoch, suspect.view),
             ConsensusMessage::MusterAnswer(answer) => disk.view >= (answer.epoch, answer.view),
             ConsensusMessage::Certificate(certificate) if !disk.was_harmed => {
-                let seat = truth.committee(who.shard, certificate.statement.epoch).and_then(|it| it.seat_of(&who.key));
+                let seat = seat_in(certificate.statement.epoch);
                 let has_signed = certificate.signatures.iter().any(|&(signer, _)| Some(signer) == seat);
                 !has_signed || disk.bears_out(&certificate.statement)
             }
