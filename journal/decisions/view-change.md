@@ -58,3 +58,6 @@ One shard and governance on four cores, logs in memory, on a host with about 20 
 | paused; cut off; with its successor | 148; 137; 190 | 258; 202; 254 | 165; 169; 211 | Each trip ends in a wake-up, and a delay of over 7.5 ms lengthens the timeout for some seconds |
 | 70 or 180 ms late | 138 | | 256 | Not traced. After a delay of 15 ms a silence of 75 is borne, and fares queue behind a full window until the leader is found |
 | p99 with two followers silent; flapping | 50; 50 | | 67; 63 | The median is 51. All five are needed, so any one's stall is a fare's. Single seconds gave 55 to 77 |
+
+**False view changes.** The builds from before and after ran side by side on the same four overloaded cores, for 15 s, twice. Three shards each changed views 6 and 4 times before, and 4 and 5 after.
+Two shards each, with close blocks forced by a setting, changed none in either. The earlier build also lacks other work, so this shows no collapse, and nothing finer.
