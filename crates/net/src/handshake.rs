@@ -228,7 +228,7 @@ mod tests {
         let (validator, listener, member) = listening().await;
         let newer = async {
             let mut caller = validator.answer(listener.accept().await.unwrap().0).await.unwrap();
-            caller.link.outbox().extend(NEXT_VERSION);
+            caller.link.outbox().extend(b"ridgeline\x06\x00a fixture's net.m");
             poll_fn(|context| caller.link.poll_flush(context)).await.unwrap();
         };
         let client = Identity::new(&wallet(1), NETWORK, Role::Client);

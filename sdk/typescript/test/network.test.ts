@@ -168,7 +168,12 @@ test("fares and balances stay exact while a seat changes hands, a shard is found
   assert.ok(reading.account?.owners.generation !== 1 && !reading.account?.owners.shards.includes(0));
   assert.notEqual(reading.at.header.shard, 0);
   assert.equal(early.anchor.certified.header.shard, 0);
-  for (const old of [early, byOldKeys]) assert.deepEqual(await client.verify(encode(Receipt, old), PATIENT), old);
+  for (const old of [early, byOldKeys]) {
+    // V1: `pay` has opened the balance, and the receipt's bytes do not.
+    const sealed = { ...old, settlement: { ...old.settlement, balance: null } };
+    assert.deepEqual(await client.verify(encode(Receipt, old), PATIENT), sealed);
+  }
+  assert.equal(early.settlement.balance, 9_999n);
 
   // Shard 2 was founded by a warrant. A file carries that, and bare bytes need the network or a checkpoint.
   const late = await pay(riders[1] as Wallet, merchant, 1n);

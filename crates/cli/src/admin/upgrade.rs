@@ -35,7 +35,7 @@ impl Admin<'_> {
             return Ok(silent);
         }
         let refusal = format!(
-            "these run a build that is too old for rules {rules}: {}. Restart them with this one first",
+            "these run a build that is too old for rules {rules}: {}. Restart each with this build first",
             old.join("; ")
         );
         Err([vec![refusal], silent].concat().join(".\nMind: "))

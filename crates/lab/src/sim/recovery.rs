@@ -68,19 +68,23 @@ impl World {
     fn begin_phase(&mut self) {
         (0..2 * self.mix.shards).for_each(|_| self.tap());
         let outset = Outset(self.now(), self.shards().map(|shard| (shard, self.checks.truth.height(shard))).collect());
-        self.agenda.after(LOOK_EVERY, |world| world.await_recovery(outset));
+        self.agenda.after(LOOK_EVERY, |world| world.await_recovery(outset, false));
     }
 
-    fn await_recovery(&mut self, outset: Outset) {
+    /// R9: marks must be acknowledged too, but nobody waits for one. So recovery is timed without them.
+    fn await_recovery(&mut self, outset: Outset, mut only_marks_lack: bool) {
         let waited = self.now().since(outset.0);
-        self.longest_recovery = self.longest_recovery.max(waited);
-        match self.lacking(&outset) {
+        if !only_marks_lack {
+            self.longest_recovery = self.longest_recovery.max(waited);
+            only_marks_lack = self.lacking(&outset, false).is_none();
+        }
+        match self.lacking(&outset, true) {
             None => {
                 self.service = Service::default();
                 self.await_service(outset.0);
             }
             Some(lack) if waited > MAX_RECOVERY => self.give_up("recovery", waited, lack),
-            Some(_) => self.agenda.after(LOOK_EVERY, |world| world.await_recovery(outset)),
+            Some(_) => self.agenda.after(LOOK_EVERY, move |world| world.await_recovery(outset, only_marks_lack)),
         }
     }
 
@@ -103,9 +107,10 @@ impl World {
         self.checks.fail(invariant, format!("{waited:?} into the {:?}, {lack}", self.phase));
     }
 
-    fn lacking(&self, Outset(_, heights): &Outset) -> Option<String> {
+    fn lacking(&self, Outset(_, heights): &Outset, counts_marks: bool) -> Option<String> {
         let outset = |shard| heights.get(&shard).copied().unwrap_or_default();
-        let shard_lacks = |shard: ShardId| Some(format!("shard {shard} {}", self.shard_lacks(shard, outset(shard))?));
+        let shard_lacks =
+            |shard: ShardId| Some(format!("shard {shard} {}", self.shard_lacks(shard, outset(shard), counts_marks)?));
         let in_flight = || {
             let (from, to) = self.checks.truth.books.in_flight()?;
             Some(format!("shard {to} has not applied all credits and parcels from shard {from}"))
@@ -136,7 +141,7 @@ impl World {
         command.or_else(rescue).or_else(decision).or_else(settling).or_else(mark).or_else(leaver)
     }
 
-    fn shard_lacks(&self, shard: ShardId, outset: Height) -> Option<String> {
+    fn shard_lacks(&self, shard: ShardId, outset: Height, counts_marks: bool) -> Option<String> {
         let truth = &self.checks.truth;
         if truth.height(shard) <= outset {
             return Some("has finalized nothing".into());
@@ -149,7 +154,8 @@ impl World {
                 return Some("still lists dependencies (Q5)".into());
             }
             let status = validator.status();
-            if status.standing != ValidatorState::Active || status.final_height <= outset || status.backlog > 0 {
+            let excused = if counts_marks { 0 } else { unacknowledged_marks(validator.chain()) };
+            if status.standing != ValidatorState::Active || status.final_height <= outset || status.backlog > excused {
                 return Some(format!("waits for {}: {status:?}", self.trace.names(&[machine.who.machine])));
             }
             // X5: it would attest nothing, which goes unseen while five others do.
@@ -185,4 +191,10 @@ impl World {
             self.checks.fail("money", format!("{held} is held, {sent} sent and {received} received, of {supply}"));
         }
     }
+}
+
+/// All else that goes to governance is urgent.
+fn unacknowledged_marks(chain: &chain::Chain) -> u64 {
+    let to = ShardId::GOVERNANCE;
+    chain.tip().counts(to).sent - chain.acknowledged(to).entries - chain.urgent_entries(to, 0).1 as u64
 }

@@ -14,8 +14,8 @@ fn a_true_record_passes_and_all_of_it_is_looked_at() {
     let story = busy_morning();
     let tally = assert_passes(&story).tally;
     assert_eq!((tally.requests, tally.receipts, tally.reads, tally.transfers), (10, 7, 1, 6));
-    // Each block has a certificate, and two are also attested for slices.
-    assert_eq!((tally.blocks, tally.certificates), (story.blocks.len() as u64, story.blocks.len() as u64 + 2));
+    // Each block has a certificate, and three are also attested for slices: two of credits, and one of a mark.
+    assert_eq!((tally.blocks, tally.certificates), (story.blocks.len() as u64, story.blocks.len() as u64 + 3));
     assert_eq!((tally.validator_hashes, tally.closing_balances), (7 * tally.blocks, WALLETS + 1));
     assert!(tally.credits >= 2);
 }

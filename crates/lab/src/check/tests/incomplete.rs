@@ -78,7 +78,8 @@ fn a_shard_without_a_log() {
 #[test]
 fn a_log_that_stops_short_of_the_audit() {
     let mut story = busy_morning();
-    story.blocks.pop();
+    let last_of_a_ledger = story.blocks.iter().rposition(|it| it.block.header.shard != protocol::ShardId::GOVERNANCE);
+    story.blocks.remove(last_of_a_ledger.unwrap());
     assert_void(story.verdict(), "not copied that far");
 }
 

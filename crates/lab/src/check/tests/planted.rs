@@ -355,6 +355,9 @@ mod money {
     fn a_transfer_that_its_payer_did_not_sign() {
         let (mut story, row, _) = with_local_fare();
         let forged = SignedTransfer { signature: story.sent(0).signature, ..story.sent(row) };
+        let signature = story.sent(row).signature;
+        reseal(&mut story.block_of(row).settlements[0], &signature, &forged.signature);
+        reseal(&mut story.receipt(row).settlement, &signature, &forged.signature);
         story.block_of(row).block.body.entries = vec![Entry::Transfer(forged)];
         story.collude();
         assert_breaks(&story, &[(Money, "not signed by its payer")]);
@@ -473,9 +476,11 @@ mod one_outcome {
         let (mut story, row, [payer, payee]) = with_local_fare();
         let again = story.pay(payer, payee, 100);
         story.close();
+        let signature = story.sent(again).signature;
         story.requests.truncate(again);
         let (transfer, first) = (story.sent(row), story.receipt(row).settlement);
         let tip = story.tip(EAST);
+        reseal(&mut tip.settlements[0], &signature, &transfer.signature);
         tip.block.body.entries = vec![Entry::Transfer(transfer)];
         tip.settlements[0] = Settlement { id: first.id, expiry: first.expiry, ..tip.settlements[0] };
         story.collude();
@@ -557,4 +562,9 @@ mod one_outcome {
         story.request(payer, Deed::Pay(Attempt::Closing, transfer, Told::Unknown));
         assert_breaks(&story, &[(OneOutcome, &format!("request {row}: transfer")), (OneOutcome, "still unknown")]);
     }
+}
+
+/// V1: as colluders must, who put another signature in a block.
+fn reseal(settlement: &mut protocol::Settlement, old: &protocol::Signature, new: &protocol::Signature) {
+    settlement.balance = protocol::PayerBalance::sealed(settlement.balance.open(old).unwrap(), &protocol::Pad::of(new));
 }
