@@ -14,7 +14,7 @@ use crate::record::Recorder;
 use crate::report::Findings;
 use crate::workload::{Action, Workload};
 use anyhow::{Result, ensure};
-use protocol::{Seat, SecretKey, Time};
+use protocol::{Seat, SecretKey};
 use std::sync::atomic::Ordering;
 use std::sync::mpsc;
 use std::thread::{self, ScopedJoinHandle};
@@ -105,17 +105,13 @@ impl Run<'_> {
         Ok(findings)
     }
 
-    fn agreed_start(&self) -> Option<Time> {
-        self.options.start_at.map(|seconds| Time(0) + Duration::from_secs(seconds))
-    }
-
     fn sign<'b>(&self, book: &'b Book, rows: &[u32]) -> Result<Cards<'b>> {
-        let mut start = self.agreed_start();
+        let mut start = self.options.agreed_start();
         loop {
             let began = calendar();
             let cards = Cards::sign(book, rows, self.access.genesis.network, start);
             let now = calendar();
-            if let Some(agreed) = self.agreed_start() {
+            if let Some(agreed) = self.options.agreed_start() {
                 ensure!(
                     now < agreed,
                     "this machine was ready {:.0?} after --start-at: choose a later one",
@@ -166,7 +162,7 @@ impl Run<'_> {
             }
 
             let earliest = (calendar() + CALM).max(cards.planned_start - START_SLACK);
-            let clock = Clock::starting_at(self.agreed_start().unwrap_or(earliest));
+            let clock = Clock::starting_at(self.options.agreed_start().unwrap_or(earliest));
             findings.began = clock.start_time;
             starter.send_replace(Some(clock));
             let timeline = Timeline { workload, clock, counts: &gates.counts, local: testbed.zip(injector), findings };

@@ -114,7 +114,8 @@ fn record(
         derived("merchant", population.merchants, MERCHANT_OPENING),
     ];
     let funding = Funding { derived, listed: Vec::new() };
-    let began = testbed.is_none().then(clock::calendar);
+    // All parts of a run must write the same setup, or `merge` refuses them.
+    let began = testbed.is_none().then(|| options.agreed_start().unwrap_or_else(clock::calendar));
     Setup { genesis: Genesis::clone(genesis), funding, parts: share.count, began }.write(&options.out)?;
     let recorder = Recorder::create(&options.out, share.index)?;
     let busy_patience = Duration::from_millis(options.load.busy_patience_ms);

@@ -2,8 +2,10 @@
 
 use crate::workload::{Load, Sites, Workload};
 use anyhow::{Result, ensure};
+use protocol::Time;
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -85,6 +87,10 @@ impl FromStr for Share {
 impl Options {
     pub fn share(&self) -> Share {
         self.part.unwrap_or(Share { index: 0, count: 1 })
+    }
+
+    pub fn agreed_start(&self) -> Option<Time> {
+        self.start_at.map(|seconds| Time(0) + Duration::from_secs(seconds))
     }
 
     pub fn load_sites(&self) -> Result<Sites> {
