@@ -54,3 +54,20 @@ shard took 0.1 s. It then refused logs and snapshots by their version, and chang
 The simulator's recovery waits until every stream entry is acknowledged. With marks, one story took 2.6 s in place of 1.7, and another 11.7 s in place of 3.7. Traces showed
 that nothing but a mark was outstanding. In the second, the shard's leader is cut off from slices, so the acknowledgement comes only through a follower, after 10 s, and the next mark waits as long.
 Making marks urgent would have every validator resend each second while governance is down. So recovery still needs every mark acknowledged, and is timed without them.
+
+## An independent review
+
+By reading, it found no way for honest validators to disagree at the switch, or to switch without the command. It mended three things.
+
+- **Going back did not work as written.** On real processes, two shards went from 6ab2237 to this build, back, forward again, and to rules 5.
+  The validators' disks passed every step. But the old build refused the migrated archive, and its `pay` refused the new read token. The changelog
+  advised a backup, which can lack blocks that validators have dropped since. The runbook now undoes the migration, and a test runs its
+  statements. Migrating only at the switch would need a writer for two formats.
+- **A look-up could show a wrong balance beside a true proof.** Under rules 4 the balance was in the verified receipt. Under rules 5 it came from
+  one unchecked row. It is now checked against the movements on both sides, and left out if that fails. An error would have withheld a good receipt.
+- **`ridgeline-lab merge` would have refused every run.** The parts' setups must be equal, and each had gained its own clock's time.
+
+A lone shard whose governance is down for 30 s holds one mark. Its longest wait on the virtual clock is 4 ms under either rules.
+
+Two changed tests had become looser, and are strict again. One no longer changed the last byte under governance's root, and one took either
+version for the genesis and for a backup. A wait in `history.rs` grew from 150 to 152 s. It only sets the scene, and 150 s is exactly a fare's life and grace.
