@@ -195,3 +195,15 @@ On a half-full machine this pacer spends more processors than the old one.
 - **A large block is slow by its own work.** With 20 µs forgiven for each entry, a shard that jumped to 9,400 fares a second had p99 87 ms for 1.5 s, and then 41. Now it is 60 µs, beyond 40 entries.
 - **We thought that a small limit in flight was harmless.** With 48 shards on that machine, view changes fell from 50 to none, but 7,733 fares were refused against 1,233, with four cores idle.
   The likely cause: 256 in flight allow 1,280 a second when other shards' load makes rounds take 200 ms. The least is now 512.
+
+The final rule ran once on that kind of machine, at `d4efeb8f`, with 50,000 wallets a shard. That commit also has a cheaper fare, and its host was quieter, so the gain is not the pacer's alone.
+No fare went unpaid and no view changed.
+
+| Shards | p50 | p99 | Interval | Busy cores |
+|---|---|---|---|---|
+| 4, two seeds | 38, 38 | 48, 47 | 7 | 5 |
+| 24 | 47 | 65 | 17 | 17 |
+| 36 | 56 | 75 | 26 | 22 |
+| 48 | 95 | 319 | 35 | 27 |
+
+**With room, the aim of 45 ms is still missed.** Blocks average 7 ms where 5 are allowed. Forgiving more would be the next trial, and would cost slack on a full machine.
