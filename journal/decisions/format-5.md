@@ -35,13 +35,13 @@ Profile `measure`, four cores without builds, on a Xeon with IFMA that other wor
 
 **Cost.** Two networks of one build side by side, opened with rules 4 and rules 5: 3 shards each, 150,000 wallets, 3,750 fares a second, 20 s. Validators' µs a fare:
 
-| Rules 4 | 371.6 | 374.0 | 373.7 | 370.6 | 374.5 |
-|---|---|---|---|---|---|
-| Rules 5 | 376.0 | 380.4 | 376.1 | 375.6 | 375.2 |
-| More | 1.2% | 1.7% | 0.6% | 1.3% | 0.2% |
+| Rules 4 | 371.6 | 374.0 | 373.7 | 370.6 | 374.5 | 370.8 |
+|---|---|---|---|---|---|---|
+| Rules 5 | 376.0 | 380.4 | 376.1 | 375.6 | 375.2 | 380.1 |
+| More | 1.2% | 1.7% | 0.6% | 1.3% | 0.2% | 2.5% |
 
-That is 1.0% on average, give or take 0.3. We suspected marks, wrongly: governance cost the same on both sides. A profile shows 0.1% in the new code itself,
-and 0.34% in all batched hashing outside the kernel of SHA-256. The rest was not found; a settlement is 16 bytes longer in memory and in each reply. The seal and marks were not
+That is 1.3% on average, give or take 0.3, and the aim was 1%. We suspected marks, but in the last four runs governance cost only 0.3 µs more on average. A profile shows 0.1% in the new code itself,
+and 0.34% in all batched hashing outside the kernel of SHA-256. The rest was not found, since profiling both sides overloaded them; a settlement is 16 bytes longer in memory and in each reply. The seal and marks were not
 measured apart, and neither were 48 shards.
 
 **A roll** forward and back between two builds that differ in one message, with 2 shards at rush hour's density: 42 restarts in 35 s, 150,091 fares, the longest in 120 ms.
