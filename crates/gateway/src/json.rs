@@ -4,25 +4,33 @@ use archive::calendar;
 use axum::body::Body;
 use axum::http::{HeaderValue, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use base64::prelude::{BASE64_STANDARD, Engine};
+use base64::engine::{Engine, Simd, general_purpose::PAD};
 use borsh::BorshSerialize;
 use client::ReadToken;
 use protocol::{Strength, Verified, codec};
 use serde::{Deserialize, Serialize};
-use std::fmt::Write;
+use std::sync::LazyLock;
 use utoipa::ToSchema;
 
-const ADDRESS_CHARACTERS: usize = 63;
+static BASE64: LazyLock<Simd> = LazyLock::new(|| Simd::standard(PAD));
+
+const USUAL_RECEIPT_BYTES: usize = 2048;
 const USUAL_SETTLED_BYTES: usize = 2560;
 
 /// An unsigned 64-bit number, as text: JavaScript's numbers are exact only up to 2^53.
-#[derive(Debug, Serialize, ToSchema)]
-#[schema(pattern = "^[0-9]{1,20}$", example = "250")]
-pub(crate) struct Number(String);
+#[derive(Debug, ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9]{1,20}$", example = "250")]
+pub(crate) struct Number(u64);
 
 impl From<u64> for Number {
     fn from(number: u64) -> Self {
-        Self(number.to_string())
+        Self(number)
+    }
+}
+
+impl Serialize for Number {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&self.0)
     }
 }
 
@@ -33,11 +41,13 @@ pub(crate) struct Bytes(String);
 
 impl Bytes {
     pub fn of(value: &impl BorshSerialize) -> Self {
-        Self(BASE64_STANDARD.encode(codec::encode(value)))
+        let mut bytes = Vec::with_capacity(USUAL_RECEIPT_BYTES);
+        value.serialize(&mut bytes).expect("encoding into memory cannot fail");
+        Self(BASE64.encode(bytes))
     }
 
     pub fn decode<T: borsh::BorshDeserialize>(&self) -> Result<T, String> {
-        let bytes = BASE64_STANDARD.decode(&self.0).map_err(|why| format!("not base64: {why}"))?;
+        let bytes = BASE64.decode(&self.0).map_err(|why| format!("not base64: {why}"))?;
         codec::decode(&bytes).map_err(|why| why.to_string())
     }
 }
@@ -54,18 +64,9 @@ impl From<protocol::Time> for Time {
 }
 
 /// An account.
-#[derive(Debug, Deserialize, ToSchema)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[schema(value_type = String, pattern = "^toll1[02-9ac-hj-np-z]{58}$")]
 pub(crate) struct Address(pub protocol::Address);
-
-/// In one piece. Bech32 writes a character at a time, and JSON would look for escapes in each apart.
-impl Serialize for Address {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut text = String::with_capacity(ADDRESS_CHARACTERS);
-        write!(text, "{}", self.0).map_err(serde::ser::Error::custom)?;
-        serializer.serialize_str(&text)
-    }
-}
 
 /// A ledger shard's number, or `gov`.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -194,21 +195,32 @@ impl Settled {
     }
 }
 
-/// As `axum::Json`, whose buffer would grow five times on the way. And base64 needs no escapes, so the receipt's bytes,
-/// which are three quarters of the answer, are put in as they are.
+pub(crate) fn response(json: Vec<u8>) -> Response {
+    ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from(json)).into_response()
+}
+
 impl IntoResponse for Settled {
-    fn into_response(mut self) -> Response {
+    fn into_response(self) -> Response {
+        response(self.into_json())
+    }
+}
+
+impl Settled {
+    /// As `axum::Json`, whose buffer would grow five times on the way. And base64 needs no escapes, so the receipt's
+    /// bytes, which are three quarters of the answer, are put in as they are.
+    pub fn into_json(mut self) -> Vec<u8> {
         const FIELD: &[u8] = br#""bytes":""#;
         let base64 = self.receipt.bytes.as_mut().map(|Bytes(text)| std::mem::take(text));
         let mut json = Vec::with_capacity(USUAL_SETTLED_BYTES);
         serde_json::to_writer(&mut json, &self).expect("it is JSON");
         if let Some(base64) = base64 {
             let field = json.windows(FIELD.len()).position(|it| it == FIELD).expect("it was written, empty");
-            let rest = json.split_off(field + FIELD.len());
-            json.extend_from_slice(base64.as_bytes());
-            json.extend_from_slice(&rest);
+            let (at, end) = (field + FIELD.len(), json.len());
+            json.resize(end + base64.len(), 0);
+            json.copy_within(at..end, at + base64.len());
+            json[at..][..base64.len()].copy_from_slice(base64.as_bytes());
         }
-        ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from(json)).into_response()
+        json
     }
 }
 
