@@ -114,7 +114,18 @@ impl Access {
 
     /// The holder and the scopes of a request's token, if that is known here.
     pub(crate) fn identify(&self, headers: &HeaderMap) -> Option<Granted> {
-        let secret = bearer(headers)?;
+        self.granted(bearer(headers)?)
+    }
+
+    /// Whoever sends this `Authorization`, or none. None if they could do nothing.
+    pub(crate) fn caller(&self, authorization: Option<&[u8]>) -> Option<Caller> {
+        let Some(authorization) = authorization else {
+            return (!self.anonymous.is_empty()).then(|| Caller { scopes: self.anonymous.clone(), holder: None });
+        };
+        self.granted(secret_in(authorization)?).map(|(holder, scopes)| Caller { scopes, holder: Some(holder) })
+    }
+
+    fn granted(&self, secret: &[u8]) -> Option<Granted> {
         self.tokens.read().expect("nothing panics under this lock").get(&digest(secret)).cloned()
     }
 
@@ -126,9 +137,13 @@ impl Access {
 /// None unless there is one `Authorization`, with that scheme.
 fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
     let mut values = headers.get_all(header::AUTHORIZATION).iter();
-    let (scheme, rest) = values.next()?.as_bytes().split_at_checked("bearer".len())?;
+    secret_in(values.next()?.as_bytes()).filter(|_| values.next().is_none())
+}
+
+fn secret_in(authorization: &[u8]) -> Option<&[u8]> {
+    let (scheme, rest) = authorization.split_at_checked("bearer".len())?;
     let is_bearer = scheme.eq_ignore_ascii_case(b"bearer") && rest.first()?.is_ascii_whitespace();
-    (is_bearer && values.next().is_none()).then(|| rest.trim_ascii())
+    is_bearer.then(|| rest.trim_ascii())
 }
 
 /// Whoever sent the request. One who could do nothing is refused before the rest of it is looked at.
@@ -164,10 +179,8 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Problem> {
         let access = &gateway.access;
         if !parts.headers.contains_key(header::AUTHORIZATION) {
-            if access.anonymous.is_empty() {
-                return Err(Problem::new(Kind::Unauthorized, "send a token in the header `Authorization: Bearer …`"));
-            }
-            return Ok(Self { scopes: access.anonymous.clone(), holder: None });
+            let hint = "send a token in the header `Authorization: Bearer …`";
+            return access.caller(None).ok_or_else(|| Problem::new(Kind::Unauthorized, hint));
         }
         match access.identify(&parts.headers) {
             Some((holder, scopes)) => Ok(Self { scopes, holder: Some(holder) }),

@@ -115,14 +115,20 @@ pub(crate) struct Wait {
 /// What [`Wait`] says.
 pub(crate) struct Patience(pub Duration);
 
+impl Patience {
+    pub fn of(wait_ms: Option<u32>) -> Result<Self, Problem> {
+        match wait_ms.unwrap_or(5_000) {
+            wait @ 0..=MAX_WAIT_MS => Ok(Self(Duration::from_millis(wait.into()))),
+            _ => Err(Problem::malformed("wait_ms", format!("at most {MAX_WAIT_MS}"))),
+        }
+    }
+}
+
 impl<S: Send + Sync> FromRequestParts<S> for Patience {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
-        match Query::<Wait>::from_request_parts(parts, state).await?.0.wait_ms.unwrap_or(5_000) {
-            wait @ 0..=MAX_WAIT_MS => Ok(Self(Duration::from_millis(wait.into()))),
-            _ => Err(Problem::malformed("wait_ms", format!("at most {MAX_WAIT_MS}"))),
-        }
+        Self::of(Query::<Wait>::from_request_parts(parts, state).await?.0.wait_ms)
     }
 }
 

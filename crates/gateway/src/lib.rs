@@ -4,6 +4,7 @@
 //! be trusted either: at worst it can withhold.
 
 mod access;
+mod express;
 mod extract;
 mod fares;
 mod json;

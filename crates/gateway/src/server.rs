@@ -3,7 +3,7 @@
 use crate::places::{Place, Places, Weighed};
 use crate::routes::Routes;
 use crate::stop::{DRAIN_PATIENCE, LAST_ANSWER_PATIENCE};
-use crate::{Gateway, Origin};
+use crate::{Gateway, Origin, express};
 use axum::body::Body;
 use axum::http::HeaderValue;
 use hyper::service::service_fn;
@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
@@ -30,7 +30,7 @@ const FILES_KEPT_BACK: usize = 2048;
 const MAX_LEAVING: usize = 32;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 /// For the head of a request, and so also for an idle connection: a gate should not shake hands for every rider.
-const HEAD_PATIENCE: Duration = Duration::from_secs(120);
+pub(crate) const HEAD_PATIENCE: Duration = Duration::from_secs(120);
 /// A read token that has seen every stream of 49 shards takes 77 KB.
 const MAX_HEAD_BYTES: usize = 96 << 10;
 const TOKENS_INTERVAL: Duration = Duration::from_secs(1);
@@ -141,10 +141,10 @@ impl Listener {
 }
 
 /// What serves one connection.
-struct Desk {
-    gateway: Arc<Gateway>,
-    routes: Arc<Routes>,
-    place: Arc<Place>,
+pub(crate) struct Desk {
+    pub gateway: Arc<Gateway>,
+    pub routes: Arc<Routes>,
+    pub place: Arc<Place>,
 }
 
 async fn greet(stream: std::net::TcpStream, tls: Option<Tls>, desk: Desk, stopping: watch::Receiver<()>) {
@@ -156,7 +156,15 @@ async fn greet(stream: std::net::TcpStream, tls: Option<Tls>, desk: Desk, stoppi
 }
 
 /// A connection that fails is its client's business.
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, desk: Desk, mut stopping: watch::Receiver<()>) {
+async fn converse(mut stream: impl AsyncRead + AsyncWrite + Unpin, desk: Desk, stopping: watch::Receiver<()>) {
+    if let Some(unread) = express::serve(&mut stream, &desk, stopping.clone()).await {
+        let (reader, writer) = tokio::io::split(stream);
+        let stream = tokio::io::join(io::Cursor::new(unread).chain(reader), writer);
+        Box::pin(converse_by_hyper(stream, desk, stopping)).await;
+    }
+}
+
+async fn converse_by_hyper(stream: impl AsyncRead + AsyncWrite + Unpin, desk: Desk, mut stopping: watch::Receiver<()>) {
     let service = service_fn(|request: hyper::Request<hyper::body::Incoming>| {
         desk.place.begin_request(desk.gateway.access.identify(request.headers()).map(|(holder, _)| holder));
         desk.routes.answer(request.map(Body::new))
@@ -168,6 +176,7 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, desk: Desk, mut s
         .serve_connection(TokioIo::new(stream), service);
     let mut connection = std::pin::pin!(connection);
     tokio::select! {
+        biased;
         _ = &mut connection => {}
         _ = stopping.changed() => {
             connection.as_mut().graceful_shutdown();

@@ -9,9 +9,11 @@ mod operate;
 mod parameters;
 mod transfers;
 
-use crate::Gateway;
-use crate::json::Outcome;
+pub(crate) use transfers::{Submission, settle};
+
+use crate::json::{self, Outcome};
 use crate::problem::{self, Kind, Problem};
+use crate::{Gateway, express};
 use axum::body::HttpBody;
 use axum::extract::Request;
 use axum::handler::Handler;
@@ -30,7 +32,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-const FARES: &str = "/v1/transfers";
+pub(crate) const FARES: &str = "/v1/transfers";
 
 #[derive(OpenApi)]
 #[openapi(
@@ -67,6 +69,8 @@ pub(crate) struct Routes {
     router: TowerToHyperService<Router>,
     /// The web origin whose pages may call the API, or `*`.
     origin: Option<HeaderValue>,
+    /// How every answer to a paid fare begins.
+    pub paid_head: Vec<u8>,
 }
 
 impl Routes {
@@ -82,39 +86,46 @@ impl Routes {
             .route("/openapi.json", routing::get(([(header::CONTENT_TYPE, "application/json")], document)))
             .fallback(async || Problem::new(Kind::NoSuchRoute, "/openapi.json lists the paths"))
             .method_not_allowed_fallback(async || Problem::new(Kind::WrongMethod, "/openapi.json lists the methods"));
-        Self { gateway, known, router: TowerToHyperService::new(router), origin }
+        let routes = Self { gateway, known, router: TowerToHyperService::new(router), origin, paid_head: Vec::new() };
+        Self { paid_head: express::head_of(&routes.finish(json::response(Vec::new()), true)), ..routes }
     }
 
-    /// What holds for every request belongs here, and not in a layer of the router, which fares do not pass.
     pub fn answer(&self, request: Request) -> impl Future<Output = Result<Response, Infallible>> {
         let has_body = !request.body().is_end_stream();
-        let mut answering = self.dispatch(request);
-        // No request needs a timer for this: its connection is woken when the time is up.
-        let answered = poll_fn(move |context| match answering.poll_unpin(context) {
+        self.until_stopped(self.dispatch(request)).map(move |answer| Ok(self.finish(answer.into_response(), has_body)))
+    }
+
+    /// No request needs a timer for this: its connection is woken when the time is up.
+    pub fn until_stopped<T>(
+        &self,
+        mut answering: impl Future<Output = T> + Unpin,
+    ) -> impl Future<Output = Result<T, Problem>> {
+        poll_fn(move |context| match answering.poll_unpin(context) {
             Poll::Pending if self.gateway.stop.is_time_up() => {
                 let problem = Problem::new(Kind::Unknown, "the gateway is stopping. Send the same request again");
-                Poll::Ready(problem.with_outcome(Outcome::Unknown).into_response())
+                Poll::Ready(Err(problem.with_outcome(Outcome::Unknown)))
             }
-            polled => polled,
-        });
-        answered.map(move |mut response| {
-            // A request may be turned away before its body has arrived, and its connection is then closed. A caller that
-            // is not told so would send its next request there, and lose it.
-            let must_close = has_body && matches!(response.status().as_u16(), 400 | 401 | 404 | 405 | 413);
-            let headers = response.headers_mut();
-            if must_close {
-                headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
-            }
-            // CORS. There are no cookies, so a page can do only what the token that it holds allows.
-            if let Some(origin) = &self.origin {
-                headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin.clone());
-                headers
-                    .insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("read-token, unchecked"));
-            }
-            // Answers depend on the caller's tokens and on the moment, so no cache may keep one. Pages say otherwise.
-            headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
-            Ok(response)
+            polled => polled.map(Ok),
         })
+    }
+
+    /// What holds for every answer belongs here, and not in a layer of the router, which fares do not pass.
+    pub fn finish(&self, mut response: Response, has_body: bool) -> Response {
+        // A request may be turned away before its body has arrived, and its connection is then closed. A caller that
+        // is not told so would send its next request there, and lose it.
+        let must_close = has_body && matches!(response.status().as_u16(), 400 | 401 | 404 | 405 | 413);
+        let headers = response.headers_mut();
+        if must_close {
+            headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
+        // CORS. There are no cookies, so a page can do only what the token that it holds allows.
+        if let Some(origin) = &self.origin {
+            headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin.clone());
+            headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("read-token, unchecked"));
+        }
+        // Answers depend on the caller's tokens and on the moment, so no cache may keep one. Pages say otherwise.
+        headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+        response
     }
 
     /// A fare goes straight to its handler. Each of the router's layers would keep a future for it, which is cold by the

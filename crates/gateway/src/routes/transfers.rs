@@ -10,7 +10,6 @@ use archive::{Absence, calendar};
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
-use axum::response::{IntoResponse, Response};
 use client::{Payment, ReadToken, Unknown};
 use protocol::{Invalid, Receipt, Signature, SignedTransfer, Verified};
 use serde::Deserialize;
@@ -44,19 +43,30 @@ pub async fn submit(
     State(gateway): State<Arc<Gateway>>,
     caller: Caller,
     Patience(patience): Patience,
-    Seen(mut token): Seen,
+    Seen(token): Seen,
     Body(submission): Body<Submission>,
-) -> Result<Response, Problem> {
+) -> Result<Settled, Problem> {
+    settle(&gateway, caller, patience, token, submission).await
+}
+
+pub async fn settle(
+    gateway: &Gateway,
+    caller: Caller,
+    patience: Duration,
+    mut token: ReadToken,
+    submission: Submission,
+) -> Result<Settled, Problem> {
     caller.require(Scope::Pay)?;
     let signed: SignedTransfer = submission.bytes.decode().map_err(|why| Problem::malformed("bytes", why))?;
+    drop(submission);
     let signature = signed.signature;
     let counted = gateway.counters.begin();
-    let payment = pay(&gateway, &caller, signed, &mut token, patience).await;
+    let payment = pay(gateway, &caller, signed, &mut token, patience).await;
     counted.end(&payment);
     let settled = |it: &Verified<Receipt>, token| Settled::new(it, it.settlement.balance.open(&signature), token);
     let unpaid = |kind, detail, receipt| Problem::new(kind, detail).with_receipt(settled(receipt, token.clone()));
     match &*payment {
-        Payment::Paid(receipt) => Ok(settled(receipt, token).into_response()),
+        Payment::Paid(receipt) => Ok(settled(receipt, token)),
         Payment::Declined(receipt) => Err(unpaid(Kind::Declined, "the payer had too little", receipt)),
         Payment::Expired(receipt) => Err(unpaid(Kind::Expired, "it reached its shard after its expiry", receipt)),
         Payment::Invalid(why) => Err(Problem::new(Kind::Invalid, why).with_outcome(Outcome::Invalid)),

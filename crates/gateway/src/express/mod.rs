@@ -1,0 +1,146 @@
+//! The fast path of HTTP, for the plain requests that gates send. It keeps almost nothing while a fare waits, whereas
+//! hyper's and axum's state is large, and cold by the time that the receipt comes (`journal/decisions/paying-side.md`).
+//!
+//! Every connection begins here. At its first request that is not plain, it goes to hyper for good, with that request unread.
+
+mod request;
+
+use crate::routes::settle;
+use crate::server::{Desk, HEAD_PATIENCE};
+use crate::stop::DRAIN_PATIENCE;
+use axum::http::header::{CONNECTION, CONTENT_LENGTH};
+use axum::response::{IntoResponse, Response};
+use futures_util::FutureExt;
+use httparse::Status;
+use httpdate::HttpDate;
+use request::{Fare, Plain};
+use std::future::{pending, poll_fn};
+use std::io::Write;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::{Duration, SystemTime};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::watch;
+use tokio::task::unconstrained;
+use tokio::time::{Instant, sleep};
+
+const USUAL_REQUEST_BYTES: usize = 1024;
+/// A request that takes longer than this to arrive is not plain.
+const ARRIVAL_PATIENCE: Duration = Duration::from_millis(100);
+
+/// Returns the bytes that hyper is to begin with, or none if the connection is over.
+pub(crate) async fn serve(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    desk: &Desk,
+    mut stopping: watch::Receiver<()>,
+) -> Option<Vec<u8>> {
+    // It only wakes the task: when the gateway begins to stop, and when the time is up. Polling it takes a lock that all
+    // threads share, so it is left alone in between.
+    let mut alarm = pin!(unconstrained(stopping.changed().then(|_| sleep(DRAIN_PATIENCE))).fuse());
+    let (mut serving, mut is_new) = (pin!(take_requests(stream, desk)), true);
+    poll_fn(|context| {
+        if std::mem::take(&mut is_new) || desk.gateway.stop.has_begun() {
+            let _ = alarm.poll_unpin(context);
+        }
+        serving.poll_unpin(context)
+    })
+    .await
+}
+
+async fn take_requests(stream: &mut (impl AsyncRead + AsyncWrite + Unpin), desk: &Desk) -> Option<Vec<u8>> {
+    let (mut input, stop) = (Vec::with_capacity(USUAL_REQUEST_BYTES), &desk.gateway.stop);
+    let mut timer = pin!(sleep(HEAD_PATIENCE));
+    loop {
+        if input.is_empty() {
+            tokio::select! {
+                biased;
+                read = stream.read_buf(&mut input) => if read.ok()? == 0 { break },
+                () = poll_fn(|_| if stop.has_begun() { Poll::Ready(()) } else { Poll::Pending }) => break,
+                () = &mut timer => return None,
+            }
+        }
+        let mut is_timed = false;
+        let (request, length) = loop {
+            match request::parse(&input, &desk.gateway.access) {
+                Some(Status::Complete(request)) => break request,
+                Some(Status::Partial) => {}
+                None => return Some(input),
+            }
+            if !std::mem::replace(&mut is_timed, true) {
+                timer.as_mut().reset(Instant::now() + ARRIVAL_PATIENCE);
+            }
+            tokio::select! {
+                biased;
+                read = stream.read_buf(&mut input) => if !matches!(read, Ok(1..)) { return Some(input) },
+                () = &mut timer => return Some(input),
+            }
+        };
+        input.drain(..length);
+        let answer = tokio::select! {
+            biased;
+            answer = answer(request, desk) => answer?,
+            () = hang_up(stream, &mut input) => return None,
+        };
+        stream.write_all(&answer.bytes).await.ok()?;
+        stream.flush().await.ok()?;
+        if answer.is_last {
+            break;
+        }
+        timer.as_mut().reset(Instant::now() + HEAD_PATIENCE);
+    }
+    let _ = stream.shutdown().await;
+    None
+}
+
+/// Completes if the caller hangs up before it sends more.
+async fn hang_up(stream: &mut (impl AsyncRead + Unpin), input: &mut Vec<u8>) {
+    if !input.is_empty() || matches!(stream.read_buf(input).await, Ok(1..)) {
+        pending().await
+    }
+}
+
+async fn answer(request: Plain, Desk { gateway, routes, place }: &Desk) -> Option<Answer> {
+    let response = match request {
+        Plain::Fare(Fare { caller, patience, token, submission }) => {
+            place.begin_request(caller.holder.clone());
+            let settling = pin!(settle(gateway, caller, patience, token, submission));
+            match routes.until_stopped(settling).await.and_then(|settled| settled) {
+                Ok(paid) => return Some(Answer::new(&routes.paid_head, &paid.into_json(), gateway.stop.has_begun())),
+                Err(problem) => routes.finish(problem.into_response(), true),
+            }
+        }
+        Plain::Get(request) => {
+            place.begin_request(gateway.access.identify(request.headers()).map(|(holder, _)| holder));
+            routes.answer(*request).await.ok()?
+        }
+    };
+    let (head, is_last) = (head_of(&response), response.headers().contains_key(CONNECTION));
+    let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.ok()?;
+    Some(Answer::new(&head, &body, is_last || gateway.stop.has_begun()))
+}
+
+/// Its status and its headers, but for those that [`Answer::new`] adds.
+pub(crate) fn head_of(response: &Response) -> Vec<u8> {
+    let mut head = format!("HTTP/1.1 {}\r\n", response.status()).into_bytes();
+    for (name, value) in response.headers().iter().filter(|&(name, _)| name != CONNECTION && name != CONTENT_LENGTH) {
+        head.extend([name.as_ref(), &b": "[..], value.as_bytes(), b"\r\n"].concat());
+    }
+    head
+}
+
+struct Answer {
+    bytes: Vec<u8>,
+    is_last: bool,
+}
+
+impl Answer {
+    fn new(head: &[u8], body: &[u8], is_last: bool) -> Self {
+        const ADDED_BYTES: usize = 96;
+        let (closing, date) = (if is_last { "connection: close\r\n" } else { "" }, HttpDate::from(SystemTime::now()));
+        let mut bytes = Vec::with_capacity(head.len() + ADDED_BYTES + body.len());
+        bytes.extend_from_slice(head);
+        write!(bytes, "{closing}content-length: {}\r\ndate: {date}\r\n\r\n", body.len()).expect("memory takes it");
+        bytes.extend_from_slice(body);
+        Self { bytes, is_last }
+    }
+}
