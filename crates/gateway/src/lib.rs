@@ -19,6 +19,7 @@ mod stop;
 mod survey;
 mod threads;
 mod tokens;
+mod unchecked;
 mod watch;
 
 pub use access::{Access, Scope};

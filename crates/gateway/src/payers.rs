@@ -5,13 +5,15 @@
 //!
 //! The validators check signatures too, but charge a forgery to its connection (M7), which here is everybody's. Fares that
 //! arrive together are checked as one batch, so the cost of each falls as the gateway gets busier.
+//! A few are spared the check ([`Unchecked`]).
 
 use crate::fares::{Fares, Turn};
-use client::{Client, Connector, Done, Operation, Options, Payment, Unknown};
+use crate::unchecked::{Pass, Unchecked};
+use client::{Client, Connector, Done, Lane, Operation, Options, Payment, Unknown};
 use protocol::{Directory, Invalid, ShardId, SignedTransfer, Verifier, Zip215};
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -25,14 +27,17 @@ const DIRECTORY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Payers {
     payers: Vec<Payer>,
-    /// It only chooses the session. One that is handed a fare of another's shard dials that shard too.
+    /// It chooses the session, and whose unchecked fares a fare counts among.
+    /// A session that is handed a fare of another's shard dials that shard too.
     directory: watch::Receiver<Arc<Directory>>,
 }
 
 struct Payer {
     client: Client,
-    queue: mpsc::Sender<(SignedTransfer, Purpose)>,
+    queue: mpsc::Sender<Job>,
 }
+
+type Job = (SignedTransfer, ShardId, Purpose);
 
 /// What follows the check of a signature. A caller may have hung up by then.
 enum Purpose {
@@ -67,9 +72,7 @@ impl Payers {
         };
         let payers: Vec<_> = threads.iter().enumerate().map(start).collect();
         let (latest, directory) = watch::channel(Arc::new(connector.genesis.directory.clone()));
-        if count > 1 {
-            threads[0].spawn(follow_directory(payers[0].client.clone(), latest));
-        }
+        threads[0].spawn(follow_directory(payers[0].client.clone(), latest));
         Self { payers, directory }
     }
 
@@ -94,7 +97,7 @@ impl Payers {
     /// If the gateway is stopping, the purpose is dropped.
     async fn hand_over(&self, signed: SignedTransfer, purpose: Purpose) {
         let shard = self.directory.borrow().shard_of(&signed.transfer.payer);
-        let _ = self.payers[owner(shard, self.payers.len())].queue.send((signed, purpose)).await;
+        let _ = self.payers[owner(shard, self.payers.len())].queue.send((signed, shard, purpose)).await;
     }
 }
 
@@ -108,26 +111,53 @@ async fn follow_directory(client: Client, latest: watch::Sender<Arc<Directory>>)
     }
 }
 
-async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Receiver<(SignedTransfer, Purpose)>) {
+/// The fares that a session has.
+struct Sent {
+    lane: Lane,
+    waiting: HashMap<u64, (Waiting, Option<Box<Pass>>)>,
+    last_tag: u64,
+}
+
+impl Sent {
+    fn start(&mut self, signed: SignedTransfer, patience: Duration, fare: Waiting, pass: Option<Box<Pass>>) {
+        self.last_tag += 1;
+        self.waiting.insert(self.last_tag, (fare, pass));
+        self.lane.start(self.last_tag, Operation::Pay(signed), patience);
+    }
+}
+
+async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Receiver<Job>) {
     let ((lane, mut ends), mut ended, mut batch) = (client.lane(), Vec::new(), Vec::new());
-    let (mut waiting, mut last_tag) = (HashMap::<u64, Waiting>::new(), 0);
+    let (mut sent, mut unchecked) = (Sent { lane, waiting: HashMap::new(), last_tag: 0 }, Unchecked::default());
+    let mut arrived = Vec::new();
     let mut tick = std::pin::pin!(tokio::time::sleep(NEXT_TICK));
     loop {
         let (held, mut is_due) = (batch.len(), false);
         tokio::select! {
             biased;
             _ = ends.recv_many(&mut ended, QUEUED) => {}
-            count = queued.recv_many(&mut batch, BATCH - held) => if count == 0 { return },
+            count = queued.recv_many(&mut arrived, BATCH - held) => if count == 0 { return },
             () = &mut tick, if held > 0 => is_due = true,
         }
+        let (now, is_a_crowd) = (Instant::now(), fares.is_a_crowd());
         for (tag, done) in ended.drain(..) {
             let Done::Pay(payment) = done else { unreachable!("only fares take this lane") };
-            waiting.remove(&tag).expect("a fare ends once").end(payment);
+            match sent.waiting.remove(&tag).expect("a fare ends once") {
+                (fare, Some(pass)) => fare.end(unchecked.end(*pass, payment, now)),
+                (fare, None) => fare.end(payment),
+            }
+        }
+        for (signed, shard, purpose) in arrived.drain(..) {
+            let may_pass = is_a_crowd && matches!(purpose, Purpose::Pay(..));
+            match (may_pass.then(|| unchecked.admit(shard, || signed.check(), now)).flatten(), purpose) {
+                (Some(pass), Purpose::Pay(patience, fare)) => sent.start(signed, patience, fare, Some(pass.into())),
+                (_, purpose) => batch.push((signed, purpose)),
+            }
         }
         if batch.is_empty() {
             continue;
         }
-        if batch.len() < SMALL_BATCH && !is_due && fares.is_a_crowd() {
+        if batch.len() < SMALL_BATCH && !is_due && is_a_crowd {
             if held == 0 {
                 tick.as_mut().reset(tokio::time::Instant::now() + NEXT_TICK);
             }
@@ -138,11 +168,7 @@ async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Rece
             match purpose {
                 Purpose::Tell(caller) => drop(caller.send(is_valid)),
                 Purpose::Pay(_, fare) if !is_valid => fare.end(Payment::Invalid(Invalid::BadSignature)),
-                Purpose::Pay(patience, fare) => {
-                    last_tag += 1;
-                    waiting.insert(last_tag, fare);
-                    lane.start(last_tag, Operation::Pay(signed), patience);
-                }
+                Purpose::Pay(patience, fare) => sent.start(signed, patience, fare, None),
             }
         }
         // A long queue must not keep the session from its receipts.

@@ -4,7 +4,7 @@ use crate::rig::{Rig, eventually, overlook_standstills, seats_of};
 use crate::service::{Caller, Service, add_token, decode, gateway};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use fleet::Derived::{Merchant, Wallet};
-use protocol::{Committees, Receipt, ShardId, Zip215, codec};
+use protocol::{Committees, Receipt, ShardId, SignedTransfer, Zip215, codec};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use std::collections::HashSet;
 use std::io::Write;
@@ -98,8 +98,8 @@ fn what_one_thread_has_answered_another_reads_and_a_removed_token_works_on_none(
     assert!(gates.iter().all(|gate| gate.get(&path).status == 401));
 }
 
-#[test]
-fn a_lone_fare_waits_for_no_fuller_batch_though_a_crowd_is_under_way() {
+/// The crowd waits for a dead shard. The test can make fares of the other one.
+fn beside_a_crowd(test: impl FnOnce(&Caller, &dyn Fn() -> SignedTransfer)) {
     let rig = Rig::planned(|plan| {
         plan.shards = 2;
         overlook_standstills(plan);
@@ -118,8 +118,34 @@ fn a_lone_fare_waits_for_no_fuller_batch_though_a_crowd_is_under_way() {
         stream
     };
     let crowd = Vec::from_iter((0..40).map(join_crowd));
-    (0..3).for_each(|_| assert_eq!(gate.pay(&fare_in(ShardId(0))).status, 200));
+    test(&gate, &|| fare_in(ShardId(0)));
     assert!(crowd.iter().all(|stream| stream.peek(&mut [0]).is_err()), "the crowd has had an answer");
+}
+
+#[test]
+fn a_lone_fare_waits_for_no_fuller_batch_though_a_crowd_is_under_way() {
+    beside_a_crowd(|gate, fare| {
+        let pay_three = || (0..3).for_each(|_| assert_eq!(gate.pay(&fare()).status, 200));
+        pay_three();
+        // After a forgery, no fare is spared its batch.
+        assert_eq!(gate.pay(&SignedTransfer { signature: fare().signature, ..fare() }).kind(), (422, "invalid"));
+        pay_three();
+    });
+}
+
+#[test]
+fn in_a_crowd_forged_copies_get_no_receipt_and_do_not_stop_the_true_fare() {
+    beside_a_crowd(|gate, fare| {
+        assert_eq!(gate.pay(&fare()).status, 200);
+        let true_fare = fare();
+        let forged = &SignedTransfer { signature: fare().signature, ..true_fare.clone() };
+        thread::scope(|scope| {
+            scope.spawn(|| assert_eq!(gate.pay(&true_fare).status, 200));
+            for thief in gates(gate, 24) {
+                scope.spawn(move || (0..10).for_each(|_| assert_eq!(thief.pay(forged).kind(), (422, "invalid"))));
+            }
+        });
+    });
 }
 
 /// A fare goes past the router, and must lose nothing by that.
@@ -137,4 +163,33 @@ fn a_fare_has_its_parameters_checked_and_gets_the_headers_of_every_answer() {
     expected.into_iter().for_each(|(name, value)| assert_eq!(answer.headers()[name], value));
     assert!(answer.body_mut().read_to_string().unwrap().contains("no such parameter"));
     assert_eq!(gate.get("/v1/transfers").kind(), (405, "wrong-method"));
+}
+
+/// The chunked request takes the connection from the fast path to hyper, with those behind it.
+#[test]
+fn pipelined_requests_get_the_same_answers_on_the_fast_path_as_off_it() {
+    let rig = Rig::start(1);
+    let (_service, gate) = gateway(&rig, "--anonymous pay --allow-origin https://app.example");
+    let body = |amount| {
+        format!(r#"{{"bytes":"{}"}}"#, BASE64.encode(codec::encode(&rig.fare(Wallet(0), Merchant(0), amount))))
+    };
+    let head = "POST /v1/transfers HTTP/1.1\r\nread-token: none\r\n";
+    let post = |body: String| format!("{head}content-length: {}\r\n\r\n{body}", body.len());
+    let three = || post(body(1)) + &post(body(0)) + "GET /v1/genesis HTTP/1.1\r\n\r\n";
+    let chunk = body(1);
+    let chunked = format!("{head}transfer-encoding: chunked\r\n\r\n{:x}\r\n{chunk}\r\n0\r\n\r\n", chunk.len());
+    let last = "GET /v1/genesis HTTP/1.1\r\nconnection: close\r\n\r\n";
+    let mut stream = TcpStream::connect(gate.url.replace("http://", "")).unwrap();
+    stream.write_all((three() + &chunked + &three() + last).as_bytes()).unwrap();
+
+    let answers = std::io::read_to_string(stream).unwrap();
+    let heads = Vec::from_iter(answers.split("HTTP/1.1 ").skip(1).map(|answer| {
+        let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+        let length = format!("content-length: {}", body.len());
+        assert!(head.lines().any(|line| line == length) && head.contains("\ndate: "), "{answer}");
+        Vec::from_iter(head.lines().filter(|line| *line != length && !line.starts_with("date: ")))
+    }));
+    let statuses = Vec::from_iter(heads.iter().map(|head| &head[0][..3]));
+    assert_eq!(statuses, ["200", "422", "200", "200", "200", "422", "200", "200"]);
+    assert_eq!(heads[..3], heads[4..7]);
 }
