@@ -129,14 +129,15 @@ impl Sent {
 async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Receiver<Job>) {
     let ((lane, mut ends), mut ended, mut batch) = (client.lane(), Vec::new(), Vec::new());
     let (mut sent, mut unchecked) = (Sent { lane, waiting: HashMap::new(), last_tag: 0 }, Unchecked::default());
-    let mut arrived = Vec::new();
+    // While every fare is spared its check, there is no batch to wait for.
+    let mut is_checking = true;
     let mut tick = std::pin::pin!(tokio::time::sleep(NEXT_TICK));
     loop {
         let (held, mut is_due) = (batch.len(), false);
         tokio::select! {
             biased;
             _ = ends.recv_many(&mut ended, QUEUED) => {}
-            count = queued.recv_many(&mut arrived, BATCH - held) => if count == 0 { return },
+            count = queued.recv_many(&mut batch, BATCH - held) => if count == 0 { return },
             () = &mut tick, if held > 0 => is_due = true,
         }
         let (now, is_a_crowd) = (Instant::now(), fares.is_a_crowd());
@@ -147,24 +148,26 @@ async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Rece
                 (fare, None) => fare.end(payment),
             }
         }
-        for (signed, shard, purpose) in arrived.drain(..) {
-            let may_pass = is_a_crowd && matches!(purpose, Purpose::Pay(..));
-            match (may_pass.then(|| unchecked.admit(shard, || signed.check(), now)).flatten(), purpose) {
-                (Some(pass), Purpose::Pay(patience, fare)) => sent.start(signed, patience, fare, Some(pass.into())),
-                (_, purpose) => batch.push((signed, purpose)),
-            }
-        }
         if batch.is_empty() {
             continue;
         }
-        if batch.len() < SMALL_BATCH && !is_due && is_a_crowd {
+        if batch.len() < SMALL_BATCH && !is_due && is_a_crowd && is_checking {
             if held == 0 {
                 tick.as_mut().reset(tokio::time::Instant::now() + NEXT_TICK);
             }
             continue;
         }
-        let checks: Vec<_> = batch.iter().map(|(signed, _)| signed.check()).collect();
-        for ((signed, purpose), is_valid) in batch.drain(..).zip(Zip215.each_valid(&checks)) {
+        let mut to_check = Vec::new();
+        for (signed, shard, purpose) in batch.drain(..) {
+            let may_pass = is_a_crowd && matches!(purpose, Purpose::Pay(..));
+            match (may_pass.then(|| unchecked.admit(shard, || signed.check(), now)).flatten(), purpose) {
+                (Some(pass), Purpose::Pay(patience, fare)) => sent.start(signed, patience, fare, Some(pass.into())),
+                (_, purpose) => to_check.push((signed, purpose)),
+            }
+        }
+        is_checking = !to_check.is_empty();
+        let checks: Vec<_> = to_check.iter().map(|(signed, _)| signed.check()).collect();
+        for ((signed, purpose), is_valid) in to_check.into_iter().zip(Zip215.each_valid(&checks)) {
             match purpose {
                 Purpose::Tell(caller) => drop(caller.send(is_valid)),
                 Purpose::Pay(_, fare) if !is_valid => fare.end(Payment::Invalid(Invalid::BadSignature)),
