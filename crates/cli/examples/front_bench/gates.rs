@@ -44,12 +44,18 @@ impl Gates {
             .write_all(format!("POST /v1/transfers?wait_ms=10000 HTTP/1.1\r\n{head}\r\n\r\n{body}").as_bytes())
             .await?;
         let mut answer = Vec::with_capacity(3000);
-        while !answer.ends_with(b"\"}") {
+        while !is_whole(&answer) {
             ensure!(stream.read_buf(&mut answer).await? > 0, "the gateway hung up");
         }
         self.idle.lock().unwrap().push_back(stream);
         Ok(answer)
     }
+}
+
+/// By its length: a read may end just where an inner object of the JSON does.
+fn is_whole(answer: &[u8]) -> bool {
+    let Some((head, body)) = str::from_utf8(answer).ok().and_then(|it| it.split_once("\r\n\r\n")) else { return false };
+    head.lines().any(|line| line.strip_prefix("content-length: ").is_some_and(|it| it.parse() == Ok(body.len())))
 }
 
 /// As when the network is overloaded.
