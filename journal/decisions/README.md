@@ -68,7 +68,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [checkpoints.md](checkpoints.md) | starting a client when the validators of the genesis are gone |
 | [gateway.md](gateway.md) | the HTTP gateway, and why only `paid` is a 200 |
 | [gateway-threads.md](gateway-threads.md) | what a fare costs a gateway, and how it uses several cores |
-| [paying-side.md](paying-side.md) | what a fare costs the client library and a gateway, and three small changes |
+| [paying-side.md](paying-side.md) | what a fare costs the client library and a gateway, a fast path for HTTP, and signatures left to the validators |
 | [archive.md](archive.md) | searchable history, a feed and statements |
 | [archive-reads.md](archive-reads.md) | fast dates and statements for a large merchant; poolers and migrations |
 | [two-archives.md](two-archives.md) | why no block goes until two separate archives hold it, and where the choice to do without is kept |

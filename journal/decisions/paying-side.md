@@ -1,7 +1,7 @@
 # What a fare costs the side that pays
 
 **The problem.** At rush hour the lab's gates, which drive the client library, took 48 to 59 µs a transfer, against an aim of 15. A gateway took about 105 µs, against 50.
-**Both aims are still missed.** Three small changes were tried, and no redesign.
+**Both aims are still missed.** Three small changes gained next to nothing. Three more, chosen by call graphs, took a fifth off a gateway.
 
 **How it was measured.** Two lab runs side by side on the same four cores of a busy Xeon with IFMA, `--profile measure`, `--rtt-ms 20`, for 7 to 10 s, sampled at 2 kHz.
 The cores were crowded, so only the differences mean anything. Every run passed the checker. The client's two builds also differed by other changes, chiefly to the validators' verifier.
@@ -41,11 +41,61 @@ We had expected the trees' whole share back. With few fares under way, about 1% 
 
 Those two were in one build, and are told apart only by the profile. The gateway's total moved by -0.3, +6.6, -1.1 and -5.7%, which is noise.
 
+## By cause
+
+Call graphs (`perf record --call-graph dwarf`, 1 kHz, 1,000 to 2,600 samples each) of warm processes. Allocation and copies count for whoever asked. The columns had different loads, so read each by itself.
+
+| % of samples | Gateway before: 5,000 a second, 2 shards, no TLS | After: 1,500 a second, 6 shards, TLS | The lab's gates and observer: 7,500, 6 shards |
+|---|---|---|---|
+| writes, with delivery on loopback | 18 | 22 | 16 |
+| reads, polls and sleeps | 5 | 9 | 10 |
+| signatures and certificates | 14 | 14 | 6 |
+| hyper, axum and the handler; after, the fast path and the handler | 19 | 6 | |
+| JSON, base64, bech32, the read token | 14 | 9 | |
+| the gates' TLS | | 8 | |
+| the session, its links, decoding, Merkle paths | 18 | 14 | 45 |
+| tokio; in the last two also the client's driver, and in the last the lab's record | 6 | 11 | 20 |
+| places, tokens, counts of fares, hand-overs | 5 | 6 | |
+| the checks of the keys | 2 | 1 | 2 |
+
+The first column's build lacked the small change to JSON above. The hottest single function was the allocator's, at 5%. So we took cold memory to be the cost, and set out to touch less of it.
+
+## Three larger changes
+
+`front_bench`, with gateways of one core and TLS side by side before one network, all on four crowded cores. A temporary switch turned each change off. Every receipt was verified.
+Waits were hundreds of milliseconds and more, and in two rounds some fares timed out, so only differences within a column mean anything.
+
+| 2,000 a second offered to each, 2 shards | µs a fare, four rounds | Gain |
+|---|---|---|
+| before | 139, 187, 173, 140 | |
+| SIMD base64, and fewer allocations for the JSON | 133, 179, 166, 128 | 4 to 9%; 1% in two rounds of another run |
+| the fast path | 111, 164, 135, 109 | 8 to 19%; 17 and 20% in that run |
+| unchecked fares | 113, 160, 143, 109 | none: a shard has far more than 16 under way |
+
+| 6 shards | Without unchecked fares | With | Gain |
+|---|---|---|---|
+| 1,500 a second | 136, 133, 143 | 124, 128, 132 | 4 to 9% |
+| 4,000 a second | 89, 91 | 85, 85 | 4 to 7% |
+
+**The fast path** (`gateway/src/express`). A connection begins in a loop of our own around httparse, which is hyper's parser. It builds no header map, boxes no future, hashes the token once, and writes each answer
+in one piece. It refuses no request as bad HTTP: at anything unusual it hands the connection and the unread bytes to hyper, so the two cannot disagree on where a request ends. That is for good, since hyper does not say when a connection is
+idle. So the short reads that a gate makes stay on the fast path too, by way of the router.
+
+**Unchecked fares** (`gateway/src/unchecked.rs`). [Earlier](gateway-threads.md) this lacked a bound, and a proof that no forged copy is answered. Sealed balances gave the proof: a receipt's seal names the signature that
+was executed. The bound is a validator's allowance of 25 forgeries, of which we use 16. A thief can make the gateway check everything, as it did before, and can do no more.
+In rush hour a gateway has about 7 fares under way for each shard, so nearly all should go unchecked, where checking was a quarter of its cost. **That was not measured.**
+
+The first version sent an unchecked fare at once, while the others waited a tick for their batch ("gateway: leave a few signatures of each shard to the validators"). It gained 3 to 13% before 6 shards at 1,500 a second, but lost 6% before 2, probably
+by the extra writes. Now fares are chosen when their batch is due, and wait for none if the last was wholly spared.
+
+A wrong turn in measuring: we first gave each gateway a core of its own. That version then seemed to lose 14 to 21% at 5,000 a second, but the change could not be told from its core.
+
 ## Not built
 
-- One anchor shared by a block's receipts. Each now has a copy of the header and the signatures. It changes the type of a public field.
-- Hashing the shared upper nodes of a block's paths once: at most 4% of the gates.
-- A loop of our own for `POST /v1/transfers`, in place of hyper and axum: at most a fifth of a gateway, for a second parser of HTTP.
-- Base64 by SIMD: at most 1.5%.
+- Anything more in the client library. No function of the gates' profile has over 2%. All of `Receipt::under`, with its Merkle path and its copy of the anchor, is 5% of the gates and 2% of a gateway,
+  and a shared anchor would change the type of a public field.
+- Encoding a block's anchor once for all its answers: under 1%, now that base64 is 0.4%.
+- A bech32 of our own: 1.3%. Checking the payee once and not twice: under 1%.
+- One system call for all of a block's answers, by io_uring. Most of a write is TCP and waking the reader, which would remain.
 
 Together these would not halve either figure.
