@@ -93,7 +93,11 @@ impl World {
         const WITNESS: usize = SURVIVORS.start;
         self.hide_finality_from(WITNESS + 1..SURVIVORS.end);
         self.once(
-            |world| world.still_at_genesis(ADDED).len() < SURVIVORS.len(),
+            // It may first fetch the empty blocks before that one.
+            |world| {
+                let witness = world.machines[WITNESS].validator();
+                witness.is_some_and(|it| it.chain().tip().counts(ShardId::GOVERNANCE).received > 0)
+            },
             |world| {
                 world.checks.observe(Seen::Struck(ADDED));
                 world.hide_finality_from(SURVIVORS);
