@@ -65,7 +65,7 @@ pub trait Blocks {
     fn obtain_checked(&mut self, block: BlockId, verifier: &dyn Verifier) -> bool;
 
     /// S1: executes a child of a held block, and holds it if all its signatures are good and it gives the roots in its
-    /// header.
+    /// header. It is for a vote, so the block counts against the rate even if it was checked ahead (M8).
     fn execute(&mut self, block: &Arc<Block>, verifier: &dyn Verifier) -> bool;
 
     /// L3: whether a signature in any block, held or not, is certainly false.

@@ -18,6 +18,9 @@ pub(super) struct Batch {
     hints: BTreeMap<Height, Hints>,
     /// A final certificate from the leader. It waits for a proposal, but only until the end of this turn.
     pub carried: Option<Certificate>,
+    /// The last parent whose child has shared a certificate's batch. Each gets one try, or every forged certificate would
+    /// cost us a whole block.
+    tried_after: Option<BlockId>,
     /// What held in the last batch, besides the signatures in its block.
     valid: Vec<Check>,
 }
@@ -54,9 +57,11 @@ impl Replica {
     pub(super) fn hear_carried(&mut self, blocks: &mut impl Blocks, now: Now) {
         let Some(certificate) = self.follow.batch.carried.take() else { return };
         if let Some(parent) = self.voting.next_parent().filter(|_| self.is_active())
+            && self.follow.batch.tried_after != Some(parent)
             && let Ok(checks) = certificate.checks(&self.committee)
+            && self.check_ahead(parent, checks, blocks, now).is_some()
         {
-            self.check_ahead(parent, checks, blocks, now);
+            self.follow.batch.tried_after = Some(parent);
         }
         self.on_certificate(certificate, blocks, now.moment);
     }

@@ -344,9 +344,7 @@ impl Blocks for BlockTree {
     }
 
     fn execute(&mut self, block: &Arc<Block>, verifier: &dyn Verifier) -> bool {
-        if self.chain.get(&block.header.hash()).is_none() {
-            self.intake.checked(block, self.chain.get(&block.header.parent).expect("the parent was obtained"));
-        }
+        self.intake.checked(block, self.chain.get(&block.header.parent).expect("the parent was obtained"));
         self.check(block, verifier)
     }
 
