@@ -4,7 +4,7 @@
 use crate::dice::Dice;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use protocol::{Check, Hash, Portable, PublicKey, Signature, Verifier, Zip215};
+use protocol::{Check, Hash, Hint, Portable, PublicKey, Signature, Verifier, Zip215};
 use sha2::{Digest, Sha512};
 
 const MAX_BATCH: usize = 34;
@@ -54,5 +54,13 @@ pub fn agree(input: &[u8]) {
     assert_eq!(Zip215.each_valid(&checks), singly, "{checks:?}");
     for verifier in protocol::fixtures::verifiers() {
         assert!(verifier.all_valid(&good) && verifier.all_valid(&checks) == (good == checks), "{checks:?}");
+    }
+
+    // A lying leader spoils the hints that it has found.
+    for batch in [&good, &checks] {
+        let mut hints = vec![Hint::default(); batch.len()];
+        Zip215.all_valid_with(batch, &mut hints);
+        Dice(input).spoil(hints.as_flattened_mut().as_flattened_mut());
+        assert_eq!(Zip215.all_valid_with(batch, &mut hints), *batch == good, "{batch:?}");
     }
 }
