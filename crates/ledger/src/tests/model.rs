@@ -178,6 +178,35 @@ fn looking_ahead_shows_nothing_of_a_bucket_that_is_still_arriving() {
     assert_eq!(version.balance(&account), None);
 }
 
+/// A bucket leaves from the middle of a run, and comes back in a later generation.
+#[test]
+fn every_version_keeps_its_own_generations_whenever_it_is_first_asked() {
+    for asks_early in [false, true] {
+        let (mut version, mut versions) = (Version::from(open(&[])), Vec::new());
+        let (moved, owners) = (Bucket::new(1), protocol::Owners::of(&[SHARD, ShardId(1), SHARD]));
+        let staying = Account::new(*HELD.iter().find(|it| it.bucket() != moved).unwrap());
+        for block in 0..5 {
+            match block {
+                1 => drop(version.rearrange(|ledger| ledger.give_up(moved))),
+                3 => version.rearrange(|ledger| ledger.take_title(moved, &owners)),
+                _ => {}
+            }
+            version.credit(&staying, Amount(1));
+            version.seal();
+            if asks_early {
+                version.generation(moved);
+            }
+            versions.push(version.clone());
+        }
+
+        let (first, third) = (open(&[]).generation(moved), Some(owners.generation));
+        for (version, of_moved) in versions.iter().zip([first, None, None, third, third]) {
+            let found = [0, 1, 2, 3, 4].map(|index| version.generation(Bucket::new(index)));
+            assert_eq!(found, [first, of_moved, first, first, None]);
+        }
+    }
+}
+
 #[test]
 fn an_overflowing_balance_spoils_its_version() {
     let mut version = Version::from(open(&funded(1)));
