@@ -97,3 +97,9 @@ overloaded; in a calmer one it was 0.8%. And we expected slabs to halve the walk
 Hashing is a quarter of execution, and no other function has more than 5%. Flushing the caches adds 5 µs a fare, and we guess that it is the code and some 160 KB of buffers.
 A block's wire bytes are still not kept: encoding it for the log and for its hash is about 1% of a validator. glibc's allocator with huge pages is the best lead for memory.
 A remembered settlement still takes its whole size, for 90 s.
+
+## An independent review
+
+It read the log's index arithmetic, `Frontiers::with`, `Streams::take_sent`, `Tier::plan`, the kernel for nodes and the cached generations, and found no fault.
+No hash table's order reaches the state: a block's ids are only looked up, and its changes are sorted before they are applied.
+The cached generations had no test of their own, and now have one.

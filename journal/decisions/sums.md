@@ -86,3 +86,19 @@ On paper the one batch saves 5 µs a fare. Its three pairs range from a loss of 
 - On paper, at 48 signatures: Pippenger's buckets take 830 products for the 590 of tables and additions. Tables for other shards' keys would save 2% of a batch, and be cold.
 - Votes that double as attestations would save about 2 µs a fare, now that the two share packets. They need a new form of slice.
 - Additions in affine coordinates with shared inversions take six products for eight. They are not complete, and ZIP-215 lets a payer choose the exceptions.
+
+## An independent review
+
+It found no wrong verdict, and two faults in the batch that a certificate shares with a proposal. Both are mended, with tests in `stories/batches.rs`.
+
+- **Followers did not hold a leader to the shard's rate (M8).** Two changes had each kept a block that is executed early from being charged twice: one charged only at the vote,
+  and the other only if the block was not held yet. Together they never charged a block that came with a certificate. The older stories missed it, since they send the two in separate turns.
+  A block is now charged at its vote, held or not.
+- **Each forged certificate had the waiting block checked again,** and a leader's certificates are not rationed. Twenty in one turn had every fare checked 21 times. A block now shares one batch at most.
+
+The sparse weights stay. Two different non-adjacent forms below 2^252 differ modulo the order, so a false batch passes one try in 2^130, where the old weights gave 2^127.
+Any change of a key, digest, R or s draws all the weights anew, so a forger cannot fix them one by one. Hints need not be hashed in: by then each is the one right x.
+The kernels still multiply only factors and add at most three products, which the types enforce, so the interval proofs cover them.
+
+`odd_points_with_false_hints_get_daleks_verdict` is new: points of small and mixed order, unreduced y, x = 0 with either sign, and scalars at their edges.
+On 500 fresh seeds, 2.25 million equations were drawn, and IFMA and AVX2 both agreed with dalek on every batch. The fuzzer now chooses how hints are spoilt.
