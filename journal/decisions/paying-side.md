@@ -90,6 +90,25 @@ by the extra writes. Now fares are chosen when their batch is due, and wait for 
 
 A wrong turn in measuring: we first gave each gateway a core of its own. That version then seemed to lose 14 to 21% at 5,000 a second, but the change could not be told from its core.
 
+## On a machine of its own
+
+Three runs each, in turn with `7bca130`, by [the manual's method](../../docs/gateway.md#measured), on an EPYC without IFMA. The validators changed too. They now make blocks more often, which shortens the wait and
+gives a gateway up to three times the certificates. So this is the product's change, and not that of the three above.
+
+| | `7bca130` | After |
+|---|---|---|
+| four cores, 40,000 offered: paid a second | 39,032, 38,897, 39,109 | 39,207, 39,457, 39,227 |
+| µs a fare | 88, 104, 99 | 80, 79, 79 |
+| cores | 3.4, 4.1, 3.9 | 3.1, 3.1, 3.1 |
+| p99, ms | 74, 94, 75 | 52, 39, 39 |
+| of which the gateway adds | 8.8, 18.5, 5.8 | 9.4, 5.0, 5.8 |
+| fares a block | 187, 190, 188 | 70, 58, 67 |
+| four cores, 20,000: µs a fare | 111, 119, 113 | 92, 96, 96 |
+| one core, 5,000: µs a fare | 117, 137, 122 | 132, 116, 110 |
+| fares a block | 5.5, 6.2, 5.8 | 2.8, 3.6, 4.9 |
+
+At 5,000 a second no gain shows: the cost follows the number of blocks. Rush hour's gateways have as few fares in each, so the next profile should be of that case, with its seven ballots and one certificate for three fares.
+
 ## Not built
 
 - Anything more in the client library. No function of the gates' profile has over 2%. All of `Receipt::under`, with its Merkle path and its copy of the anchor, is 5% of the gates and 2% of a gateway,
