@@ -104,11 +104,14 @@ impl Peers {
     }
 
     /// The most by which recent round trips to two peers, the leader apart, have exceeded the network's share.
+    /// One that is gone is the slowest of all: with two gone, any leader needs every other vote.
     pub(crate) fn second_worst_delay(&self, leader: Seat, now: Moment) -> Duration {
         let delay = |peer: &Peer| Some(peer.samples.into_iter().max()?.saturating_sub(peer.round_trip?.least));
         let mut delays = [Duration::ZERO; SEATS];
-        for seat in Seat::all().filter(|&seat| seat != leader && !self.is_quiet(seat, now)) {
-            delays[seat.index()] = delay(&self.0[seat.index()]).unwrap_or_default();
+        for seat in Seat::all().filter(|&seat| seat != leader) {
+            let is_gone = self.is_link_down(seat) || self.is_quiet(seat, now);
+            delays[seat.index()] =
+                if is_gone { Duration::MAX } else { delay(&self.0[seat.index()]).unwrap_or_default() };
         }
         delays.sort_unstable();
         delays[SEATS - 2]

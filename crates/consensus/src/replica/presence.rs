@@ -253,7 +253,6 @@ impl Replica {
         self.peers.time_heartbeat(from, heartbeat, now);
         self.detector
             .set_round_trip(RoundTrip { usual: self.peers.round_trip(), least: self.peers.least_round_trip() });
-        self.detector.set_followers_delay(self.peers.second_worst_delay(self.leader(), now));
         if heartbeat.epoch == self.voting.epoch() && heartbeat.view < self.voting.view() {
             self.show_view([from]);
         }

@@ -63,6 +63,7 @@ impl Replica {
         if self.suspects(now).filter(|&(seat, _)| Some(seat) != self.seat).count() >= WEAK_QUORUM {
             self.change.conviction.get_or_insert(self.change.suspecting.unwrap_or(Reason::Joined));
         }
+        self.detector.set_followers_delay(self.peers.second_worst_delay(leader, now));
         let overdue = self.detector.verdict(leading, now).map(Reason::from);
         // Just after our own start, a leader that is missing may only be starting too.
         let judge_presence = !leading && now >= self.presence.active_since + self.detector.grace();
