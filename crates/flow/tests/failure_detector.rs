@@ -73,6 +73,12 @@ fn silence_is_borne_for_three_round_trips_and_at_least_the_setting() {
 }
 
 #[test]
+fn a_brisk_shard_bears_three_quarters_of_that() {
+    let borne = [0, 2, 20, 60].map(|round_trip| Follower::new(round_trip, 5).wait(false));
+    assert_eq!(borne, [45, 45, 45, 135].map(|waited| (Duty::Heartbeat, waited)));
+}
+
+#[test]
 fn only_a_brisk_shard_bears_less_and_its_leader_keeps_its_margin() {
     let borne_and_margin = |block_interval, delay| {
         let mut follower = Follower::new(20, block_interval);
