@@ -116,6 +116,26 @@ impl Mix {
         .with_drawn_rules()
     }
 
+    /// L1, L3: a storm's load is too light to make a shard brisk. So one seed in 32 plays its faults and liars once more,
+    /// on one busy shard of quick machines.
+    pub fn brisk(seed: u64) -> Option<Self> {
+        let (mix, rng) = (Self::ungoverned(seed), &mut Rng::with_seed(seed ^ u64::from_le_bytes(*b"briskest")).fork());
+        let leader_timeout_ms = validator::Config::default().leader_timeout_ms;
+        (seed % 32 == 18).then(|| Self {
+            shards: 1,
+            traitors: mix.traitors.iter().copied().filter(|it| it.shard == ShardId(0)).collect(),
+            storm: ms(4000),
+            between_faults: span(rng, ms(300), ms(1200)),
+            between_taps: ms(2),
+            largest_burst: 1,
+            one_way: ms(rng.u64(1..=10)),
+            disk_sync: mix.disk_sync.min(Duration::from_micros(500)),
+            wake_up: mix.wake_up.min(Duration::from_micros(100)),
+            validator: validator::Config { leader_timeout_ms, longest_block_interval_ms: 4, ..mix.validator.clone() },
+            ..mix
+        })
+    }
+
     /// U3, U4: one seed in four opens with rules 4, and most of those upgrade in the storm. It is drawn apart from all else.
     fn with_drawn_rules(mut self) -> Self {
         let mut rng = Rng::with_seed(self.seed ^ u64::from_le_bytes(*b"upgrades")).fork();

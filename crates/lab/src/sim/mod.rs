@@ -76,12 +76,15 @@ fn play(mix: mix::Mix, detail: Detail) -> Run {
     run
 }
 
-/// Plays one seed, with its desertion and its rush if it has them, and prints as much of it as `detail` asks for.
+/// Plays one seed, with its desertion, its rush and its brisk storm if it has them, and prints as much of it as `detail` asks for.
 pub fn run(seed: u64, detail: Detail) -> Run {
     let mut run = play(mix::Mix::draw(seed), detail);
     if let Some(plan) = rush::Plan::of_seed(seed).filter(|_| run.violation.is_none()) {
         // Only a trick reaches this mark.
         run.add(plan.world(seed, detail).play(), Mark::SliceOverlapped);
+    }
+    if let Some(mix) = mix::Mix::brisk(seed).filter(|_| run.violation.is_none()) {
+        run.add(world::World::new(mix, detail).play(), Mark::BriskViewChange);
     }
     run
 }

@@ -102,7 +102,7 @@ fn seeds_that_keep_their_acquaintances_pass() {
 fn the_first_seeds_pass_without_reboots_and_reach_every_mark() {
     assert_reaches_every_mark_but(
         &play_seeds(0..SEEDS, Disks::NoReboots),
-        &[Mark::OldDiskCleared, Mark::DiskTrusted, Mark::SliceOverlapped],
+        &[Mark::OldDiskCleared, Mark::DiskTrusted, Mark::SliceOverlapped, Mark::BriskViewChange],
     );
 }
 
