@@ -61,3 +61,13 @@ One shard and governance on four cores, logs in memory, on a host with about 20 
 
 **False view changes.** The builds from before and after ran side by side on the same four overloaded cores, for 15 s, twice. Three shards each changed views 6 and 4 times before, and 4 and 5 after.
 Two shards each, with close blocks forced by a setting, changed none in either. The earlier build also lacks other work, so this shows no collapse, and nothing finer.
+
+## An independent review
+
+- **Mended: a pause of a needed follower deposed the leader.** With two seats dead, a third that paused for 380 ms woke to a view change (`a_proposal_that_the_shard_was_waiting_for…`).
+  The delay that a new process assumed had hidden that. The first guess, that peers' votes slipped past `Waking`, was wrong. Only followers that were heard counted as slow;
+  now one that is gone is the slowest, so finality may then take about 1 s. Beside two such followers, a faulty leader is a third fault.
+- **Added: brisk storms.** A storm's taps are at least 25 ms apart on average, and a rush has no faults. One seed in 32 now plays its faults on a brisk shard too, and about two in three of those change a view there.
+- **The model allows less than the code in one thing:** its proposals all wait for a sync. A restart reads only the view's mark, which the simulator checks. Its README now says so.
+- **Read, and found sound:** one proposal for a height across restarts, musters and rejoins; no vote without the lock, the full check and L6's answers; S7;
+  `ballot_ms`, which can harm only its sender; and another shard's view, which needs five signatures and can only rise.
