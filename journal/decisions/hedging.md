@@ -84,3 +84,8 @@ of its youngest fares, and hardly any deviation. The oldest of the next block we
 | with the new pacer, on the virtual clock: longest wait under `censor`, `starve`, `junk`, `busy` | [about 500 to 650](failure-detector.md), on one shard | 329, 316, 335, 282, on two |
 
 Not built: followers that count no detours while the shard is at its rate. A liar that pays itself at that rate could then serve nobody.
+
+## An independent review
+
+**The excuse could last for ever.** Each was charged as 80 ms at most, but put a fare off for the usual wait, which a liar can teach up to 500 ms. From 320 ms on, one censored
+transfer of a busy payer was never hedged. Each is now charged for up to the usual wait. The guarantees also lacked the 10 s that a liar gains. No older test of hedging was changed.

@@ -132,7 +132,8 @@ impl Service {
 
     /// Load would explain why a fare is late or refused. Says whether that is still believed.
     pub fn excuse(&mut self, now: Moment) -> bool {
-        let span = now.since(std::mem::replace(&mut self.excused_at, now)).min(STREAK_AFTER);
+        // Each excuse puts a fare off for the usual wait.
+        let span = now.since(std::mem::replace(&mut self.excused_at, now)).min(self.usual_wait());
         let limit = MAX_EXCUSED * (EXCUSED_ONE_IN - 1);
         self.excuses.charge(span * EXCUSED_ONE_IN, now);
         self.excuses.cap_debt(limit + MAX_USUAL_WAIT, now);
@@ -141,5 +142,20 @@ impl Service {
 
     fn is_recent(&self, event: Option<Moment>, now: Moment) -> bool {
         event.is_some_and(|at| now.since(at) <= self.usual_wait())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_fare_that_is_put_off_again_and_again_uses_up_the_excuse() {
+        for usual_wait in [120, 300, 500].map(Duration::from_millis) {
+            let mut service = Service::new(usual_wait);
+            let mut spans = (0..1_000).map(|count| usual_wait * count);
+            let doubted_after = spans.find(|&span| !service.excuse(Moment(1_000_000) + span));
+            assert!(doubted_after.is_some_and(|it| it.as_secs() == 9), "{usual_wait:?}: {doubted_after:?}");
+        }
     }
 }
