@@ -127,3 +127,11 @@ It no longer listens to its shard meanwhile, nor tells it that it is on its way.
 the proposals that they have kept, and up to two seconds of blocks are executed in one turn, which the model never interrupts. Resting longer after a slow answer, which came after the runs above, did nothing for it.
 
 The stories of stragglers and the simulator's seeds now set `catch_up_gently` where they told of a crowded machine. The stories' assertions are the same. In a seed, restraint no longer comes and goes.
+
+## An independent review
+
+- **Loading rested without end,** even if its shard needed it, and no longer says that it is on its way. So 2.5 s of work could reach the 10 s after which a validator is replaced (G4).
+  It now rests for 4 s in all, so it takes a load of 6 s; the greeting is not back. What that costs riders when long logs are loaded on a full machine is not measured.
+- A running straggler always gains on its shard, and a `Suspect` still hurries it. A lying leader can bring on the restraint, and no more.
+- With `catch_up_gently`, no story reached the default rule. `by_default_a_straggler_takes_its_time_if_the_leader_spaces_its_blocks` does. Its first form failed:
+  a validator that has seen no proposals yet fetches at full speed until the third. The seeds stay weaker: only in a quarter can restraint come and go.

@@ -9,26 +9,40 @@ const FIRST_WORK: Duration = Duration::from_millis(30);
 const REST_PER_WAIT: u32 = 12;
 /// So it keeps a quarter of its speed, however full the machine is.
 const MAX_REST: Duration = Duration::from_millis(45);
+/// G4: our shard may need us, and after 10 s of absence we are replaced.
+const ALL_RESTS: Duration = Duration::from_secs(4);
 
 pub(crate) struct Breather {
     rest_due: Instant,
     queued: Duration,
     waits: flow::Ewma<4>,
+    rest_left: Duration,
 }
 
 impl Breather {
     pub fn new() -> Self {
-        Self { rest_due: Instant::now() + FIRST_WORK, queued: time_queued(), waits: Default::default() }
+        Self {
+            rest_due: Instant::now() + FIRST_WORK,
+            queued: time_queued(),
+            waits: Default::default(),
+            rest_left: ALL_RESTS,
+        }
     }
 
     /// To be called between small pieces of work.
     pub fn breathe(&mut self) {
         if Instant::now() >= self.rest_due {
             let before = std::mem::replace(&mut self.queued, time_queued());
-            self.waits.record(self.queued.saturating_sub(before));
-            std::thread::sleep(MAX_REST.min(self.waits.get() * REST_PER_WAIT));
+            std::thread::sleep(self.rest_after(self.queued.saturating_sub(before)));
             self.rest_due = Instant::now() + WORK_BETWEEN_RESTS;
         }
+    }
+
+    fn rest_after(&mut self, wait: Duration) -> Duration {
+        self.waits.record(wait);
+        let rest = MAX_REST.min(self.waits.get() * REST_PER_WAIT).min(self.rest_left);
+        self.rest_left -= rest;
+        rest
     }
 }
 
@@ -36,4 +50,18 @@ impl Breather {
 fn time_queued() -> Duration {
     let figures = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
     Duration::from_nanos(figures.split(' ').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_rests_only_after_queueing_and_for_four_seconds_in_all() {
+        let all_rests = [0, 10].map(|wait_ms| {
+            let mut breather = Breather::new();
+            (0..1_000).map(|_| breather.rest_after(Duration::from_millis(wait_ms))).sum::<Duration>()
+        });
+        assert_eq!(all_rests, [0, 4].map(Duration::from_secs));
+    }
 }

@@ -25,11 +25,14 @@ impl Busy {
 
     /// Seats 5 and 6 have just been let in again.
     fn after_an_absence(crowding: bool) -> Self {
-        let mut busy = Self::new(crowding);
-        busy.shard.set_network(|from, to, _| from < 5 && to < 5);
-        busy.go_on_until(|shard| shard.elapsed() >= AWAY);
-        busy.shard.set_network(|_, _, _| true);
-        busy
+        Self::new(crowding).shut_two_out_for_a_while()
+    }
+
+    fn shut_two_out_for_a_while(mut self) -> Self {
+        self.shard.set_network(|from, to, _| from < 5 && to < 5);
+        self.go_on_until(|shard| shard.elapsed() >= AWAY);
+        self.shard.set_network(|_, _, _| true);
+        self
     }
 
     /// Says how long it took.
@@ -75,6 +78,19 @@ fn a_straggler_takes_its_time_only_on_a_crowded_machine() {
     let [roomy, full] = [ROOMY, FULL].map(|crowding| Busy::after_an_absence(crowding).time_to_catch_up());
 
     assert!(roomy < AWAY / 4 && full > 2 * roomy, "{roomy:?}, {full:?}");
+}
+
+#[test]
+fn by_default_a_straggler_takes_its_time_if_the_leader_spaces_its_blocks() {
+    let [close, spaced] = [0, 30].map(|shortest_block_interval_ms| {
+        let shard = Shard::honest_with(Config { shortest_block_interval_ms, ..Config::default() });
+        let mut busy = Busy { shard, fares: 0 };
+        // It takes three proposals to see that, and on this stage all is fetched sooner.
+        busy.go_on_for(Duration::from_millis(500));
+        busy.shut_two_out_for_a_while().time_to_catch_up()
+    });
+
+    assert!(spaced > 2 * close && spaced < AWAY, "{close:?}, {spaced:?}");
 }
 
 #[test]
