@@ -69,3 +69,8 @@ The pacer spends spare time on closer blocks, so these differences are smaller t
 | 18% | 15% | 14% | 13% | 6% | 4% |
 
 A fifth of the samples had no whole stack. Ids, places, proofs and the tree's hashes are still on that thread. They are what could move next, and the tree would have to be sealed by ranges of buckets.
+
+## An independent review
+
+By reading, it found no lost wake-up, no reordering and no unbounded flood in the sockets' thread, and no fare or receipt that batching gives to the wrong client.
+Frames that were read before a revocation still reach the core: up to 256 KiB and one look. A stall in the middle of a look escapes the 10 ms rule, and is excused as a late wake-up (L3).

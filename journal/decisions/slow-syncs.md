@@ -19,3 +19,11 @@ What is left is the spacing of blocks, which the pacer of the time widened to 8.
 - **The first three slow syncs block,** as does a single long one among fast ones. That is the price of not waking a thread for each.
 - **The lab's slow disk is now a real wait** inside the node's sync. The wrapper used to act a blocked loop out, and would have hidden this change.
 - Not built: two syncs in flight. The log tells damage from a torn write only because a batch is written after the one before is synced.
+
+## An independent review
+
+By reading, no vote leaves before its sync and its bookmark, jobs keep their order, and a failed sync ends the process from either thread. No test fails a sync on the second thread.
+
+- **The virtual clock was kinder than the node.** It went on from the first slow sync, where the node blocks for three. Both now use `SyncTimes`. It still lacks the stop after a second.
+- The removed `a_slow_sync_holds_up_all_that_arrives_meanwhile` tested the wrapper's acting. `the_first_slow_syncs_hold_up_reads_and_later_ones_do_not` holds what is still true of it.
+- The lab's slow disk slows only the log's syncs, as before. The manual now says so.

@@ -47,7 +47,7 @@ pub use process::{Options, run, run_with};
 pub use recovery::{Recovered, format, recover};
 pub use shell::Waker;
 pub use store::Config as StoreConfig;
-pub use syncer::SLOW_SYNC;
+pub use syncer::{SLOW_SYNC, SyncTimes};
 pub use validator::Config as ValidatorConfig;
 pub use verifier::choose_verifier;
 pub use vouching::{Word, vouch};

@@ -19,6 +19,20 @@ const LARGE_WRITE_BYTES: usize = 32 << 10;
 /// After this the loop waits all the same. So jobs cannot pile up behind a stuck disk, and `/health` tells of it.
 const STUCK_SYNC: Duration = Duration::from_secs(1);
 
+/// Whether a disk's syncs are usually slow. It takes three in a row to pass for that.
+#[derive(Default)]
+pub struct SyncTimes(flow::Ewma<4>);
+
+impl SyncTimes {
+    pub fn record(&mut self, sync: Duration) {
+        self.0.record(sync.min(2 * SLOW_SYNC));
+    }
+
+    pub fn are_slow(&self) -> bool {
+        self.0.get() >= SLOW_SYNC
+    }
+}
+
 pub(crate) struct Syncer {
     /// None while the thread has it.
     writer: Option<Box<TimedWriter>>,
@@ -35,7 +49,7 @@ type Returned = (Box<TimedWriter>, Result<Vec<Input>, store::Error>);
 
 struct TimedWriter {
     writer: Writer<Folder>,
-    usual_sync: Duration,
+    syncs: SyncTimes,
     during_sync: Option<fn()>,
 }
 
@@ -45,8 +59,7 @@ impl TimedWriter {
         let told = Vec::from_iter(self.writer.work()?.chain(self.writer.room.take().map(Input::DiskRoom)));
         if told.iter().any(|input| matches!(input, Input::Synced(_))) {
             self.during_sync.inspect(|hook| hook());
-            // It takes three slow ones in a row to pass for a slow disk.
-            self.usual_sync = (self.usual_sync * 3 + began.elapsed().min(2 * SLOW_SYNC)) / 4;
+            self.syncs.record(began.elapsed());
         }
         Ok(told)
     }
@@ -54,7 +67,7 @@ impl TimedWriter {
 
 impl Syncer {
     pub fn new(writer: Writer<Folder>, waker: Waker, has_spare_cores: bool, during_sync: Option<fn()>) -> Self {
-        let writer = Some(Box::new(TimedWriter { writer, usual_sync: Duration::ZERO, during_sync }));
+        let writer = Some(Box::new(TimedWriter { writer, syncs: SyncTimes::default(), during_sync }));
         Self { writer, lent_at: Instant::now(), jobs: Vec::new(), thread: None, waker, has_spare_cores }
     }
 
@@ -73,7 +86,7 @@ impl Syncer {
         let Some(timed) = self.writer.as_mut().filter(|_| has_work) else { return Ok(None) };
         self.jobs.drain(..).for_each(|job| timed.writer.give(job));
         let is_large = self.has_spare_cores && timed.writer.unwritten_bytes() >= LARGE_WRITE_BYTES;
-        if timed.usual_sync < SLOW_SYNC && !is_large {
+        if !timed.syncs.are_slow() && !is_large {
             return timed.work().map(Some);
         }
         let (loans, _) = self.thread.get_or_insert_with(|| spawn(self.waker.clone()));

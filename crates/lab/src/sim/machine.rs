@@ -81,6 +81,9 @@ pub struct Process {
     pub core: Liar,
     pub storage: Storage,
     pub paused: bool,
+    pub syncs: node::SyncTimes,
+    /// Whether the node would have left its latest sync to another thread. False unless the run is timed.
+    pub sync_is_lent: bool,
     /// The true time at which its stopwatch showed zero.
     began: Moment,
     inbox: Vec<Input>,
@@ -189,11 +192,12 @@ impl World {
         };
         self.trace.note(now, Party::Machine(index), format_args!("starts at {:?}", validator.chain().tip()));
         self.checks.observe(Seen::Started(&who, &validator));
-        let (inbox, rests_until, links) = Default::default();
+        let (paused, syncs, sync_is_lent, inbox, rests_until, links) = Default::default();
         let mut core = Liar::new(validator, key, self.rng.u64(..));
         let machine = &mut self.machines[index];
         std::mem::swap(core.memory(), &mut machine.memory);
-        machine.process = Some(Process { core, storage, paused: false, began: now, inbox, rests_until, links });
+        machine.process =
+            Some(Process { core, storage, paused, syncs, sync_is_lent, began: now, inbox, rests_until, links });
         (machine.has_power, machine.life) = (true, machine.life + 1);
         machine.taint.restarted();
         machine.alarm.set(now, Party::Machine(index), &mut self.agenda);
@@ -259,7 +263,7 @@ impl World {
     }
 
     pub fn run_machine(&mut self, index: usize) {
-        let syncs_block = self.mix.syncs_block && !self.has_slow_syncs(index);
+        let syncs_block = self.mix.syncs_block && !self.machines[index].process.iter().any(|it| it.sync_is_lent);
         let (party, now, machine) = (Party::Machine(index), self.now(), &mut self.machines[index]);
         let is_blocked = |process: &Process| process.paused || syncs_block && process.storage.is_syncing();
         let Some(process) = machine.process.as_mut().filter(|it| !is_blocked(it)) else { return };

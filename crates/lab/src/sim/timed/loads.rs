@@ -41,6 +41,7 @@ fn followers_that_return_to_a_full_machine_together_depose_nobody_and_it_soon_re
     let figures = figures(options, "1000,pause,all,4+5, 3500,resume,all,faulted,");
     let slow_seconds = figures.wait_ms_by_second.iter().filter(|it| it.p99.ms().unwrap() > 130.0).count();
     assert!(figures.view_changes == 0 && slow_seconds <= 1, "{figures}");
+    assert!(figures.wait_ms_by_second.iter().all(|it| it.p99.ms().unwrap() <= 500.0), "{figures}");
     // One fare in fifty is followed by a read.
     assert!(figures.per_fare["packets_from_gateways"] < 1.04, "{figures}");
 }

@@ -118,17 +118,15 @@ impl World {
         self.watch_outputs(machine, outputs);
     }
 
-    /// Whether the node would leave its syncs to another thread. False unless the run is timed.
-    pub fn has_slow_syncs(&self, machine: usize) -> bool {
-        self.timed.as_ref().is_some_and(|it| it.sync + it.script.slow_disk(machine) >= node::SLOW_SYNC)
-    }
-
     /// How long a batch takes that begins as the turn ends. None unless the run is timed.
     pub fn exact_sync(&mut self, machine: usize) -> Option<Duration> {
         let timed = self.timed.as_ref()?;
         let sync = timed.sync.mul_f64(0.75 + self.rng.f64() / 2.0) + timed.script.slow_disk(machine);
         let delay = timed.processors.busy_until[machine].since(self.now()) + sync;
         self.counts().into_iter().for_each(|counts| counts.syncs += 1);
+        let process = self.machines[machine].process.as_mut()?;
+        process.sync_is_lent = process.syncs.are_slow();
+        process.syncs.record(sync);
         Some(delay)
     }
 }

@@ -54,6 +54,15 @@ fn slowing_every_seat_slows_every_fare() {
 }
 
 #[test]
+fn the_first_slow_syncs_hold_up_reads_and_later_ones_do_not() {
+    let [first, later] = [500, 2000].map(|from_ms| {
+        let options = format!("--shards 1 --seconds 3 --rtt-ms 20 --set leader_timeout_ms=2000 --from-ms {from_ms}");
+        figures(&options, "1000,slow-disk,0,0+1+2+3+4+5+6,100").read_ms.max.ms().unwrap()
+    });
+    assert!(first > 60.0 && later < 30.0, "{first}, {later}");
+}
+
+#[test]
 fn three_silent_seats_stop_a_shard_until_they_return() {
     for (fault, remedy) in [("pause", "resume"), ("isolate", "heal"), ("split", "heal"), ("kill", "restart")] {
         let figures = figures(LIGHT, &format!("500,{fault},0,4+5+6, 1200,{remedy},0,faulted,"));
