@@ -81,7 +81,7 @@ for speed; the virtual column is of that commit too. Its healthy packed run had 
 | `restarts-unpaid` | 0 | 0† | 0 | 40720† | 0 |
 | `day` | 72 | 110† | 100 | 2373† | 140 |
 | `day-unpaid` | 0 | 0† | 0 | 6113† | 0 |
-| `shard-overload-rate` | 54 | 51† | 90 |  |  |
+| `shard-overload-rate` ([by a wrong formula](../decisions/overload.md#an-independent-review)) | 54 | 51† | 90 |  |  |
 | `shard-overload-served` | 552 | 3984† | 200 |  |  |
 | `shard-overload-busy` | not run | 432† | 100 |  |  |
 | `shard-overload-after` | 49 | never† | 58 |  |  |
