@@ -145,7 +145,8 @@ impl Books<'_> {
                 Entry::Transfer(signed) => {
                     let settlement = self.transfer(signed, index);
                     self.record(settlement);
-                    self.replay.executions.push(Execution::new(settlement, &signed.transfer, self.began));
+                    let began = self.began.filter(|&began| self.time < began);
+                    self.replay.executions.push(Execution::new(settlement, &signed.transfer, began));
                 }
                 Entry::Slice(slice) => self.slice(slice),
                 Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) | Entry::Successions(_) | Entry::Preview(_) => {

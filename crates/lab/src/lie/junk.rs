@@ -67,6 +67,8 @@ impl Junk {
         let is_here = |key: &SecretKey| chain.directory().shard_of(&Address(key.public())) == chain.shard();
         self.payer = self.payer.take().into_iter().chain(payers()).find(is_here);
         let Some(payer) = &self.payer else { return };
+        // V4: with an unlisted key, it would check each of its own signatures alone.
+        let access_key = chain.directory().access_keys[0];
         for _ in 0..BATCH {
             let transfer = Transfer {
                 network: stage.committee().scope.network,
@@ -79,7 +81,7 @@ impl Junk {
             };
             let client = ClientId(FIRST_CONNECTION + self.sent % CONNECTIONS);
             if self.sent < CONNECTIONS {
-                stage.validator.handle(Input::Connected(client, protocol::fixtures::access_key().public()), stage.now);
+                stage.validator.handle(Input::Connected(client, access_key), stage.now);
             }
             stage.validator.handle(Input::Request(client, Request::Pay(transfer.sign(payer))), stage.now);
             self.sent += 1;

@@ -44,7 +44,7 @@ pub struct Setup {
     pub funding: Funding,
     /// How many [`Recorder`]s write to it, numbered from 0.
     pub parts: u32,
-    /// For a network that ran before: nobody need have recorded sending the transfers that had expired by then.
+    /// For a network that ran before: nobody need have recorded sending the transfers that had run and expired by then.
     #[serde(default)]
     pub began: Option<protocol::Time>,
 }

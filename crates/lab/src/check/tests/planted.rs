@@ -499,6 +499,19 @@ mod one_outcome {
     }
 
     #[test]
+    fn an_old_transfer_that_no_client_sent_is_excused_only_if_it_ran_before_the_record() {
+        let (mut story, _, [payer, payee]) = with_local_fare();
+        let (old, second) = (story.sign(payer, payee, 1), std::time::Duration::from_secs(1));
+        story.time = old.transfer.expiry + 2 * second;
+        story.execute(&old);
+        story.close();
+        story.setup.began = Some(old.transfer.expiry + second);
+        assert_breaks(&story, &[(OneOutcome, "no client sent")]);
+        story.setup.began = Some(story.time + second);
+        crate::check::tests::assert_passes(&story);
+    }
+
+    #[test]
     fn a_transfer_that_no_client_sent() {
         let (mut story, row, _) = with_local_fare();
         story.requests.truncate(row);
