@@ -20,7 +20,7 @@ The options below were weighed by reading the code. Only the chosen ones were bu
 - A fare that follows a top-up first reads its payer's balance (Q6).
 
 So a read is worked on as ever, and only its answer is swapped for the refusal. That refusal then means that the validator has come as far as the token, and three of them release
-the fare. This is weaker than a proof in one case: while the payer's bucket is moving, the client does not visit the earlier owners, so the fare may overtake its top-up and be declined.
+the fare. At first this was weaker than a proof while the payer's bucket moved: see the review below.
 
 `Pay` had a side channel. The pool asks whether the payer can afford a transfer before its signature is checked, and rations those who cannot. A key that had used
 up that ration could have told `Busy` from `BadSignature`, and bisected any balance with forgeries. This was found by reading, and not tried. A key without `read` now has each
@@ -31,3 +31,18 @@ The worst case, 1,024 keys with roles, is 35 KB a block. Each fare costs one loo
 
 **Left out.** Shards do not confirm the order, so `set-roles` ends when governance has decided, as `revoke-access` does. A retired shard hears no order, so
 an archive that still needs its last blocks must use a key that could follow when it retired.
+
+## An independent review
+
+It found no reply that shows a key without roles another rider's balance or travel. It mended these:
+
+- **A fare could overtake its top-up (Q6).** A bucket's new owner withheld its answer while the credit was still passing through the old one. And two liars, with a lagging
+  validator of the old owner, made three. Now a validator says `Behind` until the move settles, and a withheld answer names its directory's version, which must be the
+  token's or later. The price is that such a fare waits for the settling. A proof of the bucket's owners without its page would spare that, for a new kind of proof.
+- **The lone signature check was free.** A copy of a waiting fare was charged nothing, and a refused one 20 µs, so one connection could keep a leader's thread busy.
+  It is now charged 200 µs, as a resend's is.
+- **The lab's junk liar** named a key that real networks do not list, so it took that slow path. It now names a listed one.
+- **The lab's `--network`** excused an unrecorded transfer that had expired before the run even if it ran during it. Now its block must be from before too.
+
+The simulator times recovery without R9's marks. A mark is the only confirmation that is not urgent, so the clock still stops only when all else that it waited for holds.
+Marks keep the phase's overall limit.

@@ -21,8 +21,8 @@ Examples:
 /// Follow the shards into a SQL database, until SIGTERM or Ctrl-C
 ///
 /// It verifies and executes every block, and resumes where it left off, however it ended. It needs the network's
-/// genesis.json and access.key, and at first its openings/. `history`, `lookup`, `feed`, `statement` and the gateway
-/// read what it writes.
+/// genesis.json, archives-access.key (or an access.key that may follow), and at first its openings/.
+/// `history`, `lookup`, `feed`, `statement` and the gateway read what it writes.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {

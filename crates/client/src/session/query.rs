@@ -85,6 +85,9 @@ impl Session {
         let asks_governance =
             from.shard == ShardId::GOVERNANCE && matches!(query.purpose, Purpose::Directory | Purpose::Govern(_));
         let verdict = match (&query.purpose, reply) {
+            (Purpose::Read(reader), Reply::Refused { why: Refusal::Withheld { directory_version }, .. }) => {
+                Err(Unknown::Refused(reader.judge_withheld(directory_version)))
+            }
             (_, Reply::Refused { why, .. }) => Err(Unknown::Refused(why)),
             (Purpose::Read(_), Reply::Reading { reading, .. }) => self.on_reading(op, from, *reading, now),
             (Purpose::Directory, Reply::Directory { reading, directory, .. }) => {
@@ -174,8 +177,12 @@ impl Session {
         }
         let query = self.queries.get_mut(&op).expect("a query without an answer goes on");
         let shard = query.shard;
-        query.why = Some(why);
-        query.forbidden[from.seat.index()] = matches!(why, Unknown::Refused(Refusal::Lacks(_)));
+        let forbids = matches!(why, Unknown::Refused(Refusal::Lacks(_)));
+        query.forbidden[from.seat.index()] = forbids;
+        // Fewer than three are not believed, even when time runs out.
+        if !forbids {
+            query.why = Some(why);
+        }
         // One of three is honest, so asking on is no use.
         let is_forbidden = query.forbidden.iter().filter(|&&said| said).count() >= WEAK_QUORUM;
         if is_forbidden || matches!(query.purpose, Purpose::Question(..)) {

@@ -3,9 +3,10 @@
 use super::query::Purpose;
 use super::{Sender, Session};
 use crate::{Done, OpId, Read, ReadToken, Subject, Unknown};
-use protocol::wire::Request;
+use protocol::wire::{Refusal, Request};
 use protocol::{
-    Address, Directory, Generation, Invalid, Moment, Now, Owners, Reading, Route, SEATS, Seat, ShardId, WEAK_QUORUM,
+    AccessRole, Address, Directory, Generation, Invalid, Moment, Now, Owners, Reading, Route, SEATS, Seat, ShardId,
+    WEAK_QUORUM,
 };
 
 pub(super) struct Reader {
@@ -34,6 +35,12 @@ impl Reader {
             Subject::Account(account) => Some(account),
             Subject::Counts(_) => None,
         }
+    }
+
+    /// Q6: a validator with an older directory than the token's may not know that the bucket has left its shard.
+    pub fn judge_withheld(&self, directory_version: u64) -> Refusal {
+        let is_informed = directory_version >= self.token.directory_version();
+        if is_informed { Refusal::Lacks(AccessRole::Read) } else { Refusal::Behind }
     }
 
     /// Q3: until a move has settled, a credit may be on its way through an earlier owner, and the balance may reflect

@@ -38,11 +38,9 @@ impl Client {
         let began = Instant::now();
         match self.balance(transfer.payer, &mut awaited, patience).await {
             Ok(_) => {}
-            // V4: a read ends early on the word of three, and each withholds only an answer that covers the token.
-            Err(Unknown::Refused(Refusal::Lacks(_))) if began.elapsed() < patience => {}
-            Err(Unknown::TimedOut | Unknown::Refused(Refusal::Behind | Refusal::Lacks(_))) => {
-                return Err(Unknown::AwaitingCredit);
-            }
+            // V4: a read ends so only once three validators have withheld an answer that covers the token.
+            Err(Unknown::Refused(Refusal::Lacks(_))) => {}
+            Err(Unknown::TimedOut | Unknown::Refused(Refusal::Behind)) => return Err(Unknown::AwaitingCredit),
             Err(other) => return Err(other),
         }
         token.mark_landed(transfer.payer);

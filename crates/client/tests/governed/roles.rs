@@ -16,7 +16,7 @@ fn setting(roles: Roles) -> Action {
     Action::SetRoles { key: fixtures::access_key().public(), roles }
 }
 
-fn set(network: &mut Network, roles: Roles) {
+pub fn set(network: &mut Network, roles: Roles) {
     network.order(setting(roles));
     network.wait(secs(2));
 }
@@ -109,6 +109,23 @@ fn a_forgery_from_a_key_that_only_pays_is_refused_before_any_state_is_read() {
     network.give(network.leader(A), Input::Request(GATE, Request::Pay(forged)), millis(0));
     network.wait(millis(100));
     assert!(replies.borrow().contains(&Reply::NotTaken { id, why: Refusal::Invalid(Invalid::BadSignature) }));
+}
+
+/// M7. Copies of one waiting fare take no room in the pool, but each costs a check.
+#[test]
+fn a_key_that_only_pays_gets_only_its_allowance_of_signature_checks() {
+    let mut network = Network::start(Setting::paused(1, 0));
+    network.read(0);
+    set(&mut network, Roles::NONE);
+    let (replies, fare) = (overhear(&mut network), network.sign(0, MERCHANTS.start));
+    for _ in 0..4000 {
+        network.give(network.leader(A), Input::Request(GATE, Request::Pay(fare.clone())), millis(0));
+    }
+    network.wait(millis(100));
+    let busy = Reply::NotTaken { id: fare.transfer.id(), why: Refusal::Busy };
+    let refused = replies.borrow().iter().filter(|&reply| *reply == busy).count();
+    assert!((1000..3900).contains(&refused), "{refused}");
+    assert!(network.foremost(A).chain().recall(&fare.transfer.id()).is_some());
 }
 
 #[test]

@@ -3,9 +3,11 @@
 use crate::gate::{MERCHANTS, RIDERS, address};
 use crate::moves::{cut_stream, move_account};
 use crate::network::{A, B, C, Network, Setting, secs};
-use protocol::wire::PeerMessage;
-use protocol::{Action, Amount, Outcome, Transfer, fixtures};
-use ridgeline_client::{Done, Operation, Subject};
+use protocol::wire::{PeerMessage, Refusal, Reply};
+use protocol::{AccessRole, Action, Amount, Outcome, Roles, Transfer, fixtures};
+use ridgeline_client::{Done, Operation, Subject, Unknown};
+
+const LACKS_READ: Refusal = Refusal::Lacks(AccessRole::Read);
 
 fn pay(network: &mut Network, payer: u64, payee: u64, amount: u64) -> Outcome {
     let expiry = network.now().time + secs(30);
@@ -71,4 +73,46 @@ fn a_top_up_can_be_spent_once_a_balance_shows_it() {
     network.meddle(|_, _, _| true);
     assert_eq!(network.balance(rider), 1000);
     assert!(matches!(pay(&mut network, rider, RIDERS.start, 250), Outcome::Paid(_)));
+}
+
+/// V4: whether a key without `read` would now send the rider's fare.
+fn is_released(network: &mut Network, rider: u64) -> bool {
+    let awaited = network.gate.token.awaited_by(address(rider)).unwrap();
+    let done = network.perform(Operation::Read(Subject::Account(address(rider)), awaited));
+    matches!(done, Done::Read(Err(Unknown::Refused(LACKS_READ))))
+}
+
+#[test]
+fn a_key_that_only_pays_waits_for_a_top_up_that_follows_its_rider() {
+    let mut network = Network::start(Setting::paused(3, 0));
+    crate::roles::set(&mut network, Roles::NONE);
+    let rider = top_up(&mut network);
+    cut_stream(&mut network, A, B);
+    let decision = network.order(move_account(rider, C));
+    network.see_through(decision);
+    assert!(!is_released(&mut network, rider));
+    assert_eq!(network.foremost(C).chain().balance(&address(rider)), Some(Amount::ZERO));
+
+    network.meddle(|_, _, _| true);
+    network.wait_until_settled();
+    assert!(is_released(&mut network, rider));
+    assert!(matches!(pay(&mut network, rider, RIDERS.start, 250), Outcome::Paid(_)));
+}
+
+#[test]
+fn two_liars_and_a_validator_with_an_old_directory_release_no_fare() {
+    let mut network = Network::start(Setting::paused(2, 0));
+    network.order(Action::GrantAccess { key: crate::network::standby(9).1.key });
+    crate::roles::set(&mut network, Roles::NONE);
+    let rider = top_up(&mut network);
+    let (keys, directory_version) = (network.committee(B).keys(), network.gate.token.directory_version() - 1);
+    network.retell = Box::new(move |from, reply| match reply {
+        Reply::Refused { ticket, .. } => match keys.iter().position(|&key| key == from) {
+            Some(0 | 1) => vec![Reply::Refused { ticket, why: LACKS_READ }],
+            Some(2) => vec![Reply::Refused { ticket, why: Refusal::Withheld { directory_version } }],
+            _ => Vec::new(),
+        },
+        reply => vec![reply],
+    });
+    assert!(!is_released(&mut network, rider));
 }

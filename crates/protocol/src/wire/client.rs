@@ -171,6 +171,10 @@ pub enum Refusal {
     Invalid(Invalid),
     #[error("this access key lacks the role `{0}`; use one that has it, or see `ridgeline admin set-roles --help`")]
     Lacks(AccessRole),
+    /// V4, in place of an account. The validator meets the read's floor, holds the bucket with no earlier owner (Q3), and
+    /// has this directory.
+    #[error("this access key may not see the answer")]
+    Withheld { directory_version: u64 },
 }
 
 /// Who leads, as one validator sees it.

@@ -4,7 +4,7 @@
 use crate::{ClientId, Output};
 use chain::Chain;
 use protocol::wire::{Refusal, Reply, Request};
-use protocol::{AccessRole, PublicKey};
+use protocol::{AccessRole, PublicKey, Reading};
 use std::collections::BTreeMap;
 
 /// The access key of each connection.
@@ -29,23 +29,32 @@ impl Access {
 
     /// The refusal of a request that is not worth working on.
     pub fn turn_away(&self, client: ClientId, request: &Request, chain: &Chain) -> Option<Reply> {
-        self.refusal(client, needed_to_ask(request)?, chain)
+        let (ticket, role) = needed_to_ask(request)?;
+        self.require(client, role, chain).err().map(|why| Reply::Refused { ticket, why })
     }
 
     /// Every reply passes here as it leaves, since a request may have waited while its role was taken away.
     pub fn screen(&self, outputs: &mut [Output], chain: &Chain) {
         for output in outputs {
             if let Output::Reply(client, reply) = output
-                && let Some(refusal) = needed_to_see(reply).and_then(|need| self.refusal(*client, need, chain))
+                && let Some((ticket, role)) = needed_to_see(reply)
+                && let Err(why) = self.require(*client, role, chain)
             {
-                *reply = refusal;
+                let why = match (&*reply, why) {
+                    (Reply::Reading { reading, .. }, Refusal::Lacks(_)) => in_place_of(reading),
+                    _ => why,
+                };
+                *reply = Reply::Refused { ticket, why };
             }
         }
     }
+}
 
-    fn refusal(&self, client: ClientId, (ticket, role): (u64, AccessRole), chain: &Chain) -> Option<Reply> {
-        self.require(client, role, chain).err().map(|why| Reply::Refused { ticket, why })
-    }
+/// Q6: a withheld answer releases a fare. Until a move settles, its top-up may still be passing through an earlier owner.
+fn in_place_of(reading: &Reading) -> Refusal {
+    let is_moving = reading.account.iter().any(|proof| proof.owners.earlier().next().is_some());
+    let directory_version = reading.at.header.directory_version;
+    if is_moving { Refusal::Behind } else { Refusal::Withheld { directory_version } }
 }
 
 /// With the ticket. Neither match has a catch-all arm, so that no new message goes unjudged.

@@ -9,8 +9,8 @@ use std::time::Duration;
 #[derive(Clone, Copy)]
 pub enum Work {
     Read,
-    /// A resend of what was executed. Its signature is checked by itself.
-    Recall,
+    /// One that is checked by itself: of a resend of what was executed, or from a key without `read` (V4).
+    Signature,
     /// Q7: a proof to check, and a signature to make.
     Attestation,
     /// A transfer that is turned away. Checking a new payee's key has cost a square root by then (M1).
@@ -42,7 +42,7 @@ impl ClientRateLimit {
         let micros = match work {
             Work::Refusal => 20,
             Work::Read => 40,
-            Work::Recall | Work::Attestation => 200,
+            Work::Signature | Work::Attestation => 200,
             Work::Proof(records) => 2 * records,
             Work::Listing => 1_000,
             Work::Forgery => 20_000,

@@ -103,14 +103,17 @@ impl ClientService {
         // M5: a receipt is not for one who merely knows what the transfer says. V4: the pool treats a payer who cannot
         // pay differently, so a key that may not read could otherwise find a balance with forgeries.
         let must_prove = recalled.is_some() || self.access.require(client, AccessRole::Read, chain).is_err();
-        if must_prove && !verifier.all_valid(&[signed.check()]) {
-            self.afford(client, Work::Forgery, now.moment)?;
-            return Err(Refusal::Invalid(Invalid::BadSignature));
+        if must_prove {
+            if !verifier.all_valid(&[signed.check()]) {
+                self.afford(client, Work::Forgery, now.moment)?;
+                return Err(Refusal::Invalid(Invalid::BadSignature));
+            }
+            self.afford(client, Work::Signature, now.moment)?;
         }
         // M3: a resend gets the same result.
         if let Some(recalled) = recalled {
             self.owed.entry(recalled.height).or_default().entry(client).or_default().push(recalled.record);
-            return self.afford(client, Work::Recall, now.moment).or(Ok(()));
+            return Ok(());
         }
         self.queue(client, candidate, signed, admission, verifier, now).inspect_err(|_| {
             self.clients.entry(client).and_modify(|allowance| allowance.charge(Work::Refusal, now.moment));
