@@ -51,17 +51,17 @@ pub(super) fn parse(input: &[u8], access: &Access) -> Option<Status<(Plain, usiz
             let submission = serde_json::from_slice(body).ok()?;
             Some(Status::Complete((Plain::Fare(Fare { caller, patience, token, submission }), end)))
         }
-        ("GET", 1, None) if has_short_answer(target) && start <= MAX_BYTES => {
+        ("GET", 1, None) if start <= MAX_BYTES => {
             let request = head.headers.iter().fold(Request::get(target), |all, it| all.header(it.name, it.value));
-            Some(Status::Complete((Plain::Get(request.body(Body::empty()).ok()?.into()), start)))
+            let request = request.body(Body::empty()).ok().filter(|it| has_short_answer(it.uri().path()))?;
+            Some(Status::Complete((Plain::Get(request.into()), start)))
         }
         _ => None,
     }
 }
 
 /// Answers are sent in one piece here, and a statement is a stream of any length.
-fn has_short_answer(target: &str) -> bool {
-    let path = target.split_once('?').map_or(target, |(path, _)| path);
+fn has_short_answer(path: &str) -> bool {
     let ends = ["/genesis", "/directory", "/committees", "/history-proof", "/reading", "/balance"];
     let is_known = path.starts_with(FARES) || ends.iter().any(|end| path.ends_with(end));
     path.starts_with("/v1/") && is_known
@@ -138,7 +138,9 @@ mod tests {
         for (from, to) in changes.into_iter().chain([("POST", "GET"), ("none", "seen"), ("bytes", "bites")]) {
             assert_eq!(length(&FARE.replace(from, to)), None, "{to}");
         }
-        assert_eq!(length("GET /v1/accounts/a/statements/2027-01-08?zone=/balance HTTP/1.1\r\n\r\n"), None);
+        for end in ["?zone=/balance", "#/balance"] {
+            assert_eq!(length(&format!("GET /v1/accounts/a/statements/2027-01-08{end} HTTP/1.1\r\n\r\n")), None);
+        }
         assert_eq!(length(&format!("GET /v1/{}", "a".repeat(MAX_BYTES))), None);
     }
 }
