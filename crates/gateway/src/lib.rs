@@ -19,7 +19,6 @@ mod stop;
 mod survey;
 mod threads;
 mod tokens;
-mod unchecked;
 mod watch;
 
 pub use access::{Access, Scope};

@@ -5,15 +5,13 @@
 //!
 //! The validators check signatures too, but charge a forgery to its connection (M7), which here is everybody's. Fares that
 //! arrive together are checked as one batch, so the cost of each falls as the gateway gets busier.
-//! A few are spared the check ([`Unchecked`]).
 
 use crate::fares::{Fares, Turn};
-use crate::unchecked::{Pass, Unchecked};
-use client::{Client, Connector, Done, Lane, Operation, Options, Payment, Unknown};
+use client::{Client, Connector, Done, Operation, Options, Payment, Unknown};
 use protocol::{Directory, Invalid, ShardId, SignedTransfer, Verifier, Zip215};
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -27,17 +25,14 @@ const DIRECTORY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Payers {
     payers: Vec<Payer>,
-    /// It chooses the session, and whose unchecked fares a fare counts among.
-    /// A session that is handed a fare of another's shard dials that shard too.
+    /// It only chooses the session. One that is handed a fare of another's shard dials that shard too.
     directory: watch::Receiver<Arc<Directory>>,
 }
 
 struct Payer {
     client: Client,
-    queue: mpsc::Sender<Job>,
+    queue: mpsc::Sender<(SignedTransfer, Purpose)>,
 }
-
-type Job = (SignedTransfer, ShardId, Purpose);
 
 /// What follows the check of a signature. A caller may have hung up by then.
 enum Purpose {
@@ -72,7 +67,9 @@ impl Payers {
         };
         let payers: Vec<_> = threads.iter().enumerate().map(start).collect();
         let (latest, directory) = watch::channel(Arc::new(connector.genesis.directory.clone()));
-        threads[0].spawn(follow_directory(payers[0].client.clone(), latest));
+        if count > 1 {
+            threads[0].spawn(follow_directory(payers[0].client.clone(), latest));
+        }
         Self { payers, directory }
     }
 
@@ -97,7 +94,7 @@ impl Payers {
     /// If the gateway is stopping, the purpose is dropped.
     async fn hand_over(&self, signed: SignedTransfer, purpose: Purpose) {
         let shard = self.directory.borrow().shard_of(&signed.transfer.payer);
-        let _ = self.payers[owner(shard, self.payers.len())].queue.send((signed, shard, purpose)).await;
+        let _ = self.payers[owner(shard, self.payers.len())].queue.send((signed, purpose)).await;
     }
 }
 
@@ -111,26 +108,9 @@ async fn follow_directory(client: Client, latest: watch::Sender<Arc<Directory>>)
     }
 }
 
-/// The fares that a session has.
-struct Sent {
-    lane: Lane,
-    waiting: HashMap<u64, (Waiting, Option<Box<Pass>>)>,
-    last_tag: u64,
-}
-
-impl Sent {
-    fn start(&mut self, signed: SignedTransfer, patience: Duration, fare: Waiting, pass: Option<Box<Pass>>) {
-        self.last_tag += 1;
-        self.waiting.insert(self.last_tag, (fare, pass));
-        self.lane.start(self.last_tag, Operation::Pay(signed), patience);
-    }
-}
-
-async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Receiver<Job>) {
+async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Receiver<(SignedTransfer, Purpose)>) {
     let ((lane, mut ends), mut ended, mut batch) = (client.lane(), Vec::new(), Vec::new());
-    let (mut sent, mut unchecked) = (Sent { lane, waiting: HashMap::new(), last_tag: 0 }, Unchecked::default());
-    // While every fare is spared its check, there is no batch to wait for.
-    let mut is_checking = true;
+    let (mut waiting, mut last_tag) = (HashMap::<u64, Waiting>::new(), 0);
     let mut tick = std::pin::pin!(tokio::time::sleep(NEXT_TICK));
     loop {
         let (held, mut is_due) = (batch.len(), false);
@@ -140,38 +120,29 @@ async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Rece
             count = queued.recv_many(&mut batch, BATCH - held) => if count == 0 { return },
             () = &mut tick, if held > 0 => is_due = true,
         }
-        let (now, is_a_crowd) = (Instant::now(), fares.is_a_crowd());
         for (tag, done) in ended.drain(..) {
             let Done::Pay(payment) = done else { unreachable!("only fares take this lane") };
-            match sent.waiting.remove(&tag).expect("a fare ends once") {
-                (fare, Some(pass)) => fare.end(unchecked.end(*pass, payment, now)),
-                (fare, None) => fare.end(payment),
-            }
+            waiting.remove(&tag).expect("a fare ends once").end(payment);
         }
         if batch.is_empty() {
             continue;
         }
-        if batch.len() < SMALL_BATCH && !is_due && is_a_crowd && is_checking {
+        if batch.len() < SMALL_BATCH && !is_due && fares.is_a_crowd() {
             if held == 0 {
                 tick.as_mut().reset(tokio::time::Instant::now() + NEXT_TICK);
             }
             continue;
         }
-        let mut to_check = Vec::new();
-        for (signed, shard, purpose) in batch.drain(..) {
-            let may_pass = is_a_crowd && matches!(purpose, Purpose::Pay(..));
-            match (may_pass.then(|| unchecked.admit(shard, || signed.check(), now)).flatten(), purpose) {
-                (Some(pass), Purpose::Pay(patience, fare)) => sent.start(signed, patience, fare, Some(pass.into())),
-                (_, purpose) => to_check.push((signed, purpose)),
-            }
-        }
-        is_checking = !to_check.is_empty();
-        let checks: Vec<_> = to_check.iter().map(|(signed, _)| signed.check()).collect();
-        for ((signed, purpose), is_valid) in to_check.into_iter().zip(Zip215.each_valid(&checks)) {
+        let checks: Vec<_> = batch.iter().map(|(signed, _)| signed.check()).collect();
+        for ((signed, purpose), is_valid) in batch.drain(..).zip(Zip215.each_valid(&checks)) {
             match purpose {
                 Purpose::Tell(caller) => drop(caller.send(is_valid)),
                 Purpose::Pay(_, fare) if !is_valid => fare.end(Payment::Invalid(Invalid::BadSignature)),
-                Purpose::Pay(patience, fare) => sent.start(signed, patience, fare, None),
+                Purpose::Pay(patience, fare) => {
+                    last_tag += 1;
+                    waiting.insert(last_tag, fare);
+                    lane.start(last_tag, Operation::Pay(signed), patience);
+                }
             }
         }
         // A long queue must not keep the session from its receipts.

@@ -7,8 +7,9 @@ use fleet::Derived::{Merchant, Wallet};
 use protocol::{Committees, Receipt, ShardId, SignedTransfer, Zip215, codec};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use std::collections::HashSet;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{SocketAddrV4, TcpStream};
+use std::time::Duration;
 use std::{fs, thread};
 
 /// How many of its threads have a name that starts so.
@@ -98,8 +99,16 @@ fn what_one_thread_has_answered_another_reads_and_a_removed_token_works_on_none(
     assert!(gates.iter().all(|gate| gate.get(&path).status == 401));
 }
 
+fn begin_to_pay(gate: &Caller, fare: &SignedTransfer) -> TcpStream {
+    let body = format!(r#"{{"bytes":"{}"}}"#, BASE64.encode(codec::encode(fare)));
+    let head = format!("host: gateway\r\nread-token: none\r\ncontent-length: {}", body.len());
+    let mut stream = TcpStream::connect(gate.url.replace("http://", "")).unwrap();
+    write!(stream, "POST /v1/transfers?wait_ms=30000 HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
+    stream
+}
+
 /// The crowd waits for a dead shard. The test can make fares of the other one.
-fn beside_a_crowd(test: impl FnOnce(&Caller, &dyn Fn() -> SignedTransfer)) {
+fn beside_a_crowd(test: impl FnOnce(&Rig, &Caller, &dyn Fn() -> SignedTransfer)) {
     let rig = Rig::planned(|plan| {
         plan.shards = 2;
         overlook_standstills(plan);
@@ -109,33 +118,34 @@ fn beside_a_crowd(test: impl FnOnce(&Caller, &dyn Fn() -> SignedTransfer)) {
     let (_service, gate) = gateway(&rig, "--cores 1 --anonymous pay");
     let fare_in = |shard| rig.fare((0..).map(Wallet).find(|&it| rig.shard_of(it) == shard).unwrap(), Merchant(0), 1);
     rig.kill(seats_of(ShardId(1)));
-    let join_crowd = |_| {
-        let body = format!(r#"{{"bytes":"{}"}}"#, BASE64.encode(codec::encode(&fare_in(ShardId(1)))));
-        let head = format!("host: gateway\r\nread-token: none\r\ncontent-length: {}", body.len());
-        let mut stream = TcpStream::connect(gate.url.replace("http://", "")).unwrap();
-        write!(stream, "POST /v1/transfers?wait_ms=30000 HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
-        stream.set_nonblocking(true).unwrap();
-        stream
-    };
-    let crowd = Vec::from_iter((0..40).map(join_crowd));
-    test(&gate, &|| fare_in(ShardId(0)));
+    let crowd = Vec::from_iter((0..40).map(|_| begin_to_pay(&gate, &fare_in(ShardId(1)))));
+    crowd.iter().for_each(|stream| stream.set_nonblocking(true).unwrap());
+    test(&rig, &gate, &|| fare_in(ShardId(0)));
     assert!(crowd.iter().all(|stream| stream.peek(&mut [0]).is_err()), "the crowd has had an answer");
 }
 
 #[test]
 fn a_lone_fare_waits_for_no_fuller_batch_though_a_crowd_is_under_way() {
-    beside_a_crowd(|gate, fare| {
-        let pay_three = || (0..3).for_each(|_| assert_eq!(gate.pay(&fare()).status, 200));
-        pay_three();
-        // After a forgery, no fare is spared its batch.
-        assert_eq!(gate.pay(&SignedTransfer { signature: fare().signature, ..fare() }).kind(), (422, "invalid"));
-        pay_three();
+    beside_a_crowd(|_, gate, fare| (0..3).for_each(|_| assert_eq!(gate.pay(&fare()).status, 200)));
+}
+
+/// V4: how long a validator takes over a forgery depends on its payer's balance.
+#[test]
+fn a_forgery_is_refused_without_asking_its_shard_though_a_crowd_is_under_way() {
+    beside_a_crowd(|rig, gate, fare| {
+        assert_eq!(gate.pay(&fare()).status, 200);
+        rig.kill(seats_of(ShardId(0)));
+        let mut stream = begin_to_pay(gate, &SignedTransfer { signature: fare().signature, ..fare() });
+        stream.set_read_timeout(Some(Duration::from_secs(15))).unwrap();
+        let mut status = [0; 12];
+        stream.read_exact(&mut status).expect("it does not wait for the dead shard");
+        assert_eq!(&status, b"HTTP/1.1 422");
     });
 }
 
 #[test]
 fn in_a_crowd_forged_copies_get_no_receipt_and_do_not_stop_the_true_fare() {
-    beside_a_crowd(|gate, fare| {
+    beside_a_crowd(|_, gate, fare| {
         assert_eq!(gate.pay(&fare()).status, 200);
         let true_fare = fare();
         let forged = &SignedTransfer { signature: fare().signature, ..true_fare.clone() };
@@ -192,4 +202,7 @@ fn pipelined_requests_get_the_same_answers_on_the_fast_path_as_off_it() {
     let statuses = Vec::from_iter(heads.iter().map(|head| &head[0][..3]));
     assert_eq!(statuses, ["200", "422", "200", "200", "200", "422", "200", "200"]);
     assert_eq!(heads[..3], heads[4..7]);
+    // No two fares have the same receipt.
+    let bodies = Vec::from_iter(answers.split("HTTP/1.1 ").filter_map(|it| Some(it.split_once("\r\n\r\n")?.1)));
+    assert_eq!(bodies[1..3], bodies[5..7]);
 }
