@@ -87,7 +87,7 @@ Six threads that each wake a thousand times a second cost about a third of a cor
 - Three threads for HTTP in place of four gained 4% at 5,000 a second, and would have less room for reads and handshakes.
 - Huge pages, with no memory given back, gained 2%.
 - The validators could be left to check the card's signature, which would save a quarter. But they charge a forgery to the gateway's one connection, and a forged copy of a fare
-  that is under way would be handed its receipt, with the rider's balance. It needs a bound on unchecked fares for each shard, and a proof that no such copy is answered. [Built later](paying-side.md), once receipts were sealed.
+  that is under way would be handed its receipt, with the rider's balance. It needs a bound on unchecked fares for each shard, and a proof that no such copy is answered. [Built later](paying-side.md), once receipts were sealed, and reverted.
 - Moving connections onto fewer threads while the load is light would win back part of that third of a core. Not built.
 - A runtime that steals work was not tried. It would spread the verifier's tables and the payees' cache over all threads.
 

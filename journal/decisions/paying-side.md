@@ -1,7 +1,7 @@
 # What a fare costs the side that pays
 
 **The problem.** At rush hour the lab's gates, which drive the client library, took 48 to 59 µs a transfer, against an aim of 15. A gateway took about 105 µs, against 50.
-**Both aims are still missed.** Three small changes gained next to nothing. Three more, chosen by call graphs, took a fifth off a gateway.
+**Both aims are still missed.** Three small changes gained next to nothing. Three more, chosen by call graphs, took a fifth off a gateway; one of them was then [reverted](#an-independent-review).
 
 **How it was measured.** Two lab runs side by side on the same four cores of a busy Xeon with IFMA, `--profile measure`, `--rtt-ms 20`, for 7 to 10 s, sampled at 2 kHz.
 The cores were crowded, so only the differences mean anything. Every run passed the checker. The client's two builds also differed by other changes, chiefly to the validators' verifier.
@@ -81,7 +81,7 @@ Waits were hundreds of milliseconds and more, and in two rounds some fares timed
 in one piece. It refuses no request as bad HTTP: at anything unusual it hands the connection and the unread bytes to hyper, so the two cannot disagree on where a request ends. That is for good, since hyper does not say when a connection is
 idle. So the short reads that a gate makes stay on the fast path too, by way of the router.
 
-**Unchecked fares** (`gateway/src/unchecked.rs`). [Earlier](gateway-threads.md) this lacked a bound, and a proof that no forged copy is answered. Sealed balances gave the proof: a receipt's seal names the signature that
+**Unchecked fares** ([reverted](#an-independent-review); this was our reasoning). [Earlier](gateway-threads.md) this lacked a bound, and a proof that no forged copy is answered. Sealed balances gave the proof: a receipt's seal names the signature that
 was executed. The bound is a validator's allowance of 25 forgeries, of which we use 16. A thief can make the gateway check everything, as it did before, and can do no more.
 In rush hour a gateway has about 7 fares under way for each shard, so nearly all should go unchecked, where checking was a quarter of its cost. **That was not measured.**
 
@@ -118,3 +118,20 @@ At 5,000 a second no gain shows: the cost follows the number of blocks. Rush hou
 - One system call for all of a block's answers, by io_uring. Most of a write is TCP and waking the reader, which would remain.
 
 Together these would not halve either figure.
+
+## An independent review
+
+**Unchecked fares are reverted** ("gateway: check every signature before a fare is sent on"). That gives back their 4 to 9%, and the figures "after" above were taken with them.
+The seal did keep receipts from forged copies, and under rules 4 the late check did. What we had missed is *when* a forger hears its 422.
+
+- A forgery for a dead shard got no answer in 15 s, where it used to be refused at once. `a_forgery_is_refused_without_asking_its_shard_though_a_crowd_is_under_way` shows it.
+- A pool makes payers who cannot pay share one slow queue, before it checks their signatures. That is why validators check first for a key that may not read (V4). The gateway's key may read.
+  So a gate with only `pay` could fill that queue, forge a fare of any rider, and time the answer to learn whether the rider has that much. This was found by reading; a first trial did not show it.
+
+Answering every forgery after a fixed time would not close that, since a forgery's turn in the queue also delays the thief's own fares.
+
+**The fast path stays.** By reading, it frames requests as hyper does or leaves them to it, looks up the token for each request, and shares scopes, counters, places and the headers of every answer with the slow path.
+
+- Mended: it chose by the raw target, and the router by the path. So a statement asked for as `…/statements/DAY#/balance` was gathered whole in memory.
+- Its test compared only the heads of answers. It now compares the bodies too, but for receipts, which both paths write with one function. It does not compare where `content-length` stands among the headers.
+- Left: hyper's 120 s for a head begin at the hand-over, so a connection can once stay for 240 s without a whole request. It can lose its place meanwhile like any other.
