@@ -126,7 +126,9 @@ The seal did keep receipts from forged copies, and under rules 4 the late check 
 
 - A forgery for a dead shard got no answer in 15 s, where it used to be refused at once. `a_forgery_is_refused_without_asking_its_shard_though_a_crowd_is_under_way` shows it.
 - A pool makes payers who cannot pay share one slow queue, before it checks their signatures. That is why validators check first for a key that may not read (V4). The gateway's key may read.
-  So a gate with only `pay` could fill that queue, forge a fare of any rider, and time the answer to learn whether the rider has that much. This was found by reading; a first trial did not show it.
+  So a gate with only `pay` could fill that queue, forge a fare of any rider, and time the answer to learn whether the rider has that much.
+  On one shard, 0.3 s after 800 unfunded fares of the gate's own, a forgery was refused in **2 to 9 ms if the rider could pay, and in 312 to 331 ms if not** (four trials each). After the revert, both take 2 to 3 ms.
+  A first trial, which opened each connection only as it sent, showed nothing: probably its own fares held all 16 places.
 
 Answering every forgery after a fixed time would not close that, since a forgery's turn in the queue also delays the thief's own fares.
 
