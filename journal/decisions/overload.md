@@ -39,3 +39,8 @@ each fare's first receipt, and leaves out the first half second of each phase.
 - **Three bounds of the new tests were loosened to what had been reached** (`lab: hold a full machine to what has been reached, which is short of the aim`): 90% to 85%, 200 ms to 280, and
   for returning followers a p99 of 130 ms to that in all seconds but one. That second had no bound, and now has 500 ms. All three aims are missed.
 - **Large batches keep an overload going.** The short queue lasts until nobody has been refused for 250 ms. So, by reading, batches of over 800 fares that come more often stay cut below the shard's rate. Not mended; the guarantees say so.
+
+## A stall is no overload
+
+`leader_killed_holding_5000_transfers…` failed with the rule above: with three followers frozen, the leader took about 800 transfers beyond those in flight, and called itself busy. Before, it had held 256 for each connection.
+Refusing shortens nobody's wait while no block is made. So a queue now stands only as of the last block that left transfers behind, and a leader that has made none for 250 ms holds 256 for each connection again. The test is unchanged.

@@ -143,12 +143,13 @@ impl Mempool {
     }
 
     fn has_room(&mut self, source: Source, now: Moment) -> bool {
-        let ahead = self.ready.len_of(source) * self.ready.turns_per_turn_of(source);
+        let own = self.ready.len_of(source);
+        let ahead = own * self.ready.turns_per_turn_of(source);
         let within_share = self.len() < CAPACITY / 2 || ahead < CAPACITY / 2;
         let kept = if self.ready.len_of_key(source) < KEPT_FOR_OTHER_KEYS { 0 } else { KEPT_FOR_OTHER_KEYS };
         self.len() + kept < CAPACITY
             && within_share
-            && (!self.is_leading || self.limit.admits(ahead.min(self.ready.len()), now))
+            && (!self.is_leading || self.limit.admits(ahead.min(self.ready.len()), own, now))
     }
 
     fn next_turn(&mut self, client: ClientId, payer: Option<Address>, now: Moment) -> Turn {
@@ -249,9 +250,7 @@ impl Mempool {
                 checks.push(pending.transfer.check_by(id));
             }
         }
-        if self.ready.len() == 0 {
-            self.limit.drained(now);
-        }
+        self.limit.served(self.ready.len(), now);
         let verdicts = unverified.into_iter().zip(verifier.each_valid(&checks));
         let forged: Vec<_> =
             verdicts.filter(|&(_, valid)| !valid).filter_map(|(id, _)| self.pending.remove_entry(&id)).collect();
