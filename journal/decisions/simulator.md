@@ -57,7 +57,7 @@ scripted stories exist (see `weakenings.md`).
 On 2027-01-01, while the code was still changing: seeds 0..1500 and a further 22,606 from 1500 on, with shared signature
 checks (S9) in, and none failed. Earlier builds had played some 35,000 more, which found the bugs in `bugs.md`. Among the
 1,500, recovery took 1.1 simulated seconds at the median, 5.6 at p99 and 18.7 at most; the limit is 60.
-That was before governance was played. The counts with it are in [docs/simulator.md](../../docs/simulator.md#what-has-been-run).
+That was before governance was played. The counts with it are in [docs/simulator.md](../measurements/campaigns.md).
 
 On 2027-01-02, seeds 4000000..4019000 passed on `3e0a855`, with reboots that erase bookmarks, and with rushes.
 
