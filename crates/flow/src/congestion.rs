@@ -11,6 +11,9 @@ const JITTER: Duration = Duration::from_micros(1_400);
 /// ...and by this much for each entry beyond a usual block's. Otherwise large blocks would count as slow, and be made larger still.
 const WORK_PER_ENTRY: Duration = Duration::from_micros(60);
 const USUAL_ENTRIES: usize = 40;
+/// A shard that keeps up brisk blocks has shown that it has room, so a few slow syncs do not space them. One that is short
+/// of processors soon exceeds this too, and is then held to [`JITTER`] until it is brisk again.
+const BRISK_JITTER: Duration = Duration::from_micros(2_400);
 /// One slow round counts for at most this, beyond twice the average.
 const MAX_SURPRISE: Duration = Duration::from_millis(3);
 
@@ -30,13 +33,14 @@ pub struct Congestion {
 }
 
 impl Congestion {
-    pub fn record(&mut self, round: Duration, entries: usize, now: Moment) {
+    pub fn record(&mut self, round: Duration, entries: usize, is_brisk: bool, now: Moment) {
         if now.since(self.period_began) >= QUICKEST_REMEMBERED {
             (self.period_began, self.quickest) = (now, [self.quickest[1], None]);
         }
         self.quickest[1] = Some(self.quickest[1].map_or(round, |it| it.min(round)));
         let work = WORK_PER_ENTRY * entries.saturating_sub(USUAL_ENTRIES) as u32;
-        let excess = round.saturating_sub(self.quickest_round() + JITTER + work);
+        let jitter = if is_brisk { BRISK_JITTER } else { JITTER };
+        let excess = round.saturating_sub(self.quickest_round() + jitter + work);
         self.excess.record(excess.min(self.excess() * 2 + MAX_SURPRISE));
     }
 
@@ -87,6 +91,19 @@ impl Restraint {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_brisk_shard_is_forgiven_uneven_syncs_but_no_queue() {
+        let is_congested = |(slower_us, is_brisk): (u64, bool)| {
+            let mut congestion = Congestion::default();
+            for number in 0..200 {
+                let round = Duration::from_micros(22_000 + number % 2 * slower_us);
+                congestion.record(round, 10, is_brisk, Moment(5_000 * number));
+            }
+            congestion.excess() > Duration::from_micros(300)
+        };
+        assert_eq!([(2_300, false), (2_300, true), (4_000, true)].map(is_congested), [true, false, true]);
+    }
 
     #[test]
     fn only_blocks_that_are_both_far_apart_and_well_filled_restrain_a_follower() {

@@ -167,7 +167,7 @@ mod tests {
         let pacer = Pacer::new(Spacing { factor: 6, shortest: ms(0), longest: ms(30) }, ms(60));
         let mut congestion = Congestion::default();
         for (number, &round) in (0..400).zip(rounds.iter().cycle()) {
-            congestion.record(ms(round), entries, Moment(10_000 * number));
+            congestion.record(ms(round), entries, false, Moment(10_000 * number));
         }
         let rounds = Rounds { round_trip: ms(round_trip), congestion };
         (pacer.next_turn(1, rounds).0 / 1_000, pacer.max_subscribers(rounds) > MAX_SUBSCRIBERS_WHEN_CONGESTED)
