@@ -13,6 +13,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [view-change.md](view-change.md) | what a lost leader costs, trip by trip |
 | [overload.md](overload.md) | when a leader says `busy`, and what busy payers get |
 | [pacing.md](pacing.md) | when a leader makes its next block |
+| [roomy.md](roomy.md) | where a fare's time goes on a machine with room, and what a brisk shard is forgiven |
 | [catching-up.md](catching-up.md) | coming back to a busy machine without slowing its fares |
 | [lone-shard.md](lone-shard.md) | what binds a shard that has a machine to itself |
 | [shares.md](shares.md) | three checks of a signature instead of seven: a rule that was taken out again |

@@ -206,4 +206,4 @@ No fare went unpaid and no view changed.
 | 36 | 56 | 75 | 26 | 22 |
 | 48 | 95 | 319 | 35 | 27 |
 
-**With room, the aim of 45 ms is still missed.** Blocks average 7 ms where 5 are allowed. Forgiving more would be the next trial, and would cost slack on a full machine.
+**With room, this rule missed the aim of 45 ms.** Blocks averaged 7 ms where 5 are allowed. Forgiving every shard more would cost slack on a full machine, so [only a brisk one is](roomy.md).

@@ -51,6 +51,7 @@ That is the slowest 10 ms of fares, and those of the first 15 take five trips wh
 ## Why real processes take longer
 
 One shard and governance on four cores, logs in memory, on a host with about 20 other busy cores. Blocks were held 5 to 6 ms apart by a setting. One run each.
+[A later trace on a quieter machine](roomy.md) has better figures, and corrects some of these causes.
 
 | | Virtual | Real, before | Real, after | Why |
 |---|---|---|---|---|
