@@ -101,12 +101,15 @@ fn an_upgrade_is_refused_by_name_while_anyone_is_too_old_and_lists_the_silent() 
     sign("later.json", drafted.replace("\"rules\": 5", "\"rules\": 6"));
     rig.shell.says("admin submit later.json --timeout 100", 8, "this build knows no rules 6");
     rig.shell.write("novel.json", &drafted.replace("upgrade", "novelty"));
-    rig.shell.refuses("admin show novel.json", 1, "a newer build drafted it");
     assert_eq!(rules(), 4);
 
     sign("upgrade.json", drafted);
     rig.shell.events("admin submit upgrade.json --timeout 100", 0);
     assert_eq!(rules(), 5);
+
+    // Validators that run would change their own files meanwhile.
+    rig.kill(crate::rig::seats_of(protocol::ShardId::GOVERNANCE).chain([0, 1, 3, 4, 6].map(seat)));
+    rig.shell.refuses("admin show novel.json", 1, "a newer build drafted it");
 }
 
 #[test]
