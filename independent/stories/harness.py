@@ -70,7 +70,7 @@ class Process:
 class Validator(Process):
     def __init__(self, network, name):
         self.folder = os.path.join(network.folder, "network", "validators", name)
-        program = [LAB, "node", "--steered"] if network.steered else [RIDGELINE, "node"]
+        program = [LAB, "node", "--steered"] if network.steered else [network.program, "node"]
         super().__init__(network, name, [*program, self.folder])
         self.data = os.path.join(self.folder, "data")
         with open(os.path.join(self.folder, "validator.key")) as file:
@@ -141,7 +141,7 @@ class Network:
         self.host = "127." + ".".join(str(random.SystemRandom().randint(2, 250)) for _ in range(3))
         self.validators, self.gateways, self.archive, self.others = {}, [], None, []
         self.loaded, self.threads, self.sent = False, [], {}
-        self.one_way_ms = 0
+        self.one_way_ms, self.program = 0, RIDGELINE
 
     def note(self, what, **fields):
         self.rows.append({"what": what, "at": time.time(), **fields})
@@ -149,7 +149,7 @@ class Network:
     def run(self, line, limit=200, code=None):
         """A command's exit code, and the last object that it printed."""
         asked = time.time()
-        command, pipe = [RIDGELINE, *line.split(), "--json"], subprocess.PIPE
+        command, pipe = [self.program, *line.split(), "--json"], subprocess.PIPE
         with subprocess.Popen(command, cwd=self.folder, env=self.env, stdout=pipe, stderr=pipe) as child:
             try:
                 out = output_of(child, limit, line.startswith("admin"))
@@ -185,10 +185,10 @@ class Network:
             self.validators[name] = Validator(self, name).start()
         until("every validator is ready", self.is_whole)
         if archive:
-            self.archive = Process(self, "archive", [RIDGELINE, "archive"]).start()
+            self.archive = Process(self, "archive", [self.program, "archive"]).start()
             until("the archive answers", lambda: self.run(f"history {Account('m0').address} --timeout 1")[0] == 0)
         for n in range(gateways):
-            command = [RIDGELINE, "gateway", "--listen", f"{self.host}:{BASE_PORT + 900 + n}"]
+            command = [self.program, "gateway", "--listen", f"{self.host}:{BASE_PORT + 900 + n}"]
             command += ["--anonymous", "pay,balance:all,history:all"] + [
                 "--archive",
                 "network/archive.sqlite",

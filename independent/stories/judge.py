@@ -55,6 +55,9 @@ def violations(rows):
             moved[id].append((kind, account, amount))
             if kind == "debit" and id in settled and settled[id][2] != place[1]:
                 found["P2 a transfer has changed its place"].append([account, items[at], settled[id]])
+            is_to_itself = id in sent and sent[id]["payee"] == account
+            if kind == "debit" and id in settled and settled[id][4] != after + amount * is_to_itself:
+                found["P17, P93 a receipt's balance is not the feed's"].append([account, items[at], settled[id]])
     if len(feeds) < len(ACCOUNTS):
         found["P64 the archive does not catch up"].append(f"{len(feeds)} of {len(ACCOUNTS)} feeds")
     else:

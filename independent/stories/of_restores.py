@@ -129,6 +129,12 @@ def restored_seen_by_shard(network: Network) -> tuple[bool, str]:
     return spend_again(network, 2, 7, archive_sees=False)
 
 
+@story
+def restored_seen_by_marks(network: Network) -> tuple[bool, str]:
+    """Seven volumes of the only ledger shard, while the archive is off. Only its marks in governance can tell (R9)."""
+    return spend_again(network, 1, 7, archive_sees=False)
+
+
 class Restoring(Storm):
     """Beside a storm's other faults, one shard after another is restored. The archive is spared meanwhile."""
 

@@ -25,12 +25,15 @@ import time
 
 import of_changes  # noqa: F401
 import of_disks  # noqa: F401
+import of_gateways  # noqa: F401
 import of_operating  # noqa: F401
+import of_privacy  # noqa: F401
 import of_reads  # noqa: F401
 import of_records  # noqa: F401
 import of_restores  # noqa: F401
 import of_riders  # noqa: F401
 import of_seats  # noqa: F401
+import of_upgrades
 import storms  # noqa: F401
 from harness import RIDGELINE, Network, Process
 from judge import violations
@@ -78,6 +81,9 @@ def main():
     parser.add_argument(
         "--keep", metavar="FOLDER", help="keep each story's record and logs there, and its disks if it fails"
     )
+    parser.add_argument(
+        "--old-program", metavar="FILE", type=os.path.abspath, help="a `ridgeline` of format 4, to upgrade from"
+    )
     parser.add_argument("--check", metavar="RECORD", help="only check a kept record.jsonl of a storm again")
     options = parser.parse_args()
     if options.check:
@@ -92,6 +98,9 @@ def main():
     if unknown := set(options.stories) - set(STORIES):
         parser.error(f"no such story: {', '.join(unknown)}")
     names = options.stories or list(STORIES)
+    if not options.stories and not options.old_program:
+        names = [name for name in names if STORIES[name].__module__ != of_upgrades.__name__]
+        print("NOT PLAYED, for want of --old-program:", *(name for name in STORIES if name not in names), flush=True)
     if len(names) == 1:
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
         return play(names[0], options)
@@ -100,6 +109,7 @@ def main():
         more = ["--seed", str(options.seed), "--seconds", str(options.seconds)] + ["--keep", options.keep] * bool(
             options.keep
         )
+        more += ["--old-program", options.old_program] * bool(options.old_program)
         return subprocess.run(
             [sys.executable, __file__, name, *more], preexec_fn=lambda: Process.PRCTL(1, signal.SIGTERM)
         ).returncode

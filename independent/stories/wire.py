@@ -115,7 +115,7 @@ class Bytes:
             balance = balance ^ int.from_bytes(pad[:8], "little") if check == pad[8:24] else None
         self.skip_list(32)
         settled = [("paid", "declined", "expired")[outcome], *position, balance]
-        return {"of": id.hex(), "settled": settled, **self.final_header()}
+        return {"of": id.hex(), "settled": settled, "sealed": bool(is_sealed), **self.final_header()}
 
     def reading(self):
         header = self.final_header()
