@@ -2,6 +2,55 @@
 
 What [the check](../../independent/README.md) found before [its current results](../../independent/results.md), and every change to it. The newest come first.
 
+## Adding format 5, before the check of b9257491
+
+P89 to P98 and eight stories were added. They were tried on an unoptimized build of `9475f4cc`, with seeds 12000 to 12002. `narrow-tokens`, `damaged-lists`, `two-archives` and `flood` passed there too.
+
+- **Two of the new stories were shown to fail** on the binaries of `7bca130`. `restored-seen-by-marks` gets two blocks at one height and a second spending.
+  In `stopping-gateway` both connections are broken off after 10 s. The other six were not tried on a faulty build.
+- **The stories' judge is stricter.** It took a seal that did not open for a balance of `None`, and never held a receipt's balance to the feed. It now does.
+  Its first version failed three stories, and was wrong: all 113 cases were payments to oneself, whose receipt shows the balance after the credit too.
+- **`stopping-gateway` failed twice, and the script was wrong.** With three validators killed, its fare ended early: as `stalled`, and then, with governance down too, as `busy` 10 s after it was sent.
+  The latter happens without SIGTERM too, and on `7bca130`. The story now pauses both committees, and its limits are as they were.
+- **`upgrade-in-a-storm` failed once, and the script was wrong.** It asked `verify --offline` about a receipt whose keys had left. The old program exits with 6 for that too. It now requires `verify --online` to pass.
+
+Authors of features had changed the check since `7bca130`. The review wrote none of those changes, and judged them:
+
+| Change | Is it as strict? |
+|---|---|
+| `run.py` opens sealed balances | Yes: one that no signature of the record opens is a violation |
+| A look-up of a sealed transfer that was not paid may lack `balance` | Yes: gateway.md says so, and the receipt's own balance is still checked |
+| `access` grants its key `--roles read` | Yes. `paying-key` plays the key without it |
+
+## On 7f05a11
+
+An independent review held real processes to [promises-list.md](../../independent/promises-list.md) on 2027-01-08, on commit `7f05a11`. It used the profile `measure`, on 10 cores of a busy
+machine. **No record shows a wrong answer, or money or history that was made or lost.** Two stories fail as the [known issues](../../docs/known-issues.md) say.
+**Of the 88 promises, 34 are broken,** each by a known issue. Most of that takes faults that these runs do not play.
+
+| Run | Seed | Requests | Paid | Faults | Verdict |
+|---|---|---|---|---|---|
+| `run.py` | 11102 | 54,748 to pay, 16,295 readings | 29,564 | 48 | passed; 63 plants noticed, 8 audits balanced |
+| `run.py`, with liars and wrong clocks | 11101 | 100,549 to pay, 31,070 readings | 58,860 | 67, and 14 jumps of clocks | passed; 75 plants noticed, 8 audits balanced |
+| the same, with `--one-way-ms 10` | 11103 | 102,093 to pay, 31,832 readings | 59,890 | 65, and 14 jumps of clocks | passed; 75 plants noticed, 8 audits balanced |
+| `storm` | 11110 | 30,757 | 10,085 | 63 | passed |
+| `storm-with-cuts` | 11111 | 27,530 | 9,510 | 58 | passed |
+| `hail` | 11112 | 15,758 | 4,401 | 242 | passed |
+| `storm-with-reboots` | 11113 | 30,546 | 10,919 | 57 | passed |
+| `hail-with-reboots` | 11114 | 13,770 | 3,923 | 263 | passed |
+| `storm-with-liars` | 11115 | 19,294 | 6,412 | 124 | passed |
+| `storm-far-apart` | 11116 | 15,557 | 4,768 | 113 | passed |
+| `storm-with-restores` | 11117 | 25,120 | 6,814 | 68, of which 8 restored a whole shard | passed |
+| 51 other stories | 11104 | | | | 49 passed, 2 expected failures |
+
+Each was played once, but for `flood`. Beside the other runs its client sent only 3,057 of the 5,000 transfers that it needs, so that play was void.
+With the same seed and fewer runs beside it, it sent 14,781, and all 188 riders' fares were served. The verifier agrees with all 207 test vectors.
+
+In the four stories `restored-…` the shard gave no receipt or reading, and the second spending was declined once the newest volumes were back. That took under 2 s,
+or 10.5 s with the archive off.
+
+Its verdicts on P1 to P88 were those of the check of `b9257491`.
+
 ## Before the check of 7f05a11
 
 - **A storm found a stale list (P59).** On `2e2547a`, with seed 11006, one of `storm-far-apart`'s 236 lists lacked the fare whose token it carried. The first suspect was a token
