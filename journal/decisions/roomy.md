@@ -3,7 +3,7 @@
 **The problem.** The roomy targets held on the virtual clock, and [real processes missed them](view-change.md#why-real-processes-take-longer). Most of those figures came from a busy host, which hid the causes.
 
 **Method.** `make scorecard SCORECARD="--setup roomy --case NAME --bin target/measure"` on 32 EPYC cores without IFMA, seed 1, **once each**.
-The build was `c4290b83` with a temporary trace of each proposal, round, sync and suspicion, and a switch for the change below. The machine was virtual, and its host counted how long our cores waited for its own.
+The build was `c4290b83` with a temporary trace of each proposal, round, sync and suspicion, and a switch for the change below (`b2a3195d` to `44bcc34f`). The machine was virtual, and its host counted how long our cores waited for its own.
 
 ## The cause that was ours
 
