@@ -36,7 +36,7 @@ impl Congestion {
         }
         self.quickest[1] = Some(self.quickest[1].map_or(round, |it| it.min(round)));
         let work = WORK_PER_ENTRY * entries.saturating_sub(USUAL_ENTRIES) as u32;
-        let excess = round.saturating_sub(self.quickest_round() + JITTER + work);
+        let excess = round.saturating_sub(self.quickest_round() + Duration::from_micros(crate::knob!("X_JIT", JITTER.as_micros() as u64)) + work);
         self.excess.record(excess.min(self.excess() * 2 + MAX_SURPRISE));
     }
 

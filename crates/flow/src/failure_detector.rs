@@ -219,6 +219,7 @@ impl FailureDetector {
 
     /// `failed` is none if no timeout would have saved the last leader. The next one was last heard at `heard_at`.
     pub fn view_changed(&mut self, failed: Option<Duty>, heard_at: Moment, now: Moment) {
+        crate::tr(format!("V {failed:?} brisk={} to={} d={}", self.is_brisk() as u8, self.silence_timeout().as_millis(), self.delays.get().as_millis()));
         // Nor would a longer one have saved a view that ended sooner. But a slow leader is found at once.
         let has_lasted = failed == Some(Duty::RoundTrip) || now.since(self.view_began) >= self.timeout();
         match failed.filter(|_| has_lasted && self.progress_at.since(self.view_began) < SETTLING_TIME) {

@@ -97,7 +97,7 @@ impl Pacer {
         let for_slack = (excess * 3 * factor).max(closest).min(longest);
         let for_machines = for_slack.max((excess * OVERLOADED_FACTOR).min(longest * 2));
         // A window of blocks must last for a round trip.
-        let for_network = rounds.round_trip * 2 / WINDOW as u32;
+        let for_network = rounds.round_trip * crate::knob!("X_WIN", 20) as u32 / 10 / WINDOW as u32;
         for_machines.max(for_network).max(self.spacing.shortest)
     }
 
@@ -140,6 +140,7 @@ impl Pacer {
     pub fn finalized(&mut self, height: Height, rounds: Rounds, now: Moment) {
         let mut newest = None;
         while let Some(flight) = self.flights.pop_front_if(|flight| flight.height <= height) {
+            crate::tr(format!("F {}", now.since(flight.proposed_at).as_micros()));
             newest = Some(flight);
         }
         let Some(Flight { proposed_at, load, .. }) = newest else { return };

@@ -24,6 +24,7 @@ pub(crate) fn log(what: &Event) {
         Event::RolledBack(_) => ("rolled-back", None, None),
         Event::Decided(_) => ("decided", None, None),
     };
+    if let Event::Consensus(Note::Suspected(_, why)) = what { flow::tr(format!("U {why:?}")); }
     let field = |of: fn(&Leadership) -> u64| leadership.map(of);
     let (epoch, view, leader) = (field(|it| it.epoch.0), field(|it| it.view.0), field(|it| it.leader.index() as u64));
     let height = height.map(|height| height.0);

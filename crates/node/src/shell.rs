@@ -122,7 +122,7 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
                     News::Stop => return Ok(Ending::Stopped),
                 }
             }
-            self.network.receive(now.moment, |input| self.core.handle(input, now)).await;
+            self.network.receive(now.moment, |input| { if matches!(input, Input::LinkDown(_)) { flow::tr("D".into()); } self.core.handle(input, now) }).await;
         }
     }
 
@@ -144,6 +144,8 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
             self.carry_out(output)?;
         }
         self.network.flush(now.moment);
+        let took = self.clock.moment().since(now.moment).as_micros();
+        if took > 2000 { flow::tr(format!("T {took}")); }
         Ok(())
     }
 

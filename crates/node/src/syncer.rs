@@ -45,6 +45,7 @@ impl TimedWriter {
         let told = Vec::from_iter(self.writer.work()?.chain(self.writer.room.take().map(Input::DiskRoom)));
         if told.iter().any(|input| matches!(input, Input::Synced(_))) {
             self.during_sync.inspect(|hook| hook());
+            flow::tr(format!("S {}", began.elapsed().as_micros()));
             // It takes three slow ones in a row to pass for a slow disk.
             self.usual_sync = (self.usual_sync * 3 + began.elapsed().min(2 * SLOW_SYNC)) / 4;
         }
@@ -73,7 +74,7 @@ impl Syncer {
         let Some(timed) = self.writer.as_mut().filter(|_| has_work) else { return Ok(None) };
         self.jobs.drain(..).for_each(|job| timed.writer.give(job));
         let is_large = self.has_spare_cores && timed.writer.unwritten_bytes() >= LARGE_WRITE_BYTES;
-        if timed.usual_sync < SLOW_SYNC && !is_large {
+        if timed.usual_sync < SLOW_SYNC && flow::knob!("X_THR", 0) == 0 && !is_large {
             return timed.work().map(Some);
         }
         let (loans, _) = self.thread.get_or_insert_with(|| spawn(self.waker.clone()));
