@@ -22,7 +22,7 @@ def stat(n,a,b):
     for s in '0123':
         p=[x[0] for x in e if x[1]=='P' and x[2]==s]; iv+=[y-x for x,y in zip(p,p[1:])]
     P=[x[4] for x in e if x[1]=='P']; sh=lambda i:100*sum(p[i]!='0' for p in P)//max(1,len(P))
-    print(n[:3]+n[-6:],'w',q([f[1] for f in fs if a<=f[0]<b]),'iv',q(iv,1,(.5,.9,.99)),'R',q(g('R'),1,(.01,.5,.99)),'F',q(g('F'),0,(.5,.99)),'S',q(g('S'),1),'T',len(g('T')),q(g('T'),0,(1,)),f'pub{sh(1)} br{sh(3)}')
+    print(n[:3]+n[-6:],'w',q([f[1] for f in fs if a<=f[0]<b]),'iv',q(iv,1,(.5,.9,.99)),'R',q(g('R'),1,(.01,.5,.99)),'F',q(g('F'),0,(.5,.99)),'S',q(g('S'),1),*[f'{c}{len(g(c))}:'+q(g(c),0,(1,)) for c in 'TWB'],f'pub{sh(1)} br{sh(3)}')
 for p,a,b in zip(ph,st,st[1:]):
     if case=='healthy':
         for i in range(5): stat(str(i),a+3000*i,a+3000*i+3000)

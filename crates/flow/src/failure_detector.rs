@@ -94,7 +94,7 @@ impl FailureDetector {
 
     /// For the delays that a leader may meet on machines like ours.
     fn allowance(&self) -> Duration {
-        self.delays.get().max(self.round_trip.usual.saturating_sub(self.round_trip.least)) * DELAYS_PER_TIMEOUT
+        self.delays.get().max(self.round_trip.usual.saturating_sub(self.round_trip.least)) * if self.is_brisk() { crate::knob!("X_DPT", 4) as u32 } else { DELAYS_PER_TIMEOUT }
     }
 
     /// For how long the leader may be silent. That of a brisk shard sends its heartbeat sooner, and has no less of a margin.
@@ -158,6 +158,7 @@ impl FailureDetector {
         if late > timeout / 4 && now > self.excused_until + timeout {
             self.excused_until = now + timeout / 2;
         }
+        if late.as_millis() > 7 { crate::tr(format!("W {}", late.as_micros())); }
         self.delays.record(late.min(MAX_DELAY), now);
     }
 
@@ -183,6 +184,7 @@ impl FailureDetector {
     pub fn released(&mut self, now: Moment) {
         if let Some(signed_at) = self.signed_at.take() {
             let took = now.since(signed_at).min(MAX_DELAY);
+            if took.as_millis() > 7 { crate::tr(format!("B {}", took.as_micros())); }
             self.delays.record(took, now);
             self.ballot_times = [took, self.ballot_times[0], self.ballot_times[1]];
         }
