@@ -7,7 +7,7 @@ o=subprocess.run(f'python3 -B -m scorecard --setup roomy --case {case} --bin tar
 print(sys.argv[1],*['='.join(l.split()[:2]) for l in o.stdout.splitlines() if '<=' in l and not('unpaid' in l and ' met' in l)], o.stderr[-200:] if o.returncode else '', re.findall('kind=(\w+)',o.stdout))
 t0=int(open(T+'.t0').read()); ev=[]
 for f in glob.glob(T+'/*'):
-    h,*ls=open(f).read().splitlines(); m=re.findall(r'/(\d+)\.(\d)"',h)
+    h,*ls=open(f).read().splitlines(); m=re.findall(r'shard-(\d+)-seat-(\d)',h)
     if m:
         for l in ls:
             t,k,*a=l.split(); ev.append(((int(t)-t0)/1e3,k,m[0][0],m[0][1],a))
