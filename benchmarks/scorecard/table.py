@@ -13,7 +13,7 @@ import rush
 HERE = Path(__file__).parent
 # A phase begins this long before its faults, so that the fares which they catch in flight count in it.
 LEAD_MS = 200
-SHARDS = {"virtual": 2, "roomy": 4, "packed": 48}
+SHARDS = {"virtual": 2, "roomy": int(__import__("os").environ.get("N", 4)), "packed": 48}
 KINDS = {"ifma": "with AVX-512 IFMA", "avx2": "without AVX-512 IFMA"}
 # How much longer a packed machine without IFMA may take, in the rows that allow it.
 AVX2_ALLOWANCE = 1.4

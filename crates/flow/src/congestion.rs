@@ -30,13 +30,13 @@ pub struct Congestion {
 }
 
 impl Congestion {
-    pub fn record(&mut self, round: Duration, entries: usize, now: Moment) {
+    pub fn record_(&mut self, brisk: bool, round: Duration, entries: usize, now: Moment) {
         if now.since(self.period_began) >= QUICKEST_REMEMBERED {
             (self.period_began, self.quickest) = (now, [self.quickest[1], None]);
         }
         self.quickest[1] = Some(self.quickest[1].map_or(round, |it| it.min(round)));
         let work = WORK_PER_ENTRY * entries.saturating_sub(USUAL_ENTRIES) as u32;
-        let excess = round.saturating_sub(self.quickest_round() + Duration::from_micros(crate::knob!("X_JIT", JITTER.as_micros() as u64)) + work);
+        let excess = round.saturating_sub(self.quickest_round() + Duration::from_micros(crate::knob!("X_JIT", JITTER.as_micros() as u64) + brisk as u64 * crate::knob!("X_B", 0)) + work);
         self.excess.record(excess.min(self.excess() * 2 + MAX_SURPRISE));
     }
 
