@@ -133,6 +133,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A damaged file of opening balances kept a validator from starting (disks-x1)](disks/disks-x1-damaged-opening-balances.md)
 - [Blocks that waited for room on a full disk counted as held (disks-x9)](disks/disks-x9-blocks-in-memory-counted-as-held.md)
 - [Tests of backups took a block that is known for one that is written (disks-x30)](disks/disks-x30-tests-took-a-known-block-for-a-written-one.md)
+- [One flipped bit in the newest batch could still cost a rejoin (disks-x31)](disks/disks-x31-a-copy-that-was-not-used.md)
 
 ## History
 

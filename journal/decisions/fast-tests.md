@@ -47,5 +47,5 @@ of both programs took 283 s. After a constant of `protocol` had changed, on whic
 
 - **`forgeries_on_many_connections…` failed in two of three runs beside the other suites,** with 31 of 160 and 65 of 149 riders served in time, where half must be. Followers deposed one honest leader after another.
   Started apart from the suites, it passed twice. **The weakness is not mended,** and may be new since the detector was made quicker. We gave the test the machine to itself, and took that back when an independent review found it weaker.
-- **`one_flipped_bit_in_the_newest_vote…` failed in one of those three runs.** A validator took its disk for lost though the copy was unharmed, which errs on the safe side. We guess that the kill came after the next batch's copy
-  was written and before the batch itself, so that the log lacked two. That is not confirmed, and nothing was changed.
+- **`one_flipped_bit_in_the_newest_vote…` failed in one of those three runs.** A validator took its disk for lost though the copy was unharmed, which errs on the safe side. We guessed that the kill came after the next batch's copy
+  was written and before the batch itself. That was wrong: [disks-x31](../bugs/disks/disks-x31-a-copy-that-was-not-used.md) has the causes, which are mended.

@@ -83,11 +83,12 @@ The end mark keeps its two counts, and gains two places for copies of up to 32 p
 written twice, and a count also goes where the next copy will. No old byte changes its meaning, so no layout's number rises.
 
 A start mends the log only where a crash could have left it so: the log is whole up to the batch, and the end mark has a whole copy of it, and
-nothing later. Then it writes a count, and blanks the copies, since a torn batch's number is used again.
+nothing later. Then it writes a count, and blanks the copies, since a torn batch's number is used again. Since
+[disks-x31](../bugs/disks/disks-x31-a-copy-that-was-not-used.md), the same write copies the last batch anew.
 
 | While the machine is off | Before | Now |
 |---|---|---|
-| the last batch alone is harmed or cut off | noticed | **mended**; noticed if a count covers it |
+| the last batch alone is harmed or cut off | noticed | **mended**; noticed if it was too large to copy |
 | more batches are, or the segments are deleted or put back | noticed | noticed |
 | the mark alone is harmed, deleted or put back | nothing is lost | nothing is lost |
 | the last batch is lost, and its newest mark | not noticed | not noticed |

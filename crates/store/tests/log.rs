@@ -94,10 +94,15 @@ fn each_part_of_a_snapshot_can_be_read_by_itself() {
     assert!(snapshot_part(&disk, Height(7), 6).is_err() && snapshot_part(&disk, Height(8), 0).is_err());
 }
 
-/// After a start, the end mark has a count of all batches and a copy of none.
+/// Its end mark has a count of all batches and a copy of none.
 fn restarted(disk: MemoryDisk) -> MemoryDisk {
     open(&disk);
+    harm_the_copy_of_a_start(&disk);
     disk
+}
+
+fn harm_the_copy_of_a_start(disk: &MemoryDisk) {
+    disk.flip_bit("end-mark", 34 * PAGE_BITS);
 }
 
 #[test]
@@ -192,7 +197,7 @@ fn a_log_that_is_cut_short_anywhere_is_damaged_until_a_later_batch_is_synced() {
             disk.create(&name).unwrap().write_synced(0, &pages_of(&older, &name)).unwrap();
         }
         disk.sync_names().unwrap();
-        // The last alone is mended, unless a start has put a count in the place of its copy.
+        // The last alone is mended, unless the mark has only a count of it.
         if kept + 1 == batches {
             assert_eq!(found(&disk.copy()), ((0..batches).collect(), false));
             disk.open("end-mark")
@@ -231,6 +236,8 @@ fn harm_to_the_end_mark_alone_costs_nothing_and_a_start_mends_it() {
         assert_eq!(found(&disk), ((0..11).collect(), false));
         disk.lose_unsynced();
         harm_batch(&disk, 10);
+        assert_eq!(found(&disk.copy()), ((0..11).collect(), false));
+        harm_the_copy_of_a_start(&disk);
         assert_eq!(found(&disk), ((0..10).collect(), true));
     }
 }
@@ -282,6 +289,47 @@ fn a_log_that_lacks_only_its_last_batch_is_mended_for_good() {
         disk.remove("end-mark").unwrap();
         assert_eq!(found(&disk), ((0..batches).collect(), false));
     }
+}
+
+/// Each batch takes one page, so a segment that it begins is left without any.
+fn a_flipped_bit_in_the_newest_batch_is_mended_after(then: impl Fn(&MemoryDisk, &mut Log<MemoryDisk>, Height)) {
+    let disk = MemoryDisk::default();
+    let mut log = open(&disk).0;
+    for batch in 0..3 * SEGMENT_PAGES {
+        log.append([(Height(batch), &[][..])]).unwrap();
+        then(&disk, &mut log, Height(batch));
+
+        let harmed = disk.copy();
+        let holds_it = |page: &Page| page.0[4..6] == *b"RL" && page.0[16..24] == batch.to_le_bytes();
+        let place = |name: String| Some((pages_of(&disk, &name).iter().position(holds_it)?, name));
+        let (page, name) = segments(&disk).into_iter().find_map(place).unwrap();
+        harmed.flip_bit(&name, page as u64 * PAGE_BITS + 480);
+        for start in ["first", "second"] {
+            let mut newest = None;
+            let (_, damage) = Log::open(harmed.clone(), config(), |height, _| newest = Some(height.0)).unwrap();
+            assert_eq!((newest, damage), (Some(batch), None), "at the {start} start");
+        }
+    }
+}
+
+#[test]
+fn the_first_batch_of_a_segment_is_mended_though_a_spare_follows_it() {
+    a_flipped_bit_in_the_newest_batch_is_mended_after(|_, log, _| log.do_chore().unwrap());
+}
+
+#[test]
+fn a_batch_is_mended_though_all_before_it_are_pruned() {
+    a_flipped_bit_in_the_newest_batch_is_mended_after(|_, log, height| {
+        log.do_chore().unwrap();
+        log.prune(height);
+    });
+}
+
+#[test]
+fn the_newest_batch_is_mended_though_a_start_has_counted_it() {
+    a_flipped_bit_in_the_newest_batch_is_mended_after(|disk, log, _| {
+        *log = Log::open(disk.clone(), config(), |_, _| {}).unwrap().0;
+    });
 }
 
 #[test]

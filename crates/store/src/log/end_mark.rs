@@ -6,7 +6,7 @@
 //! - A **copy** of the batch is written together with it, and shares its sync. A crash may keep the copy and tear the
 //!   batch, so a log that lacks just that batch is not damaged: it gets the batch back from the copy.
 //! - A **count** of the batches is written once they are synced. It takes a second sync, and serves for a batch that
-//!   is too large to copy, and at a start.
+//!   is too large to copy, and at a start. A start then copies the last counted batch again, so harm to it is still mended.
 //!
 //! A log that ends before either, and cannot be mended, has lost something, and no crash can bring that about. Each
 //! kind has two places, which are written in turn, so a torn one leaves the one before it. Every mark takes at least
@@ -31,6 +31,8 @@ use std::io::ErrorKind;
 const NAME: &str = "end-mark";
 const COUNTS: Home = Home { magic: *b"RE", number: 0 };
 const COPIES: Home = Home { magic: *b"RC", number: 0 };
+/// One that a start has made. Unlike the others, it is never of a torn batch whose number another has taken.
+const COUNTED_COPY: Home = Home { number: 1, ..COPIES };
 const COUNT_PAGES: u64 = 2;
 /// Ten times a batch of rush hour. Much beyond it, writing a batch twice takes longer than a second sync.
 const COPY_PAGES: u64 = 32;
@@ -62,8 +64,13 @@ pub(super) struct Evidence {
 }
 
 impl Evidence {
-    fn gather(count: u64, mut copies: Scan<impl DiskFile>) -> Result<Self, Error> {
+    fn gather<F: DiskFile>(count: u64, mut counted: Scan<F>, mut copies: Scan<F>) -> Result<Self, Error> {
         let mut evidence = Self { batches: count, copy: None };
+        while let Some(Found { label, whole, .. }) = counted.next()? {
+            if let Some(bytes) = whole.filter(|_| label.batch + 1 == count) {
+                evidence.copy = Some(Batch { label, bytes });
+            }
+        }
         while let Some(Found { label, whole, .. }) = copies.next()? {
             // Even one page of a copy proves that all batches before it had been synced.
             let batches = label.batch + u64::from(whole.is_some());
@@ -100,8 +107,8 @@ impl<D: Disk> EndMark<D> {
                 (mark.count, mark.next_page) = (found.label.batch, (found.at + 1) % COUNT_PAGES);
             }
         }
-        let copies = Scan::new(open()?, NAME.into(), COPIES, COUNT_PAGES..length.min(FILE_PAGES));
-        let evidence = Evidence::gather(highest, copies)?;
+        let copies = |home| open().map(|file| Scan::new(file, NAME.into(), home, COUNT_PAGES..length.min(FILE_PAGES)));
+        let evidence = Evidence::gather(highest, copies(COUNTED_COPY)?, copies(COPIES)?)?;
         mark.file = (length >= COUNT_PAGES).then_some(file);
         Ok((mark, evidence))
     }
@@ -136,13 +143,17 @@ impl<D: Disk> EndMark<D> {
 
     /// Makes room for copies, once a count covers the old ones. A torn batch leaves its number to the next, and what
     /// is left of its copy must not complete that one's. A disk without the room goes on with counts alone.
-    pub fn blank_copies(&mut self, may_grow: bool) -> Result<(), Error> {
+    pub fn blank_copies(&mut self, newest: Option<&Batch>, may_grow: bool) -> Result<(), Error> {
         let Some(file) = &self.file else { return Ok(()) };
         if !may_grow && file.pages().doing("read", NAME)? < FILE_PAGES {
             return Ok(());
         }
         let mut blank = vec![Page::ZERO; 2 * COPY_PAGES as usize];
         blank[0] = count_page(self.count);
+        if let Some(batch) = newest.filter(|batch| page::pages_for(batch.bytes.len()) <= COPY_PAGES) {
+            let copy = page::pack(COUNTED_COPY, batch.label, &batch.bytes);
+            blank[COPY_PAGES as usize..][..copy.len()].copy_from_slice(&copy);
+        }
         match file.write_synced(COUNT_PAGES, &blank).doing("write and sync", NAME) {
             Err(error) if error.is_full_disk() => Ok(()),
             written => written.map(|()| self.next_copy = Some(0)),

@@ -60,8 +60,10 @@ pub struct Log<D: Disk> {
     end_mark: EndMark<D>,
     /// False only while a full disk keeps the start from being [finished](Self::finish_start).
     has_started: bool,
-    /// The newest batch, while only the end mark has it.
-    unmended: Option<Batch>,
+    /// The newest whole batch that was found, until the start is finished.
+    newest: Option<Batch>,
+    /// Whether only the end mark has it.
+    is_unmended: bool,
     /// The number and the claim of the next batch.
     next: Label,
     /// Zero until the first append since the log was opened.

@@ -42,6 +42,7 @@ struct Survey {
     segments: VecDeque<Segment>,
     /// The batch that should come next, and the claim of the last whole one.
     next: Label,
+    newest: Option<Batch>,
     last_gap: Option<Damage>,
     /// Whether the numbers of batches have gone back, so that the last need not be the newest.
     is_mixed: bool,
@@ -58,18 +59,22 @@ impl<D: Disk> Log<D> {
         mut replay: impl FnMut(Height, &[u8]),
     ) -> Result<(Self, Option<Damage>), Error> {
         let next = Label { batch: 0, claim: 0, layout: FIRST_LAYOUT };
-        let mut survey = Survey { segments: VecDeque::new(), next, last_gap: None, is_mixed: false, unreadable: None };
+        let mut survey =
+            Survey { segments: VecDeque::new(), next, newest: None, last_gap: None, is_mixed: false, unreadable: None };
         for number in numbers(&disk, segment::PREFIX)? {
             survey.read_segment(&disk, number, &mut replay)?;
         }
         // Such a batch must not pass for a torn one. Nor is it damage yet: the disk may give it next time.
         survey.unreadable.take().map_or(Ok(()), Err)?;
-        let spare = survey.take_spare();
-        let (end_mark, evidence) = EndMark::read(&disk)?;
-        let unmended = survey.weigh(evidence);
-        let copied = unmended.iter().flat_map(|batch| segment::split_records(&batch.bytes));
-        copied.for_each(|(height, record)| replay(height, record));
-        let Survey { mut segments, mut next, last_gap, .. } = survey;
+        let (end_mark, Evidence { batches, copy }) = EndMark::read(&disk)?;
+        let copy = copy.filter(|copy| survey.lacks_only(copy.label));
+        let is_unmended = copy.is_some();
+        let spare = survey.take_spare(is_unmended);
+        copy.into_iter().for_each(|batch| survey.take_whole(batch, &mut replay));
+        if batches > survey.next.batch {
+            survey.expect_batch(batches, survey.segments.back().map_or(0, |last| last.number));
+        }
+        let Survey { mut segments, mut next, newest, last_gap, .. } = survey;
         let damage = last_gap.filter(|gap| gap.batch > next.claim);
         if damage.is_some() {
             next.claim = next.batch;
@@ -102,7 +107,8 @@ impl<D: Disk> Log<D> {
             spare,
             end_mark,
             has_started: false,
-            unmended,
+            newest,
+            is_unmended,
             next,
             last_batch_pages: 0,
             covered: None,
@@ -124,13 +130,19 @@ impl<D: Disk> Log<D> {
         if self.has_started {
             return Ok(());
         }
-        if let Some(batch) = self.unmended.take() {
-            self.mend(&batch).inspect_err(|_| self.unmended = Some(batch))?;
-        }
-        self.end_mark.advance(&self.disk, self.next.batch)?;
-        self.end_mark.blank_copies(!self.starts_low())?;
+        let newest = self.newest.take();
+        self.bring_level(newest.as_ref()).inspect_err(|_| self.newest = newest)?;
         self.has_started = true;
         Ok(())
+    }
+
+    fn bring_level(&mut self, newest: Option<&Batch>) -> Result<(), Error> {
+        if let Some(batch) = newest.filter(|_| self.is_unmended) {
+            self.mend(batch)?;
+            self.is_unmended = false;
+        }
+        self.end_mark.advance(&self.disk, self.next.batch)?;
+        self.end_mark.blank_copies(newest, !self.starts_low())
     }
 
     fn mend(&mut self, Batch { label, bytes }: &Batch) -> Result<(), Error> {
@@ -164,12 +176,9 @@ impl Survey {
                 segment.first_batch = found.label.batch;
             }
             segment.used = found.at + 1;
-            if let Some(batch) = found.whole {
-                for (height, record) in segment::split_records(&batch) {
-                    replay(height, record);
-                }
-                segment.note_batch(segment.used - page::pages_for(batch.len())..segment.used, &batch);
-                self.note_whole(found.label);
+            if let Some(bytes) = found.whole {
+                segment.note_batch(segment.used - page::pages_for(bytes.len())..segment.used, &bytes);
+                self.take_whole(Batch { label: found.label, bytes }, replay);
                 (whole_below, self.unreadable) = (segment.used, None);
             }
         }
@@ -180,21 +189,17 @@ impl Survey {
         Ok(())
     }
 
-    fn note_whole(&mut self, label: Label) {
-        self.next = Label { batch: label.batch + 1, ..label };
+    fn take_whole(&mut self, batch: Batch, replay: &mut impl FnMut(Height, &[u8])) {
+        segment::split_records(&batch.bytes).for_each(|(height, record)| replay(height, record));
+        (self.next, self.newest) = (Label { batch: batch.label.batch + 1, ..batch.label }, Some(batch));
         self.last_gap.iter_mut().for_each(|gap| gap.spares_the_newest = !self.is_mixed);
     }
 
-    /// Returns the copy, if the log is whole up to that very batch and lacks it. A log that lacks more is damaged.
-    fn weigh(&mut self, Evidence { batches, copy }: Evidence) -> Option<Batch> {
-        let newest = self.segments.back().map(|last| last.number);
-        let ends_whole = newest.is_some() && self.last_gap.as_ref().is_none_or(|gap| gap.batch < self.next.batch);
-        let copy = copy.filter(|copy| ends_whole && copy.label.batch == self.next.batch);
-        copy.iter().for_each(|copy| self.note_whole(copy.label));
-        if batches > self.next.batch {
-            self.expect_batch(batches, newest.unwrap_or(0));
-        }
-        copy
+    /// Whether that batch would make the log whole. It would also if it claims none before it.
+    fn lacks_only(&self, Label { batch, claim, .. }: Label) -> bool {
+        let ends_whole = self.last_gap.as_ref().is_none_or(|gap| gap.batch < self.next.batch);
+        let follows = if claim == batch { batch >= self.next.batch } else { ends_whole && batch == self.next.batch };
+        follows && !self.segments.is_empty()
     }
 
     /// Even one page of a batch proves that all before it had been synced.
@@ -209,11 +214,11 @@ impl Survey {
     }
 
     /// A segment is prepared only once the one before it is in use. So an unused last segment is the spare if it
-    /// follows a used one, and otherwise proves that the newest batches are gone.
-    fn take_spare(&mut self) -> Option<Segment> {
+    /// follows a used one, or one whose only batch comes back from its copy. Otherwise the newest batches are gone.
+    fn take_spare(&mut self, has_copy: bool) -> Option<Segment> {
         let mut newest = self.segments.iter().rev();
         let unused = newest.next().filter(|last| last.used == 0 && last.number > 0)?.number;
-        if newest.next().is_some_and(|before| before.number + 1 == unused && before.used > 0) {
+        if newest.next().is_some_and(|before| before.number + 1 == unused && (before.used > 0 || has_copy)) {
             return self.segments.pop_back();
         }
         // Skipping a number keeps the proof when this segment is written to.
