@@ -34,7 +34,7 @@ impl ClientRateLimit {
     }
 
     /// Whether its holder has asked for nothing of late.
-    fn is_untouched(&self, now: Moment) -> bool {
+    pub fn is_untouched(&self, now: Moment) -> bool {
         self.bucket.is_full(now)
     }
 

@@ -4,6 +4,7 @@ mod access;
 mod allowance;
 mod balances;
 mod docket;
+mod forgers;
 mod reads;
 mod subscribers;
 
@@ -19,6 +20,7 @@ use access::Access;
 use allowance::{ClientRateLimit, Listings};
 use chain::{Admission, Candidate, Chain, Executed, Rejected};
 use docket::Docket;
+use forgers::Forgers;
 use protocol::wire::{Leadership, Refusal, Reply};
 use protocol::{
     AccessRole, Entry, Height, Invalid, Moment, Now, Outcome, PublicKey, Settlement, SignedTransfer, TransferId,
@@ -29,6 +31,9 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use subscribers::Subscribers;
 
+/// Forgeries are checked one by one. So many take about 30 ms, and then their senders' others are turned away.
+const CHECKED_TOGETHER: usize = 512;
+
 pub struct ClientService {
     pub access: Access,
     pub pool: Mempool,
@@ -36,6 +41,7 @@ pub struct ClientService {
     pub docket: Docket,
     pub subscribers: Subscribers,
     clients: BTreeMap<ClientId, ClientRateLimit>,
+    forgers: Forgers,
     pub listings: Listings,
     /// The records that each client is owed of each block. They go out together, under one certificate.
     owed: BTreeMap<Height, BTreeMap<ClientId, Vec<u32>>>,
@@ -53,6 +59,7 @@ impl ClientService {
             docket: Docket::new(),
             subscribers,
             clients,
+            forgers: Forgers::default(),
             listings,
             owed,
             disk_low: false,
@@ -98,15 +105,17 @@ impl ClientService {
         now: Now,
     ) -> Result<(), Refusal> {
         self.allowance(client, now.moment)?;
+        if self.forgers.bars(client, now.moment) {
+            return Err(Refusal::Busy);
+        }
         let chain = admission.chain();
         let recalled = chain.recall(&candidate.id);
         // M5: a receipt is not for one who merely knows what the transfer says. V4: the pool treats a payer who cannot
         // pay differently, so a key that may not read could otherwise find a balance with forgeries.
         let must_prove = recalled.is_some() || self.access.require(client, AccessRole::Read, chain).is_err();
-        if must_prove {
+        if must_prove || self.forgers.suspects(client, now.moment) {
             if !verifier.all_valid(&[signed.check()]) {
-                self.afford(client, Work::Forgery, now.moment)?;
-                return Err(Refusal::Invalid(Invalid::BadSignature));
+                return Err(self.charge_forgery(client, now.moment));
             }
             self.afford(client, Work::Signature, now.moment)?;
         }
@@ -135,8 +144,7 @@ impl ClientService {
         }
         admission.admit(&signed.transfer, now.time)?;
         if self.pool.compare(&id, &signed, verifier) {
-            self.afford(client, Work::Forgery, now.moment)?;
-            return Err(Refusal::Invalid(Invalid::BadSignature));
+            return Err(self.charge_forgery(client, now.moment));
         }
         let taken = !self.disk_low && self.pool.submit(client, id, signed, is_funded, now.moment);
         if taken { Ok(()) } else { Err(Refusal::Busy) }
@@ -150,14 +158,36 @@ impl ClientService {
         now: Moment,
         out: &mut Outbox,
     ) -> Vec<(TransferId, SignedTransfer)> {
-        let Taken { good, forged } = self.pool.take(most, verifier, now);
-        for (id, pending) in forged {
-            for waiter in &pending.waiters {
-                self.clients.entry(*waiter).and_modify(|allowance| allowance.charge(Work::Forgery, now));
+        let (mut taken, mut left) = (Vec::new(), most);
+        loop {
+            let Taken { good, forged } = self.pool.take(left.min(CHECKED_TOGETHER), verifier, now);
+            let count = good.len() + forged.len();
+            taken.extend(good);
+            self.turn_away_forgers(&forged, now, out);
+            left -= count;
+            if left == 0 || count < CHECKED_TOGETHER {
+                return taken;
             }
-            turn_away(id, &pending, Refusal::Invalid(Invalid::BadSignature), out);
         }
-        good
+    }
+
+    fn turn_away_forgers(&mut self, forged: &[(TransferId, Pending)], now: Moment, out: &mut Outbox) {
+        for (id, pending) in forged {
+            for &client in &pending.waiters {
+                out.reply(client, Reply::NotTaken { id: *id, why: self.charge_forgery(client, now) });
+            }
+        }
+        let is_barred = |&client: &ClientId| self.forgers.bars(client, now);
+        if forged.iter().flat_map(|(_, pending)| &pending.waiters).any(is_barred) {
+            let dropped = self.pool.drop_unchecked(is_barred);
+            dropped.iter().for_each(|(id, pending)| turn_away(*id, pending, Refusal::Busy, out));
+        }
+    }
+
+    fn charge_forgery(&mut self, client: ClientId, now: Moment) -> Refusal {
+        self.clients.entry(client).and_modify(|allowance| allowance.charge(Work::Forgery, now));
+        self.forgers.charge(client, now);
+        Refusal::Invalid(Invalid::BadSignature)
     }
 
     /// A transfer that was taken from the pool cannot go in the next block after all.
@@ -226,6 +256,7 @@ impl ClientService {
     }
 
     pub fn sweep(&mut self, now: Moment, out: &mut Outbox) {
+        self.forgers.sweep(|client| self.clients.contains_key(client), now);
         self.pool.sweep(now).iter().for_each(|(id, pending)| turn_away(*id, pending, Refusal::Busy, out));
     }
 }

@@ -298,7 +298,21 @@ impl Mempool {
     /// Clears away what is no longer needed, and gives up on transfers that have stayed too long. Clients resend.
     pub fn sweep(&mut self, now: Moment) -> Vec<(TransferId, Pending)> {
         self.allowances.retain(|_, used_until| *used_until + RIDERS_GAP > now);
-        let mut dropped: Vec<_> = self.pending.extract_if(|_, pending| now.since(pending.came_at) > MAX_STAY).collect();
+        let dropped = self.drop_if(|pending| now.since(pending.came_at) > MAX_STAY);
+        self.pending.shrink_to(1024.max(2 * self.pending.len()));
+        self.allowances.shrink_to(4096.max(2 * self.allowances.len()));
+        dropped
+    }
+
+    /// Those that only such clients have sent, and whose signatures nobody has checked.
+    pub fn drop_unchecked(&mut self, is_sender: impl Fn(&ClientId) -> bool) -> Vec<(TransferId, Pending)> {
+        self.drop_if(|Pending { verified, vouched_by, waiters, .. }| {
+            !verified && vouched_by.is_none() && !waiters.is_empty() && waiters.iter().all(&is_sender)
+        })
+    }
+
+    fn drop_if(&mut self, goes: impl Fn(&Pending) -> bool) -> Vec<(TransferId, Pending)> {
+        let mut dropped: Vec<_> = self.pending.extract_if(|_, pending| goes(pending)).collect();
         dropped.sort_unstable_by_key(|&(id, _)| id);
         let waits = |id: &TransferId| self.pending.get(id).is_some_and(|pending| !pending.taken);
         self.ready.retain(waits);
@@ -307,8 +321,6 @@ impl Mempool {
             delayed.retain(|(_, id, _)| waits(id));
             !delayed.is_empty()
         });
-        self.pending.shrink_to(1024.max(2 * self.pending.len()));
-        self.allowances.shrink_to(4096.max(2 * self.allowances.len()));
         dropped
     }
 

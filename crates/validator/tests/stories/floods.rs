@@ -203,6 +203,32 @@ fn a_follower_that_forwards_forgeries_spoils_only_one_batch() {
 }
 
 #[test]
+fn the_forgers_of_one_access_key_share_an_allowance_and_its_other_connections_are_served() {
+    let mut shard = Shard::honest();
+    let forgers = (1..=63).map(ClientId);
+    shard.flood(0, forgers.clone().map(|client| Input::Connected(client, fixtures::access_key().public())));
+    let (model, mut nonces) = (fare(0, 1), 1_000u128..);
+    let mut forge = |(number, client)| {
+        let mut forged = model.clone();
+        forged.transfer.payer.0 = fixtures::wallet(number % 4).public();
+        forged.transfer.nonce = nonces.next().unwrap().to_le_bytes();
+        Input::Request(client, Request::Pay(forged))
+    };
+    let checked = [1, 2, 3, 4].map(|amount| {
+        shard.wait(Duration::from_millis(1_500));
+        let honest = Input::Request(ClientId(0), Request::Pay(fare(1, amount)));
+        shard.flood(0, (0..6300).zip(forgers.clone().cycle()).map(&mut forge).chain([honest]))
+    });
+    shard.wait(Duration::from_millis(100));
+
+    let is_examined = |(_, reply): &&(_, Reply)| matches!(reply, Reply::NotTaken { why: Refusal::Invalid(_), .. });
+    let examined = shard.meddling.replies.iter().filter(is_examined).count();
+    assert!((1..1000).contains(&examined), "{examined} forgeries were checked");
+    assert!(checked[0] < 1100 && checked[1..].iter().all(|&it| it < 100), "{checked:?}");
+    assert_eq!(shard.settlements.len(), 4);
+}
+
+#[test]
 fn a_resend_is_charged_for_all_the_records_of_its_block() {
     let mut shard = Shard::honest();
     shard.wait(Duration::from_millis(100));
