@@ -26,6 +26,19 @@ The validator is told the floor so that it can wait for it, but the client check
 **Size.** After one cross-shard fare a token has two entries, and 62 characters as text. A reading among 48 busy shards
 adds 94 entries of 12 bytes. The entries are sorted lists, not trees, because one process may hold millions of tokens.
 
+**Keeping it under 4 KB (Q8).** A token that had read all of 48 busy shards took 31 KB, and proxies take 8. With 96 it takes over 100 KB.
+
+| Option, weighed on paper | |
+|---|---|
+| A denser encoding | The counts grow as the square of the shards: still over 40 KB. It would need a new form in three verifiers. |
+| Drop the counts that a shard's reading added, keep its height, and fetch them again before each read | Every later read then costs one more for each such shard, for ever, and fails while any of them is down. It also needs a new form. |
+| Drop the counts that are demanded *of* a shard, once a reading of it shows them reached (chosen) | Each count is paid for once. The form is unchanged, so every reader and archive takes it. If a shard is down, the token is only longer. |
+
+A reading that is taken for this is shown to nobody, so its own counts need not be added. A gateway does it for the tokens that its reads return, and never for a fare's.
+It asks a shard at most every 50 ms, for all its callers together, and with no floor. So a false token hurries no slice and holds no validator's place.
+The libraries do it only when asked: a back office that reads thousands of balances with one token in memory would otherwise read each shard again after every few.
+The TypeScript client sends a gateway only the part of a long token that concerns the shard that it reads.
+
 **The price.** Someone who has read one shard and then reads another may wait for a slice between the two, even if none
 of its credits concerns that account. The client cannot know which do.
 

@@ -51,6 +51,7 @@ pub struct Gateway {
     /// For fares alone. Validators ration work by connection (M7), so no flood of reads may share their links.
     payers: Payers,
     reader: Client,
+    shortener: client::TokenShortener,
     archive: Option<Archive>,
     witnesses: Witnesses,
     counters: Arc<watch::Counters>,
@@ -93,6 +94,7 @@ impl Gateway {
             fares,
             payers,
             reader,
+            shortener: Default::default(),
             archive,
             witnesses,
             counters,
@@ -110,5 +112,11 @@ impl Gateway {
 
     pub fn with_pages(self, pages: Pages) -> Self {
         Self { pages, ..self }
+    }
+
+    /// Q8: what the answer to a read carries. No fare waits for this.
+    async fn token_text(&self, mut token: client::ReadToken) -> String {
+        Box::pin(self.shortener.shorten(&mut token, &self.reader)).await;
+        token.to_string()
     }
 }

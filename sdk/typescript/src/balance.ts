@@ -20,12 +20,26 @@ export interface Balance {
   attestation?: AttestedBalance;
 }
 
+/** Q8. The readings are shown to nobody, so they add no counts. */
+export async function shorten(token: ReadToken, trust: Trust, gateway: Gateway): Promise<void> {
+  const ask = async (shard: number) => {
+    const answer = await gateway.ask(`/v1/shards/${shardName(shard)}/reading`);
+    token.replaceCounts(await trust.reading(answer.bytes("reading"), gateway));
+    if (token.isLong) throw new Unknown("stale", "credits that the read token has seen are still on their way");
+  };
+  await Promise.any(token.shardsWithCounts.map(ask)).catch((all: AggregateError) => {
+    throw all.errors[0] ?? new Unknown("stale", "the read token names too many shards to be short");
+  });
+}
+
 /** One read of one balance. It keeps its progress from one attempt to the next. */
 export class BalanceRead {
   /** A copy: what the client sees meanwhile is no reason to refuse an answer. */
   readonly #token: ReadToken;
   /** Q3: the generation of the last earlier owner that has been visited. */
   #visited = 0;
+  /** The shard that last answered for the account. */
+  #owner: number | undefined;
 
   constructor(
     private readonly account: Address,
@@ -40,6 +54,7 @@ export class BalanceRead {
     for (;;) {
       const { reading, answer } = await this.#freshReading(
         `/v1/accounts/${this.account}/balance`,
+        this.#owner ?? routeOf(this.trust.directory, bucketOf(this.account)).shard,
         gateway,
         this.account,
       );
@@ -70,9 +85,12 @@ export class BalanceRead {
     return { account, owners, balance, attestation };
   }
 
-  async #freshReading(path: string, gateway: Gateway, account?: Address) {
-    const answer = await gateway.ask(path, { readToken: this.#token.toString() });
+  /** Q8: of a long token the gateway gets only the part for `shard`. The answer is held to all of it. */
+  async #freshReading(path: string, shard: number, gateway: Gateway, account?: Address) {
+    const sent = this.#token.isLong ? this.#token.partFor(shard) : this.#token;
+    const answer = await gateway.ask(path, { readToken: sent.toString() });
     const reading = await this.trust.reading(answer.bytes("reading"), gateway, account);
+    if (account !== undefined) this.#owner = reading.at.header.shard;
     if (this.isStale(millisOf(reading.at.header.time))) {
       throw new Unknown("stale", "the reading is too old, or this machine's clock or the shard's is wrong");
     }
@@ -114,7 +132,7 @@ export class BalanceRead {
   }
 
   async #visit(owner: number, gateway: Gateway): Promise<void> {
-    const { reading } = await this.#freshReading(`/v1/shards/${shardName(owner)}/reading`, gateway);
+    const { reading } = await this.#freshReading(`/v1/shards/${shardName(owner)}/reading`, owner, gateway);
     ensure(reading.at.header.shard === owner, "WrongSubject");
     await this.#checkAgainstDirectory(reading.at.header, gateway);
     this.#token.observeReading(reading);

@@ -1,7 +1,7 @@
 // Pays and reads through gateways, trusting only the genesis.
 
 import { type Address, parseAddress } from "./account.js";
-import { type Balance, BalanceRead } from "./balance.js";
+import { type Balance, BalanceRead, shorten } from "./balance.js";
 import { encode, type Hex } from "./borsh.js";
 import type { Directory } from "./directory.js";
 import { ensure, Invalid, type Reason, Unknown, type Verdict } from "./errors.js";
@@ -129,6 +129,12 @@ export class Client {
   async balance(account: Address, patience: Patience = {}): Promise<Balance> {
     const read = new BalanceRead(parseAddress(account), this.readToken, this.#trust, this.#isStale);
     return this.#persist(patience, (gateway) => read.attempt(gateway));
+  }
+
+  /** Brings the read token's text under 4 KB, for a cookie or a header. It demands no less afterwards. Throws `Unknown` if it cannot. */
+  async shortenReadToken(patience: Patience = {}): Promise<ReadToken> {
+    if (this.readToken.isLong) await this.#persist(patience, (it) => shorten(this.readToken, this.#trust, it));
+    return this.readToken;
   }
 
   /** The text of a file that `verify` and `ridgeline verify` read, for a receipt that this client has returned. */

@@ -13,6 +13,8 @@ import { anchoredHeader, type Receipt } from "./receipt.js";
 /** Of a token that remembers no credit, and of one that does. */
 const PREFIX = "seen1.";
 const PREFIX_WITH_CREDITS = "seen2.";
+/** Q8: proxies take headers of 8 KB in all. */
+const SHORT_LENGTH = 4_000;
 
 /** A shard and its peer as one number, which sorts as the pair does. */
 const link = (shard: number, peer: number) => shard * 0x10000 + peer;
@@ -26,7 +28,8 @@ const Encoded = struct({
   directoryVersion: u64,
 });
 const WithCredits = pair(Encoded, list(Credit));
-const TABLES = ["heights", "sent", "received"] as const;
+const WAYS = ["sent", "received"] as const;
+const TABLES = ["heights", ...WAYS] as const;
 
 /** Lower bounds, with zeros left out. */
 class Least extends Map<number, bigint> {
@@ -114,19 +117,49 @@ export class ReadToken {
   }
 
   /** It must be verified. From now on, reads show the other half of every debit and credit that it reflects. */
-  observeReading({ at: { header }, counts }: Reading): void {
-    const { heights, sent, received } = this.#least;
+  observeReading(reading: Reading): void {
+    const [{ heights, sent, received }, { header }] = [this.#least, reading.at];
     heights.raise(header.shard, header.height);
     this.observeCauses(header);
+    this.replaceCounts(reading);
 
-    for (const [slot, reached] of counts.entries()) {
-      const [ours, theirs] = [link(header.shard, shardAt(slot)), link(shardAt(slot), header.shard)];
-      // Counts only grow, so the height now implies those that the shard had reached by then.
-      if (reached.sent >= sent.at(ours)) sent.delete(ours);
-      if (reached.received >= received.at(ours)) received.delete(ours);
+    for (const [slot, reached] of reading.counts.entries()) {
+      const theirs = link(shardAt(slot), header.shard);
       received.raise(theirs, reached.sent);
       sent.raise(theirs, reached.received);
     }
+  }
+
+  /** It must be verified. Counts only grow, so its height stands for those that its shard had reached by then. */
+  replaceCounts({ at: { header }, counts }: Reading): void {
+    for (const [slot, reached] of counts.entries()) {
+      const ours = link(header.shard, shardAt(slot));
+      for (const way of WAYS) {
+        const isDropped = reached[way] >= this.#least[way].at(ours) && this.#least[way].delete(ours);
+        if (isDropped) this.#least.heights.raise(header.shard, header.height);
+      }
+    }
+  }
+
+  /** Q8: whether its text is too long for an HTTP header. */
+  get isLong(): boolean {
+    return this.toString().length >= SHORT_LENGTH;
+  }
+
+  /** The shards of which it demands any counts. */
+  get shardsWithCounts(): number[] {
+    return [...new Set(WAYS.flatMap((way) => [...this.#least[way].keys()].map((key) => ends(key)[0])))];
+  }
+
+  /** All that it demands of one shard. */
+  partFor(shard: number): ReadToken {
+    const own = (way: (typeof WAYS)[number]) => [...this.#least[way]].filter(([key]) => ends(key)[0] === shard);
+    const [part, height] = [new ReadToken(), this.#least.heights.at(shard)];
+    part.#raiseAll(
+      { heights: [[shard, height]], sent: own("sent"), received: own("received") },
+      this.#directoryVersion,
+    );
+    return part;
   }
 
   /** Q5: a verified header follows these in other shards. So no earlier owner's word on a bucket is taken any more. */

@@ -95,6 +95,49 @@ test("an attested balance is held to all that a proven one is", async () => {
   assert.equal(await read(afterFare(), moved(3n)), 250n);
 });
 
+/** It has read 96 busy shards, each of which had sent shard 1 five credits, and applied three of its. */
+function afterManyReadings(): ReadToken {
+  const [token, model] = [new ReadToken(), reading({ shard: 0, counts: { 0: [5n, 3n], 1: [5n, 3n] } })];
+  for (let shard = 2; shard < 98; shard++) {
+    token.observeReading({ ...model, at: { ...model.at, header: { ...model.at.header, shard } } });
+  }
+  return token;
+}
+
+const withAll = (received: bigint): Partial<Scene> => ({
+  shards: 98,
+  counts: Object.fromEntries(Array.from({ length: 98 }, (_, shard) => [shard, [3n, received]])),
+});
+
+test("a long token is sent in part, follows the account to another shard, and still refuses a stale balance", async () => {
+  const answer = (received: bigint) => shown({ shard: 1, account: holding(250n, 1), ...withAll(received) });
+  assert.ok(afterManyReadings().toString().length > 7_000);
+  assert.equal(await read(afterManyReadings(), () => answer(4n)), "stale");
+
+  const asLateAsAllowed = (call: Call) =>
+    call.path === "/v1/directory"
+      ? listed(GENESIS.directory)
+      : answer(call.token.shardsWithCounts.includes(1) ? 5n : 4n);
+  const { client, calls } = stage(asLateAsAllowed, { readToken: afterManyReadings() });
+  assert.equal((await client.balance(PAYEE)).balance, 250n);
+  assert.ok(calls.every((call) => call.token.toString().length < 4_000));
+});
+
+test("a shortened token refuses the readings from before its counts were reached", async () => {
+  const at = (shard: number, height: bigint) => ({ shard, height, ...withAll(height < 100n ? 4n : 5n) });
+  const gateway = (height: bigint) => (call: Call) => shown(at(Number(call.path.split("/")[3]), height));
+  const shortened = (height: bigint) =>
+    stage(gateway(height), { readToken: afterManyReadings() }).client.shortenReadToken({ patienceMs: 0 });
+
+  await assert.rejects(shortened(99n), { reason: "stale" });
+  const token = await shortened(100n);
+  assert.ok(token.toString().length < 4_000);
+  assert.deepEqual(
+    [99n, 100n].map((height) => token.isCoveredBy(reading(at(1, height)))),
+    [false, true],
+  );
+});
+
 test("a read is remembered, so that the next cannot go back", async () => {
   const token = new ReadToken();
   assert.equal(await read(token, () => shown({ shard: 0, height: 100n, account: holding(2n, 0) })), 2n);

@@ -224,3 +224,26 @@ fn from_a_read_only_folder_no_new_fare_is_sent_and_a_paid_one_is_unknown() {
     assert_eq!(codes, [1, 6, 6]);
     assert_eq!(shell.json("balance w0 --timeout 100", 0)["balance"], 9995);
 }
+
+/// Q8. Heights of shards that do not exist stand for the rest of a large network.
+#[test]
+fn a_gateway_shortens_a_long_token_by_heights_at_which_its_credits_have_landed() {
+    let rig = Rig::start(3);
+    let shards = [0, 1, 2].map(ShardId);
+    let [payer, near, far] = shards.map(|shard| (0..).map(Wallet).find(|&it| rig.shard_of(it) == shard).unwrap());
+    let mut token = ReadToken::default();
+    let paid = rig.pay(&[rig.fare(near, far, 1), rig.fare(payer, far, 1)]);
+    paid.iter().for_each(|it| token.observe_receipt(it.receipt().unwrap()));
+    let mut others = [ShardId::GOVERNANCE].into_iter().chain((2..).map(ShardId));
+    while token.to_string().len() < 4000 {
+        token.observe_dependencies(&[(others.next().unwrap(), protocol::Height(1))], 0);
+    }
+
+    let (_gateway, api) = gateway(&rig, "--anonymous balance:all");
+    let answer = api.with("Read-Token", token.to_string()).get_patiently("/v1/shards/0/reading");
+
+    let text = answer.json["read_token"].as_str().unwrap();
+    assert!(text.len() < 4000, "{} characters", text.len());
+    let floor = text.parse::<ReadToken>().unwrap().floor(shards[2]);
+    assert!(floor.height.0 > 1 && floor.counts.len() < 2, "{floor:?}");
+}

@@ -5,11 +5,13 @@ mod connector;
 mod contact;
 mod driver;
 mod folders;
+mod shortener;
 mod top_ups;
 
 pub use attesting::AttestedRead;
 pub use connector::Connector;
 pub use folders::lock_folder;
+pub use shortener::TokenShortener;
 
 use crate::{
     CommandError, Counters, Done, Governed, Operation, Options, Payment, Question, Read, ReadToken, SavedReceipt,

@@ -9,11 +9,15 @@ use protocol::{
     Address, Directory, Floor, Header, Height, Outcome, Reading, Receipt, Settlement, ShardId, StreamCounts, Time,
     Verified, codec,
 };
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt;
 
 /// Of a token that remembers no credit, and of one that does.
 const PREFIX: &str = "seen1.";
 const PREFIX_WITH_CREDITS: &str = "seen2.";
+/// Q8: so many make a text of under 4,000 characters.
+const SHORT_BYTES: usize = 2_990;
 
 /// It needs no signature: a false token can only hold up its own holder. It names the payees of its latest credits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -84,19 +88,39 @@ impl ReadToken {
     /// the shard had made, and the debit of every credit that it had applied.
     pub fn observe_reading(&mut self, reading: &Verified<Reading>) {
         let header = &reading.at.header;
-        self.heights.raise(header.shard, header.height);
         self.observe_causes(header);
+        self.replace_counts(header.shard, header.height, &reading.counts);
+        self.observe_credits(header.shard, header.height, &reading.counts);
+        self.observe_debits(header.shard, &reading.counts);
+    }
 
-        // Counts only grow, so the height now implies those that the shard had reached by then.
-        let reached = |peer: ShardId| reading.counts.get(peer.slot()).copied().unwrap_or_default();
-        self.sent.0.retain(|&((shard, peer), least)| shard != header.shard || reached(peer).sent < least);
-        self.received.0.retain(|&((shard, peer), least)| shard != header.shard || reached(peer).received < least);
-
-        for (slot, counts) in reading.counts.iter().enumerate() {
-            let peer = ShardId::from_slot(slot);
-            self.received.raise((peer, header.shard), counts.sent);
-            self.sent.raise((peer, header.shard), counts.received);
+    /// Counts only grow, so a height of `shard` stands for those that it had reached by then.
+    pub(crate) fn replace_counts(&mut self, shard: ShardId, height: Height, counts: &[StreamCounts]) {
+        let reached = |peer: ShardId| counts.get(peer.slot()).copied().unwrap_or_default();
+        let before = self.sent.0.len() + self.received.0.len();
+        self.sent.0.retain(|&((owner, peer), least)| owner != shard || reached(peer).sent < least);
+        self.received.0.retain(|&((owner, peer), least)| owner != shard || reached(peer).received < least);
+        if self.sent.0.len() + self.received.0.len() < before {
+            self.heights.raise(shard, height);
         }
+    }
+
+    /// Q8.
+    pub(crate) fn is_long(&self) -> bool {
+        codec::encoded_len(&(self, &self.credits)) > SHORT_BYTES
+    }
+
+    /// Those of which it demands any counts, the most first.
+    pub(crate) fn shards_by_counts(&self) -> Vec<ShardId> {
+        let mut demanded = BTreeMap::<_, usize>::new();
+        self.sent
+            .0
+            .iter()
+            .chain(&self.received.0)
+            .for_each(|&((shard, _), _)| *demanded.entry(shard).or_default() += 1);
+        let mut shards = Vec::from_iter(demanded.keys().copied());
+        shards.sort_by_key(|shard| Reverse(demanded[shard]));
+        shards
     }
 
     /// From now on, reads show the credits that `shard` had applied at this height and with these counts, and their debits.

@@ -58,7 +58,7 @@ pub async fn balance(
         (read.balance.claim.balance, read.reading, Some(Attestation { bytes: Bytes::of(&read.balance) }))
     };
     let (balance, reading) = (balance.0.into(), (&reading).into());
-    Ok(Json(Balance { address, balance, reading, attestation, read_token: token.to_string() }))
+    Ok(Json(Balance { address, balance, reading, attestation, read_token: gateway.token_text(token).await }))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -84,5 +84,5 @@ pub async fn reading(
     Seen(mut token): Seen,
 ) -> Result<Json<ShardReading>, Problem> {
     let read = read_shard(&gateway.reader, shard, &mut token, patience).await.map_err(shard_problem)?;
-    Ok(Json(ShardReading { reading: (&read.reading).into(), read_token: token.to_string() }))
+    Ok(Json(ShardReading { reading: (&read.reading).into(), read_token: gateway.token_text(token).await }))
 }

@@ -117,7 +117,8 @@ pub struct List<T> {
     read_token: String,
 }
 
-fn list<A, T: for<'a> From<&'a A>>(
+async fn list<A, T: for<'a> From<&'a A>>(
+    gateway: &Gateway,
     (page, mut seen): (Page<A>, ReadToken),
     token: &ReadToken,
     is_checked: bool,
@@ -125,7 +126,7 @@ fn list<A, T: for<'a> From<&'a A>>(
     let Page { items, next, freshness, .. } = page;
     seen.merge(token);
     Json(List {
-        read_token: seen.to_string(),
+        read_token: gateway.token_text(seen).await,
         items: items.iter().map(T::from).collect(),
         next: next.map(|cursor| cursor.to_string()),
         as_of: freshness.as_of.into(),
@@ -159,7 +160,7 @@ pub async fn history(
     let started = Instant::now();
     let (page, seen) = ask_archive(&gateway, Queue::Lists, patience, question).await?;
     let is_checked = check_end(&gateway, page.newest, patience.saturating_sub(started.elapsed())).await?;
-    Ok(list((page, seen), &token, is_checked))
+    Ok(list(&gateway, (page, seen), &token, is_checked).await)
 }
 
 /// Follow an account's debits and credits, oldest first
@@ -189,11 +190,11 @@ pub async fn feed(
         // News is not held up for the validators: whoever goes on from it would meet any movement that is lost after it.
         if !page.items.is_empty() {
             let is_checked = page.newest.is_none();
-            return Ok(list((page, seen), &token, is_checked));
+            return Ok(list(&gateway, (page, seen), &token, is_checked).await);
         }
         if Instant::now() + POLL_INTERVAL > deadline || gateway.stop.has_begun() {
             let is_checked = check_end(&gateway, page.newest, Duration::ZERO).await?;
-            return Ok(list((page, seen), &token, is_checked));
+            return Ok(list(&gateway, (page, seen), &token, is_checked).await);
         }
         sleep(POLL_INTERVAL).await;
     }
@@ -230,7 +231,7 @@ pub async fn by_reference(
         let page = archive.by_reference(account, &reference, cursor, limit, &floor)?;
         archive.token_of_transfers(&page.items).map(|seen| (page, seen))
     };
-    Ok(list(ask_archive(&gateway, Queue::Lists, patience, question).await?, &token, true))
+    Ok(list(&gateway, ask_archive(&gateway, Queue::Lists, patience, question).await?, &token, true).await)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -275,7 +276,7 @@ pub async fn statement(
     token.merge(statement.token());
     let headers = [
         (header::CONTENT_TYPE, "text/csv; charset=utf-8".into()),
-        (HeaderName::from_static("read-token"), token.to_string()),
+        (HeaderName::from_static("read-token"), gateway.token_text(token).await),
         (HeaderName::from_static("unchecked"), (!is_checked).to_string()),
     ];
     let rest = stream::try_unfold(statement, move |statement| download(gateway.clone(), statement, patience));

@@ -208,7 +208,7 @@ fn the_forgers_of_one_access_key_share_an_allowance_and_its_other_connections_ar
     let forgers = (1..=63).map(ClientId);
     shard.flood(0, forgers.clone().map(|client| Input::Connected(client, fixtures::access_key().public())));
     let (model, mut nonces) = (fare(0, 1), 1_000u128..);
-    let mut forge = |(number, client)| {
+    let mut forge = |(number, client): (u64, _)| {
         let mut forged = model.clone();
         forged.transfer.payer.0 = fixtures::wallet(number % 4).public();
         forged.transfer.nonce = nonces.next().unwrap().to_le_bytes();
