@@ -43,9 +43,11 @@ It is `release` without link-time optimization, with 16 code units, and incremen
 of both programs took 283 s. After a constant of `protocol` had changed, on which every crate depends, it took 31 s. The simulator is 7% slower than in `release`
 (one run each), and the folder takes 3 GB.
 
-## Two tests that fail now and then
+## Two tests that failed now and then
 
 - **`forgeries_on_many_connections…` failed in two of three runs beside the other suites,** with 31 of 160 and 65 of 149 riders served in time, where half must be. Followers deposed one honest leader after another.
-  Started apart from the suites, it passed twice. **The weakness is not mended,** and may be new since the detector was made quicker. We gave the test the machine to itself, and took that back when an independent review found it weaker.
+  Started apart from the suites, it passed twice. We gave the test the machine to itself, and took that back when an independent review found it weaker.
+  We suspected the quicker detector. The cause was that each of the thief's 64 connections had an allowance of its own, and was charged only once a block took its forgeries: so each block had hundreds checked one by one.
+  Now a key's forgers share one allowance (M7). Beside other work, the old code served 63 of 146 and 90 of 152 in time, and the new code all, in three runs. Charging the whole key was simpler, but one false card would then have stopped all its gates.
 - **`one_flipped_bit_in_the_newest_vote…` failed in one of those three runs.** A validator took its disk for lost though the copy was unharmed, which errs on the safe side. We guessed that the kill came after the next batch's copy
   was written and before the batch itself. That was wrong: [disks-x31](../bugs/disks/disks-x31-a-copy-that-was-not-used.md) has the causes, which are mended.
