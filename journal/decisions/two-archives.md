@@ -66,3 +66,17 @@ It also checked the two expected failures that became tests. `archive-with-empty
 They pass because nothing is dropped; the loss of a database after blocks have gone is `an_archive_that_loses_its_database_is_restored_from_the_other`.
 
 **Tests.** `two_archives.rs` and `up.rs` among the tests on processes, and `a_validator_that_votes_again_is_ready_only_once_it_has_backfilled`.
+
+## Any two of three
+
+Validators waited for every listed archive, so a third made a full disk more likely, and not less. Under rules 5 they go by the second-highest
+signed height. It is each validator's own decision, and no replicated state; the rules only make the switch a step that operators take knowingly.
+
+| How the third catches up | |
+|---|---|
+| Archives serve blocks to each other | They keep rows, and not the signatures that executing needs: 64 more bytes a fare for ever, and a new service |
+| Validators keep a few more snapshots' worth for it | `retain_bytes` is that already |
+| **The retained log, and after that a copy of another's database** | Chosen. It is the runbook for a lost database |
+
+Reading the rule against the restart showed a new case. The third may be up to date and still have the oldest checkpoint, so after a crash it needed blocks
+that the other two had released. It now takes a validator's snapshot, if that is of a block whose hash it has written itself. No gap is recorded.

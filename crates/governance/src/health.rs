@@ -210,7 +210,7 @@ impl Governance {
         Some(witnesses.map(|(key, _)| key).collect::<Vec<_>>()).filter(|keys| keys.len() >= WEAK_QUORUM)
     }
 
-    /// N3: the height that three say every archive has signed for.
+    /// N3: the height that three say enough archives have signed for.
     pub(crate) fn believed_archived(&self, shard: ShardId) -> Height {
         let mut heights: Vec<_> = self.observations(shard).map(|(_, observed)| observed.archived).collect();
         heights.sort_by_key(|&height| Reverse(height));

@@ -65,7 +65,7 @@ pub struct Observations {
     /// From those too, by seat: how many seconds ahead of their clocks a validator's last report was dated when it
     /// reached them. Zero if it was within what clocks may differ by (L6).
     pub ahead_s: Vec<(ShardId, [u8; SEATS])>,
-    /// N3: up to here, every archive has signed for the shard's blocks.
+    /// N3: up to here, enough archives have signed for the shard's blocks.
     pub archived: Height,
     /// N3: whether it votes, and its log has every final block above that height that is still to be had.
     pub holds_unarchived: bool,

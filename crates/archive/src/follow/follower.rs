@@ -173,7 +173,33 @@ impl<'a> Follower<'a> {
                 *scribe = self.resume()?;
             }
             Some(ours) if (is_stuck && settings.accept_gaps) || !ours.chain().has_state() => self.skip(ours)?,
-            Some(ours) => self.advance(ours)?,
+            Some(ours) => {
+                if is_stuck {
+                    self.adopt_written_state(ours)?;
+                }
+                self.advance(ours)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// N3: the blocks after our checkpoint go once two other archives have signed for them. If we had written them before a
+    /// crash, a validator's snapshot of one of them does instead.
+    fn adopt_written_state(&mut self, scribe: &mut Indexer) -> Result<(), Error> {
+        let database = &self.shared.database;
+        if self.end().is_some() || Indexer::written_height(database, self.shard)? <= scribe.height() {
+            return Ok(());
+        }
+        let Ok(Some(chain)) = self.salvage.oldest_state(scribe.height(), || self.source.committees()) else {
+            return Ok(());
+        };
+        if !Indexer::has_written(database, &chain)? {
+            self.salvage.keep(chain);
+        } else if let Some(chain) = self.renew_warrants(chain, scribe.chain()) {
+            *scribe = Indexer::new(database.clone(), chain);
+            self.source.succeeded();
+            scribe.checkpoint()?;
+            self.checkpoint = Checkpoint::at(scribe.height());
         }
         Ok(())
     }

@@ -7,10 +7,13 @@ use crate::rig::{MERCHANTS, Rig, SHARD, WALLETS, eventually, seat, seats_of};
 use crate::service::Service;
 use crate::shell::Shell;
 use archive::fixtures::Postgres;
-use client::Payment;
+use client::{Payment, Question, Unknown};
 use fleet::{Accounts, Derived};
 use node::NodeConfig;
+use protocol::Height;
 use protocol::archives::WAIVER;
+use protocol::wire::Refusal;
+use rustix::process::Signal;
 use serde_json::json;
 use std::fs;
 
@@ -99,6 +102,68 @@ fn a_lone_archive_that_loses_its_database_can_fetch_its_history_again() {
     let _second = Service::start(&rig, &archive(1, "second.sqlite"));
     pay_until_first_block_is_gone(&rig, &mut payments);
     assert_archived(&rig, "second.sqlite", &payments);
+}
+
+fn final_height(rig: &Rig) -> Height {
+    seats_of(SHARD).map(|id| rig.status(id).final_height).max().unwrap()
+}
+
+/// Until no validator keeps the block that is the newest now.
+fn pay_until_the_log_has_turned_over(rig: &Rig, payments: &mut Vec<Payment>) {
+    let newest = final_height(rig);
+    eventually("the newest block is gone", || {
+        payments.extend(rig.pay(&rig.further_fares(200)));
+        seats_of(SHARD).all(|id| matches!(rig.ask(id, Question::Blocks(newest)), Err(Unknown::Refused(Refusal::Gone))))
+    });
+}
+
+#[test]
+fn one_of_three_archives_that_stops_holds_no_block_and_catches_up_from_a_copy() {
+    let rig = start(3);
+    let run = |number: u64| Service::start(&rig, &archive(number, &format!("{number}.sqlite")));
+    let [first, second, third] = [0, 1, 2].map(run);
+    let mut payments = rig.pay(&rig.fares(200));
+    wait_for_archive(&rig, "2.sqlite");
+    third.stop();
+    (0..3).for_each(|_| pay_until_the_log_has_turned_over(&rig, &mut payments));
+
+    // As the runbook says.
+    wait_for_archive(&rig, "1.sqlite");
+    second.stop();
+    let unsigned = final_height(&rig).next();
+    replace_database(&rig, "2.sqlite", Some("1.sqlite"));
+    payments.extend(pay_for_several_snapshots(&rig));
+    eventually("one archive alone releases nothing", || {
+        seats_of(SHARD).all(|id| rig.ask(id, Question::Blocks(unsigned)).is_ok())
+    });
+    let _third = run(2);
+    wait_for_archive(&rig, "2.sqlite");
+    pay_until_the_log_has_turned_over(&rig, &mut payments);
+    assert!(payments.iter().all(|payment| payment.word() == "paid"));
+    assert_archived(&rig, "2.sqlite", &payments);
+    drop(first);
+}
+
+#[test]
+fn an_archive_that_crashes_goes_on_although_two_others_have_released_the_blocks_after_its_checkpoint() {
+    let rig = start(3);
+    let others = [0, 1].map(|number| Service::start(&rig, &archive(number, &format!("{number}.sqlite"))));
+    let seldom = "archive --key 2.key --database 2.sqlite --checkpoint-every 1000000000";
+    let (third, mut payments) = (Service::start(&rig, seldom), Vec::new());
+    eventually("the first block is gone", || {
+        wait_for_archive(&rig, "2.sqlite");
+        others.iter().for_each(|other| other.signal(Signal::STOP));
+        payments.extend(rig.pay(&rig.further_fares(400)));
+        wait_for_archive(&rig, "2.sqlite");
+        others.iter().for_each(|other| other.signal(Signal::CONT));
+        seats_of(SHARD).all(|id| !has_first_block(&rig, id))
+    });
+    drop(third);
+
+    let _third = Service::start(&rig, seldom);
+    wait_for_archive(&rig, "2.sqlite");
+    payments.extend(rig.pay(&rig.further_fares(10)));
+    assert_archived(&rig, "2.sqlite", &payments);
 }
 
 #[test]

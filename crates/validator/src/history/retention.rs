@@ -1,5 +1,5 @@
-//! N3: how much of the log may go: what a snapshot covers, and every archive has. While a real network has too few
-//! archives, nothing goes: each one that is missing counts as one that has no block yet.
+//! N3: how much of the log may go: what a snapshot covers, and two archives have. Under rules 4, all must have it. While a real
+//! network has too few archives, nothing goes: each one that is missing counts as one that has no block yet.
 //!
 //! Blocks are of no use without a state to execute them on, and an archive may lose its own. So the log goes only up to
 //! a snapshot that the archives have passed, and that snapshot and all later ones stay.
@@ -11,9 +11,9 @@ use crate::outbox::Outbox;
 use crate::storage::holdings::Holdings;
 use crate::{Config, Event, Output};
 use chain::Chain;
-use protocol::archives;
+use protocol::archives::{self, MIN_ARCHIVES};
 use protocol::wire::{Archived, PartId, Refusal};
-use protocol::{Directory, Height, Invalid, PublicKey, Scope, ShardId, Verifier};
+use protocol::{Directory, Height, Invalid, PublicKey, Rules, Scope, ShardId, Verifier};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// An archive that lags by this many snapshots is warned of.
@@ -24,6 +24,8 @@ pub struct Retention {
     /// Each with its latest word.
     archives: BTreeMap<PublicKey, Option<Archived>>,
     missing: usize,
+    /// Whether any two archives are enough, so that a third which is slow stops no fare.
+    are_two_enough: bool,
     /// The heights of those on the disk.
     snapshots: BTreeSet<Height>,
     released: Height,
@@ -59,6 +61,15 @@ impl Retention {
             (self.archives, self.missing) = (archives, missing);
             self.prune(out);
         }
+        self.heed_rules(chain, out);
+    }
+
+    /// After each final block, once it has heeded a directory.
+    pub fn heed_rules(&mut self, chain: &Chain, out: &mut Outbox) {
+        let are_two_enough = self.archives.len() > MIN_ARCHIVES && chain.tip().rules() >= Rules::V5;
+        if std::mem::replace(&mut self.are_two_enough, are_two_enough) != are_two_enough {
+            self.prune(out);
+        }
     }
 
     /// How many more archives must be listed before any block goes.
@@ -72,7 +83,8 @@ impl Retention {
             out.event(Event::TooFewArchives);
         }
         let far_behind = self.snapshots.iter().copied().nth_back(FAR_BEHIND - 1);
-        for (archive, has) in self.heights().filter(|&(_, has)| Some(has) < far_behind) {
+        let is_log_held = Some(self.archived()) < far_behind;
+        for (archive, has) in self.heights().filter(|&(_, has)| is_log_held && Some(has) < far_behind) {
             out.event(Event::ArchiveBehind { archive, has });
         }
         self.prune(out);
@@ -115,10 +127,12 @@ impl Retention {
         self.archives.values().flatten().copied().collect()
     }
 
-    /// No archive needs a block up to this height.
+    /// Enough archives have the blocks up to this height. One that lacks them is restored from another.
     pub fn archived(&self) -> Height {
-        let of_missing = (self.missing > 0).then_some(Height(0));
-        self.heights().map(|(_, has)| has).chain(of_missing).min().unwrap_or(Height(u64::MAX))
+        let heights = || self.heights().map(|(_, has)| has);
+        let enough = if self.are_two_enough { MIN_ARCHIVES.min(self.archives.len()) } else { self.archives.len() };
+        let held = heights().filter(|&height| heights().filter(|&other| other >= height).count() >= enough);
+        if self.missing > 0 { Height(0) } else { held.max().unwrap_or(Height(u64::MAX)) }
     }
 
     /// The log need not have kept a block up to this height. An archive that is listed later does not bring them back.

@@ -350,6 +350,7 @@ impl Validator {
                 self.heed_directory();
             }
         }
+        self.retention.heed_rules(self.blocks.chain(), &mut self.out);
         self.proposer.pacer.finalized(self.blocks.tip().height, self.replica.rounds(), now);
         let interval = self.proposer.pacer.interval(self.replica.rounds());
         self.relay.block_interval = (!self.blocks.intake.is_strained()).then_some(interval);
