@@ -15,6 +15,7 @@ from telling import Unfit, story, until, wait_for
 
 UNDO_THE_MIGRATION = """
     DROP TABLE signers; DROP TABLE timeline; DROP TABLE busy_accounts;
+    DROP TABLE sums; DROP INDEX transfers_by_payer;
     UPDATE archive SET format = 3, filled = filled & 32767;
     VACUUM;
 """

@@ -70,7 +70,17 @@ The steps are files of SQL for both databases, and the number is the `format` th
 a table of their own, and one set of files for each dialect. A new table would have locked out gateways whose role was granted the old ones, so it inherits their grants.
 Readers may not write, so they read older formats, slowly.
 
-## Not built
+## Totals
 
-Ranges of days, business days, totals and a search of outgoing references. Fast totals need sums that the writer keeps, and that search another
-index with a row for each fare. Both cost the writer, so they belong with partitioning.
+| Option, weighed on paper | |
+|---|---|
+| `SUM` over the day's movements | Seconds for ten million |
+| Running totals in each movement | The writer would need every account's, and a checkpoint holds only balances |
+| A row for each account and quarter of an hour | One more scattered write a fare, since most riders move once in it. And dates can go back |
+| A row for each write of a busy account | 345,000 a day |
+| **A row for each 2,048 movements of an account, which names both its ends** | Chosen. Readers add up what lies between the runs, so the writer may forget an account at any time |
+
+Each run must lead from the balance before it to its own, or the reader goes by the movements. A credit's reference is in the payer's shard, which the payee's writer
+does not see. So totals by prefix read the lines, on the statement's threads. `prefix` and `delimiter` mean what they do in object stores' listings.
+
+Outgoing references have an index of their own. Without one, a search would read all of a merchant's movements to find its few debits.

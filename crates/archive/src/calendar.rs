@@ -1,11 +1,15 @@
 //! Block times as people write them.
 
-use jiff::Timestamp;
-use jiff::civil::Date;
+use jiff::civil::{self, Date};
 use jiff::tz::TimeZone;
+use jiff::{Timestamp, ToSpan};
 use protocol::Time;
 use std::ops::Range;
 use std::time::SystemTime;
+
+/// Ten years.
+const MAX_DAYS: usize = 3660;
+const NOT_A_DAY: &str = "expected a day as YYYY-MM-DD, such as 2027-01-31";
 
 pub fn now() -> Time {
     Time::from(SystemTime::now())
@@ -22,17 +26,49 @@ pub fn parse(text: &str) -> Result<Time, String> {
     text.parse().map(from_stamp).map_err(|_| "expected a time such as 2027-01-31T08:00:00Z".into())
 }
 
-/// From midnight to midnight in `zone`: `UTC`, or a name from the machine's time zone database.
+/// From midnight to midnight in `zone`.
 pub fn day(date: &str, zone: &str) -> Result<Range<Time>, String> {
+    days(date, None, zone, "00:00").map(|days| span_of(&days))
+}
+
+/// A business day, which is named by the date on which it starts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Day {
+    pub date: String,
+    pub span: Range<Time>,
+}
+
+/// From `first` up to and with `last`. Each starts at the time `starts` in `zone`, which is `UTC` or a name from the machine's
+/// time zone database. If the clocks skip that time, it starts as much later. If they repeat it, it starts at the first.
+pub fn days(first: &str, last: Option<&str>, zone: &str, starts: &str) -> Result<Vec<Day>, String> {
     let zone = match zone {
         "UTC" => TimeZone::UTC,
         name => TimeZone::get(name).map_err(|_| "expected a time zone such as UTC or Europe/Oslo")?,
     };
-    let midnight = |date: Date| date.to_zoned_datetime(zone.clone()).map(|zoned| from_stamp(zoned.timestamp()));
+    let starts = civil::Time::strptime("%H:%M", starts);
+    let starts = starts.map_err(|_| "expected the start of the day as HH:MM, from 00:00 to 23:59")?;
+    let (first, last) = (parse_date(first)?, parse_date(last.unwrap_or(first))?);
+    let dates = Vec::from_iter(first.series(1.day()).take_while(|&date| date <= last).take(MAX_DAYS + 1));
+    if dates.is_empty() {
+        return Err(format!("the last day, {last}, is before the first, {first}"));
+    }
+    if dates.len() > MAX_DAYS {
+        return Err(format!("ask for at most {MAX_DAYS} days at a time"));
+    }
+    let start = |date: Date| zone.to_timestamp(date.to_datetime(starts)).map(from_stamp);
+    let day = |date: Date| Ok(Day { date: date.to_string(), span: start(date)?..start(date.tomorrow()?)? });
+    dates.into_iter().map(day).collect::<Result<_, jiff::Error>>().map_err(|_| NOT_A_DAY.into())
+}
+
+/// Of what [`days`] has given.
+pub fn span_of(days: &[Day]) -> Range<Time> {
+    days[0].span.start..days[days.len() - 1].span.end
+}
+
+fn parse_date(text: &str) -> Result<Date, String> {
     // The parser would take 27-01-08 for a day of the year 27.
-    let has_whole_year = date.split('-').next().is_some_and(|year| year.len() == 4);
-    let span = Date::strptime("%Y-%m-%d", date).and_then(|date| Ok(midnight(date)?..midnight(date.tomorrow()?)?));
-    span.ok().filter(|_| has_whole_year).ok_or_else(|| "expected a day as YYYY-MM-DD, such as 2027-01-31".into())
+    let has_whole_year = text.split('-').next().is_some_and(|year| year.len() == 4);
+    Date::strptime("%Y-%m-%d", text).ok().filter(|_| has_whole_year).ok_or_else(|| NOT_A_DAY.into())
 }
 
 fn from_stamp(stamp: Timestamp) -> Time {

@@ -24,6 +24,8 @@ pub enum Error {
     Gap { shard: ShardId, from: Time, until: Time },
     #[error("there is no statement of that day: {0}")]
     NoSuchDay(String),
+    #[error("the references fall into more than {0} groups. Ask for fewer days, a longer prefix or another delimiter")]
+    TooManyPrefixes(usize),
     #[error("the archive's database has failed: {0}")]
     Database(String),
     #[error("cannot use this database: {0}")]

@@ -17,6 +17,7 @@ mod scribe;
 mod seal;
 mod sql;
 mod subtrees;
+mod sums;
 mod timeline;
 mod watch;
 
@@ -25,8 +26,8 @@ pub use follow::{Settings, Share, follow};
 pub use inquiry::{Inquiry, Witnesses};
 pub use progress::Progress;
 pub use query::{
-    Absence, Archive, ArchivedTransfer, Cursor, Direction, Freshness, Line, MAX_PIECES_AT_ONCE, Movement, Newest,
-    Origin, PROOF_PATIENCE, Page, ProvenBalance, Render, Statement, to_csv,
+    Absence, Archive, ArchivedTransfer, Cursor, Direction, Freshness, Grouping, Layout, MAX_PIECES_AT_ONCE, Movement,
+    Newest, Origin, PROOF_PATIENCE, Page, ProvenBalance, Statement, Totals,
 };
 pub use scribe::{IfMissing, Indexer};
 pub use sql::{Database, Location, MAX_READERS, MIN_PATIENCE, restore, within};

@@ -1,6 +1,6 @@
 //! How far the archive has each shard, and so what it may say that it has not found.
 
-use crate::sql::{Connection, Row, values};
+use crate::sql::{Connection, Format, Row, values};
 use crate::{Error, calendar, seal};
 use client::ReadToken;
 use protocol::{
@@ -148,6 +148,8 @@ struct Unproven {
 
 /// Of all ledger shards. Rows are only ever added, so a query made after loading this finds all that it accounts for.
 pub(crate) struct Coverage {
+    /// It is an older one until an archive of this build has written to the database.
+    pub format: Format,
     /// As far as answers may rest on them.
     pub shards: Vec<Progress>,
     /// With the blocks that are in doubt.
@@ -181,7 +183,7 @@ impl Coverage {
                 unproven.extend((mark.height < last).then_some(Unproven { mark, last }));
             }
         }
-        Ok(Self { shards, written, gaps, unproven })
+        Ok(Self { format: Format::of(sql)?, shards, written, gaps, unproven })
     }
 
     /// G2: whether the transfer at this place may be shown.

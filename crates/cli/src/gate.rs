@@ -8,19 +8,14 @@
 //! ```
 
 use crate::connection::connected_by;
-use crate::saving::write_synced;
+use crate::token_file::TokenFile;
 use crate::{NetworkDir, seconds};
-use anyhow::{Context, Result, ensure};
-use aws_lc_rs::digest::{SHA256, digest};
+use anyhow::Result;
 use client::{Client, Connector, Options, ReadToken};
 use fleet::Network;
 use protocol::{Directory, Genesis, Receipt, Time, Transfer, TransferId, Verified};
-use std::fs::{self, File};
-use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
-
-const TOKEN_FILE: &str = "read-token";
 
 #[derive(clap::Args)]
 pub struct GateArgs {
@@ -31,7 +26,14 @@ pub struct GateArgs {
     state: Option<PathBuf>,
     /// How long to wait for a proof
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds, display_order = 98)]
-    timeout: Duration,
+    pub timeout: Duration,
+}
+
+impl GateArgs {
+    /// None for a client that has neither named a folder, nor has the network's.
+    pub fn existing_state(&self) -> Option<PathBuf> {
+        self.state.clone().or_else(|| Network::open(&self.network.dir).ok().map(|network| network.client_folder()))
+    }
 }
 
 pub struct Gate {
@@ -65,34 +67,11 @@ impl Gate {
     }
 
     pub fn token(&self) -> Result<ReadToken> {
-        let path = self.token_file();
-        let token = match input::read_text(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(ReadToken::default()),
-            text => text.map_err(anyhow::Error::from).and_then(|text| {
-                let token = text.lines().next().unwrap_or_default();
-                ensure!(text.trim() == with_checksum(token), "it is damaged");
-                Ok(token.parse()?)
-            }),
-        };
-        let advice = "if you delete it, a balance may leave out what was shown before";
-        token.with_context(|| format!("cannot use the read token in {} ({advice})", path.display()))
+        self.token_file().read()
     }
 
-    /// Merges under a lock, so that commands that run at once lose nothing of each other's. The file forgets the shards that
-    /// `directory` lists as retired.
     pub fn remember(&self, seen: &ReadToken, directory: &Directory) -> Result<()> {
-        let path = self.token_file();
-        let merge = || -> Result<()> {
-            fs::create_dir_all(&self.state)?;
-            let folder = client::lock_folder(&self.state, self.patience)?;
-            let mut token = self.token()?;
-            token.merge(seen);
-            token.forget_retired(directory);
-            let next = path.with_extension("new");
-            write_synced(File::create(&next)?, &with_checksum(&token.to_string()))?;
-            Ok(fs::rename(next, &path).and_then(|()| folder.sync_all())?)
-        };
-        merge().with_context(|| format!("cannot update the read token in {}", path.display()))
+        self.token_file().merge(seen, directory)
     }
 
     /// Q2: nothing may be shown as final if this fails. Once the fault is mended, `balance` would go by the old token.
@@ -102,9 +81,8 @@ impl Gate {
         self.remember(&token, &self.genesis().directory)
     }
 
-    /// A token means nothing to another network, so each has its own.
-    fn token_file(&self) -> PathBuf {
-        self.state.join(format!("{TOKEN_FILE}-{:.8}", self.genesis().network))
+    fn token_file(&self) -> TokenFile {
+        TokenFile::new(self.state.clone(), self.genesis().network, self.patience)
     }
 
     pub fn unsettled_file(&self, id: TransferId) -> PathBuf {
@@ -126,9 +104,4 @@ impl Gate {
             format!("--dir {} --state {}", input::shell_word(dir), input::shell_word(&self.state))
         }
     }
-}
-
-/// One changed letter could leave a token that parses, and asks for less.
-fn with_checksum(token: &str) -> String {
-    format!("{token}\n{}", hex::encode(&digest(&SHA256, token.as_bytes()).as_ref()[..8]))
 }

@@ -28,6 +28,7 @@ mod standby;
 mod status;
 mod terminal;
 mod token;
+mod token_file;
 mod up;
 mod verify;
 mod vouch;
@@ -108,6 +109,7 @@ enum Command {
     Lookup(history::LookupArgs),
     Feed(history::FeedArgs),
     Statement(history::StatementArgs),
+    Totals(history::TotalsArgs),
 }
 
 #[derive(clap::Args)]
@@ -165,6 +167,7 @@ fn main() -> ExitCode {
         Command::Lookup(args) => history::lookup(args, &terminal),
         Command::Feed(args) => history::feed(args, &terminal),
         Command::Statement(args) => history::statement(args, &terminal),
+        Command::Totals(args) => history::totals(args, &terminal),
     };
     let code = ended.unwrap_or_else(|error| {
         terminal.error(&format!("{error:#}"));

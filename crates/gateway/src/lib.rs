@@ -9,6 +9,7 @@ mod extract;
 mod fares;
 mod json;
 mod origin;
+mod outgoing;
 mod pages;
 mod payers;
 mod places;
@@ -23,6 +24,7 @@ mod watch;
 
 pub use access::{Access, Scope};
 pub use origin::Origin;
+pub use outgoing::outgoing_tls;
 pub use pages::{BadPages, Pages};
 pub use routes::openapi;
 pub use server::{BadTls, Listener, Tls};

@@ -155,6 +155,7 @@ impl From<archive::Error> for Problem {
                 Self::new(Kind::Behind, error)
             }
             archive::Error::NoSuchDay(_) => Self::malformed("day", error),
+            archive::Error::TooManyPrefixes(_) => Self::malformed("delimiter", error),
             archive::Error::Gap { .. } => Self::new(Kind::Gap, error),
             _ => {
                 // It may name paths and hosts, which are the operator's business.

@@ -5,7 +5,7 @@ use super::owners::Owners;
 use super::transfers::COLUMNS;
 use super::{Archive, ArchivedTransfer, Cursor, Freshness, Newest, Page};
 use crate::progress::{Coverage, Progress};
-use crate::sql::{Connection, Format, Row, Value, format_of, values};
+use crate::sql::{Connection, Row, Value, values};
 use crate::{Error, calendar};
 use client::ReadToken;
 use protocol::{Address, Amount, Generation, Outcome, Position, Settlement, ShardId, Time, Transfer};
@@ -38,6 +38,10 @@ pub enum Origin {
 }
 
 impl Direction {
+    pub(crate) fn of(is_credit: bool) -> Self {
+        if is_credit { Self::Credit } else { Self::Debit }
+    }
+
     pub fn word(self) -> &'static str {
         match self {
             Self::Debit => "debit",
@@ -56,16 +60,16 @@ impl Movement {
         if let Origin::Known(archived) = &self.origin { Some(archived) } else { None }
     }
 
-    pub(super) fn does_not_add_up(&self, account: Address) -> Error {
-        Error::Damaged(format!("the movements of {account} do not add up at {}", calendar::show(self.time())))
-    }
-
     pub(super) fn balance_before(&self) -> Amount {
         Amount(match self.direction {
             Direction::Debit => self.balance.0.saturating_add(self.amount.0),
             Direction::Credit => self.balance.0.saturating_sub(self.amount.0),
         })
     }
+}
+
+pub(super) fn does_not_add_up(account: Address, time: Time) -> Error {
+    Error::Damaged(format!("the movements of {account} do not add up at {}", calendar::show(time)))
 }
 
 #[derive(Clone, Copy)]
@@ -179,11 +183,6 @@ impl Account<'_> {
         Ok(())
     }
 
-    /// A database lacks them until an archive of this build has written to it.
-    pub fn has_shortcuts(&mut self) -> Result<bool, Error> {
-        Ok(format_of(self.sql, self.archive.genesis.network)? >= Format::SHORTCUTS)
-    }
-
     pub fn movements(&mut self, walk: Walk, limit: u32) -> Result<Vec<Movement>, Error> {
         Ok(self.page(walk, limit)?.0)
     }
@@ -246,7 +245,7 @@ impl Account<'_> {
 
     fn movement(&mut self, mut row: Row) -> Result<Movement, Error> {
         let cursor = Cursor::from_row(&mut row)?;
-        let direction = if row.number()? == 0 { Direction::Debit } else { Direction::Credit };
+        let direction = Direction::of(row.number()? != 0);
         let (amount, balance) = (Amount(row.number()?), Amount(row.number()?));
         let (entry, sender, receiver) = (row.number_or_null()?, row.shard()?, row.shard()?);
         let origin = match row.number_or_null()? {

@@ -3,8 +3,9 @@
 //! Each movement agrees with its transfer, and its balance follows from the one before. The oldest follows from the opening
 //! balance, and the newest is held against one that the validators prove. If that has moved on, the writer's state bears it out.
 
-use super::account::{Account, Walk};
+use super::account::{Account, Walk, does_not_add_up};
 use super::{Archive, Cursor, Direction, Movement};
+use crate::sql::Format;
 use crate::{Error, busy, calendar};
 use client::{Client, ReadToken};
 use ledger::opening;
@@ -61,7 +62,7 @@ impl Archive {
             let owner = account.owner();
             if [owner.shard, newest.written.0] != [proven.shard; 2] || owner.height < proven.height {
                 // The next movement would begin with this balance, so there is no need to wait for it.
-                if account.has_shortcuts()?
+                if account.coverage.format >= Format::SHORTCUTS
                     && busy::balance_since(account.sql, newest.account, newest.written)? == Some(newest.balance)
                 {
                     return Ok(());
@@ -98,7 +99,7 @@ impl Account<'_> {
         });
         match oldest.filter(|oldest| opening.is_some_and(|balance| balance != oldest.balance_before())) {
             Some(oldest) if !self.may_lack_blocks(Cursor::START, None) && self.is_opening_file_true() => {
-                Err(oldest.does_not_add_up(self.address))
+                Err(does_not_add_up(self.address, oldest.time()))
             }
             _ => Ok(opening),
         }
@@ -123,7 +124,7 @@ impl Account<'_> {
                 && (earlier.balance == later.balance_before()
                     || self.may_lack_blocks(earlier.cursor, Some(later.cursor)));
             if !follows {
-                return Err(later.does_not_add_up(self.address));
+                return Err(does_not_add_up(self.address, later.time()));
             }
         }
         Ok(())

@@ -21,6 +21,10 @@ impl Cursor {
         Self([time.0.min(LARGEST), 0, 0, 0])
     }
 
+    pub(crate) fn at(time: Time, [first, second, third]: [u64; 3]) -> Self {
+        Self([time.0, first, second, third])
+    }
+
     pub fn time(&self) -> Time {
         Time(self.0[0])
     }

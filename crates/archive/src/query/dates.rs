@@ -2,7 +2,7 @@
 
 use super::Cursor;
 use super::account::Account;
-use crate::sql::{Row, Value, values};
+use crate::sql::{Format, Row, Value, values};
 use crate::{Error, timeline};
 use protocol::{Height, ShardId, Time};
 
@@ -36,7 +36,7 @@ impl Account<'_> {
 
     /// The timeline's word, unless the account's next movement shows that it has lost a row.
     fn last_height_before(&mut self, time: Time, generation: u64, shard: ShardId) -> Result<Height, Error> {
-        if !self.has_shortcuts()? {
+        if self.coverage.format < Format::SHORTCUTS {
             return Ok(ANY_HEIGHT);
         }
         let height = timeline::last_height_before(self.sql, shard, time)?;

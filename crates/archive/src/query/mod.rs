@@ -1,6 +1,7 @@
 //! What the archive answers. It says "not found" only of what it would have found; otherwise it says why it cannot tell.
 
 mod account;
+mod adding;
 mod checks;
 mod cursor;
 mod dates;
@@ -9,14 +10,16 @@ mod seen;
 mod statement;
 mod statement_lines;
 mod statement_pieces;
+mod totals;
 mod transfers;
 
 pub use account::{Direction, Movement, Origin};
 pub use checks::{Newest, PROOF_PATIENCE, ProvenBalance};
 pub use cursor::Cursor;
 pub use statement::Statement;
-pub use statement_lines::{Line, to_csv};
-pub use statement_pieces::{MAX_PIECES_AT_ONCE, Render};
+pub use statement_lines::Layout;
+pub use statement_pieces::MAX_PIECES_AT_ONCE;
+pub use totals::{Grouping, Totals};
 pub use transfers::{Absence, ArchivedTransfer};
 
 use crate::progress::Coverage;

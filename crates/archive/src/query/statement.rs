@@ -1,11 +1,14 @@
-//! A day's movements, between its opening and its closing balance.
+//! The movements of a day or several, between the opening and the closing balance.
 //!
 //! Each line is checked against the one before: the balances are those of the certified state, so a statement that
 //! reaches its last line has reconciled, and one that lacked or repeated a movement would not reach it.
 
-use super::account::{Account, Walk};
-use super::statement_pieces::{PIECES_AT_ONCE, Piece, Render, Span};
-use super::{Archive, BEHIND_AFTER, CLOSES_AFTER, Cursor, Line, Movement, Newest, to_csv};
+use super::account::{Account, Walk, does_not_add_up};
+use super::adding::Tally;
+use super::statement_lines::{Layout, Line};
+use super::statement_pieces::{PIECES_AT_ONCE, Piece, Span};
+use super::{Archive, BEHIND_AFTER, CLOSES_AFTER, Cursor, Movement, Newest};
+use crate::sums::Sum;
 use crate::{Error, calendar};
 use client::ReadToken;
 use protocol::{Address, Amount, Time};
@@ -21,17 +24,14 @@ pub struct Statement {
     account: Address,
     start: Time,
     /// The day's end, or as much of it as there is so far.
-    end: Time,
-    last_line: &'static str,
-    /// What is still to be listed.
-    rest: Span,
+    pub(super) end: Time,
+    pub(super) last_line: &'static str,
+    pub(super) opening: Option<Amount>,
+    /// Of the lines so far.
+    pub(super) tally: Tally,
     /// The pieces that it will begin with if all goes well.
     planned: Vec<Span>,
     begun: bool,
-    /// None if the archive has never seen the account's balance change, and so does not know it.
-    balance: Option<Amount>,
-    debits: u128,
-    credits: u128,
     ended: bool,
     token: ReadToken,
     newest: Option<Newest>,
@@ -51,19 +51,20 @@ impl Archive {
             let end = if is_over { day.end } else { Time(owner.time.0 + 1).min(day.end) };
             let start = day.start.min(end);
             let last = account.last_before(if is_over { end } else { Time::NEVER })?;
+            let rest = Span { after: account.last_before(start)?, last };
+            let newest = account.page(Walk::After(last), 1)?.1;
+            let opening = opening_balance(account, start..end)?;
             Ok(Statement {
                 archive: self.clone(),
                 account: address,
                 start,
                 end,
                 last_line: if is_closed { "closing" } else { "so far" },
-                rest: Span { after: account.last_before(start)?, last },
-                newest: account.page(Walk::After(last), 1)?.1,
+                opening,
+                tally: Tally { rest, sum: Sum::default(), balance: opening },
+                newest,
                 planned: Vec::new(),
                 begun: false,
-                balance: opening_balance(account, start..end)?,
-                debits: 0,
-                credits: 0,
                 ended: false,
                 token: ReadToken::default(),
             })
@@ -108,17 +109,26 @@ impl Statement {
 
     /// The next lines, as CSV.
     pub fn next_piece(&mut self) -> Result<Option<String>, Error> {
-        self.next_as(to_csv)
+        self.next_as(Layout::Csv)
     }
 
     /// None after the last. A failed call changes nothing, so one that fails as behind can be made again.
-    pub fn next_as(&mut self, render: Render) -> Result<Option<String>, Error> {
+    pub fn next_as(&mut self, layout: Layout) -> Result<Option<String>, Error> {
         if self.ended {
             return Ok(None);
         }
-        let mut text = if self.begun { self.go_on(render) } else { self.begin(render) }?;
-        if self.rest.is_empty() {
-            text += &render(vec![Line::last(self.end, self.last_line, self.debits, self.credits, self.balance)]);
+        let render = |movements: &[Movement]| layout.render(movements.iter().map(Line::of));
+        let mut text = if self.begun {
+            self.go_on(render)?.concat()
+        } else {
+            layout.heading::<Line>()
+                + &layout.render([Line::opening(self.start, self.opening)])
+                + &self.begin(render)?
+        };
+        if let Tally { rest, sum, balance } = self.tally
+            && rest.is_empty()
+        {
+            text += &layout.render([Line::last(self.end, self.last_line, sum.debit, sum.credit, balance)]);
             self.ended = true;
         }
         Ok(Some(text))
@@ -129,40 +139,47 @@ impl Statement {
         self.ended
     }
 
-    fn begin(&mut self, render: Render) -> Result<String, Error> {
+    fn begin<T>(&mut self, digest: impl Fn(&[Movement]) -> T) -> Result<T, Error> {
         let (movements, token) =
-            self.archive.account(self.account, |it| it.read_first_piece(self.rest, self.start..self.end))?;
-        let text = render(vec![Line::opening(self.start, self.balance)]) + &self.join(Piece::of(&movements, render))?;
+            self.archive.account(self.account, |it| it.read_first_piece(self.tally.rest, self.start..self.end))?;
+        let digest = self.join(Piece::of(movements, digest))?;
         (self.token, self.begun) = (token, true);
-        Ok(text)
+        Ok(digest)
     }
 
-    fn go_on(&mut self, render: Render) -> Result<String, Error> {
-        let mut spans = std::mem::take(&mut self.planned);
+    /// Reads the next pieces, and gives what `digest` makes of each.
+    pub(super) fn go_on<T: Send>(&mut self, digest: impl Fn(&[Movement]) -> T + Sync) -> Result<Vec<T>, Error> {
+        let (mut spans, rest) = (std::mem::take(&mut self.planned), self.tally.rest);
         let divide = |rest| self.archive.account(self.account, |account| account.divide(rest, *PIECES_AT_ONCE));
-        if spans.first().is_none_or(|first| first.after != self.rest.after) {
-            spans = divide(self.rest)?;
+        if spans.first().is_none_or(|first| first.after != rest.after) {
+            spans = divide(rest)?;
         }
-        let later = Span { after: spans[spans.len() - 1].last, ..self.rest };
+        let later = Span { after: spans[spans.len() - 1].last, ..rest };
         let (pieces, planned) =
-            self.archive.read_pieces(self.account, &spans, &(self.start..self.end), render, || divide(later));
+            self.archive.read_pieces(self.account, &spans, &(self.start..self.end), &digest, || divide(later));
         self.planned = planned.unwrap_or_default();
-        let mut texts = pieces.into_iter().map(|piece| self.join(piece?));
-        let first = texts.next().expect("there is a span")?;
+        let mut digests = pieces.into_iter().map(|piece| self.join(piece?));
+        let first = digests.next().expect("there is a span")?;
         // The next call begins with the piece that has failed.
-        Ok([first].into_iter().chain(texts.map_while(Result::ok)).collect::<Vec<_>>().concat())
+        Ok([first].into_iter().chain(digests.map_while(Result::ok)).collect())
     }
 
-    /// Returns its text, if it follows from the lines so far.
-    fn join(&mut self, piece: Piece) -> Result<String, Error> {
-        if let Some((first, last)) = piece.ends {
-            if self.balance != Some(first.balance_before()) {
-                return Err(first.does_not_add_up(self.account));
+    /// Counts the next movements without reading their lines.
+    pub(super) fn skim(&mut self) -> Result<(), Error> {
+        self.tally = self.archive.account(self.account, |account| {
+            account.coverage.require_whole(self.start..self.end, |shard| account.was_in(shard))?;
+            account.add_up(self.tally)
+        })?;
+        Ok(())
+    }
+
+    /// Returns its digest, if it follows from the lines so far.
+    fn join<T>(&mut self, piece: Piece<T>) -> Result<T, Error> {
+        match piece.last {
+            Some(last) if !self.tally.add(piece.sum, last.cursor, last.balance) => {
+                Err(does_not_add_up(self.account, last.time()))
             }
-            (self.rest.after, self.balance) = (last.cursor, Some(last.balance));
+            _ => Ok(piece.digest),
         }
-        self.debits += piece.debits;
-        self.credits += piece.credits;
-        Ok(piece.text)
     }
 }

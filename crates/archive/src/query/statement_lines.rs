@@ -1,4 +1,4 @@
-//! What a statement says, and how that is written as CSV.
+//! What a statement says, and how that is written.
 
 use super::{Direction, Movement};
 use crate::calendar;
@@ -6,12 +6,24 @@ use csv::{QuoteStyle, Terminator, WriterBuilder};
 use protocol::{Amount, Time};
 use serde::Serialize;
 
-const HEADING: [&str; 9] =
-    ["time", "kind", "debit", "credit", "balance", "counterparty", "reference", "transfer", "paid_at"];
+/// How statements and totals are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layout {
+    Csv,
+    /// An object a line, whose keys are the columns.
+    JsonLines,
+}
 
-/// One line. Its fields are the columns.
+/// A line whose fields are the columns.
+pub(super) trait Listed: Serialize {
+    const HEADING: &str;
+
+    /// What a payer has chosen of it.
+    fn strangers_text(&mut self) -> Option<&mut String>;
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Line {
+pub(super) struct Line {
     time: String,
     kind: &'static str,
     debit: Option<u128>,
@@ -49,18 +61,34 @@ impl Line {
     }
 }
 
-/// The heading goes before the opening line.
-pub fn to_csv(lines: Vec<Line>) -> String {
-    // Only a reference can need quotes, and it always gets them: a spreadsheet may be set to split or trim at blanks.
-    let mut csv = WriterBuilder::new();
-    csv.has_headers(false).terminator(Terminator::CRLF).quote_style(QuoteStyle::Never);
-    written(&csv, |csv| {
-        if lines.first().is_some_and(|line| line.kind == "opening") {
-            csv.write_record(HEADING)?;
+impl Listed for Line {
+    const HEADING: &str = "time,kind,debit,credit,balance,counterparty,reference,transfer,paid_at";
+
+    fn strangers_text(&mut self) -> Option<&mut String> {
+        self.reference.as_mut()
+    }
+}
+
+impl Layout {
+    pub(super) fn heading<T: Listed>(self) -> String {
+        if self == Self::Csv { format!("{}\r\n", T::HEADING) } else { String::new() }
+    }
+
+    pub(super) fn render<T: Listed>(self, lines: impl IntoIterator<Item = T>) -> String {
+        let mut lines = lines.into_iter();
+        if self == Self::JsonLines {
+            return lines.map(|line| serde_json::to_string(&line).expect("a line is JSON") + "\n").collect();
         }
-        let safe = |line: Line| Line { reference: line.reference.as_deref().map(cell), ..line };
-        lines.into_iter().try_for_each(|line| csv.serialize(safe(line)))
-    })
+        // Only a reference can need quotes, and it always gets them: a spreadsheet may be set to split or trim at blanks.
+        let mut csv = WriterBuilder::new();
+        csv.has_headers(false).terminator(Terminator::CRLF).quote_style(QuoteStyle::Never);
+        written(&csv, |csv| {
+            lines.try_for_each(|mut line| {
+                line.strangers_text().into_iter().for_each(|text| *text = cell(text));
+                csv.serialize(line)
+            })
+        })
+    }
 }
 
 /// The payer chooses the reference, and must not get to choose a formula in the payee's spreadsheet. In many countries

@@ -1,8 +1,9 @@
 //! A statement's movements, a piece at a time. Each line takes two look-ups in the database, a hash and some text, which
 //! is too much for one core. So several pieces are read at once, and the statement joins them.
 
-use super::account::{Account, Walk};
-use super::{Archive, Cursor, Direction, Line, Movement, Origin};
+use super::account::{Account, Walk, does_not_add_up};
+use super::{Archive, Cursor, Movement, Origin};
+use crate::sums::Sum;
 use crate::{Error, sql};
 use client::ReadToken;
 use protocol::{Address, Time};
@@ -23,9 +24,6 @@ pub(super) static PIECES_AT_ONCE: LazyLock<usize> =
 /// Of the threads that read them, so that a gateway's fares go first. Linux keeps it for each thread.
 const NICENESS: i32 = 10;
 
-/// Turns lines into text.
-pub type Render = fn(Vec<Line>) -> String;
-
 /// The movements after one, up to and with another.
 #[derive(Clone, Copy)]
 pub(super) struct Span {
@@ -40,23 +38,18 @@ impl Span {
 }
 
 /// Movements of which each follows from the one before.
-pub(super) struct Piece {
-    pub text: String,
-    /// The first and the last.
-    pub ends: Option<(Movement, Movement)>,
-    pub debits: u128,
-    pub credits: u128,
+pub(super) struct Piece<T> {
+    /// What was made of them.
+    pub digest: T,
+    pub last: Option<Movement>,
+    pub sum: Sum,
 }
 
-impl Piece {
-    pub fn of(movements: &[Movement], render: Render) -> Self {
-        let total = |side| movements.iter().filter(|it| it.direction == side).map(|it| u128::from(it.amount.0)).sum();
-        Self {
-            text: render(Vec::from_iter(movements.iter().map(Line::of))),
-            ends: movements.first().cloned().zip(movements.last().cloned()),
-            debits: total(Direction::Debit),
-            credits: total(Direction::Credit),
-        }
+impl<T> Piece<T> {
+    pub fn of(mut movements: Vec<Movement>, digest: impl Fn(&[Movement]) -> T) -> Self {
+        let mut sum = Sum::default();
+        movements.iter().for_each(|it| sum += Sum::of(it.direction, it.amount));
+        Self { digest: digest(&movements), last: movements.pop(), sum }
     }
 }
 
@@ -106,7 +99,7 @@ impl Account<'_> {
                 self.coverage.of(shard).require(false)?;
             }
             if balance.replace(movement.balance).is_some_and(|it| it != movement.balance_before()) {
-                return Err(movement.does_not_add_up(self.address));
+                return Err(does_not_add_up(self.address, movement.time()));
             }
         }
         Ok(movements)
@@ -115,14 +108,14 @@ impl Account<'_> {
 
 impl Archive {
     /// Each on a thread of its own, within the caller's time. The caller's thread does something else `meanwhile`.
-    pub(super) fn read_pieces<T>(
+    pub(super) fn read_pieces<D: Send, T>(
         &self,
         address: Address,
         spans: &[Span],
         period: &Range<Time>,
-        render: Render,
+        digest: &(impl Fn(&[Movement]) -> D + Sync),
         meanwhile: impl FnOnce() -> T,
-    ) -> (Vec<Result<Piece, Error>>, T) {
+    ) -> (Vec<Result<Piece<D>, Error>>, T) {
         let patience = sql::time_left();
         let read = move |span| {
             // It is only slower for others if this is refused.
@@ -130,7 +123,7 @@ impl Archive {
             let movements = sql::within(patience, || {
                 self.account(address, |it| it.read_piece(span, LINES_PER_PIECE, period.clone()))
             })?;
-            Ok(Piece::of(&movements, render))
+            Ok(Piece::of(movements, digest))
         };
         thread::scope(|scope| {
             let readers = Vec::from_iter(spans.iter().map(|&span| scope.spawn(move || read(span))));

@@ -1,6 +1,6 @@
 //! Transfers by id and by reference, whatever their outcome, and their receipts.
 
-use super::{Archive, Cursor, Freshness, Page};
+use super::{Archive, Cursor, Direction, Freshness, Page};
 use crate::sql::{Connection, Row, values};
 use crate::{Error, Inquiry, Progress};
 use client::ReadToken;
@@ -31,6 +31,11 @@ pub enum Absence {
 }
 
 impl ArchivedTransfer {
+    /// The account that it debits, or credits.
+    pub fn party(&self, side: Direction) -> Address {
+        if side == Direction::Debit { self.transfer.payer } else { self.transfer.payee }
+    }
+
     pub(super) fn from_row(row: &mut Row, network: NetworkId) -> Result<Self, Error> {
         let (time, payer, payee, amount) = (Time(row.number()?), row.address()?, row.address()?, Amount(row.number()?));
         let (reference, nonce) = (codec::decode(&codec::encode(&row.bytes()?))?, row.array()?);
@@ -107,22 +112,35 @@ impl Archive {
         limit: u32,
         token: &ReadToken,
     ) -> Result<Page<ArchivedTransfer>, Error> {
+        self.search((payee, Direction::Credit), reference, before, limit, token)
+    }
+
+    /// The same for the transfers to an account, or for those from it.
+    pub fn search(
+        &self,
+        (account, side): (Address, Direction),
+        reference: &Reference,
+        before: Cursor,
+        limit: u32,
+        token: &ReadToken,
+    ) -> Result<Page<ArchivedTransfer>, Error> {
+        let party = if side == Direction::Debit { "payer" } else { "payee" };
         self.ask(|sql, coverage| {
             coverage.require_transfers(token)?;
             let and_shown = coverage.and_shows("t");
             let query = format!(
                 "SELECT t.time, t.shard, t.height, t.entry, {COLUMNS} FROM transfers t
-                 WHERE t.payee = $1 AND t.reference = $2 AND length(t.reference) > 0{and_shown}
+                 WHERE t.{party} = $1 AND t.reference = $2 AND length(t.reference) > 0{and_shown}
                    AND (t.time, t.shard, t.height, t.entry) < ($4, $5, $6, $7)
                  ORDER BY t.time DESC, t.shard DESC, t.height DESC, t.entry DESC LIMIT $3"
             );
-            let mut parameters = values![payee, reference.as_str().as_bytes().to_vec(), limit];
+            let mut parameters = values![account, reference.as_str().as_bytes().to_vec(), limit];
             parameters.extend(before.values());
             let (mut items, mut last) = (Vec::new(), None);
             for mut row in sql.query(&query, &parameters)? {
                 last = Some(Cursor::from_row(&mut row)?);
                 let found = ArchivedTransfer::from_row(&mut row, self.genesis.network)?;
-                if (found.transfer.payee, &found.transfer.reference) != (payee, reference) {
+                if (found.party(side), &found.transfer.reference) != (account, reference) {
                     return Err(Error::Damaged(format!("{} is listed under another reference", found.settlement.id)));
                 }
                 items.push(found);

@@ -10,7 +10,7 @@ use std::time::Duration;
 const MOVEMENTS: usize = 22_001;
 
 /// A shop pays a supplier in the third shard once, and then trades with a rider all day.
-fn trade(world: &mut World, books: &mut Books) -> u64 {
+pub fn trade(world: &mut World, books: &mut Books) -> u64 {
     let [rider, shop, supplier] = SHARDS.map(|shard| world.wallet_in(shard));
     world.pay(shop, supplier, 5, "stock");
     for (from, to) in [(rider, shop), (shop, rider)].repeat(MOVEMENTS / 2000) {

@@ -17,5 +17,6 @@ mod restoring;
 mod retirements;
 mod salvage;
 mod sessions;
+mod totals;
 mod world;
 mod writing;

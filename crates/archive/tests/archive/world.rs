@@ -4,7 +4,9 @@ use chain::Chain;
 use client::ReadToken;
 use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
 use protocol::*;
-use ridgeline_archive::{Archive, Cursor, Database, Error, Indexer, Inquiry, Location, Movement, calendar};
+use ridgeline_archive::{
+    Archive, Cursor, Database, Error, Grouping, Indexer, Inquiry, Layout, Location, Movement, calendar,
+};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -345,6 +347,14 @@ impl Books {
         let mut statement = self.archive.statement(fixtures::address(wallet), day(date), &ReadToken::default())?;
         let text = std::iter::from_fn(|| statement.next_piece().transpose()).collect::<Result<String, _>>()?;
         Ok(text.lines().skip(1).map(String::from).collect())
+    }
+
+    /// Of the first two days, without the heading.
+    pub fn totals(&self, wallet: u64, starts: &str, grouping: Option<Grouping>) -> Result<Vec<String>, Error> {
+        let days = calendar::days("2020-02-20", Some(SECOND_DAY), "UTC", starts).unwrap();
+        let mut totals = self.archive.totals(fixtures::address(wallet), days, grouping, &ReadToken::default());
+        while !totals.advance()? {}
+        Ok(totals.into_text(Layout::Csv).lines().skip(1).map(String::from).collect())
     }
 
     /// The kind, debit, credit and balance of each line of a statement.

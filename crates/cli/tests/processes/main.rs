@@ -2,6 +2,7 @@
 //!
 //! Nothing here is timed: every wait is for a condition, with a deadline that a loaded machine can meet.
 
+mod accountant;
 mod admin;
 mod archive_damage;
 mod archive_routes;

@@ -27,6 +27,10 @@ const _: () = assert!(
 );
 static TURNS: std::sync::LazyLock<[Semaphore; 4]> = std::sync::LazyLock::new(|| AT_ONCE.map(Semaphore::new));
 
+pub(super) fn archive_of(gateway: &Gateway) -> Result<Archive, Problem> {
+    gateway.archive.clone().ok_or_else(|| Problem::new(Kind::NoArchive, "it was started without --archive"))
+}
+
 /// Asks again for as long as the archive is behind, up to `patience`. That also limits the wait for its database.
 pub(super) async fn ask_archive<T: Send + 'static>(
     gateway: &Gateway,
@@ -34,9 +38,7 @@ pub(super) async fn ask_archive<T: Send + 'static>(
     patience: Duration,
     mut question: impl FnMut(&Archive) -> Result<T, Error> + Send + 'static,
 ) -> Result<T, Problem> {
-    let missing = || Problem::new(Kind::NoArchive, "it was started without --archive");
-    let archive = gateway.archive.clone().ok_or_else(missing)?;
-    Ok(patiently(gateway, queue, patience, archive, move |archive| question(archive)).await?.0)
+    Ok(patiently(gateway, queue, patience, archive_of(gateway)?, move |archive| question(archive)).await?.0)
 }
 
 /// The same for work on some `state`, which it gives back.

@@ -5,15 +5,11 @@ use crate::Gateway;
 use crate::access::{Caller, Scope};
 use crate::extract::{Path, Patience, Query, Seen, SeenHeader, Wait};
 use crate::json::{Address, Number, Time, Transfer};
-use crate::problem::{Kind, Problem};
-use archive::{Archive, Cursor, Direction, Newest, PROOF_PATIENCE, Page, Statement, calendar};
+use crate::problem::Problem;
+use archive::{Archive, Cursor, Direction, Newest, PROOF_PATIENCE, Page, calendar};
 use axum::Json;
-use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderName, header};
-use axum::response::IntoResponse;
 use client::ReadToken;
-use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +21,7 @@ const LARGEST_PAGE: u32 = 1000;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Whether the end of an answer is known to lack nothing. It is not if the validators are silent, or the archive lags.
-async fn check_end(gateway: &Gateway, newest: Option<Newest>, patience: Duration) -> Result<bool, Problem> {
+pub(super) async fn check_end(gateway: &Gateway, newest: Option<Newest>, patience: Duration) -> Result<bool, Problem> {
     let (Some(newest), Some(archive)) = (newest, gateway.archive.clone()) else { return Ok(true) };
     let patience = patience.min(PROOF_PATIENCE);
     let proof = newest.ask_validators(&gateway.reader, patience.max(archive::MIN_PATIENCE));
@@ -206,9 +202,12 @@ pub struct Search {
     /// The whole reference, of at most 32 bytes.
     #[param(min_length = 1, max_length = 32)]
     reference: String,
+    /// Find what the account has sent, and not what was sent to it.
+    #[param(nullable = false, default = false)]
+    outgoing: Option<bool>,
 }
 
-/// Find the transfers to an account that bear a reference, newest first
+/// Find the transfers to an account, or from it, that bear a reference, newest first
 ///
 /// Declined and expired ones are listed too. Anyone can pay with any reference, so look at the outcome and the amount.
 #[utoipa::path(get, path = "/v1/accounts/{address}/transfers", tag = "archive", security(("token" = [])),
@@ -225,74 +224,12 @@ pub async fn by_reference(
     caller.require(Scope::History(Some(account)))?;
     let reference = if search.reference.is_empty() { Err("it is empty".into()) } else { search.reference.parse() };
     let reference = reference.map_err(|why: String| Problem::malformed("reference", why))?;
+    let side = if search.outgoing == Some(true) { Direction::Debit } else { Direction::Credit };
     let (cursor, limit) = paging.parse(Cursor::END)?;
     let floor = token.clone();
     let question = move |archive: &Archive| {
-        let page = archive.by_reference(account, &reference, cursor, limit, &floor)?;
+        let page = archive.search((account, side), &reference, cursor, limit, &floor)?;
         archive.token_of_transfers(&page.items).map(|seen| (page, seen))
     };
     Ok(list(&gateway, ask_archive(&gateway, Queue::Lists, patience, question).await?, &token, true).await)
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct Zone {
-    /// Where the day runs from midnight to midnight.
-    #[param(nullable = false, default = "UTC", example = "Europe/Oslo")]
-    zone: Option<String>,
-}
-
-/// Get a day's statement, as CSV
-///
-/// The opening balance, every debit and credit with the balance after it, and a last line with the totals and the
-/// balance: `closing`, or `so far` if the day is not over. A download that breaks off has no such line.
-#[utoipa::path(get, path = "/v1/accounts/{address}/statements/{day}", tag = "archive", security(("token" = [])),
-    params(("address" = Address, Path), ("day" = String, Path, format = Date), Zone, Wait, SeenHeader),
-    responses(
-        (status = 200, description = "It reconciles", body = String, content_type = "text/csv",
-            headers(("Read-Token" = String, description = "The request's token, and this statement"),
-                ("Unchecked" = bool, description = "As `unchecked` of a list"))),
-        (status = 409, description = "`gap`: this archive never got some of that day's blocks"),
-    ))]
-pub async fn statement(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
-    Path((Address(account), date)): Path<(Address, String)>,
-    Query(Zone { zone }): Query<Zone>,
-    Patience(patience): Patience,
-    Seen(mut token): Seen,
-) -> Result<impl IntoResponse, Problem> {
-    caller.require(Scope::History(Some(account)))?;
-    let day =
-        calendar::day(&date, zone.as_deref().unwrap_or("UTC")).map_err(|why| Problem::new(Kind::Malformed, why))?;
-    let (started, floor) = (Instant::now(), token.clone());
-    let statement =
-        ask_archive(&gateway, Queue::Statements, patience, move |it| it.statement(account, day.clone(), &floor))
-            .await?;
-    // The first piece is all that most statements have, so their failures still get a status.
-    let left = || patience.saturating_sub(started.elapsed());
-    let (first, statement) = patiently(&gateway, Queue::Statements, left(), statement, Statement::next_piece).await?;
-    let is_checked = check_end(&gateway, statement.newest(), left()).await?;
-    token.merge(statement.token());
-    let headers = [
-        (header::CONTENT_TYPE, "text/csv; charset=utf-8".into()),
-        (HeaderName::from_static("read-token"), gateway.token_text(token).await),
-        (HeaderName::from_static("unchecked"), (!is_checked).to_string()),
-    ];
-    let rest = stream::try_unfold(statement, move |statement| download(gateway.clone(), statement, patience));
-    Ok((headers, Body::from_stream(stream::iter(first.map(Ok)).chain(rest))))
-}
-
-/// The next piece. An error breaks the connection off, so that the body has neither its last line nor its last chunk.
-async fn download(
-    gateway: Arc<Gateway>,
-    statement: Statement,
-    patience: Duration,
-) -> Result<Option<(String, Statement)>, archive::Error> {
-    if statement.has_ended() {
-        return Ok(None);
-    }
-    let read = patiently(&gateway, Queue::Downloads, patience, statement, Statement::next_piece).await;
-    let (piece, statement) = read.inspect_err(|why| tracing::warn!("a statement was broken off: {why}"))?;
-    Ok(piece.map(|piece| (piece, statement)))
 }

@@ -7,6 +7,7 @@ mod history_proofs;
 mod network;
 mod operate;
 mod parameters;
+mod statements;
 mod transfers;
 
 pub(crate) use transfers::{Submission, settle};
@@ -58,7 +59,8 @@ fn api() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(history::history))
         .routes(routes!(history::feed))
         .routes(routes!(history::by_reference))
-        .routes(routes!(history::statement))
+        .routes(routes!(statements::statement))
+        .routes(routes!(statements::totals))
         .routes(routes!(operate::overview))
         .routes(routes!(operate::audit, operate::start_audit))
 }

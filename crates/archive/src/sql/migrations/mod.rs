@@ -11,10 +11,11 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Format(u64);
 
-const STEPS: [(Format, &str); 3] = [
+const STEPS: [(Format, &str); 4] = [
     (Format(3), include_str!("003-tables.sql")),
     (Format(4), include_str!("004-signers.sql")),
     (Format::SHORTCUTS, include_str!("005-shortcuts.sql")),
+    (Format::ACCOUNTING, include_str!("006-accounting.sql")),
 ];
 /// A step may read a whole table.
 const STEP_PATIENCE: Duration = Duration::from_secs(86_400);
@@ -22,8 +23,15 @@ const STEP_PATIENCE: Duration = Duration::from_secs(86_400);
 impl Format {
     /// The first with `timeline` and `busy_accounts`.
     pub const SHORTCUTS: Self = Self(5);
+    /// The first with `sums`.
+    pub const ACCOUNTING: Self = Self(6);
     const OLDEST: Self = STEPS[0].0;
     pub(super) const NEWEST: Self = STEPS[STEPS.len() - 1].0;
+
+    pub fn of(sql: &mut dyn Connection) -> Result<Self, Error> {
+        // Only this column is sure to be there in every format.
+        Ok(Self(sql.query("SELECT format FROM archive", &[])?.pop().ok_or_else(unnamed)?.number()?))
+    }
 
     /// In the order in which they were made.
     pub(super) fn tables(self) -> impl Iterator<Item = &'static str> {
@@ -94,9 +102,7 @@ pub(super) fn require_usable(sql: &mut dyn Connection, network: NetworkId) -> Re
 
 /// Refuses another network's database, and a format that this build does not know.
 pub(crate) fn format_of(sql: &mut dyn Connection, expected: NetworkId) -> Result<Format, Error> {
-    // Only this column is sure to be there in every format.
-    let unnamed = || Error::Damaged("it names no network".into());
-    let format = Format(sql.query("SELECT format FROM archive", &[])?.pop().ok_or_else(unnamed)?.number()?);
+    let format = Format::of(sql)?;
     if !(Format::OLDEST..=Format::NEWEST).contains(&format) {
         let (found, oldest, newest) = (format.0, Format::OLDEST.0, Format::NEWEST.0);
         return Err(Error::Unfit(format!(
@@ -109,4 +115,8 @@ pub(crate) fn format_of(sql: &mut dyn Connection, expected: NetworkId) -> Result
         return Err(Error::Unfit(format!("it is the archive of network {network}, not of {expected}")));
     }
     Ok(format)
+}
+
+fn unnamed() -> Error {
+    Error::Damaged("it names no network".into())
 }

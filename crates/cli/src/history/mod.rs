@@ -1,0 +1,162 @@
+//! `ridgeline history`, `lookup` and `feed`: a merchant's questions to an archive.
+
+mod books;
+mod remote;
+mod shown;
+mod source;
+
+pub use books::{StatementArgs, TotalsArgs, statement, totals};
+pub use source::patiently;
+
+use crate::accounts::Account;
+use crate::saving::save_new;
+use crate::terminal::{Code, Terminal};
+use anyhow::{Context, Result};
+use archive::{Absence, Cursor, Direction, Inquiry, Witnesses, calendar};
+use client::SavedReceipt;
+use protocol::{Reference, Time, TransferId};
+use serde_json::json;
+use source::{LARGEST_PAGE, OWN_FOLDER, Reader, ReaderArgs, Source, SourceArgs};
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+use tokio::task::spawn_blocking;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// List an account's debits and credits, newest first, from the archive
+///
+/// It includes all that this client has seen final, or says that the archive is behind.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  ridgeline history m0\n  ridgeline history m0 --reference order-1042")]
+pub struct HistoryArgs {
+    /// An address, or a demo account such as m0
+    account: Account,
+    /// Instead, the transfers to it that bear this reference, declined and expired ones too
+    #[arg(long, value_name = "TEXT", value_parser = reference_to_find)]
+    reference: Option<Reference>,
+    /// With --reference, the transfers from it
+    #[arg(long, requires = "reference")]
+    outgoing: bool,
+    /// Go on from where a page ended
+    #[arg(long)]
+    cursor: Option<Cursor>,
+    /// A gateway gives at most 1,000 at a time
+    #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    limit: u32,
+    #[command(flatten)]
+    source: SourceArgs,
+}
+
+fn reference_to_find(text: &str) -> Result<Reference, String> {
+    if text.is_empty() {
+        Err("it is empty, and transfers without one cannot be searched for".into())
+    } else {
+        text.parse()
+    }
+}
+
+pub fn history(args: HistoryArgs, terminal: &Terminal) -> Result<Code> {
+    let (before, limit) = (args.cursor.unwrap_or(Cursor::END), args.limit);
+    Source::run(args.source, args.account, terminal, |source, account| {
+        let Some(reference) = &args.reference else { return source.history(account, before, limit)?.show(terminal) };
+        let side = if args.outgoing { Direction::Debit } else { Direction::Credit };
+        let mut page = source.search((account, side), reference, before, limit)?;
+        page.items.iter_mut().for_each(|it| it.is_outgoing = args.outgoing);
+        page.show(terminal)
+    })
+}
+
+/// Find a transfer of any age in the archive, and verify its receipt
+///
+/// It exits as `pay` would have; with 9 if there is no such transfer; and with 6 if the archive cannot tell. Without
+/// --expiry, it must reach the validators to be sure that there is none.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  ridgeline lookup 3f1c…9a --receipt fare.json")]
+pub struct LookupArgs {
+    /// The transfer's id
+    id: TransferId,
+    /// The transfer's expiry. With it, "not found" means that it never was executed, and never will be
+    #[arg(long, value_name = "TIME", value_parser = calendar::parse)]
+    expiry: Option<Time>,
+    /// Save the receipt, for `ridgeline verify`
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+    #[command(flatten)]
+    reader: ReaderArgs,
+}
+
+pub fn lookup(args: LookupArgs, terminal: &Terminal) -> Result<Code> {
+    Reader::run(args.reader, terminal, |reader| {
+        let (Reader { archive, gate }, token) = (reader, reader.gate.token()?);
+        let (asked, id, started) = (archive.clone(), args.id, Instant::now());
+        let find = move |absence: Absence, timeout| {
+            patiently(timeout, || asked.transfer(id, absence.clone(), &token)?.map(|it| asked.receipt(&it)).transpose())
+        };
+        let found = match args.expiry {
+            Some(expiry) => find(Absence::Expired(expiry), gate.patience),
+            None => {
+                let left = || gate.patience.saturating_sub(started.elapsed());
+                let asking = async |client| {
+                    let (find, absence, left) = (find.clone(), Absence::AsOf(Witnesses::new(client).inquire()), left());
+                    spawn_blocking(move || find(absence, left)).await.expect("a look-up does not panic")
+                };
+                // What the archive has can be found without an access key.
+                gate.connected(asking).unwrap_or_else(|why| {
+                    let found = find(Absence::AsOf(Inquiry::default()), left());
+                    found.inspect_err(|_| terminal.warn(format!("cannot ask the validators: {why:#}")))
+                })
+            }
+        };
+        let Some((receipt, committees)) = found? else {
+            terminal.result(json!({ "found": false }), format!("not found: no shard has executed {}", args.id));
+            return Ok(Code::NotFound);
+        };
+        gate.remember_receipt(&receipt).context(OWN_FOLDER)?;
+        args.receipt.iter().try_for_each(|path| save_new(path, &SavedReceipt::whole(&receipt, &committees)))?;
+        Ok(crate::receipt::show(&receipt, archive.payer_balance(&receipt)?, None, gate.genesis(), terminal))
+    })
+}
+
+/// Print an account's debits and credits as they happen, until Ctrl-C
+///
+/// Each line starts with a cursor. Given the last one that was dealt with, it goes on with none missed or repeated.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  ridgeline feed m0 --json --cursor 1798761600123456-1-5012-3")]
+pub struct FeedArgs {
+    /// An address, or a demo account such as m0
+    account: Account,
+    /// Go on after this movement [default: from the account's first]
+    #[arg(long)]
+    cursor: Option<Cursor>,
+    /// Start at this time
+    #[arg(long, value_name = "TIME", value_parser = calendar::parse, conflicts_with = "cursor")]
+    from: Option<Time>,
+    /// Stop after this many
+    #[arg(long, value_name = "N")]
+    count: Option<u64>,
+    #[command(flatten)]
+    source: SourceArgs,
+}
+
+pub fn feed(args: FeedArgs, terminal: &Terminal) -> Result<Code> {
+    Source::run(args.source, args.account, terminal, |source, account| {
+        let mut cursor = args.cursor.or(args.from.map(Cursor::before)).unwrap_or(Cursor::START);
+        let (mut left, mut was_behind) = (args.count.unwrap_or(u64::MAX), None);
+        let mut next_check = Instant::now();
+        while left > 0 {
+            let page = source.feed(account, cursor, left.min(LARGEST_PAGE.into()) as u32, &mut next_check)?;
+            if was_behind.replace(page.behind) != Some(page.behind) {
+                page.warn(terminal);
+            }
+            for movement in &page.items {
+                terminal.stream(movement, format!("{}  {movement}", movement.cursor))?;
+                (cursor, left) = (movement.cursor.parse().map_err(anyhow::Error::msg)?, left.saturating_sub(1));
+            }
+            if page.items.is_empty() {
+                thread::sleep(POLL_INTERVAL);
+            }
+        }
+        Ok(Code::Done)
+    })
+}

@@ -1,0 +1,162 @@
+//! The archive behind a gateway, for whoever has a credential and nothing else of the network.
+
+use super::OWN_FOLDER;
+use super::shown::{ShownPage, UNCHECKED};
+use crate::gate::GateArgs;
+use crate::terminal::Terminal;
+use crate::token_file::TokenFile;
+use anyhow::{Context, Result, anyhow, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use client::ReadToken;
+use protocol::{Address, Genesis, codec};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use std::io::{copy, stdout};
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+use ureq::Body;
+use ureq::http::{Response, Uri};
+
+const TOKEN_VARIABLE: &str = "RIDGELINE_TOKEN";
+/// The longest `wait_ms`.
+const MAX_WAIT: Duration = Duration::from_secs(30);
+/// Beyond the time that the gateway is told to wait.
+const SLACK: Duration = Duration::from_secs(10);
+/// Totals by prefix begin only once all of their lines are read.
+const DOWNLOAD_PATIENCE: Duration = Duration::from_secs(3600);
+
+pub type Query = Vec<(&'static str, Option<String>)>;
+
+#[derive(clap::Args)]
+pub struct RemoteArgs {
+    /// Ask this gateway in place of a database. It takes a token with the scope `history`, from RIDGELINE_TOKEN or
+    /// --token-file, and no network folder
+    #[arg(long, value_name = "URL", display_order = 96)]
+    pub gateway: Option<Uri>,
+    /// A file that holds the gateway's token
+    #[arg(long, value_name = "FILE", requires = "gateway", display_order = 96)]
+    token_file: Option<PathBuf>,
+}
+
+/// An answer of the gateway that is no success.
+#[derive(Debug)]
+pub struct Problem {
+    pub name: String,
+    text: String,
+}
+
+impl std::fmt::Display for Problem {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(&self.text)
+    }
+}
+
+impl std::error::Error for Problem {}
+
+struct Link {
+    url: String,
+    agent: ureq::Agent,
+    bearer: Option<String>,
+    wait: Duration,
+}
+
+impl Link {
+    fn open(url: &Uri, args: &RemoteArgs, patience: Duration) -> Result<Self> {
+        let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
+        let is_local = host == "localhost" || host.parse::<IpAddr>().is_ok_and(|it| it.is_loopback());
+        ensure!(
+            url.scheme_str() == Some("https") || (url.scheme_str() == Some("http") && is_local),
+            "--gateway must begin with https://, or with http:// if it is on this machine: others could read the token"
+        );
+        let bearer = match &args.token_file {
+            Some(path) => Some(input::read_text(path).with_context(|| format!("cannot read {}", path.display()))?),
+            None => std::env::var(TOKEN_VARIABLE).ok(),
+        };
+        let bearer = bearer.map(|text| text.trim().to_owned());
+        let is_one_word = |text: &String| !text.is_empty() && text.bytes().all(|it| it.is_ascii_graphic());
+        ensure!(bearer.as_ref().is_none_or(is_one_word), "--token-file or {TOKEN_VARIABLE} must hold the token alone");
+        let config = ureq::Agent::config_builder().tls_config(gateway::outgoing_tls());
+        let config = config.max_redirects(0).http_status_as_error(false).timeout_connect(Some(SLACK));
+        let agent = if is_local { config.proxy(None) } else { config }.build().into();
+        Ok(Self { url: url.to_string().trim_end_matches('/').into(), agent, bearer, wait: patience.min(MAX_WAIT) })
+    }
+
+    /// A download may take any time once it has begun.
+    fn get(&self, path: &str, query: Query, seen: &ReadToken, is_download: bool) -> Result<Response<Body>> {
+        let given = query.into_iter().filter_map(|(name, value)| Some((name, value?)));
+        let request = self.agent.get(format!("{}/v1/{path}", self.url)).query_pairs(given);
+        let mut request = request.query("wait_ms", self.wait.as_millis().to_string());
+        if let Some(bearer) = &self.bearer {
+            request = request.header("Authorization", format!("Bearer {bearer}"));
+        }
+        let limits = request.header("Read-Token", seen.to_string()).config();
+        let limits = limits.timeout_global((!is_download).then_some(self.wait + SLACK));
+        let answered = limits.timeout_recv_response(Some(DOWNLOAD_PATIENCE)).build().call();
+        let mut response = answered.with_context(|| format!("the gateway at {} has not answered", self.url))?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let body: Value = json_of(&mut response).unwrap_or_default();
+        let name = body["type"].as_str().unwrap_or_default().trim_start_matches("urn:ridgeline:problem:").into();
+        let detail = body["detail"].as_str().unwrap_or("is that the address of a Ridgeline gateway?");
+        let advice =
+            if status == 401 { format!(". Put yours in {TOKEN_VARIABLE}, or use --token-file") } else { "".into() };
+        Err(Problem { name, text: format!("the gateway says {status}: {detail}{advice}") }.into())
+    }
+}
+
+fn json_of<T: DeserializeOwned>(response: &mut Response<Body>) -> Result<T> {
+    serde_json::from_slice(&response.body_mut().read_to_vec()?).context("cannot understand the gateway's answer")
+}
+
+pub struct Remote {
+    link: Link,
+    /// On the gateway's word, as its lists are.
+    pub genesis: Genesis,
+    /// None for a client that has no folder.
+    tokens: Option<TokenFile>,
+}
+
+impl Remote {
+    pub fn open(url: &Uri, args: &RemoteArgs, gate: &GateArgs) -> Result<Self> {
+        let link = Link::open(url, args, gate.timeout)?;
+        let answer: Value = json_of(&mut link.get("genesis", Vec::new(), &ReadToken::default(), false)?)?;
+        let bytes = answer["bytes"].as_str().and_then(|text| BASE64_STANDARD.decode(text).ok());
+        let genesis: Genesis = codec::decode(&bytes.unwrap_or_default()).context("the gateway gives no genesis")?;
+        let tokens = gate.existing_state().map(|state| TokenFile::new(state, genesis.network, gate.timeout));
+        Ok(Self { link, genesis, tokens })
+    }
+
+    fn get(&self, account: Address, path: &str, query: Query, is_download: bool) -> Result<Response<Body>> {
+        let seen = self.tokens.as_ref().map(TokenFile::read).transpose()?.unwrap_or_default();
+        self.link.get(&format!("accounts/{account}/{path}"), query, &seen, is_download)
+    }
+
+    /// Q2: before anything is shown.
+    fn remember(&self, seen: Option<&str>) -> Result<()> {
+        let Some(tokens) = &self.tokens else { return Ok(()) };
+        let seen = seen.and_then(|it| it.parse().ok()).ok_or_else(|| anyhow!("the gateway gives no read token"))?;
+        tokens.merge(&seen, &self.genesis.directory).context(OWN_FOLDER)
+    }
+
+    pub fn page<T: DeserializeOwned>(&self, account: Address, path: &str, query: Query) -> Result<ShownPage<T>> {
+        let answer: Value = json_of(&mut self.get(account, path, query, false)?)?;
+        self.remember(answer["read_token"].as_str())?;
+        serde_json::from_value(answer).context("cannot understand the gateway's page")
+    }
+
+    /// To standard output, as it comes.
+    pub fn download(&self, account: Address, path: &str, query: Query, terminal: &Terminal) -> Result<()> {
+        let (head, body) = self.get(account, path, query, true)?.into_parts();
+        let header = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
+        self.remember(header("read-token"))?;
+        if header("unchecked") != Some("false") {
+            terminal.warn(UNCHECKED);
+        }
+        copy(&mut body.into_reader(), &mut stdout().lock())
+            .map(drop)
+            .context("it was broken off, and lacks its last line")
+    }
+}

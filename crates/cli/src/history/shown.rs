@@ -1,0 +1,133 @@
+//! Lists as the commands print them, whether a database or a gateway has given them.
+
+use crate::terminal::{Code, Terminal, grouped};
+use anyhow::Result;
+use archive::{ArchivedTransfer, Movement, Page, calendar};
+use serde::{Deserialize, Deserializer, Serialize};
+use std::fmt::{self, Display};
+
+pub const UNCHECKED: &str = "the newest movement was not checked against a proven balance, since the validators did \
+                             not answer, or the archive lags";
+
+#[derive(Serialize, Deserialize)]
+pub struct ShownPage<T> {
+    pub items: Vec<T>,
+    next: Option<String>,
+    as_of: String,
+    whole_since: Option<String>,
+    pub behind: bool,
+    unchecked: bool,
+}
+
+impl<T: Serialize + Display> ShownPage<T> {
+    pub fn of<'a, A>(page: &'a Page<A>, is_checked: bool) -> Self
+    where
+        T: From<&'a A>,
+    {
+        Self {
+            items: page.items.iter().map(T::from).collect(),
+            next: page.next.map(|cursor| cursor.to_string()),
+            as_of: calendar::show(page.freshness.as_of),
+            whole_since: page.freshness.whole_since.map(calendar::show),
+            behind: page.freshness.is_behind(),
+            unchecked: !is_checked,
+        }
+    }
+
+    pub fn show(&self, terminal: &Terminal) -> Result<Code> {
+        let more = self.next.as_ref().map(|next| format!("For more, add: --cursor {next}"));
+        let lines = self.items.iter().map(T::to_string).chain([more.unwrap_or("There are no more.".into())]);
+        self.warn(terminal);
+        terminal.answer(self, Vec::from_iter(lines).join("\n"))
+    }
+
+    pub fn warn(&self, terminal: &Terminal) {
+        if self.behind {
+            terminal.warn(format!("the archive is behind: it is complete only up to {}", self.as_of));
+        }
+        if let Some(since) = &self.whole_since {
+            terminal.warn(format!("the archive has a gap: it is complete only from {since}"));
+        }
+        if self.unchecked {
+            terminal.warn(UNCHECKED);
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ShownMovement {
+    pub cursor: String,
+    time: String,
+    kind: String,
+    #[serde(deserialize_with = "from_text")]
+    amount: u64,
+    #[serde(deserialize_with = "from_text")]
+    balance: u64,
+    transfer: Option<ShownTransfer>,
+}
+
+impl From<&Movement> for ShownMovement {
+    fn from(movement: &Movement) -> Self {
+        Self {
+            cursor: movement.cursor.to_string(),
+            time: calendar::show(movement.time()),
+            kind: movement.direction.word().into(),
+            amount: movement.amount.0,
+            balance: movement.balance.0,
+            transfer: movement.transfer().map(ShownTransfer::from),
+        }
+    }
+}
+
+impl Display for ShownMovement {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let is_debit = self.kind == "debit";
+        let change = format!("{}{}", if is_debit { '-' } else { '+' }, grouped(self.amount));
+        write!(f, "{:.19}Z {change:>9} = {:<13} ", self.time, grouped(self.balance))?;
+        let Some(transfer) = &self.transfer else { return f.write_str("from a block that the archive lacks") };
+        let (word, other) = if is_debit { ("to  ", &transfer.payee) } else { ("from", &transfer.payer) };
+        write!(f, "{word} {other:.16}…  {}  {:?}", transfer.id, transfer.reference)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ShownTransfer {
+    outcome: String,
+    id: String,
+    payer: String,
+    payee: String,
+    #[serde(deserialize_with = "from_text")]
+    amount: u64,
+    reference: String,
+    time: String,
+    /// Whether the reader is its payer.
+    #[serde(skip)]
+    pub is_outgoing: bool,
+}
+
+impl From<&ArchivedTransfer> for ShownTransfer {
+    fn from(ArchivedTransfer { transfer, settlement, time }: &ArchivedTransfer) -> Self {
+        Self {
+            outcome: settlement.outcome.word().into(),
+            id: settlement.id.to_string(),
+            payer: transfer.payer.to_string(),
+            payee: transfer.payee.to_string(),
+            amount: transfer.amount.0,
+            reference: transfer.reference.as_str().into(),
+            time: calendar::show(*time),
+            is_outgoing: false,
+        }
+    }
+}
+
+impl Display for ShownTransfer {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (word, other) = if self.is_outgoing { ("to", &self.payee) } else { ("from", &self.payer) };
+        write!(f, "{:.19}Z {:8} {:>9} {word} {other:.16}…  {}", self.time, self.outcome, grouped(self.amount), self.id)
+    }
+}
+
+/// A gateway writes numbers as text.
+fn from_text<'de, D: Deserializer<'de>>(json: D) -> Result<u64, D::Error> {
+    String::deserialize(json)?.parse().map_err(serde::de::Error::custom)
+}

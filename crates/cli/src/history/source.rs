@@ -1,0 +1,194 @@
+//! Where the commands get an archive's answers: from its database, or through a gateway.
+
+use super::remote::{Problem, Query, Remote, RemoteArgs};
+use super::shown::{ShownMovement, ShownPage, ShownTransfer};
+use crate::accounts::Account;
+use crate::archive::DatabaseArg;
+use crate::gate::{Gate, GateArgs};
+use crate::terminal::{Code, Terminal};
+use anyhow::{Context, Result};
+use archive::{Archive, Cursor, Direction, Error, Newest, PROOF_PATIENCE};
+use client::ReadToken;
+use protocol::{Address, Reference};
+use serde_json::json;
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// How often a feed without news checks that it lacks none.
+const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// A gateway gives no more.
+pub const LARGEST_PAGE: u32 = 1000;
+pub const OWN_FOLDER: &str = "name a folder for this client's own files with --state";
+
+#[derive(clap::Args)]
+pub struct ReaderArgs {
+    #[command(flatten)]
+    database: DatabaseArg,
+    #[command(flatten)]
+    gate: GateArgs,
+}
+
+#[derive(clap::Args)]
+pub struct SourceArgs {
+    #[command(flatten)]
+    remote: RemoteArgs,
+    #[command(flatten)]
+    reader: ReaderArgs,
+}
+
+#[derive(Clone, Copy)]
+pub enum Source<'a> {
+    Database(&'a Reader),
+    Gateway(&'a Remote),
+}
+
+impl Source<'_> {
+    pub fn run(
+        args: SourceArgs,
+        account: Account,
+        terminal: &Terminal,
+        work: impl FnOnce(Source, Address) -> Result<Code>,
+    ) -> Result<Code> {
+        let Some(url) = &args.remote.gateway else {
+            let work = |reader: &Reader| work(Source::Database(reader), account.address(reader.gate.genesis())?);
+            return Reader::run(args.reader, terminal, work);
+        };
+        let remote = Remote::open(url, &args.remote, &args.reader.gate)?;
+        work(Source::Gateway(&remote), account.address(&remote.genesis)?).or_else(|error| match error.downcast_ref() {
+            Some(Problem { name, .. }) if name == "behind" || name == "gap" => Ok(cannot_tell(name, &error, terminal)),
+            _ => Err(error),
+        })
+    }
+
+    pub fn history(self, account: Address, before: Cursor, limit: u32) -> Result<ShownPage<ShownMovement>> {
+        match self {
+            Self::Gateway(remote) => remote.page(account, "history", paging(before, limit)),
+            Self::Database(reader @ Reader { archive, gate }) => {
+                let token = gate.token()?;
+                let page = reader.patiently(|| archive.history(account, before, limit, &token))?;
+                let is_checked = reader.check_end(page.newest)?;
+                reader.remember(&reader.patiently(|| archive.token_of_movements(account, &page.items))?)?;
+                Ok(ShownPage::of(&page, is_checked))
+            }
+        }
+    }
+
+    pub fn search(
+        self,
+        party @ (account, side): (Address, Direction),
+        reference: &Reference,
+        before: Cursor,
+        limit: u32,
+    ) -> Result<ShownPage<ShownTransfer>> {
+        match self {
+            Self::Gateway(remote) => {
+                let (mut query, outgoing) = (paging(before, limit), (side == Direction::Debit).to_string());
+                query.extend([("reference", Some(reference.as_str().into())), ("outgoing", Some(outgoing))]);
+                remote.page(account, "transfers", query)
+            }
+            Self::Database(reader @ Reader { archive, gate }) => {
+                let token = gate.token()?;
+                let page = reader.patiently(|| archive.search(party, reference, before, limit, &token))?;
+                reader.remember(&reader.patiently(|| archive.token_of_transfers(&page.items))?)?;
+                Ok(ShownPage::of(&page, true))
+            }
+        }
+    }
+
+    /// Without news, it checks that it lacks none, if that is due. A gateway does so by itself.
+    pub fn feed(
+        self,
+        account: Address,
+        after: Cursor,
+        limit: u32,
+        next_check: &mut Instant,
+    ) -> Result<ShownPage<ShownMovement>> {
+        match self {
+            Self::Gateway(remote) => remote.page(account, "feed", paging(after, limit)),
+            Self::Database(reader @ Reader { archive, .. }) => {
+                let page = reader.patiently(|| archive.feed(account, after, limit))?;
+                reader.remember(&reader.patiently(|| archive.token_of_movements(account, &page.items))?)?;
+                if page.items.is_empty() && Instant::now() >= *next_check {
+                    reader.check_end(page.newest)?;
+                    *next_check = Instant::now() + CHECK_INTERVAL;
+                }
+                Ok(ShownPage::of(&page, true))
+            }
+        }
+    }
+}
+
+fn paging(cursor: Cursor, limit: u32) -> Query {
+    vec![("cursor", Some(cursor.to_string())), ("limit", Some(limit.min(LARGEST_PAGE).to_string()))]
+}
+
+/// An archive that cannot tell is "unknown", as a shard that cannot is.
+fn cannot_tell(problem: &str, error: &anyhow::Error, terminal: &Terminal) -> Code {
+    terminal.warn(error);
+    terminal.result(json!({ "outcome": "unknown", "problem": problem, "reason": error.to_string() }), "unknown");
+    Code::Unknown
+}
+
+pub struct Reader {
+    pub archive: Archive,
+    pub gate: Gate,
+}
+
+impl Reader {
+    pub fn run(args: ReaderArgs, terminal: &Terminal, work: impl FnOnce(&Self) -> Result<Code>) -> Result<Code> {
+        let gate = Gate::open(args.gate)?;
+        let archive = Archive::new(args.database.location(&gate.network), gate.network.genesis().clone());
+        let reader = Self { archive: archive.with_openings(|shard| gate.network.opening(shard)), gate };
+        work(&reader).or_else(|error| {
+            let problem = match error.downcast_ref::<Error>() {
+                Some(why) if why.is_too_soon() => "behind",
+                Some(Error::Gap { .. }) => "gap",
+                _ => return Err(error),
+            };
+            let code = cannot_tell(problem, &error, terminal);
+            let shards = archive::within(Duration::ZERO, || reader.archive.progress()).unwrap_or_default();
+            let shards = shards.into_iter().filter(|it| !it.retired);
+            if let Some(slowest) = shards.min_by_key(|it| it.time).filter(|it| problem == "behind" && it.is_empty) {
+                terminal.warn(crate::orders::way_past_empty_shard(slowest.shard));
+            }
+            Ok(code)
+        })
+    }
+
+    /// Q2: before anything is shown, so that no kill can come between.
+    pub fn remember(&self, seen: &ReadToken) -> Result<()> {
+        if *seen == ReadToken::default() {
+            return Ok(());
+        }
+        self.gate.remember(seen, &self.gate.genesis().directory).context(OWN_FOLDER)
+    }
+
+    /// Whether the end of an answer is known to lack nothing. It is not if the validators are silent, or the archive lags.
+    pub fn check_end(&self, newest: Option<Newest>) -> Result<bool, Error> {
+        let (Some(newest), patience) = (newest, self.gate.patience.min(PROOF_PATIENCE)) else { return Ok(true) };
+        // What the archive has can be read without an access key.
+        let proof = self.gate.connected(async |client| newest.ask_validators(&client, patience).await);
+        let Ok(Some(proven)) = proof else { return Ok(false) };
+        match patiently(patience, || self.archive.check_newest(&newest, &proven)) {
+            Err(why) if why.is_too_soon() => Ok(false),
+            checked => checked.map(|()| true),
+        }
+    }
+
+    pub fn patiently<T>(&self, question: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+        patiently(self.gate.patience, question)
+    }
+}
+
+/// Asks again while the archive is behind, up to the timeout. That also limits the wait for its database.
+pub fn patiently<T>(timeout: Duration, mut question: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+    let started = Instant::now();
+    loop {
+        match archive::within(timeout.saturating_sub(started.elapsed()), &mut question) {
+            Err(why) if why.is_too_soon() && started.elapsed() < timeout => {
+                thread::sleep(archive::pause_after(started.elapsed()))
+            }
+            answer => return answer,
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Q2: the file of all that this client has seen final. Its second line is a checksum.
+
+use crate::saving::write_synced;
+use anyhow::{Context, Result, ensure};
+use aws_lc_rs::digest::{SHA256, digest};
+use client::ReadToken;
+use protocol::{Directory, NetworkId};
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+pub struct TokenFile {
+    folder: PathBuf,
+    path: PathBuf,
+    patience: Duration,
+}
+
+impl TokenFile {
+    /// A token means nothing to another network, so each has its own.
+    pub fn new(folder: PathBuf, network: NetworkId, patience: Duration) -> Self {
+        Self { path: folder.join(format!("read-token-{network:.8}")), folder, patience }
+    }
+
+    pub fn read(&self) -> Result<ReadToken> {
+        let token = match input::read_text(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(ReadToken::default()),
+            text => text.map_err(anyhow::Error::from).and_then(|text| {
+                let token = text.lines().next().unwrap_or_default();
+                ensure!(text.trim() == with_checksum(token), "it is damaged");
+                Ok(token.parse()?)
+            }),
+        };
+        let advice = "if you delete it, a balance may leave out what was shown before";
+        token.with_context(|| format!("cannot use the read token in {} ({advice})", self.path.display()))
+    }
+
+    /// Under a lock, so that commands that run at once lose nothing of each other's. The file forgets the shards that
+    /// `directory` lists as retired.
+    pub fn merge(&self, seen: &ReadToken, directory: &Directory) -> Result<()> {
+        let merge = || -> Result<()> {
+            fs::create_dir_all(&self.folder)?;
+            let folder = client::lock_folder(&self.folder, self.patience)?;
+            let mut token = self.read()?;
+            token.merge(seen);
+            token.forget_retired(directory);
+            let next = self.path.with_extension("new");
+            write_synced(File::create(&next)?, &with_checksum(&token.to_string()))?;
+            Ok(fs::rename(next, &self.path).and_then(|()| folder.sync_all())?)
+        };
+        merge().with_context(|| format!("cannot update the read token in {}", self.path.display()))
+    }
+}
+
+/// One changed letter could leave a token that parses, and asks for less.
+fn with_checksum(token: &str) -> String {
+    format!("{token}\n{}", hex::encode(&digest(&SHA256, token.as_bytes()).as_ref()[..8]))
+}
