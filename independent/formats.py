@@ -105,7 +105,7 @@ class Decoder:
         start = self.at
         fixed = self.fields("16s32s32sQ16s")
         reference = self.string()
-        require(len(reference.encode()) <= 32 and not FORBIDDEN.search(reference), "Malformed")
+        require(len(reference.encode()) <= 64 and not FORBIDDEN.search(reference), "Malformed")
         return Transfer(*fixed, reference, self.number(8), digest(32, self.since(start)))
 
     def signed_transfer(self):

@@ -1,7 +1,7 @@
 //! The arithmetic of an audit. It is given verified figures, and must survive any that a broken shard could certify.
 
 use chain::{BadSnapshot, Chain, Restore};
-use protocol::{Amount, Directory, Genesis, Height, Link, ShardId, Time};
+use protocol::{Amount, Authorization, Directory, Genesis, Height, Link, ShardId, Time};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -54,6 +54,8 @@ pub(crate) struct Cut {
     ends: Ends,
     accounts: u64,
     balances: u128,
+    /// P14: how many accounts have more locked than their balance.
+    overdrawn: usize,
     pub directory: Arc<Directory>,
 }
 
@@ -63,7 +65,10 @@ impl Cut {
         let balances = ledger.iter().flat_map(|ledger| ledger.balances());
         let (accounts, balances) =
             balances.fold((0, 0), |(count, sum), (_, units)| (count + 1, sum + u128::from(units.0)));
-        Self { ends, accounts, balances, directory: chain.directory().clone() }
+        let authorized = ledger.iter().flat_map(|ledger| ledger.authorized());
+        let overdrawn =
+            authorized.filter(|&(_, has, records)| Authorization::available(has, records).is_none()).count();
+        Self { ends, accounts, balances, overdrawn, directory: chain.directory().clone() }
     }
 }
 
@@ -117,6 +122,8 @@ pub enum Discrepancy {
     CreditWithoutDebit { from: ShardId, to: ShardId, sent: u64, received: u64 },
     #[error("the balances and the money in flight come to {found}, and the supply is {supply}")]
     Supply { supply: Amount, found: u128 },
+    #[error("in shard {shard}, {accounts} accounts have more in deposits and holds than their balance")]
+    Locked { shard: ShardId, accounts: usize },
 }
 
 pub(crate) struct Books {
@@ -142,6 +149,10 @@ impl Books {
             streams_matched: 0,
             streams_unmatched: Vec::new(),
         };
+
+        for cut in cuts.iter().filter(|cut| cut.overdrawn > 0) {
+            report.discrepancies.push(Discrepancy::Locked { shard: cut.ends.shard, accounts: cut.overdrawn });
+        }
 
         let ends: Vec<_> = cuts.into_iter().map(|cut| cut.ends).collect();
         let mut open = BTreeMap::new();

@@ -1,9 +1,11 @@
 //! M7: transfers that arrive together are looked at together, so that their hashes share lanes and their cache misses overlap.
 
 use crate::Chain;
+use crate::ids::Ids;
 use crate::places::Places;
+use crate::state::Occasion;
 use protocol::wire::Refusal;
-use protocol::{Amount, Domain, Hash, Time, Transfer, TransferId};
+use protocol::{Amount, Time, Transaction, Transfer, TransferId};
 
 /// What was worked out ahead for some transfers. It is good until the chain changes.
 pub struct Admission<'a> {
@@ -15,31 +17,47 @@ pub struct Admission<'a> {
 #[derive(Clone, Copy)]
 pub struct Candidate {
     pub id: TransferId,
-    /// Whether its payer has the amount, at the tip or in a block above it. That decides only its place in the queue.
+    /// Whether its payer has the amount and its signer the right, at the tip or in a block above it. That decides only its
+    /// place in the queue. Keys are free, so a signer without the right gets no turn of its own.
     pub is_funded: bool,
 }
 
 impl Chain {
-    /// Returns a candidate for each transfer, in order.
-    pub fn admission<'t>(
-        &self,
-        transfers: impl Iterator<Item = &'t Transfer> + Clone,
-    ) -> (Admission<'_>, Vec<Candidate>) {
-        let ids =
-            Vec::from_iter(Hash::of_each(Domain::Transfer, transfers.clone()).into_iter().map(|it| TransferId(it.0)));
+    /// Returns a candidate for each transaction, in order.
+    pub fn admission<'t>(&self, all: impl Iterator<Item = &'t Transaction> + Clone) -> (Admission<'_>, Vec<Candidate>) {
+        let mut hashed = Ids::of(
+            all.clone().filter_map(|it| if let Transaction::Transfer(it) = it { Some(&it.transfer) } else { None }),
+            all.clone().filter_map(|it| if let Transaction::Operation(it) = it { Some(&it.operation) } else { None }),
+        );
+        let ids = Vec::from_iter(all.clone().map(|it| match it {
+            Transaction::Transfer(signed) => hashed.of_transfer(&signed.transfer),
+            Transaction::Operation(signed) => hashed.of_operation(&signed.operation),
+        }));
         self.memory.warm(ids.iter());
-        let places = Places::of_addresses(2 * ids.len(), transfers.clone().flat_map(|it| [it.payer, it.payee]));
-        let payers = Vec::from_iter(transfers.clone().map(|it| places.account(it.payer)));
-        let ledger = self.tip().state.machine.ledger();
-        let balances = ledger.map_or_else(|| vec![Amount::ZERO; ids.len()], |it| it.rough_balances(&payers));
-        let candidate =
-            |((id, transfer), balance): ((_, &Transfer), _)| Candidate { id, is_funded: transfer.amount <= balance };
-        (Admission { chain: self, places }, ids.into_iter().zip(transfers).zip(balances).map(candidate).collect())
+        let places = Places::of_transactions(all.clone());
+        let accounts = Vec::from_iter(all.clone().map(|it| places.account(it.account())));
+        let (tip, ledger) = (self.tip(), self.tip().state.machine.ledger());
+        let available = ledger.map_or_else(|| vec![Amount::ZERO; ids.len()], |it| it.rough_available(&accounts));
+        let is_funded = |at: usize, transaction: &Transaction| match transaction {
+            Transaction::Transfer(signed) => signed.transfer.amount <= available[at],
+            Transaction::Operation(signed) => ledger.is_some_and(|ledger| {
+                let (balance, records) = ledger.rough_account(&accounts[at]);
+                ledger::judge((ids[at], &signed.operation), balance, records, tip.state.horizon.clocks(tip.time))
+                    .is_ok()
+            }),
+        };
+        let candidates = all.enumerate().map(|(at, it)| Candidate { id: ids[at], is_funded: is_funded(at, it) });
+        (Admission { chain: self, places }, candidates.collect())
     }
 
     /// Whether a leader with this clock could execute the transfer in a child of the tip, if it is signed and new.
     pub fn admit(&self, transfer: &Transfer, clock: Time) -> Result<(), Refusal> {
-        Admission { chain: self, places: Places::default() }.admit(transfer, clock)
+        self.tip().state.admit(transfer, self.next_block(clock)?, &Places::default()).map(drop)
+    }
+
+    fn next_block(&self, clock: Time) -> Result<Occasion, Refusal> {
+        let tip = Some(self.tip()).filter(|_| self.has_state()).ok_or(Refusal::NotReady)?;
+        Ok(Occasion { time: clock.for_child_of(tip.time), rules: tip.rules() })
     }
 }
 
@@ -49,8 +67,11 @@ impl Admission<'_> {
     }
 
     /// As [`Chain::admit`].
-    pub fn admit(&self, transfer: &Transfer, clock: Time) -> Result<(), Refusal> {
-        let tip = Some(self.chain.tip()).filter(|_| self.chain.has_state()).ok_or(Refusal::NotReady)?;
-        tip.state.admit(transfer, clock.for_child_of(tip.time), &self.places).map(drop)
+    pub fn admit(&self, transaction: &Transaction, clock: Time) -> Result<(), Refusal> {
+        let (state, block) = (&self.chain.tip().state, self.chain.next_block(clock)?);
+        match transaction {
+            Transaction::Transfer(signed) => state.admit(&signed.transfer, block, &self.places).map(drop),
+            Transaction::Operation(signed) => state.admit_operation(&signed.operation, block, &self.places),
+        }
     }
 }

@@ -35,7 +35,7 @@ impl Chain {
         execution.effects = effects;
         agree("parent", claimed.parent, parent.id.hash)?;
         agree("height", claimed.height, execution.height())?;
-        if !execution.fits(body.entries.len(), encoded_len(body)) {
+        if !execution.fits(body.weight(), encoded_len(body)) {
             return Err(BadBlock::TooLarge);
         }
         agree("body", claimed.body, body.hash())?;
@@ -60,10 +60,7 @@ impl Chain {
     /// a slice depend on the state before the block. If that is not held, only the payers' signatures are judged.
     pub fn holds_forgery(&self, Block { header, body }: &Block, verifier: &dyn Verifier) -> bool {
         let all = || Some(Execution::begin(self, self.get(&header.parent)?, header.time).ok()?.vet(body).ok()?.1);
-        let payers = body.entries.iter().filter_map(|entry| match entry {
-            Entry::Transfer(signed) => Some(signed.check()),
-            _ => None,
-        });
+        let payers = body.entries.iter().filter_map(Entry::transaction).map(|it| it.check());
         body.hash() == header.body && !verifier.all_valid(&all().unwrap_or_else(|| payers.collect()))
     }
 }

@@ -1,8 +1,11 @@
 //! What a block did to each balance, in order. A block holds none of this, and only an archive asks for it (N3).
 
 use crate::execution::Execution;
-use ledger::Account;
-use protocol::{Address, Amount, Bucket, Credit, Generation, Order, Record, Route, Settlement, ShardId, StreamEntry};
+use crate::operations::Step;
+use ledger::{Account, Allowed};
+use protocol::{
+    Address, Amount, Authorization, Bucket, Credit, Generation, Order, Record, Route, Settlement, ShardId, StreamEntry,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effect {
@@ -14,6 +17,11 @@ pub enum Effect {
     Forwarded { sender: ShardId, position: u64, credit: Credit, to: ShardId, onward: u64 },
     /// G2: the shard does nothing more to this bucket's accounts, until it is given them again.
     HandedOver { bucket: Bucket, route: Route },
+    /// P8: as `Settled`, for an operation. A paid debit has one for each of its [movements](protocol::Entry::movements),
+    /// which `leg` counts from 0, with the balances right after that movement.
+    Operated { settlement: Settlement, leg: u8, payer_balance: Amount, payee_balance: Option<Amount> },
+    /// The block's entry of this index made, used or closed an authorization, and left it so. Its `Operated` follows.
+    Authorization { entry: u32, account: Address, record: Authorization, is_open: bool },
 }
 
 impl Execution<'_> {
@@ -26,6 +34,27 @@ impl Execution<'_> {
             let payee_balance = self.state.machine.ledger().and_then(|ledger| ledger.balance(&Account::new(payee)));
             effects.push(Effect::Settled { settlement, payer_balance, payee_balance });
         }
+    }
+
+    /// Right after an operation was settled.
+    pub(crate) fn note_operated(&mut self, steps: &[Step]) {
+        let Some(mut effects) = self.effects.take() else { return };
+        self.seal_balances();
+        let records = &self.records[self.records.len() - steps.len()..];
+        for (leg, (&Record::Settlement(settlement), step)) in (0..).zip(records.iter().zip(steps)) {
+            let Step { payer_balance, payee_balance, .. } = *step;
+            effects.push(Effect::Operated { settlement, leg, payer_balance, payee_balance });
+        }
+        self.effects = Some(effects);
+    }
+
+    /// Right before an account's records are replaced.
+    pub(crate) fn note_records(&mut self, entry: u32, account: &Account, allowed: &Allowed) {
+        let (Some(effects), Some(ledger)) = (&mut self.effects, self.state.machine.ledger()) else { return };
+        let (before, account) = (ledger.authorizations(account), *account.address());
+        let changed = allowed.records.iter().filter(|it| !before.contains(it)).map(|&it| (it, true));
+        let all = changed.chain(allowed.closed.map(|it| (it, false)));
+        effects.extend(all.map(|(record, is_open)| Effect::Authorization { entry, account, record, is_open }));
     }
 
     /// Right after an entry of a stream was applied.

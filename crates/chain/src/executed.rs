@@ -99,9 +99,9 @@ impl Executed {
         self.minutes.iter().flat_map(|minutes| minutes.settlements())
     }
 
-    /// Those settlements, each with its path to the header. The block need not be final.
+    /// Those settlements and their further legs, each with its path to the header. The block need not be final.
     pub fn prove(&self, records: &[u32]) -> Vec<(Settlement, Proof)> {
-        self.minutes.as_ref().map_or(Vec::new(), |minutes| minutes.prove(records))
+        self.minutes.as_ref().map_or(Vec::new(), |minutes| minutes.prove(&minutes.with_legs(records)))
     }
 
     pub fn counts(&self, peer: ShardId) -> StreamCounts {

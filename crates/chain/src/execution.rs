@@ -3,24 +3,27 @@
 //! changes the state and cannot fail.
 
 use crate::executed::{Trace, TransferIds};
+use crate::ids::Ids;
 use crate::machine::{Admitted, Machine};
 use crate::memory::BlockResults;
 use crate::places::Places;
-use crate::state::State;
+use crate::state::{Occasion, State};
 use crate::streams::{Sent, introduced};
 use crate::{BadBlock, Chain, Effect, Executed, Rejected, epoch};
 use governance::Governance;
 use ledger::Version;
 use protocol::{
-    AlreadyChecked, BlockId, Body, Check, Committee, Confirmation, Domain, Entry, FAULTS, Hash, Header, Health, Height,
-    Invalid, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Member, Position, Previewed, QUORUM, Record, Rejoin, Seat, ShardId,
-    Signature, SignedCommand, Slice, StateRoots, Succession, Swap, Time, Transfer, TransferId,
+    AccountOperation, AlreadyChecked, BlockId, Body, Check, Committee, Confirmation, Entry, FAULTS, Hash, Header,
+    Health, Height, Invalid, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Member, OperationId, Position, Previewed, QUORUM,
+    Record, Rejoin, Rules, Seat, ShardId, Signature, SignedCommand, SignedOperation, Slice, StateRoots, Succession,
+    Swap, Time, Transfer, TransferId,
 };
 use std::sync::Arc;
 
 /// An entry whose proofs hold. `T` is as much as is known of it if it is a transfer.
 pub(crate) enum Checked<'e, T> {
     Transfer(TransferId, T, &'e Signature),
+    Operation(OperationId, &'e SignedOperation),
     Slice(&'e Slice),
     Rejoin(&'e Rejoin),
     Command(&'e SignedCommand),
@@ -33,7 +36,7 @@ pub(crate) enum Checked<'e, T> {
 
 impl<T> Checked<'_, T> {
     pub fn transfer_id(&self) -> Option<&TransferId> {
-        if let Self::Transfer(id, ..) = self { Some(id) } else { None }
+        if let Self::Transfer(id, ..) | Self::Operation(id, _) = self { Some(id) } else { None }
     }
 }
 
@@ -46,8 +49,7 @@ pub(crate) struct Signatures<'e> {
     pub checks: Vec<Check>,
     /// X5: the committees that those entries introduce, in order.
     introduced: Vec<&'e Committee>,
-    /// The ids of the next transfers, if they were worked out together.
-    ids: std::vec::IntoIter<Hash>,
+    ids: Ids,
 }
 
 impl<'e> Signatures<'e> {
@@ -56,9 +58,14 @@ impl<'e> Signatures<'e> {
         let is_closed = |shard| state.duties.closed.contains(&shard) || state.directory.is_retired(shard);
         match entry {
             Entry::Transfer(signed) => {
-                let id = self.ids.next().map_or_else(|| signed.transfer.id(), |hash| TransferId(hash.0));
+                let id = self.ids.of_transfer(&signed.transfer);
                 self.checks.push(signed.check_by(id));
                 Ok(Checked::Transfer(id, &signed.transfer, &signed.signature))
+            }
+            Entry::Operation(signed) => {
+                let id = self.ids.of_operation(&signed.operation);
+                self.checks.push(signed.check_by(id));
+                Ok(Checked::Operation(id, signed))
             }
             Entry::Slice(slice) => {
                 let (sender, epoch) = (slice.sender(), slice.source.header.epoch);
@@ -118,10 +125,15 @@ fn transfers(entries: &[Entry]) -> impl Iterator<Item = &Transfer> + Clone {
     entries.iter().filter_map(|entry| if let Entry::Transfer(signed) = entry { Some(&signed.transfer) } else { None })
 }
 
+fn operations(entries: &[Entry]) -> impl Iterator<Item = &AccountOperation> + Clone {
+    entries.iter().filter_map(|entry| if let Entry::Operation(it) = entry { Some(&it.operation) } else { None })
+}
+
 pub(crate) struct Execution<'a> {
     pub chain: &'a Chain,
     parent: BlockId,
     parent_log_bytes: usize,
+    parent_rules: Rules,
     pub time: Time,
     /// The ancestors that are not final, oldest first.
     pub branch: Vec<Arc<Trace>>,
@@ -165,6 +177,7 @@ impl<'a> Execution<'a> {
             chain,
             parent: parent.id,
             parent_log_bytes: parent.log_bytes,
+            parent_rules: parent.rules(),
             time,
             branch: branch.to_vec(),
             state: parent.state.clone(),
@@ -208,7 +221,7 @@ impl<'a> Execution<'a> {
     }
 
     pub fn vet<'e>(&self, body: &'e Body) -> Result<(Vec<Vetted<'e>>, Vec<Check>), BadBlock> {
-        let ids = Hash::of_each(Domain::Transfer, transfers(&body.entries)).into_iter();
+        let ids = Ids::of(transfers(&body.entries), operations(&body.entries));
         let mut signatures = Signatures { checks: Vec::with_capacity(body.entries.len()), introduced: Vec::new(), ids };
         let mut vetted = Vec::with_capacity(body.entries.len());
         for (index, entry) in body.entries.iter().enumerate() {
@@ -245,11 +258,16 @@ impl<'a> Execution<'a> {
     }
 
     pub fn screen<'e>(&self, entry: Vetted<'e>) -> Result<Screened<'e>, Rejected> {
+        let block = Occasion { time: self.time, rules: self.parent_rules };
         match entry {
             // M3: a validator with an older tip remembers more, but only of what `admit` refuses as closed.
-            Checked::Transfer(id, ..) if self.has_executed(&id) => Err(Rejected::Duplicate),
+            Checked::Transfer(id, ..) | Checked::Operation(id, _) if self.has_executed(&id) => Err(Rejected::Duplicate),
             Checked::Transfer(id, transfer, signature) => {
-                Ok(Checked::Transfer(id, self.state.admit(transfer, self.time, &self.places)?, signature))
+                Ok(Checked::Transfer(id, self.state.admit(transfer, block, &self.places)?, signature))
+            }
+            Checked::Operation(id, signed) => {
+                self.state.admit_operation(&signed.operation, block, &self.places)?;
+                Ok(Checked::Operation(id, signed))
             }
             Checked::Slice(slice) if self.waits_for_governance_to_vouch_for(slice.sender()) => {
                 Err(Rejected::AwaitsGovernance)
@@ -371,9 +389,10 @@ impl<'a> Execution<'a> {
     }
 
     pub fn apply(&mut self, index: usize, entry: Screened) {
+        let position = Position { shard: self.chain.shard(), height: self.height(), index: index as u32 };
         match entry {
+            Checked::Operation(id, signed) => self.operate(id, signed, position),
             Checked::Transfer(id, admitted, signature) => {
-                let position = Position { shard: self.chain.shard(), height: self.height(), index: index as u32 };
                 let payee = admitted.transfer.payee;
                 let (machine, mut outbox) = self.state.machine_and_outbox();
                 self.records.push(Record::Settlement(machine.settle(id, admitted, position, &mut outbox)));

@@ -9,21 +9,27 @@ use std::sync::Arc;
 
 impl Execution<'_> {
     pub(crate) fn hand_over(&mut self, run: Run, to: ShardId) {
-        let (mut accounts, mut buckets) = (Vec::new(), Vec::new());
+        let (mut accounts, mut records, mut buckets) = (Vec::new(), Vec::new(), Vec::new());
         for bucket in run.buckets() {
-            let (mut owners, balances) = self.state.machine.ledger_mut().rearrange(|ledger| ledger.give_up(bucket));
+            let (mut owners, balances, authorized) =
+                self.state.machine.ledger_mut().rearrange(|ledger| ledger.give_up(bucket));
             owners.hand_to(to);
             let route = Route { shard: to, generation: owners.generation };
             Arc::make_mut(&mut self.state.duties).departed.insert(bucket, route);
             accounts.extend(balances);
+            records.extend(authorized);
             buckets.push((bucket, owners));
         }
         Arc::make_mut(&mut self.state.duties).is_passing_on = true;
         let memory = self.remembered(run);
         let (closed, steady_time) = (self.state.horizon.closed.clone(), self.state.horizon.elapsed_until(self.time));
         let accounts = accounts.chunks(Parcel::MAX_ACCOUNTS).map(|some| Parcel::Accounts(some.to_vec()));
-        let memory = memory.chunks(Parcel::MAX_SETTLEMENTS).map(|some| Parcel::Memory(some.to_vec()));
-        for parcel in accounts.chain(memory).chain([Parcel::Title { closed, steady_time, buckets }]) {
+        let records =
+            pack(records.chunks(1), |it| it[0].1.len(), Parcel::MAX_AUTHORIZATIONS).map(Parcel::Authorizations);
+        // P10: one block must attest all the legs of a debit, since a receipt has one anchor.
+        let memory = pack(memory.chunk_by(Settlement::is_sibling_of), <[_]>::len, Parcel::MAX_SETTLEMENTS);
+        let title = Parcel::Title { closed, steady_time, buckets };
+        for parcel in accounts.chain(records).chain(memory.map(Parcel::Memory)).chain([title]) {
             self.state.streams.send(to, StreamEntry::Parcel(Box::new(parcel)));
         }
     }
@@ -49,6 +55,9 @@ impl Execution<'_> {
         match parcel {
             Parcel::Accounts(accounts) => version.rearrange(|ledger| {
                 accounts.iter().for_each(|&(address, balance)| ledger.stow(&Account::new(address), balance));
+            }),
+            Parcel::Authorizations(accounts) => version.rearrange(|ledger| {
+                accounts.iter().for_each(|(address, records)| ledger.stow_records(&Account::new(*address), records));
             }),
             // Attested anew, with their original positions, so that a resend gets the same result with a proof.
             Parcel::Memory(settlements) => {
@@ -80,4 +89,24 @@ impl Execution<'_> {
             self.state.machine.ledger_mut().rearrange(|ledger| ours.into_iter().for_each(|it| ledger.settle(it)));
         }
     }
+}
+
+/// Joins groups into as few lists as keep their order, of which none weighs more than `most`.
+fn pack<'a, T: Clone + 'a>(
+    groups: impl Iterator<Item = &'a [T]>,
+    weight: impl Fn(&[T]) -> usize,
+    most: usize,
+) -> impl Iterator<Item = Vec<T>> {
+    let (mut lists, mut room) = (Vec::<Vec<T>>::new(), 0);
+    for group in groups {
+        match lists.last_mut() {
+            Some(last) if weight(group) <= room => last.extend_from_slice(group),
+            _ => {
+                lists.push(group.to_vec());
+                room = most;
+            }
+        }
+        room = room.saturating_sub(weight(group));
+    }
+    lists.into_iter()
 }

@@ -1,7 +1,7 @@
 //! The accounts that some entries name, each with its place worked out once.
 
 use ledger::Account;
-use protocol::{Address, Entry, StreamEntry};
+use protocol::{AccountOperation, Address, Entry, StreamEntry, Transaction, Transfer};
 
 /// How many slots an address may try. One that finds them all taken is left out, so ground keys slow nothing down.
 const PROBES: usize = 4;
@@ -17,30 +17,28 @@ pub(crate) struct Places {
 
 impl Places {
     pub fn of(entries: &[Entry]) -> Self {
-        let named =
-            entries.iter().map(|entry| if let Entry::Slice(slice) = entry { slice.entries.len() } else { 2 }).sum();
-        let addresses = entries.iter().flat_map(|entry| {
-            let (parties, credits) = match entry {
-                Entry::Transfer(signed) => (Some([signed.transfer.payer, signed.transfer.payee]), &[][..]),
-                Entry::Slice(slice) => (None, &slice.entries[..]),
-                _ => (None, &[][..]),
-            };
-            parties.into_iter().flatten().chain(credits.iter().filter_map(payee))
-        });
-        Self::of_addresses(named, addresses)
+        let named = |entry: &Entry| if let Entry::Slice(it) = entry { it.entries.len() } else { 1 + entry.weight() };
+        let mut named = Named::at_most(entries.iter().map(named).sum());
+        for entry in entries {
+            match entry {
+                Entry::Transfer(signed) => named.add_transfer(&signed.transfer),
+                Entry::Operation(signed) => named.add_operation(&signed.operation),
+                Entry::Slice(slice) => slice.entries.iter().filter_map(payee).for_each(|payee| named.add(payee)),
+                _ => {}
+            }
+        }
+        named.places()
     }
 
-    /// There are at most `named` of them.
-    pub fn of_addresses(named: usize, all: impl Iterator<Item = Address>) -> Self {
-        let (mut addresses, mut slots) = (Vec::with_capacity(named), vec![VACANT; (4 * named).next_power_of_two()]);
-        all.for_each(|address| {
-            let fits = |&slot: &usize| addresses.get(slots[slot] as usize).is_none_or(|there| *there == address);
-            if let Some(slot) = probes(&address, slots.len()).find(fits).filter(|&slot| slots[slot] == VACANT) {
-                slots[slot] = addresses.len() as u32;
-                addresses.push(address);
+    pub fn of_transactions<'a>(transactions: impl Iterator<Item = &'a Transaction> + Clone) -> Self {
+        let mut named = Named::at_most(transactions.clone().map(|it| 1 + it.weight()).sum());
+        for transaction in transactions {
+            match transaction {
+                Transaction::Transfer(signed) => named.add_transfer(&signed.transfer),
+                Transaction::Operation(signed) => named.add_operation(&signed.operation),
             }
-        });
-        Self { accounts: Account::each(&addresses).collect(), slots }
+        }
+        named.places()
     }
 
     pub fn accounts(&self) -> &[Account] {
@@ -52,6 +50,41 @@ impl Places {
         let mut known =
             probes(&address, self.slots.len()).map_while(|slot| self.accounts.get(self.slots[slot] as usize));
         known.find(|account| *account.address() == address).copied().unwrap_or_else(|| Account::new(address))
+    }
+}
+
+/// [`Places`] in the making.
+struct Named {
+    addresses: Vec<Address>,
+    slots: Vec<u32>,
+}
+
+impl Named {
+    fn at_most(count: usize) -> Self {
+        Self { addresses: Vec::with_capacity(count), slots: vec![VACANT; (4 * count).next_power_of_two()] }
+    }
+
+    fn add(&mut self, address: Address) {
+        let Self { addresses, slots } = self;
+        let fits = |&slot: &usize| addresses.get(slots[slot] as usize).is_none_or(|there| *there == address);
+        if let Some(slot) = probes(&address, slots.len()).find(fits).filter(|&slot| slots[slot] == VACANT) {
+            slots[slot] = addresses.len() as u32;
+            addresses.push(address);
+        }
+    }
+
+    fn add_transfer(&mut self, transfer: &Transfer) {
+        self.add(transfer.payer);
+        self.add(transfer.payee);
+    }
+
+    fn add_operation(&mut self, operation: &AccountOperation) {
+        self.add(operation.account);
+        operation.paying_legs().for_each(|leg| self.add(leg.payee));
+    }
+
+    fn places(self) -> Places {
+        Places { accounts: Account::each(&self.addresses).collect(), slots: self.slots }
     }
 }
 

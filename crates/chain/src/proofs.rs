@@ -24,6 +24,11 @@ impl Chain {
         self.remembered(height).prove(records)
     }
 
+    /// P10: these records of a remembered block, each followed by those of its debit's further legs.
+    pub fn with_legs(&self, height: Height, records: &[u32]) -> Vec<u32> {
+        self.remembered(height).with_legs(records)
+    }
+
     fn remembered(&self, height: Height) -> &BlockResults {
         self.memory.minutes(height).unwrap_or_else(|| panic!("{self:?} does not remember block {height}"))
     }

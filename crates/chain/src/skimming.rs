@@ -45,7 +45,7 @@ impl Chain {
 
 fn only_moves_money(Block { header, body }: &Block) -> bool {
     let is_payment = |entry: &Entry| match entry {
-        Entry::Transfer(_) => true,
+        Entry::Transfer(_) | Entry::Operation(_) => true,
         Entry::Slice(slice) => {
             slice.sender() != ShardId::GOVERNANCE
                 && slice.successions.is_empty()
@@ -59,6 +59,7 @@ fn only_moves_money(Block { header, body }: &Block) -> bool {
 fn taken_on_trust(entry: &Entry) -> Checked<'_, &Transfer> {
     match entry {
         Entry::Transfer(signed) => Checked::Transfer(signed.transfer.id(), &signed.transfer, &signed.signature),
+        Entry::Operation(signed) => Checked::Operation(signed.operation.id(), signed),
         Entry::Slice(slice) => Checked::Slice(slice),
         _ => unreachable!("a block that is skimmed only moves money"),
     }

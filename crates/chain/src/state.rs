@@ -12,7 +12,8 @@ use ledger::{Account, Version};
 use protocol::merkle::Frontier;
 use protocol::wire::Refusal;
 use protocol::{
-    Committee, Directory, Domain, Hash, Plan, ShardId, StateRoots, StreamCounts, Swap, Time, Timing, Transfer,
+    AccountOperation, Committee, Directory, Domain, Generation, Hash, Plan, Rules, ShardId, StateRoots, StreamCounts,
+    Swap, Time, Timing, Transfer,
 };
 use std::sync::Arc;
 
@@ -39,6 +40,14 @@ pub(crate) struct State {
     pub extension: Extension,
 }
 
+/// The block in which a transaction would run.
+#[derive(Clone, Copy)]
+pub(crate) struct Occasion {
+    pub time: Time,
+    /// U4: those of its parent.
+    pub rules: Rules,
+}
+
 impl State {
     /// X5: the key of `shard` whose attestations count here only beside its standby's.
     pub fn set_aside(&self, shard: ShardId) -> Option<Swap> {
@@ -48,19 +57,44 @@ impl State {
         }
     }
 
-    /// Whether a block of the given time may execute a transfer, if it is signed and new.
-    pub fn admit<'a>(&self, transfer: &'a Transfer, time: Time, places: &Places) -> Result<Admitted<'a>, Refusal> {
+    /// Whether a block may execute a transfer, if it is signed and new.
+    pub fn admit<'a>(&self, transfer: &'a Transfer, block: Occasion, places: &Places) -> Result<Admitted<'a>, Refusal> {
         transfer.check_form(self.committee.scope.network).map_err(Refusal::Invalid)?;
         let (payer, payee) = (places.account(transfer.payer), places.account(transfer.payee));
+        let (generation, timing) = self.admit_from(&payer, [payee], transfer.expiry, transfer.rules(), block)?;
+        Ok(Admitted { transfer, payer, payee, generation, timing })
+    }
+
+    /// P8: the same for an operation. X4 refuses all its legs if it refuses one.
+    pub fn admit_operation(
+        &self,
+        operation: &AccountOperation,
+        block: Occasion,
+        places: &Places,
+    ) -> Result<(), Refusal> {
+        operation.check_form(self.committee.scope.network).map_err(Refusal::Invalid)?;
+        let payees = operation.paying_legs().map(|leg| places.account(leg.payee));
+        self.admit_from(&places.account(operation.account), payees, operation.expiry, Rules::V5, block).map(drop)
+    }
+
+    fn admit_from(
+        &self,
+        payer: &Account,
+        payees: impl IntoIterator<Item = Account>,
+        expiry: Time,
+        needs: Rules,
+        block: Occasion,
+    ) -> Result<(Generation, Timing), Refusal> {
         let owner = |account: &Account| self.duties.route(&self.directory, account.bucket()).shard;
         let generation = self.machine.ledger().and_then(|ledger| ledger.generation(payer.bucket()));
-        let generation = generation.ok_or_else(|| Refusal::Moved(owner(&payer)))?;
-        match transfer.timing(time) {
-            _ if self.horizon.closed.contains(transfer.expiry) => Err(Refusal::PastGrace),
+        let generation = generation.ok_or_else(|| Refusal::Moved(owner(payer)))?;
+        match Timing::of(expiry, block.time) {
+            _ if needs > block.rules => Err(Refusal::NeedsUpgrade),
+            _ if self.horizon.closed.contains(expiry) => Err(Refusal::PastGrace),
             Timing::Early => Err(Refusal::TooEarly),
             Timing::PastGrace => Err(Refusal::PastGrace),
-            Timing::Live if self.streams.is_backed_up(owner(&payee)) => Err(Refusal::Busy),
-            timing => Ok(Admitted { transfer, payer, payee, generation, timing }),
+            Timing::Live if payees.into_iter().any(|it| self.streams.is_backed_up(owner(&it))) => Err(Refusal::Busy),
+            timing => Ok((generation, timing)),
         }
     }
 

@@ -38,6 +38,7 @@ pub fn show(
         }
         Outcome::Declined => format!("declined: the payer has less than {amount}. No money moved."),
         Outcome::Expired => format!("expired: the transfer of {amount} came too late. No money moved, and none will."),
+        Outcome::Done | Outcome::Denied(_) => unreachable!("no such receipt of a transfer verifies"),
     };
     let certificate = &anchor.certified.certificate;
     let kind = if certificate.strength() == Some(Strength::Fast) { "fast" } else { "commit" };

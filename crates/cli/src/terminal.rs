@@ -28,8 +28,8 @@ pub enum Code {
 impl From<Outcome> for Code {
     fn from(outcome: Outcome) -> Self {
         match outcome {
-            Outcome::Paid(_) => Self::Done,
-            Outcome::Declined => Self::Declined,
+            Outcome::Paid(_) | Outcome::Done => Self::Done,
+            Outcome::Declined | Outcome::Denied(_) => Self::Declined,
             Outcome::Expired => Self::Expired,
         }
     }

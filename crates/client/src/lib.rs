@@ -7,10 +7,12 @@ mod operation;
 mod saved;
 mod session;
 mod shell;
+mod submission;
 mod token;
 
 pub use operation::{CommandError, Done, Governed, OpId, Operation, Payment, Question, Read, Subject, Unknown};
 pub use saved::{BadReceipt, MAX_INTRODUCTION_BYTES, SavedReceipt, Summary};
 pub use session::{Checkpoint, Counters, Options, Output, Session};
 pub use shell::{AttestedRead, Client, Connector, Lane, TokenShortener, lock_folder};
+pub use submission::Submission;
 pub use token::{BadToken, ReadToken};

@@ -1,12 +1,13 @@
 //! What a caller can ask for, and how it can end.
 
-use crate::ReadToken;
+use crate::{ReadToken, Submission};
 use governance::{BadCommand, Decision, Governance};
 use protocol::wire::{Archived, PartId, Refusal, Reply, Witnessed};
 use protocol::{
-    AccountProof, Address, Amount, BalanceProof, FinalHeader, Height, Invalid, Outcome, Reading, Receipt, Seat,
-    ShardId, SignedCommand, SignedTransfer, Verified, Zip215,
+    AccountProof, Address, Amount, Authorization, BalanceProof, FinalHeader, Height, Invalid, Outcome, Reading,
+    Receipt, Seat, ShardId, SignedCommand, SignedOperation, SignedTransfer, Verified, Zip215,
 };
+use std::sync::Arc;
 
 /// Names an operation within its session. Earlier operations have lower numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -16,6 +17,8 @@ pub struct OpId(pub u64);
 pub enum Operation {
     /// M2: the same bytes may be paid any number of times, even at once. The money moves at most once.
     Pay(SignedTransfer),
+    /// P8: the same for an operation on an account.
+    Submit(Arc<SignedOperation>),
     /// Q2: the answer includes all that the token has seen.
     Read(Subject, ReadToken),
     /// Puts a question to one validator, and to no other.
@@ -50,6 +53,7 @@ pub enum Question {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Done {
     Pay(Payment),
+    Submit(Submission),
     Read(Result<Box<Read>, Unknown>),
     /// A reply of the kind that was asked for. It is one validator's word, and has not been verified.
     Ask(Result<Box<Reply>, Unknown>),
@@ -119,6 +123,7 @@ impl From<Verified<Receipt>> for Payment {
             Outcome::Paid(_) => Self::Paid(Box::new(receipt)),
             Outcome::Declined => Self::Declined(Box::new(receipt)),
             Outcome::Expired => Self::Expired(Box::new(receipt)),
+            Outcome::Done | Outcome::Denied(_) => unreachable!("no such receipt of a transfer verifies"),
         }
     }
 }
@@ -135,6 +140,16 @@ impl Read {
     /// Zero if the subject was not an account.
     pub fn balance(&self) -> Amount {
         self.reading.account.as_ref().map_or(Amount::ZERO, AccountProof::balance)
+    }
+
+    /// P14: the balance, less deposits and holds.
+    pub fn available(&self) -> Amount {
+        self.reading.account.as_ref().map_or(Amount::ZERO, AccountProof::available)
+    }
+
+    /// P15: all the account's open cards, mandates and holds, oldest first.
+    pub fn authorizations(&self) -> &[Authorization] {
+        self.reading.account.as_ref().map_or(&[], |proof| &proof.records.own)
     }
 }
 
@@ -169,6 +184,7 @@ impl Operation {
     pub(crate) fn unanswered(&self, why: Unknown) -> Done {
         match self {
             Self::Pay(_) => Done::Pay(Payment::Unknown(why)),
+            Self::Submit(_) => Done::Submit(Submission::Unknown(why)),
             Self::Read(..) => Done::Read(Err(why)),
             Self::Ask(..) => Done::Ask(Err(why)),
             Self::Govern(_) => Done::Govern(Err(why)),

@@ -96,6 +96,7 @@ impl From<protocol::Outcome> for Outcome {
             protocol::Outcome::Paid(_) => Self::Paid,
             protocol::Outcome::Declined => Self::Declined,
             protocol::Outcome::Expired => Self::Expired,
+            protocol::Outcome::Done | protocol::Outcome::Denied(_) => unreachable!("no transfer ends so"),
         }
     }
 }

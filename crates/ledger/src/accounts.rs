@@ -1,13 +1,18 @@
 //! The accounts of one bucket. Their tree is canonical: its shape depends on who has money, never on how they got it.
 
-use crate::{Account, PIECE_ACCOUNTS};
-use protocol::{Address, Amount, Bucket, Domain, Hash, PAGE_CAPACITY, Plan, Planned, prefetch};
+use crate::records::{Attached, Records};
+use crate::{Account, Authorized, Funds, PIECE_ACCOUNTS};
+use protocol::{
+    Address, Amount, Authorization, Bucket, DEPOSIT, Domain, Hash, PAGE_CAPACITY, PageRecords, Plan, Planned, prefetch,
+};
 use std::cell::Cell;
 // It has no weak count, so asking whether a node is shared is a plain load, not an atomic exchange.
 use triomphe::Arc;
 
 /// Stands for a hash that is yet to be worked out. Nothing hashes to it, and an `Option` would make every node larger.
 const UNSEALED: Hash = Hash::ZERO;
+
+type Balances = [(Address, Amount)];
 
 /// A subtree. Its hash sits in its parent, so that hashing a path reads nothing beside the path.
 #[derive(Clone)]
@@ -19,14 +24,15 @@ pub(crate) struct Accounts {
 #[derive(Clone)]
 enum Node {
     /// In order of address, and with no room to spare.
-    Page(Arc<[(Address, Amount)]>),
+    Page(Arc<Balances>, Attached),
     Split(Arc<Split>),
 }
 
 #[derive(Clone)]
 struct Split {
     /// Always more than a page holds.
-    len: usize,
+    len: u32,
+    records: u32,
     halves: [Accounts; 2],
 }
 
@@ -46,59 +52,95 @@ impl Accounts {
 
     fn page(mut page: Arc<[(Address, Amount)]>) -> Self {
         unshared(&mut page).sort_unstable();
-        Self { hash: UNSEALED, node: Node::Page(page) }
+        Self { hash: UNSEALED, node: Node::Page(page, Attached::default()) }
     }
 
     pub fn split(halves: [Self; 2]) -> Self {
-        let len = halves[0].len() + halves[1].len();
-        Self { hash: UNSEALED, node: Node::Split(Arc::new(Split { len, halves })) }
+        let [len, records] =
+            [Self::len, Self::record_count].map(|count| (count(&halves[0]) + count(&halves[1])) as u32);
+        Self { hash: UNSEALED, node: Node::Split(Arc::new(Split { len, records, halves })) }
     }
 
     pub fn len(&self) -> usize {
         match &self.node {
-            Node::Page(page) => page.len(),
-            Node::Split(split) => split.len,
+            Node::Page(page, _) => page.len(),
+            Node::Split(split) => split.len as usize,
         }
+    }
+
+    pub fn record_count(&self) -> usize {
+        match &self.node {
+            Node::Page(_, attached) => attached.rows().iter().map(|row| row.records.len()).sum(),
+            Node::Split(split) => split.records as usize,
+        }
+    }
+
+    /// As [`Ledger::weight`](crate::Ledger::weight).
+    pub fn weight(&self) -> usize {
+        self.len() + DEPOSIT.0 as usize * self.record_count()
     }
 
     pub fn halves(&self) -> Option<&[Self; 2]> {
         match &self.node {
-            Node::Page(_) => None,
+            Node::Page(..) => None,
             Node::Split(split) => Some(&split.halves),
         }
     }
 
-    /// Page by page, from left to right.
-    pub fn iter(&self) -> impl Iterator<Item = (Address, Amount)> {
+    /// From left to right.
+    fn pages(&self) -> impl Iterator<Item = (&Balances, &Attached)> {
         let mut ahead = vec![self];
-        let pages = std::iter::from_fn(move || {
+        std::iter::from_fn(move || {
             loop {
                 match &ahead.pop()?.node {
-                    Node::Page(page) => return Some(page),
+                    Node::Page(page, attached) => return Some((&**page, attached)),
                     Node::Split(split) => ahead.extend(split.halves.iter().rev()),
                 }
             }
-        });
-        pages.flat_map(|page| page.iter().copied())
+        })
     }
 
-    pub fn balance(&self, account: &Account) -> Amount {
-        let found = self.descend(account, |_| ()).iter().find(|(address, _)| *address == account.address);
-        found.map_or(Amount::ZERO, |&(_, balance)| balance)
+    /// Page by page, from left to right.
+    pub fn iter(&self) -> impl Iterator<Item = (Address, Amount)> {
+        self.pages().flat_map(|(page, _)| page.iter().copied())
     }
 
-    /// The account's page, and the siblings on the way down to it.
-    pub fn prove(&self, account: &Account) -> (Vec<(Address, Amount)>, Vec<Hash>) {
+    /// Those that have records, in the same order.
+    pub fn authorized(&self) -> impl Iterator<Item = (Address, Amount, &[Authorization])> {
+        let pages = (self.record_count() > 0).then(|| self.pages()).into_iter().flatten();
+        pages.flat_map(|(page, attached)| {
+            attached.rows().iter().map(|row| (row.address, balance_in(page, &row.address), &*row.records))
+        })
+    }
+
+    pub fn copy_records(&self) -> Authorized {
+        self.authorized().map(|(address, _, records)| (address, records.to_vec())).collect()
+    }
+
+    pub fn funds(&self, account: &Account) -> Funds {
+        let (page, attached) = self.descend(account, |_| ());
+        let locked = attached.get(&account.address).map_or(Amount::ZERO, |row| row.locked);
+        Funds { balance: balance_in(page, &account.address), locked }
+    }
+
+    pub fn records(&self, account: &Account) -> &[Authorization] {
+        self.descend(account, |_| ()).1.get(&account.address).map_or(&[], |row| &row.records)
+    }
+
+    /// The account's page with its records, and the siblings on the way down to it.
+    pub fn prove(&self, account: &Account) -> (Vec<(Address, Amount)>, PageRecords, Vec<Hash>) {
         let mut siblings = Vec::new();
-        let page = self.descend(account, |sibling| siblings.push(sibling.hash())).to_vec();
-        (page, siblings)
+        let (page, attached) = self.descend(account, |sibling| siblings.push(sibling.hash()));
+        let digests = attached.rows().iter().map(|row| (row.address, row.digest)).collect();
+        let own = attached.get(&account.address).map_or(Vec::new(), |row| row.records.to_vec());
+        (page.to_vec(), PageRecords { digests, own }, siblings)
     }
 
-    fn descend(&self, account: &Account, mut pass: impl FnMut(&Self)) -> &[(Address, Amount)] {
+    fn descend(&self, account: &Account, mut pass: impl FnMut(&Self)) -> (&Balances, &Attached) {
         let (mut here, mut depth) = (self, Bucket::BITS);
         loop {
             match &here.node {
-                Node::Page(page) => return page,
+                Node::Page(page, attached) => return (page, attached),
                 Node::Split(split) => {
                     let side = usize::from(account.place.goes_right(depth));
                     pass(&split.halves[1 - side]);
@@ -115,7 +157,7 @@ impl Accounts {
             for at in (0..open).rev() {
                 let (here, account) = ways[at];
                 match &here.node {
-                    Node::Page(page) => {
+                    Node::Page(page, _) => {
                         prefetch::counted(&**page);
                         open -= 1;
                         ways.swap(at, open);
@@ -136,10 +178,10 @@ impl Accounts {
     }
 
     /// Returns by how much the number of accounts changed.
-    fn set_below(&mut self, depth: usize, account: &Account, balance: Amount) -> isize {
+    fn set_below(&mut self, depth: usize, account: &Account, balance: Amount) -> i32 {
         self.hash = UNSEALED;
         let growth = match &mut self.node {
-            Node::Page(page) => set_in_page(page, account.address, balance),
+            Node::Page(page, _) => set_in_page(page, account.address, balance),
             Node::Split(split) => {
                 let split = Arc::make_mut(split);
                 let half = &mut split.halves[usize::from(account.place.goes_right(depth))];
@@ -148,12 +190,32 @@ impl Accounts {
                 growth
             }
         };
-        match &self.node {
-            Node::Page(page) if page.len() > PAGE_CAPACITY => *self = Self::of(&by_place(page), depth),
-            Node::Split(split) if split.len <= PAGE_CAPACITY => *self = Self::page(self.iter().collect()),
-            _ => {}
+        let reshaped = match &self.node {
+            Node::Page(page, _) if page.len() > PAGE_CAPACITY => Self::of(&by_place(page), depth),
+            Node::Split(split) if split.len as usize <= PAGE_CAPACITY => Self::page(self.iter().collect()),
+            _ => return growth,
+        };
+        let old = std::mem::replace(self, reshaped);
+        for (address, _, records) in old.authorized() {
+            self.replace_records(depth, &Account::new(address), Some(records.into()));
         }
         growth
+    }
+
+    /// P15, in the subtree at `depth`. Returns those that the account had.
+    pub fn replace_records(&mut self, depth: usize, account: &Account, records: Records) -> Records {
+        self.hash = UNSEALED;
+        match &mut self.node {
+            Node::Page(_, attached) => attached.replace(account.address, records),
+            Node::Split(split) => {
+                let count = |records: &Records| records.as_ref().map_or(0, |it| it.len() as u32);
+                let (split, added) = (Arc::make_mut(split), count(&records));
+                let half = &mut split.halves[usize::from(account.place.goes_right(depth))];
+                let old = half.replace_records(depth + 1, account, records);
+                split.records = split.records + added - count(&old);
+                old
+            }
+        }
     }
 
     pub fn seal(&mut self) -> Hash {
@@ -168,7 +230,10 @@ impl Accounts {
         let (is_sealed, hash) = (self.hash != UNSEALED, Cell::from_mut(&mut self.hash));
         match &mut self.node {
             _ if is_sealed => Planned::known(hash),
-            Node::Page(page) => plan.of(Domain::Page, &**page, hash),
+            Node::Page(page, attached) => match attached.rows() {
+                [] => plan.of(Domain::Page, &**page, hash),
+                rows => plan.of(Domain::PageWithRecords, &(&**page, rows), hash),
+            },
             Node::Split(split) => {
                 let [left, right] = &mut Arc::make_mut(split).halves;
                 let (left, right) = (left.plan(plan), right.plan(plan));
@@ -183,7 +248,11 @@ impl Accounts {
     }
 }
 
-fn set_in_page(page: &mut Arc<[(Address, Amount)]>, address: Address, balance: Amount) -> isize {
+fn balance_in(page: &Balances, address: &Address) -> Amount {
+    page.iter().find(|(other, _)| other == address).map_or(Amount::ZERO, |&(_, balance)| balance)
+}
+
+fn set_in_page(page: &mut Arc<[(Address, Amount)]>, address: Address, balance: Amount) -> i32 {
     match (page.binary_search_by(|(other, _)| other.cmp(&address)), balance) {
         (Err(_), Amount::ZERO) => 0,
         (Ok(at), Amount::ZERO) => {

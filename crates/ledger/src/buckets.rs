@@ -17,11 +17,12 @@ impl Holding {
     /// None while it is still arriving. Panics unless it is sealed, and every sibling is there.
     pub fn prove(&self, account: &Account, siblings: [Option<Hash>; Bucket::BITS]) -> Option<AccountProof> {
         let above_bucket = siblings.map(|hash| hash.expect("the ledger has changed since it was sealed"));
-        let ((page, within_bucket), owners) = (self.accounts.prove(account), Owners::clone(&self.owners));
+        let ((page, records, within_bucket), owners) = (self.accounts.prove(account), Owners::clone(&self.owners));
         (!owners.is_empty()).then_some(AccountProof {
             account: account.address,
             page,
             within_bucket,
+            records,
             owners,
             above_bucket,
         })

@@ -1,31 +1,40 @@
 //! G2: buckets leave a ledger whole, and arrive in parts. The parts wait in the tree itself, as a bucket without
 //! owners, so that snapshots and audits need know nothing of them.
 
-use crate::{Account, Ledger};
-use protocol::{Address, Amount, Bucket, Owners};
+use crate::records::records_of;
+use crate::{Account, Authorized, Holding, Ledger};
+use protocol::{Address, Amount, Authorization, Bucket, Owners};
 use triomphe::Arc;
 
 impl Ledger {
-    /// Removes a bucket, and returns its owners and its accounts. Panics unless it is held here.
-    pub fn give_up(&mut self, bucket: Bucket) -> (Owners, Vec<(Address, Amount)>) {
+    /// Removes a bucket, and returns its owners, its accounts and their records. Panics unless it is held here.
+    pub fn give_up(&mut self, bucket: Bucket) -> (Owners, Vec<(Address, Amount)>, Authorized) {
         let holding = self.served(bucket).expect("only its owner is told to hand a bucket over");
-        let contents = (Owners::clone(&holding.owners), holding.accounts.iter().collect());
+        let contents =
+            (Owners::clone(&holding.owners), holding.accounts.iter().collect(), holding.accounts.copy_records());
         self.buckets.remove(bucket);
         contents
     }
 
     /// Keeps an account of a bucket whose title is yet to come.
     pub fn stow(&mut self, account: &Account, balance: Amount) {
-        let holding = self.buckets.entry(account.bucket());
-        assert!(holding.owners.is_empty(), "bucket {} has two owners", account.bucket());
-        holding.accounts.set(account, balance);
+        self.arriving(account.bucket()).accounts.set(account, balance);
+    }
+
+    /// The same for its records.
+    pub fn stow_records(&mut self, account: &Account, records: &[Authorization]) {
+        self.arriving(account.bucket()).accounts.replace_records(Bucket::BITS, account, records_of(records));
     }
 
     /// From now on the bucket is held here, with the accounts that were stowed.
     pub fn take_title(&mut self, bucket: Bucket, owners: &Owners) {
+        self.arriving(bucket).owners = Arc::new(owners.clone());
+    }
+
+    fn arriving(&mut self, bucket: Bucket) -> &mut Holding {
         let holding = self.buckets.entry(bucket);
         assert!(holding.owners.is_empty(), "bucket {bucket} has two owners");
-        holding.owners = Arc::new(owners.clone());
+        holding
     }
 
     /// Q3: forgets the bucket's earlier owners, if it is held here.

@@ -8,19 +8,22 @@ mod accounts;
 mod buckets;
 mod handover;
 pub mod opening;
+mod operations;
 mod pieces;
+mod records;
 #[cfg(test)]
 mod tests;
 mod tier;
 mod undo;
 mod version;
 
+pub use operations::{Allowed, Clocks, NotAllowed, judge, may_see_balance};
 pub use pieces::{BadPiece, Cutting, Import, Outline, PIECE_ACCOUNTS, Piece};
 pub use version::{TooLittle, Version};
 
 use accounts::Accounts;
 use buckets::{Buckets, Holding};
-use protocol::{AccountProof, Address, Amount, Bucket, Generation, Hash, Place, Plan, Run};
+use protocol::{AccountProof, Address, Amount, Authorization, Bucket, Generation, Hash, Place, Plan, Run};
 
 /// An address with its place in the tree, which takes a hash to work out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +57,16 @@ impl Account {
     }
 }
 
+/// P15: all the records of each of some accounts.
+pub type Authorized = Vec<(Address, Vec<Authorization>)>;
+
+/// P14: an account's balance, and how much of it deposits and holds have locked.
+#[derive(Clone, Copy)]
+struct Funds {
+    balance: Amount,
+    locked: Amount,
+}
+
 type Generations = Vec<(Run, Generation)>;
 
 /// The default holds no bucket.
@@ -82,21 +95,26 @@ impl Ledger {
 
     /// None if its bucket is not held here.
     pub fn balance(&self, account: &Account) -> Option<Amount> {
-        self.served(account.bucket()).map(|holding| holding.accounts.balance(account))
+        self.served(account.bucket()).map(|holding| holding.accounts.funds(account).balance)
     }
 
-    /// As [`Self::balance`] of each account that is held here, but far faster than one by one when caches are cold.
-    fn balances_of<'a>(&'a self, accounts: &'a [Account]) -> impl ExactSizeIterator<Item = (&'a Account, Amount)> {
+    /// Of each account that is held here. It is far faster than one by one when caches are cold.
+    fn balances_of<'a>(&'a self, accounts: &'a [Account]) -> impl ExactSizeIterator<Item = (&'a Account, Funds)> {
         accounts.iter().for_each(|account| self.buckets.prefetch(account.bucket()));
         let mut ways = Vec::with_capacity(accounts.len());
         ways.extend(accounts.iter().filter_map(|account| Some((&self.served(account.bucket())?.accounts, account))));
         Accounts::descend_together(&mut ways);
-        ways.into_iter().map(|(page, account)| (account, page.balance(account)))
+        ways.into_iter().map(|(page, account)| (account, page.funds(account)))
     }
 
     /// Panics unless the account's bucket is held here.
+    #[cfg(test)]
     fn set(&mut self, account: &Account, balance: Amount) {
         self.buckets.accounts_mut(account.bucket(), |_, _| ()).set(account, balance);
+    }
+
+    fn records(&self, account: &Account) -> &[Authorization] {
+        self.served(account.bucket()).map_or(&[], |holding| holding.accounts.records(account))
     }
 
     /// Hashes what has changed since the last seal, and returns the root.
@@ -113,6 +131,16 @@ impl Ledger {
     /// How many accounts have money.
     pub fn accounts(&self) -> u64 {
         self.holdings().map(|(_, holding)| holding.accounts.len() as u64).sum()
+    }
+
+    /// P15: its size in accounts, if each authorization counts as the several whose room it takes.
+    pub fn weight(&self) -> u64 {
+        self.holdings().map(|(_, holding)| holding.accounts.weight() as u64).sum()
+    }
+
+    /// Every account that has authorizations, with its balance, bucket by bucket.
+    pub fn authorized(&self) -> impl Iterator<Item = (Address, Amount, &[Authorization])> {
+        self.holdings().flat_map(|(_, holding)| holding.accounts.authorized())
     }
 
     /// Every account that has money, bucket by bucket.

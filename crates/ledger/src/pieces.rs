@@ -6,13 +6,14 @@
 
 use crate::accounts::by_place;
 use crate::buckets::root_over;
-use crate::{Accounts, Holding, Ledger};
+use crate::records::records_of;
+use crate::{Account, Accounts, Authorized, Holding, Ledger};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Address, Amount, Bucket, BucketHead, Hash, Owners, page_hash};
 use std::collections::VecDeque;
 use triomphe::Arc;
 
-/// The most accounts in one piece: 160 KiB.
+/// The most accounts in one piece, by [weight](Ledger::weight): 160 KiB.
 pub const PIECE_ACCOUNTS: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,12 +44,18 @@ pub struct Cutting {
 }
 
 impl Cutting {
+    /// With its records, at most.
     pub fn encoded_len(&self) -> usize {
-        8 + size_of_val(&*self.splits) + self.subtree.len() * size_of::<(Address, Amount)>()
+        8 + size_of_val(&*self.splits) + self.subtree.weight() * size_of::<(Address, Amount)>()
     }
 
     pub fn piece(&self) -> Piece {
         Piece { splits: self.splits.clone(), accounts: self.subtree.iter().collect() }
+    }
+
+    /// P15: they go beside the piece, which keeps the bytes of format 4.
+    pub fn records(&self) -> Authorized {
+        self.subtree.copy_records()
     }
 }
 
@@ -76,7 +83,7 @@ fn cut(accounts: &Accounts, most: usize) -> Vec<Cutting> {
     let mut ahead = Vec::from_iter((accounts.len() > 0).then_some(accounts));
     while let Some(subtree) = ahead.pop() {
         match subtree.halves() {
-            Some([left, right]) if subtree.len() > most => {
+            Some([left, right]) if subtree.weight() > most => {
                 splits.push([left.hash(), right.hash()]);
                 ahead.extend([right, left]);
             }
@@ -105,8 +112,8 @@ impl BucketImport {
     }
 
     /// Returns all the accounts once this piece completes them. A bad piece changes nothing.
-    fn add(&mut self, piece: &Piece) -> Result<Option<Accounts>, BadPiece> {
-        let mut subtree = self.verify(piece).ok_or(BadPiece::Accounts)?;
+    fn add(&mut self, piece: &Piece, records: &Authorized) -> Result<Option<Accounts>, BadPiece> {
+        let mut subtree = self.verify(piece, records).ok_or(BadPiece::Accounts)?;
         self.way.extend(piece.splits.iter().map(|&[_, right]| Turn::Left { right }));
         while let Some(turn) = self.way.pop() {
             match turn {
@@ -121,17 +128,20 @@ impl BucketImport {
         Ok(Some(subtree))
     }
 
-    fn verify(&self, piece: &Piece) -> Option<Accounts> {
+    fn verify(&self, piece: &Piece, records: &Authorized) -> Option<Accounts> {
         let descend = |above, [left, right]: &[Hash; 2]| (Hash::node(left, right) == above).then_some(*left);
         let expected = piece.splits.iter().try_fold(self.expected, descend)?;
         let depth = Bucket::BITS + self.way.len() + piece.splits.len();
 
-        let sorted = (piece.accounts.len() <= PIECE_ACCOUNTS).then(|| by_place(&piece.accounts))?;
+        let sorted = (piece.accounts.len() + records.len() <= PIECE_ACCOUNTS).then(|| by_place(&piece.accounts))?;
         let distinct = sorted.is_sorted_by(|a, b| a.0.place < b.0.place);
         let together = sorted.first().zip(sorted.last()).is_none_or(|((first, _), (last, _))| {
             (0..depth).all(|above| first.place.goes_right(above) == last.place.goes_right(above))
         });
         let mut subtree = (distinct && together).then(|| Accounts::of(&sorted, depth))?;
+        for (address, list) in records {
+            subtree.replace_records(depth, &Account::new(*address), records_of(list));
+        }
         (subtree.seal() == expected).then_some(subtree)
     }
 }
@@ -160,8 +170,13 @@ impl Import {
 
     /// A bad piece changes nothing.
     pub fn add(&mut self, piece: &Piece) -> Result<(), BadPiece> {
+        self.add_with(piece, &Authorized::new())
+    }
+
+    /// The same, with the records of its accounts.
+    pub fn add_with(&mut self, piece: &Piece, records: &Authorized) -> Result<(), BadPiece> {
         let (at, bucket) = self.missing.front_mut().ok_or(BadPiece::Surplus)?;
-        if let Some(accounts) = bucket.add(piece)? {
+        if let Some(accounts) = bucket.add(piece, records)? {
             self.holdings[*at].1.accounts = accounts;
             self.missing.pop_front();
         }

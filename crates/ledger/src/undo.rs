@@ -1,37 +1,83 @@
 //! What leads back from one version to the one before it.
 
 use crate::buckets::Subtree;
-use crate::{Account, Ledger};
+use crate::records::Records;
+use crate::{Account, Accounts, Ledger};
 use protocol::{Amount, Bucket, Hash};
 
 #[derive(Default)]
 pub(crate) struct Undo {
-    /// In order of account.
-    pub balances: Vec<(Account, Amount)>,
+    /// Both lists are in order of account.
+    pub before: Values,
     /// Those of the buckets' tree that were lost, in order of subtree. With them a proof needs no other bucket.
     hashes: Vec<(Subtree, Hash)>,
 }
 
+/// What some accounts had. Of several values for one account, the first counts.
+#[derive(Default)]
+pub(crate) struct Values {
+    balances: Vec<(Account, Amount)>,
+    /// Only of those whose records were set.
+    records: Vec<(Account, Records)>,
+}
+
+impl Values {
+    pub fn len(&self) -> usize {
+        self.balances.len()
+    }
+
+    /// Adds what a later undo has: of one bucket, or of all.
+    pub fn gather(&mut self, later: &Undo, bucket: Option<Bucket>) {
+        self.balances.extend_from_slice(within(&later.before.balances, bucket));
+        self.records.extend_from_slice(within(&later.before.records, bucket));
+    }
+
+    /// `accounts` finds a bucket's accounts in the tree.
+    pub fn restore<T>(self, tree: &mut T, accounts: impl Fn(&mut T, Bucket) -> &mut Accounts) {
+        for (account, balance) in self.balances.into_iter().rev() {
+            accounts(tree, account.bucket()).set(&account, balance);
+        }
+        for (account, records) in self.records.into_iter().rev() {
+            accounts(tree, account.bucket()).replace_records(Bucket::BITS, &account, records);
+        }
+    }
+}
+
+fn within<T>(sorted: &[(Account, T)], bucket: Option<Bucket>) -> &[(Account, T)] {
+    let Some(bucket) = bucket else { return sorted };
+    let from_there = &sorted[sorted.partition_point(|(account, _)| account.bucket() < bucket)..];
+    &from_there[..from_there.partition_point(|(account, _)| account.bucket() == bucket)]
+}
+
+fn find<'a, T>(sorted: &'a [(Account, T)], account: &Account) -> Option<&'a T> {
+    sorted.binary_search_by_key(account, |&(account, _)| account).ok().map(|at| &sorted[at].1)
+}
+
 impl Undo {
-    /// Makes the changes, each from one balance to another. They are in order of account.
-    pub fn of(ledger: &mut Ledger, changes: impl ExactSizeIterator<Item = (Account, Amount, Amount)>) -> Self {
-        let (mut balances, mut hashes) =
-            (Vec::with_capacity(changes.len()), Vec::with_capacity(6 * changes.len() + Bucket::BITS));
-        for (account, before, after) in changes {
+    /// Makes the changes, each from one balance to another, and perhaps to new records. They are in order of account.
+    pub fn of(
+        ledger: &mut Ledger,
+        changes: impl ExactSizeIterator<Item = (Account, Amount, Amount, Option<Records>)>,
+    ) -> Self {
+        let mut hashes = Vec::with_capacity(6 * changes.len() + Bucket::BITS);
+        let mut values = Values { balances: Vec::with_capacity(changes.len()), records: Vec::new() };
+        for (account, before, after, records) in changes {
             let accounts = ledger.buckets.accounts_mut(account.bucket(), |subtree, hash| hashes.push((subtree, *hash)));
             accounts.set(&account, after);
-            balances.push((account, before));
+            values.balances.push((account, before));
+            if let Some(records) = records {
+                values.records.push((account, accounts.replace_records(Bucket::BITS, &account, records)));
+            }
         }
-        Self { balances, hashes }
+        Self { before: values, hashes }
     }
 
     pub fn balance(&self, account: &Account) -> Option<Amount> {
-        self.balances.binary_search_by_key(account, |&(account, _)| account).ok().map(|at| self.balances[at].1)
+        find(&self.before.balances, account).copied()
     }
 
-    pub fn balances_in(&self, bucket: Bucket) -> &[(Account, Amount)] {
-        let from_there = &self.balances[self.balances.partition_point(|(account, _)| account.bucket() < bucket)..];
-        &from_there[..from_there.partition_point(|(account, _)| account.bucket() == bucket)]
+    pub fn records(&self, account: &Account) -> Option<&Records> {
+        find(&self.before.records, account)
     }
 
     pub fn hash(&self, subtree: Subtree) -> Option<Hash> {

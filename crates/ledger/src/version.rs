@@ -8,10 +8,11 @@
 //! None of this shows from outside: a version's value never changes once it is sealed.
 
 use crate::buckets::Subtree;
-use crate::undo::Undo;
-use crate::{Account, Generations, Ledger};
-use protocol::{AccountProof, Amount, Bucket, Generation, Hash, Plan};
-use std::collections::hash_map::{Entry, HashMap};
+use crate::records::{Records, records_of};
+use crate::undo::{Undo, Values};
+use crate::{Account, Funds, Generations, Ledger};
+use protocol::{AccountProof, Amount, Authorization, Bucket, Generation, Hash, Plan};
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 /// With more changes than this in its bucket, a read has the version made whole, which then serves all later reads.
@@ -23,6 +24,8 @@ pub struct Version {
     sealed: Arc<Sealed>,
     /// Of the accounts that were looked up for a change, which may not have come. They are sorted before they are applied.
     changes: HashMap<Account, Change, foldhash::fast::RandomState>,
+    /// P15: the new records of some of those accounts.
+    records: HashMap<Account, Records, foldhash::fast::RandomState>,
     /// As [`Ledger::generations`]. Every fare asks for three, and only [`Version::rearrange`] changes any.
     generations: Arc<OnceLock<Generations>>,
     overflowed: bool,
@@ -32,6 +35,14 @@ pub struct Version {
 struct Change {
     before: Amount,
     after: Amount,
+    /// P14: how much of `after` is not available.
+    locked: Amount,
+}
+
+impl From<Funds> for Change {
+    fn from(Funds { balance, locked }: Funds) -> Self {
+        Self { before: balance, after: balance, locked }
+    }
 }
 
 #[derive(Default)]
@@ -46,7 +57,7 @@ enum Form {
     },
 }
 
-/// The payer had too little, and keeps it.
+/// The payer had too little available, and keeps it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TooLittle {
     pub balance: Amount,
@@ -65,12 +76,17 @@ impl Version {
         self.changes.get(account).map(|change| change.after).or_else(|| self.sealed.balance(account))
     }
 
+    /// P15: the account's open ones, oldest first.
+    pub fn authorizations(&self, account: &Account) -> Vec<Authorization> {
+        self.records.get(account).map_or_else(|| self.sealed.records(account), copy)
+    }
+
     /// Q1: as [`Ledger::prove`].
     pub fn prove(&self, account: &Account) -> Option<AccountProof> {
         assert!(self.changes.is_empty(), "the version has changed since it was sealed");
-        let (bucket, mut balances, mut lost) = (account.bucket(), Vec::new(), [None; Bucket::BITS]);
+        let (bucket, mut values, mut lost) = (account.bucket(), Values::default(), [None; Bucket::BITS]);
         let gather = |undo: &Undo| {
-            balances.extend_from_slice(undo.balances_in(bucket));
+            values.gather(undo, Some(bucket));
             for (depth, hash) in lost.iter_mut().enumerate().filter(|(_, hash)| hash.is_none()) {
                 *hash = undo.hash(Subtree::beside(bucket, depth));
             }
@@ -78,25 +94,33 @@ impl Version {
         };
         let newest = |ledger: &Ledger| ledger.buckets.with_siblings(bucket).map(|(it, beside)| (it.clone(), beside));
         let (mut holding, siblings) = self.sealed.find(gather, newest)?;
-        if balances.len() > MAX_UNDONE_FOR_A_READ {
+        if values.len() > MAX_UNDONE_FOR_A_READ {
             return self.ledger().prove(account);
         }
-        balances.iter().rev().for_each(|(account, balance)| holding.accounts.set(account, *balance));
+        values.restore(&mut holding, |holding, _| &mut holding.accounts);
         holding.accounts.seal();
         holding.prove(account, std::array::from_fn(|depth| lost[depth].or(siblings[depth])))
     }
 
-    /// How many accounts have money in this version or a later one, whichever is at hand.
-    pub fn rough_accounts(&self) -> u64 {
-        self.sealed.find(|_| None, Ledger::accounts)
+    /// [`Ledger::weight`] of this version or a later one, whichever is at hand.
+    pub fn rough_weight(&self) -> u64 {
+        self.sealed.find(|_| None, Ledger::weight)
     }
 
-    /// In this version or a later one, whichever is at hand. An account whose bucket is not held here has none.
-    pub fn rough_balances(&self, accounts: &[Account]) -> Vec<Amount> {
+    /// Likewise, an account's balance and records. One whose bucket is not held here has nothing.
+    pub fn rough_account(&self, account: &Account) -> (Amount, Vec<Authorization>) {
+        self.sealed.find(|_| None, |it| (it.balance(account).unwrap_or_default(), it.records(account).to_vec()))
+    }
+
+    /// Likewise, what each account has available.
+    pub fn rough_available(&self, accounts: &[Account]) -> Vec<Amount> {
         // They are found in any order.
         let mut found = HashMap::with_capacity_and_hasher(accounts.len(), foldhash::fast::RandomState::default());
         self.sealed.find(|_| None, |ledger| found.extend(ledger.balances_of(accounts).map(|(it, has)| (*it, has))));
-        accounts.iter().map(|account| found.get(account).copied().unwrap_or(Amount::ZERO)).collect()
+        accounts
+            .iter()
+            .map(|account| found.get(account).and_then(|it| it.balance.checked_sub(it.locked)).unwrap_or_default())
+            .collect()
     }
 
     /// At most, since the changes were last applied.
@@ -109,22 +133,30 @@ impl Version {
         if let Form::Whole(ledger) = &*self.sealed.lock() {
             let balances = ledger.balances_of(accounts);
             self.changes.reserve(balances.len());
-            for (account, balance) in balances {
-                self.changes.entry(*account).or_insert(Change { before: balance, after: balance });
+            for (account, funds) in balances {
+                self.changes.entry(*account).or_insert(funds.into());
             }
         }
     }
 
-    /// Returns the balance after it. Panics unless the account's bucket is held here.
+    /// Of what is available. Returns the balance after it. Panics unless the account's bucket is held here.
     pub fn debit(&mut self, account: &Account, amount: Amount) -> Result<Amount, TooLittle> {
-        let balance = self.balance_mut(account);
-        *balance = balance.checked_sub(amount).ok_or(TooLittle { balance: *balance })?;
-        Ok(*balance)
+        let Change { after, locked, .. } = self.change(account);
+        *after = after.checked_sub(amount).filter(|rest| rest >= locked).ok_or(TooLittle { balance: *after })?;
+        Ok(*after)
+    }
+
+    /// Panics unless the account's bucket is held here, and its balance covers what they lock.
+    pub fn set_authorizations(&mut self, account: &Account, records: &[Authorization]) {
+        let Change { after, locked, .. } = self.change(account);
+        *locked =
+            Amount(after.0 - Authorization::available(*after, records).expect("no more is locked than there is").0);
+        self.records.insert(*account, records_of(records));
     }
 
     /// M1: it cannot fail. Returns the balance after it. Panics unless the account's bucket is held here.
     pub fn credit(&mut self, account: &Account, amount: Amount) -> Amount {
-        let balance = self.balance_mut(account);
+        let balance = &mut self.change(account).after;
         let sum = balance.checked_add(amount);
         *balance = sum.unwrap_or(*balance);
         let after = *balance;
@@ -137,15 +169,12 @@ impl Version {
         self.overflowed
     }
 
-    fn balance_mut(&mut self, account: &Account) -> &mut Amount {
-        let change = match self.changes.entry(*account) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => {
-                let balance = self.sealed.balance(account).expect("only the owner of a bucket changes its accounts");
-                new.insert(Change { before: balance, after: balance })
-            }
-        };
-        &mut change.after
+    fn change(&mut self, account: &Account) -> &mut Change {
+        self.changes.entry(*account).or_insert_with(|| {
+            let balance = self.sealed.balance(account).expect("only the owner of a bucket changes its accounts");
+            let available = Authorization::available(balance, &self.sealed.records(account)).unwrap_or_default();
+            Funds { balance, locked: Amount(balance.0 - available.0) }.into()
+        })
     }
 
     /// For the rare changes that are more than balances. They copy what they touch.
@@ -171,16 +200,18 @@ impl Version {
 
     /// Puts the changes in the tree, and leaves their hashes to this version's seal or a descendant's.
     pub fn apply_changes(&mut self) {
-        let looked_up = std::mem::take(&mut self.changes);
+        let (looked_up, records) = (std::mem::take(&mut self.changes), std::mem::take(&mut self.records));
         let mut changes = Vec::with_capacity(looked_up.len());
-        changes.extend(looked_up.iter().filter(|(_, change)| change.before != change.after));
+        changes
+            .extend(looked_up.iter().filter(|(account, it)| it.before != it.after || records.contains_key(*account)));
         if changes.is_empty() {
             return;
         }
         changes.sort_unstable_by_key(|&(account, _)| account);
         let mut form = self.sealed.lock();
         let mut ledger = std::mem::take(form.make_whole());
-        let undo = Undo::of(&mut ledger, changes.into_iter().map(|(account, it)| (*account, it.before, it.after)));
+        let changes = changes.into_iter().map(|(key, it)| (*key, it.before, it.after, records.get(key).cloned()));
+        let undo = Undo::of(&mut ledger, changes);
         let newer = Sealed::new(ledger);
         *form = Form::Behind { newer: newer.clone(), undo };
         drop(form);
@@ -192,6 +223,10 @@ impl Version {
         assert!(self.changes.is_empty(), "the version has changed since it was sealed");
         self.sealed.whole()
     }
+}
+
+fn copy(records: &Records) -> Vec<Authorization> {
+    records.as_deref().unwrap_or_default().to_vec()
 }
 
 impl From<Ledger> for Version {
@@ -211,6 +246,10 @@ impl Sealed {
 
     fn balance(&self, account: &Account) -> Option<Amount> {
         self.find(|undo| undo.balance(account).map(Some), |ledger| ledger.balance(account))
+    }
+
+    fn records(&self, account: &Account) -> Vec<Authorization> {
+        self.find(|undo| undo.records(account).map(copy), |ledger| ledger.records(account).to_vec())
     }
 
     /// Looks in each undo on the way to the tree, and then in the tree.
@@ -240,14 +279,13 @@ impl Sealed {
 impl Form {
     fn make_whole(&mut self) -> &mut Ledger {
         if let Self::Behind { newer, undo } = self {
-            let mut balances = std::mem::take(&mut undo.balances);
+            let mut values = std::mem::take(&mut undo.before);
             let gather = |undo: &Undo| {
-                balances.extend_from_slice(&undo.balances);
+                values.gather(undo, None);
                 None
             };
             let mut ledger = newer.find(gather, Ledger::clone);
-            // The oldest balance of an account is set last.
-            balances.iter().rev().for_each(|(account, balance)| ledger.set(account, *balance));
+            values.restore(&mut ledger.buckets, |buckets, bucket| buckets.accounts_mut(bucket, |_, _| ()));
             ledger.seal();
             *self = Self::Whole(ledger);
         }

@@ -3,23 +3,40 @@
 //! Validators check the proof in the reader's place, and five of their signatures stand for it.
 
 use crate::certificate::distinct_signers;
+use crate::codec::{read_marked, write_marked};
 use crate::error::require;
 use crate::{
-    AccountProof, Address, Amount, BlockId, Committees, Domain, Hash, Header, Invalid, Owners, QUORUM, Reading, Scope,
-    Seat, Signature, StateRoots, Verified, Verifier,
+    AccountProof, Address, Amount, Authorization, BlockId, Committees, Domain, Hash, Header, Invalid, Owners, QUORUM,
+    Reading, Scope, Seat, Signature, StateRoots, Verified, Verifier,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
 
-/// "This block is final, and after it the account has this balance, and its bucket these owners."
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// "This block is final, and after it the account has this balance and these authorizations, and its bucket these owners."
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct BalanceClaim {
     pub block: BlockId,
     pub account: Address,
     pub balance: Amount,
+    #[borsh(serialize_with = "write_marked")]
+    pub authorizations: Vec<Authorization>,
     pub owners: Owners,
 }
 
+impl BorshDeserialize for BalanceClaim {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (block, account, balance) = BorshDeserialize::deserialize_reader(reader)?;
+        let (authorizations, owners) = read_marked(reader)?;
+        Ok(Self { block, account, balance, authorizations, owners })
+    }
+}
+
 impl BalanceClaim {
+    /// P14: the balance, less deposits and holds.
+    pub fn available(&self) -> Amount {
+        Authorization::available(self.balance, &self.authorizations).unwrap_or_default()
+    }
+
     pub fn digest(&self, scope: &Scope) -> Hash {
         scope.digest(Domain::Balance, self)
     }
@@ -49,7 +66,13 @@ impl BalanceProof {
         require(roots.hash() == header.state, Invalid::BadProof)?;
         account.verify(&roots.machine)?;
         let (block, balance, owners) = (header.id(), account.balance(), account.owners.clone());
-        Ok(BalanceClaim { block, account: account.account, balance, owners })
+        Ok(BalanceClaim {
+            block,
+            account: account.account,
+            balance,
+            authorizations: account.records.own.clone(),
+            owners,
+        })
     }
 }
 

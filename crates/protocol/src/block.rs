@@ -4,10 +4,12 @@ use crate::codec::{read_padded, write_padded};
 use crate::error::require;
 use crate::{
     Check, Committee, Domain, Epoch, Hash, Height, Invalid, Rules, Seat, SecretKey, ShardId, Signature, SignedCommand,
-    SignedHealth, SignedTransfer, Slice, StreamEntry, SuccessionPage, Time, codec,
+    SignedHealth, SignedOperation, SignedTransfer, Slice, StreamEntry, SuccessionPage, Time, codec,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::sync::Arc;
 
+/// By their [weight](Body::weight).
 pub const MAX_BLOCK_ENTRIES: usize = 8192;
 /// Of the encoded body.
 pub const MAX_BLOCK_BYTES: usize = 2 << 20;
@@ -94,6 +96,11 @@ impl Body {
     pub fn hash(&self) -> Hash {
         Hash::of(Domain::Body, self)
     }
+
+    /// M8: how many entries it has, if each paying leg of a debit counts as one.
+    pub fn weight(&self) -> usize {
+        self.entries.iter().map(Entry::weight).sum()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -108,6 +115,8 @@ pub enum Entry {
     Successions(#[borsh(serialize_with = "write_padded", deserialize_with = "read_padded")] SuccessionPage),
     /// X5: a slice of governance that only four have attested. All that it can do is to set a key of governance aside.
     Preview(Box<Slice>),
+    /// P8: only in a block whose parent has switched to rules 5.
+    Operation(Arc<SignedOperation>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -126,7 +135,7 @@ impl Block {
 
     /// A block that is not within them can never be executed, so it is not worth keeping, checking or passing on.
     pub fn is_within_limits(&self) -> bool {
-        self.body.entries.len() <= MAX_BLOCK_ENTRIES
+        self.body.weight() <= MAX_BLOCK_ENTRIES
             && codec::encoded_len(&self.body) <= MAX_BLOCK_BYTES
             && self.header.dependencies.len() <= MAX_DEPENDENCIES
     }

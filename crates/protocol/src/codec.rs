@@ -1,6 +1,7 @@
 //! N4: the one canonical encoding, used on the wire, on disk and under every hash.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::io::Read;
 
 /// Bytes that are not the canonical encoding of what they should be.
 #[derive(Debug, thiserror::Error)]
@@ -44,6 +45,42 @@ fn padding(value: &impl BorshSerialize) -> usize {
     // Writing stops at the buffer's end, so a large value costs no more than a small one.
     let mut room = &mut [0; PADDED_BYTES][..];
     value.serialize(&mut room).map_or(0, |()| room.len())
+}
+
+/// A list that is refused by its count, before any element is read.
+pub(crate) fn read_at_most<const MOST: usize, T: BorshDeserialize>(reader: &mut impl Read) -> std::io::Result<Vec<T>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > MOST {
+        return refuse(&format!("a list has {count} items where at most {MOST} are allowed"));
+    }
+    let mut list = Vec::with_capacity(count);
+    for _ in 0..count {
+        list.push(T::deserialize_reader(reader)?);
+    }
+    Ok(list)
+}
+
+/// U2: announces a field that format 4 lacks, in the middle of a value. The field after it never begins so.
+const MARKER: [u8; 4] = [0xff; 4];
+
+/// Such a field takes no bytes if it is the default.
+pub(crate) fn write_marked<T: BorshSerialize + Default + PartialEq>(
+    value: &T,
+    writer: &mut impl std::io::Write,
+) -> std::io::Result<()> {
+    if *value == T::default() { Ok(()) } else { (MARKER, value).serialize(writer) }
+}
+
+/// Such a field, and the next.
+pub(crate) fn read_marked<T: BorshDeserialize + Default + PartialEq, Next: BorshDeserialize>(
+    reader: &mut impl Read,
+) -> std::io::Result<(T, Next)> {
+    let first = <[u8; 4]>::deserialize_reader(reader)?;
+    if first != MARKER {
+        return Ok((T::default(), Next::deserialize_reader(&mut first.chain(reader))?));
+    }
+    let both: (T, Next) = BorshDeserialize::deserialize_reader(reader)?;
+    if both.0 == T::default() { refuse("a marked field is empty") } else { Ok(both) }
 }
 
 pub(crate) fn refuse<T>(why: &str) -> std::io::Result<T> {

@@ -38,6 +38,10 @@ pub enum Invalid {
     NoConflict,
     #[error("it is signed with keys of shard {0} that have been retired")]
     RetiredKeys(ShardId),
+    #[error("the legs add up to more than any amount")]
+    Overflow,
+    #[error("a hold has no period, and `expected` and `close` need an authorization")]
+    BadTerms,
 }
 
 pub(crate) fn require(holds: bool, otherwise: Invalid) -> Result<(), Invalid> {

@@ -205,3 +205,25 @@ impl Verifier for BareLanes {
         }
     }
 }
+
+/// It expires 30 s after the start.
+pub fn operation(
+    account: Address,
+    signer: PublicKey,
+    action: impl Into<AccountAction>,
+    nonce: u64,
+) -> AccountOperation {
+    let (nonce, expiry) = (u128::from(nonce).to_le_bytes(), START + DEFAULT_LIFETIME);
+    AccountOperation { network: NETWORK, account, signer, nonce, expiry, action: action.into() }
+}
+
+/// The owner's terms for a card that never lapses, with a limit for its whole life.
+pub fn card(key: PublicKey, limit: u64) -> Authorize {
+    let (limit, reference) = (Amount(limit), Reference::default());
+    Authorize { card: None, key, payees: Vec::new(), limit, period_s: 0, until: Time::NEVER, reserve: false, reference }
+}
+
+pub fn debit(authorization: Option<OperationId>, legs: &[(Address, u64)]) -> Debit {
+    let leg = |&(payee, amount)| Leg { payee, amount: Amount(amount), reference: Reference::default() };
+    Debit { authorization, expected: None, close: false, legs: legs.iter().map(leg).collect() }
+}

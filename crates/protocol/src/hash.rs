@@ -42,6 +42,10 @@ pub enum Domain {
     KeyChanges = 18,
     Seating = 19,
     Pad = 20,
+    PageWithRecords = 21,
+    Authorizations = 22,
+    Payees = 23,
+    Leg = 24,
     // Digests that get signed.
     Transfer = 32,
     Statement = 33,
@@ -54,6 +58,7 @@ pub enum Domain {
     Attestation = 40,
     Balance = 41,
     Witnessed = 42,
+    Operation = 43,
     // Never sent or stored.
     Derived = 64,
 }

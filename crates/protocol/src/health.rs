@@ -56,6 +56,7 @@ pub struct Observations {
     /// The members of whom it has seen a signed proposal with a forged signature in its block. That proof is too large
     /// to send along, so governance needs three witnesses.
     pub forgers: Vec<PublicKey>,
+    /// P15: each authorization counts as five more, so that the steps of a move keep their size in bytes.
     pub accounts: u64,
     pub transfers_per_s: u32,
     /// The buckets whose payers make the most of those, if they stand out.

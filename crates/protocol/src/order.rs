@@ -2,8 +2,8 @@
 //! takes effect exactly once, and waits for a shard that has stalled.
 
 use crate::{
-    Address, Amount, Bucket, ClosedExpiries, Committee, Generation, Height, HistoryRoot, Member, Owners, PublicKey,
-    RoleTable, Rules, Run, SEATS, Seat, Settlement, ShardId, Time,
+    Address, Amount, Authorization, Bucket, ClosedExpiries, Committee, Generation, Height, HistoryRoot, Member, Owners,
+    PublicKey, RoleTable, Rules, Run, SEATS, Seat, Settlement, ShardId, Time,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -97,16 +97,20 @@ pub enum Parcel {
         /// Each with its owners, of which the receiver is the last.
         buckets: Vec<(Bucket, Owners)>,
     },
+    /// P15: all the records of each of these accounts. They come after the accounts, and before the title.
+    Authorizations(Vec<(Address, Vec<Authorization>)>),
 }
 
 impl Parcel {
     pub const MAX_ACCOUNTS: usize = 2048;
     pub const MAX_SETTLEMENTS: usize = 1024;
+    pub const MAX_AUTHORIZATIONS: usize = 384;
 
     /// U4: the first that have all that it holds.
     pub fn rules(&self) -> Rules {
         match self {
             Self::Accounts(_) | Self::Title { .. } => Rules::V4,
+            Self::Authorizations(_) => Rules::V5,
             Self::Memory(settlements) => settlements.iter().map(Settlement::rules).fold(Rules::V4, Rules::max),
         }
     }

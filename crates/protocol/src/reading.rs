@@ -4,13 +4,15 @@
 //! subtree in which the shard holds no bucket is [`Hash::ZERO`]. Within a bucket, a subtree of at most
 //! [`PAGE_CAPACITY`] accounts is one page, in order of address, and a larger one is split by the next bit.
 
+use crate::codec::{read_at_most, read_marked, write_marked};
 use crate::error::require;
 use crate::{
-    Address, Amount, Bucket, Committees, Domain, FinalHeader, Generation, Hash, Height, Invalid, Place, Plan, Planned,
-    ShardId, StateRoots, StreamCounts, Verified, Verifier,
+    Address, Amount, Authorization, Bucket, Committees, Domain, FinalHeader, Generation, Hash, Height, Invalid,
+    MAX_AUTHORIZATIONS, Place, Plan, Planned, ShardId, StateRoots, StreamCounts, Verified, Verifier,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::cell::Cell;
+use std::io;
 
 pub const PAGE_CAPACITY: usize = 16;
 
@@ -74,22 +76,56 @@ impl BucketHead {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// P15: what a proof shows of the authorizations that hang from its page. The default is that of a page without any.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PageRecords {
+    /// [`Authorization::digest`] for each account of the page that has any, in order of address.
+    #[borsh(deserialize_with = "read_at_most::<PAGE_CAPACITY, _>")]
+    pub digests: Vec<(Address, Hash)>,
+    /// Those of the account in question.
+    #[borsh(deserialize_with = "read_at_most::<MAX_AUTHORIZATIONS, _>")]
+    pub own: Vec<Authorization>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct AccountProof {
     pub account: Address,
     /// The page in which the account is, or would be.
     pub page: Vec<(Address, Amount)>,
     /// The siblings on the way down from the bucket's accounts to the page.
     pub within_bucket: Vec<Hash>,
+    #[borsh(serialize_with = "write_marked")]
+    pub records: PageRecords,
     pub owners: Owners,
     /// The siblings on the way down from the root to the bucket.
     pub above_bucket: [Hash; Bucket::BITS],
+}
+
+impl BorshDeserialize for AccountProof {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (account, page, within_bucket) = BorshDeserialize::deserialize_reader(reader)?;
+        let ((records, owners), above_bucket) = (read_marked(reader)?, BorshDeserialize::deserialize_reader(reader)?);
+        Ok(Self { account, page, within_bucket, records, owners, above_bucket })
+    }
 }
 
 impl AccountProof {
     /// A zero balance is no account (M1).
     pub fn balance(&self) -> Amount {
         self.page.iter().find(|(address, _)| *address == self.account).map_or(Amount::ZERO, |&(_, balance)| balance)
+    }
+
+    /// P14: the balance, less deposits and holds.
+    pub fn available(&self) -> Amount {
+        Authorization::available(self.balance(), &self.records.own).unwrap_or_default()
+    }
+
+    /// With its records, if it has any.
+    pub fn page_hash(&self) -> Hash {
+        match &self.records.digests[..] {
+            [] => page_hash(&self.page),
+            digests => Hash::of(Domain::PageWithRecords, &(&self.page, digests)),
+        }
     }
 
     pub fn generation(&self) -> Generation {
@@ -100,8 +136,11 @@ impl AccountProof {
         require(Bucket::BITS + self.within_bucket.len() <= Place::BITS, Invalid::TooLong)?;
         // G2: a bucket has no owners while its parcels are still arriving.
         require(!self.owners.is_empty(), Invalid::WrongSubject)?;
+        let PageRecords { digests, own } = &self.records;
+        let listed = digests.iter().find(|(address, _)| *address == self.account).map(|&(_, digest)| digest);
+        require(listed == (!own.is_empty()).then(|| Authorization::digest(own)), Invalid::BadProof)?;
         let place = self.account.place();
-        let accounts = climb(page_hash(&self.page), &self.within_bucket, &place, Bucket::BITS);
+        let accounts = climb(self.page_hash(), &self.within_bucket, &place, Bucket::BITS);
         let bucket = BucketHead { owners: self.owners.clone(), accounts }.hash();
         require(climb(bucket, &self.above_bucket, &place, 0) == *root, Invalid::BadProof)
     }

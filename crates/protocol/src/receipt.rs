@@ -4,8 +4,8 @@ use crate::codec::refuse;
 use crate::error::require;
 use crate::merkle::Proof;
 use crate::{
-    Bucket, Committees, Domain, FinalHeader, Generation, Hash, Header, Height, Invalid, PayerBalance, Rules, ShardId,
-    Time, Transfer, TransferId, Verified, Verifier,
+    Bucket, Committees, Denial, Domain, FinalHeader, Generation, Hash, Header, Height, Invalid, PayerBalance, Rules,
+    ShardId, Time, Transfer, TransferId, Verified, Verifier,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
@@ -32,9 +32,12 @@ pub struct CreditRoute {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Paid(CreditRoute),
-    /// The payer had too little.
+    /// The payer had too little available.
     Declined,
     Expired,
+    /// P8: an authorization was made or closed. This and the next are only of operations.
+    Done,
+    Denied(Denial),
 }
 
 impl Outcome {
@@ -43,11 +46,19 @@ impl Outcome {
             Self::Paid(_) => "paid",
             Self::Declined => "declined",
             Self::Expired => "expired",
+            Self::Done => "done",
+            Self::Denied(_) => "denied",
         }
+    }
+
+    /// Whether it changed an account. Anyone can bring the other outcomes about, with keys that hold nothing.
+    pub fn is_success(&self) -> bool {
+        matches!(self, Self::Paid(_) | Self::Done)
     }
 }
 
-/// The result of one transfer. A shard remembers it until `expiry` plus the grace.
+/// The result of one transfer or operation, or of one leg of a paid debit (P10).
+/// A shard remembers it until `expiry` plus the grace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Settlement {
     pub id: TransferId,
@@ -61,13 +72,22 @@ pub struct Settlement {
     pub generation: Generation,
 }
 
-/// V1: what is added to an outcome's tag if the balance is sealed. The seal's check then ends the outcome.
+/// What is added to an outcome's tag if the balance is sealed (V1), and if it is withheld (P8).
 const SEALED: u8 = 3;
+const WITHHELD: u8 = 6;
+/// These two outcomes never have a balance.
+const DONE: u8 = 9;
+const DENIED: u8 = 10;
 
 impl Settlement {
     /// U4: the first that have it.
     pub fn rules(&self) -> Rules {
-        if self.balance.check.is_some() { Rules::V5 } else { Rules::V4 }
+        if let PayerBalance::Plain(_) = self.balance { Rules::V4 } else { Rules::V5 }
+    }
+
+    /// P10: whether both are of legs of one debit. Those follow each other, wherever they are remembered.
+    pub fn is_sibling_of(&self, other: &Self) -> bool {
+        self.position == other.position && self.id != other.id && self.rules() >= Rules::V5
     }
 }
 
@@ -75,15 +95,25 @@ impl BorshSerialize for Settlement {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { id, expiry, position, outcome, balance, bucket, generation } = self;
-        let (tag, route) = match outcome {
-            Outcome::Paid(route) => (0, Some(route)),
-            Outcome::Declined => (1, None),
-            Outcome::Expired => (2, None),
+        let paid = match balance {
+            PayerBalance::Plain(_) => 0,
+            PayerBalance::Sealed { .. } => SEALED,
+            PayerBalance::Withheld => WITHHELD,
         };
-        (id, expiry, position, tag + balance.check.map_or(0, |_| SEALED)).serialize(writer)?;
-        route.iter().try_for_each(|route| route.serialize(writer))?;
-        balance.check.iter().try_for_each(|check| check.serialize(writer))?;
-        (balance.bytes, bucket, generation).serialize(writer)
+        (id, expiry, position).serialize(writer)?;
+        match outcome {
+            Outcome::Paid(route) => (paid, route).serialize(writer)?,
+            Outcome::Declined => (paid + 1).serialize(writer)?,
+            Outcome::Expired => (paid + 2).serialize(writer)?,
+            Outcome::Done => return (DONE, bucket, generation).serialize(writer),
+            Outcome::Denied(why) => return (DENIED, why, bucket, generation).serialize(writer),
+        }
+        match balance {
+            PayerBalance::Plain(bytes) => bytes.serialize(writer)?,
+            PayerBalance::Sealed { check, masked } => (check, masked).serialize(writer)?,
+            PayerBalance::Withheld => {}
+        }
+        (bucket, generation).serialize(writer)
     }
 }
 
@@ -91,14 +121,23 @@ impl BorshDeserialize for Settlement {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (id, expiry, position, tag): (_, _, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
         let outcome = match tag {
-            0 | 3 => Outcome::Paid(CreditRoute::deserialize_reader(reader)?),
-            1 | 4 => Outcome::Declined,
-            2 | 5 => Outcome::Expired,
+            0 | 3 | 6 => Outcome::Paid(CreditRoute::deserialize_reader(reader)?),
+            1 | 4 | 7 => Outcome::Declined,
+            2 | 5 | 8 => Outcome::Expired,
+            DONE => Outcome::Done,
+            DENIED => Outcome::Denied(Denial::deserialize_reader(reader)?),
             _ => return refuse("this build knows no such outcome"),
         };
-        let check = (tag >= SEALED).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
-        let (bytes, bucket, generation) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { id, expiry, position, outcome, balance: PayerBalance { bytes, check }, bucket, generation })
+        let balance = match tag {
+            ..SEALED => PayerBalance::Plain(BorshDeserialize::deserialize_reader(reader)?),
+            SEALED..WITHHELD => {
+                let (check, masked) = BorshDeserialize::deserialize_reader(reader)?;
+                PayerBalance::Sealed { check, masked }
+            }
+            WITHHELD.. => PayerBalance::Withheld,
+        };
+        let (bucket, generation) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { id, expiry, position, outcome, balance, bucket, generation })
     }
 }
 
@@ -160,7 +199,8 @@ impl Receipt {
         settlement: Settlement,
         proof: Proof,
     ) -> Result<Verified<Self>, Invalid> {
-        require(settlement.id == transfer.id(), Invalid::WrongSubject)?;
+        let is_of_transfer = matches!(settlement.outcome, Outcome::Paid(_) | Outcome::Declined | Outcome::Expired);
+        require(settlement.id == transfer.id() && is_of_transfer, Invalid::WrongSubject)?;
         proof.verify(&[Record::Settlement(settlement).hash()], &anchor.header().records)?;
         Ok(Verified(Self { transfer, settlement, proof, anchor: anchor.0.clone() }))
     }

@@ -25,43 +25,48 @@ impl Pad {
     }
 }
 
-/// A payer's balance after a transfer, plain or sealed.
+/// A payer's balance after a transfer or an operation. Each `[u8; 8]` is little-endian.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct PayerBalance {
-    pub(crate) bytes: [u8; 8],
-    /// If it is sealed.
-    pub(crate) check: Option<[u8; 16]>,
+pub enum PayerBalance {
+    Plain([u8; 8]),
+    Sealed {
+        check: [u8; 16],
+        masked: [u8; 8],
+    },
+    /// P8: whoever signed the operation could open a seal, and has no right to know.
+    Withheld,
 }
 
 impl PayerBalance {
     pub fn sealed(balance: Amount, pad: &Pad) -> Self {
-        Self { bytes: pad.mask(balance.0.to_le_bytes()), check: Some(pad.check()) }
+        Self::Sealed { check: pad.check(), masked: pad.mask(balance.0.to_le_bytes()) }
     }
 
-    /// None if it is sealed.
+    /// None if it is sealed or withheld.
     pub fn plain(&self) -> Option<Amount> {
-        self.check.is_none().then_some(Amount(u64::from_le_bytes(self.bytes)))
+        if let Self::Plain(bytes) = *self { Some(Amount(u64::from_le_bytes(bytes))) } else { None }
     }
 
-    /// None if it is sealed under another signature.
+    /// None if it is sealed under another signature, or withheld.
     pub fn open(&self, signature: &Signature) -> Option<Amount> {
-        let Some(check) = self.check else { return self.plain() };
+        let Self::Sealed { check, masked } = *self else { return self.plain() };
         let pad = Pad::of(signature);
-        (pad.check() == check).then(|| Amount(u64::from_le_bytes(pad.mask(self.bytes))))
+        (pad.check() == check).then(|| Amount(u64::from_le_bytes(pad.mask(masked))))
     }
 }
 
 impl From<Amount> for PayerBalance {
     fn from(plain: Amount) -> Self {
-        Self { bytes: plain.0.to_le_bytes(), check: None }
+        Self::Plain(plain.0.to_le_bytes())
     }
 }
 
 impl std::fmt::Debug for PayerBalance {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        match self.plain() {
-            Some(plain) => write!(f, "{plain}"),
-            None => write!(f, "sealed as {}", hex::encode(self.bytes)),
+        match *self {
+            Self::Plain(bytes) => write!(f, "{}", u64::from_le_bytes(bytes)),
+            Self::Sealed { masked, .. } => write!(f, "sealed as {}", hex::encode(masked)),
+            Self::Withheld => write!(f, "withheld"),
         }
     }
 }

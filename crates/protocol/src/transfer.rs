@@ -3,7 +3,8 @@
 use crate::codec::{hex_bytes, refuse};
 use crate::error::require;
 use crate::{
-    Address, Amount, Check, Domain, Hash, Invalid, NetworkId, SecretKey, Signature, Time, Verified, Verifier, payees,
+    Address, Amount, Check, Domain, Hash, Invalid, NetworkId, Rules, SecretKey, Signature, Time, Verified, Verifier,
+    payees,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
@@ -43,6 +44,20 @@ pub enum Timing {
     PastGrace,
 }
 
+impl Timing {
+    pub fn of(expiry: Time, block_time: Time) -> Self {
+        if expiry > block_time + MAX_LIFETIME {
+            Self::Early
+        } else if block_time <= expiry {
+            Self::Live
+        } else if block_time <= expiry + GRACE {
+            Self::InGrace
+        } else {
+            Self::PastGrace
+        }
+    }
+}
+
 impl Transfer {
     pub fn id(&self) -> TransferId {
         TransferId(Hash::of(Domain::Transfer, self).0)
@@ -66,15 +81,12 @@ impl Transfer {
     }
 
     pub fn timing(&self, block_time: Time) -> Timing {
-        if self.expiry > block_time + MAX_LIFETIME {
-            Timing::Early
-        } else if block_time <= self.expiry {
-            Timing::Live
-        } else if block_time <= self.expiry + GRACE {
-            Timing::InGrace
-        } else {
-            Timing::PastGrace
-        }
+        Timing::of(self.expiry, block_time)
+    }
+
+    /// U4: the first under which it can execute.
+    pub fn rules(&self) -> Rules {
+        if self.reference.0.len() > Reference::MAX_BYTES_UNDER_RULES_4 { Rules::V5 } else { Rules::V4 }
     }
 }
 
@@ -106,7 +118,8 @@ impl SignedTransfer {
 pub struct Reference(String);
 
 impl Reference {
-    pub const MAX_BYTES: usize = 32;
+    pub const MAX_BYTES: usize = 64;
+    const MAX_BYTES_UNDER_RULES_4: usize = 32;
 
     pub fn as_str(&self) -> &str {
         &self.0

@@ -51,7 +51,7 @@ impl Intake {
     }
 
     fn cost(&self, block: &Block, old_bytes: usize) -> Duration {
-        let entries = block.body.entries.len().max(codec::encoded_len(block) / BYTES_PER_ENTRY);
+        let entries = block.body.weight().max(codec::encoded_len(block) / BYTES_PER_ENTRY);
         let headers = 1 + block.body.entries.iter().filter(|entry| matches!(entry, Entry::Slice(_))).count();
         self.per_entry * (entries + old_bytes / OLD_BYTES_PER_ENTRY + headers * ENTRIES_PER_HEADER) as u32
     }

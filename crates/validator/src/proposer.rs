@@ -82,11 +82,12 @@ impl Proposer {
         // Credits go first, so that the block's own transfers can spend them.
         let slices = relay.add_arrivals(&mut draft, blocks.intake.room(), chain, verifier, now.moment, out);
         if slices > 0 {
-            clients.pool.spare_at_least(blocks.intake.spare_beside(slices).transfers.saturating_sub(taken.len()));
-            let more = self.pacer.room().min(blocks.intake.room_beside(slices)) - taken.len();
+            let weight: usize = taken.iter().map(|(_, it)| it.weight()).sum();
+            clients.pool.spare_at_least(blocks.intake.spare_beside(slices).transfers.saturating_sub(weight));
+            let more = self.pacer.room().min(blocks.intake.room_beside(slices)).saturating_sub(weight);
             taken.extend(clients.take(more, verifier, now.moment, out));
         }
-        let entries: Vec<_> = taken.iter().map(|(_, transfer)| Entry::Transfer(transfer.clone())).collect();
+        let entries: Vec<_> = taken.iter().map(|(_, transfer)| Entry::from(transfer.clone())).collect();
         draft.warm(&entries);
         for ((id, transfer), entry) in taken.into_iter().zip(entries) {
             if let Err(why) = draft.add(entry, &AlreadyChecked) {
@@ -105,7 +106,7 @@ impl Proposer {
             let subscribers = clients.subscribers.name(&executed, |id| clients.pool.waiters(id), most);
             let block = blocks.hold(executed);
             blocks.intake.proposed(&block);
-            self.pacer.proposed(block.header.height, block.body.entries.len(), now.moment);
+            self.pacer.proposed(block.header.height, block.body.weight(), now.moment);
             replica.propose(block, collector.finish(), subscribers, now.moment);
         }
     }

@@ -17,8 +17,8 @@ export const GRACE_MS = 60_000;
 const UNPRINTABLE = /[\p{Cc}\p{Cs}\u2028-\u202e\u2066-\u2069]/u;
 const Reference = limited(
   string,
-  (text) => utf8ToBytes(text).length <= 32 && !UNPRINTABLE.test(text),
-  "a reference has at most 32 bytes, and no control characters",
+  (text) => utf8ToBytes(text).length <= 64 && !UNPRINTABLE.test(text),
+  "a reference has at most 64 bytes, and no control characters",
 );
 
 export const Network = hex(16);
@@ -59,7 +59,7 @@ export function expiryOf({ expiry }: Transfer): string {
 export interface Fare {
   to: Address;
   amount: bigint;
-  /** A note for the payee's books, of up to 32 bytes. */
+  /** A note for the payee's books, of up to 64 bytes. */
   reference?: string;
   /** 30 s unless given, and two minutes at most. */
   lifetimeMs?: number;

@@ -1,7 +1,7 @@
 //! What is remembered of one block: its header and its records, but not its body.
 
 use protocol::merkle::{Proof, Tree};
-use protocol::{Domain, GRACE, Hash, Header, MAX_LIFETIME, Plan, Planned, Record, Settlement, Time};
+use protocol::{Domain, GRACE, Hash, Header, MAX_LEGS, MAX_LIFETIME, Plan, Planned, Record, Settlement, Time};
 
 /// The root of each run of this many records is kept, so that proving one resend does not hash a whole large block
 /// again. It is a power of two, so each run is a subtree of the block's log.
@@ -38,6 +38,17 @@ impl BlockResults {
 
     pub fn settlements(&self) -> impl Iterator<Item = &Settlement> {
         self.records.iter().map(|Record::Settlement(settlement)| settlement)
+    }
+
+    /// P10: these records, each followed by those of its debit's further legs.
+    pub fn with_legs(&self, records: &[u32]) -> Vec<u32> {
+        let mut all = Vec::with_capacity(records.len());
+        for &record in records {
+            let (first, rest) = (self.settlement(record as usize), &self.records[record as usize + 1..]);
+            let legs = rest.iter().take(MAX_LEGS - 1).take_while(|Record::Settlement(it)| it.is_sibling_of(first));
+            all.extend(record..=record + legs.count() as u32);
+        }
+        all
     }
 
     pub fn prove(&self, records: &[u32]) -> Vec<(Settlement, Proof)> {

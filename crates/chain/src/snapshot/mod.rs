@@ -21,7 +21,7 @@ use crate::memory::{BlockResults, Horizon};
 use crate::state::State;
 use crate::{Acknowledged, Chain};
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Cutting, Outline, Piece};
+use ledger::{Authorized, Cutting, Outline, Piece};
 use protocol::codec::{encode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
 use protocol::{
@@ -104,6 +104,8 @@ enum Item {
     History(Frontier),
     /// The next page, after one that was full.
     Introductions(Vec<Introduction>),
+    /// P15: in place of `Accounts`, if any of them has records.
+    AccountsWithRecords(Piece, Authorized),
 }
 
 /// An item that is yet to be copied out of the state.
@@ -133,7 +135,10 @@ impl Source {
             Self::Entries(proof, entries, run) => {
                 Item::Entries(proof.clone(), entries.run(run.clone()).cloned().collect())
             }
-            Self::Accounts(cutting) => Item::Accounts(cutting.piece()),
+            Self::Accounts(cutting) => match cutting.records() {
+                records if records.is_empty() => Item::Accounts(cutting.piece()),
+                records => Item::AccountsWithRecords(cutting.piece(), records),
+            },
             Self::Block(minutes) => Item::Block(Box::new(minutes.header.clone()), minutes.records.to_vec()),
         }
     }

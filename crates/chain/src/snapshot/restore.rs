@@ -201,7 +201,17 @@ impl Restore {
                 self.machine = Arriving::Ledger(Import::begin(outline, &root)?)
             }
             (Item::Accounts(piece), Arriving::Ledger(import)) => import.add(&piece)?,
-            (Item::Governance(_) | Item::Outline(_) | Item::Accounts(_) | Item::Introductions(_), _) => {
+            (Item::AccountsWithRecords(piece, records), Arriving::Ledger(import)) => {
+                import.add_with(&piece, &records)?
+            }
+            (
+                Item::Governance(_)
+                | Item::Outline(_)
+                | Item::Accounts(_)
+                | Item::AccountsWithRecords(..)
+                | Item::Introductions(_),
+                _,
+            ) => {
                 return Err(BadSnapshot::OutOfOrder);
             }
             (Item::Block(header, records), _) => self.add_block(*header, records)?,

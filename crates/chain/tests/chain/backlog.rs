@@ -93,3 +93,17 @@ fn a_backlog_longer_than_a_slice_survives_a_snapshot() {
         assert_eq!(b.balance(&a.accounts[1]), Some(Amount((1 << 30) + received)));
     }
 }
+
+#[test]
+fn a_split_with_one_leg_to_a_stalled_shard_is_refused_whole() {
+    let (mut stalled, _) = Stalled::among(3);
+    stalled.owe(1, MAX_BACKLOG);
+    let Stalled { mut chain, accounts, .. } = stalled;
+    let owner = (0..).map(fixtures::wallet).find(|key| key.public() == accounts[0].0).unwrap();
+    let split = |to_stalled| {
+        let debit = fixtures::debit(None, &[(accounts[2], 5), (accounts[1], to_stalled)]);
+        Entry::Operation(Arc::new(fixtures::operation(accounts[0], owner.public(), debit, 0).sign(&owner)))
+    };
+    assert_eq!(chain.rejection(split(1)), Rejected::Refused(Refusal::Busy));
+    assert!(matches!(chain.commit([split(0)])[..], [Settlement { outcome: Outcome::Paid(_), .. }]));
+}

@@ -38,7 +38,7 @@ pub fn deliver(from: &Chain, to: &mut Chain, time: Time) -> Vec<Settlement> {
 }
 
 impl Parties {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { governance: open(ShardId::GOVERNANCE), a: open(A), b: open(B) }
     }
 
@@ -50,7 +50,7 @@ impl Parties {
         self.governance.commit_at(time, [Entry::Command(Box::new(fixtures::endorse(command)))]);
     }
 
-    fn money(&self) -> u128 {
+    pub fn money(&self) -> u128 {
         let in_flight =
             |from: &Chain, to: &Chain| from.stream_value(to.shard(), to.tip().counts(from.shard()).received);
         let held = self.a.ledger().unwrap().total() + self.b.ledger().unwrap().total();

@@ -1,5 +1,7 @@
 //! Real chains with real signatures, driven as a validator would drive them.
 
+mod authorizations;
+mod authorized_moves;
 mod backlog;
 mod blocks;
 mod branches;

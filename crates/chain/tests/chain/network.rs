@@ -41,7 +41,7 @@ static SETUP: LazyLock<Setup> = LazyLock::new(|| {
 /// A shard, and a number among its wallets.
 pub type Wallet = (ShardId, usize);
 
-fn key((shard, number): Wallet) -> &'static SecretKey {
+pub fn key((shard, number): Wallet) -> &'static SecretKey {
     &SETUP.wallets[usize::from(shard.0)][number]
 }
 

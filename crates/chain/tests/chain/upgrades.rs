@@ -31,7 +31,7 @@ pub fn rules(all: &Parties) -> [u16; 3] {
     [&all.governance, &all.a, &all.b].map(|chain| chain.tip().rules().0)
 }
 
-fn restored(chain: &Chain, parts: &[Vec<u8>]) -> Result<Chain, BadSnapshot> {
+pub fn restored(chain: &Chain, parts: &[Vec<u8>]) -> Result<Chain, BadSnapshot> {
     let mut restore = Restore::begin(chain.genesis().clone(), chain.shard(), &parts[0], &Zip215)?;
     parts[1..].iter().try_for_each(|part| restore.add(part))?;
     restore.finish()

@@ -69,7 +69,7 @@ struct Order {
     /// Whole minor units
     #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
     amount: Amount,
-    /// A note of up to 32 bytes for the payee's books. It tells this order from others of the same amount
+    /// A note of up to 64 bytes for the payee's books. It tells this order from others of the same amount
     #[arg(long, value_name = "TEXT")]
     reference: Option<Reference>,
     /// How long the transfer may wait to be executed [default: 30]

@@ -34,7 +34,7 @@ fn bad_payments_are_refused_before_anything_is_saved_or_sent() {
     for amount in ["18446744073709551616", "-5", "2.50"] {
         shell.refuses(&format!("pay --from w0 --to m0 --amount {amount}"), 2, "whole number");
     }
-    shell.refuses(&format!("pay --from w0 --to m0 --amount 1 --reference {}", "x".repeat(33)), 2, "at most 32 bytes");
+    shell.refuses(&format!("pay --from w0 --to m0 --amount 1 --reference {}", "x".repeat(65)), 2, "at most 64 bytes");
     shell.says("pay --help", 0, "paid once from one --state folder");
     shell.refuses("pay --from w0 --to m0", 2, "--amount");
     shell.refuses("pay --from missing.key --to m0 --amount 1", 1, "missing.key");

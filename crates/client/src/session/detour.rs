@@ -3,7 +3,6 @@
 
 use super::{Output, Sender, Session, Timer};
 use crate::OpId;
-use protocol::wire::Request;
 use protocol::{Moment, Seat, ShardId};
 use std::time::Duration;
 
@@ -48,7 +47,7 @@ impl Session {
         let state = &self.shards[shard.slot()];
         for seat in Seat::all().filter(|&seat| state.is_up(seat) && (hedged || seat == state.target())) {
             self.counters.transfers_sent += 1;
-            self.outputs.push(Output::Send(state.committee.key(seat), Request::Pay(signed.clone())));
+            self.outputs.push(Output::Send(state.committee.key(seat), signed.clone().into()));
         }
     }
 

@@ -23,7 +23,7 @@ use pay::{Copies, Fare};
 use protocol::wire::{Refusal, Reply, Request};
 use protocol::{
     Committees, Directory, Genesis, Height, Member, Moment, NetworkId, Now, PublicKey, Reading, Seat, ShardId,
-    TransferId, Verifier,
+    Transaction, TransferId, Verifier,
 };
 use query::Query;
 use shard::{Link, Shard};
@@ -200,9 +200,10 @@ impl Session {
     /// It ends in an [`Output::Done`], after `patience` at the latest.
     pub fn start(&mut self, operation: Operation, patience: Duration, now: Now) -> OpId {
         let op = self.next_op();
-        let needs_keys = matches!(operation, Operation::Pay(_) | Operation::Read(..));
+        let needs_keys = matches!(operation, Operation::Pay(_) | Operation::Submit(_) | Operation::Read(..));
         let shard = match &operation {
             Operation::Pay(signed) => self.directory.shard_of(&signed.transfer.payer),
+            Operation::Submit(signed) => self.directory.shard_of(&signed.operation.account),
             Operation::Read(subject, _) => self.shard_of(*subject),
             Operation::Ask(shard, ..) => *shard,
             Operation::Govern(_) => ShardId::GOVERNANCE,
@@ -216,7 +217,10 @@ impl Session {
             _ if self.pending() >= self.options.max_pending => {
                 self.finish(op, operation.unanswered(Unknown::Overloaded))
             }
-            Operation::Pay(signed) => self.start_fare(op, signed, shard, give_up, now.moment),
+            Operation::Pay(signed) => self.start_fare(op, Transaction::Transfer(signed), shard, give_up, now.moment),
+            Operation::Submit(signed) => {
+                self.start_fare(op, Transaction::Operation(signed), shard, give_up, now.moment)
+            }
             Operation::Read(subject, token) => self.start_read(op, subject, token, give_up, now.moment),
             Operation::Ask(_, seat, question) => self.start_question(op, shard, seat, question, give_up, now.moment),
             Operation::Govern(command) => self.start_governing(op, command, give_up, now.moment),

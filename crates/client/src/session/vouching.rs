@@ -163,7 +163,7 @@ impl Session {
         let mut accounts: Vec<Address> = match &reply {
             Reply::Settled { settlements, .. } => {
                 let fares = settlements.iter().flat_map(|(it, _)| self.fares_with(it.id));
-                fares.map(|op| self.fares[&op].signed.transfer.payer).collect()
+                fares.map(|op| self.fares[&op].signed.account()).collect()
             }
             Reply::Reading { ticket, .. } => match self.queries.get(&OpId(*ticket)).map(|query| &query.purpose) {
                 Some(Purpose::Read(reader)) => reader.account().into_iter().collect(),

@@ -15,7 +15,7 @@ pub use shortener::TokenShortener;
 
 use crate::{
     CommandError, Counters, Done, Governed, Operation, Options, Payment, Question, Read, ReadToken, SavedReceipt,
-    Session, Subject, Unknown,
+    Session, Subject, Submission, Unknown,
 };
 use driver::{Caller, Command, Driver};
 use futures_util::future::join_all;
@@ -23,7 +23,7 @@ use governance::Decision;
 use protocol::wire::{FinalRun, PartId, Refusal, Reply, Status};
 use protocol::{
     Address, Committees, Directory, Epoch, Genesis, Height, Introduction, Lineage, PublicKey, Receipt, Seat, SecretKey,
-    ShardId, SignedCommand, SignedTransfer, Time, Verified, Zip215,
+    ShardId, SignedCommand, SignedOperation, SignedTransfer, Time, Verified, Zip215,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -105,7 +105,16 @@ impl Client {
         }
     }
 
-    /// Includes all that `token` has seen, and adds to the token what it shows.
+    /// P8: as [`Self::pay`], for an operation on an account.
+    pub async fn submit(&self, signed: SignedOperation, patience: Duration) -> Submission {
+        match self.run(Operation::Submit(Arc::new(signed)), patience).await {
+            Some(Done::Submit(submission)) => submission,
+            _ => Submission::Unknown(Unknown::Stopped),
+        }
+    }
+
+    /// With what is available, and the account's authorizations. Includes all that `token` has seen, and adds to the token
+    /// what it shows.
     pub async fn balance(&self, account: Address, token: &mut ReadToken, patience: Duration) -> Result<Read, Unknown> {
         self.read(Subject::Account(account), token, patience).await
     }

@@ -1,8 +1,8 @@
 //! Q6: a fare waits for the credits to its payer that the read token has seen, so that it is not declined for want of them.
 
-use crate::{Client, Payment, ReadToken, Unknown};
+use crate::{Client, Payment, ReadToken, Submission, Unknown};
 use protocol::wire::Refusal;
-use protocol::{SignedTransfer, Time, Transfer, Zip215};
+use protocol::{AccountAction, AccountOperation, Address, SignedOperation, SignedTransfer, Time, Transfer, Zip215};
 use std::time::{Duration, SystemTime};
 use tokio::time::Instant;
 
@@ -25,6 +25,22 @@ impl Client {
         payment
     }
 
+    /// P8: the same for an operation.
+    pub async fn submit_after(&self, signed: SignedOperation, token: &mut ReadToken, patience: Duration) -> Submission {
+        let AccountOperation { network, account, expiry, .. } = signed.operation;
+        // A lost card is closed at once: that takes no money.
+        let awaited = match signed.operation.action {
+            AccountAction::Close(_) => Ok(patience),
+            _ => self.await_credits_to(account, expiry, token, patience).await,
+        };
+        let submission = match awaited {
+            Ok(left) => self.submit(signed, left).await,
+            Err(why) => signed.verify(network, &Zip215).map_or_else(Submission::Invalid, |_| Submission::Unknown(why)),
+        };
+        submission.receipt().inspect(|receipt| token.observe_operation(receipt));
+        submission
+    }
+
     /// The first half of [`Self::pay_after`]. Returns what is left of `patience`.
     pub async fn await_credits(
         &self,
@@ -32,18 +48,29 @@ impl Client {
         token: &mut ReadToken,
         patience: Duration,
     ) -> Result<Duration, Unknown> {
+        self.await_credits_to(transfer.payer, transfer.expiry, token, patience).await
+    }
+
+    /// The same for whatever spends from `payer`, and has this expiry.
+    pub async fn await_credits_to(
+        &self,
+        payer: Address,
+        expiry: Time,
+        token: &mut ReadToken,
+        patience: Duration,
+    ) -> Result<Duration, Unknown> {
         // An expired transfer is sent at once: its shard can say what became of it only until its grace ends.
-        let may_be_declined = |_: &ReadToken| Time::from(SystemTime::now()) <= transfer.expiry + CLOCK_ERROR;
-        let Some(mut awaited) = token.awaited_by(transfer.payer).filter(may_be_declined) else { return Ok(patience) };
+        let may_be_declined = |_: &ReadToken| Time::from(SystemTime::now()) <= expiry + CLOCK_ERROR;
+        let Some(mut awaited) = token.awaited_by(payer).filter(may_be_declined) else { return Ok(patience) };
         let began = Instant::now();
-        match self.balance(transfer.payer, &mut awaited, patience).await {
+        match self.balance(payer, &mut awaited, patience).await {
             Ok(_) => {}
             // V4: a read ends so only once three validators have withheld an answer that covers the token.
             Err(Unknown::Refused(Refusal::Lacks(_))) => {}
             Err(Unknown::TimedOut | Unknown::Refused(Refusal::Behind)) => return Err(Unknown::AwaitingCredit),
             Err(other) => return Err(other),
         }
-        token.mark_landed(transfer.payer);
+        token.mark_landed(payer);
         Ok(patience.saturating_sub(began.elapsed()))
     }
 }

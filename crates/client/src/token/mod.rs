@@ -6,8 +6,8 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
 use credits::{Credit, Credits};
 use protocol::{
-    Address, Directory, Floor, Header, Height, Outcome, Reading, Receipt, Settlement, ShardId, StreamCounts, Time,
-    Verified, codec,
+    Address, Directory, Floor, Header, Height, OperationReceipt, Outcome, Reading, Receipt, Settlement, ShardId,
+    StreamCounts, Time, Verified, codec,
 };
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -38,6 +38,15 @@ impl ReadToken {
     pub fn observe_receipt(&mut self, receipt: &Verified<Receipt>) {
         self.observe_settlement(&receipt.settlement, receipt.anchor.header());
         self.observe_payee(receipt.transfer.payee, &receipt.settlement, receipt.anchor.header().time);
+    }
+
+    /// P8: the same for an operation, and each of its legs.
+    pub fn observe_operation(&mut self, receipt: &Verified<OperationReceipt>) {
+        let (header, mut legs) = (receipt.anchor.header(), receipt.operation.paying_legs());
+        for (settlement, _) in &receipt.settlements {
+            self.observe_settlement(settlement, header);
+            legs.next().inspect(|leg| self.observe_payee(leg.payee, settlement, header.time));
+        }
     }
 
     /// Q6: remembers whom the credit of a settlement is for. The token must have observed the settlement, or a later one

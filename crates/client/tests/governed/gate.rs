@@ -120,6 +120,10 @@ impl Network {
     pub fn perform(&mut self, operation: Operation) -> Done {
         let now = self.now();
         let op = self.gate.session.start(operation, PATIENCE, now);
+        self.finish(op)
+    }
+
+    pub fn finish(&mut self, op: OpId) -> Done {
         self.until("the operation ends", |network| network.gate.done.contains_key(&op));
         self.gate.done.remove(&op).unwrap()
     }

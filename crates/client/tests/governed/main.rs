@@ -1,6 +1,7 @@
 //! Whole networks in memory: real validators, governance among them, and a real session that pays and reads throughout.
 
 mod attesting;
+mod cards;
 mod checkpoints;
 mod commands;
 mod departed;

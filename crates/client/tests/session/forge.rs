@@ -146,6 +146,7 @@ impl State {
             account,
             page: vec![(account, Amount(balance))],
             within_bucket: Vec::new(),
+            records: PageRecords::default(),
             owners: Owners::of(owners),
             above_bucket: [Hash::ZERO; Bucket::BITS],
         });

@@ -120,7 +120,7 @@ pub fn transfers() -> Vec<Value> {
     let cases = [
         ("a fare", "ok", hex(&good)),
         ("the largest amount", "ok", signed(&|it| it.amount = Amount(u64::MAX))),
-        ("a reference of 32 bytes", "ok", noted("é".repeat(16).as_bytes())),
+        ("a reference of 64 bytes", "ok", noted("é".repeat(32).as_bytes())),
         ("a reference that begins with a byte order mark", "ok", noted("\u{feff}gate 🚇".as_bytes())),
         ("a payee that is no point, and not weak", "WeakKey", to(NO_POINT)),
         ("another network's", "WrongNetwork", signed(&|it| it.network.0[0] ^= 1)),
@@ -130,7 +130,7 @@ pub fn transfers() -> Vec<Value> {
         ("a payer for whom anyone can sign", "WeakKey", hex(&by_anyone)),
         ("the amount raised after signing", "BadSignature", hex(&with(&good, |it| it.transfer.amount.0 += 1))),
         ("signed by the payee", "BadSignature", hex(&good.transfer.clone().sign(&wallet(1)))),
-        ("a reference of 33 bytes", "Malformed", noted(&[b'a'; 33])),
+        ("a reference of 65 bytes", "Malformed", noted(&[b'a'; 65])),
         ("a reference that is not UTF-8", "Malformed", noted(&[0xc0, 0x80])),
         ("a reference with a line break", "Malformed", noted(b"a\nb")),
         ("a reference with U+0085", "Malformed", noted("\u{85}".as_bytes())),

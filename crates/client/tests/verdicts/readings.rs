@@ -14,6 +14,7 @@ pub fn account(page: &[(u64, u64)], depth: usize, owners: &[ShardId]) -> Account
         account: address(0),
         page: page.iter().map(|&(wallet, balance)| (address(wallet), Amount(balance))).collect(),
         within_bucket: (0..depth).map(|depth| Hash([0xd0 ^ depth as u8; 32])).collect(),
+        records: PageRecords::default(),
         owners: Owners::of(owners),
         above_bucket: std::array::from_fn(|depth| Hash([depth as u8; 32])),
     }

@@ -199,7 +199,7 @@ pub async fn feed(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Search {
-    /// The whole reference, of at most 32 bytes.
+    /// The whole reference, of at most 64 bytes.
     #[param(min_length = 1, max_length = 32)]
     reference: String,
     /// Find what the account has sent, and not what was sent to it.

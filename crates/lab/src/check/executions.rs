@@ -65,7 +65,7 @@ pub fn describe(settlement: &Settlement) -> String {
     let Settlement { position, outcome, balance, .. } = settlement;
     let credit = match outcome {
         Outcome::Paid(route) => route.position.map(|at| format!(", credit {at} to shard {}", route.shard)),
-        Outcome::Declined | Outcome::Expired => None,
+        Outcome::Declined | Outcome::Expired | Outcome::Done | Outcome::Denied(_) => None,
     };
     let (word, credit) = (outcome.word(), credit.unwrap_or_default());
     format!(

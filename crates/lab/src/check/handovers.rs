@@ -58,6 +58,7 @@ impl Owed {
                         None => Some(format!("it carries {account:?} with {shown} twice, or without owning it")),
                     }))
                 }
+                Parcel::Authorizations(_) => faults.push("it carries authorizations, and the replay has none".into()),
                 Parcel::Memory(settlements) => {
                     carried.extend(settlements.iter().map(|settlement| settlement.id));
                     let false_ones = settlements.iter().filter(|it| self.settlements.get(&it.id) != Some(it));

@@ -148,6 +148,7 @@ impl Books<'_> {
                     let began = self.began.filter(|&began| self.time < began);
                     self.replay.executions.push(Execution::new(settlement, &signed.transfer, began));
                 }
+                Entry::Operation(_) => self.violation(Promise::Money, "the checker cannot replay its operation".into()),
                 Entry::Slice(slice) => self.slice(slice),
                 Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) | Entry::Successions(_) | Entry::Preview(_) => {
                 }
@@ -330,6 +331,7 @@ impl Books<'_> {
     fn receive_parcel(&mut self, parcel: &Parcel, from: ShardId) -> Crossing {
         match parcel {
             Parcel::Accounts(accounts) => self.arriving.entry(from).or_default().extend(accounts),
+            Parcel::Authorizations(_) => {}
             Parcel::Memory(settlements) => {
                 settlements.iter().for_each(|&it| self.record(it));
                 self.replay.inherited.extend(settlements.iter().map(|it| (it.id, self.height)));

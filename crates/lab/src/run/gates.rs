@@ -301,7 +301,7 @@ impl Gate<'_> {
                 self.count_unknown(why);
                 recorder.read(exchange(), &cards.book.address(to), None);
             }
-            Done::Ask(_) | Done::Govern(_) => unreachable!("gates only pay and read"),
+            Done::Submit(_) | Done::Ask(_) | Done::Govern(_) => unreachable!("gates only pay and read"),
         }
         self.findings.answers.push(answer);
     }
@@ -316,6 +316,7 @@ pub fn word(payment: &Payment) -> Word {
         (Some(Outcome::Paid(_)), _) => Word::Paid,
         (Some(Outcome::Declined), _) => Word::Declined,
         (Some(Outcome::Expired), _) => Word::Expired,
+        (Some(Outcome::Done | Outcome::Denied(_)), _) => unreachable!("no such receipt of a transfer verifies"),
         (None, Payment::Invalid(_)) => Word::Invalid,
         (None, _) => Word::Unknown,
     }

@@ -143,6 +143,7 @@ impl Connections {
                 Outcome::Paid(_) => Payment::Paid(receipt),
                 Outcome::Declined => Payment::Declined(receipt),
                 Outcome::Expired => Payment::Expired(receipt),
+                Outcome::Done | Outcome::Denied(_) => unreachable!("no such receipt of a transfer verifies"),
             })
         }))
     }

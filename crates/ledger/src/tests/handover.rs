@@ -6,7 +6,7 @@ fn buckets_that_leave_leave_no_trace_and_are_served_only_from_their_title_on() {
     let (mut old, mut new) = (open(&funded(300)), Ledger::default());
     let root = old.seal();
     for bucket in PLACEMENT.buckets_of(SHARD) {
-        let (owners, accounts) = old.give_up(bucket);
+        let (owners, accounts, _) = old.give_up(bucket);
         accounts.iter().for_each(|&(address, balance)| new.stow(&Account::new(address), balance));
         new.seal();
         let (account, balance) = (Account::new(accounts[0].0), accounts[0].1);

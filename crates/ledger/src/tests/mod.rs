@@ -4,6 +4,7 @@ mod handover;
 mod model;
 mod opening;
 mod pieces;
+mod records;
 
 use crate::Ledger;
 use protocol::{Address, Amount, Bucket, Domain, Hash, Placement, PublicKey, ShardId};

@@ -231,5 +231,5 @@ fn balances_that_are_looked_up_together_come_in_order_from_any_depth() {
     let ledger = open(&funded(200));
     let accounts = Vec::from_iter([foreign()].iter().chain(&*HELD).chain(&HELD[..9]).copied().map(Account::new));
     let one_by_one = Vec::from_iter(accounts.iter().map(|it| ledger.balance(it).unwrap_or(Amount::ZERO)));
-    assert_eq!(Version::from(ledger).rough_balances(&accounts), one_by_one);
+    assert_eq!(Version::from(ledger).rough_available(&accounts), one_by_one);
 }

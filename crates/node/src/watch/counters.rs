@@ -57,7 +57,7 @@ fn reason(refusal: &Refusal) -> usize {
         Refusal::Busy => 0,
         Refusal::NotReady | Refusal::Behind | Refusal::Gone => 1,
         Refusal::Moved(_) => 2,
-        Refusal::Invalid(_) | Refusal::Lacks(_) | Refusal::Withheld { .. } => 3,
+        Refusal::Invalid(_) | Refusal::Lacks(_) | Refusal::Withheld { .. } | Refusal::NeedsUpgrade => 3,
         Refusal::TooEarly | Refusal::PastGrace => 4,
     }
 }

@@ -4,11 +4,12 @@ use super::{Archived, FinalRun, FloorCheck, PartId, SnapshotPart, Witnessed};
 use crate::merkle::Proof;
 use crate::{
     AccessRole, Address, Anchor, BalanceProof, Directory, Epoch, Floor, Hash, Header, Height, Introduction, Invalid,
-    Process, PublicKey, Reading, Seat, Settlement, ShardId, Signature, SignedCommand, SignedStatement, SignedTransfer,
-    Time, TransferId, View,
+    Process, PublicKey, Reading, Seat, Settlement, ShardId, Signature, SignedCommand, SignedOperation, SignedStatement,
+    SignedTransfer, Time, TransferId, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// A `ticket` is the client's own number for a request, and comes back in the answer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -77,11 +78,13 @@ pub enum Request {
     Subscribe {
         name: u64,
     },
+    /// P8: as [`Request::Pay`].
+    Submit(Arc<SignedOperation>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
-    /// What became of this client's transfers in one block.
+    /// What became of this client's transfers and operations in one block. The legs of a debit follow each other.
     Settled {
         anchor: Box<Anchor>,
         settlements: Vec<(Settlement, Proof)>,
@@ -175,6 +178,8 @@ pub enum Refusal {
     /// has this directory.
     #[error("this access key may not see the answer")]
     Withheld { directory_version: u64 },
+    #[error("operations, and references of over 32 bytes, need rules 5; see `ridgeline admin upgrade --help`")]
+    NeedsUpgrade,
 }
 
 /// Who leads, as one validator sees it.

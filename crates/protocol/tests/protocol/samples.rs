@@ -76,6 +76,7 @@ pub fn account_proof() -> AccountProof {
         account: address(0),
         page: vec![(address(0), Amount(9750))],
         within_bucket: vec![filler(0xd0), filler(0xd1)],
+        records: PageRecords::default(),
         owners: Owners { generation: Generation(3), shards: vec![PEER, SHARD] },
         above_bucket: std::array::from_fn(|depth| filler(depth as u8)),
     }

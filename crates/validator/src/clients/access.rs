@@ -67,6 +67,7 @@ fn needed_to_ask(request: &Request) -> Option<(u64, AccessRole)> {
         // Only its answer is withheld. A payer must still learn that a bucket has moved (G2), or a credit has come (Q6).
         Request::Read { .. } => None,
         Request::Pay(_)
+        | Request::Submit(_)
         | Request::Subscribe { .. }
         | Request::Successions { .. }
         | Request::Directory { .. }

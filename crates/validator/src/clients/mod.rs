@@ -23,8 +23,7 @@ use docket::Docket;
 use forgers::Forgers;
 use protocol::wire::{Leadership, Refusal, Reply};
 use protocol::{
-    AccessRole, Entry, Height, Invalid, Moment, Now, Outcome, PublicKey, Settlement, SignedTransfer, TransferId,
-    Verifier,
+    AccessRole, Entry, Height, Invalid, Moment, Now, PublicKey, Settlement, Transaction, TransferId, Verifier,
 };
 use reads::Reads;
 use std::cell::LazyCell;
@@ -99,7 +98,7 @@ impl ClientService {
         &mut self,
         client: ClientId,
         candidate: Candidate,
-        signed: SignedTransfer,
+        signed: Transaction,
         admission: &Admission,
         verifier: &dyn Verifier,
         now: Now,
@@ -117,7 +116,8 @@ impl ClientService {
             if !verifier.all_valid(&[signed.check()]) {
                 return Err(self.charge_forgery(client, now.moment));
             }
-            self.afford(client, Work::Signature, now.moment)?;
+            // P10: each leg has a proof of its own.
+            (0..signed.weight()).try_for_each(|_| self.afford(client, Work::Signature, now.moment))?;
         }
         // M3: a resend gets the same result.
         if let Some(recalled) = recalled {
@@ -133,7 +133,7 @@ impl ClientService {
         &mut self,
         client: ClientId,
         candidate: Candidate,
-        signed: SignedTransfer,
+        signed: Transaction,
         admission: &Admission,
         verifier: &dyn Verifier,
         now: Now,
@@ -142,7 +142,7 @@ impl ClientService {
         if self.pool.sheds(client, &id, now.moment) {
             return Err(Refusal::Busy);
         }
-        admission.admit(&signed.transfer, now.time)?;
+        admission.admit(&signed, now.time)?;
         if self.pool.compare(&id, &signed, verifier) {
             return Err(self.charge_forgery(client, now.moment));
         }
@@ -157,14 +157,15 @@ impl ClientService {
         verifier: &dyn Verifier,
         now: Moment,
         out: &mut Outbox,
-    ) -> Vec<(TransferId, SignedTransfer)> {
+    ) -> Vec<(TransferId, Transaction)> {
         let (mut taken, mut left) = (Vec::new(), most);
         loop {
             let Taken { good, forged } = self.pool.take(left.min(CHECKED_TOGETHER), verifier, now);
-            let count = good.len() + forged.len();
+            let all = good.iter().map(|(_, it)| it).chain(forged.iter().map(|(_, it)| &it.transfer));
+            let count: usize = all.map(Transaction::weight).sum();
             taken.extend(good);
             self.turn_away_forgers(&forged, now, out);
-            left -= count;
+            left = left.saturating_sub(count);
             if left == 0 || count < CHECKED_TOGETHER {
                 return taken;
             }
@@ -194,7 +195,7 @@ impl ClientService {
     pub fn rejected(
         &mut self,
         id: TransferId,
-        signed: SignedTransfer,
+        signed: Transaction,
         why: Rejected,
         chain: &Chain,
         now: Moment,
@@ -215,13 +216,20 @@ impl ClientService {
 
     /// Says how many of the block's paid transfers clients had brought to us, and how many they had not.
     pub fn finalized(&mut self, block: &Executed) -> (usize, usize) {
-        let paid = || block.settlements().filter(|it| matches!(it.outcome, Outcome::Paid(_)));
+        let paid = || {
+            // P10: nobody waits under the ids of a debit's further legs.
+            let mut last = None;
+            block
+                .settlements()
+                .filter(move |it| it.outcome.is_success() && last.replace(it.position) != Some(it.position))
+        };
         let brought = paid().filter(|it| !self.pool.waiters(&it.id).is_empty()).count();
         if !self.pool.is_empty() {
             let genuine = LazyCell::new(|| transfers_by_signature(block));
             for (record, Settlement { id, .. }) in (0..).zip(block.settlements()) {
                 // M5: as with a resend, the receipt is not for one who merely knows what the transfer says.
-                if self.pool.unverified(id).is_some_and(|copy| genuine.get(&copy.signature.0) != Some(&copy)) {
+                let executed = |copy: &Transaction| genuine.get(&copy.signature().0).and_then(|it| it.transaction());
+                if self.pool.unverified(id).is_some_and(|copy| executed(copy).as_ref() != Some(copy)) {
                     self.pool.remove(id);
                 }
                 self.settle(id, block.id().height, record);
@@ -243,6 +251,7 @@ impl ClientService {
             if owed.is_empty() || height < chain.first_remembered() {
                 continue;
             }
+            owed.values_mut().for_each(|records| *records = chain.with_legs(height, records));
             // Proving hashes the block's records again, so it is done once for all clients.
             let records = Vec::from_iter(owed.values().flatten().copied());
             let (anchor, mut proven) = (Box::new(chain.anchor(height)), chain.prove(height, &records).into_iter());
@@ -261,11 +270,14 @@ impl ClientService {
     }
 }
 
-fn transfers_by_signature(block: &Executed) -> BTreeMap<[u8; 64], &SignedTransfer> {
+fn transfers_by_signature(block: &Executed) -> BTreeMap<[u8; 64], &Entry> {
     let entries = block.block().into_iter().flat_map(|block| &block.body.entries);
-    entries
-        .filter_map(|entry| if let Entry::Transfer(it) = entry { Some((it.signature.0, it)) } else { None })
-        .collect()
+    let signed = entries.filter_map(|entry| match entry {
+        Entry::Transfer(it) => Some((it.signature.0, entry)),
+        Entry::Operation(it) => Some((it.signature.0, entry)),
+        _ => None,
+    });
+    signed.collect()
 }
 
 fn turn_away(id: TransferId, pending: &Pending, why: Refusal, out: &mut Outbox) {

@@ -247,7 +247,7 @@ impl Reporter {
             return None;
         }
         if let Condition::Seated(observations) = &mut health.condition {
-            observations.accounts = chain.rough_accounts();
+            observations.accounts = chain.rough_weight();
         }
         to.sort_unstable();
         to.dedup();

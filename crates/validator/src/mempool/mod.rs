@@ -1,6 +1,7 @@
 //! M7: the transfers that are not final yet. Admission is fair between access keys, between connections and between payers, and bounded.
 //!
 //! Signatures are checked only when transfers are taken out, a batch at a time. A follower takes few.
+//! An operation is treated as a transfer whose payer is its signer (P8).
 
 mod rotation;
 #[cfg(test)]
@@ -10,7 +11,7 @@ pub use rotation::Source;
 
 use crate::ClientId;
 use flow::QueueLimit;
-use protocol::{Address, Moment, SEATS, Seat, SignedTransfer, TransferId, Verifier};
+use protocol::{Address, Moment, SEATS, Seat, Transaction, TransferId, Verifier};
 use rotation::Rotation;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
@@ -67,7 +68,7 @@ impl Spare {
 }
 
 pub struct Pending {
-    pub transfer: SignedTransfer,
+    pub transfer: Transaction,
     pub waiters: Vec<ClientId>,
     came_at: Moment,
     verified: bool,
@@ -85,7 +86,7 @@ enum Turn {
 
 #[derive(Default)]
 pub struct Taken {
-    pub good: Vec<(TransferId, SignedTransfer)>,
+    pub good: Vec<(TransferId, Transaction)>,
     /// These have left the pool.
     pub forged: Vec<(TransferId, Pending)>,
 }
@@ -113,7 +114,7 @@ impl Mempool {
         &mut self,
         client: ClientId,
         id: TransferId,
-        transfer: SignedTransfer,
+        transfer: Transaction,
         funded: bool,
         now: Moment,
     ) -> bool {
@@ -122,7 +123,7 @@ impl Mempool {
             if !self.has_room(source, now) {
                 return false;
             }
-            match self.next_turn(client, funded.then_some(transfer.transfer.payer), now) {
+            match self.next_turn(client, funded.then_some(transfer.signer()), transfer.weight(), now) {
                 Turn::Rider => self.ready.push(source, id),
                 Turn::At(turn) => drop(self.delayed.entry(client.key()).or_default().insert((turn, id, client))),
                 Turn::TooFar => return false,
@@ -152,7 +153,7 @@ impl Mempool {
             && (!self.is_leading || self.limit.admits(ahead.min(self.ready.len()), own, now))
     }
 
-    fn next_turn(&mut self, client: ClientId, payer: Option<Address>, now: Moment) -> Turn {
+    fn next_turn(&mut self, client: ClientId, payer: Option<Address>, weight: usize, now: Moment) -> Turn {
         let spacing = if payer.is_some() { self.payer_spacing } else { self.payer_spacing * UNFUNDED_SHARE };
         let used_until = self.allowances.entry((client, payer)).or_default();
         let (is_rider, turn) = (*used_until + RIDERS_GAP <= now, now.max(*used_until - PAYER_BURST));
@@ -162,7 +163,7 @@ impl Mempool {
         if turn.since(now) > longest || !is_rider && crowd >= CAPACITY / 3 {
             return Turn::TooFar;
         }
-        *used_until = now.max(*used_until) + spacing;
+        *used_until = now.max(*used_until) + spacing * weight as u32;
         if is_rider { Turn::Rider } else { Turn::At(turn) }
     }
 
@@ -178,19 +179,19 @@ impl Mempool {
         self.spare.transfers = self.spare.transfers.max(transfers);
     }
 
-    fn entry(&mut self, id: TransferId, transfer: SignedTransfer, now: Moment) -> &mut Pending {
+    fn entry(&mut self, id: TransferId, transfer: Transaction, now: Moment) -> &mut Pending {
         let fresh =
             || Pending { transfer, waiters: Vec::new(), came_at: now, verified: false, vouched_by: None, taken: false };
         self.pending.entry(id).or_insert_with(fresh)
     }
 
-    pub fn holds_rival(&self, id: &TransferId, copy: &SignedTransfer) -> bool {
-        self.pending.get(id).is_some_and(|held| held.transfer.signature != copy.signature)
+    pub fn holds_rival(&self, id: &TransferId, copy: &Transaction) -> bool {
+        self.pending.get(id).is_some_and(|held| held.transfer.signature() != copy.signature())
     }
 
     /// L4: a copy under another signature must not keep the genuine transfer out. Says whether `copy` is forged.
-    pub fn compare(&mut self, id: &TransferId, copy: &SignedTransfer, verifier: &dyn Verifier) -> bool {
-        let Some(held) = self.pending.get_mut(id).filter(|held| held.transfer.signature != copy.signature) else {
+    pub fn compare(&mut self, id: &TransferId, copy: &Transaction, verifier: &dyn Verifier) -> bool {
+        let Some(held) = self.pending.get_mut(id).filter(|held| held.transfer.signature() != copy.signature()) else {
             return false;
         };
         let genuine = verifier.all_valid(&[copy.check()]);
@@ -203,14 +204,14 @@ impl Mempool {
     }
 
     /// L3: a follower's entries go ahead of all others, within its quota.
-    pub fn accept_forwarded(&mut self, from: Seat, id: TransferId, transfer: SignedTransfer, now: Moment) {
+    pub fn accept_forwarded(&mut self, from: Seat, id: TransferId, transfer: Transaction, now: Moment) {
         let queued = self.forwarded.len_of(Source::Peer(from));
         if queued >= 2 * FORWARDING_QUOTA || now < self.shunned_until[from.index()] {
             return;
         }
-        let signature = transfer.signature;
+        let signature = *transfer.signature();
         let pending = self.entry(id, transfer, now);
-        if pending.transfer.signature == signature {
+        if *pending.transfer.signature() == signature {
             pending.vouched_by = Some(from);
         }
         if !pending.taken {
@@ -219,7 +220,7 @@ impl Mempool {
     }
 
     /// L5: a transfer that is in no block any more.
-    pub fn give_back(&mut self, id: TransferId, transfer: SignedTransfer, now: Moment) {
+    pub fn give_back(&mut self, id: TransferId, transfer: Transaction, now: Moment) {
         self.entry(id, transfer, now).taken = false;
         self.ready.push(Source::Returned, id);
     }
@@ -236,15 +237,17 @@ impl Mempool {
         }
     }
 
-    /// The next transfers in turn, with their signatures checked.
+    /// The next transfers in turn, with their signatures checked. M8: each leg counts towards `most`.
     pub fn take(&mut self, most: usize, verifier: &dyn Verifier, now: Moment) -> Taken {
         let (mut ids, mut unverified, mut checks) = (Vec::new(), Vec::new(), Vec::new());
-        while ids.len() < most
+        let mut weight = 0;
+        while weight < most
             && let Some(id) = self.forwarded.pop().or_else(|| self.pop_in_turn(now))
         {
             let Some(pending) = self.pending.get_mut(&id).filter(|pending| !pending.taken) else { continue };
             pending.taken = true;
             ids.push(id);
+            weight += pending.transfer.weight();
             if !std::mem::replace(&mut pending.verified, true) {
                 unverified.push(id);
                 checks.push(pending.transfer.check_by(id));
@@ -270,7 +273,8 @@ impl Mempool {
                 && self.ready.len_of_key(Source::Client(client)) == 0
             {
                 delayed.pop_first();
-                self.spare.transfers -= 1;
+                let weight = self.pending.get(&id).map_or(1, |pending| pending.transfer.weight());
+                self.spare.transfers = self.spare.transfers.saturating_sub(weight);
                 self.ready.push(Source::Client(client), id);
             }
             !delayed.is_empty()
@@ -283,7 +287,7 @@ impl Mempool {
     }
 
     /// Our copy of a transfer, if its signature may yet turn out to be false.
-    pub fn unverified(&self, id: &TransferId) -> Option<&SignedTransfer> {
+    pub fn unverified(&self, id: &TransferId) -> Option<&Transaction> {
         self.pending.get(id).filter(|pending| !pending.verified).map(|pending| &pending.transfer)
     }
 

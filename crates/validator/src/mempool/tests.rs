@@ -9,7 +9,7 @@ fn ever_new_connections_of_one_key_take_neither_all_places_nor_all_turns() {
     let mut offer = |key: u64, connection: u64, number: u64| {
         fare.transfer.payer.0.0[..8].copy_from_slice(&number.to_le_bytes());
         let (client, id) = (ClientId(key << CONNECTION_BITS | connection), fare.transfer.id());
-        pool.submit(client, id, fare.clone(), true, Moment(1_000_000)).then_some(id)
+        pool.submit(client, id, fare.clone().into(), true, Moment(1_000_000)).then_some(id)
     };
     let stolen = (0..70_000).filter_map(|number| offer(1, number / 2, number)).count();
     let honest: BTreeSet<_> = (70_000..70_500).filter_map(|number| offer(2, 35_000, number)).collect();
@@ -27,7 +27,7 @@ fn offer(pool: &mut Mempool, key: u64, connection: u64, payers: impl Iterator<It
         fare.transfer.payer.0.0[..8].copy_from_slice(&payer.to_le_bytes());
         fare.transfer.amount = protocol::Amount(pool.len() as u64 + 1);
         let id = fare.transfer.id();
-        pool.submit(client, id, fare.clone(), funded, Moment(1_000_000)).then_some(id)
+        pool.submit(client, id, fare.clone().into(), funded, Moment(1_000_000)).then_some(id)
     };
     payers.filter_map(offer).collect()
 }

@@ -33,7 +33,7 @@ use chain::{Chain, Executed, MAX_OPTIONAL_REJOINS};
 use consensus::{Blocks, Note, Outgoing, Replica};
 use floors::FloorCalls;
 use protocol::wire::{ConsensusMessage, Leadership, PeerMessage, Request, Status, ValidatorState};
-use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, SignedTransfer, Strength, Verifier};
+use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, Strength, Transaction, Verifier};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -58,7 +58,7 @@ pub struct Validator {
     retention: Retention,
     clients: ClientService,
     /// The transfers among the latest inputs, until they are admitted together.
-    arrived: Vec<(ClientId, SignedTransfer)>,
+    arrived: Vec<(ClientId, Transaction)>,
     proposer: Proposer,
     forwarder: Forwarder,
     relay: Relay,
@@ -98,7 +98,7 @@ struct Counters {
 
 impl Core for Validator {
     fn handle(&mut self, input: Input, now: Now) {
-        let is_fare = matches!(input, Input::Request(_, Request::Pay(_)));
+        let is_fare = matches!(input, Input::Request(_, Request::Pay(_) | Request::Submit(_)));
         if !is_fare {
             self.admit_arrived(now);
         }
@@ -374,11 +374,11 @@ impl Validator {
     /// L5: the transfers of an abandoned block return to the pool.
     fn give_back(&mut self, abandoned: &Executed, now: Moment) {
         for entry in abandoned.block().iter().flat_map(|block| &block.body.entries) {
-            if let Entry::Transfer(signed) = entry
-                && let id = signed.transfer.id()
+            if let Some(signed) = entry.transaction()
+                && let id = signed.id()
                 && self.blocks.chain().recall(&id).is_none()
             {
-                self.clients.pool.give_back(id, signed.clone(), now);
+                self.clients.pool.give_back(id, signed, now);
             }
         }
     }

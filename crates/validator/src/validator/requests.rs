@@ -6,7 +6,7 @@ use crate::server::{Asker, Want};
 use crate::{ClientId, Output};
 use chain::Candidate;
 use protocol::wire::{Archived, PartId, Refusal, Reply, Request, ValidatorState};
-use protocol::{BalanceProof, Entry, Height, Moment, Now, SignedCommand, SignedTransfer, codec};
+use protocol::{BalanceProof, Entry, Height, Moment, Now, SignedCommand, Transaction, codec};
 
 const MAX_SUCCESSIONS: usize = 64;
 const MAX_HASHES: usize = 4096;
@@ -19,7 +19,8 @@ impl Validator {
             return self.out.reply(client, refusal);
         }
         let (ticket, served) = match request {
-            Request::Pay(signed) => return self.on_pay(client, signed, now),
+            Request::Pay(signed) => return self.on_pay(client, Transaction::Transfer(signed), now),
+            Request::Submit(signed) => return self.on_pay(client, Transaction::Operation(signed), now),
             Request::Subscribe { name } => return self.clients.subscribers.subscribe(client, name),
             Request::Read { ticket, account, floor } => {
                 (ticket, self.on_read(Read { client, ticket, account, floor }, now.moment))
@@ -75,7 +76,7 @@ impl Validator {
         outputs
     }
 
-    fn on_pay(&mut self, client: ClientId, signed: SignedTransfer, now: Now) {
+    fn on_pay(&mut self, client: ClientId, signed: Transaction, now: Now) {
         self.arrived.push((client, signed));
         if self.arrived.len() == ADMITTED_TOGETHER {
             self.admit_arrived(now);
@@ -88,7 +89,7 @@ impl Validator {
             return;
         }
         let (ready, chain) = (self.ready(now.moment), self.blocks.chain());
-        let (admission, candidates) = chain.admission(self.arrived.iter().map(|(_, signed)| &signed.transfer));
+        let (admission, candidates) = chain.admission(self.arrived.iter().map(|(_, signed)| signed));
         for ((client, signed), candidate @ Candidate { id, .. }) in self.arrived.drain(..).zip(candidates) {
             let taken =
                 ready.and_then(|()| self.clients.pay(client, candidate, signed, &admission, &*self.verifier, now));

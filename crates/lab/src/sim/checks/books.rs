@@ -169,6 +169,7 @@ impl Books {
         self.memory(&block.header).begin_block(block.header.time, genesis_time);
         (0..).zip(&block.body.entries).try_for_each(|(index, entry)| match entry {
             Entry::Transfer(signed) => self.settle(signed, &block.header, index),
+            Entry::Operation(_) => Err("a block holds an operation, which no rider has signed".into()),
             Entry::Slice(slice) => self.land(slice, &block.header),
             Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) | Entry::Successions(_) | Entry::Preview(_) => {
                 Ok(())

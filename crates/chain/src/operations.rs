@@ -1,0 +1,75 @@
+//! P8, P10: executing an operation. [`ledger::judge`] decides, and here the money moves and the settlements are made.
+
+use crate::execution::Execution;
+use crate::memory::Horizon;
+use ledger::{Account, Allowed, Clocks, NotAllowed};
+use protocol::{
+    AccountOperation, Amount, Credit, MAX_LEGS, OperationId, Outcome, PayerBalance, Position, Record, Settlement,
+    SignedOperation, Time, Timing,
+};
+
+/// What one settlement will say, and the balances right after it.
+#[derive(Clone, Copy)]
+pub(crate) struct Step {
+    outcome: Outcome,
+    pub payer_balance: Amount,
+    /// If its credit was applied here.
+    pub payee_balance: Option<Amount>,
+}
+
+impl Horizon {
+    pub fn clocks(&self, block: Time) -> Clocks {
+        Clocks { block, elapsed: self.elapsed_until(block) }
+    }
+}
+
+impl Execution<'_> {
+    /// It must have been admitted.
+    pub(crate) fn operate(&mut self, id: OperationId, signed: &SignedOperation, position: Position) {
+        let SignedOperation { operation, signature } = signed;
+        let (account, ledger) = (self.places.account(operation.account), self.state.machine.ledger_mut());
+        let held = ledger.generation(account.bucket()).zip(ledger.balance(&account));
+        let (generation, balance) = held.expect("an admitted account is held here");
+        let records = ledger.authorizations(&account);
+        let may_see_balance = ledger::may_see_balance(operation, &records);
+
+        let mut steps = [Step { outcome: Outcome::Done, payer_balance: balance, payee_balance: None }; MAX_LEGS];
+        match ledger::judge((id, operation), balance, records, self.state.horizon.clocks(self.time)) {
+            _ if Timing::of(operation.expiry, self.time) == Timing::InGrace => steps[0].outcome = Outcome::Expired,
+            Err(NotAllowed::Denied(why)) => steps[0].outcome = Outcome::Denied(why),
+            Err(NotAllowed::Declined) => steps[0].outcome = Outcome::Declined,
+            Ok(allowed) => {
+                self.note_records(position.index, &account, &allowed);
+                self.carry_out(operation, &account, &allowed, &mut steps);
+            }
+        }
+
+        let steps = &steps[..operation.settlements(steps[0].outcome)];
+        let shows_balance = may_see_balance && matches!(steps[0].outcome, Outcome::Paid(_) | Outcome::Declined);
+        // V1: all legs have one pad, so they must seal one balance, or their differences would give it away.
+        let balance = if shows_balance { steps[steps.len() - 1].payer_balance.into() } else { PayerBalance::Withheld };
+        for (leg, &Step { outcome, .. }) in (0..).zip(steps) {
+            let (id, expiry, bucket) = (id.of_leg(leg), operation.expiry, account.bucket());
+            let settlement = Settlement { id, expiry, position, outcome, balance, bucket, generation };
+            self.records.push(Record::Settlement(settlement));
+            if shows_balance {
+                self.seal_later(signature);
+            }
+        }
+        self.transfers.insert(id);
+        self.note_operated(steps);
+    }
+
+    fn carry_out(&mut self, operation: &AccountOperation, account: &Account, allowed: &Allowed, steps: &mut [Step]) {
+        let (machine, mut outbox) = self.state.machine_and_outbox();
+        machine.ledger_mut().set_authorizations(account, &allowed.records);
+        for (leg, step) in operation.paying_legs().zip(steps) {
+            let payee = self.places.account(leg.payee);
+            let rest = machine.ledger_mut().debit(account, leg.amount).expect("the sum of the legs is available");
+            let route = machine.credit(&payee, Credit { payee: leg.payee, amount: leg.amount }, &mut outbox);
+            let payee_balance = if route.position.is_none() { machine.ledger_mut().balance(&payee) } else { None };
+            let payer_balance = payee_balance.filter(|_| payee == *account).unwrap_or(rest);
+            *step = Step { outcome: Outcome::Paid(route), payer_balance, payee_balance };
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! P8: how an operation on an account ends.
+
+use crate::Unknown;
+use protocol::{Denial, Invalid, OperationReceipt, Outcome, Verified};
+
+type Proven = Box<Verified<OperationReceipt>>;
+
+/// What a client can learn of an operation, as a [`Payment`](crate::Payment) is of a transfer. All with a receipt are final.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use = "only `Paid` and `Done` mean that the account has changed"]
+pub enum Submission {
+    /// A debit, with all its legs.
+    Paid(Proven),
+    /// An authorization was made or closed.
+    Done(Proven),
+    /// A denied capture may follow one that was paid, under another id (P11).
+    Denied(Denial, Proven),
+    /// Too little was available.
+    Declined(Proven),
+    Expired(Proven),
+    /// No honest validator accepts these bytes. The client saw this for itself.
+    Invalid(Invalid),
+    /// It may have run, or may yet. Submit the same bytes again to find out. Sign a debit anew only with `expected` (P11).
+    Unknown(Unknown),
+}
+
+impl Submission {
+    pub fn receipt(&self) -> Option<&Verified<OperationReceipt>> {
+        match self {
+            Self::Paid(it) | Self::Done(it) | Self::Denied(_, it) | Self::Declined(it) | Self::Expired(it) => Some(it),
+            Self::Invalid(_) | Self::Unknown(_) => None,
+        }
+    }
+
+    pub fn word(&self) -> &'static str {
+        let unsettled = if let Self::Invalid(_) = self { "invalid" } else { "unknown" };
+        self.receipt().map_or(unsettled, |receipt| receipt.settlement().outcome.word())
+    }
+}
+
+impl From<Verified<OperationReceipt>> for Submission {
+    fn from(receipt: Verified<OperationReceipt>) -> Self {
+        let receipt = Box::new(receipt);
+        match receipt.settlement().outcome {
+            Outcome::Paid(_) => Self::Paid(receipt),
+            Outcome::Done => Self::Done(receipt),
+            Outcome::Denied(why) => Self::Denied(why, receipt),
+            Outcome::Declined => Self::Declined(receipt),
+            Outcome::Expired => Self::Expired(receipt),
+        }
+    }
+}

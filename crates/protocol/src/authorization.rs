@@ -1,0 +1,124 @@
+//! P9, P11, P14: the record by which another key may debit an account, within limits.
+
+use crate::{Address, Amount, Domain, Hash, OperationId, PublicKey, Time};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::time::Duration;
+
+/// The most that an account has open.
+pub const MAX_AUTHORIZATIONS: usize = 16;
+/// The most open holds that one card has made. Holds outlive a stolen card, and must leave room for its successor's.
+pub const MAX_HOLDS_OF_A_CARD: usize = 8;
+/// How far ahead the `until` of a card's hold may be.
+pub const MAX_CARD_HOLD: Duration = Duration::from_secs(48 * 3600);
+/// What each authorization locks until it is closed. It takes the room of at most so many accounts, which cost a unit each.
+pub const DEPOSIT: Amount = Amount(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Authorization {
+    /// That of the operation that made it, so a closed one never returns.
+    pub id: OperationId,
+    pub key: PublicKey,
+    /// [`Authorization::bind`] of the only payees that it pays.
+    pub payees: Option<Hash>,
+    /// For each period, or for its whole life if `period_s` is 0.
+    pub limit: Amount,
+    pub period_s: u32,
+    pub until: Time,
+    pub reserve: bool,
+    /// The card that made this hold. None if the owner made it.
+    pub card: Option<OperationId>,
+    /// All that was ever debited under it.
+    pub total: Amount,
+    /// The number of the period in which it was last used.
+    pub period: u64,
+    /// What counts against `limit` in that period: debits, and the holds that a card has made.
+    pub used: Amount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AuthorizationKind {
+    /// It pays anyone, and may make holds.
+    Card,
+    /// It is bound to payees, and reserves nothing.
+    Mandate,
+    /// It reserves its money.
+    Hold,
+}
+
+impl Authorization {
+    pub fn kind(&self) -> AuthorizationKind {
+        match (self.reserve, self.payees) {
+            (true, _) => AuthorizationKind::Hold,
+            (false, Some(_)) => AuthorizationKind::Mandate,
+            (false, None) => AuthorizationKind::Card,
+        }
+    }
+
+    /// P10: what is stored of a list of payees. None if it is empty.
+    pub fn bind(payees: &[Address]) -> Option<Hash> {
+        (!payees.is_empty()).then(|| Hash::of(Domain::Payees, payees))
+    }
+
+    /// P13: periods are counted from 1970.
+    pub fn period_at(&self, time: Time) -> u64 {
+        time.since(Time(0)).as_secs().checked_div(self.period_s.into()).unwrap_or(0)
+    }
+
+    /// What is left of `limit` in a block of that time.
+    pub fn remaining(&self, time: Time) -> Amount {
+        Amount(self.limit.0.saturating_sub(if self.period == self.period_at(time) { self.used.0 } else { 0 }))
+    }
+
+    /// P14: the deposits of these, and what their holds still reserve.
+    pub fn locked(records: &[Self]) -> u128 {
+        let reserved = |it: &Self| if it.reserve { it.limit.0.saturating_sub(it.total.0) } else { 0 };
+        records.iter().map(|it| u128::from(DEPOSIT.0) + u128::from(reserved(it))).sum()
+    }
+
+    /// P14: what an account with these records can spend. None if they lock more than it has, as no true state does.
+    pub fn available(balance: Amount, records: &[Self]) -> Option<Amount> {
+        balance.checked_sub(Amount(Self::locked(records).try_into().ok()?))
+    }
+
+    /// P15: what a page holds of one account's records, which are in the order in which they were made.
+    pub fn digest(records: &[Self]) -> Hash {
+        Hash::of(Domain::Authorizations, records)
+    }
+}
+
+/// P8: why an operation was denied. It changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Denial {
+    /// All that a stranger ever learns: it does not tell a closed authorization from another key's.
+    #[error("the account has no such open authorization for this signer")]
+    NotAuthorized,
+    #[error("a card makes only holds of up to 48 hours, and only the owner closes a card or a mandate")]
+    NotPermitted,
+    #[error("the authorization's `until` has passed")]
+    Lapsed,
+    #[error("the legs do not name exactly the authorization's payees, in their order")]
+    WrongPayees,
+    #[error("the authorization's total is not the expected one; read it again")]
+    UnexpectedTotal,
+    #[error("it is more than is left of the authorization's limit")]
+    OverLimit,
+    #[error("an account has at most 16 open authorizations, and a card at most 8 open holds; close one first")]
+    TooMany,
+    #[error("until a hold is overdue, only its own key closes it")]
+    NotOverdue,
+}
+
+impl Denial {
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::NotAuthorized => "not-authorized",
+            Self::NotPermitted => "not-permitted",
+            Self::Lapsed => "lapsed",
+            Self::WrongPayees => "wrong-payees",
+            Self::UnexpectedTotal => "unexpected-total",
+            Self::OverLimit => "over-limit",
+            Self::TooMany => "too-many",
+            Self::NotOverdue => "not-overdue",
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! P8 to P12: what opens, uses and closes an [`Authorization`](crate::Authorization). M2 to M6 hold as for a transfer.
+
+use crate::codec::read_at_most;
+use crate::error::require;
+use crate::{
+    Address, Amount, Check, Domain, Hash, Invalid, NetworkId, PublicKey, Reference, SecretKey, Signature, Time,
+    TransferId, Verified, Verifier, payees,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Of a debit, and so the most payees of an authorization.
+pub const MAX_LEGS: usize = 8;
+
+/// Shards remember transfers and operations together (M3). Their hash domains keep them apart.
+pub type OperationId = TransferId;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountOperation {
+    pub network: NetworkId,
+    pub account: Address,
+    /// The account's own key, its owner, or that of the authorization that the action names.
+    pub signer: PublicKey,
+    pub nonce: [u8; 16],
+    pub expiry: Time,
+    pub action: AccountAction,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum AccountAction {
+    Authorize(Authorize),
+    Debit(Debit),
+    /// P12.
+    Close(OperationId),
+}
+
+/// P9. The fields are those of the [`Authorization`](crate::Authorization) that it makes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Authorize {
+    /// The card that signs. None if the owner does.
+    pub card: Option<OperationId>,
+    pub key: PublicKey,
+    #[borsh(deserialize_with = "read_at_most::<MAX_LEGS, _>")]
+    pub payees: Vec<Address>,
+    pub limit: Amount,
+    pub period_s: u32,
+    pub until: Time,
+    pub reserve: bool,
+    pub reference: Reference,
+}
+
+/// P10: all its legs are paid, or none.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Debit {
+    /// The one whose key signs. None if the owner spends what is available.
+    pub authorization: Option<OperationId>,
+    /// P11: it is denied unless this is the authorization's `total`.
+    pub expected: Option<Amount>,
+    /// P12: closes the hold once it is paid.
+    pub close: bool,
+    #[borsh(deserialize_with = "read_at_most::<MAX_LEGS, _>")]
+    pub legs: Vec<Leg>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Leg {
+    pub payee: Address,
+    pub amount: Amount,
+    pub reference: Reference,
+}
+
+impl From<Authorize> for AccountAction {
+    fn from(terms: Authorize) -> Self {
+        Self::Authorize(terms)
+    }
+}
+
+impl From<Debit> for AccountAction {
+    fn from(debit: Debit) -> Self {
+        Self::Debit(debit)
+    }
+}
+
+impl Debit {
+    /// None if it overflows.
+    pub fn sum(&self) -> Option<Amount> {
+        self.legs.iter().try_fold(Amount::ZERO, |sum, leg| sum.checked_add(leg.amount))
+    }
+}
+
+impl AccountOperation {
+    pub fn id(&self) -> OperationId {
+        TransferId(Hash::of(Domain::Operation, self).0)
+    }
+
+    pub fn sign(self, signer: &SecretKey) -> SignedOperation {
+        SignedOperation { signature: signer.sign(&Hash(self.id().0)), operation: self }
+    }
+
+    pub fn is_by_owner(&self) -> bool {
+        self.signer == self.account.0
+    }
+
+    /// The one that it uses or closes.
+    pub fn authorization(&self) -> Option<OperationId> {
+        match &self.action {
+            AccountAction::Authorize(terms) => terms.card,
+            AccountAction::Debit(debit) => debit.authorization,
+            AccountAction::Close(id) => Some(*id),
+        }
+    }
+
+    /// The legs that move money if it is paid. One of zero only names a payee, and gets no credit and no settlement.
+    pub fn paying_legs(&self) -> impl Iterator<Item = &Leg> + Clone {
+        let legs = if let AccountAction::Debit(debit) = &self.action { &debit.legs[..] } else { &[] };
+        legs.iter().filter(|leg| leg.amount > Amount::ZERO)
+    }
+
+    /// M8: as how many transfers it counts.
+    pub fn weight(&self) -> usize {
+        self.paying_legs().count().max(1)
+    }
+
+    /// M4: everything that makes an operation invalid, but for its signature.
+    pub fn check_form(&self, network: NetworkId) -> Result<(), Invalid> {
+        require(self.network == network, Invalid::WrongNetwork)?;
+        let are_usable = match &self.action {
+            AccountAction::Authorize(terms) => {
+                require(terms.payees.len() <= MAX_LEGS, Invalid::TooLong)?;
+                require(terms.limit > Amount::ZERO, Invalid::ZeroAmount)?;
+                require(!terms.reserve || terms.period_s == 0, Invalid::BadTerms)?;
+                payees::is_usable(&terms.key) && terms.payees.iter().all(|payee| payees::is_usable(&payee.0))
+            }
+            AccountAction::Debit(debit) => {
+                require(debit.legs.len() <= MAX_LEGS, Invalid::TooLong)?;
+                require(debit.sum().ok_or(Invalid::Overflow)? > Amount::ZERO, Invalid::ZeroAmount)?;
+                require(
+                    debit.authorization.is_some() || (debit.expected.is_none() && !debit.close),
+                    Invalid::BadTerms,
+                )?;
+                debit.legs.iter().all(|leg| payees::is_usable(&leg.payee.0))
+            }
+            AccountAction::Close(_) => true,
+        };
+        require(are_usable && !self.account.0.is_weak() && !self.signer.is_weak(), Invalid::WeakKey)
+    }
+}
+
+impl TransferId {
+    /// P10: the id in the settlement of this debit's paying leg of that number. The first has the debit's own.
+    pub fn of_leg(self, leg: u8) -> Self {
+        if leg == 0 { self } else { Self(Hash::of(Domain::Leg, &(self, leg)).0) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedOperation {
+    pub operation: AccountOperation,
+    pub signature: Signature,
+}
+
+impl SignedOperation {
+    pub fn check(&self) -> Check {
+        self.check_by(self.operation.id())
+    }
+
+    /// The same, for a caller who has worked out its id.
+    pub fn check_by(&self, id: OperationId) -> Check {
+        Check { key: self.operation.signer, digest: Hash(id.0), signature: self.signature }
+    }
+
+    /// Whether the signer has the right is decided only when it executes (P8).
+    pub fn verify(self, network: NetworkId, verifier: &dyn Verifier) -> Result<Verified<Self>, Invalid> {
+        self.operation.check_form(network)?;
+        verifier.require(&[self.check()])?;
+        Ok(Verified(self))
+    }
+}

@@ -1,0 +1,157 @@
+//! Transfers and operations, where they are treated alike: on their way into a block, and as the money that they moved.
+
+use crate::wire::Request;
+use crate::{
+    AccountOperation, Address, Amount, Check, Entry, Invalid, NetworkId, Outcome, Reference, Signature,
+    SignedOperation, SignedTransfer, Time, Transfer, TransferId,
+};
+use std::sync::Arc;
+
+/// What a client signs, and a shard settles exactly once (M2, M3).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Transaction {
+    Transfer(SignedTransfer),
+    Operation(Arc<SignedOperation>),
+}
+
+impl Transaction {
+    pub fn id(&self) -> TransferId {
+        match self {
+            Self::Transfer(signed) => signed.transfer.id(),
+            Self::Operation(signed) => signed.operation.id(),
+        }
+    }
+
+    /// The account in whose shard it runs.
+    pub fn account(&self) -> Address {
+        match self {
+            Self::Transfer(signed) => signed.transfer.payer,
+            Self::Operation(signed) => signed.operation.account,
+        }
+    }
+
+    /// M7: whose turn it takes. So whoever has stolen a card cannot use up the owner's.
+    pub fn signer(&self) -> Address {
+        match self {
+            Self::Transfer(signed) => signed.transfer.payer,
+            Self::Operation(signed) => Address(signed.operation.signer),
+        }
+    }
+
+    pub fn signature(&self) -> &Signature {
+        match self {
+            Self::Transfer(signed) => &signed.signature,
+            Self::Operation(signed) => &signed.signature,
+        }
+    }
+
+    pub fn expiry(&self) -> Time {
+        match self {
+            Self::Transfer(signed) => signed.transfer.expiry,
+            Self::Operation(signed) => signed.operation.expiry,
+        }
+    }
+
+    /// M8: as how many transfers it counts.
+    pub fn weight(&self) -> usize {
+        if let Self::Operation(signed) = self { signed.operation.weight() } else { 1 }
+    }
+
+    pub fn check_form(&self, network: NetworkId) -> Result<(), Invalid> {
+        match self {
+            Self::Transfer(signed) => signed.transfer.check_form(network),
+            Self::Operation(signed) => signed.operation.check_form(network),
+        }
+    }
+
+    pub fn check(&self) -> Check {
+        self.check_by(self.id())
+    }
+
+    /// The same, for a caller who has worked out its id.
+    pub fn check_by(&self, id: TransferId) -> Check {
+        match self {
+            Self::Transfer(signed) => signed.check_by(id),
+            Self::Operation(signed) => signed.check_by(id),
+        }
+    }
+}
+
+impl From<SignedTransfer> for Transaction {
+    fn from(signed: SignedTransfer) -> Self {
+        Self::Transfer(signed)
+    }
+}
+
+impl From<Transaction> for Entry {
+    fn from(transaction: Transaction) -> Self {
+        match transaction {
+            Transaction::Transfer(signed) => Self::Transfer(signed),
+            Transaction::Operation(signed) => Self::Operation(signed),
+        }
+    }
+}
+
+impl From<Transaction> for Request {
+    fn from(transaction: Transaction) -> Self {
+        match transaction {
+            Transaction::Transfer(signed) => Self::Pay(signed),
+            Transaction::Operation(signed) => Self::Submit(signed),
+        }
+    }
+}
+
+/// Money that went from one account to another: a line of a statement (P14).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Movement<'a> {
+    pub payer: Address,
+    pub payee: Address,
+    pub amount: Amount,
+    pub reference: &'a Reference,
+}
+
+impl Transfer {
+    /// What it moves if it is paid.
+    pub fn movement(&self) -> Movement<'_> {
+        Movement { payer: self.payer, payee: self.payee, amount: self.amount, reference: &self.reference }
+    }
+}
+
+impl AccountOperation {
+    /// What it moves if it is paid.
+    pub fn movements(&self) -> impl Iterator<Item = Movement<'_>> {
+        let payer = self.account;
+        self.paying_legs().map(move |it| Movement {
+            payer,
+            payee: it.payee,
+            amount: it.amount,
+            reference: &it.reference,
+        })
+    }
+}
+
+impl Entry {
+    /// A copy of it, if it is one.
+    pub fn transaction(&self) -> Option<Transaction> {
+        match self {
+            Self::Transfer(signed) => Some(Transaction::Transfer(signed.clone())),
+            Self::Operation(signed) => Some(Transaction::Operation(signed.clone())),
+            _ => None,
+        }
+    }
+
+    /// M8: as how many entries it counts, in a block's limit and in a shard's rate.
+    pub fn weight(&self) -> usize {
+        if let Self::Operation(signed) = self { signed.operation.weight() } else { 1 }
+    }
+
+    /// All the money that it moved, given its outcome. A paid entry has one settlement for each of these, in this order.
+    pub fn movements(&self, outcome: Outcome) -> impl Iterator<Item = Movement<'_>> {
+        let (transfer, legs) = match (self, outcome) {
+            (Self::Transfer(signed), Outcome::Paid(_)) => (Some(signed.transfer.movement()), None),
+            (Self::Operation(signed), Outcome::Paid(_)) => (None, Some(signed.operation.movements())),
+            _ => (None, None),
+        };
+        transfer.into_iter().chain(legs.into_iter().flatten())
+    }
+}
