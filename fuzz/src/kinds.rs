@@ -119,7 +119,41 @@ fn command() -> Box<SignedCommand> {
     Box::new(fixtures::endorse(governance.draft(Action::GoOnWithout { shard: NEIGHBOUR }, Time::NEVER)))
 }
 
+fn operations() -> [std::sync::Arc<SignedOperation>; 3] {
+    let (owner, payee, id) = (fixtures::wallet(0), fixtures::address(1), TransferId([1; 32]));
+    let hold = Authorize { card: Some(id), payees: vec![payee], reserve: true, ..fixtures::card(payee.0, 9) };
+    let debit = Debit { expected: Some(Amount(1)), ..fixtures::debit(Some(id), &[(payee, 2), (payee, 0)]) };
+    let actions = [hold.into(), debit.into(), AccountAction::Close(id)];
+    actions.map(|action| fixtures::operation(Address(owner.public()), owner.public(), action, 0).sign(&owner).into())
+}
+
+/// An account, and its one hold.
+fn authorized() -> (Address, Vec<Authorization>) {
+    let (id, key, payees, until) = (TransferId([1; 32]), key(0), Some(Hash::ZERO), fixtures::START);
+    let (limit, total, used, card) = (Amount(9), Amount(1), Amount(1), Some(id));
+    let hold =
+        Authorization { id, key, payees, limit, period_s: 0, until, reserve: true, card, total, period: 0, used };
+    (fixtures::address(0), vec![hold])
+}
+
+/// The outcomes that only operations have, and records on their way to another shard.
+fn parcels() -> [Parcel; 3] {
+    let settled = Settlement { balance: PayerBalance::Withheld, ..SAMPLES.receipts[0].settlement };
+    let outcomes =
+        [settled.outcome, Outcome::Declined, Outcome::Expired, Outcome::Done, Outcome::Denied(Denial::Lapsed)];
+    let memory = Parcel::Memory(outcomes.map(|outcome| Settlement { outcome, ..settled }).to_vec());
+    [Parcel::Accounts(Vec::new()), Parcel::Authorizations(vec![authorized()]), memory]
+}
+
+fn reading_with_records() -> Box<Reading> {
+    let ((account, own), mut reading) = (authorized(), Box::new(SAMPLES.readings[0].clone()));
+    let digests = vec![(account, Authorization::digest(&own))];
+    reading.account.as_mut().unwrap().records = PageRecords { digests, own };
+    reading
+}
+
 fn entries() -> Vec<Entry> {
+    let [authorize, debit, close] = operations().map(Entry::Operation);
     vec![
         Entry::Transfer(SAMPLES.fares[0].clone()),
         Entry::Slice(Box::new(SAMPLES.slice.clone())),
@@ -128,6 +162,9 @@ fn entries() -> Vec<Entry> {
         Entry::Health(health()),
         Entry::Successions(SAMPLES.page.clone()),
         Entry::Preview(Box::new(SAMPLES.preview.clone())),
+        authorize,
+        debit,
+        close,
     ]
 }
 
@@ -203,7 +240,8 @@ fn stream_entries() -> Vec<StreamEntry> {
     (changes.map(|it| StreamEntry::Change(Box::new(it))).into_iter())
         .chain(orders.map(|it| StreamEntry::Order(Box::new(it))))
         .chain(confirmations.map(|it| StreamEntry::Confirmation(Box::new(it))))
-        .chain([SAMPLES.slice.entries[0].clone(), StreamEntry::Parcel(Box::new(Parcel::Accounts(Vec::new())))])
+        .chain([SAMPLES.slice.entries[0].clone()])
+        .chain(parcels().map(|it| StreamEntry::Parcel(Box::new(it))))
         .collect()
 }
 
@@ -214,6 +252,7 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
     let FinalHeader { header, certificate } = reading.at.clone();
     let requests = [
         Request::Subscribe { name: 1 },
+        Request::Submit(operations()[1].clone()),
         Request::Governance { ticket, command: Some(command()) },
         Request::Archived { ticket, word: archived(Height(1)) },
         Request::AttestBalance { ticket, proof: Box::new(BalanceProof::of(&reading).unwrap()) },
@@ -228,6 +267,7 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         Reply::NotTaken { id: SAMPLES.fares[0].transfer.id(), why: wire::Refusal::Moved(NEIGHBOUR) },
         Reply::Governance { ticket, reading, state: vec![1] },
         Reply::Archived { ticket },
+        Reply::Reading { ticket, reading: reading_with_records() },
         Reply::BalanceAttested { ticket, signature: SAMPLES.fares[0].signature },
     ];
     [

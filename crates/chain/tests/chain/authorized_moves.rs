@@ -98,7 +98,7 @@ fn a_bucket_of_5000_full_accounts_moves_in_bounded_slices_and_parts() {
     }
     let balances = Vec::from_iter(crowd.iter().map(|&account| (account, Amount(OPENING))));
     let (file, opening) = ledger::opening::write(&Placement::even(2), A, &balances).unwrap();
-    let genesis = std::sync::Arc::new(fixtures::genesis(vec![opening, genesis().openings[1]]));
+    let genesis = std::sync::Arc::new(fixtures::genesis(vec![opening, genesis().openings[1].clone()]));
     let open = |shard, file: &[u8]| Chain::from_genesis(genesis.clone(), shard, file).unwrap();
     let mut all =
         Parties { governance: open(ShardId::GOVERNANCE, &[]), a: open(A, &file), b: open(B, opening_file(B)) };

@@ -6,9 +6,9 @@ use protocol::fixtures::address;
 use protocol::*;
 use serde_json::{Value, json};
 
-const FIVE: &[usize] = &[0, 2, 3, 5, 6];
+pub const FIVE: &[usize] = &[0, 2, 3, 5, 6];
 
-fn sign(claim: &BalanceClaim, digest: Hash, epoch: u64, seats: &[usize]) -> AttestedBalance {
+pub fn sign(claim: &BalanceClaim, digest: Hash, epoch: u64, seats: &[usize]) -> AttestedBalance {
     let signature = |seat| (seat, key(SHARD, Epoch(epoch), seat).sign(&digest));
     AttestedBalance { claim: claim.clone(), signatures: seats.iter().copied().map(Seat::new).map(signature).collect() }
 }

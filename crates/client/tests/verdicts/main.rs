@@ -6,6 +6,7 @@
 mod balances;
 mod forge;
 mod keys;
+mod operations;
 mod readings;
 mod receipts;
 mod sealed;
@@ -39,6 +40,10 @@ fn cases() -> Value {
             "attested_balances: as readings, for the Reading `reading` and then its AttestedBalance `bytes`.",
             "directories: whether the Reading `reading` proves the Directory `bytes`.",
             "tokens: one story. Add each `receipt` or `reading` to a token that begins empty, and its text is `token`.",
+            "operations: `bytes` are a SignedOperation. A good one has this `id`.",
+            "operation_receipts: `bytes` are an OperationReceipt. A good one `shows` an outcome, the balance that",
+            "`signature` opens, and the text of a token that has seen nothing else.",
+            "readings_with_records, attested_balances_with_records: as without. A good one `shows` these of its account.",
         ],
         "genesis": forge::hex(&forge::genesis()),
         "signatures": keys::signatures(),
@@ -51,6 +56,10 @@ fn cases() -> Value {
         "attested_balances": balances::attested_balances(),
         "directories": readings::directories(),
         "tokens": readings::tokens(),
+        "operations": operations::operations(),
+        "operation_receipts": operations::receipts(),
+        "readings_with_records": operations::readings(),
+        "attested_balances_with_records": operations::attested_balances(),
     })
 }
 
@@ -168,6 +177,37 @@ fn attested_balances_get_their_verdicts() {
         let reading = decode::<Reading>(&case["reading"])?.verify(&committees, &Zip215)?;
         let attested = decode::<AttestedBalance>(&case["bytes"])?.verify(&reading, &committees, &Zip215)?;
         assert_eq!(attested.claim.balance.0.to_string(), case["balance"]);
+        Ok(())
+    });
+}
+
+#[test]
+fn operations_and_their_receipts_get_their_verdicts() {
+    judge("operations", |case| {
+        let signed = decode::<SignedOperation>(&case["bytes"])?.verify(genesis().network, &Zip215)?;
+        assert_eq!(json!(signed.operation.id()), case["id"]);
+        Ok(())
+    });
+    judge("operation_receipts", |case| {
+        let receipt = decode::<OperationReceipt>(&case["bytes"])?.verify(&committees(case)?, &Zip215)?;
+        assert_eq!(operations::shown_by(&receipt, &decode(&case["signature"])?), case["shows"]);
+        Ok(())
+    });
+}
+
+#[test]
+fn balances_with_records_get_their_verdicts() {
+    judge("readings_with_records", |case| {
+        let proof =
+            decode::<Reading>(&case["bytes"])?.verify(&committees(case)?, &Zip215)?.into_inner().account.unwrap();
+        assert_eq!(operations::holdings(proof.balance(), proof.available(), &proof.records.own), case["shows"]);
+        Ok(())
+    });
+    judge("attested_balances_with_records", |case| {
+        let committees = committees(case)?;
+        let reading = decode::<Reading>(&case["reading"])?.verify(&committees, &Zip215)?;
+        let claim = &decode::<AttestedBalance>(&case["bytes"])?.verify(&reading, &committees, &Zip215)?.claim;
+        assert_eq!(operations::holdings(claim.balance, claim.available(), &claim.authorizations), case["shows"]);
         Ok(())
     });
 }

@@ -23,7 +23,8 @@ pub fn account(page: &[(u64, u64)], depth: usize, owners: &[ShardId]) -> Account
 /// From the top down, unlike the verifier.
 fn root(proof: &AccountProof, depth: usize) -> Hash {
     let hash = match proof.above_bucket.iter().chain(&proof.within_bucket).nth(depth) {
-        None => page_hash(&proof.page),
+        None if proof.records.digests.is_empty() => page_hash(&proof.page),
+        None => Hash::of(Domain::PageWithRecords, &(&proof.page, &proof.records.digests)),
         Some(sibling) if proof.account.place().goes_right(depth) => Hash::node(sibling, &root(proof, depth + 1)),
         Some(sibling) => Hash::node(&root(proof, depth + 1), sibling),
     };

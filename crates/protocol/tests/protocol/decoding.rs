@@ -106,7 +106,7 @@ fn numbers_that_serve_as_indices_decode_only_in_range() {
 #[test]
 fn a_reference_is_short_text() {
     let decodes = |bytes: &[u8]| codec::decode::<Reference>(&codec::encode(bytes)).is_ok();
-    assert!(decodes(&[b'a'; 32]) && !decodes(&[b'a'; 33]) && !decodes(&[0xff]));
+    assert!(decodes(&[b'a'; 64]) && !decodes(&[b'a'; 65]) && !decodes(&[0xff]));
 }
 
 #[test]
