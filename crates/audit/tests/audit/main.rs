@@ -1,5 +1,6 @@
 //! Audits of real chains, whose committees here sign anything: forks and false openings too.
 
+mod locked;
 mod old_keys;
 mod true_books;
 

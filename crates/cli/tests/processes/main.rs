@@ -10,6 +10,7 @@ mod archives;
 mod backups;
 mod bad_input;
 mod books;
+mod cards;
 mod commands;
 mod contacts;
 mod crashes;

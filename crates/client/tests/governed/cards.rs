@@ -70,6 +70,11 @@ fn a_hold_is_captured_after_a_power_cut_and_a_move_and_the_token_shows_every_leg
 #[test]
 fn a_splits_receipt_is_made_of_ballots_alone() {
     let (mut network, rider, split) = rider_with_a_card();
+    // L1: ballots go to clients only where that saves a long trip.
+    network.machines.values_mut().for_each(|machine| machine.delay = millis(10));
+    network.until("the leader has measured that", |it| {
+        it.validator(it.leader(A)).unwrap().replica().rounds().round_trip >= millis(20)
+    });
     network.retell = Box::new(|_, reply| if let Reply::Settled { .. } = reply { vec![] } else { vec![reply] });
     let fare = sign(&network, rider, CARD, split);
     assert_eq!(submit(&mut network, &fare).receipt().unwrap().settlements.len(), 2);
