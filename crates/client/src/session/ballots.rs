@@ -6,8 +6,8 @@ use super::{Output, Sender, Session};
 use protocol::merkle::Proof;
 use protocol::wire::{Reply, Request};
 use protocol::{
-    Anchor, BallotBox, BlockId, Certificate, Committee, FinalHeader, Header, Invalid, Kind, Moment, Now, PublicKey,
-    QUORUM, SEATS, Seat, Settlement, ShardId, SignedStatement, TransferId, Verified, WINDOW, codec,
+    Anchor, BallotBox, BlockId, Certificate, Committee, FinalHeader, Header, Invalid, Kind, MAX_LEGS, Moment, Now,
+    PublicKey, QUORUM, SEATS, Seat, Settlement, ShardId, SignedStatement, TransferId, Verified, WINDOW, codec,
 };
 use std::collections::VecDeque;
 
@@ -94,7 +94,8 @@ impl Session {
                 proposed.remove(at);
                 continue;
             };
-            proposed[at].settlements.truncate(last_awaited + 1);
+            // P10: the further legs of a debit follow it.
+            proposed[at].settlements.truncate(last_awaited + MAX_LEGS);
             let Some(certificate) = self.certify(shard, block, now.moment) else { return };
             let state = &mut self.shards[shard.slot()];
             let Proposed { header, settlements, .. } =
