@@ -12,7 +12,8 @@ use std::sync::Arc;
 const VOID: u8 = 2;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Trial = allocator::Trial;
+mod allocator;
 
 /// Measures Ridgeline under load and faults, and checks its promises.
 #[derive(Parser)]
