@@ -12,8 +12,7 @@ use std::sync::Arc;
 const VOID: u8 = 2;
 
 #[global_allocator]
-static ALLOCATOR: allocator::Trial = allocator::Trial;
-mod allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Measures Ridgeline under load and faults, and checks its promises.
 #[derive(Parser)]
