@@ -149,7 +149,7 @@ impl<'a> Plan<'a> {
 
     #[inline]
     fn begin(&mut self, domain: Domain) -> usize {
-        if self.padded.len() > MAX_PADDED_BYTES {
+        if self.padded.len() > if crate::trial(5) { 12 << 10 } else { MAX_PADDED_BYTES } {
             self.work();
         }
         self.padded.push(domain as u8);
