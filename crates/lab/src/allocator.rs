@@ -8,7 +8,7 @@ use std::ptr;
 const ALIGN: usize = 16;
 const MAX_BYTES: usize = 64 << 10;
 const CLASSES: usize = 44;
-const DEPTH: usize = 15;
+const DEPTH: usize = 127;
 
 #[repr(align(64))]
 struct Stack {
@@ -24,7 +24,7 @@ thread_local! {
 fn class_of(layout: Layout) -> Option<(usize, usize)> {
     let last = layout.size() - 1;
     let shift = (last | 64).ilog2() as usize - 2;
-    (layout.size() <= MAX_BYTES && layout.align() <= ALIGN).then(|| (4 * (shift - 4) + (last >> shift), ((last >> shift) + 1) << shift))
+    (layout.size() <= MAX_BYTES && layout.align() <= ALIGN).then(|| (4 * (shift - 4) + (last >> shift), ((last >> shift) + 1) << shift)).map(|(class, bytes)| if bytes > 1024 { (if protocol::trial(12) { class | 3 } else { class }, bytes.next_power_of_two()) } else { (class, bytes) })
 }
 
 static mut MODE: u8 = 0;
@@ -55,8 +55,8 @@ unsafe impl GlobalAlloc for Trial {
 (b'l', Some((class, bytes))) => FREED.with(|freed| {
                     let stack = &freed[class];
                     match stack.len.get().checked_sub(1) {
-                        Some(top) => { stack.len.set(top); let it = stack.blocks[top].get(); if protocol::trial(8) { protocol::prefetch::value(std::slice::from_raw_parts(it, bytes.min(1024))); } it }
-                        None => mi_malloc(bytes),
+                        Some(top) => { stack.len.set(top); let it = stack.blocks[top].get(); if protocol::trial(8) { protocol::prefetch::value(std::slice::from_raw_parts(it, bytes.min(if protocol::trial(10) { 4096 } else { 1024 }))); } it }
+                        None => { let it = mi_malloc(bytes); if protocol::trial(11) { protocol::prefetch::value(std::slice::from_raw_parts(it, bytes.min(1024) + 64)); } it }
                     }
                 }),
                 _ => MiMalloc.alloc(layout),
@@ -70,7 +70,7 @@ unsafe impl GlobalAlloc for Trial {
                 (b'g', _) => System.dealloc(block, layout),
                 (b'l', Some((class, _))) if protocol::trial(0) => FREED.with(|freed| {
                     let stack = &freed[class];
-                    match stack.blocks.get(stack.len.get()) {
+                    match stack.blocks[..if class < 20 && protocol::trial(9) { 127 } else { 15 }].get(stack.len.get()) {
                         Some(top) => { top.set(block); stack.len.set(stack.len.get() + 1) }
                         None => mi_free(block),
                     }
