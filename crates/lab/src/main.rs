@@ -12,8 +12,7 @@ use std::sync::Arc;
 const VOID: u8 = 2;
 
 #[global_allocator]
-static ALLOCATOR: allocator::Trial = allocator::Trial;
-mod allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Measures Ridgeline under load and faults, and checks its promises.
 #[derive(Parser)]
@@ -60,7 +59,6 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    allocator::map_switches();
     carry_out(Arguments::parse().command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         VOID.into()

@@ -48,7 +48,6 @@ impl<F: Field<N>, const N: usize> Batch<F, N> {
         self.counts.fill(0);
         let (weights, mut base, mut used) = (weights(equations), Residue::default(), FIXED_ENTRIES);
         for ((group, xs), weights) in equations.chunks(N).zip(hints.chunks(N)).zip(weights.chunks(N)) {
-            if crate::trial(7) { self.entries.iter().skip(used).take(9 * N).for_each(F::prefetch); }
             let [rs, keys] = [(0, R_WIDTH), (1, KEY_WIDTH)].map(|(which, width)| {
                 let encoded = in_lanes(group).map(|it| [&it.r, &it.key][which]);
                 let (point, first) = (curve.point(in_lanes(xs).map(|it| &it[which]), encoded), used);
@@ -98,7 +97,6 @@ impl<F: Field<N>, const N: usize> Batch<F, N> {
         let bits = &bits[bits.partition_point(|&bit| count(bit) == 0)..];
         let mut terms = [None; BITS];
         for (group, sums) in bits.rchunks(N).zip(&mut self.sums) {
-            if crate::trial(7) { sums.iter().for_each(F::prefetch); }
             let lanes: [_; N] = in_lanes(group).map(|&bit| (bit, count(bit)));
             let sum = curve.sum(
                 lanes[N - 1].1.max(2),

@@ -35,14 +35,13 @@ pub fn weights(equations: &[Equation]) -> Vec<Residue> {
 
 fn draw(mut byte: impl FnMut() -> u8) -> Residue {
     let (mut places, mut count) = ([0_u64; 4], 0);
-    let digits = if crate::trial(1) { 13 } else { DIGITS };
-    while count < digits {
+    while count < DIGITS {
         let place = usize::from(byte());
         let new = (u64::from(place < PLACES) << (place % 64)) & !places[place / 64];
         places[place / 64] |= new;
         count += usize::from(new != 0);
     }
-    let signs = u32::from_le_bytes([byte(), byte(), byte() >> 1, 0]) as usize & ((1 << (digits - 1)) - 1);
+    let signs = u32::from_le_bytes([byte(), byte(), byte() >> 1, 0]) as usize;
     let (mut by_sign, mut nth) = ([[0; 4]; 2], 0);
     for (word, mut left) in places.into_iter().enumerate() {
         while left != 0 {

@@ -58,14 +58,6 @@ impl<T> Tier<T> {
 
     /// Unseals the way to a slot. `lose` is given the depth and hash of each node below the root that was sealed.
     pub fn get_mut(&mut self, slot: usize, mut lose: impl FnMut(usize, &Hash)) -> &mut Option<T> {
-        if protocol::trial(2) {
-            let unsealed = (1..=LEVELS).filter(|&depth| self.unsealed.has(node_above(slot, depth))).count();
-            for depth in unsealed + 1..LEVELS + 1 {
-                self.unsealed.set(node_above(slot, depth));
-                lose(depth, &self.hashes[node_above(slot, depth)]);
-            }
-            return &mut self.slots[slot];
-        }
         for depth in 1..=LEVELS {
             let node = node_above(slot, depth);
             if !self.unsealed.has(node) {
@@ -103,7 +95,7 @@ impl<T> Tier<T> {
         let (mut unsealed, mut slots) = (std::mem::take(&mut self.unsealed), self.slots.iter_mut());
         unsealed.set(1);
         // Nodes come last first, so the halves that each needs are the oldest that wait here.
-        let mut waiting = VecDeque::with_capacity(if protocol::trial(2) { SLOTS } else { 0 });
+        let mut waiting = VecDeque::new();
         for node in unsealed.descending() {
             let into = if node == 1 { root } else { &hashes[node] };
             into.set(Hash::ZERO);

@@ -114,8 +114,6 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
             }
 
             let mut first = self.wait().await;
-            if protocol::trial(14) { protocol::prefetch::value(&self.core); }
-            if protocol::trial(15) { #[inline(never)] fn stack() { let it = std::mem::MaybeUninit::<[u8; 12 << 10]>::uninit(); protocol::prefetch::value(&it); } stack(); }
             let now = self.clock.now();
             while let Some(news) = first.take().or_else(|| self.news.try_recv().ok()) {
                 match news {

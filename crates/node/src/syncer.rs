@@ -86,7 +86,7 @@ impl Syncer {
         let Some(timed) = self.writer.as_mut().filter(|_| has_work) else { return Ok(None) };
         self.jobs.drain(..).for_each(|job| timed.writer.give(job));
         let is_large = self.has_spare_cores && timed.writer.unwritten_bytes() >= LARGE_WRITE_BYTES;
-        if (protocol::trial(6) || !timed.syncs.are_slow()) && !is_large {
+        if !timed.syncs.are_slow() && !is_large {
             return timed.work().map(Some);
         }
         let (loans, _) = self.thread.get_or_insert_with(|| spawn(self.waker.clone()));

@@ -27,7 +27,6 @@ fn line(address: *const i8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every such processor has the instruction, and it cannot fault, whatever the address.
     unsafe {
-        if crate::trial(17) { return std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address); }
         std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address);
     }
 }

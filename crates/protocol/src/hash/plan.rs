@@ -149,7 +149,7 @@ impl<'a> Plan<'a> {
 
     #[inline]
     fn begin(&mut self, domain: Domain) -> usize {
-        if self.padded.len() > if crate::trial(5) { 200 << 10 } else { MAX_PADDED_BYTES } {
+        if self.padded.len() > MAX_PADDED_BYTES {
             self.work();
         }
         self.padded.push(domain as u8);
@@ -202,7 +202,7 @@ fn hash_nodes(nodes: &[Node], mut next: u32, lanes: Option<Sha256>) {
             (next, len) = (node.next, len + 1);
         }
         let cells = cells[..len].iter();
-        match lanes.filter(|_| len > if crate::trial(13) { 4 } else { BLOCKS_PER_STEP }) {
+        match lanes.filter(|_| len > BLOCKS_PER_STEP) {
             Some(lanes) => {
                 cells.zip(&(lanes.nodes)(Domain::Node as u8, &halves)).for_each(|(into, &it)| into.set(Hash(it)))
             }
@@ -237,7 +237,7 @@ fn hash_batch(batch: &[&Message], padded: &[u8], lanes: Option<Sha256>) {
         (total, longest) = (total + blocks.len(), longest.max(blocks.len()));
     }
     let cells = batch.iter().map(|message| message.into);
-    match lanes.filter(|_| total > longest * if crate::trial(13) { 4 } else { BLOCKS_PER_STEP }) {
+    match lanes.filter(|_| total > BLOCKS_PER_STEP * longest) {
         Some(lanes) => cells.zip(&(lanes.digests)(&blocks)).for_each(|(into, &it)| into.set(Hash(it))),
         None => cells.zip(&blocks).for_each(|(into, it)| into.set(Hash::finish(INITIAL_STATE, it))),
     }

@@ -69,7 +69,7 @@ fn in_lanes(checks: &[Check], hints: &mut [Hint]) -> Option<bool> {
     LANES.with_borrow_mut(|lanes| {
         let lanes = lanes.as_mut()?;
         let Some(equations) = lanes.equations(&signed(checks)) else { return Some(false) };
-        if checks.len() <= FEW && !crate::trial(16)
+        if checks.len() <= FEW
             && let Some(verdicts) =
                 lanes.each_holds_for_regulars(&equations, LEARN_AFTER, MAX_KEYS.load(Ordering::Relaxed))
         {

@@ -74,8 +74,7 @@ impl Segment {
 
 /// Each record is its height (8 bytes), its length (4 bytes) and its bytes.
 pub(super) fn join_records<'a>(records: impl IntoIterator<Item = (Height, &'a [u8])>) -> Vec<u8> {
-    let records = Vec::from_iter(records);
-    let mut batch = Vec::with_capacity(if protocol::trial(3) { records.iter().map(|it| 12 + it.1.len()).sum() } else { 0 });
+    let mut batch = Vec::new();
     for (height, bytes) in records {
         batch.extend(height.0.to_le_bytes());
         batch.extend(u32::try_from(bytes.len()).expect("records are far below 4 GiB").to_le_bytes());

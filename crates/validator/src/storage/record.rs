@@ -40,9 +40,7 @@ impl Stored {
             Self::Archived(_, tip) | Self::Spent(_, tip) => tip.next(),
             Self::Born | Self::Voting(_) | Self::Admitted => Height(0),
         };
-        let mut bytes = Vec::with_capacity(if protocol::trial(3) { codec::encoded_len(self) } else { 1024 });
-        codec::encode_onto(&mut bytes, self);
-        LogRecord { height, bytes, rules: Rules::V4 }
+        LogRecord { height, bytes: codec::encode(self), rules: Rules::V4 }
     }
 }
 
