@@ -22,11 +22,14 @@ pub(crate) struct Link {
     leaving_bytes: usize,
 }
 
-pub(crate) fn push_frame(queue: &mut Vec<u8>, frame: &[u8]) {
-    let length = u32::try_from(frame.len()).expect("frames are far below 4 GiB");
-    queue.reserve(LENGTH_BYTES + frame.len());
-    queue.extend_from_slice(&length.to_le_bytes());
-    queue.extend_from_slice(frame);
+/// Returns the length of what `write` has appended.
+pub(crate) fn push_frame(queue: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) -> usize {
+    queue.extend_from_slice(&[0; LENGTH_BYTES]);
+    let start = queue.len();
+    write(queue);
+    let length = u32::try_from(queue.len() - start).expect("frames are far below 4 GiB");
+    queue[start - LENGTH_BYTES..start].copy_from_slice(&length.to_le_bytes());
+    length as usize
 }
 
 impl Link {
@@ -47,6 +50,17 @@ impl Link {
 
     pub fn unsent_bytes(&self) -> usize {
         self.outbox.len() + self.leaving_bytes
+    }
+
+    /// Takes all the `pieces`, behind what is queued, and flushes.
+    pub fn poll_send(&mut self, context: &mut Context, pieces: &[IoSlice]) -> Poll<io::Result<()>> {
+        if self.unsent_bytes() == 0 {
+            // Without a limit, it takes them whole.
+            self.leaving_bytes = self.tls.writer().write_vectored(pieces)?;
+        } else {
+            pieces.iter().for_each(|piece| self.outbox.extend_from_slice(piece));
+        }
+        self.poll_flush(context)
     }
 
     /// Writes all that is queued: in one system call, unless the socket is full or there is over a megabyte.

@@ -15,6 +15,10 @@ pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     borsh::to_vec(value).expect("encoding into memory cannot fail")
 }
 
+pub fn encode_onto<T: BorshSerialize + ?Sized>(buffer: &mut Vec<u8>, value: &T) {
+    value.serialize(buffer).expect("encoding into memory cannot fail");
+}
+
 pub fn encoded_len<T: BorshSerialize + ?Sized>(value: &T) -> usize {
     borsh::object_length(value).expect("counting bytes cannot fail")
 }

@@ -39,8 +39,6 @@ pub(super) struct Driver {
     wanted: HashMap<PublicKey, Wanted>,
     redials: BTreeSet<(Moment, PublicKey)>,
     callers: foldhash::HashMap<OpId, Caller>,
-    /// Every request is encoded here.
-    frame: Vec<u8>,
     starts_since_sweep: usize,
     began: Instant,
 }
@@ -54,7 +52,6 @@ impl Driver {
             wanted: HashMap::new(),
             redials: BTreeSet::new(),
             callers: HashMap::default(),
-            frame: Vec::new(),
             starts_since_sweep: 0,
             began: Instant::now(),
         }
@@ -146,10 +143,8 @@ impl Driver {
                 }
                 Output::Disconnect(key) => roster_changed |= self.wanted.remove(&key).is_some(),
                 Output::Send(key, request) => {
-                    self.frame.clear();
-                    borsh::to_writer(&mut self.frame, &request).expect("encoding into memory cannot fail");
                     // The session sends again whatever a full queue drops.
-                    self.links.send(Remote::Validator(key), &self.frame);
+                    self.links.send_to_each([Remote::Validator(key)], |frame| codec::encode_onto(frame, &request));
                 }
                 // A caller may have stopped listening.
                 Output::Done(op, done) => match self.callers.remove(&op).expect("every operation has a caller") {

@@ -3,26 +3,23 @@
 mod admitting;
 mod dialling;
 mod receiving;
+mod sending;
 
 use crate::LinkError;
 use crate::handshake::Identity;
 use crate::hello::Role;
-use crate::link::{Link, push_frame};
+use crate::link::Link;
 use crate::wakeups::{Source, Wakeups};
 use admitting::Door;
 use dialling::Peer;
-use protocol::wire::{CONNECTION_BITS, MAX_FRAME_BYTES};
+use protocol::wire::CONNECTION_BITS;
 use protocol::{Member, NetworkId, PublicKey, SecretKey};
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::Waker;
 use std::{io, mem};
 use tokio::task::JoinSet;
 
-/// A link whose queue holds this much takes no more frames.
-const QUEUE_BYTES: usize = 8 << 20;
-/// What all clients together may leave unread. Past it, the worst of them is closed.
-const ALL_CLIENTS_UNSENT_BYTES: usize = 64 << 20;
 /// Two validators may dial each other at once. A third link replaces the oldest.
 const LINKS_PER_PEER: usize = 2;
 
@@ -58,6 +55,8 @@ pub struct Links {
     door: Option<Door>,
     wakeups: Wakeups,
     door_waker: Waker,
+    /// What was sent in this turn.
+    frames: Vec<u8>,
     /// Links that were sent something in this turn.
     unflushed: Vec<u64>,
     /// Links that may have something to read, in the order in which they get their turn.
@@ -80,6 +79,7 @@ struct Open {
     in_line: bool,
     /// Whether it is in the list of that name.
     unflushed: bool,
+    staged: sending::Staged,
 }
 
 impl Links {
@@ -114,6 +114,7 @@ impl Links {
             door,
             wakeups,
             door_waker,
+            frames: Vec::new(),
             unflushed: Vec::new(),
             readable_validators: VecDeque::new(),
             readable_clients: VecDeque::new(),
@@ -159,67 +160,6 @@ impl Links {
         ids.into_iter().for_each(|id| self.close(id, LinkError::Closed));
     }
 
-    /// Queues a frame, and dials if need be. It never waits: it returns false if it dropped the frame, because the
-    /// queue is full, the frame is too large, or the remote is unknown or gone. True does not promise delivery.
-    pub fn send(&mut self, to: Remote, frame: &[u8]) -> bool {
-        let Some(queue) = self.queue_for(to) else { return false };
-        let fits = queue.len() < QUEUE_BYTES && frame.len() <= MAX_FRAME_BYTES;
-        if fits {
-            push_frame(queue, frame);
-        }
-        fits
-    }
-
-    fn queue_for(&mut self, to: Remote) -> Option<&mut Vec<u8>> {
-        let id = match to {
-            Remote::Client(id) => id,
-            // The newest link: an older one may lead to a process that is no more.
-            Remote::Validator(key) => match self.peers.get(&key)?.links.last() {
-                Some(&id) => id,
-                None => {
-                    self.dial(key);
-                    return self.peers.get_mut(&key).map(|peer| &mut peer.waiting);
-                }
-            },
-        };
-        let open = self.open.get_mut(&id).filter(|open| open.remote == to)?;
-        if !mem::replace(&mut open.unflushed, true) {
-            self.unflushed.push(id);
-        }
-        Some(open.link.outbox())
-    }
-
-    /// Writes what is queued, as far as the sockets take it; the rest follows in later turns.
-    pub fn flush(&mut self) {
-        let mut blocked = false;
-        for id in mem::take(&mut self.unflushed) {
-            let Some(open) = self.open.get_mut(&id) else { continue };
-            open.unflushed = false;
-            match open.link.poll_flush(&mut Context::from_waker(&open.waker)) {
-                Poll::Ready(Ok(())) => {}
-                Poll::Ready(Err(error)) => self.close(id, error.into()),
-                Poll::Pending => blocked = true,
-            }
-        }
-        if blocked {
-            self.shed_clients_that_do_not_read();
-        }
-    }
-
-    fn shed_clients_that_do_not_read(&mut self) {
-        let mut unsent: Vec<_> = self.clients().map(|(id, open)| (open.link.unsent_bytes(), id)).collect();
-        let mut total: usize = unsent.iter().map(|(bytes, _)| bytes).sum();
-        if total > ALL_CLIENTS_UNSENT_BYTES {
-            unsent.sort_unstable();
-            while total > ALL_CLIENTS_UNSENT_BYTES
-                && let Some((bytes, id)) = unsent.pop()
-            {
-                total -= bytes;
-                self.close(id, LinkError::NotReading);
-            }
-        }
-    }
-
     fn clients(&self) -> impl Iterator<Item = (u64, &Open)> {
         self.open.iter().filter(|(_, open)| matches!(open.remote, Remote::Client(_))).map(|(&id, open)| (id, open))
     }
@@ -238,8 +178,9 @@ impl Links {
                 (Remote::Validator(key), peer.gain_link(id))
             }
         };
-        let waker = self.wakeups.waker(Source::Link(id));
-        self.open.insert(id, Open { link, remote, key, is_listed_validator, waker, in_line: false, unflushed: true });
+        let (waker, staged) = (self.wakeups.waker(Source::Link(id)), sending::Staged::default());
+        let open = Open { link, remote, key, is_listed_validator, waker, in_line: false, unflushed: true, staged };
+        self.open.insert(id, open);
         self.line_up(id);
         self.unflushed.push(id);
         match siblings.len() {

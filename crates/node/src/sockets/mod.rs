@@ -82,13 +82,15 @@ impl Network for Sockets {
     fn send(&mut self, output: Output) {
         match output {
             Output::Send(validators, message) => {
-                let frame = codec::encode(&message);
-                for key in validators {
+                for &key in &validators {
                     self.floor_links.sending(key, &message, || self.links.is_up(key), || self.clock.moment());
-                    self.links.send(Remote::Validator(key), &frame);
                 }
+                let to = validators.into_iter().map(Remote::Validator);
+                self.links.send_to_each(to, |frame| codec::encode_onto(frame, &message));
             }
-            Output::Reply(ClientId(id), reply) => drop(self.links.send(Remote::Client(id), &codec::encode(&reply))),
+            Output::Reply(ClientId(id), reply) => {
+                self.links.send_to_each([Remote::Client(id)], |frame| codec::encode_onto(frame, &reply));
+            }
             Output::Roster(roster) => {
                 self.links.set_roster(&roster.validators, &roster.access_keys);
                 self.links.set_departed(&roster.departed);
