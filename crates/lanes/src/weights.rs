@@ -1,23 +1,38 @@
 //! The weights `z` of `Σ z·R + Σ z·k·A − (Σ z·s)·B`. That sum has small order if all equations hold. If one does not, then
 //! whatever the other weights are, at most one value of its own hides that.
 //!
-//! The keys' scalars need 253 doublings anyway, so a weight gains nothing by being short. It is sparse instead: 24 digits of
+//! The keys' scalars need 253 doublings anyway, so a weight gains nothing by being short. It is sparse instead: 13 digits of
 //! ±1, no two adjacent, the highest positive. R then needs no table. Such a non-adjacent form is unique and below the
-//! group's order, so there are C(228, 24)·2^23 > 2^130 weights, all equally likely.
+//! group's order, so there are C(239, 13)·2^12 > 2^81 weights, all equally likely.
+//!
+//! So few are enough only because they are secret. A forger cannot search for a batch that passes: each try must be sent to
+//! the verifier, and fools that one process alone. `journal/decisions/secret-weights.md` has the argument and the gain.
 
 use crate::{Equation, Residue};
 use sha2::{Digest, Sha256};
+use std::sync::LazyLock;
 
-const DIGITS: usize = 24;
+const DIGITS: usize = 13;
 /// Digits are drawn from so many places, and then moved apart by one each.
-const PLACES: usize = 228;
+const PLACES: usize = 239;
 
-const _: () = assert!(PLACES + DIGITS <= 252);
+const _: () = assert!(PLACES + DIGITS <= 252 && DIGITS <= 1 + u16::BITS as usize);
 
-/// They are hashed from the whole batch (`k` covers the key, the message and `R`), so a forger cannot choose errors that
-/// cancel, and no random numbers are needed.
+/// It never leaves this process.
+static SECRET: LazyLock<[u8; 32]> = LazyLock::new(|| {
+    let mut secret = [0; 32];
+    getrandom::fill(&mut secret).expect("the system has no random numbers to give");
+    secret
+});
+
+/// They are hashed from a secret and the whole batch (`k` covers the key, the message and `R`). So whatever a forger learns
+/// of one batch's weights, by timing it, says nothing of another's.
 pub fn weights(equations: &[Equation]) -> Vec<Residue> {
-    let mut batch = Sha256::new();
+    weights_under(&SECRET, equations)
+}
+
+fn weights_under(secret: &[u8; 32], equations: &[Equation]) -> Vec<Residue> {
+    let mut batch = Sha256::new_with_prefix(secret);
     for equation in equations {
         batch.update([equation.k.to_bytes(), equation.s.to_bytes()].as_flattened());
     }
@@ -41,7 +56,7 @@ fn draw(mut byte: impl FnMut() -> u8) -> Residue {
         places[place / 64] |= new;
         count += usize::from(new != 0);
     }
-    let signs = u32::from_le_bytes([byte(), byte(), byte() >> 1, 0]) as usize;
+    let signs = usize::from(u16::from_le_bytes([byte(), byte()])) % (1 << (DIGITS - 1));
     let (mut by_sign, mut nth) = ([[0; 4]; 2], 0);
     for (word, mut left) in places.into_iter().enumerate() {
         while left != 0 {
@@ -60,17 +75,32 @@ mod tests {
     use crate::digits;
     use std::collections::HashSet;
 
+    fn any_equation() -> Equation {
+        Equation { key: [0; 32], r: [0; 32], s: Residue::default(), k: Residue::default() }
+    }
+
     #[test]
-    fn there_are_over_2_to_the_130() {
+    fn each_process_has_its_own() {
+        const IN_CHILD: &str = "PRINT_A_WEIGHT";
+        if std::env::var_os(IN_CHILD).is_some() {
+            return eprintln!("{:?}", weights(&[any_equation()]));
+        }
+        let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+        child.args(["each_process_has_its_own", "--nocapture"]).env(IN_CHILD, "1");
+        let [first, second] = [(); 2].map(|()| String::from_utf8(child.output().unwrap().stderr).unwrap());
+        assert!(first.starts_with("[Residue") && second.starts_with("[Residue") && first != second, "{first}{second}");
+    }
+
+    #[test]
+    fn there_are_over_2_to_the_81() {
         let choices: f64 = (0..DIGITS).map(|nth| ((PLACES - nth) as f64 / (nth + 1) as f64).log2()).sum();
-        assert!(choices + (DIGITS - 1) as f64 > 130.0, "{choices}");
+        assert!(choices + (DIGITS - 1) as f64 > 81.0, "{choices}");
     }
 
     #[test]
     fn they_all_differ_and_use_every_place_and_sign_evenly() {
         const COUNT: usize = 40_000;
-        let same = Equation { key: [0; 32], r: [0; 32], s: Residue::default(), k: Residue::default() };
-        let weights = weights(&vec![same; COUNT]);
+        let weights = weights_under(&[0; 32], &vec![any_equation(); COUNT]);
         assert_eq!(weights.iter().map(Residue::words).collect::<HashSet<_>>().len(), COUNT);
         let (mut by_place, mut negative, mut signs) = ([0; PLACES], [0; DIGITS], HashSet::new());
         for weight in &weights {
@@ -86,7 +116,7 @@ mod tests {
         let are_near = |counts: &[usize], mean: usize| counts.iter().all(|it| it.abs_diff(mean) < 5 * mean.isqrt());
         assert!(are_near(&by_place, COUNT * DIGITS / PLACES), "{by_place:?}");
         assert!(are_near(&negative[..DIGITS - 1], COUNT / 2), "{negative:?}");
-        // With 23 independent signs, 95 patterns are expected to repeat.
-        assert!(are_near(&[COUNT - signs.len()], 95), "{}", signs.len());
+        // With 12 independent signs, 0.2 patterns are expected to be missing.
+        assert!(signs.len() + 3 >= 1 << (DIGITS - 1), "{}", signs.len());
     }
 }
