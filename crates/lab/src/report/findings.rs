@@ -39,6 +39,7 @@ pub struct Findings {
     /// None if the validators ran elsewhere.
     pub peak_rss_bytes: Option<u64>,
     pub largest_rss_bytes: Option<u64>,
+    pub closing_pss_bytes: Option<u64>,
     pub lab_rss_bytes: Option<u64>,
     /// By M4's words.
     pub resent_at_close: BTreeMap<String, u64>,
@@ -61,6 +62,7 @@ impl Findings {
             samples_under_load: 0,
             peak_rss_bytes: None,
             largest_rss_bytes: None,
+            closing_pss_bytes: None,
             lab_rss_bytes: None,
             resent_at_close: BTreeMap::new(),
             void: Vec::new(),

@@ -45,6 +45,8 @@ pub struct Report {
     /// None for validators that ran elsewhere.
     pub written_bytes_per_transfer: Option<f64>,
     pub rss_bytes: Rss,
+    /// Of all validators, as the load ended. Unlike the sum of their peaks, it counts the program that they share once.
+    pub closing_pss_bytes: Option<u64>,
     pub view_changes: u64,
     pub epoch_changes: u64,
     pub buckets_moved: u64,
@@ -164,6 +166,7 @@ impl Report {
             given_up_ms: figures::given_up(&fares),
             restarts: figures::restarts(&findings),
             written_bytes_per_transfer: local_usage(&findings).map(|spent| ratio(spent.written_bytes, pays.receipts())),
+            closing_pss_bytes: findings.closing_pss_bytes,
             rss_bytes: Rss {
                 validators: findings.peak_rss_bytes,
                 largest_validator: findings.largest_rss_bytes,

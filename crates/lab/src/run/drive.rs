@@ -174,6 +174,8 @@ impl Run<'_> {
             let meter = testbed.measure(&testbed.supervisor.running());
             findings.peak_rss_bytes = Some(meter.peaks_of_rss_bytes().sum());
             findings.largest_rss_bytes = meter.peaks_of_rss_bytes().max();
+            let pids = testbed.supervisor.running().into_iter().filter_map(|id| testbed.supervisor.pid(id));
+            findings.closing_pss_bytes = Some(pids.filter_map(super::meter::pss_of).sum());
         }
         let Counts { started, stopped, .. } = &gates.counts;
         Ok((clock, if stopped.load(Ordering::Relaxed) { started.load(Ordering::Relaxed) as usize } else { rows.len() }))

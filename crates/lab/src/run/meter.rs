@@ -58,6 +58,11 @@ pub fn peak_rss_of(pid: u32) -> Option<u64> {
     number_in(pid, "status", "VmHWM:").map(|kib| kib * 1024)
 }
 
+/// Its proportional set size: what it holds now, with each page that it shares divided among those who share it.
+pub fn pss_of(pid: u32) -> Option<u64> {
+    number_in(pid, "smaps_rollup", "Pss:").map(|kib| kib * 1024)
+}
+
 fn number_in(pid: u32, file: &str, label: &str) -> Option<u64> {
     let text = fs::read_to_string(format!("/proc/{pid}/{file}")).ok()?;
     text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
