@@ -46,9 +46,11 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [ours-and-libraries.md](ours-and-libraries.md) | what we wrote, and what we took |
 | [lanes.md](lanes.md) | our own batch verifier, for two kinds of processor, and how its bounds are proved |
 | [sums.md](sums.md) | which signatures a fare costs, and fewer and cheaper sums for them |
+| [secret-weights.md](secret-weights.md) | shorter weights in a batch of signatures, which a forger cannot know |
 | [signatures.md](signatures.md) | eight signatures at a time, in a binary that runs anywhere |
 | [hashing-in-lanes.md](hashing-in-lanes.md) | executing a block: sixteen hashes at once, fewer cold misses, and a lower peak of memory |
 | [cold-pages.md](cold-pages.md) | what a cold page costs: flat streams, code in huge pages, and the slabs and allocators that lost |
+| [warm-blocks.md](warm-blocks.md) | measuring to a third of a percent: the allocator that gained, and the many savings that did not |
 | [cold-code.md](cold-code.md) | saving processor time where the profile is flat |
 | [turns.md](turns.md) | fewer and shorter turns of the loop, and a trial of attestations that share the packets of blocks |
 | [log.md](log.md) | the log's format, and the path of a write |

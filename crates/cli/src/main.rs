@@ -41,7 +41,7 @@ use std::time::Duration;
 use terminal::{Code, Terminal};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: ::node::Allocator = ::node::Allocator;
 
 /// N4: builds of one link version can share a network. The format is the version of the rules.
 static VERSION: LazyLock<String> = LazyLock::new(|| {

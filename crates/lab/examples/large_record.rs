@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: node::Allocator = node::Allocator;
 
 const SHARDS: usize = 48;
 const BLOCKS_PER_S: u64 = 50;

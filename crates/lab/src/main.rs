@@ -12,7 +12,7 @@ use std::sync::Arc;
 const VOID: u8 = 2;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: node::Allocator = node::Allocator;
 
 /// Measures Ridgeline under load and faults, and checks its promises.
 #[derive(Parser)]

@@ -13,6 +13,8 @@
 //! | `monitor`, only if the config asks for it | `watch` | metrics, health and readiness |
 
 mod acquaintances;
+#[allow(unsafe_code)]
+mod allocator;
 mod backup;
 mod bookmark;
 mod breather;
@@ -37,6 +39,7 @@ mod vouching;
 mod watch;
 mod writer;
 
+pub use allocator::Allocator;
 pub use backup::{Backup, back_up, restore};
 pub use bookmark::{Age, Bookmark, LogEnd, MEMORY_VARIABLE, bookmark_path};
 pub use config::NodeConfig;

@@ -21,7 +21,7 @@ use std::ops::Range;
 
 /// As in the lab's program. With the C library's, a seed spends a seventh of its time allocating.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: node::Allocator = node::Allocator;
 
 /// The share of the campaign that every `make test` plays.
 const SEEDS: u64 = 1500;
