@@ -225,6 +225,7 @@ fn stream_entries() -> Vec<StreamEntry> {
         Order::SetAside { shard, keys, decision: 1, attempt: 1 },
         Order::CountAgain { shard },
         Order::Rules(protocol::Rules::V5),
+        Order::Suspend { is_suspended: true, decision: 1 },
         Order::Roles([(protocol::fixtures::access_key().public(), protocol::Roles::READ)].into_iter().collect()),
     ];
     let confirmations = [
@@ -234,6 +235,7 @@ fn stream_entries() -> Vec<StreamEntry> {
         Confirmation::KeepsRejoining { validator: key(0), rejoins: 32 },
         Confirmation::Resumed,
         Confirmation::Mark,
+        Confirmation::Suspended { decision: 1 },
         Confirmation::Switched(protocol::Rules::V5),
         Confirmation::SetAside { keys, decision: 1, attempt: 1 },
     ];

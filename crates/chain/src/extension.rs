@@ -13,6 +13,8 @@ pub(crate) struct Added {
     pub owes_mark: bool,
     /// V4. At height 0, those of the genesis.
     pub roles: RoleTable,
+    /// D1.
+    pub is_suspended: bool,
 }
 
 pub(crate) fn at_genesis(genesis: &Genesis) -> Extension {

@@ -124,6 +124,10 @@ impl Execution<'_> {
             Order::CountAgain { shard } => _ = Arc::make_mut(&mut self.state.duties).set_aside.remove(shard),
             Order::Roles(roles) => self.state.extension.roles = roles.clone(),
             &Order::Rules(rules) => self.confirm(Confirmation::Switched(rules)),
+            &Order::Suspend { is_suspended, decision } => {
+                self.state.extension.is_suspended = is_suspended;
+                self.confirm(Confirmation::Suspended { decision });
+            }
             Order::Flush { round } => {
                 let lengths = self.state.streams.table().into_iter().map(|counts| counts.sent).collect();
                 Arc::make_mut(&mut self.state.duties).flush = Some((*round, lengths));

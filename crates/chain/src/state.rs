@@ -93,6 +93,8 @@ impl State {
             _ if self.horizon.closed.contains(expiry) => Err(Refusal::PastGrace),
             Timing::Early => Err(Refusal::TooEarly),
             Timing::PastGrace => Err(Refusal::PastGrace),
+            // One that has expired moves nothing, and its gate needs the receipt.
+            Timing::Live if self.extension.is_suspended => Err(Refusal::Suspended),
             Timing::Live if payees.into_iter().any(|it| self.streams.is_backed_up(owner(&it))) => Err(Refusal::Busy),
             timing => Ok((generation, timing)),
         }

@@ -94,11 +94,14 @@ pub fn pending(state: &Governance) -> Vec<Order> {
         };
         Some(order(None, vec![shard], format!("{verb} shard {shard}"), waits_for))
     });
-    let upgrade = state.upgrade_under_way().map(|(decision, shards)| {
+    let upgrade = state.upgrade_under_way().zip(Some(format!("switch to rules {}", state.rules())));
+    let verb = if state.is_suspended() { "suspend" } else { "reopen" };
+    let suspension = state.suspension_under_way().zip(Some(format!("{verb} the network")));
+    let to_all = upgrade.into_iter().chain(suspension).map(|((decision, shards), what)| {
         let waits_for = format!("{shards:?} to confirm");
-        order(Some(decision), shards, format!("switch to rules {}", state.rules()), waits_for)
+        order(Some(decision), shards, what, waits_for)
     });
-    rescues.chain(upgrade).chain(seatings).chain(departures).chain(moves).chain(roles).collect()
+    rescues.chain(to_all).chain(seatings).chain(departures).chain(moves).chain(roles).collect()
 }
 
 /// G2: for a command that is held up by a shard which holds no bucket.

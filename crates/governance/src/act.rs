@@ -47,6 +47,7 @@ pub enum Act {
     GiveUp(ShardId),
     Upgrade(Rules),
     SetRoles(PublicKey, Roles),
+    SetSuspended(bool),
 }
 
 impl Governance {
@@ -69,6 +70,7 @@ impl Governance {
             Act::SetSite(key, site) => drop(self.sites.insert(key, site)),
             Act::SetAccessKeys(keys) => self.set_access_keys(keys),
             Act::SetRoles(key, roles) => self.set_roles(key, roles),
+            Act::SetSuspended(is_suspended) => self.set_suspended(is_suspended, decision),
             Act::SetArchives(keys) => self.set_archives(keys),
             Act::GoOnWithout(shard) => {
                 // X5: the word lapses once the shard shows a later directory, so there must be one.
@@ -101,6 +103,8 @@ impl fmt::Display for Act {
             Self::Retire(shard) => write!(f, "retire {shard:?} and its validators' keys"),
             Self::GiveUp(shard) => write!(f, "retire {shard:?} and its validators' keys, whatever the archives lack"),
             Self::Upgrade(rules) => write!(f, "switch every shard to rules {rules}"),
+            Self::SetSuspended(true) => f.write_str("have every shard refuse new payments"),
+            Self::SetSuspended(false) => f.write_str("have every shard take payments again"),
             Self::MarkStalled(shard, true) => write!(f, "mark {shard:?} as stalled"),
             Self::MarkStalled(shard, false) => write!(f, "mark {shard:?} as no longer stalled"),
             Self::Seat { shard, seat, incoming } => {

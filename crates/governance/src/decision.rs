@@ -99,6 +99,7 @@ impl Governance {
             && self.seatings.iter().all(|it| it.decision != decision)
             && self.departures.iter().all(|it| it.decision != decision)
             && self.rescues.iter().all(|it| it.decision != decision)
+            && self.suspension_under_way().is_none_or(|(it, _)| it != decision)
             && self.upgrade_under_way().is_none_or(|(it, _)| it != decision)
             && self.ledger_shards().all(|shard| self.shard(shard).decision != decision || self.is_at_rest(shard))
     }

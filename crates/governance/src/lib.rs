@@ -19,6 +19,7 @@ mod rescue;
 mod seats;
 mod settling;
 mod shards;
+mod suspension;
 mod upgrade;
 
 pub use act::Act;
@@ -173,6 +174,7 @@ impl Governance {
                 self.settling.on_flushed(shard, Flush { round, height, history })
             }
             Confirmation::Resumed | Confirmation::Mark => {}
+            &Confirmation::Suspended { decision } => self.on_suspended(shard, decision),
             &Confirmation::Switched(rules) => self.on_switched(shard, rules),
             &Confirmation::SetAside { keys, decision, attempt } => self.on_confirmed(shard, keys, decision, attempt),
         }

@@ -100,13 +100,17 @@ impl Governance {
                 Plan::of([Act::SetOperators(operators)])
             }
             Action::Upgrade { rules } => Plan::of([Act::Upgrade(rules)]),
+            Action::Suspend => Plan::of((!self.is_suspended()).then_some(Act::SetSuspended(true))),
+            Action::Reopen => Plan::of(self.is_suspended().then_some(Act::SetSuspended(false))),
             Action::Rescue { shard, survivors } => self.plan_rescue(shard, survivors)?,
         };
         require(!plan.acts.is_empty(), Refused::NothingToDo)?;
         let is_ordered = |shard| {
             let ordered =
                 |act: &Act| matches!(*act, Act::Move { from: it, .. } | Act::Seat { shard: it, .. } if it == shard);
-            plan.acts.iter().any(|act| ordered(act) || matches!(act, Act::Upgrade(_) | Act::SetRoles(..)))
+            plan.acts
+                .iter()
+                .any(|act| ordered(act) || matches!(act, Act::Upgrade(_) | Act::SetRoles(..) | Act::SetSuspended(_)))
         };
         let waits: Vec<_> = self.directory.notices.stalled.iter().copied().filter(|&shard| is_ordered(shard)).collect();
         plan.warnings.extend(waits.into_iter().map(Warning::Waits));

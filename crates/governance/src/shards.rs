@@ -193,6 +193,7 @@ impl Governance {
         self.settling.add_shard(shard);
         self.tell_new_shard_of_rules(shard);
         self.tell_new_shard_of_roles(shard);
+        self.tell_new_shard_of_suspension(shard);
         self.list_charter(committee, None);
         self.tell_new_shard_of_seatings(shard);
         self.outbox.push((shard, StreamEntry::Change(Box::new(Change::Whole((*self.directory).clone())))));

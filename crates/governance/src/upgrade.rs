@@ -1,6 +1,7 @@
 //! U2, U4: the rules in force, the state that they have added, and the switch to newer ones.
 
 use crate::Governance;
+use crate::suspension::Suspension;
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Action, Genesis, Order, RoleTable, Rules, ShardId};
 use std::collections::BTreeSet;
@@ -12,6 +13,8 @@ pub(crate) struct Added {
     upgrade: Option<Upgrade>,
     /// V4.
     pub roles: RoleTable,
+    /// D1.
+    pub suspension: Suspension,
 }
 
 impl Added {
@@ -47,8 +50,13 @@ impl Governance {
     /// The decision to upgrade, and the shards that have yet to confirm their switch, if there are any.
     pub fn upgrade_under_way(&self) -> Option<(u64, Vec<ShardId>)> {
         let Upgrade { decision, unconfirmed } = self.extension.upgrade.as_ref()?;
-        let awaited: Vec<_> = self.ledger_shards().filter(|shard| unconfirmed.contains(shard)).collect();
-        (!awaited.is_empty()).then_some((*decision, awaited))
+        self.awaited(unconfirmed).map(|shards| (*decision, shards))
+    }
+
+    /// Those that have not retired since, if there are any.
+    pub(crate) fn awaited(&self, unconfirmed: &BTreeSet<ShardId>) -> Option<Vec<ShardId>> {
+        Some(Vec::from_iter(self.ledger_shards().filter(|shard| unconfirmed.contains(shard))))
+            .filter(|it| !it.is_empty())
     }
 
     pub(crate) fn check_rules(&self, action: &Action) -> Result<(), WrongRules> {

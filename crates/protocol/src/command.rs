@@ -108,6 +108,9 @@ pub enum Action {
         key: PublicKey,
         roles: Roles,
     },
+    /// D1.
+    Suspend,
+    Reopen,
 }
 
 impl Action {
@@ -215,6 +218,8 @@ impl fmt::Display for Action {
                 write!(f, "let clients connect with the access key {key}, and set its roles to {roles}")
             }
             Self::SetRoles { key, roles } => write!(f, "set the roles of the access key {key} to {roles}"),
+            Self::Suspend => f.write_str("suspend the network: nobody can pay until it is reopened"),
+            Self::Reopen => f.write_str("reopen the network for payments"),
             Self::RevokeAccess { key } => write!(f, "revoke the access key {key}"),
             Self::AddArchive { key } if *key == *WAIVER => f.write_str(
                 "let validators drop blocks that fewer than two archives hold. Receipts and statements may be lost for good",

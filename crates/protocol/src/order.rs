@@ -26,6 +26,8 @@ pub enum Order {
     Rules(Rules),
     /// V4: serve clients by these from now on.
     Roles(RoleTable),
+    /// D1: refuse new transfers and operations, or take them again. Confirm that.
+    Suspend { is_suspended: bool, decision: u64 },
 }
 
 impl Order {
@@ -34,7 +36,7 @@ impl Order {
         match self {
             Self::HandOver { .. } | Self::Seat { .. } | Self::Flush { .. } => Rules::V4,
             Self::SetAside { .. } | Self::CountAgain { .. } => Rules::V4,
-            Self::Roles(_) => Rules::V5,
+            Self::Roles(_) | Self::Suspend { .. } => Rules::V5,
             Self::Rules(rules) => Rules::V5.max(*rules),
         }
     }
@@ -68,6 +70,8 @@ pub enum Confirmation {
     Switched(Rules),
     /// R9: it has run transfers that no other shard has seen. Governance need only acknowledge this.
     Mark,
+    /// D1: it has applied that decision's order to suspend, or to reopen.
+    Suspended { decision: u64 },
 }
 
 impl Confirmation {
@@ -76,7 +80,7 @@ impl Confirmation {
         match self {
             Self::Holds(_) | Self::Sits(_) | Self::Flushed { .. } | Self::KeepsRejoining { .. } => Rules::V4,
             Self::Resumed | Self::SetAside { .. } => Rules::V4,
-            Self::Mark => Rules::V5,
+            Self::Mark | Self::Suspended { .. } => Rules::V5,
             Self::Switched(rules) => Rules::V5.max(*rules),
         }
     }

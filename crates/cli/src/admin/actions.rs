@@ -210,6 +210,12 @@ pub enum Wish {
     Pause(How),
     /// Let governance act unprompted again
     Resume(How),
+    /// Have every shard refuse new payments, as before the last `ridgeline export`
+    ///
+    /// Credits still land, balances can be read, and a payment that was final keeps its receipt.
+    Suspend(How),
+    /// Undo `suspend`
+    Reopen(How),
     /// Change settings of the policy; `ridgeline admin settings` shows them all
     #[command(after_help = "Example:\n  ridgeline admin set-policy dead_after_ms=60000 capacity_per_s=5000")]
     SetPolicy {
@@ -307,6 +313,8 @@ impl Wish {
                 (Action::RevokeAccess { key }, how)
             }
             Self::Upgrade(how) => (Action::Upgrade { rules: Rules::NEWEST }, how),
+            Self::Suspend(how) => (Action::Suspend, how),
+            Self::Reopen(how) => (Action::Reopen, how),
             Self::Pause(how) => (Action::Pause, how),
             Self::Resume(how) => (Action::Resume, how),
             Self::SetPolicy { settings, how } => {

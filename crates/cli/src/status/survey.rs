@@ -72,6 +72,7 @@ pub struct Overview {
     /// A shard that has yet to switch to them is listed among the orders.
     pub rules: Rules,
     pub paused: bool,
+    pub suspended: bool,
     pub decisions: u64,
     pub last_decision: Option<String>,
     pub orders: Vec<Order>,
@@ -197,6 +198,7 @@ impl Overview {
         Self {
             rules: state.rules(),
             paused: state.policy().paused,
+            suspended: state.is_suspended(),
             decisions: state.totals().decisions,
             last_decision: state
                 .decisions()

@@ -132,6 +132,7 @@ fn footer(survey: &Survey) -> Vec<String> {
     lines.push(format!(
         "Governance is {policy}. Spare standbys: {spares} of {standbys}. Decisions so far: {decisions}."
     ));
+    lines.extend(overview.suspended.then(|| "SUSPENDED: nobody can pay until `ridgeline admin reopen`.".into()));
     lines.extend(overview.last_decision.iter().map(|last| format!("The last: {last}")));
     lines.push(match overview.rules {
         rules @ Rules::NEWEST => format!("Rules: {rules}."),

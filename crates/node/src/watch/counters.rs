@@ -55,7 +55,7 @@ impl Counters {
 fn reason(refusal: &Refusal) -> usize {
     match refusal {
         Refusal::Busy => 0,
-        Refusal::NotReady | Refusal::Behind | Refusal::Gone => 1,
+        Refusal::NotReady | Refusal::Behind | Refusal::Gone | Refusal::Suspended => 1,
         Refusal::Moved(_) => 2,
         Refusal::Invalid(_) | Refusal::Lacks(_) | Refusal::Withheld { .. } | Refusal::NeedsUpgrade => 3,
         Refusal::TooEarly | Refusal::PastGrace => 4,

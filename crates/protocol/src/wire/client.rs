@@ -180,6 +180,8 @@ pub enum Refusal {
     Withheld { directory_version: u64 },
     #[error("operations, and references of over 32 bytes, need rules 5; see `ridgeline admin upgrade --help`")]
     NeedsUpgrade,
+    #[error("the operators have suspended the network; it takes no payment until they reopen it")]
+    Suspended,
 }
 
 /// Who leads, as one validator sees it.
