@@ -457,3 +457,16 @@ tests:
             exp_annotations:
               summary: The disks of shard 1 lack blocks that others have seen
               runbook: docs/runbooks.md#a-shard-is-rolled-back
+
+  - interval: 1m
+    input_series:
+      - { series: 'ridgeline_gateway_revocations_age_seconds{instance="front"}', values: 14x9 74+60x9 }
+    alert_rule_test:
+      - { alertname: RevocationsStale, eval_time: 9m }
+      - alertname: RevocationsStale
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: front }
+            exp_annotations:
+              summary: The gateway front cannot refresh an issuer's revocation list
+              runbook: docs/runbooks.md#revocations-are-stale

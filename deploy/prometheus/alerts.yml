@@ -100,6 +100,12 @@ groups:
         annotations:
           summary: "The gateway {{ $labels.instance }} does not answer"
           runbook: docs/runbooks.md#a-gateway-is-down
+      - alert: RevocationsStale
+        expr: ridgeline_gateway_revocations_age_seconds > 60
+        labels: { severity: page }
+        annotations:
+          summary: "The gateway {{ $labels.instance }} cannot refresh an issuer's revocation list"
+          runbook: docs/runbooks.md#revocations-are-stale
 
   - name: ridgeline-validators
     rules:

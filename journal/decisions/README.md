@@ -70,6 +70,8 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [settling.md](settling.md) | reads that stop needing a bucket's old owners, and miss nothing meanwhile |
 | [checkpoints.md](checkpoints.md) | starting a client when the validators of the genesis are gone |
 | [gateway.md](gateway.md) | the HTTP gateway, and why only `paid` is a 200 |
+| [credentials.md](credentials.md) | signed credentials for a million gates, and their revocation |
+| [fares-in-doubt.md](fares-in-doubt.md) | what a gate does with a fare that nobody can settle |
 | [gateway-threads.md](gateway-threads.md) | what a fare costs a gateway, and how it uses several cores |
 | [paying-side.md](paying-side.md) | what a fare costs the client library and a gateway, a fast path for HTTP, and signatures left to the validators |
 | [archive.md](archive.md) | searchable history, a feed and statements |

@@ -22,8 +22,8 @@ Examples:
 
 /// Serve the network over HTTP and JSON, until SIGTERM or Ctrl-C
 ///
-/// It needs the network's genesis.json and access.key, and keeps nothing but a checkpoint of who sits where.
-/// Callers need a token from `ridgeline token add`.
+/// It needs the network's genesis.json and access.key, and keeps nothing but a checkpoint of who sits where and its
+/// issuers' revocation lists. Callers need a token from `ridgeline token add`, or a `ridgeline credential`.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -51,6 +51,9 @@ pub struct Args {
     plain_http: bool,
     #[command(flatten)]
     tokens: TokensFile,
+    /// Whose device credentials it takes [default: issuers.json beside the file of tokens]
+    #[arg(long, value_name = "FILE")]
+    issuers: Option<PathBuf>,
     /// Scopes that everybody has, even without a token
     #[arg(long, value_name = "SCOPES", value_delimiter = ',')]
     anonymous: Vec<Scope>,
@@ -81,10 +84,9 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         tls.is_some() || args.plain_http || args.listen.ip().is_loopback(),
         "tokens would cross the network in the clear. Give --tls-cert and --tls-key, or --plain-http behind a proxy"
     );
-    let access = Access::new(args.tokens.path(&args.network), args.anonymous)?;
-    if access.admits_nobody() {
-        terminal.warn("nobody may use this gateway yet: make a token with `ridgeline token add`");
-    }
+    let tokens = args.tokens.path(&args.network);
+    let issuers = args.issuers.unwrap_or_else(|| tokens.with_file_name("issuers.json"));
+    let access = Access::new(tokens, args.anonymous)?;
     args.archive.iter().try_for_each(Location::check)?;
     let archive = args
         .archive
@@ -92,6 +94,10 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let pages = args.console.as_deref().map(Pages::load).transpose()?.unwrap_or_default();
 
     serve(async |stop| {
+        let access = access.with_issuers(issuers, network.dir().join("revocations"), genesis.network)?;
+        if access.admits_nobody() {
+            terminal.warn("nobody may use this gateway yet: make a token with `ridgeline token add`");
+        }
         let listener = Listener::bind(args.listen, args.share_port, tls, args.allow_origin);
         let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
         let (url, hash) = (listener.url()?, gateway::genesis_hash(&genesis));

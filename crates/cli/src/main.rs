@@ -8,6 +8,7 @@ mod backup;
 mod balance;
 mod connection;
 mod contacts;
+mod credential;
 mod demo;
 mod deploy;
 mod fresh;
@@ -103,6 +104,7 @@ enum Command {
     Muster(vouch::Muster),
     Gateway(gateway::Args),
     Token(token::Args),
+    Credential(credential::Args),
     Archive(archive::Args),
     RestoreArchive(restore_archive::Args),
     History(history::HistoryArgs),
@@ -161,6 +163,7 @@ fn main() -> ExitCode {
         Command::Muster(args) => vouch::muster(args, &terminal),
         Command::Gateway(args) => gateway::run(args, &terminal),
         Command::Token(args) => token::run(args, &terminal),
+        Command::Credential(args) => credential::run(args, &terminal),
         Command::Archive(args) => archive::run(args, &terminal),
         Command::RestoreArchive(args) => restore_archive::run(args, &terminal),
         Command::History(args) => history::history(args, &terminal),

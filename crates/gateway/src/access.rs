@@ -1,143 +1,145 @@
-//! Who may do what: bearer tokens, each with its scopes.
+//! Who is calling: the holder of a token, a device with a credential, or nobody known.
 
 use crate::Gateway;
+use crate::credentials::{Credentials, MAX_CREDENTIAL_BYTES};
+use crate::grant::{Grant, Leg, Scope};
+use crate::json::Outcome;
+use crate::listing::BadListing;
 use crate::problem::{Kind, Problem};
-use crate::tokens::{BadTokens, Token, Tokens, digest};
+use crate::tokens::{Token, Tokens, digest};
 use axum::extract::FromRequestParts;
 use axum::http::{HeaderMap, header, request::Parts};
-use protocol::{Address, Hash};
-use serde::{Deserialize, Serialize};
+use client::Unknown;
+use protocol::{Hash, NetworkId};
 use std::collections::HashMap;
-use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub enum Scope {
-    Pay,
-    /// Of one account, or of all.
-    Balance(Option<Address>),
-    History(Option<Address>),
-    Operate,
-}
-
-impl Scope {
-    fn grants(self, wanted: Self) -> bool {
-        let is_wider =
-            matches!((self, wanted), (Self::Balance(None), Self::Balance(_)) | (Self::History(None), Self::History(_)));
-        is_wider || self == wanted
-    }
-}
-
-impl fmt::Display for Scope {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let whose = |account: &Option<Address>| account.map_or("all".into(), |account| account.to_string());
-        match self {
-            Self::Pay => f.write_str("pay"),
-            Self::Balance(account) => write!(f, "balance:{}", whose(account)),
-            Self::History(account) => write!(f, "history:{}", whose(account)),
-            Self::Operate => f.write_str("operate"),
-        }
-    }
-}
-
-impl std::str::FromStr for Scope {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let whose =
-            |text: &str| (text != "all").then(|| text.parse::<Address>()).transpose().map_err(|why| why.to_string());
-        let text = text.trim().to_ascii_lowercase();
-        match text.split_once(':') {
-            None if text == "pay" => Ok(Self::Pay),
-            None if text == "operate" => Ok(Self::Operate),
-            Some(("balance", account)) => whose(account.trim()).map(Self::Balance),
-            Some(("history", account)) => whose(account.trim()).map(Self::History),
-            _ => {
-                Err("the scopes are pay, balance:ADDRESS, balance:all, history:ADDRESS, history:all and operate".into())
-            }
-        }
-    }
-}
-
-impl TryFrom<String> for Scope {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
-    }
-}
-
-impl From<Scope> for String {
-    fn from(scope: Scope) -> Self {
-        scope.to_string()
-    }
-}
-
 pub struct Access {
     file: PathBuf,
-    anonymous: Arc<[Scope]>,
-    tokens: RwLock<HashMap<Hash, Granted>>,
-    /// Why the file could not be read last time. A token that it no longer lists may then still work.
+    anonymous: Arc<Grant>,
+    tokens: RwLock<HashMap<Hash, Caller>>,
+    pub(crate) credentials: Option<Arc<Credentials>>,
+    /// Why a file could not be read last time. A token or an issuer that it no longer lists may then still work.
     pub(crate) flaw: Arc<Mutex<Option<String>>>,
 }
 
-/// The name of a token.
+/// The name of a token, or a credential's `DEVICE@ISSUER`.
 pub(crate) type Holder = Arc<str>;
-type Granted = (Holder, Arc<[Scope]>);
+
+/// What a request's `Authorization` shows at a glance.
+pub(crate) enum Bearer {
+    Known(Caller),
+    /// A credential that is not in the cache.
+    Unverified(Box<[u8]>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Refusal {
+    Unauthorized(String),
+    /// P22: too many credentials wait to be verified.
+    Busy,
+}
+
+impl Refusal {
+    pub fn because(why: impl Into<String>) -> Self {
+        Self::Unauthorized(why.into())
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Unauthorized(why) => Self::new(Kind::Unauthorized, why),
+            Refusal::Busy => Self::from(Unknown::Overloaded).with_outcome(Outcome::Unknown),
+        }
+    }
+}
 
 impl Access {
     /// Everybody has the `anonymous` scopes, with a token or without.
-    pub fn new(file: PathBuf, anonymous: Vec<Scope>) -> Result<Self, BadTokens> {
-        let access = Self { file, anonymous: anonymous.into(), tokens: RwLock::default(), flaw: Arc::default() };
+    pub fn new(file: PathBuf, anonymous: Vec<Scope>) -> Result<Self, BadListing> {
+        let anonymous = Grant::of(anonymous).into();
+        let access = Self { file, anonymous, tokens: RwLock::default(), credentials: None, flaw: Arc::default() };
         access.reload().map(|()| access)
     }
 
-    pub fn admits_nobody(&self) -> bool {
-        self.anonymous.is_empty() && self.tokens.read().expect("nothing panics under this lock").is_empty()
+    /// Also admits the devices of the issuers in `file`, and keeps their revocation lists in the folder `lists`. It
+    /// waits for one attempt to fetch each list that is not there yet.
+    pub fn with_issuers(self, file: PathBuf, lists: PathBuf, network: NetworkId) -> Result<Self, BadListing> {
+        let credentials = Credentials::start(file, lists, network, self.anonymous.scopes.clone())?;
+        Ok(Self { credentials: Some(credentials), ..self })
     }
 
-    /// A file that cannot be used changes no token.
-    pub(crate) fn reload(&self) -> Result<(), BadTokens> {
+    pub fn admits_nobody(&self) -> bool {
+        self.anonymous.scopes.is_empty()
+            && self.tokens.read().expect("nothing panics under this lock").is_empty()
+            && !self.credentials.as_ref().is_some_and(|it| it.has_issuers())
+    }
+
+    /// A file that cannot be used changes nothing, and does not hold up the other.
+    pub(crate) fn reload(&self) -> Result<(), BadListing> {
+        let loaded = self.reload_tokens().and(self.credentials.as_ref().map_or(Ok(()), |it| it.reload().map(drop)));
+        *self.flaw.lock().expect("nothing panics under this lock") = loaded.as_ref().err().map(BadListing::to_string);
+        loaded
+    }
+
+    fn reload_tokens(&self) -> Result<(), BadListing> {
         let granted = |(name, token): (String, Token)| {
-            (token.sha256, (name.into(), [&token.scopes[..], &self.anonymous].concat().into()))
+            let grant = Grant::of([&token.scopes[..], &self.anonymous.scopes].concat()).into();
+            (token.sha256, Caller { grant, holder: Some(name.into()) })
         };
-        let loaded = Tokens::load(&self.file);
-        *self.flaw.lock().expect("nothing panics under this lock") = loaded.as_ref().err().map(BadTokens::to_string);
-        let tokens = loaded?.0.into_iter().map(granted).collect();
+        let tokens = Tokens::load(&self.file)?.0.into_iter().map(granted).collect();
         let old = std::mem::replace(&mut *self.tokens.write().expect("nothing panics under this lock"), tokens);
         // Only now, so that no request waits for it.
         drop(old);
         Ok(())
     }
 
-    /// The holder and the scopes of a request's token, if that is known here.
-    pub(crate) fn identify(&self, headers: &HeaderMap) -> Option<Granted> {
-        self.granted(bearer(headers)?)
-    }
-
-    /// Whoever sends this `Authorization`, or none. None if they could do nothing.
-    pub(crate) fn caller(&self, authorization: Option<&[u8]>) -> Option<Caller> {
+    /// Whoever sends this `Authorization`, or none. It checks no signature.
+    pub(crate) fn recognize(&self, authorization: Option<&[u8]>) -> Result<Bearer, Refusal> {
         let Some(authorization) = authorization else {
-            return (!self.anonymous.is_empty()).then(|| Caller { scopes: self.anonymous.clone(), holder: None });
+            if self.anonymous.scopes.is_empty() {
+                return Err(Refusal::because("send a token in the header `Authorization: Bearer …`"));
+            }
+            return Ok(Bearer::Known(Caller { grant: self.anonymous.clone(), holder: None }));
         };
-        self.granted(secret_in(authorization)?).map(|(holder, scopes)| Caller { scopes, holder: Some(holder) })
+        let secret = secret_in(authorization).ok_or_else(not_one_bearer)?;
+        let hash = digest(secret);
+        if let Some(caller) = self.tokens.read().expect("nothing panics under this lock").get(&hash) {
+            return Ok(Bearer::Known(caller.clone()));
+        }
+        // A JWT has dots, and a token has none.
+        let Some(credentials) = self.credentials.as_ref().filter(|_| secret.contains(&b'.')) else {
+            return Err(Refusal::because("the bearer token is not known here, or was removed"));
+        };
+        if secret.len() > MAX_CREDENTIAL_BYTES {
+            return Err(Refusal::because(format!("a credential has at most {MAX_CREDENTIAL_BYTES} bytes")));
+        }
+        credentials.cached(&hash).map_or_else(|| Ok(Bearer::Unverified(secret.into())), |it| it.map(Bearer::Known))
     }
 
-    fn granted(&self, secret: &[u8]) -> Option<Granted> {
-        self.tokens.read().expect("nothing panics under this lock").get(&digest(secret)).cloned()
+    pub(crate) async fn admit(&self, bearer: Bearer) -> Result<Caller, Refusal> {
+        match bearer {
+            Bearer::Known(caller) => Ok(caller),
+            Bearer::Unverified(jwt) => self.credentials.as_ref().expect("they recognized it").verify(jwt).await,
+        }
     }
 
-    pub(crate) fn file(&self) -> &Path {
-        &self.file
+    pub(crate) async fn identify(&self, headers: &HeaderMap) -> Result<Caller, Refusal> {
+        if headers.get_all(header::AUTHORIZATION).iter().count() > 1 {
+            return Err(not_one_bearer());
+        }
+        self.admit(self.recognize(headers.get(header::AUTHORIZATION).map(|it| it.as_bytes()))?).await
+    }
+
+    pub(crate) fn files(&self) -> [Option<&Path>; 2] {
+        [Some(&self.file), self.credentials.as_ref().map(|it| it.file.as_path())]
     }
 }
 
-/// None unless there is one `Authorization`, with that scheme.
-fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
-    let mut values = headers.get_all(header::AUTHORIZATION).iter();
-    secret_in(values.next()?.as_bytes()).filter(|_| values.next().is_none())
+fn not_one_bearer() -> Refusal {
+    Refusal::because("send one header `Authorization`, with `Bearer` and then the token")
 }
 
 fn secret_in(authorization: &[u8]) -> Option<&[u8]> {
@@ -147,23 +149,30 @@ fn secret_in(authorization: &[u8]) -> Option<&[u8]> {
 }
 
 /// Whoever sent the request. One who could do nothing is refused before the rest of it is looked at.
+#[derive(Clone, Debug)]
 pub(crate) struct Caller {
-    scopes: Arc<[Scope]>,
+    pub grant: Arc<Grant>,
     pub holder: Option<Holder>,
 }
 
 impl Caller {
     pub fn may(&self, wanted: Scope) -> bool {
-        self.scopes.iter().any(|scope| scope.grants(wanted))
+        self.grant.has(wanted)
     }
 
     pub fn require(&self, wanted: Scope) -> Result<(), Problem> {
         if self.may(wanted) { Ok(()) } else { Err(self.lacks(&wanted.to_string())) }
     }
 
+    /// P20: whether it may submit something that moves this money.
+    pub fn require_legs(&self, legs: &[Leg]) -> Result<(), Problem> {
+        let forbidden = |what| Problem::new(Kind::Forbidden, format!("this credential does not allow {what}"));
+        self.grant.permits(legs).map_err(forbidden)
+    }
+
     /// Whether it may see some account's history.
     pub fn require_any_history(&self) -> Result<(), Problem> {
-        let has_any = self.scopes.iter().any(|scope| matches!(scope, Scope::History(_)));
+        let has_any = self.grant.scopes.iter().any(|scope| matches!(scope, Scope::History(_)));
         if has_any { Ok(()) } else { Err(self.lacks("pay, or history of the payer or the payee")) }
     }
 
@@ -176,19 +185,7 @@ impl Caller {
 impl FromRequestParts<Arc<Gateway>> for Caller {
     type Rejection = Problem;
 
-    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Problem> {
-        let access = &gateway.access;
-        if !parts.headers.contains_key(header::AUTHORIZATION) {
-            let hint = "send a token in the header `Authorization: Bearer …`";
-            return access.caller(None).ok_or_else(|| Problem::new(Kind::Unauthorized, hint));
-        }
-        match access.identify(&parts.headers) {
-            Some((holder, scopes)) => Ok(Self { scopes, holder: Some(holder) }),
-            None if bearer(&parts.headers).is_none() => Err(Problem::new(
-                Kind::Unauthorized,
-                "send one header `Authorization`, with `Bearer` and then the token",
-            )),
-            None => Err(Problem::new(Kind::Unauthorized, "the bearer token is not known here, or was removed")),
-        }
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Gateway>) -> Result<Self, Problem> {
+        Ok(parts.extensions.get::<Result<Self, Refusal>>().expect("`Desk::answer` has identified it").clone()?)
     }
 }

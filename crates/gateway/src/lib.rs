@@ -4,10 +4,13 @@
 //! be trusted either: at worst it can withhold.
 
 mod access;
+pub mod credentials;
 mod express;
 mod extract;
 mod fares;
+mod grant;
 mod json;
+mod listing;
 mod origin;
 mod outgoing;
 mod pages;
@@ -22,14 +25,16 @@ mod threads;
 mod tokens;
 mod watch;
 
-pub use access::{Access, Scope};
+pub use access::Access;
+pub use grant::{Grant, Scope};
+pub use listing::BadListing;
 pub use origin::Origin;
 pub use outgoing::outgoing_tls;
 pub use pages::{BadPages, Pages};
 pub use routes::openapi;
 pub use server::{BadTls, Listener, Tls};
 pub use threads::default_cores;
-pub use tokens::{BadTokens, Tokens};
+pub use tokens::Tokens;
 
 use archive::{Archive, Witnesses};
 use client::{Client, Connector, Options};

@@ -5,10 +5,13 @@ use crate::routes::Routes;
 use crate::stop::{DRAIN_PATIENCE, LAST_ANSWER_PATIENCE};
 use crate::{Gateway, Origin, express};
 use axum::body::Body;
+use axum::extract::Request;
 use axum::http::HeaderValue;
+use axum::response::Response;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::{Resource, getrlimit};
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -147,6 +150,16 @@ pub(crate) struct Desk {
     pub place: Arc<Place>,
 }
 
+impl Desk {
+    /// Any request but a plain fare. A route that needs no caller overlooks a refusal.
+    pub async fn answer(&self, mut request: Request) -> Result<Response, Infallible> {
+        let caller = self.gateway.access.identify(request.headers()).await;
+        self.place.begin_request(caller.as_ref().ok().and_then(|it| it.holder.clone()));
+        request.extensions_mut().insert(caller);
+        self.routes.answer(request).await
+    }
+}
+
 async fn greet(stream: std::net::TcpStream, tls: Option<Tls>, desk: Desk, stopping: watch::Receiver<()>) {
     let Ok(stream) = TcpStream::from_std(stream).map(|stream| Weighed(stream, desk.place.clone())) else { return };
     let Some(Tls(acceptor)) = tls else { return converse(stream, desk, stopping).await };
@@ -165,10 +178,7 @@ async fn converse(mut stream: impl AsyncRead + AsyncWrite + Unpin, desk: Desk, s
 }
 
 async fn converse_by_hyper(stream: impl AsyncRead + AsyncWrite + Unpin, desk: Desk, mut stopping: watch::Receiver<()>) {
-    let service = service_fn(|request: hyper::Request<hyper::body::Incoming>| {
-        desk.place.begin_request(desk.gateway.access.identify(request.headers()).map(|(holder, _)| holder));
-        desk.routes.answer(request.map(Body::new))
-    });
+    let service = service_fn(|request: hyper::Request<hyper::body::Incoming>| desk.answer(request.map(Body::new)));
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEAD_PATIENCE)
@@ -188,7 +198,7 @@ async fn converse_by_hyper(stream: impl AsyncRead + AsyncWrite + Unpin, desk: De
     }
 }
 
-/// So that a token can be added or removed without a restart.
+/// So that a token or an issuer can be added or removed without a restart.
 async fn watch_tokens(gateway: Arc<Gateway>) {
     // Its time alone will not do: tools that install files may give them all the same.
     let stamp = |file: fs::Metadata| (file.ino(), file.len(), file.modified().ok(), file.ctime(), file.ctime_nsec());
@@ -197,9 +207,9 @@ async fn watch_tokens(gateway: Arc<Gateway>) {
         sleep(TOKENS_INTERVAL).await;
         let gateway = gateway.clone();
         let look = move || {
-            let changed = Some(fs::metadata(gateway.access.file()).map(stamp).ok());
+            let changed = Some(gateway.access.files().map(|file| fs::metadata(file?).map(stamp).ok()));
             if let Some(Err(error)) = (changed != seen).then(|| gateway.access.reload()) {
-                tracing::warn!("{error}. The earlier tokens still hold, and the gateway is not ready");
+                tracing::warn!("{error}. The earlier ones still hold, and the gateway is not ready");
                 // What mends it, such as a free descriptor, need not change the file.
                 return None;
             }

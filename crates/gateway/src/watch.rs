@@ -1,6 +1,7 @@
 //! The gateway's metrics, health and readiness.
 
 use crate::Gateway;
+use crate::credentials::Credentials;
 use crate::survey::Waits;
 use client::{Client, Payment, ReadToken};
 use futures_util::future::select_ok;
@@ -68,6 +69,7 @@ struct Watch {
     threads: Vec<Handle>,
     last_answered: AtomicU16,
     tokens_flaw: Arc<Mutex<Option<String>>>,
+    credentials: Option<Arc<Credentials>>,
 }
 
 impl Gateway {
@@ -79,6 +81,7 @@ impl Gateway {
             threads: [&self.threads.http[..], &self.threads.paying].concat(),
             last_answered: AtomicU16::new(0),
             tokens_flaw: self.access.flaw.clone(),
+            credentials: self.access.credentials.clone(),
         }
     }
 }
@@ -107,6 +110,7 @@ impl Subject for Watch {
         let outcomes = OUTCOMES.into_iter().zip(self.counters.outcomes.iter().map(|count| count.load(Relaxed)));
         sheet.counters("ridgeline_gateway_transfers_total", "Submitted transfers", "outcome", outcomes);
         sheet.histogram(&self.counters.waits);
+        self.credentials.iter().for_each(|it| it.metrics(sheet));
         Ok(())
     }
 }

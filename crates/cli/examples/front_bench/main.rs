@@ -16,9 +16,12 @@ use clap::Parser;
 use client::{Client, Options, Payment};
 use fleet::{Accounts, Derived, Endpoints, Network, Plan, Supervisor, Tuning};
 use gates::Gates;
+use gateway::credentials::{Claims, Issuer, Issuers, RevocationList, Signer};
+use gateway::{Grant, Scope};
 use protocol::{Amount, MAX_LIFETIME, SignedTransfer, Time, Transfer};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -53,6 +56,9 @@ struct Args {
     /// compares them well even on a busy machine
     #[arg(long, value_name = "COMMAND", default_value = "ridgeline gateway")]
     gateway: Vec<String>,
+    /// The last gateway's gates show device credentials, in place of tokens
+    #[arg(long)]
+    credentials: bool,
     /// `sqlite`, `postgres` for a server of its own, or a URL of an empty database
     #[arg(long, value_delimiter = ',')]
     archive: Vec<String>,
@@ -182,6 +188,25 @@ fn waits_ms<'a>(rides: impl IntoIterator<Item = &'a Ride>) -> [f64; 2] {
     [50, 99].map(|percent| waits[waits.len() * percent / 100] * 1e3)
 }
 
+/// Lists their issuer in `issuers.json`, and serves its revocation list.
+fn issue_credentials(dir: &Path, network: &Network, count: usize) -> Result<Vec<String>> {
+    let (key, server) = (node::key_file::generate(), TcpListener::bind("127.0.0.1:0")?);
+    let grant = Grant { max_amount: Some(Amount(u64::MAX)), ..Grant::of(vec![Scope::Pay]) };
+    let issuer =
+        Issuer { key: key.public(), may_grant: grant.clone(), revocations: format!("http://{}", server.local_addr()?) };
+    Issuers::edit(&dir.join("issuers.json"), |all| all.add("bench", issuer))?.map_err(anyhow::Error::msg)?;
+    let signer = Signer::new("bench", &key, network.genesis().network);
+    let list = signer.sign(&RevocationList::default());
+    thread::spawn(move || {
+        for mut stream in server.incoming().flatten() {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            let _ = write!(stream, "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{list}", list.len());
+        }
+    });
+    let claims = |nth| Claims::new(&format!("gate-{nth}"), &format!("{nth:032}"), u64::MAX, grant.clone());
+    Ok((0..count).map(|nth| signer.sign(&claims(nth))).collect())
+}
+
 /// Returns how many fares were paid.
 fn measure_gateways(binary: &Path, dir: &Path, network: &Network, validators: &[u32], args: &Args) -> Result<usize> {
     let identity = rcgen::generate_simple_self_signed(["localhost".into()])?;
@@ -197,13 +222,17 @@ fn measure_gateways(binary: &Path, dir: &Path, network: &Network, validators: &[
     let tokens = (0..groups).map(add_token).collect::<Result<Vec<_>>>()?;
 
     let (mut gateways, mut riders) = (Vec::new(), Vec::new());
-    for command in &args.gateway {
+    let credentials = args.credentials.then(|| issue_credentials(dir, network, groups)).transpose()?;
+    for (nth, command) in (1..).zip(&args.gateway) {
         let (program, line) = command.split_once(' ').context("--gateway takes a program and its arguments")?;
         let program = if program == "ridgeline" { binary } else { Path::new(program) };
-        let line = format!("{line} --listen 127.0.0.1:0 --tls-cert tls.pem --tls-key tls.pem");
+        let line = format!(
+            "{line} --listen 127.0.0.1:0 --tls-cert tls.pem --tls-key tls.pem{}",
+            if args.credentials { " --issuers issuers.json" } else { "" }
+        );
         let (gateway, said) = Process::start(program, dir, &line)?;
         let address = text(said, "url")?.replace("https://", "");
-        for token in &tokens {
+        for token in credentials.as_ref().filter(|_| nth == args.gateway.len()).unwrap_or(&tokens) {
             let runtime = runtime()?;
             let gates = runtime.block_on(Gates::connect(&address, &tls, token.clone()))?;
             riders.push(Riders { runtime, way: Way::Through(Arc::new(gates)) });

@@ -14,6 +14,7 @@ mod cards;
 mod commands;
 mod contacts;
 mod crashes;
+mod credentials;
 mod databases;
 mod deploying;
 mod disks;

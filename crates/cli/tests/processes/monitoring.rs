@@ -49,7 +49,7 @@ impl Monitored {
         answer.unwrap().1
     }
 
-    fn figure(&self, series: &str) -> f64 {
+    pub fn figure(&self, series: &str) -> f64 {
         let text = self.says("/metrics", 200, series);
         text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok()).unwrap()
     }

@@ -99,20 +99,22 @@ async fn hang_up(stream: &mut (impl AsyncRead + Unpin), input: &mut Vec<u8>) {
     }
 }
 
-async fn answer(request: Plain, Desk { gateway, routes, place }: &Desk) -> Option<Answer> {
+async fn answer(request: Plain, desk: &Desk) -> Option<Answer> {
+    let Desk { gateway, routes, place } = desk;
     let response = match request {
-        Plain::Fare(Fare { caller, patience, token, submission }) => {
-            place.begin_request(caller.holder.clone());
-            let settling = pin!(settle(gateway, caller, patience, token, submission));
+        Plain::Fare(Fare { bearer, patience, token, submission }) => {
+            let settling = pin!(async {
+                let caller = gateway.access.admit(bearer).await;
+                place.begin_request(caller.as_ref().ok().and_then(|it| it.holder.clone()));
+                settle(gateway, caller?, patience, token, submission).await
+            });
             match routes.until_stopped(settling).await.and_then(|settled| settled) {
                 Ok(paid) => return Some(Answer::new(&routes.paid_head, &paid.into_json(), gateway.stop.has_begun())),
                 Err(problem) => routes.finish(problem.into_response(), true),
             }
         }
-        Plain::Get(request) => {
-            place.begin_request(gateway.access.identify(request.headers()).map(|(holder, _)| holder));
-            routes.answer(*request).await.ok()?
-        }
+        // Boxed, since every fare would carry its state.
+        Plain::Get(request) => Box::pin(desk.answer(*request)).await.ok()?,
     };
     let (head, is_last) = (head_of(&response), response.headers().contains_key(CONNECTION));
     let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.ok()?;

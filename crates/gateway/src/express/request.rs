@@ -1,6 +1,6 @@
 //! Which requests are plain. This never refuses one: whatever is unusual or wrong is left to hyper and the extractors.
 
-use crate::access::{Access, Caller};
+use crate::access::{Access, Bearer};
 use crate::extract::Patience;
 use crate::routes::{FARES, Submission};
 use axum::body::Body;
@@ -21,7 +21,7 @@ pub(super) enum Plain {
 }
 
 pub(super) struct Fare {
-    pub caller: Caller,
+    pub bearer: Bearer,
     pub patience: Duration,
     pub token: ReadToken,
     pub submission: Submission,
@@ -42,14 +42,14 @@ pub(super) fn parse(input: &[u8], access: &Access) -> Option<Status<(Plain, usiz
             };
             let end = Some(start + number(length)? as usize).filter(|&end| end <= MAX_BYTES)?;
             let Patience(patience) = Patience::of(wait_ms).ok()?;
-            let caller = access.caller(known.authorization)?;
+            let bearer = access.recognize(known.authorization).ok()?;
             let token = match known.read_token? {
                 b"none" => ReadToken::default(),
                 text => str::from_utf8(text).ok()?.parse().ok()?,
             };
             let Some(body) = input.get(start..end) else { return Some(Status::Partial) };
             let submission = serde_json::from_slice(body).ok()?;
-            Some(Status::Complete((Plain::Fare(Fare { caller, patience, token, submission }), end)))
+            Some(Status::Complete((Plain::Fare(Fare { bearer, patience, token, submission }), end)))
         }
         ("GET", 1, None) if start <= MAX_BYTES => {
             let request = head.headers.iter().fold(Request::get(target), |all, it| all.header(it.name, it.value));

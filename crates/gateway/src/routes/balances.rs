@@ -2,8 +2,9 @@
 
 use super::network::{read_shard, shard_problem};
 use crate::Gateway;
-use crate::access::{Caller, Scope};
+use crate::access::Caller;
 use crate::extract::{Path, Patience, Seen, SeenHeader, Wait};
+use crate::grant::Scope;
 use crate::json::{Address, Bytes, Number, Reading, Shard};
 use crate::problem::Problem;
 use axum::Json;

@@ -2,8 +2,9 @@
 
 use super::asking::{Queue, ask_archive, patiently};
 use crate::Gateway;
-use crate::access::{Caller, Scope};
+use crate::access::Caller;
 use crate::extract::{Path, Patience, Query, Seen, SeenHeader, Wait};
+use crate::grant::Scope;
 use crate::json::{Address, Number, Time, Transfer};
 use crate::problem::Problem;
 use archive::{Archive, Cursor, Direction, Newest, PROOF_PATIENCE, Page, calendar};

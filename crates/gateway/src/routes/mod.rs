@@ -165,7 +165,9 @@ pub fn openapi() -> String {
 fn describe_problems(operation: &mut openapi::path::Operation) {
     let mut common = vec![("400", "`malformed`")];
     if operation.security.is_some() {
-        common.extend([("401", "`unauthorized`: no valid token"), ("403", "`forbidden`: the token lacks the scope")]);
+        common.push(("401", "`unauthorized`: no valid token"));
+        common.push(("403", "`forbidden`: the token lacks the scope, or the payee or the amount is beyond it"));
+        common.push(("504", "`unknown`: too many new credentials wait to be verified. Ask again"));
     }
     if operation.tags.iter().flatten().any(|tag| tag == "archive") {
         common.push(("501", "`no-archive`"));

@@ -1,7 +1,8 @@
 //! What the console shows. Scope: `operate`.
 
 use crate::Gateway;
-use crate::access::{Caller, Scope};
+use crate::access::Caller;
+use crate::grant::Scope;
 use crate::problem::{Kind, Problem};
 use crate::survey::{Audit, Overview};
 use axum::Json;

@@ -2,8 +2,9 @@
 
 use super::asking::{Queue, ask_archive};
 use crate::Gateway;
-use crate::access::{Caller, Scope};
+use crate::access::Caller;
 use crate::extract::{Body, Path, Patience, Query, Seen, SeenHeader, Wait};
+use crate::grant::Scope;
 use crate::json::{Bytes, Outcome, Settled, TransferId};
 use crate::problem::{Kind, Problem};
 use archive::{Absence, calendar};
@@ -59,6 +60,7 @@ pub async fn settle(
     caller.require(Scope::Pay)?;
     let signed: SignedTransfer = submission.bytes.decode().map_err(|why| Problem::malformed("bytes", why))?;
     drop(submission);
+    caller.require_legs(&[(Some(signed.transfer.payee), signed.transfer.amount)])?;
     let signature = signed.signature;
     let counted = gateway.counters.begin();
     let payment = pay(gateway, &caller, signed, &mut token, patience).await;

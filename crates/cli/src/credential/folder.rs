@@ -1,0 +1,181 @@
+//! An issuer's folder.
+//!
+//! ```text
+//! issuer.key           its secret key
+//! issuer.json          its entry of the gateways' issuers.json
+//! genesis.json         of the network that it issues for
+//! issued/*.csv         each credential's device, id and expiry, so that a device can be revoked by its name
+//! public/revoked.jwt   its latest revocation list, in a folder of its own so that a web server is given nothing else
+//! ```
+
+use super::devices::Device;
+use crate::saving::{parse, save_new};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use gateway::Grant;
+use gateway::credentials::{Claims, Issuer, Issuers, MAX_LIST_BYTES, RevocationList, Signer, Verifier, now_s};
+use protocol::{Genesis, SecretKey};
+use rayon::prelude::*;
+use std::collections::BTreeSet;
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tempfile::NamedTempFile;
+
+const LOCK_PATIENCE: Duration = Duration::from_secs(30);
+/// So many fit in the longest credential that a gateway takes.
+const MAX_SCOPES_AND_PAYEES: usize = 20;
+const SIGNED_AT_ONCE: usize = 16_384;
+/// A credential stays on the list for this long after its expiry, for gateways whose clocks are behind.
+const CLOCK_SLACK_S: u64 = 86_400;
+
+pub struct Folder {
+    path: PathBuf,
+    pub issuer: Issuer,
+    pub genesis: Genesis,
+    signer: Signer,
+    verifier: Verifier,
+}
+
+impl Folder {
+    pub fn create(path: PathBuf, name: &str, issuer: &Issuer, key: &SecretKey, genesis: &Genesis) -> Result<Self> {
+        let is_used = fs::read_dir(&path).is_ok_and(|mut files| files.next().is_some());
+        ensure!(!is_used, "{} is not empty. Name a new folder with --issuer", path.display());
+        for folder in ["issued", "public"] {
+            fs::create_dir_all(path.join(folder)).with_context(|| format!("cannot make {}", path.display()))?;
+        }
+        node::key_file::write(&path.join("issuer.key"), key)?;
+        save_new(&path.join("genesis.json"), genesis)?;
+        Issuers::edit(&path.join("issuer.json"), |own| own.add(name, issuer.clone()))?.map_err(Error::msg)?;
+        let folder = Self::open(path)?;
+        folder.publish(&RevocationList::default()).map(|()| folder)
+    }
+
+    pub fn open(path: PathBuf) -> Result<Self> {
+        let (name, issuer) = Issuers::load(&path.join("issuer.json"))?.into_only().with_context(|| {
+            format!(
+                "{} is not an issuer's folder. Name one with --issuer, or make one with `new-issuer`",
+                path.display()
+            )
+        })?;
+        let key = node::key_file::read(&path.join("issuer.key"))?;
+        ensure!(key.public() == issuer.key, "in {}, issuer.key is not the key of issuer.json", path.display());
+        let genesis = fs::read(path.join("genesis.json")).map_err(Error::from).and_then(|json| parse::<Genesis>(&json));
+        let genesis = genesis.with_context(|| format!("cannot use genesis.json in {}", path.display()))?;
+        let signer = Signer::new(&name, &key, genesis.network);
+        Ok(Self { verifier: Verifier::new(&name, issuer.key, genesis.network), signer, path, issuer, genesis })
+    }
+
+    pub fn list_file(&self) -> PathBuf {
+        self.path.join("public/revoked.jwt")
+    }
+
+    /// Whether gateways would take a credential with this grant, whatever its device's name.
+    pub fn check(&self, grant: &Grant) -> Result<()> {
+        self.issuer.may_grant.covers(grant).map_err(|what| anyhow!("this issuer may not grant {what}"))?;
+        let count = grant.scopes.len() + grant.payees.as_ref().map_or(0, BTreeSet::len);
+        ensure!(
+            count <= MAX_SCOPES_AND_PAYEES,
+            "a credential has at most {MAX_SCOPES_AND_PAYEES} scopes and payees in all"
+        );
+        Ok(())
+    }
+
+    /// All or none appear in `out`. They are recorded before they are signed, so none exists that cannot be revoked.
+    pub fn issue(&self, devices: &[Device], expiry_s: u64, out: &Path, progress: impl Fn(u64)) -> Result<()> {
+        let named = Vec::from_iter(devices.iter().map(|device| (device, random_id())));
+        let sign = |(Device { name, grant }, id): &(&Device, String)| {
+            self.signer.sign(&Claims::new(name, id, expiry_s, Grant::clone(grant)))
+        };
+        write_whole(out, 0o600, |out| {
+            let record = self.path.join(format!("issued/{}-{:.8}.csv", now_s(), random_id()));
+            write_whole(&record, 0o600, |file| {
+                let mut rows = csv::Writer::from_writer(file);
+                rows.write_record(["device", "id", "exp"])?;
+                named.iter().try_for_each(|(device, id)| rows.serialize((&device.name, id, expiry_s)))?;
+                Ok(rows.flush()?)
+            })?;
+            let mut rows = csv::Writer::from_writer(out);
+            rows.write_record(["device", "id", "credential"])?;
+            for (nth, batch) in named.chunks(SIGNED_AT_ONCE).enumerate() {
+                let signed: Vec<_> = batch.par_iter().map(sign).collect();
+                batch
+                    .iter()
+                    .zip(&signed)
+                    .try_for_each(|((device, id), jwt)| rows.write_record([&device.name, id, jwt]))?;
+                progress((nth * SIGNED_AT_ONCE + batch.len()) as u64);
+            }
+            Ok(rows.flush()?)
+        })
+    }
+
+    /// Returns how many more are revoked, and the new list's number.
+    pub fn revoke(&self, names: &BTreeSet<String>) -> Result<(u64, u64)> {
+        let _lock = client::lock_folder(&self.path, LOCK_PATIENCE)?;
+        let jwt = input::read_text(self.list_file()).map_err(|why| why.to_string());
+        let list = jwt.and_then(|jwt| self.verifier.open(jwt.as_bytes())).map_err(Error::msg);
+        let mut list: RevocationList = list.with_context(|| {
+            format!("cannot use {}. Put back the latest, of which each gateway has a copy", self.list_file().display())
+        })?;
+        let oldest_s = now_s() - CLOCK_SLACK_S;
+        list.revoked.retain(|_, expiry_s| *expiry_s > oldest_s);
+        let before = list.revoked.len();
+        list.revoked.extend(self.issued_to(names)?);
+        list.number += 1;
+        self.publish(&list)?;
+        Ok(((list.revoked.len() - before) as u64, list.number))
+    }
+
+    /// The id and expiry of each credential that is named, by itself or by its device.
+    fn issued_to(&self, names: &BTreeSet<String>) -> Result<Vec<(String, u64)>> {
+        let (mut found, mut unknown) = (Vec::new(), names.clone());
+        let files =
+            fs::read_dir(self.path.join("issued"))?.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?;
+        for file in files.iter().filter(|file| file.extension().is_some_and(|it| it == "csv")) {
+            for row in csv::Reader::from_path(file)?.into_deserialize::<(String, String, u64)>() {
+                let (device, id, expiry_s) = row.with_context(|| format!("{} is damaged", file.display()))?;
+                if names.contains(&device) || names.contains(&id) {
+                    unknown.remove(&device);
+                    unknown.remove(&id);
+                    found.push((id, expiry_s));
+                }
+            }
+        }
+        if let Some(name) = unknown.first() {
+            bail!("this issuer has no device or credential named {name}");
+        }
+        Ok(found)
+    }
+
+    fn publish(&self, list: &RevocationList) -> Result<()> {
+        let jwt = self.signer.sign(list);
+        ensure!(
+            jwt.len() <= MAX_LIST_BYTES,
+            "gateways take no list of over {} MiB. Give the other devices credentials of a new issuer, and take this one \
+             out of issuers.json",
+            MAX_LIST_BYTES >> 20
+        );
+        write_whole(&self.list_file(), 0o644, |mut file| Ok(writeln!(file, "{jwt}")?))
+    }
+}
+
+fn random_id() -> String {
+    let mut bytes = [0; 16];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system has randomness");
+    hex::encode(bytes)
+}
+
+/// Whole or not at all, and on disk when it returns.
+fn write_whole(path: &Path, mode: u32, write: impl FnOnce(&File) -> Result<()>) -> Result<()> {
+    let attempt = || -> Result<()> {
+        let folder = std::path::absolute(path)?.with_file_name("");
+        let draft = NamedTempFile::new_in(&folder)?;
+        write(draft.as_file())?;
+        draft.as_file().set_permissions(Permissions::from_mode(mode))?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        Ok(File::open(folder)?.sync_all()?)
+    };
+    attempt().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,173 @@
+//! P20 to P22: device credentials, from the command that issues them to a running gateway.
+
+use crate::monitoring::Monitored;
+use crate::rig::{Rig, eventually};
+use crate::service::{Caller, add_token, gateway};
+use fleet::Derived::{Merchant, Wallet};
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+const LIST: &str = "issuer/public/revoked.jwt";
+const AGE: &str = "ridgeline_gateway_revocations_age_seconds";
+const GATES: &str = "device,payees,max_amount\ngate-17,m0,500\ngate-18,m0 m1,any\n";
+
+/// With a web server for its list.
+fn new_issuer(rig: &Rig) {
+    let (listener, file) = (TcpListener::bind("127.0.0.1:0").unwrap(), rig.shell.path(LIST));
+    let url = format!("http://{}/revoked.jwt", listener.local_addr().unwrap());
+    rig.shell.run(&format!("credential new-issuer metro --payees m0,m1 --revocations {url}"), 0);
+    thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            let (status, body) = fs::read_to_string(&file).map_or((404, String::new()), |list| (200, list));
+            let _ = write!(stream, "HTTP/1.1 {status} -\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        }
+    });
+}
+
+/// Each device's id and credential.
+fn issue(rig: &Rig, devices: &str) -> BTreeMap<String, (String, String)> {
+    let out = rig.shell.path("out.csv");
+    rig.shell.write("gates.csv", devices);
+    rig.shell.run("credential issue gates.csv --out out.csv", 0);
+    assert_eq!(fs::metadata(&out).unwrap().mode() & 0o777, 0o600);
+    let rows = csv::Reader::from_path(&out).unwrap().into_deserialize().map(Result::unwrap);
+    let issued = rows.map(|(device, id, credential)| (device, (id, credential))).collect();
+    fs::remove_file(out).unwrap();
+    issued
+}
+
+/// One that keeps to plain requests, and one that hyper serves.
+fn both_paths(api: &Caller, credential: &str) -> [Caller; 2] {
+    [api.bearing(credential), api.bearing(credential).with("Connection", "close")]
+}
+
+fn status(rig: &Rig, gate: &Caller) -> u16 {
+    gate.pay(&rig.fare(Wallet(0), Merchant(0), 1)).status
+}
+
+#[test]
+fn a_device_pays_only_its_payees_up_to_its_limit_until_it_is_revoked() {
+    let rig = Rig::start(1);
+    let token = add_token(&rig, "till", "pay");
+    let (_gateway, api) = gateway(&rig, "");
+    new_issuer(&rig);
+    let (first, second) = (issue(&rig, GATES), issue(&rig, GATES));
+    eventually("the gateway knows the issuer", || status(&rig, &api.bearing(&first["gate-18"].1)) == 200);
+
+    // Each path meets a credential that is not in the cache.
+    for (path, issued) in [&first, &second].into_iter().enumerate() {
+        let gate = &both_paths(&api, &issued["gate-17"].1)[path];
+        assert_eq!(gate.pay(&rig.fare(Wallet(1), Merchant(0), 500)).status, 200);
+        assert_eq!(gate.pay(&rig.fare(Wallet(1), Merchant(0), 501)).kind(), (403, "forbidden"));
+        assert_eq!(gate.pay(&rig.fare(Wallet(1), Merchant(1), 1)).kind(), (403, "forbidden"));
+        assert_eq!(gate.get(&format!("/v1/accounts/{}/balance", Wallet(1).address())).status, 403);
+    }
+    let paid = api.bearing(&token).pay(&rig.fare(Wallet(1), Merchant(2), 2_000));
+    assert_eq!(paid.json["receipt"]["balance"], "7000");
+
+    let revoked = rig.shell.json(&format!("credential revoke gate-17 {}", first["gate-18"].0), 0);
+    let (began, gate) = (Instant::now(), api.bearing(&first["gate-17"].1));
+    assert_eq!((&revoked["revoked"], &revoked["number"]), (&3.into(), &1.into()));
+    eventually("the gateway has the list", || {
+        let asked = began.elapsed();
+        let is_refused = gate.get(&format!("/v1/accounts/{}/balance", Wallet(1).address())).status == 401;
+        assert!(is_refused || asked < Duration::from_secs(15));
+        is_refused
+    });
+    for (credential, expected) in [(&second["gate-17"], 401), (&first["gate-18"], 401), (&second["gate-18"], 200)] {
+        assert_eq!(both_paths(&api, &credential.1).map(|gate| status(&rig, &gate)), [expected; 2]);
+    }
+}
+
+#[test]
+fn a_gateway_needs_a_list_and_never_goes_back_to_an_older_one() {
+    let (rig, front) = (Rig::start(1), Monitored::anywhere());
+    new_issuer(&rig);
+    let (issued, older) = (issue(&rig, GATES), rig.shell.read(LIST));
+    let statuses = |api: &Caller| ["gate-17", "gate-18"].map(|gate| status(&rig, &api.bearing(&issued[gate].1)));
+    rig.shell.run("credential revoke gate-17", 0);
+    fs::rename(rig.shell.path(LIST), rig.shell.path("newer")).unwrap();
+
+    let (first, api) = gateway(&rig, "");
+    assert_eq!(statuses(&api), [401, 401]);
+    fs::rename(rig.shell.path("newer"), rig.shell.path(LIST)).unwrap();
+    let is_kept = |file: fs::DirEntry| file.path().extension().is_some_and(|it| it == "jwt");
+    eventually("the list is on its disk", || {
+        fs::read_dir(rig.shell.path("network/revocations")).is_ok_and(|files| files.flatten().any(is_kept))
+    });
+    assert_eq!(statuses(&api), [401, 200]);
+    drop(first);
+
+    rig.shell.write(LIST, &older);
+    let (_second, api) = gateway(&rig, &format!("--monitor {}", front.0));
+    eventually("it shows that its list is not fresh", || front.figure(AGE) > 15.0);
+    assert_eq!(statuses(&api), [401, 200]);
+    front.says("/ready", 200, "ready");
+}
+
+#[test]
+fn fares_flow_while_forged_credentials_arrive() {
+    let (rig, front) = (Rig::start(1), Monitored::anywhere());
+    new_issuer(&rig);
+    let issued = issue(&rig, GATES);
+    let [own, other] = ["gate-17", "gate-18"].map(|gate| issued[gate].1.rsplit_once('.').unwrap());
+    let (_gateway, api) = gateway(&rig, &format!("--monitor {}", front.0));
+    let (gate, forgers) = (api.bearing(&issued["gate-17"].1), both_paths(&api, &format!("{}.{}", other.0, own.1)));
+    let fares = Vec::from_iter((0..100).map(|wallet| rig.fare(Wallet(wallet), Merchant(0), 1)));
+    let forged = fares[0].clone();
+    let paying = thread::spawn(move || fares.iter().all(|fare| gate.pay(fare).status == 200));
+    thread::scope(|scope| {
+        for forger in forgers.iter().cycle().take(4) {
+            scope.spawn(|| {
+                while !paying.is_finished() {
+                    assert_eq!(forger.get(&format!("/v1/transfers/{}", forged.transfer.id())).status, 401);
+                }
+            });
+        }
+    });
+    assert!(paying.join().unwrap());
+    assert_eq!(forgers.map(|forger| forger.pay(&forged).status), [401; 2]);
+    let count = |verdict| front.figure(&format!("ridgeline_gateway_credentials_total{{verdict=\"{verdict}\"}}"));
+    assert!(count("accepted") == 1.0 && count("refused") > 2.0);
+}
+
+#[test]
+fn a_spreadsheets_file_is_read_and_a_wrong_one_changes_nothing() {
+    let rig = Rig::stopped(1, |_| ());
+    new_issuer(&rig);
+    let saved = "\u{feff}Gates of line 4\r\n\r\nMax amount;Note;Device;Payees\r\n1 000;new;\"Gare, porte #2\";\"m0, m1\"\r\n;;;\r\n";
+    assert_eq!(Vec::from_iter(issue(&rig, saved).into_keys()), ["Gare, porte #2"]);
+    assert_eq!(rig.shell.json("credential revoke --from-file gates.csv", 0)["revoked"], 1);
+
+    for (row, phrase) in [
+        ("gate-17,m0,1", "line 4: the device gate-17 is on line 2 too"),
+        ("gate-19,,1", "`payees` is empty"),
+        ("gate-19,m0", "`max_amount` is empty"),
+        ("gate-19,m0,2.50", "not a whole number"),
+        ("gate-19,any,1", "may not grant payments to any payee"),
+        ("gate-19,m0 m2,1", "may not grant payments to toll1"),
+        ("gate-19,toll1abc,1", "the payee `toll1abc`"),
+        ("=A1,m0,1", "formula"),
+    ] {
+        rig.shell.write("gates.csv", &format!("{GATES}{row}"));
+        rig.shell.refuses("credential issue gates.csv --out out.csv", 1, phrase);
+    }
+    rig.shell.write("gates.csv", GATES);
+    for (line, phrase) in [
+        ("issue gates.csv --out gates.csv", "exists already"),
+        ("issue gates.csv --out nowhere/out.csv", "cannot write nowhere/out.csv"),
+        ("issue gates.csv --out out.csv --scope operate", "may not grant the scope operate"),
+        ("revoke gate-71", "no device or credential named gate-71"),
+        ("revoke gate-17 --issuer network", "not an issuer's folder"),
+        ("new-issuer metro --issuer other --revocations https://metro.example", "named metro already"),
+        ("new-issuer tram --revocations https://tram.example", "is not empty"),
+        ("new-issuer tram --issuer other --revocations revoked.jwt", "must begin with https://"),
+    ] {
+        rig.shell.refuses(&format!("credential {line}"), 1, phrase);
+    }
+}

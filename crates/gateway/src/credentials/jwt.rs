@@ -1,0 +1,120 @@
+//! The two things that an issuer signs, as JWTs with EdDSA (RFC 7519, 8037): credentials and revocation lists.
+
+use crate::{Grant, Scope};
+use aws_lc_rs::signature::Ed25519KeyPair;
+use jsonwebtoken::errors::{Error, ErrorKind};
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use protocol::{Address, Amount, NetworkId, PublicKey, SecretKey};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// It has room for 20 payees, and leaves a fare a plain request.
+pub const MAX_CREDENTIAL_BYTES: usize = 3072;
+/// Of `iss`, `sub` and `jti`. The cache keeps the last two.
+pub const MAX_NAME_BYTES: usize = 128;
+/// About 270,000 of our ids. Every gateway fetches it whole.
+pub const MAX_LIST_BYTES: usize = 16 << 20;
+
+/// P20, without `iss` and `aud`. Times are seconds since 1970.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Claims {
+    pub(super) sub: String,
+    pub(super) jti: String,
+    pub(super) exp: u64,
+    /// Separated by spaces (RFC 8693).
+    scope: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payees: Option<BTreeSet<Address>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max_amount: Option<Amount>,
+}
+
+impl Claims {
+    pub fn new(device: &str, id: &str, exp: u64, Grant { scopes, payees, max_amount }: Grant) -> Self {
+        let scope = Vec::from_iter(scopes.iter().map(Scope::to_string)).join(" ");
+        Self { sub: device.into(), jti: id.into(), exp, scope, payees, max_amount }
+    }
+
+    pub(super) fn grant(&self) -> Result<Grant, String> {
+        let scopes = self.scope.split_whitespace().map(str::parse).collect::<Result<_, _>>()?;
+        Ok(Grant { scopes, payees: self.payees.clone(), max_amount: self.max_amount })
+    }
+}
+
+/// P21, without `iss` and `aud`.
+#[derive(Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevocationList {
+    /// A gateway never goes back to a lower one.
+    pub number: u64,
+    /// Each `jti`, with its credential's `exp`.
+    pub revoked: BTreeMap<String, u64>,
+}
+
+#[derive(Serialize)]
+struct Addressed<'a, T> {
+    iss: &'a str,
+    aud: &'a str,
+    #[serde(flatten)]
+    claims: &'a T,
+}
+
+pub struct Signer {
+    issuer: String,
+    network: String,
+    key: EncodingKey,
+}
+
+impl Signer {
+    pub fn new(issuer: &str, key: &SecretKey, network: NetworkId) -> Self {
+        let pair = Ed25519KeyPair::from_seed_unchecked(key.seed()).expect("any 32 bytes are a seed");
+        let key = EncodingKey::from_ed_der(pair.to_pkcs8v1().expect("a key has an encoding").as_ref());
+        Self { issuer: issuer.into(), network: network.to_string(), key }
+    }
+
+    pub fn sign(&self, claims: &impl Serialize) -> String {
+        let addressed = Addressed { iss: &self.issuer, aud: &self.network, claims };
+        jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &addressed, &self.key).expect("claims are a JSON object")
+    }
+}
+
+/// It leaves `exp` to its caller, who must look at that on every use.
+pub struct Verifier {
+    key: DecodingKey,
+    rules: Validation,
+}
+
+impl Verifier {
+    pub fn new(issuer: &str, key: PublicKey, network: NetworkId) -> Self {
+        let mut rules = Validation { validate_exp: false, validate_nbf: true, ..Validation::new(Algorithm::EdDSA) };
+        rules.set_required_spec_claims(&["iss", "aud"]);
+        rules.set_issuer(&[issuer]);
+        rules.set_audience(&[network]);
+        Self { key: DecodingKey::from_ed_der(&key.0), rules }
+    }
+
+    pub fn open<T: DeserializeOwned>(&self, jwt: &[u8]) -> Result<T, String> {
+        jsonwebtoken::decode(jwt.trim_ascii(), &self.key, &self.rules).map(|it| it.claims).map_err(explain)
+    }
+}
+
+/// Whom it names, which says only with which key to verify it.
+pub(super) fn alleged_issuer(jwt: &[u8]) -> Result<String, String> {
+    #[derive(Deserialize)]
+    struct Alleged {
+        iss: String,
+    }
+    jsonwebtoken::dangerous::insecure_decode_claims(jwt).map(|Alleged { iss }| iss).map_err(explain)
+}
+
+fn explain(error: Error) -> String {
+    match error.kind() {
+        ErrorKind::InvalidSignature => "its signature is not its issuer's".into(),
+        ErrorKind::InvalidAlgorithm => "it is not signed with EdDSA".into(),
+        ErrorKind::InvalidAudience => "it is for another network".into(),
+        ErrorKind::InvalidIssuer => "it is another issuer's".into(),
+        ErrorKind::ImmatureSignature => "it is not valid yet".into(),
+        ErrorKind::InvalidToken => "it is not a whole JWT".into(),
+        _ => format!("it is malformed ({})", protocol::gist(error)),
+    }
+}

@@ -1,0 +1,148 @@
+//! What a caller may do: its scopes and, under a device credential, whom it may pay and how much (P20).
+
+use protocol::{Address, Amount};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::fmt;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    pub scopes: Vec<Scope>,
+    /// None allows any.
+    pub payees: Option<BTreeSet<Address>>,
+    /// Of one submission, over all its legs.
+    pub max_amount: Option<Amount>,
+}
+
+/// Money that a submission can move. The payee is None where it leaves that open, as a hold without payees does.
+pub(crate) type Leg = (Option<Address>, Amount);
+
+impl Grant {
+    /// With no bounds.
+    pub fn of(scopes: Vec<Scope>) -> Self {
+        Self { scopes, ..Self::default() }
+    }
+
+    pub(crate) fn has(&self, wanted: Scope) -> bool {
+        self.scopes.iter().any(|scope| scope.grants(wanted))
+    }
+
+    /// The error says what is beyond it, and ends a sentence such as "it does not allow".
+    pub(crate) fn permits(&self, legs: &[Leg]) -> Result<(), String> {
+        legs.iter().try_for_each(|(payee, _)| self.permits_payee(payee.as_ref()))?;
+        self.permits_sum(Some(legs.iter().map(|(_, amount)| u128::from(amount.0)).sum()))
+    }
+
+    /// Whether `other` allows nothing that this does not. The error is like that of `permits`.
+    pub fn covers(&self, other: &Self) -> Result<(), String> {
+        if let Some(scope) = other.scopes.iter().find(|&&scope| !self.has(scope)) {
+            return Err(format!("the scope {scope}"));
+        }
+        if !other.has(Scope::Pay) {
+            return Ok(());
+        }
+        match &other.payees {
+            Some(payees) => payees.iter().try_for_each(|payee| self.permits_payee(Some(payee)))?,
+            None => self.permits_payee(None)?,
+        }
+        self.permits_sum(other.max_amount.map(|most| most.0.into()))
+    }
+
+    fn permits_payee(&self, payee: Option<&Address>) -> Result<(), String> {
+        match (&self.payees, payee) {
+            (Some(_), None) => Err("payments to any payee".into()),
+            (Some(bound), Some(payee)) if !bound.contains(payee) => Err(format!("payments to {payee}")),
+            _ => Ok(()),
+        }
+    }
+
+    fn permits_sum(&self, sum: Option<u128>) -> Result<(), String> {
+        match self.max_amount {
+            Some(Amount(most)) if sum.is_none_or(|sum| sum > most.into()) => Err(format!("amounts over {most}")),
+            _ => Ok(()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Scope {
+    Pay,
+    /// Of one account, or of all.
+    Balance(Option<Address>),
+    History(Option<Address>),
+    Operate,
+}
+
+impl Scope {
+    fn grants(self, wanted: Self) -> bool {
+        let is_wider =
+            matches!((self, wanted), (Self::Balance(None), Self::Balance(_)) | (Self::History(None), Self::History(_)));
+        is_wider || self == wanted
+    }
+}
+
+impl fmt::Display for Scope {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let whose = |account: &Option<Address>| account.map_or("all".into(), |account| account.to_string());
+        match self {
+            Self::Pay => f.write_str("pay"),
+            Self::Balance(account) => write!(f, "balance:{}", whose(account)),
+            Self::History(account) => write!(f, "history:{}", whose(account)),
+            Self::Operate => f.write_str("operate"),
+        }
+    }
+}
+
+impl std::str::FromStr for Scope {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let whose =
+            |text: &str| (text != "all").then(|| text.parse::<Address>()).transpose().map_err(|why| why.to_string());
+        let text = text.trim().to_ascii_lowercase();
+        match text.split_once(':') {
+            None if text == "pay" => Ok(Self::Pay),
+            None if text == "operate" => Ok(Self::Operate),
+            Some(("balance", account)) => whose(account.trim()).map(Self::Balance),
+            Some(("history", account)) => whose(account.trim()).map(Self::History),
+            _ => {
+                Err("the scopes are pay, balance:ADDRESS, balance:all, history:ADDRESS, history:all and operate".into())
+            }
+        }
+    }
+}
+
+impl TryFrom<String> for Scope {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Scope> for String {
+    fn from(scope: Scope) -> Self {
+        scope.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::SecretKey;
+
+    #[test]
+    fn every_leg_must_go_to_a_bound_payee_and_their_sum_is_limited() {
+        let [bus, tram, thief] = [0, 1, 2].map(|number| Address(SecretKey::derived("merchant", number).public()));
+        let grant = Grant { scopes: vec![Scope::Pay], payees: Some([bus, tram].into()), max_amount: Some(Amount(500)) };
+        let split = |payee, amount| grant.permits(&[(Some(bus), Amount(200)), (payee, Amount(amount))]);
+        assert_eq!(split(Some(tram), 300), Ok(()));
+        assert_eq!(split(Some(thief), 0), Err(format!("payments to {thief}")));
+        assert_eq!(grant.permits(&[(None, Amount(1))]), Err("payments to any payee".into()));
+        for amount in [301, u64::MAX] {
+            assert_eq!(split(Some(tram), amount), Err("amounts over 500".into()));
+        }
+    }
+}
