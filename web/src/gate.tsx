@@ -14,13 +14,13 @@ const PATIENCE = { patienceMs: 3_000 };
 const PAUSE_MS = 2_000;
 const FARES = { Bus: 175n, Metro: 250n, "Private train": 1_000_000n };
 
-const HEADLINES: Record<Payment["outcome"] | "barred", [headline: string, meaning: string]> = {
+const HEADLINES: Record<Payment["outcome"] | "honoured", [headline: string, meaning: string]> = {
   paid: ["Open", "Paid, and final."],
   declined: ["Closed: declined", "The card has too little. That is final, and no money moved."],
   expired: ["Closed: expired", "The fare reached its shard too late. That is final, and no money moved."],
   "never-executed": ["Closed: never executed", "No money moved, and none will."],
   invalid: ["Closed: barred", "The fare that this page kept is damaged, and may have been paid."],
-  barred: ["Closed: barred", "Nobody trusted has said what became of this card's last fare. The gate goes on asking."],
+  honoured: ["Open: honoured", "Nobody can tell whether this fare was paid. It gets its ride, at the operator's risk."],
   unknown: ["Closed: unknown", "It may yet be paid. The next tap sends the same bytes, so it cannot be paid twice."],
 };
 
@@ -29,6 +29,15 @@ interface Start {
   keeper: Keeper;
   /** What an earlier visit has left. */
   left: Kept | null;
+}
+
+interface Tap {
+  fare: Kept["fare"];
+  payment: Payment;
+  /** Its fare is settled, or honoured. */
+  isOver: boolean;
+  ms: number;
+  bearer: string;
 }
 
 export function GatePage(access: Access) {
@@ -68,7 +77,7 @@ function Gate({ client, keeper, left, genesis, ...access }: Access & Start & { g
   const [kept, setKept] = useState(left);
   const [amount, setAmount] = useState(kept?.fare.transfer.amount ?? FARES.Metro);
   const [isBusy, setBusy] = useState(false);
-  const [last, setLast] = useState<{ fare: Kept["fare"]; payment: Payment; ms: number; bearer: string }>();
+  const [last, setLast] = useState<Tap>();
   const [lastDrawn, setLastDrawn] = useState<typeof last>();
   const forgetting = useRef(Promise.resolve());
 
@@ -81,21 +90,24 @@ function Gate({ client, keeper, left, genesis, ...access }: Access & Start & { g
     // Another tab may have left it. It stands only for a ride at its own price.
     const payment = held.fare.transfer.amount === amount ? await keeper.pay(held, PATIENCE) : undefined;
     setAmount(held.fare.transfer.amount);
-    setKept(payment && "receipt" in payment ? null : held);
-    setLast(payment && { fare: held.fare, payment, ms: performance.now() - began, bearer: access.bearer });
+    // Rule 5. For want of a token, the page shows no barrier to open.
+    const isInDoubt = payment?.outcome === "unknown" && payment.reason !== "unauthorized";
+    const isOver = isInDoubt ? isPastGrace(held.fare.transfer) : !!payment && "receipt" in payment;
+    setKept(isOver ? null : held);
+    setLast(payment && { fare: held.fare, payment, isOver, ms: performance.now() - began, bearer: access.bearer });
     setBusy(false);
   };
 
   // Rule 2: a settled fare is forgotten only once its outcome is on the screen. Until then no tap may replace that.
   useLayoutEffect(() => {
-    if (!(last && "receipt" in last.payment)) return;
+    if (!last?.isOver) return;
     const drawn = new Promise((done) => requestAnimationFrame(() => requestAnimationFrame(done)));
     forgetting.current = drawn.then(() => keeper.forget(last.fare)).then(setKept);
     drawn.then(() => setLastDrawn(last));
   }, [keeper, last]);
-  const isUndrawn = !!last && "receipt" in last.payment && last !== lastDrawn;
+  const isUndrawn = !!last?.isOver && last !== lastDrawn;
 
-  // Rule 5. What it learns is kept for the next tap.
+  // What it learns is kept for the next tap.
   useEffect(() => {
     if (!kept || isBusy) return;
     const stop = new AbortController();
@@ -112,14 +124,14 @@ function Gate({ client, keeper, left, genesis, ...access }: Access & Start & { g
   }, [keeper, kept, isBusy]);
 
   const settleAsOperator = () => {
-    if (last) keeper.writeOff(last.fare).then(setKept);
+    if (last) keeper.forget(last.fare).then(setKept);
     setLast(undefined);
   };
 
   const [payment, waiting] = [last?.payment, !isBusy && kept];
-  const isOld = last?.payment.outcome === "unknown" && isPastGrace(last.fare.transfer);
-  const outcome = isBusy ? undefined : isOld ? "barred" : payment?.outcome;
-  const isBarred = outcome === "barred" || outcome === "invalid";
+  const isHonoured = last?.payment.outcome === "unknown" && last.isOver;
+  const outcome = isBusy ? undefined : isHonoured ? "honoured" : payment?.outcome;
+  const isBarred = outcome === "invalid";
   if (payment?.outcome === "unknown" && payment.reason === "unauthorized" && last?.bearer === access.bearer) {
     return <TokenForm scopes="pay,balance:all,operate" {...access} />;
   }

@@ -68,11 +68,6 @@ export class Keeper {
     return this.#change((kept) => (holds(kept, fare) ? null : kept));
   }
 
-  /** Rule 2: its receipt may have come since the card was barred. */
-  writeOff(fare: SignedTransfer): Promise<Kept | null> {
-    return this.#change((kept) => (holds(kept, fare) && !kept?.receipt ? null : kept));
-  }
-
   /** In one step, whatever other tabs do, and on disk when it returns. */
   #change<T extends Kept | null>(change: (kept: Kept | null) => T): Promise<T> {
     return new Promise((done, fail) => {

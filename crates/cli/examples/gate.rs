@@ -4,31 +4,27 @@
 //! echo "0 250" | RIDGELINE_TOKEN=rlt_… cargo run --example gate -- http://127.0.0.1:8080 network/genesis.json gate-state toll1…
 //! ```
 //!
-//! Each line of input is a tap: a demo wallet's number, and the fare. Each line of output is what the gate does. It
-//! follows the rules of "One ride, one charge" in docs/gateway.md, which the comments cite by number. Its folder has:
-//!
-//! ```text
-//! unsettled/CARD        the card's signed fare, from before it is sent until it is settled
-//! owed/CARD-PRICE-ID    a paid fare, until the barrier has opened for it
-//! receipts/ID           every receipt, as `ridgeline verify` and the SDK read it
-//! directory             who sits where, as governance last proved it, so that the gate can start while that is down
-//! ```
+//! Each line of input is a tap: a demo wallet's number, and the fare. Each line of output is what the gate does. The
+//! rules of "One ride, one charge" (docs/gateway.md) are in `client::gate`. This file reaches a gateway for it, and
+//! verifies the answers. It adds `directory` to the gate's folder, so that it can start while governance is down.
 //!
 //! `RIDGELINE_TRUSTED_GATEWAY` is the URL of a gateway whose "never executed" settles a fare. By default there is none.
+//! `RIDGELINE_HONOURS_A_DAY` is how many rides it may give for fares that nobody can settle.
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
+use client::SavedReceipt;
+use client::gate::{Charge, Gate, GateOptions, Ledger, Verdict, is_past_grace, save_whole};
 use protocol::{
-    Address, Amount, Committees, DEFAULT_LIFETIME, Directory, Epoch, GRACE, Genesis, Header, Height, HistoryRoot,
-    Reading, Receipt, SecretKey, ShardId, SignedTransfer, Time, Transfer, Verified, Zip215, codec,
+    Address, Amount, Committees, Directory, Epoch, Genesis, Header, Height, HistoryRoot, Reading, Receipt, SecretKey,
+    ShardId, SignedTransfer, Time, Transfer, Verified, Zip215, codec,
 };
 use serde_json::{Value, json};
-use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, SyncSender};
-use std::thread;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, UNIX_EPOCH};
+use std::{fs, thread};
 
 /// How long the gateway may keep a rider waiting.
 const WAIT_MS: u64 = 1000;
@@ -40,9 +36,14 @@ const RECENT: Duration = Duration::from_secs(10);
 const REFRESH: Duration = Duration::from_secs(60);
 const REFRESH_WAIT_MS: u64 = 200;
 
-struct Gate {
+struct Remote {
     gateways: Gateways,
-    genesis: Genesis,
+    trust: Mutex<Trust>,
+}
+
+/// What the gate has verified of who sits where.
+struct Trust {
+    gateways: Gateways,
     /// Grows as the shards change committees.
     committees: Committees,
     /// With the time at which governance proved it.
@@ -50,10 +51,6 @@ struct Gate {
     directory_file: PathBuf,
     /// When governance was last asked, whether or not it answered.
     asked_at: Time,
-    merchant: Address,
-    unsettled: PathBuf,
-    owed: PathBuf,
-    receipts: PathBuf,
 }
 
 #[derive(Clone)]
@@ -65,180 +62,95 @@ struct Gateways {
     token: String,
 }
 
-/// What has been said of a fare.
-enum Answer {
-    /// It is not verified yet.
-    Receipt(Box<Receipt>),
-    /// By the trusted gateway.
-    NeverExecuted,
-}
-
-enum Event {
-    Tap(String),
-    /// Of the fare in that file, whose rider is not at the gate.
-    Late(PathBuf, Box<SignedTransfer>, Answer),
-    End,
-}
-
 fn main() -> Result<()> {
     let Ok([url, genesis, state, merchant]) = <[String; 4]>::try_from(Vec::from_iter(std::env::args().skip(1))) else {
         bail!("usage: gate GATEWAY_URL GENESIS_FILE STATE_FOLDER MERCHANT_ADDRESS");
     };
+    monitor::log_to_stderr();
     let genesis: Genesis = serde_json::from_str(&input::read_text(genesis)?)?;
     let limit = Some(Duration::from_millis(2 * WAIT_MS));
     let directory_file = Path::new(&state).join("directory");
-    let mut gate = Gate {
-        gateways: Gateways {
-            http: ureq::Agent::config_builder().http_status_as_error(false).timeout_global(limit).build().into(),
-            url,
-            trusted: std::env::var("RIDGELINE_TRUSTED_GATEWAY").ok().filter(|url| !url.is_empty()),
-            token: std::env::var("RIDGELINE_TOKEN").context("set RIDGELINE_TOKEN")?,
-        },
+    let gateways = Gateways {
+        http: ureq::Agent::config_builder().http_status_as_error(false).timeout_global(limit).build().into(),
+        url,
+        trusted: setting("RIDGELINE_TRUSTED_GATEWAY"),
+        token: setting("RIDGELINE_TOKEN").context("set RIDGELINE_TOKEN")?,
+    };
+    let trust = Trust {
+        gateways: gateways.clone(),
         committees: Committees::new(&genesis),
         directory: fs::read(&directory_file).ok().and_then(|bytes| codec::decode(&bytes).ok()),
         directory_file,
         asked_at: Time(0),
-        genesis,
-        merchant: merchant.parse()?,
-        unsettled: Path::new(&state).join("unsettled"),
-        owed: Path::new(&state).join("owed"),
-        receipts: Path::new(&state).join("receipts"),
     };
-    [&gate.unsettled, &gate.owed, &gate.receipts].into_iter().try_for_each(fs::create_dir_all)?;
-    // Ahead of the first rider. A new gate can charge nobody before that, so it tries harder, and again at each tap.
-    let (tries, wait_ms) = if gate.directory.is_some() { (1, REFRESH_WAIT_MS) } else { (10, WAIT_MS) };
-    let _ = (0..tries).any(|_| gate.hear_governance(wait_ms).inspect_err(|why| eprintln!("{why:#}")).is_ok());
-
-    // A restart needs no code of its own: what was in mid-fare is in `unsettled` or in `owed`.
-    let (reader, events) = mpsc::sync_channel(0);
-    let (gateways, unsettled, asker) = (gate.gateways.clone(), gate.unsettled.clone(), reader.clone());
-    thread::spawn(move || {
-        for round in 0.. {
-            thread::sleep(PAUSE);
-            ask_after_unsettled(&gateways, &unsettled, round, &asker).unwrap_or_else(|why| eprintln!("{why:#}"));
-        }
-    });
-    thread::spawn(move || {
-        let taps = std::io::stdin().lines().map_while(Result::ok).map(Event::Tap);
-        taps.chain([Event::End]).try_for_each(|event| reader.send(event)).is_ok()
-    });
-    loop {
-        match events.recv()? {
-            Event::Tap(tap) => {
-                let (wallet, fare) = tap.split_once(' ').context("a tap is a wallet's number and a fare")?;
-                gate.tap(&SecretKey::derived("wallet", wallet.parse()?), Amount(fare.parse()?))?;
-            }
-            Event::Late(file, fare, answer) => {
-                if let Some(outcome) = gate.settle(&file, &fare, Ok(answer))? {
-                    println!("late: {outcome}");
-                }
-            }
-            Event::End => return Ok(()),
-        }
+    let mut options = GateOptions::new(genesis.network, merchant.parse()?);
+    options.reference = "gate-17".parse().map_err(anyhow::Error::msg)?;
+    if let Some(count) = setting("RIDGELINE_HONOURS_A_DAY") {
+        options.honours_a_day = count.parse().context("RIDGELINE_HONOURS_A_DAY must be a whole number")?;
     }
-}
+    // Ahead of the first rider. A new gate can charge nobody before that, so it tries harder, and again at each tap.
+    let (tries, wait_ms) = if trust.directory.is_some() { (1, REFRESH_WAIT_MS) } else { (10, WAIT_MS) };
+    let gate = Arc::new(Gate::open(state.as_ref(), Remote { gateways, trust: trust.into() }, options)?);
+    let _ = (0..tries).any(|_| gate.ledger.trust().try_governance(wait_ms));
 
-/// Rule 5. It runs on a thread of its own, so that no rider waits for another's fare. Those past their grace take
-/// turns, one in each round, since the others must be asked after while their shards still remember them.
-fn ask_after_unsettled(gateways: &Gateways, folder: &Path, round: usize, gate: &SyncSender<Event>) -> Result<()> {
-    let fares = files_in(folder)?.into_iter().filter_map(|file| Some((load(&file).ok()?, file)));
-    let (old, young): (Vec<_>, Vec<_>) = fares.partition(|(fare, _)| is_past_grace(fare));
-    // Rule 1: one of them may have been saved this instant.
-    sync(folder)?;
-    for (fare, file) in young.iter().chain(old.get(round % old.len().max(1))) {
-        match gateways.ask(fare) {
-            Ok(answer) => gate.send(Event::Late(file.clone(), Box::new(fare.clone()), answer))?,
-            Err(why) => complain(file, fare, &why),
+    // On a thread of its own, so that no rider waits for another's fare.
+    let runtime = Arc::new(tokio::runtime::Builder::new_current_thread().build()?);
+    let (asker, beside) = (gate.clone(), runtime.clone());
+    thread::spawn(move || {
+        loop {
+            thread::sleep(PAUSE);
+            let asked = beside.block_on(asker.ask_after_unsettled(|_, charge| println!("late: {charge}")));
+            asked.unwrap_or_else(|why| eprintln!("{why}"));
+        }
+    });
+    for tap in io::stdin().lines().map_while(Result::ok) {
+        let (wallet, fare) = tap.split_once(' ').context("a tap is a wallet's number and a fare")?;
+        // A real card signs for itself, and the gate never sees its key.
+        let (card, mut barrier) = (SecretKey::derived("wallet", wallet.parse()?), io::stdout().lock());
+        let (sign, open) = (|fare: Transfer| Ok(fare.sign(&card)), || writeln!(barrier, "open"));
+        let charge = runtime.block_on(gate.tap(Address(card.public()), Amount(fare.parse()?), sign, open))?;
+        if !matches!(charge, Charge::Paid | Charge::Honoured) {
+            writeln!(barrier, "closed: {charge}")?;
         }
     }
     Ok(())
 }
 
-impl Gate {
-    fn tap(&mut self, card: &SecretKey, amount: Amount) -> Result<()> {
-        let payer = Address(card.public());
-        let outcome = if self.owed_ride(payer, amount)?.is_some() { "paid" } else { self.charge(card, amount)? };
-        match self.owed_ride(payer, amount)? {
-            // Rule 2: in this order, a kill may give a ride away, and never charges twice.
-            Some(ride) => {
-                println!("open");
-                fs::remove_file(ride)?;
-                sync(&self.owed)?;
-            }
-            None => println!("closed: {outcome}"),
-        }
-        Ok(())
+fn setting(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+impl Ledger for Remote {
+    async fn ask(&self, fare: &SignedTransfer) -> Option<Verdict> {
+        // With what the operator needs to look it up.
+        let (card, id, expiry) =
+            (fare.transfer.payer, fare.transfer.id(), archive::calendar::show(fare.transfer.expiry));
+        self.verdict(fare).inspect_err(|why| eprintln!("unsettled/{card} (id {id}, expiry {expiry}): {why:#}")).ok()
     }
 
-    fn owed_ride(&self, payer: Address, amount: Amount) -> Result<Option<PathBuf>> {
-        let start = format!("{payer}-{}-", amount.0);
-        let is_theirs = |file: &PathBuf| file.file_name().is_some_and(|it| it.to_string_lossy().starts_with(&start));
-        Ok(files_in(&self.owed)?.into_iter().find(is_theirs))
+    async fn can_verify(&self) -> bool {
+        let mut trust = self.trust();
+        trust.directory.is_some() || trust.try_governance(WAIT_MS)
+    }
+}
+
+impl Remote {
+    fn verdict(&self, fare: &SignedTransfer) -> Result<Verdict> {
+        let Some(receipt) = self.gateways.ask(fare)? else { return Ok(Verdict::NeverExecuted) };
+        let mut trust = self.trust();
+        let receipt = trust.verify(receipt)?;
+        let saved = SavedReceipt::new(&receipt, &trust.committees);
+        Ok(Verdict::Receipt(Box::new((receipt, saved))))
     }
 
-    /// Returns what the rider is told. A real card signs for itself, and the gate never sees its key.
-    fn charge(&mut self, card: &SecretKey, amount: Amount) -> Result<&'static str> {
-        const UNKNOWN: &str = "unknown, tap again";
-        const BARRED: &str = "barred until an earlier fare is settled, see staff";
-        let (payer, payee, network) = (Address(card.public()), self.merchant, self.genesis.network);
-        let file = self.unsettled.join(payer.to_string());
-
-        // Rule 3: nothing new is signed until the card's earlier fare is settled.
-        if file.try_exists()? {
-            // What is in a damaged file, or is another network's, may have been paid all the same.
-            let Some(earlier) = load(&file).ok().filter(|fare| fare.clone().verify(network, &Zip215).is_ok()) else {
-                eprintln!("{} is damaged, or of another network", file.display());
-                return Ok(BARRED);
-            };
-            match self.settle(&file, &earlier, self.gateways.ask(&earlier))? {
-                None => return Ok(if is_past_grace(&earlier) { BARRED } else { UNKNOWN }),
-                Some(outcome) if earlier.transfer.amount == amount => return Ok(outcome),
-                Some(outcome) => println!("late: {outcome}"),
-            }
-        }
-
-        // G1: a rider is not charged by a gate that could believe no receipt.
-        if self.directory.is_none() && self.hear_governance(WAIT_MS).inspect_err(|why| eprintln!("{why:#}")).is_err() {
-            return Ok(UNKNOWN);
-        }
-        let mut nonce = [0; 16];
-        aws_lc_rs::rand::fill(&mut nonce).ok().context("no randomness")?;
-        let (reference, expiry) = ("gate-17".parse().map_err(anyhow::Error::msg)?, now() + DEFAULT_LIFETIME);
-        let fare = Transfer { network, payer, payee, amount, nonce, reference, expiry }.sign(card);
-        // A gateway's "invalid" proves nothing, but the gate can see that for itself.
-        if fare.clone().verify(network, &Zip215).is_err() {
-            return Ok("invalid");
-        }
-        save(&file, &codec::encode(&fare))?;
-        Ok(self.settle(&file, &fare, self.gateways.ask(&fare))?.unwrap_or(UNKNOWN))
+    fn trust(&self) -> MutexGuard<'_, Trust> {
+        self.trust.lock().expect("nothing panics under this lock")
     }
+}
 
-    /// Rule 4: returns the outcome, if `answer` settles the fare in `file`.
-    fn settle(&mut self, file: &Path, fare: &SignedTransfer, answer: Result<Answer>) -> Result<Option<&'static str>> {
-        let (Transfer { payer, amount, .. }, id) = (&fare.transfer, fare.transfer.id());
-        let verified = answer.and_then(|answer| match answer {
-            Answer::Receipt(receipt) => self.verify(*receipt).map(Some),
-            // Of a damaged fare, it would be the answer to another question.
-            Answer::NeverExecuted => Ok(fare.clone().verify(self.genesis.network, &Zip215).map(|_| None)?),
-        });
-        let Ok(receipt) = verified.inspect_err(|why| complain(file, fare, why)) else { return Ok(None) };
-        if let Some(receipt) = &receipt {
-            let file = serde_json::to_vec_pretty(&client::SavedReceipt::new(receipt, &self.committees))?;
-            save(&self.receipts.join(id.to_string()), &file)?;
-        }
-        // A tap or the operator may have settled it while the answer was on its way.
-        if load(file).ok().as_ref() != Some(fare) {
-            return Ok(None);
-        }
-        let outcome = receipt.map_or("never executed", |receipt| receipt.settlement.outcome.word());
-        if outcome == "paid" {
-            fs::rename(file, self.owed.join(format!("{payer}-{}-{id}", amount.0)))?;
-            sync(&self.owed)?;
-        } else {
-            fs::remove_file(file)?;
-        }
-        sync(&self.unsettled)?;
-        Ok(Some(outcome))
+impl Trust {
+    fn try_governance(&mut self, wait_ms: u64) -> bool {
+        self.hear_governance(wait_ms).inspect_err(|why| eprintln!("{why:#}")).is_ok()
     }
 
     /// M5: a receipt counts if the keys that sit have signed it, or vouch for its block.
@@ -252,7 +164,7 @@ impl Gate {
             self.hear_governance(WAIT_MS)?;
         } else if now().distance(self.asked_at) > REFRESH {
             // Fares flow while governance is down.
-            self.hear_governance(REFRESH_WAIT_MS).unwrap_or_else(|why| eprintln!("{why:#}"));
+            self.try_governance(REFRESH_WAIT_MS);
         }
         self.meet_signers(&signed)?;
         let receipt = receipt.verify(&self.committees, &Zip215).context("the receipt is forged")?;
@@ -275,7 +187,7 @@ impl Gate {
         ensure!(directory.hash() == reading.roots.directory, "the directory is forged");
         let is_older = self.directory.as_ref().is_some_and(|(_, known)| known.version > directory.version);
         ensure!(!is_older && !directory.committees.is_empty(), "the directory is out of date");
-        save(&self.directory_file, &codec::encode(self.directory.insert((time, directory))))
+        Ok(save_whole(&self.directory_file, &codec::encode(self.directory.insert((time, directory))))?)
     }
 
     fn reading(&mut self, json: &Value) -> Result<Verified<Reading>> {
@@ -332,8 +244,9 @@ impl Gate {
 }
 
 impl Gateways {
-    /// Any error leaves the fare unsettled.
-    fn ask(&self, fare: &SignedTransfer) -> Result<Answer> {
+    /// Its receipt, not yet verified; or none, if the trusted gateway says that it was never executed. Any error
+    /// leaves the fare unsettled.
+    fn ask(&self, fare: &SignedTransfer) -> Result<Option<Receipt>> {
         if !is_past_grace(fare) {
             let body = json!({ "bytes": BASE64.encode(codec::encode(fare)) });
             let request = self.http.post(format!("{}/v1/transfers?wait_ms={WAIT_MS}", self.url));
@@ -347,11 +260,7 @@ impl Gateways {
             let request = self.with_headers(request).header("Transfer-Signature", fare.signature.to_string());
             let answer = read(request.call()?)?;
             let is_denied = answer["type"] == "urn:ridgeline:problem:not-found";
-            if is_denied && self.trusted.as_ref() == Some(url) {
-                Ok(Answer::NeverExecuted)
-            } else {
-                receipt_of(fare, &answer)
-            }
+            if is_denied && self.trusted.as_ref() == Some(url) { Ok(None) } else { receipt_of(fare, &answer) }
         };
         match &self.trusted {
             Some(trusted) if *trusted != self.url => look_up(trusted).or_else(|_| look_up(&self.url)),
@@ -369,21 +278,11 @@ impl Gateways {
     }
 }
 
-fn receipt_of(fare: &SignedTransfer, answer: &Value) -> Result<Answer> {
+fn receipt_of(fare: &SignedTransfer, answer: &Value) -> Result<Option<Receipt>> {
     ensure!(answer["receipt"].is_object(), "no receipt: the gateway says {}", answer["detail"]);
     let receipt: Receipt = decode(&answer["receipt"])?;
     ensure!(receipt.transfer == fare.transfer, "the receipt is another transfer's");
-    Ok(Answer::Receipt(Box::new(receipt)))
-}
-
-/// With what the operator needs to look it up.
-fn complain(file: &Path, fare: &SignedTransfer, why: &anyhow::Error) {
-    let (id, expiry) = (fare.transfer.id(), archive::calendar::show(fare.transfer.expiry));
-    eprintln!("{} is unsettled (id {id}, expiry {expiry}): {why:#}", file.display());
-}
-
-fn is_past_grace(fare: &SignedTransfer) -> bool {
-    now() > fare.transfer.expiry + GRACE
+    Ok(Some(receipt))
 }
 
 fn read(response: ureq::http::Response<ureq::Body>) -> Result<Value> {
@@ -392,28 +291,6 @@ fn read(response: ureq::http::Response<ureq::Body>) -> Result<Value> {
 
 fn decode<T: borsh::BorshDeserialize>(json: &Value) -> Result<T> {
     Ok(codec::decode(&BASE64.decode(json["bytes"].as_str().context("no bytes")?)?)?)
-}
-
-/// Whole or not at all, and safe from a power cut when it returns.
-fn save(path: &Path, bytes: &[u8]) -> Result<()> {
-    let draft = path.with_extension("new");
-    File::create(&draft).and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all()))?;
-    fs::rename(draft, path)?;
-    sync(&path.with_file_name(""))
-}
-
-fn sync(folder: &Path) -> Result<()> {
-    Ok(File::open(folder)?.sync_all()?)
-}
-
-fn load(file: &Path) -> Result<SignedTransfer> {
-    Ok(codec::decode(&fs::read(file)?)?)
-}
-
-/// Without the drafts that `save` was cut short in.
-fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
-    let files = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-    Ok(files.into_iter().filter(|file| file.extension().is_none()).collect())
 }
 
 fn now() -> Time {

@@ -3,6 +3,7 @@
 //! [`Session`] holds all the logic and has no I/O, so the simulator runs the same code as a gate. [`Client`] is
 //! a thin shell that drives one over real links.
 
+pub mod gate;
 mod operation;
 mod saved;
 mod session;

@@ -13,5 +13,5 @@ receipt had come since its card was barred. That fare is now kept.
 
 **Tests.** `crates/cli/tests/processes/example_gate.rs`, `sdk/typescript/test/{gate,pay}.test.ts`, `web/test/hearsay.test.ts`.
 
-**Cost.** A card can be [barred](clients-10-a-barred-card.md). A kill just after opening gives a ride away. A paid tap has two more syncs of a folder.
+**Cost.** A card could be [barred](clients-10-a-barred-card.md). A kill just after opening gives a ride away. A paid tap has two more syncs of a folder.
 The gates have a new line of output, and no longer ask once more when their input ends. The SDK's `Payment` has a sixth outcome.

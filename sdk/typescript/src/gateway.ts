@@ -32,7 +32,7 @@ export interface GatewayOptions {
    * rider pays twice. There is none unless given. It is asked in turn with the others, and trusted for nothing else.
    */
   trustedGateway?: string;
-  /** From `ridgeline token add`. */
+  /** From `ridgeline token add`, or `ridgeline credential issue`. */
   bearer?: string;
   fetch?: typeof fetch;
 }

@@ -2,7 +2,16 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { existsSync, mkdirSync, readdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import {
+  existsSync,
+  mkdirSync,
+  readdirSync,
+  readFileSync,
+  renameSync,
+  rmSync,
+  utimesSync,
+  writeFileSync,
+} from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
@@ -61,10 +70,11 @@ async function station(context: TestContext, hasArchive = false) {
   const client = await sdk.Client.connect(genesis, { gateways: url, bearer }, PATIENT);
   mkdirSync(join(network.folder, "gate/unsettled"), { recursive: true });
 
-  const start = (gateway = url, trusted = "") =>
+  const start = (gateway = url, trusted = "", honoursADay = "") =>
     network.spawn(process.execPath, [GATE, gateway, "network/genesis.json", "gate", MERCHANT], {
       RIDGELINE_TOKEN: token,
       RIDGELINE_TRUSTED_GATEWAY: trusted,
+      RIDGELINE_HONOURS_A_DAY: honoursADay,
     });
   const unsettled = (number: number) => join(network.folder, "gate/unsettled", wallet(number).address);
   const signalThree = (signal: string) => {
@@ -114,11 +124,11 @@ test("a card whose fare nobody trusted can settle is told so, and holds up no ot
   leave(8, { ...paid, signature: (await sign(8, 250n)).signature });
   writeFileSync(unsettled(9), "damaged");
 
-  const deceived = start(await denier(context), "http://127.0.0.1:1");
+  const deceived = start(await denier(context), "http://127.0.0.1:1", "0");
   for (let taps = 0; taps < 3; taps++) assert.equal(await tap(deceived, "0 250"), BARRED);
   await deceived.stop();
 
-  const gate = start();
+  const gate = start(undefined, "", "0");
   for (const line of ["0 250", "0 300", "8 250", "9 250"]) assert.equal(await tap(gate, line), BARRED);
   leave(10, await sign(10, 250n));
   assert.equal(await gate.line(), "late: paid");
@@ -128,6 +138,32 @@ test("a card whose fare nobody trusted can settle is told so, and holds up no ot
   // The operator settles it.
   rmSync(unsettled(0));
   assert.deepEqual([await ride(gate, "0 250"), await debited(0)], ["open", 250n]);
+});
+
+test("after a long outage a card rides without the operator, and is charged at most once", async (context) => {
+  const { start, sign, leave, debited } = await station(context);
+  for (const number of [0, 1]) leave(number, await sign(number, 250n, -2 * GRACE_MS));
+  const gate = start();
+  assert.deepEqual([await ride(gate, "0 250"), await debited(0)], ["open", 0n]);
+  assert.deepEqual([await ride(gate, "0 250"), await debited(0)], ["open", 250n]);
+
+  // It is good for a ride at its own price alone.
+  assert.deepEqual([await ride(gate, "1 5000"), await debited(1)], ["open", 5000n]);
+  assert.deepEqual([await ride(gate, "1 250"), await debited(1)], ["open", 5000n]);
+});
+
+test("a gateway that denies fares gets none signed anew, and only so many rides a day", async (context) => {
+  const { network, start, unsettled, sign, leave } = await station(context);
+  for (const number of [0, 1, 2]) leave(number, await sign(number, 250n, -2 * GRACE_MS));
+  const gate = start(await denier(context), "", "2");
+  for (const [number, said] of ["open", "open", BARRED].entries()) {
+    assert.deepEqual([await tap(gate, `${number} 250`), existsSync(unsettled(number))], [said, said === BARRED]);
+  }
+  assert.equal(await tap(gate, "0 250"), UNKNOWN);
+
+  const [honoured, yesterday] = [join(network.folder, "gate/honoured"), new Date(Date.now() - 86_401_000)];
+  for (const name of readdirSync(honoured)) utimesSync(join(honoured, name), yesterday, yesterday);
+  assert.equal(await tap(gate, "2 250"), "open");
 });
 
 test("a rider pays once, through unknown outcomes and restarts", async (context) => {
@@ -164,7 +200,7 @@ test("a rider pays once, through unknown outcomes and restarts", async (context)
   assert.deepEqual(await Promise.all([0, 1, 2].map(balance)), [9_750n, 9_750n, 9_700n]);
 
   await sleep(millisOf(neverSent.transfer.expiry) + GRACE_MS + 1 - Date.now());
-  gate = start(await denier(context));
+  gate = start(await denier(context), "", "0");
   leave(3, old);
   assert.deepEqual([await tap(gate, "3 40"), await tap(gate, "3 40")], [BARRED, BARRED]);
   await gate.stop("SIGKILL");

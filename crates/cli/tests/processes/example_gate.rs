@@ -4,13 +4,14 @@ use crate::rig::{Rig, SHARD, eventually, now, seats_of};
 use crate::service::{Service, add_token, gateway};
 use crate::shell::BINARY;
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
+use client::gate::{Charge, GateOptions};
 use fleet::Derived::{Merchant, Wallet};
 use protocol::{Amount, GRACE, Receipt, SignedTransfer, Transfer, codec};
-use std::io::{Read, Write};
+use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fs, thread};
 
 const UNKNOWN: &str = "closed: unknown, tap again";
@@ -21,6 +22,12 @@ struct Gate(Service);
 impl Gate {
     fn start(rig: &Rig, url: &str, token: &str) -> Self {
         Self(Service::spawn(&mut Self::command(rig, url, token)))
+    }
+
+    /// It gives no ride without a receipt.
+    fn strict(rig: &Rig, url: &str, token: &str, trusted: &str) -> Self {
+        let settings = [("RIDGELINE_HONOURS_A_DAY", "0"), ("RIDGELINE_TRUSTED_GATEWAY", trusted)];
+        Self(Service::spawn(Self::command(rig, url, token).envs(settings)))
     }
 
     fn command(rig: &Rig, url: &str, token: &str) -> Command {
@@ -141,7 +148,7 @@ fn a_card_whose_fare_nobody_can_settle_is_told_so_and_holds_up_no_other() {
     leave(&rig, 8, &damaged);
     fs::write(unsettled(&rig, 9), "damaged").unwrap();
 
-    let mut gate = Gate::start(&rig, &api.url, &token);
+    let mut gate = Gate::strict(&rig, &api.url, &token, "");
     assert_eq!([gate.tap(0, 250), gate.tap(0, 300), gate.tap(8, 250), gate.tap(9, 250)], [BARRED; 4]);
     leave(&rig, 10, &rig.fare(Wallet(10), Merchant(0), 250));
     assert_eq!(gate.0.line(), "late: paid");
@@ -159,8 +166,7 @@ fn only_the_gateway_that_the_operator_names_is_believed_that_a_fare_never_ran() 
     let (fare, liar) = (never_sent(&rig, 0), denier());
     leave(&rig, 0, &fare);
     for trusted in ["", "http://127.0.0.1:1"] {
-        let mut gate =
-            Gate(Service::spawn(Gate::command(&rig, &liar, "any").env("RIDGELINE_TRUSTED_GATEWAY", trusted)));
+        let mut gate = Gate::strict(&rig, &liar, "any", trusted);
         assert_eq!([gate.tap(0, 250), gate.tap(0, 250)], [BARRED; 2]);
         assert_eq!(fs::read(unsettled(&rig, 0)).unwrap(), codec::encode(&fare));
     }
@@ -168,7 +174,7 @@ fn only_the_gateway_that_the_operator_names_is_believed_that_a_fare_never_ran() 
     assert_eq!(gate.line(), "late: never executed");
 }
 
-/// clients-10. To sign anew could charge twice, and to open could give a ride without a receipt.
+/// clients-10.
 #[test]
 fn a_card_whose_fare_was_lost_in_a_long_outage_rides_again_without_the_operator() {
     let rig = Rig::start(1);
@@ -177,7 +183,43 @@ fn a_card_whose_fare_was_lost_in_a_long_outage_rides_again_without_the_operator(
     leave(&rig, 0, &never_sent(&rig, 0));
     let mut gate = Gate::start(&rig, &api.url, &token);
     assert_eq!(gate.ride(1, 250), "open");
-    protocol::fixtures::expected_failure("clients-10", "barred", || assert_eq!(gate.ride(0, 250), "open"));
+    assert_eq!((gate.ride(0, 250), debited(&rig, 0)), ("open".into(), 0));
+    assert_eq!((gate.ride(0, 250), debited(&rig, 0)), ("open".into(), 250));
+
+    // It is good for a ride at its own price alone.
+    leave(&rig, 2, &never_sent(&rig, 2));
+    assert_eq!((gate.ride(2, 5000), debited(&rig, 2)), ("open".into(), 5000));
+    assert_eq!((gate.ride(2, 250), debited(&rig, 2)), ("open".into(), 5000));
+}
+
+#[test]
+fn a_gateway_that_denies_fares_gets_none_signed_anew_and_only_so_many_rides_a_day() {
+    let rig = Rig::stopped(1, |_| ());
+    let fares = [0, 1, 2].map(|wallet| never_sent(&rig, wallet));
+    (0..).zip(&fares).for_each(|(wallet, fare)| leave(&rig, wallet, fare));
+    let mut gate = Gate(Service::spawn(Gate::command(&rig, &denier(), "any").env("RIDGELINE_HONOURS_A_DAY", "2")));
+    assert_eq!([0, 1, 2].map(|wallet| gate.tap(wallet, 250)), ["open", "open", BARRED]);
+    assert_eq!([0, 1, 2].map(|wallet| unsettled(&rig, wallet).exists()), [false, false, true]);
+    assert_eq!(gate.tap(0, 250), UNKNOWN);
+
+    let record = rig.shell.path(&format!("gate/honoured/{}", fares[0].transfer.id()));
+    assert_eq!(fs::read(&record).unwrap(), codec::encode(&fares[0]));
+    fs::File::open(record).unwrap().set_modified(SystemTime::now() - Duration::from_secs(86_401)).unwrap();
+    assert_eq!(gate.tap(2, 250), "open");
+}
+
+#[test]
+fn a_gate_on_the_rust_client_charges_once_though_its_barrier_jams() {
+    let rig = Rig::start(1);
+    let options = GateOptions::new(rig.network.genesis().network, Merchant(0).address());
+    let gate = client::gate::Gate::open(&rig.shell.path("gate"), rig.client.clone(), options).unwrap();
+    let tap = |signed_amount, opened: io::Result<()>| {
+        let sign = |fare| Ok(Transfer { amount: Amount(signed_amount), ..fare }.sign(&Wallet(0).key()));
+        rig.block_on(gate.tap(Wallet(0).address(), Amount(250), sign, || opened))
+    };
+    assert_eq!(tap(1, Ok(())).unwrap(), Charge::Invalid);
+    eventually("the barrier jams", || tap(250, Err(io::Error::other("jammed"))).is_err());
+    assert_eq!((tap(250, Ok(())).unwrap(), debited(&rig, 0)), (Charge::Paid, 250));
 }
 
 #[test]
@@ -219,7 +261,7 @@ fn a_rider_pays_once_through_unknown_outcomes_and_restarts() {
 
     let never_sent = Transfer { payer: Wallet(4).address(), ..old.transfer.clone() }.sign(&Wallet(4).key());
     thread::sleep((old.transfer.expiry + GRACE).since(now()));
-    let mut deceived = Gate::start(&rig, &denier(), &token);
+    let mut deceived = Gate::strict(&rig, &denier(), &token, "");
     leave(&rig, 3, &old);
     assert_eq!([deceived.tap(3, 40), deceived.tap(3, 40)], [BARRED; 2]);
     drop(deceived);
