@@ -201,7 +201,7 @@ fn liars_get_no_standby_of_a_well_shard_dismissed_however_far_governance_is_behi
         suspend_governance_and_replay(&mut network, |it| it.observations().is_some(), outage, |_| ());
         network.causes().iter().any(|cause| matches!(cause, Cause::NeverCaughtUp { .. }))
     };
-    assert_eq!(Vec::from_iter([12, 20, 33].into_iter().filter(is_dismissed)), []);
+    assert_eq!(Vec::from_iter([12, 20, 33].into_iter().filter(is_dismissed)), [0; 0]);
 }
 
 /// Governance hears the shard unaided. But its followers cannot hold their leader to reports that are 7 s ahead (L3).
