@@ -7,11 +7,9 @@ use protocol::Hash;
 use std::collections::HashSet;
 use std::error::Error;
 use std::path::PathBuf;
-use std::sync::{Arc, LazyLock, Mutex, RwLock};
+use std::sync::{LazyLock, Mutex, RwLock};
 use std::time::{Duration, Instant};
 use std::{fs, io};
-use tokio_rustls::rustls::crypto::aws_lc_rs;
-use ureq::tls::{Certificate, TlsConfig};
 
 /// With [`FETCH_PATIENCE`], a revocation holds within 15 s.
 pub(super) const FETCH_INTERVAL: Duration = Duration::from_secs(10);
@@ -19,11 +17,7 @@ const FETCH_PATIENCE: Duration = Duration::from_secs(4);
 
 /// It follows no redirect, so a gateway asks only the hosts that its operator has named.
 static HTTP: LazyLock<ureq::Agent> = LazyLock::new(|| {
-    let roots = rustls_native_certs::load_native_certs().certs;
-    let tls = TlsConfig::builder()
-        .root_certs(roots.iter().map(|root| Certificate::from_der(root).to_owned()).into())
-        .unversioned_rustls_crypto_provider(Arc::new(aws_lc_rs::default_provider()));
-    let config = ureq::Agent::config_builder().tls_config(tls.build()).timeout_global(Some(FETCH_PATIENCE));
+    let config = ureq::Agent::config_builder().tls_config(crate::outgoing_tls()).timeout_global(Some(FETCH_PATIENCE));
     config.proxy(None).max_redirects(0).max_idle_connections(0).http_status_as_error(false).build().into()
 });
 

@@ -3,8 +3,9 @@
 use super::asking::{Queue, archive_of, ask_archive, patiently};
 use super::history::check_end;
 use crate::Gateway;
-use crate::access::{Caller, Scope};
+use crate::access::Caller;
 use crate::extract::{Path, Patience, Query, Seen, SeenHeader, Wait};
+use crate::grant::Scope;
 use crate::json::Address;
 use crate::problem::{Kind, Problem};
 use archive::calendar::{self, Day};
