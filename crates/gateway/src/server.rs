@@ -209,7 +209,9 @@ async fn watch_tokens(gateway: Arc<Gateway>) {
         let look = move || {
             let changed = Some(gateway.access.files().map(|file| fs::metadata(file?).map(stamp).ok()));
             if let Some(Err(error)) = (changed != seen).then(|| gateway.access.reload()) {
-                tracing::warn!("{error}. The earlier ones still hold, and the gateway is not ready");
+                tracing::warn!(
+                    "{error}. The earlier tokens still hold, as do the issuers, and the gateway is not ready"
+                );
                 // What mends it, such as a free descriptor, need not change the file.
                 return None;
             }
