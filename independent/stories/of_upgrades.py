@@ -16,6 +16,9 @@ from telling import Unfit, story, until, wait_for
 UNDO_THE_MIGRATION = """
     DROP TABLE signers; DROP TABLE timeline; DROP TABLE busy_accounts;
     DROP TABLE sums; DROP INDEX transfers_by_payer;
+    DROP TABLE holds; DROP TABLE closed_holds; DROP INDEX transfers_by_authorization;
+    ALTER TABLE transfers DROP COLUMN generation; ALTER TABLE transfers DROP COLUMN authorization_id;
+    ALTER TABLE transfers DROP COLUMN operation;
     UPDATE archive SET format = 3, filled = filled & 32767;
     VACUUM;
 """

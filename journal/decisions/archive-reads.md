@@ -84,3 +84,12 @@ Each run must lead from the balance before it to its own, or the reader goes by 
 does not see. So totals by prefix read the lines, on the statement's threads. `prefix` and `delimiter` mean what they do in object stores' listings.
 
 Outgoing references have an index of their own. Without one, a search would read all of a merchant's movements to find its few debits.
+
+## Operations
+
+A table of operations was weighed against a row of `transfers` for each settlement. The rows won: ids kept twice, "never executed", receipts, streams and the
+hiding of unproven blocks then hold for operations with no second copy of their logic. Each row carries the whole operation, so that it is checked by its hash as a transfer is.
+A debit of eight legs is so stored eight times.
+
+An authorization's state is that which its last operation left. A row that is updated in place would be wrong while a later owner of the account is written before an earlier one.
+Open holds are the one list that must shrink. Deleting at each close is a round trip for each journey, and could come before the insert, so closed ones are taken out in batches, and readers check each hold that they list.

@@ -1,5 +1,5 @@
 use crate::calendar::show;
-use protocol::{Height, ShardId, Time};
+use protocol::{Height, ShardId, Time, TransferId};
 use std::time::Duration;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,6 +24,10 @@ pub enum Error {
     Gap { shard: ShardId, from: Time, until: Time },
     #[error("there is no statement of that day: {0}")]
     NoSuchDay(String),
+    #[error("{0} is an operation, and not a plain transfer")]
+    IsOperation(TransferId),
+    #[error("{0} is a plain transfer, and not an operation")]
+    IsTransfer(TransferId),
     #[error("the references fall into more than {0} groups. Ask for fewer days, a longer prefix or another delimiter")]
     TooManyPrefixes(usize),
     #[error("the archive's database has failed: {0}")]

@@ -4,12 +4,14 @@
 //! An [`Archive`] answers questions from that database, and knows when it is too far behind to answer them.
 //! `docs/archive.md` is the manual.
 
+mod archived;
 mod busy;
 pub mod calendar;
 mod error;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
 mod follow;
+mod holds;
 mod inquiry;
 mod progress;
 mod query;
@@ -21,13 +23,14 @@ mod sums;
 mod timeline;
 mod watch;
 
+pub use archived::{ArchivedOperation, ArchivedTransfer};
 pub use error::{Error, pause_after};
 pub use follow::{Settings, Share, follow};
 pub use inquiry::{Inquiry, Witnesses};
 pub use progress::Progress;
 pub use query::{
-    Absence, Archive, ArchivedTransfer, Cursor, Direction, Freshness, Grouping, Layout, MAX_PIECES_AT_ONCE, Movement,
-    Newest, Origin, PROOF_PATIENCE, Page, ProvenBalance, Statement, Totals,
+    Absence, Archive, ArchivedAuthorization, Cursor, Direction, Freshness, Grouping, Layout, MAX_PIECES_AT_ONCE,
+    Movement, Newest, Origin, PROOF_PATIENCE, Page, ProvenBalance, Statement, Totals,
 };
 pub use scribe::{IfMissing, Indexer};
 pub use sql::{Database, Location, MAX_READERS, MIN_PATIENCE, restore, within};

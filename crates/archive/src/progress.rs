@@ -1,10 +1,11 @@
 //! How far the archive has each shard, and so what it may say that it has not found.
 
 use crate::sql::{Connection, Format, Row, values};
-use crate::{Error, calendar, seal};
+use crate::{Error, Freshness, calendar, seal};
 use client::ReadToken;
 use protocol::{
-    CLOCK_TOLERANCE, ClosedExpiries, Epoch, GRACE, Genesis, Height, Position, ShardId, StreamCounts, Time, codec,
+    CLOCK_TOLERANCE, ClosedExpiries, Epoch, GRACE, Genesis, Height, NetworkId, Position, ShardId, StreamCounts, Time,
+    codec,
 };
 use std::ops::Range;
 use std::time::Duration;
@@ -150,6 +151,7 @@ struct Unproven {
 pub(crate) struct Coverage {
     /// It is an older one until an archive of this build has written to the database.
     pub format: Format,
+    pub network: NetworkId,
     /// As far as answers may rest on them.
     pub shards: Vec<Progress>,
     /// With the blocks that are in doubt.
@@ -183,7 +185,7 @@ impl Coverage {
                 unproven.extend((mark.height < last).then_some(Unproven { mark, last }));
             }
         }
-        Ok(Self { format: Format::of(sql)?, shards, written, gaps, unproven })
+        Ok(Self { format: Format::of(sql)?, network: genesis.network, shards, written, gaps, unproven })
     }
 
     /// G2: whether the transfer at this place may be shown.
@@ -252,6 +254,11 @@ impl Coverage {
     pub fn slowest(&self) -> Progress {
         let running = self.shards.iter().filter(|progress| !progress.retired);
         running.min_by_key(|progress| progress.time).cloned().unwrap_or_else(|| self.of(ShardId(0)))
+    }
+
+    /// Of a list to which any shard may add.
+    pub fn freshness(&self) -> Freshness {
+        Freshness { as_of: self.slowest().time, whole_since: self.whole_since(|_| true) }
     }
 
     /// G2: the confirmed marks of the shards that are in doubt. What those did later may be missing, even if their rows

@@ -117,6 +117,10 @@ pub(crate) struct Transfer {
     height: Number,
     /// Its place in its block.
     index: u32,
+    /// If it is a leg of a debit: its number among those that are not zero. `id` is then the operation's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    leg: Option<u8>,
 }
 
 impl Transfer {
@@ -132,13 +136,15 @@ impl Transfer {
             shard: Shard(settlement.position.shard),
             height: settlement.position.height.0.into(),
             index: settlement.position.index,
+            leg: None,
         }
     }
 }
 
 impl From<&archive::ArchivedTransfer> for Transfer {
     fn from(archived: &archive::ArchivedTransfer) -> Self {
-        Self::new(&archived.transfer, &archived.settlement, archived.time)
+        let plain = Self::new(&archived.transfer, &archived.settlement, archived.time);
+        Self { id: TransferId(archived.id()), leg: archived.leg(), ..plain }
     }
 }
 
@@ -267,6 +273,7 @@ mod tests {
             shard: Shard(protocol::ShardId(0)),
             height: 1.into(),
             index: 0,
+            leg: None,
         };
         let (bytes, balance) = (Some(Bytes::of(&[0xfb_u8; 1000])), Some(5.into()));
         let receipt = Receipt { bytes, transfer, balance, epoch: 0.into(), certificate: Certificate::Fast };

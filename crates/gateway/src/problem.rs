@@ -156,6 +156,8 @@ impl From<archive::Error> for Problem {
             }
             archive::Error::NoSuchDay(_) => Self::malformed("day", error),
             archive::Error::TooManyPrefixes(_) => Self::malformed("delimiter", error),
+            archive::Error::IsOperation(id) => Self::malformed("id", format!("{error}. Ask /v1/operations/{id}")),
+            archive::Error::IsTransfer(id) => Self::malformed("id", format!("{error}. Ask /v1/transfers/{id}")),
             archive::Error::Gap { .. } => Self::new(Kind::Gap, error),
             _ => {
                 // It may name paths and hosts, which are the operator's business.

@@ -2,7 +2,6 @@
 //! each by that shard's log. History reads them backwards, and the feed and statements forwards.
 
 use super::owners::Owners;
-use super::transfers::COLUMNS;
 use super::{Archive, ArchivedTransfer, Cursor, Freshness, Newest, Page};
 use crate::progress::{Coverage, Progress};
 use crate::sql::{Connection, Row, Value, values};
@@ -154,7 +153,7 @@ impl Account<'_> {
         })
     }
 
-    fn freshness(&self) -> Freshness {
+    pub fn freshness(&self) -> Freshness {
         let marks = self.coverage.in_doubt().filter(|it| self.was_in(it.shard));
         let as_of = marks.map(|it| it.time).fold(self.owner().time, Time::min);
         Freshness { as_of, whole_since: self.coverage.whole_since(|shard| self.was_in(shard)) }
@@ -224,12 +223,12 @@ impl Account<'_> {
     }
 
     fn rows(&mut self, beyond: &str, cursor: Cursor, order: &str, limit: u32) -> Result<Vec<Movement>, Error> {
-        let and_shown = self.coverage.and_shows("m");
+        let (columns, and_shown) = (ArchivedTransfer::columns(self.coverage.format), self.coverage.and_shows("m"));
         // Going back, the cursor must be the index's only upper bound, or the database may start from the other.
         let generation = if order == "DESC" { "m.generation + 0" } else { "m.generation" };
         let query = format!(
             "SELECT m.time, m.generation, m.height, m.step, m.is_credit, m.amount, m.balance,
-                    m.entry, m.sender, m.shard, m.position, {COLUMNS}
+                    m.entry, m.sender, m.shard, m.position, {columns}
              FROM movements m
              LEFT JOIN streams s ON s.shard = m.sender AND s.receiver = m.shard AND s.position = m.position
              LEFT JOIN transfers t ON t.shard = m.sender
@@ -278,8 +277,9 @@ impl Account<'_> {
         {
             return self.trace(row.shard()?, sender, row.number()?);
         }
+        let columns = ArchivedTransfer::columns(self.coverage.format);
         let query = format!(
-            "SELECT {COLUMNS} FROM streams s
+            "SELECT {columns} FROM streams s
              JOIN transfers t ON t.shard = s.shard AND t.height = s.height AND t.entry = s.entry
              WHERE s.shard = $1 AND s.receiver = $2 AND s.position = $3{}",
             self.coverage.and_shows("t")

@@ -135,9 +135,8 @@ impl Account<'_> {
         let Some(archived) = movement.transfer() else { return Ok(()) };
         let (transfer, settlement) = (&archived.transfer, &archived.settlement);
         let at = settlement.position;
-        let is_in_place = |(shard, entry)| {
-            (at.shard, at.height.0, u64::from(at.index)) == (shard, movement.cursor.position()[1], entry)
-        };
+        let is_in_place =
+            |(shard, entry)| (at.shard, at.height.0, archived.entry()) == (shard, movement.cursor.position()[1], entry);
         // V1: one that is sealed is held only against its neighbours.
         let shows = |balance| settlement.balance.plain().is_none_or(|plain| plain == balance);
         let is_its_side = match movement.direction {

@@ -66,15 +66,16 @@ impl Account<'_> {
 
 /// A shard's later transfer to the same shard stands for its earlier ones.
 fn last_of_each_stream(shown: &[&ArchivedTransfer]) -> Vec<Settlement> {
-    let (mut last, place) = (BTreeMap::new(), |it: &Settlement| (it.position.height, it.position.index));
-    for &&ArchivedTransfer { settlement, .. } in shown {
-        let receiver = if let Outcome::Paid(credit) = settlement.outcome { Some(credit.shard) } else { None };
-        let kept = last.entry((settlement.position.shard, receiver)).or_insert(settlement);
-        if place(kept) < place(&settlement) {
-            *kept = settlement;
+    let (mut last, place) = (BTreeMap::new(), |it: &ArchivedTransfer| (it.settlement.position.height, it.entry()));
+    for &archived in shown {
+        let Settlement { outcome, position, .. } = archived.settlement;
+        let receiver = if let Outcome::Paid(credit) = outcome { Some(credit.shard) } else { None };
+        let kept = last.entry((position.shard, receiver)).or_insert(archived);
+        if place(kept) < place(archived) {
+            *kept = archived;
         }
     }
-    last.into_values().collect()
+    last.into_values().map(|it| it.settlement).collect()
 }
 
 fn token_of(sql: &mut dyn Connection, shown: &[&ArchivedTransfer]) -> Result<ReadToken, Error> {

@@ -55,7 +55,7 @@ impl Line {
             balance: Some(movement.balance.0),
             counterparty: archived.map(|it| if is_debit { it.transfer.payee } else { it.transfer.payer }.to_string()),
             reference: archived.map(|it| it.transfer.reference.as_str().into()),
-            transfer: archived.map(|it| it.settlement.id.to_string()),
+            transfer: archived.map(|it| it.id().to_string()),
             paid_at: archived.map(|it| calendar::show(it.time)),
         }
     }

@@ -1,25 +1,16 @@
 //! Transfers by id and by reference, whatever their outcome, and their receipts.
 
-use super::{Archive, Cursor, Direction, Freshness, Page};
-use crate::sql::{Connection, Row, values};
-use crate::{Error, Inquiry, Progress};
+use super::searching::{Listing, Searcher};
+use super::{Archive, Cursor, Direction, Page};
+use crate::sql::{Connection, values};
+use crate::{ArchivedTransfer, Error, Inquiry, Progress};
 use client::ReadToken;
-use protocol::merkle::Log;
+use protocol::merkle::{Log, Proof};
 use protocol::{
-    Address, Amount, Committees, Hash, Introduction, NetworkId, Outcome, Position, QUORUM, Receipt, Record, Reference,
-    Settlement, Time, Transfer, TransferId, Verified, Zip215, codec,
+    Address, Amount, Anchor, Committees, Hash, Height, Introduction, Invalid, Outcome, Position, QUORUM, Receipt,
+    Record, Reference, Settlement, ShardId, Time, TransferId, Verified, Zip215, codec,
 };
-
-/// Of `transfers t`.
-pub(super) const COLUMNS: &str = "t.time, t.payer, t.payee, t.amount, t.reference, t.nonce, t.settlement";
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ArchivedTransfer {
-    pub transfer: Transfer,
-    pub settlement: Settlement,
-    /// Of its block in the payer's shard.
-    pub time: Time,
-}
+use std::ops::RangeInclusive;
 
 /// What it must mean if a transfer is not found.
 #[derive(Clone)]
@@ -30,26 +21,8 @@ pub enum Absence {
     Expired(Time),
 }
 
-impl ArchivedTransfer {
-    /// The account that it debits, or credits.
-    pub fn party(&self, side: Direction) -> Address {
-        if side == Direction::Debit { self.transfer.payer } else { self.transfer.payee }
-    }
-
-    pub(super) fn from_row(row: &mut Row, network: NetworkId) -> Result<Self, Error> {
-        let (time, payer, payee, amount) = (Time(row.number()?), row.address()?, row.address()?, Amount(row.number()?));
-        let (reference, nonce) = (codec::decode(&codec::encode(&row.bytes()?))?, row.array()?);
-        let settlement: Settlement = codec::decode(&row.bytes()?)?;
-        let transfer = Transfer { network, payer, payee, amount, nonce, reference, expiry: settlement.expiry };
-        if transfer.id() != settlement.id {
-            return Err(Error::Damaged(format!("the transfer with the id {} is not as it was written", settlement.id)));
-        }
-        Ok(Self { transfer, settlement, time })
-    }
-}
-
 impl Archive {
-    /// None only if the token has not seen it, and its `absence` is certain.
+    /// None only if the token has not seen it, and its `absence` is certain. The id of an operation finds its first leg.
     pub fn transfer(
         &self,
         id: TransferId,
@@ -57,19 +30,8 @@ impl Archive {
         token: &ReadToken,
     ) -> Result<Option<ArchivedTransfer>, Error> {
         self.ask(|sql, coverage| {
-            // This is asked first, or a transfer that was written between the two questions would pass for a lost one.
-            let query = format!("SELECT t.shard FROM ids t WHERE t.id = $1{}", coverage.and_shows("t"));
-            let is_listed = !sql.query(&query, &values![id.0])?.is_empty();
-            let query = format!("SELECT {COLUMNS} FROM transfers t WHERE t.id = $1{}", coverage.and_shows("t"));
-            if let Some(mut row) = sql.query(&query, &values![id.0])?.pop() {
-                let found = ArchivedTransfer::from_row(&mut row, self.genesis.network)?;
-                if found.settlement.id != id {
-                    return Err(Error::Damaged(format!("another transfer is listed under the id {id}")));
-                }
+            if let Some(found) = (Searcher { sql, coverage }).by_id(id)? {
                 return Ok(Some(found));
-            }
-            if is_listed {
-                return Err(Error::Damaged(format!("it lists the id {id}, and has lost that transfer")));
             }
             if let Absence::AsOf(inquiry) = &absence {
                 inquiry.pursue();
@@ -115,7 +77,7 @@ impl Archive {
         self.search((payee, Direction::Credit), reference, before, limit, token)
     }
 
-    /// The same for the transfers to an account, or for those from it.
+    /// The same for the transfers to an account, or for those from it. The legs of paid debits are among them.
     pub fn search(
         &self,
         (account, side): (Address, Direction),
@@ -124,29 +86,28 @@ impl Archive {
         limit: u32,
         token: &ReadToken,
     ) -> Result<Page<ArchivedTransfer>, Error> {
-        let party = if side == Direction::Debit { "payer" } else { "payee" };
         self.ask(|sql, coverage| {
             coverage.require_transfers(token)?;
-            let and_shown = coverage.and_shows("t");
-            let query = format!(
-                "SELECT t.time, t.shard, t.height, t.entry, {COLUMNS} FROM transfers t
-                 WHERE t.{party} = $1 AND t.reference = $2 AND length(t.reference) > 0{and_shown}
-                   AND (t.time, t.shard, t.height, t.entry) < ($4, $5, $6, $7)
-                 ORDER BY t.time DESC, t.shard DESC, t.height DESC, t.entry DESC LIMIT $3"
-            );
-            let mut parameters = values![account, reference.as_str().as_bytes().to_vec(), limit];
-            parameters.extend(before.values());
-            let (mut items, mut last) = (Vec::new(), None);
-            for mut row in sql.query(&query, &parameters)? {
-                last = Some(Cursor::from_row(&mut row)?);
-                let found = ArchivedTransfer::from_row(&mut row, self.genesis.network)?;
-                if (found.party(side), &found.transfer.reference) != (account, reference) {
-                    return Err(Error::Damaged(format!("{} is listed under another reference", found.settlement.id)));
-                }
-                items.push(found);
+            let moves_money =
+                |row: ArchivedTransfer| (row.part_of.is_none() || row.transfer.amount > Amount::ZERO).then_some(row);
+            let listing = Listing::Reference(account, side, reference);
+            let (items, next) = Searcher { sql, coverage }.page(listing, before, limit, moves_money)?;
+            Ok(Page { items, next, freshness: coverage.freshness(), newest: None })
+        })
+    }
+
+    /// All that these blocks settled, in order. An operation is given by its first leg. Any gap before their end fails it.
+    pub fn settled_in(&self, shard: ShardId, heights: RangeInclusive<Height>) -> Result<Vec<ArchivedTransfer>, Error> {
+        self.ask(|sql, coverage| {
+            let progress = coverage.of(shard);
+            progress.require(progress.height >= *heights.end())?;
+            if coverage.lacks_blocks_after(0..heights.end().0, |other| other == shard) {
+                coverage.require_whole(Time(0)..Time(u64::MAX), |other| other == shard)?;
             }
-            let freshness = Freshness { as_of: coverage.slowest().time, whole_since: coverage.whole_since(|_| true) };
-            Ok(Page { next: last.filter(|_| items.len() == limit as usize), items, freshness, newest: None })
+            let heights = *heights.start()..=progress.height.min(*heights.end());
+            let mut rows = Searcher { sql, coverage }.in_blocks(shard, &heights)?;
+            rows.retain(|row| row.leg().unwrap_or(0) == 0);
+            Ok(rows)
         })
     }
 
@@ -168,20 +129,35 @@ impl Archive {
 
     /// M5: as good as the one that the gate got, with the committees by which it was verified here.
     pub fn receipt(&self, archived: &ArchivedTransfer) -> Result<(Verified<Receipt>, Committees), Error> {
-        let ArchivedTransfer { transfer, settlement, .. } = archived.clone();
-        let Position { shard, height, .. } = settlement.position;
+        let ArchivedTransfer { transfer, settlement, part_of: None, .. } = archived.clone() else {
+            return Err(Error::IsOperation(archived.id()));
+        };
+        self.prove(&[settlement], |mut proofs, anchor, committees| {
+            Receipt { transfer, settlement, proof: proofs.remove(0), anchor }.verify(committees, &Zip215)
+        })
+    }
+
+    /// Has `verify` make a receipt of the proofs of these settlements, which are of one block.
+    pub(super) fn prove<T>(
+        &self,
+        settlements: &[Settlement],
+        verify: impl FnOnce(Vec<Proof>, Anchor, &Committees) -> Result<T, Invalid>,
+    ) -> Result<(T, Committees), Error> {
+        let Position { shard, height, .. } = settlements[0].position;
         let damaged = |why: &dyn std::fmt::Display| Error::Damaged(format!("block {height} of shard {shard}: {why}"));
         let query = "SELECT anchor, records FROM blocks WHERE shard = $1 AND height = $2";
         let row = self.database.with(|sql| sql.query(query, &values![shard, height]))?.pop();
         let mut row = row.ok_or_else(|| damaged(&"it is missing"))?;
         let (anchor, records) = (codec::decode(&row.bytes()?)?, codec::decode::<Vec<Hash>>(&row.bytes()?)?);
 
-        let leaf = Record::Settlement(settlement).hash();
-        let place =
-            records.iter().position(|&record| record == leaf).ok_or_else(|| damaged(&"it lacks a record"))? as u64;
-        let proof = records.iter().copied().collect::<Log>().prove(place..place + 1, records.len() as u64);
+        let log: Log = records.iter().copied().collect();
+        let proofs = settlements.iter().map(|&settlement| {
+            let leaf = Record::Settlement(settlement).hash();
+            let place = records.iter().position(|&record| record == leaf)? as u64;
+            Some(log.prove(place..place + 1, records.len() as u64))
+        });
+        let proofs = proofs.collect::<Option<_>>().ok_or_else(|| damaged(&"it lacks a record"))?;
         let committees = self.committees(shard)?;
-        let receipt = Receipt { transfer, settlement, proof, anchor }.verify(&committees, &Zip215);
-        Ok((receipt.map_err(|why| damaged(&why))?, committees))
+        Ok((verify(proofs, anchor, &committees).map_err(|why| damaged(&why))?, committees))
     }
 }

@@ -4,7 +4,7 @@
 use super::{Indexer, locked};
 use crate::progress::COLUMNS;
 use crate::sql::{Durability, values};
-use crate::{Database, Error, calendar};
+use crate::{Database, Error, calendar, holds};
 use protocol::{ShardId, Time};
 
 impl Indexer {
@@ -19,6 +19,7 @@ impl Indexer {
             );
             sql.query(&query, &values![shard, served_at])?;
             sql.query(&format!("UPDATE marks SET is_confirmed = 1 WHERE {due}"), &values![shard, served_at])?;
+            holds::forget_closed(sql, shard)?;
             // Our clock was ahead when it set this one.
             sql.query("DELETE FROM marks WHERE shard = $1 AND is_confirmed = 0 AND set_at > $2", &values![shard, now])?;
             let query = format!(

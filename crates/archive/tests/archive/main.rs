@@ -13,6 +13,7 @@ mod large_accounts;
 mod migrations;
 mod misdated;
 mod model;
+mod operations;
 mod restoring;
 mod retirements;
 mod salvage;

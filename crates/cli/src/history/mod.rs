@@ -10,11 +10,12 @@ pub use source::patiently;
 
 use crate::accounts::Account;
 use crate::saving::save_new;
-use crate::terminal::{Code, Terminal};
-use anyhow::{Context, Result};
-use archive::{Absence, Cursor, Direction, Inquiry, Witnesses, calendar};
-use client::SavedReceipt;
-use protocol::{Reference, Time, TransferId};
+use crate::terminal::{Code, Terminal, grouped};
+use anyhow::{Context, Result, ensure};
+use archive::{Absence, ArchivedOperation, Cursor, Direction, Inquiry, Witnesses, calendar};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use client::{ReadToken, SavedReceipt};
+use protocol::{Outcome, Reference, Time, TransferId, codec};
 use serde_json::json;
 use source::{LARGEST_PAGE, OWN_FOLDER, Reader, ReaderArgs, Source, SourceArgs};
 use std::path::PathBuf;
@@ -67,7 +68,7 @@ pub fn history(args: HistoryArgs, terminal: &Terminal) -> Result<Code> {
     })
 }
 
-/// Find a transfer of any age in the archive, and verify its receipt
+/// Find a transfer or an operation of any age in the archive, and verify its receipt
 ///
 /// It exits as `pay` would have; with 9 if there is no such transfer; and with 6 if the archive cannot tell. Without
 /// --expiry, it must reach the validators to be sure that there is none.
@@ -90,9 +91,7 @@ pub fn lookup(args: LookupArgs, terminal: &Terminal) -> Result<Code> {
     Reader::run(args.reader, terminal, |reader| {
         let (Reader { archive, gate }, token) = (reader, reader.gate.token()?);
         let (asked, id, started) = (archive.clone(), args.id, Instant::now());
-        let find = move |absence: Absence, timeout| {
-            patiently(timeout, || asked.transfer(id, absence.clone(), &token)?.map(|it| asked.receipt(&it)).transpose())
-        };
+        let find = move |absence: Absence, timeout| patiently(timeout, || asked.transfer(id, absence.clone(), &token));
         let found = match args.expiry {
             Some(expiry) => find(Absence::Expired(expiry), gate.patience),
             None => {
@@ -108,14 +107,56 @@ pub fn lookup(args: LookupArgs, terminal: &Terminal) -> Result<Code> {
                 })
             }
         };
-        let Some((receipt, committees)) = found? else {
+        let Some(found) = found? else {
             terminal.result(json!({ "found": false }), format!("not found: no shard has executed {}", args.id));
             return Ok(Code::NotFound);
         };
+        if let Some(whole) = &found.part_of {
+            ensure!(
+                args.receipt.is_none(),
+                "{id} is an operation, and --receipt saves only a transfer's. --json prints this one"
+            );
+            return show_operation(reader, whole, terminal);
+        }
+        let (receipt, committees) = reader.patiently(|| archive.receipt(&found))?;
         gate.remember_receipt(&receipt).context(OWN_FOLDER)?;
         args.receipt.iter().try_for_each(|path| save_new(path, &SavedReceipt::whole(&receipt, &committees)))?;
         Ok(crate::receipt::show(&receipt, archive.payer_balance(&receipt)?, None, gate.genesis(), terminal))
     })
+}
+
+fn show_operation(reader: &Reader, archived: &ArchivedOperation, terminal: &Terminal) -> Result<Code> {
+    let ((receipt, _), mut seen) =
+        (reader.patiently(|| reader.archive.operation_receipt(archived))?, ReadToken::default());
+    seen.observe_operation(&receipt);
+    reader.remember(&seen)?;
+    let (operation, outcome, time) = (&receipt.operation, archived.settlement.outcome, calendar::show(archived.time));
+    let denial = if let Outcome::Denied(why) = outcome { Some(why) } else { None };
+    let mut lines =
+        vec![format!("{}: the operation `{}` on {}, at {time}", outcome.word(), archived.action(), operation.account)];
+    lines.extend(denial.map(|why| format!("  because {why}")));
+    lines.extend(operation.authorization().map(|id| format!("  under the authorization {id}")));
+    lines.extend(
+        operation
+            .paying_legs()
+            .map(|it| format!("  {} to {}  {:?}", grouped(it.amount.0), it.payee, it.reference.as_str())),
+    );
+    let legs = operation
+        .paying_legs()
+        .map(|it| json!({ "payee": it.payee, "amount": it.amount, "reference": it.reference.as_str() }));
+    let json = json!({
+        "outcome": outcome.word(),
+        "denial": denial.map(|why| why.word()),
+        "id": archived.id,
+        "account": operation.account,
+        "action": archived.action(),
+        "authorization": operation.authorization(),
+        "legs": Vec::from_iter(legs),
+        "time": time,
+        "receipt": BASE64_STANDARD.encode(codec::encode(&*receipt)),
+    });
+    terminal.result(json, lines.join("\n"));
+    Ok(outcome.into())
 }
 
 /// Print an account's debits and credits as they happen, until Ctrl-C

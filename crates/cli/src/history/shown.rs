@@ -100,21 +100,25 @@ pub struct ShownTransfer {
     amount: u64,
     reference: String,
     time: String,
+    /// Of a debit, whose id is `id`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    leg: Option<u8>,
     /// Whether the reader is its payer.
     #[serde(skip)]
     pub is_outgoing: bool,
 }
 
 impl From<&ArchivedTransfer> for ShownTransfer {
-    fn from(ArchivedTransfer { transfer, settlement, time }: &ArchivedTransfer) -> Self {
+    fn from(archived @ ArchivedTransfer { transfer, settlement, time, .. }: &ArchivedTransfer) -> Self {
         Self {
             outcome: settlement.outcome.word().into(),
-            id: settlement.id.to_string(),
+            id: archived.id().to_string(),
             payer: transfer.payer.to_string(),
             payee: transfer.payee.to_string(),
             amount: transfer.amount.0,
             reference: transfer.reference.as_str().into(),
             time: calendar::show(*time),
+            leg: archived.leg(),
             is_outgoing: false,
         }
     }

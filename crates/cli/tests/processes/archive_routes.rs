@@ -44,7 +44,7 @@ fn slow_statements_begin_at_once_and_hold_up_no_look_up_or_list() {
          CREATE FUNCTION slowly(amount bigint) RETURNS bigint STABLE LANGUAGE plpgsql AS
          $$ BEGIN IF amount = 77 THEN PERFORM pg_sleep(600); END IF; RETURN amount; END $$;
          CREATE VIEW transfers AS SELECT shard, height, entry, time, id, payer, payee, slowly(amount) AS amount,
-                                         reference, nonce, settlement FROM kept",
+                                         reference, nonce, settlement, operation FROM kept",
     );
     let (_gateway, api) = gateway(&rig, &format!("--anonymous history:all --archive {}", server.url()));
     let _stuck = Vec::from_iter((0..20).map(|_| begin_statement(&api)));

@@ -6,6 +6,7 @@ mod accountant;
 mod admin;
 mod archive_damage;
 mod archive_routes;
+mod archived_operations;
 mod archives;
 mod backups;
 mod bad_input;

@@ -38,16 +38,16 @@ pub(super) async fn check_end(gateway: &Gateway, newest: Option<Newest>, patienc
 pub struct Paging {
     /// The `next` of the page before.
     #[param(nullable = false, pattern = "^[0-9]{1,19}(-[0-9]{1,19}){3}$")]
-    cursor: Option<String>,
+    pub cursor: Option<String>,
     /// Without a cursor, start at this block time.
     #[param(nullable = false, format = DateTime)]
-    from: Option<String>,
+    pub from: Option<String>,
     #[param(nullable = false, minimum = 1, maximum = 1000, default = 100)]
-    limit: Option<u32>,
+    pub limit: Option<u32>,
 }
 
 impl Paging {
-    fn parse(self, otherwise: Cursor) -> Result<(Cursor, u32), Problem> {
+    pub fn parse(self, otherwise: Cursor) -> Result<(Cursor, u32), Problem> {
         let from =
             self.from.as_deref().map(calendar::parse).transpose().map_err(|why| Problem::malformed("from", why))?;
         let cursor =
@@ -114,7 +114,7 @@ pub struct List<T> {
     read_token: String,
 }
 
-async fn list<A, T: for<'a> From<&'a A>>(
+pub(super) async fn list<A, T: for<'a> From<&'a A>>(
     gateway: &Gateway,
     (page, mut seen): (Page<A>, ReadToken),
     token: &ReadToken,
@@ -201,11 +201,16 @@ pub async fn feed(
 #[into_params(parameter_in = Query)]
 pub struct Search {
     /// The whole reference, of at most 64 bytes.
-    #[param(min_length = 1, max_length = 32)]
+    #[param(min_length = 1, max_length = 64)]
     reference: String,
     /// Find what the account has sent, and not what was sent to it.
     #[param(nullable = false, default = false)]
     outgoing: Option<bool>,
+}
+
+pub(super) fn parse_reference(text: &str) -> Result<protocol::Reference, Problem> {
+    let reference = if text.is_empty() { Err("it is empty".into()) } else { text.parse() };
+    reference.map_err(|why: String| Problem::malformed("reference", why))
 }
 
 /// Find the transfers to an account, or from it, that bear a reference, newest first
@@ -223,8 +228,7 @@ pub async fn by_reference(
     Seen(token): Seen,
 ) -> Result<Json<List<Transfer>>, Problem> {
     caller.require(Scope::History(Some(account)))?;
-    let reference = if search.reference.is_empty() { Err("it is empty".into()) } else { search.reference.parse() };
-    let reference = reference.map_err(|why: String| Problem::malformed("reference", why))?;
+    let reference = parse_reference(&search.reference)?;
     let side = if search.outgoing == Some(true) { Direction::Debit } else { Direction::Credit };
     let (cursor, limit) = paging.parse(Cursor::END)?;
     let floor = token.clone();

@@ -1,5 +1,6 @@
 //! Every path, in one list from which both the router and the OpenAPI document are made.
 
+mod archived_operations;
 mod asking;
 mod balances;
 mod history;
@@ -61,6 +62,11 @@ fn api() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(history::by_reference))
         .routes(routes!(statements::statement))
         .routes(routes!(statements::totals))
+        .routes(routes!(archived_operations::look_up_operation))
+        .routes(routes!(archived_operations::archived_authorization))
+        .routes(routes!(archived_operations::operations_under))
+        .routes(routes!(archived_operations::operations_by_reference))
+        .routes(routes!(archived_operations::overdue_holds))
         .routes(routes!(operate::overview))
         .routes(routes!(operate::audit, operate::start_audit))
 }

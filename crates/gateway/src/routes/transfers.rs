@@ -121,6 +121,14 @@ pub struct Hints {
     expiry: Option<String>,
 }
 
+impl Hints {
+    pub(super) fn absence(&self, gateway: &Gateway) -> Result<Absence, Problem> {
+        let expiry = self.expiry.as_deref().map(calendar::parse).transpose();
+        let expiry = expiry.map_err(|why| Problem::malformed("expiry", why))?;
+        Ok(expiry.map_or_else(|| Absence::AsOf(gateway.witnesses.inquire()), Absence::Expired))
+    }
+}
+
 /// The `Transfer-Signature` header. It is no parameter of the URL, since proxies log those.
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header)]
@@ -169,9 +177,7 @@ pub async fn look_up(
     if !is_gate {
         caller.require_any_history()?;
     }
-    let expiry = hints.expiry.as_deref().map(calendar::parse).transpose();
-    let expiry = expiry.map_err(|why| Problem::malformed("expiry", why))?;
-    let absence = expiry.map_or_else(|| Absence::AsOf(gateway.witnesses.inquire()), Absence::Expired);
+    let absence = hints.absence(&gateway)?;
     let (seen, began) = (token.clone(), Instant::now());
     let found = ask_archive(&gateway, Queue::LookUps, patience, move |archive| {
         archive.transfer(id, absence.clone(), &seen)?.map(|archived| archive.receipt(&archived)).transpose()

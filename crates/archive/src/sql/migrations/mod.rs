@@ -11,11 +11,12 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Format(u64);
 
-const STEPS: [(Format, &str); 4] = [
+const STEPS: [(Format, &str); 5] = [
     (Format(3), include_str!("003-tables.sql")),
     (Format(4), include_str!("004-signers.sql")),
     (Format::SHORTCUTS, include_str!("005-shortcuts.sql")),
     (Format::ACCOUNTING, include_str!("006-accounting.sql")),
+    (Format::OPERATIONS, include_str!("007-operations.sql")),
 ];
 /// A step may read a whole table.
 const STEP_PATIENCE: Duration = Duration::from_secs(86_400);
@@ -25,6 +26,8 @@ impl Format {
     pub const SHORTCUTS: Self = Self(5);
     /// The first with `sums`.
     pub const ACCOUNTING: Self = Self(6);
+    /// The first with operations and holds.
+    pub const OPERATIONS: Self = Self(7);
     const OLDEST: Self = STEPS[0].0;
     pub(super) const NEWEST: Self = STEPS[STEPS.len() - 1].0;
 
@@ -33,9 +36,13 @@ impl Format {
         Ok(Self(sql.query("SELECT format FROM archive", &[])?.pop().ok_or_else(unnamed)?.number()?))
     }
 
-    /// In the order in which they were made.
+    /// Those that keep some rows once they have had any, in the order in which they were made.
     pub(super) fn tables(self) -> impl Iterator<Item = &'static str> {
-        self.steps().flat_map(tables_of)
+        let lasting = self
+            .steps()
+            .flat_map(creations)
+            .filter(|(kind, _, rest)| *kind == "TABLE" && !rest.contains("/* may be emptied */"));
+        lasting.map(|(_, name, _)| name)
     }
 
     /// By their names in PostgreSQL.

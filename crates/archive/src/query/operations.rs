@@ -1,0 +1,215 @@
+//! P14: operations by id, by authorization and by reference; an authorization's last state; and the holds that are overdue.
+
+use super::account::Account;
+use super::owners::Owners;
+use super::searching::{Listing, Searcher};
+use super::{Absence, Archive, Cursor, Freshness, Page};
+use crate::sql::{Format, values};
+use crate::{ArchivedOperation, ArchivedTransfer, Direction, Error, holds};
+use client::ReadToken;
+use protocol::{
+    Address, Authorization, Committees, OperationId, OperationReceipt, Reference, Time, TransferId, Verified, Zip215,
+};
+
+/// An authorization, as far as the archive has its account's shard.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ArchivedAuthorization {
+    /// Once it is closed, its `total` is final.
+    pub record: Authorization,
+    pub is_open: bool,
+    /// The one that left it so.
+    pub last: ArchivedOperation,
+    pub freshness: Freshness,
+}
+
+impl Archive {
+    /// Whatever its outcome. None only if the token has not seen it, and its `absence` is certain.
+    pub fn operation(
+        &self,
+        id: OperationId,
+        absence: Absence,
+        token: &ReadToken,
+    ) -> Result<Option<ArchivedOperation>, Error> {
+        let whole = |found: ArchivedTransfer| found.part_of.map(|it| *it).ok_or(Error::IsTransfer(id));
+        self.transfer(id, absence, token)?.map(whole).transpose()
+    }
+
+    /// M5: as [`Self::receipt`].
+    pub fn operation_receipt(
+        &self,
+        archived: &ArchivedOperation,
+    ) -> Result<(Verified<OperationReceipt>, Committees), Error> {
+        let legs = self.ask(|sql, coverage| Searcher { sql, coverage }.legs_of(archived))?;
+        let (operation, settlements) =
+            (archived.operation.clone(), Vec::from_iter(legs.iter().map(|it| it.settlement)));
+        self.prove(&settlements, |proofs, anchor, committees| {
+            let settlements = settlements.iter().copied().zip(proofs).collect();
+            OperationReceipt { operation, settlements, anchor }.verify(committees, &Zip215)
+        })
+    }
+
+    /// It includes all that the token has seen, or fails as behind. None if the account had no such authorization by then.
+    pub fn authorization(
+        &self,
+        account: Address,
+        id: OperationId,
+        token: &ReadToken,
+    ) -> Result<Option<ArchivedAuthorization>, Error> {
+        self.account(account, |account| {
+            account.require(token)?;
+            let found = account.authorization(id)?;
+            if found.as_ref().is_none_or(|it| it.is_open) {
+                let since = found.as_ref().map_or(Time(0), |it| it.last.time);
+                account.coverage.require_whole(since..Time(u64::MAX), |shard| account.was_in(shard))?;
+            }
+            account.owner().require(found.is_some() || !account.freshness().is_behind())?;
+            Ok(found)
+        })
+    }
+
+    /// The operation that made an authorization. None if the archive lacks it, although it has all that the token has seen.
+    pub fn opening_of(
+        &self,
+        account: Address,
+        id: OperationId,
+        token: &ReadToken,
+    ) -> Result<Option<ArchivedOperation>, Error> {
+        self.account(account, |account| {
+            account.require(token)?;
+            account.opening_of(id)
+        })
+    }
+
+    /// Those that have used or closed it, last first. The one that made it has its id, and is not among them.
+    pub fn operations_under(
+        &self,
+        account: Address,
+        id: OperationId,
+        before: Cursor,
+        limit: u32,
+        token: &ReadToken,
+    ) -> Result<Page<ArchivedOperation>, Error> {
+        self.account(account, |account| {
+            account.require(token)?;
+            account.operations_under(id, before, limit)
+        })
+    }
+
+    /// The account's paid debits of which a leg bears the reference, and the authorizations made with it, newest first.
+    pub fn operations_by_reference(
+        &self,
+        payer: Address,
+        reference: &Reference,
+        before: Cursor,
+        limit: u32,
+        token: &ReadToken,
+    ) -> Result<Page<ArchivedOperation>, Error> {
+        let once = |row: ArchivedTransfer| {
+            let whole = *row.part_of?;
+            let first = whole.operation.paying_legs().position(|leg| leg.reference == *reference);
+            (first.unwrap_or(0) == usize::from(whole.leg)).then_some(whole)
+        };
+        self.account(payer, |account| {
+            account.require(token)?;
+            let listing = Listing::Reference(payer, Direction::Debit, reference);
+            let (items, next) = account.searcher().page(listing, before, limit, once)?;
+            Ok(Page { items, next, freshness: account.freshness(), newest: None })
+        })
+    }
+
+    /// P13: the open holds that anyone may close, the longest overdue first. A page may be short, or empty, and yet not the last.
+    pub fn overdue_holds(
+        &self,
+        after: Cursor,
+        limit: u32,
+        token: &ReadToken,
+    ) -> Result<Page<ArchivedAuthorization>, Error> {
+        self.ask(|sql, coverage| {
+            coverage.require_transfers(token)?;
+            let query = "SELECT until, id, account FROM holds WHERE (until, tag) > ($1, $2) AND until < $3
+                         ORDER BY until, tag, id LIMIT $4";
+            let latest = coverage.shards.iter().map(|it| it.steady_time).max().unwrap_or_default();
+            let parameters = values![after.time(), after.position()[0], latest, limit];
+            let rows = if coverage.format >= Format::OPERATIONS { sql.query(query, &parameters)? } else { Vec::new() };
+            let (is_full, mut items, mut last) = (rows.len() == limit as usize, Vec::new(), after);
+            for mut row in rows {
+                let (until, id, address) = (Time(row.number()?), TransferId(row.array()?), row.address()?);
+                last = Cursor::at(until, [holds::tag(id), 0, 0]);
+                let owners = Owners::load(sql, &self.genesis, coverage, address.bucket())?;
+                let mut account = Account { sql, archive: self, coverage, address, owners };
+                let found = account.authorization(id)?;
+                items.extend(found.filter(|it| it.is_open && until < account.owner().steady_time));
+            }
+            Ok(Page { items, next: is_full.then_some(last), freshness: coverage.freshness(), newest: None })
+        })
+    }
+
+    /// Q2: as if the reader had the receipt of each.
+    pub fn token_of_operations<'a>(
+        &self,
+        shown: impl IntoIterator<Item = &'a ArchivedOperation>,
+    ) -> Result<ReadToken, Error> {
+        let shown = Vec::from_iter(shown);
+        let legs: Vec<_> =
+            self.ask(|sql, coverage| shown.iter().map(|it| Searcher { sql, coverage }.legs_of(it)).collect())?;
+        self.token_of_transfers(legs.iter().flatten())
+    }
+}
+
+impl Searcher<'_> {
+    /// The row of each of its settlements.
+    fn legs_of(&mut self, whole: &ArchivedOperation) -> Result<Vec<ArchivedTransfer>, Error> {
+        let legs = (0..).take(whole.operation.settlements(whole.settlement.outcome));
+        let lost = || Error::Damaged(format!("it has lost a leg of {}", whole.id));
+        legs.map(|leg| {
+            if leg == whole.leg { Ok(whole.clone().into()) } else { self.by_id(whole.id.of_leg(leg))?.ok_or_else(lost) }
+        })
+        .collect()
+    }
+}
+
+impl Account<'_> {
+    fn searcher(&mut self) -> Searcher<'_> {
+        Searcher { sql: self.sql, coverage: self.coverage }
+    }
+
+    fn authorization(&mut self, id: OperationId) -> Result<Option<ArchivedAuthorization>, Error> {
+        let used = self.operations_under(id, Cursor::END, 1)?.items.pop();
+        let last = if used.is_some() { used } else { self.opening_of(id)? };
+        Ok(last.and_then(|last| {
+            let (record, is_open) = last.left(id)?;
+            Some(ArchivedAuthorization { record, is_open, last, freshness: self.freshness() })
+        }))
+    }
+
+    fn opening_of(&mut self, id: OperationId) -> Result<Option<ArchivedOperation>, Error> {
+        let found = self.searcher().by_id(id)?.and_then(|row| row.part_of);
+        Ok(found.map(|it| *it).filter(|it| it.operation.account == self.address && it.left(id).is_some()))
+    }
+
+    fn operations_under(
+        &mut self,
+        id: OperationId,
+        before: Cursor,
+        limit: u32,
+    ) -> Result<Page<ArchivedOperation>, Error> {
+        // As with movements, a later owner's are shown only once the earlier one's are all written.
+        let (address, latest) = (self.address, self.generation());
+        let ours = |row: ArchivedTransfer| {
+            row.part_of.map(|it| *it).filter(|it| it.operation.account == address && it.settlement.generation <= latest)
+        };
+        let (items, next) =
+            self.searcher().page(Listing::Authorization(id), Cursor::at(Time(0), before.position()), limit, ours)?;
+        let freshness = self.freshness();
+        let total = |it: &ArchivedOperation| it.left(id).map_or(0, |(record, _)| u128::from(record.total.0));
+        let spent =
+            |it: &ArchivedOperation| it.operation.paying_legs().map(|leg| u128::from(leg.amount.0)).sum::<u128>();
+        let totals_before = items.iter().skip(1).map(total).chain(next.is_none().then_some(0));
+        if freshness.whole_since.is_none()
+            && items.iter().zip(totals_before).any(|(it, before)| before + spent(it) != total(it))
+        {
+            return Err(Error::Damaged(format!("the debits under the authorization {id} do not add up")));
+        }
+        Ok(Page { items, next, freshness, newest: None })
+    }
+}

@@ -1,0 +1,128 @@
+//! Finds rows of `transfers` by what they are listed under.
+
+use super::Cursor;
+use crate::progress::Coverage;
+use crate::sql::{Connection, Format, Value, values};
+use crate::{ArchivedTransfer, Direction, Error};
+use protocol::{Address, Height, OperationId, Position, Reference, ShardId, TransferId};
+use std::ops::RangeInclusive;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Listing<'a> {
+    /// To an account, or from it. These go by their times.
+    Reference(Address, Direction, &'a Reference),
+    /// These go by the order in which they were executed.
+    Authorization(OperationId),
+}
+
+impl Listing<'_> {
+    pub fn has(&self, archived: &ArchivedTransfer) -> bool {
+        match *self {
+            Self::Reference(account, side, text) => {
+                archived.party(side) == account && archived.transfer.reference == *text
+            }
+            Self::Authorization(id) => archived.authorization() == Some(id),
+        }
+    }
+
+    /// They ascend in the listing's order.
+    pub fn cursor_of(&self, archived: &ArchivedTransfer) -> Cursor {
+        let (Position { shard, height, .. }, entry) = (archived.settlement.position, archived.entry());
+        match self {
+            Self::Reference(..) => Cursor::at(archived.time, [shard.0.into(), height.0, entry]),
+            Self::Authorization(_) => {
+                Cursor::at(Default::default(), [archived.settlement.generation.0.into(), height.0, entry])
+            }
+        }
+    }
+}
+
+pub(super) struct Searcher<'a> {
+    pub sql: &'a mut dyn Connection,
+    pub coverage: &'a Coverage,
+}
+
+impl Searcher<'_> {
+    /// None if it is not written so far.
+    pub fn by_id(&mut self, id: TransferId) -> Result<Option<ArchivedTransfer>, Error> {
+        // This is asked first, or a transfer that was written between the two questions would pass for a lost one.
+        let query = format!("SELECT t.shard FROM ids t WHERE t.id = $1{}", self.coverage.and_shows("t"));
+        let is_listed = !self.sql.query(&query, &values![id.0])?.is_empty();
+        match self.select("t.id = $1", "", &values![id.0])?.pop() {
+            Some(found) if found.settlement.id == id => Ok(Some(found)),
+            Some(_) => Err(Error::Damaged(format!("another transfer is listed under the id {id}"))),
+            None if is_listed => Err(Error::Damaged(format!("it lists the id {id}, and has lost that transfer"))),
+            None => Ok(None),
+        }
+    }
+
+    /// In the order of their blocks, and of their entries there.
+    pub fn in_blocks(
+        &mut self,
+        shard: ShardId,
+        heights: &RangeInclusive<Height>,
+    ) -> Result<Vec<ArchivedTransfer>, Error> {
+        let parameters = values![shard, *heights.start(), *heights.end()];
+        self.select("t.shard = $1 AND t.height >= $2 AND t.height <= $3", "ORDER BY t.height, t.entry", &parameters)
+    }
+
+    /// A page of what `pick` makes of the listing's rows, last first, and where to go on.
+    pub fn page<T>(
+        &mut self,
+        listing: Listing,
+        mut before: Cursor,
+        limit: u32,
+        pick: impl Fn(ArchivedTransfer) -> Option<T>,
+    ) -> Result<(Vec<T>, Option<Cursor>), Error> {
+        let mut items = Vec::new();
+        loop {
+            let rows = self.rows(listing, before, limit)?;
+            let is_last = rows.len() < limit.max(1) as usize;
+            for row in rows {
+                before = listing.cursor_of(&row);
+                items.extend(pick(row));
+                if items.len() == limit as usize {
+                    return Ok((items, Some(before)));
+                }
+            }
+            if is_last {
+                return Ok((items, None));
+            }
+        }
+    }
+
+    fn rows(&mut self, listing: Listing, before: Cursor, limit: u32) -> Result<Vec<ArchivedTransfer>, Error> {
+        let (filter, order, mut parameters) = match listing {
+            Listing::Reference(account, side, reference) => (
+                format!(
+                    "t.{} = $1 AND t.reference = $2 AND length(t.reference) > 0
+                     AND (t.time, t.shard, t.height, t.entry) < ($3, $4, $5, $6)",
+                    if side == Direction::Debit { "payer" } else { "payee" }
+                ),
+                "t.time DESC, t.shard DESC",
+                [&values![account, reference.as_str().as_bytes().to_vec()][..], &before.values()].concat(),
+            ),
+            Listing::Authorization(_) if self.coverage.format < Format::OPERATIONS => return Ok(Vec::new()),
+            Listing::Authorization(id) => (
+                "t.authorization_id = $1 AND t.generation IS NOT NULL AND (t.generation, t.height, t.entry) < ($2, $3, $4)".into(),
+                "t.generation DESC",
+                [&values![id.0][..], &before.position().map(Value::from)].concat(),
+            ),
+        };
+        parameters.push(limit.into());
+        let order = format!("ORDER BY {order}, t.height DESC, t.entry DESC LIMIT ${}", parameters.len());
+        let found = self.select(&filter, &order, &parameters)?;
+        if let Some(stray) = found.iter().find(|it| !listing.has(it) || listing.cursor_of(it) >= before) {
+            return Err(Error::Damaged(format!("{} is listed under another reference or time", stray.settlement.id)));
+        }
+        Ok(found)
+    }
+
+    fn select(&mut self, filter: &str, order: &str, parameters: &[Value]) -> Result<Vec<ArchivedTransfer>, Error> {
+        let (columns, and_shown) = (ArchivedTransfer::columns(self.coverage.format), self.coverage.and_shows("t"));
+        let rows = self
+            .sql
+            .query(&format!("SELECT {columns} FROM transfers t WHERE {filter}{and_shown} {order}"), parameters)?;
+        rows.into_iter().map(|mut row| ArchivedTransfer::from_row(&mut row, self.coverage.network)).collect()
+    }
+}

@@ -1,0 +1,327 @@
+//! P14: what the archive knows of operations and authorizations.
+
+use super::asking::{Queue, ask_archive};
+use super::history::{List, Paging, list, parse_reference};
+use super::transfers::Hints;
+use crate::Gateway;
+use crate::access::Caller;
+use crate::extract::{Path, Patience, Query, Seen, SeenHeader, Wait};
+use crate::grant::Scope;
+use crate::json::{Address, Bytes, Number, Shard, Time, TransferId};
+use crate::problem::{Kind, Problem};
+use archive::{Archive, Cursor};
+use axum::Json;
+use axum::extract::State;
+use protocol::{AccountAction, AuthorizationKind, OperationId, Outcome};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+use utoipa::{IntoParams, ToSchema};
+
+/// An operation that was executed.
+#[derive(Serialize, ToSchema)]
+pub struct ArchivedOperation {
+    id: TransferId,
+    account: Address,
+    #[schema(pattern = "^(authorize|debit|close)$")]
+    action: &'static str,
+    #[schema(pattern = "^(paid|done|declined|denied|expired)$")]
+    outcome: &'static str,
+    /// Why it was denied.
+    #[schema(required)]
+    denial: Option<&'static str>,
+    /// The one that it uses or closes.
+    #[schema(required)]
+    authorization: Option<TransferId>,
+    /// That one's `total` after it, if it succeeded.
+    #[schema(required)]
+    total: Option<Number>,
+    /// Of a debit, without those of zero. They were paid only if its outcome is `paid`.
+    legs: Vec<ArchivedLeg>,
+    /// The operation without its signature. Its hash is the id.
+    bytes: Bytes,
+    time: Time,
+    shard: Shard,
+    height: Number,
+}
+
+#[derive(Serialize, ToSchema)]
+struct ArchivedLeg {
+    payee: Address,
+    amount: Number,
+    reference: String,
+}
+
+impl From<&archive::ArchivedOperation> for ArchivedOperation {
+    fn from(archived: &archive::ArchivedOperation) -> Self {
+        let archive::ArchivedOperation { operation, settlement, .. } = archived;
+        let leg = |it: &protocol::Leg| ArchivedLeg {
+            payee: Address(it.payee),
+            amount: it.amount.0.into(),
+            reference: it.reference.as_str().into(),
+        };
+        Self {
+            id: TransferId(archived.id),
+            account: Address(operation.account),
+            action: archived.action(),
+            outcome: settlement.outcome.word(),
+            denial: if let Outcome::Denied(why) = settlement.outcome { Some(why.word()) } else { None },
+            authorization: operation.authorization().map(TransferId),
+            total: operation.authorization().and_then(|id| archived.left(id)).map(|(record, _)| record.total.0.into()),
+            legs: operation.paying_legs().map(leg).collect(),
+            bytes: Bytes::of(operation),
+            time: archived.time.into(),
+            shard: Shard(settlement.position.shard),
+            height: settlement.position.height.0.into(),
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct FoundOperation {
+    #[serde(flatten)]
+    operation: ArchivedOperation,
+    /// The proof of all the rest but `total`.
+    receipt: Bytes,
+    /// The request's token, and this receipt.
+    read_token: String,
+}
+
+/// Look up an operation of any age, and get its receipt
+///
+/// It succeeds whatever the outcome was, and `not-found` means what it does for a transfer.
+/// Scope: `pay`, or the `history` of its account or of one of its payees.
+#[utoipa::path(get, path = "/v1/operations/{id}", tag = "archive", security(("token" = [])),
+    params(("id" = TransferId, Path), Hints, Wait, SeenHeader),
+    responses(
+        (status = 200, description = "It was executed", body = FoundOperation),
+        (status = 404, description = "`not-found`"),
+        (status = 409, description = "`gap`: it may be in blocks that this archive never got"),
+    ))]
+pub async fn look_up_operation(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    Path(TransferId(id)): Path<TransferId>,
+    Query(hints): Query<Hints>,
+    Patience(patience): Patience,
+    Seen(mut token): Seen,
+) -> Result<Json<FoundOperation>, Problem> {
+    let is_gate = caller.may(Scope::Pay);
+    if !is_gate {
+        caller.require_any_history()?;
+    }
+    let (absence, seen) = (hints.absence(&gateway)?, token.clone());
+    let found = ask_archive(&gateway, Queue::LookUps, patience, move |archive| {
+        let found = archive.operation(id, absence.clone(), &seen)?;
+        found.map(|archived| Ok((archive.operation_receipt(&archived)?.0, archived))).transpose()
+    });
+    let (receipt, archived) =
+        found.await?.ok_or_else(|| Problem::new(Kind::NotFound, format!("no shard has executed {id}")))?;
+    if !is_gate && !is_party(&caller, &archived) {
+        return Err(caller.lacks(OF_A_PARTY));
+    }
+    token.observe_operation(&receipt);
+    Ok(Json(FoundOperation {
+        operation: (&archived).into(),
+        receipt: Bytes::of(&*receipt),
+        read_token: gateway.token_text(token).await,
+    }))
+}
+
+const OF_A_PARTY: &str = "history of the account or of a payee";
+
+fn is_party(caller: &Caller, archive::ArchivedOperation { operation, .. }: &archive::ArchivedOperation) -> bool {
+    let bound = if let AccountAction::Authorize(terms) = &operation.action { &terms.payees[..] } else { &[] };
+    let mut parties = operation.paying_legs().map(|leg| &leg.payee).chain(bound).chain([&operation.account]);
+    parties.any(|&party| caller.may(Scope::History(Some(party))))
+}
+
+/// P16: a back office must learn the total of a mandate, and need not see the rest of the rider's travel for that.
+async fn require_party(
+    gateway: &Gateway,
+    caller: &Caller,
+    (account, id): (protocol::Address, OperationId),
+    (token, patience): (&client::ReadToken, Duration),
+) -> Result<(), Problem> {
+    if caller.may(Scope::History(Some(account))) {
+        return Ok(());
+    }
+    caller.require_any_history()?;
+    let floor = token.clone();
+    let opening =
+        ask_archive(gateway, Queue::Lists, patience, move |archive| archive.opening_of(account, id, &floor)).await?;
+    if opening.is_some_and(|it| is_party(caller, &it)) { Ok(()) } else { Err(caller.lacks(OF_A_PARTY)) }
+}
+
+/// An authorization, on the archive's word.
+#[derive(Serialize, ToSchema)]
+pub struct ArchivedAuthorization {
+    id: TransferId,
+    account: Address,
+    #[schema(pattern = "^(card|mandate|hold)$")]
+    kind: &'static str,
+    open: bool,
+    /// All that was ever debited under it. Once it is closed, that is final.
+    total: Number,
+    limit: Number,
+    until: Time,
+    /// The whole record.
+    bytes: Bytes,
+    /// If it is open, it may have changed since this time.
+    as_of: Time,
+}
+
+impl From<&archive::ArchivedAuthorization> for ArchivedAuthorization {
+    fn from(
+        archive::ArchivedAuthorization { record, is_open, last, freshness }: &archive::ArchivedAuthorization,
+    ) -> Self {
+        Self {
+            id: TransferId(record.id),
+            account: Address(last.operation.account),
+            kind: match record.kind() {
+                AuthorizationKind::Card => "card",
+                AuthorizationKind::Mandate => "mandate",
+                AuthorizationKind::Hold => "hold",
+            },
+            open: *is_open,
+            total: record.total.0.into(),
+            limit: record.limit.0.into(),
+            until: record.until.into(),
+            bytes: Bytes::of(record),
+            as_of: freshness.as_of.into(),
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct FoundAuthorization {
+    #[serde(flatten)]
+    authorization: ArchivedAuthorization,
+    /// The request's token, and its last operation.
+    read_token: String,
+}
+
+/// Get the last state of an authorization, also of one that is closed
+///
+/// It includes all that the read token has seen, or fails as `behind`.
+/// Scope: the `history` of the account, or of a payee to whom the authorization is bound.
+#[utoipa::path(get, path = "/v1/accounts/{address}/authorizations/{id}", tag = "archive", security(("token" = [])),
+    params(("address" = Address, Path), ("id" = TransferId, Path), Wait, SeenHeader),
+    responses(
+        (status = 200, description = "It is open, or was", body = FoundAuthorization),
+        (status = 404, description = "`not-found`: the account had none with this id ten seconds ago, nor by the read token"),
+        (status = 409, description = "`gap`: it may have changed in blocks that this archive never got"),
+    ))]
+pub async fn archived_authorization(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    Path((Address(account), TransferId(id))): Path<(Address, TransferId)>,
+    Patience(patience): Patience,
+    Seen(mut token): Seen,
+) -> Result<Json<FoundAuthorization>, Problem> {
+    require_party(&gateway, &caller, (account, id), (&token, patience)).await?;
+    let floor = token.clone();
+    let question = move |archive: &Archive| {
+        let found = archive.authorization(account, id, &floor)?;
+        Ok((archive.token_of_operations(found.iter().map(|it| &it.last))?, found))
+    };
+    let (seen, found) = ask_archive(&gateway, Queue::Lists, patience, question).await?;
+    let found =
+        found.ok_or_else(|| Problem::new(Kind::NotFound, format!("{account} has had no authorization {id}")))?;
+    token.merge(&seen);
+    Ok(Json(FoundAuthorization { authorization: (&found).into(), read_token: gateway.token_text(token).await }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Steps {
+    /// The `next` of the page before.
+    #[param(nullable = false, pattern = "^[0-9]{1,19}(-[0-9]{1,19}){3}$")]
+    cursor: Option<String>,
+    #[param(nullable = false, minimum = 1, maximum = 1000, default = 100)]
+    limit: Option<u32>,
+}
+
+impl Steps {
+    fn parse(self, otherwise: Cursor) -> Result<(Cursor, u32), Problem> {
+        Paging { cursor: self.cursor, from: None, limit: self.limit }.parse(otherwise)
+    }
+}
+
+/// List the operations that have used or closed an authorization, last first
+///
+/// Only those that succeeded are listed. The one that made it has its id, and is not among them.
+/// Scope: the `history` of the account, or of a payee to whom the authorization is bound.
+#[utoipa::path(get, path = "/v1/accounts/{address}/authorizations/{id}/operations", tag = "archive", security(("token" = [])),
+    params(("address" = Address, Path), ("id" = TransferId, Path), Steps, Wait, SeenHeader),
+    responses((status = 200, description = "A page", body = List<ArchivedOperation>)))]
+pub async fn operations_under(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    Path((Address(account), TransferId(id))): Path<(Address, TransferId)>,
+    Query(steps): Query<Steps>,
+    Patience(patience): Patience,
+    Seen(token): Seen,
+) -> Result<Json<List<ArchivedOperation>>, Problem> {
+    require_party(&gateway, &caller, (account, id), (&token, patience)).await?;
+    let ((cursor, limit), floor) = (steps.parse(Cursor::END)?, token.clone());
+    let question = move |archive: &Archive| {
+        let page = archive.operations_under(account, id, cursor, limit, &floor)?;
+        archive.token_of_operations(&page.items).map(|seen| (page, seen))
+    };
+    Ok(list(&gateway, ask_archive(&gateway, Queue::Lists, patience, question).await?, &token, true).await)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ByReference {
+    /// The whole reference, of at most 64 bytes.
+    #[param(min_length = 1, max_length = 64)]
+    reference: String,
+}
+
+/// Find an account's operations that bear a reference, newest first
+///
+/// Those are its paid debits of which a leg has it, and the authorizations that were made with it. Scope: its `history`.
+#[utoipa::path(get, path = "/v1/accounts/{address}/operations", tag = "archive", security(("token" = [])),
+    params(("address" = Address, Path), ByReference, Paging, Wait, SeenHeader),
+    responses((status = 200, description = "A page", body = List<ArchivedOperation>)))]
+pub async fn operations_by_reference(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    Path(Address(account)): Path<Address>,
+    (Query(search), Query(paging)): (Query<ByReference>, Query<Paging>),
+    Patience(patience): Patience,
+    Seen(token): Seen,
+) -> Result<Json<List<ArchivedOperation>>, Problem> {
+    caller.require(Scope::History(Some(account)))?;
+    let (reference, (cursor, limit), floor) =
+        (parse_reference(&search.reference)?, paging.parse(Cursor::END)?, token.clone());
+    let question = move |archive: &Archive| {
+        let page = archive.operations_by_reference(account, &reference, cursor, limit, &floor)?;
+        archive.token_of_operations(&page.items).map(|seen| (page, seen))
+    };
+    Ok(list(&gateway, ask_archive(&gateway, Queue::Lists, patience, question).await?, &token, true).await)
+}
+
+/// List the open holds that anyone may close, the longest overdue first
+///
+/// A page may be short, or empty, and yet not the last: go on until `next` is null. Scope: `history:all`.
+#[utoipa::path(get, path = "/v1/holds/overdue", tag = "archive", security(("token" = [])),
+    params(Steps, Wait, SeenHeader),
+    responses((status = 200, description = "A page", body = List<ArchivedAuthorization>)))]
+pub async fn overdue_holds(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    Query(steps): Query<Steps>,
+    Patience(patience): Patience,
+    Seen(token): Seen,
+) -> Result<Json<List<ArchivedAuthorization>>, Problem> {
+    caller.require(Scope::History(None))?;
+    let ((cursor, limit), floor) = (steps.parse(Cursor::START)?, token.clone());
+    let question = move |archive: &Archive| {
+        let page = archive.overdue_holds(cursor, limit, &floor)?;
+        archive.token_of_operations(page.items.iter().map(|it| &it.last)).map(|seen| (page, seen))
+    };
+    Ok(list(&gateway, ask_archive(&gateway, Queue::Lists, patience, question).await?, &token, true).await)
+}
