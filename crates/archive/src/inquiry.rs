@@ -4,11 +4,12 @@
 //! honest one of them. If five have said since the question that they had signed nothing as high as the archive's last
 //! block, then no block that the archive lacks was final by then. Two liars can neither make that wrong nor prevent it.
 
+use crate::lock;
 use client::{Client, ReadToken, Subject};
 use protocol::wire::ValidatorState;
 use protocol::{Height, PublicKey, Seat, ShardId};
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
@@ -114,10 +115,6 @@ impl Inquiry {
         let heard = lock(&self.heard);
         keys.iter().filter_map(|&key| heard.get(&(shard, key)).copied()).collect()
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("nothing panics under this lock")
 }
 
 #[cfg(test)]

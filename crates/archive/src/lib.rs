@@ -7,12 +7,15 @@
 mod archived;
 mod busy;
 pub mod calendar;
+mod catalog;
 mod error;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
 mod follow;
 mod holds;
+mod housekeeper;
 mod inquiry;
+mod partitions;
 mod progress;
 mod query;
 mod scribe;
@@ -26,6 +29,7 @@ mod watch;
 pub use archived::{ArchivedOperation, ArchivedTransfer};
 pub use error::{Error, pause_after};
 pub use follow::{Settings, Share, follow};
+pub use housekeeper::{Housekeeper, Keeping, MAX_PARTITIONS};
 pub use inquiry::{Inquiry, Witnesses};
 pub use progress::Progress;
 pub use query::{
@@ -35,3 +39,7 @@ pub use query::{
 pub use scribe::{IfMissing, Indexer};
 pub use sql::{Database, Location, MAX_READERS, MIN_PATIENCE, restore, within};
 pub use watch::Watch;
+
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics under this lock")
+}

@@ -1,5 +1,6 @@
 //! How far the archive has each shard, and so what it may say that it has not found.
 
+use crate::catalog::{Catalog, KnownCatalog};
 use crate::sql::{Connection, Format, Row, values};
 use crate::{Error, Freshness, calendar, seal};
 use client::ReadToken;
@@ -8,6 +9,7 @@ use protocol::{
     codec,
 };
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) const COLUMNS: &str = "shard, height, time, steady_time, passed, epoch, directory_version, counts, flushed, dependencies, \
@@ -152,6 +154,7 @@ pub(crate) struct Coverage {
     /// It is an older one until an archive of this build has written to the database.
     pub format: Format,
     pub network: NetworkId,
+    pub catalog: Arc<Catalog>,
     /// As far as answers may rest on them.
     pub shards: Vec<Progress>,
     /// With the blocks that are in doubt.
@@ -161,7 +164,7 @@ pub(crate) struct Coverage {
 }
 
 impl Coverage {
-    pub fn load(sql: &mut dyn Connection, genesis: &Genesis) -> Result<Self, Error> {
+    pub fn load(sql: &mut dyn Connection, genesis: &Genesis, known: &KnownCatalog) -> Result<Self, Error> {
         let sealed = seal::load(sql)?;
         let written = sealed.shards.into_iter().map(Progress::from_row).collect::<Result<Vec<_>, _>>()?;
         // A new shard has no transfers until an older one, which must know of it, has given it buckets.
@@ -185,7 +188,16 @@ impl Coverage {
                 unproven.extend((mark.height < last).then_some(Unproven { mark, last }));
             }
         }
-        Ok(Self { format: Format::of(sql)?, network: genesis.network, shards, written, gaps, unproven })
+        let format = Format::of(sql)?;
+        Ok(Self {
+            format,
+            catalog: known.refresh(sql, format)?,
+            network: genesis.network,
+            shards,
+            written,
+            gaps,
+            unproven,
+        })
     }
 
     /// G2: whether the transfer at this place may be shown.

@@ -4,7 +4,7 @@ use crate::NetworkDir;
 use crate::service::{MonitorArg, serve};
 use crate::terminal::{Code, Terminal};
 use anyhow::Result;
-use archive::{Database, Indexer, Location, Settings, Share, Watch};
+use archive::{Database, Indexer, Keeping, Location, Settings, Share, Watch};
 use fleet::Network;
 use serde_json::json;
 use std::path::PathBuf;
@@ -45,9 +45,13 @@ pub struct Args {
     /// Only open the days again that were closed while this machine's clock was ahead, and end. Their statements will change
     #[arg(long)]
     reopen_days: bool,
-    /// Of one shard's blocks. After a crash, at most this much is fetched again
-    #[arg(long, value_name = "BYTES", default_value_t = 64 << 20)]
-    checkpoint_every: u64,
+    /// Of one shard's blocks. After a crash, at most this much is fetched again [default: 64 MiB, or four times the size of the
+    /// shard's state if that is more]
+    #[arg(long, value_name = "BYTES")]
+    checkpoint_every: Option<u64>,
+    /// Open a new partition after so many transfers. Allow 800 bytes of PostgreSQL's shared_buffers for each
+    #[arg(long, value_name = "N", default_value_t = Keeping::default().partition_size, value_parser = clap::value_parser!(u64).range(1..))]
+    partition_size: u64,
     /// Validators keep a block until the database has held it for this long. Make it longer than a failover or a
     /// restore may take the database back
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = crate::seconds)]
@@ -93,6 +97,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         key: key.map(|path| node::key_file::read(&path)).transpose()?,
         opening: Box::new(move |shard| network.opening(shard)),
         checkpoint_every_bytes: args.checkpoint_every,
+        keeping: Keeping { partition_size: args.partition_size },
         accept_gaps: args.accept_gaps,
         sign_after: args.sign_after,
     };

@@ -1,5 +1,6 @@
 //! The thread that keeps one shard written.
 
+use super::checkpoints::Checkpoint;
 use super::notice::{Finding, Notice};
 use super::salvage::{Salvage, is_silence};
 use super::signing::{self, Signing};
@@ -20,7 +21,6 @@ use std::time::{Duration, Instant};
 /// Once it has caught up, it asks this often. Each request and each transaction then serves many blocks.
 const PACE: Duration = Duration::from_millis(250);
 const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(2);
-const MAX_BETWEEN_CHECKPOINTS: Duration = Duration::from_secs(600);
 const RETIRED_PAUSE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// An archive that is well writes each shard more often than this.
@@ -49,18 +49,6 @@ pub(super) struct Follower<'a> {
     served_at: Time,
     disputed_since: Option<Instant>,
     complained_at: Option<Instant>,
-}
-
-struct Checkpoint {
-    height: Height,
-    taken_at: Instant,
-    bytes_since: u64,
-}
-
-impl Checkpoint {
-    fn at(height: Height) -> Self {
-        Self { height, taken_at: Instant::now(), bytes_since: 0 }
-    }
 }
 
 impl<'a> Follower<'a> {
@@ -390,17 +378,12 @@ impl<'a> Follower<'a> {
     }
 
     fn checkpoint_if_due(&mut self, scribe: &mut Indexer) -> Result<(), Error> {
-        // The shards' turns are spread, since they all fill at the same rate.
         let every = self.shared.settings.checkpoint_every_bytes;
-        let due = every - every / 128 * u64::from(self.shard.0 % 64);
         // G2: a drain is done only once we have signed for the shard's last block that touched money.
         let chain = scribe.chain();
         let ends_drain =
             chain.passed_on_until() > self.checkpoint.height && chain.directory().placement.count_of(self.shard) == 0;
-        if ends_drain
-            || self.checkpoint.bytes_since >= due
-            || self.checkpoint.taken_at.elapsed() > MAX_BETWEEN_CHECKPOINTS
-        {
+        if ends_drain || self.checkpoint.is_old(self.shard, scribe.checkpoint_bytes, every) {
             scribe.checkpoint()?;
             self.checkpoint = Checkpoint::at(scribe.height());
         }

@@ -1,5 +1,7 @@
 //! The archive's process: one thread for each shard that it follows, and one client that they share.
 
+mod checkpoints;
+mod chores;
 mod follower;
 mod notice;
 mod salvage;
@@ -8,7 +10,7 @@ mod source;
 mod turns;
 mod witness;
 
-use crate::{Database, Error, Location};
+use crate::{Database, Error, Housekeeper, Keeping, Location};
 use client::{Client, Connector, Options, ReadToken, Subject};
 use follower::Follower;
 use protocol::{Genesis, NetworkId, SecretKey, ShardId};
@@ -35,8 +37,9 @@ pub struct Settings {
     pub sign_after: Duration,
     /// Where a shard's opening balances are. They are needed until its first checkpoint.
     pub opening: Box<dyn Fn(ShardId) -> PathBuf + Send + Sync>,
-    /// Of a shard's blocks. After a crash, this much at most is fetched and executed again.
-    pub checkpoint_every_bytes: u64,
+    /// Of a shard's blocks. After a crash, this much at most is fetched and executed again. By default it follows the size of the state.
+    pub checkpoint_every_bytes: Option<u64>,
+    pub keeping: Keeping,
     /// Go on from the present when the blocks that come next cannot be had, rather than wait for an operator.
     pub accept_gaps: bool,
 }
@@ -118,6 +121,12 @@ pub async fn follow(connector: Connector, settings: Settings, until: impl Future
     let shared = Arc::new(Shared { settings, genesis, database, client, runtime: Handle::current() });
 
     let (stop, mut followers) = (StopOnDrop::default(), JoinSet::new());
+    let (housekeeper, asked) =
+        (Housekeeper::new(shared.database.clone(), shared.settings.keeping.clone()), stop.0.clone());
+    followers.spawn_blocking(move || {
+        chores::repeat(&asked, "open a new partition", || housekeeper.roll());
+        Ok(())
+    });
     let mut ended = tokio::select! {
         () = until => Ok(()),
         () = witness::tell_heights(shared.clone()) => Ok(()),

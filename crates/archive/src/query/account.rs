@@ -2,12 +2,13 @@
 //! each by that shard's log. History reads them backwards, and the feed and statements forwards.
 
 use super::owners::Owners;
+use super::scanning::Scan;
 use super::{Archive, ArchivedTransfer, Cursor, Freshness, Newest, Page};
 use crate::progress::{Coverage, Progress};
-use crate::sql::{Connection, Row, Value, values};
+use crate::sql::{Connection, values};
 use crate::{Error, calendar};
 use client::ReadToken;
-use protocol::{Address, Amount, Generation, Outcome, Position, Settlement, ShardId, Time, Transfer};
+use protocol::{Address, Amount, Generation, Position, Settlement, ShardId, Time, Transfer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -188,15 +189,20 @@ impl Account<'_> {
 
     /// After a transfer that this account has paid. Its movement is checked against those on both sides, as in a list.
     pub fn balance_after(&mut self, transfer: &Transfer, settlement: &Settlement) -> Result<Amount, Error> {
-        let query = "SELECT time, generation, height, step, balance FROM movements
-                     WHERE account = $1 AND generation = $2 AND height = $3 AND entry = $4 AND is_credit = $5";
         let Position { height, index, .. } = settlement.position;
+        let [first, last] =
+            [0, u32::MAX].map(|step| Cursor::at(Time(0), [settlement.generation.0.into(), height.0, step.into()]));
         // A transfer to oneself ends with its credit.
-        let is_credit = transfer.payee == self.address;
-        let row = self.sql.query(query, &values![self.address, settlement.generation, height, index, is_credit])?.pop();
-        let mut row = row.ok_or_else(|| Error::Damaged(format!("it has lost a movement of {}", self.address)))?;
-        self.page(Walk::Before(Cursor::from_row(&mut row)?.next()), 2)?;
-        row.number().map(Amount)
+        let sought = (Some(u64::from(index)), Direction::of(transfer.payee == self.address));
+        let mut scan = Scan::from(first, 16);
+        loop {
+            let changes = self.changes(scan.until(last))?;
+            if let Some(found) = changes.iter().find(|it| (it.entry, it.direction) == sought) {
+                return self.page(Walk::Before(found.cursor.next()), 2).map(|_| found.balance);
+            }
+            let lost = || Error::Damaged(format!("it has lost a movement of {}", self.address));
+            scan = Scan::from(changes.last().ok_or_else(lost)?.cursor.next(), 1024);
+        }
     }
 
     /// They are checked against each other, and against the nearest on the other side of the cursor, so no loss hides between
@@ -204,14 +210,11 @@ impl Account<'_> {
     pub fn page(&mut self, walk: Walk, limit: u32) -> Result<(Vec<Movement>, Option<Newest>), Error> {
         let (Walk::After(given) | Walk::Before(given)) = walk;
         let cursor = if given.has_position() { given } else { self.last_before(given.time())? };
-        let (below, above) = match walk {
-            Walk::Before(_) if given.has_position() => ("<", ">="),
-            _ => ("<=", ">"),
-        };
+        let split = if matches!(walk, Walk::Before(_)) && given.has_position() { cursor } else { cursor.next() };
         let (most_older, most_newer) = if let Walk::After(_) = walk { (1, limit) } else { (limit, 1) };
         // The newer first: whatever comes before a row that is written is written too.
-        let newer = self.rows(above, cursor, "ASC", most_newer)?;
-        let older = self.rows(below, cursor, "DESC", most_older)?;
+        let newer = self.rows(Scan::from(split, most_newer))?;
+        let older = self.rows(Scan::before(split, most_older))?;
         self.check_balances(older.iter().rev().chain(&newer))?;
         let reaches_oldest = older.len() < most_older as usize;
         let opening = if reaches_oldest { self.check_oldest(older.last().or(newer.first()))? } else { None };
@@ -220,90 +223,5 @@ impl Account<'_> {
             last.or(opening.map(|balance| (Cursor::START, balance))).filter(|_| newer.len() < most_newer as usize);
         let newest = last.map(|(cursor, balance)| self.newest(cursor, balance));
         Ok((if let Walk::After(_) = walk { newer } else { older }, newest))
-    }
-
-    fn rows(&mut self, beyond: &str, cursor: Cursor, order: &str, limit: u32) -> Result<Vec<Movement>, Error> {
-        let (columns, and_shown) = (ArchivedTransfer::columns(self.coverage.format), self.coverage.and_shows("m"));
-        // Going back, the cursor must be the index's only upper bound, or the database may start from the other.
-        let generation = if order == "DESC" { "m.generation + 0" } else { "m.generation" };
-        let query = format!(
-            "SELECT m.time, m.generation, m.height, m.step, m.is_credit, m.amount, m.balance,
-                    m.entry, m.sender, m.shard, m.position, {columns}
-             FROM movements m
-             LEFT JOIN streams s ON s.shard = m.sender AND s.receiver = m.shard AND s.position = m.position
-             LEFT JOIN transfers t ON t.shard = m.sender
-                  AND t.height = coalesce(s.height, m.height) AND t.entry = coalesce(s.entry, m.entry)
-             WHERE m.account = $1 AND {generation} <= $2{and_shown}
-               AND (m.generation, m.height, m.step) {beyond} ($4, $5, $6)
-             ORDER BY m.generation {order}, m.height {order}, m.step {order} LIMIT $3"
-        );
-        let mut parameters = values![self.address, self.owners.latest.generation, limit];
-        parameters.extend(cursor.position().map(Value::from));
-        self.sql.query(&query, &parameters)?.into_iter().map(|row| self.movement(row)).collect()
-    }
-
-    fn movement(&mut self, mut row: Row) -> Result<Movement, Error> {
-        let cursor = Cursor::from_row(&mut row)?;
-        let direction = Direction::of(row.number()? != 0);
-        let (amount, balance) = (Amount(row.number()?), Amount(row.number()?));
-        let (entry, sender, receiver) = (row.number_or_null()?, row.shard()?, row.shard()?);
-        let origin = match row.number_or_null()? {
-            Some(position) if row.next_is_null() => self.trace(sender, receiver, position)?,
-            position => {
-                let archived = ArchivedTransfer::from_row(&mut row, self.archive.genesis.network)?;
-                match position {
-                    Some(position) if self.coverage.shows(archived.settlement.position) => {
-                        sent_at(archived, sender, receiver, position)?
-                    }
-                    Some(position) => self.trace(sender, receiver, position)?,
-                    None => Origin::Known(Box::new(archived)),
-                }
-            }
-        };
-        let movement = Movement { cursor, direction, amount, balance, origin };
-        self.check_transfer(&movement, entry.map(|entry| (receiver, entry))).map(|()| movement)
-    }
-
-    /// G2: follows a credit back through the old owners that sent it on.
-    fn trace(&mut self, sender: ShardId, receiver: ShardId, position: u64) -> Result<Origin, Error> {
-        let progress = self.coverage.of(sender);
-        if progress.require(progress.counts(receiver).sent > position).is_err() {
-            return Ok(Origin::Awaited(sender));
-        }
-        let place = values![sender, receiver, position];
-        let query = "SELECT sender, sender_position FROM forwards WHERE shard = $1 AND receiver = $2 AND position = $3";
-        if self.coverage.shows_forward(sender, receiver, position)
-            && let Some(mut row) = self.sql.query(query, &place)?.pop()
-        {
-            return self.trace(row.shard()?, sender, row.number()?);
-        }
-        let columns = ArchivedTransfer::columns(self.coverage.format);
-        let query = format!(
-            "SELECT {columns} FROM streams s
-             JOIN transfers t ON t.shard = s.shard AND t.height = s.height AND t.entry = s.entry
-             WHERE s.shard = $1 AND s.receiver = $2 AND s.position = $3{}",
-            self.coverage.and_shows("t")
-        );
-        match self.sql.query(&query, &place)?.pop() {
-            Some(mut row) => {
-                sent_at(ArchivedTransfer::from_row(&mut row, self.archive.genesis.network)?, sender, receiver, position)
-            }
-            // Of any shard, since a thief's row may have led the way here.
-            None if self.coverage.lacks_blocks_after(0..u64::MAX, |_| true) => Ok(Origin::Lost),
-            None => Err(Error::Damaged(format!("it has lost the transfer of a credit to {}", self.address))),
-        }
-    }
-}
-
-/// The transfer must itself name the place in a stream at which it was found.
-fn sent_at(archived: ArchivedTransfer, sender: ShardId, receiver: ShardId, position: u64) -> Result<Origin, Error> {
-    let settlement = archived.settlement;
-    match settlement.outcome {
-        Outcome::Paid(to)
-            if (settlement.position.shard, to.shard, to.position) == (sender, receiver, Some(position)) =>
-        {
-            Ok(Origin::Known(Box::new(archived)))
-        }
-        _ => Err(Error::Damaged(format!("the transfer {} is listed for another's credit", settlement.id))),
     }
 }

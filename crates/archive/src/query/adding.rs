@@ -2,24 +2,16 @@
 
 use super::Cursor;
 use super::account::{Account, does_not_add_up};
+use super::scanning::{Change, Scan};
 use super::statement_pieces::Span;
+use crate::Error;
 use crate::sql::{Format, Value};
 use crate::sums::{RUN_LENGTH, Sum};
-use crate::{Direction, Error};
 use protocol::Amount;
 
 /// Of both tables, in one use of the database.
 const MAX_ROWS: usize = 32_768;
-const MOVEMENTS_PER_QUERY: u32 = 4096;
-
-/// A movement as its own row has it.
-#[derive(Clone, Copy)]
-pub(crate) struct Change {
-    pub cursor: Cursor,
-    pub direction: Direction,
-    pub amount: Amount,
-    pub balance: Amount,
-}
+const MOVEMENTS_PER_QUERY: u32 = 1024;
 
 /// The movements so far, each of which has followed from the balance before it.
 #[derive(Clone, Copy)]
@@ -75,7 +67,7 @@ impl Account<'_> {
 
     fn add_each(&mut self, tally: &mut Tally, last: Cursor, budget: &mut usize) -> Result<(), Error> {
         while *budget > 0 && tally.rest.after.position() < last.position() {
-            let changes = self.changes(Span { last, ..tally.rest }, MOVEMENTS_PER_QUERY)?;
+            let changes = self.changes(Scan::from(tally.rest.after.next(), MOVEMENTS_PER_QUERY).until(last))?;
             let mut add = |it: &Change| tally.add(Sum::of(it.direction, it.amount), it.cursor, it.balance);
             if changes.is_empty() || !changes.iter().all(&mut add) {
                 return Err(does_not_add_up(self.address, tally.rest.after.time()));
@@ -83,22 +75,6 @@ impl Account<'_> {
             *budget = budget.saturating_sub(changes.len());
         }
         Ok(())
-    }
-
-    /// The first of a span, oldest first.
-    pub fn changes(&mut self, span: Span, limit: u32) -> Result<Vec<Change>, Error> {
-        let query = format!(
-            "SELECT time, generation, height, step, is_credit, amount, balance FROM movements
-             WHERE account = $1{} AND {} ORDER BY generation, height, step LIMIT {limit}",
-            self.coverage.and_shows("movements"),
-            within(span)
-        );
-        let rows = self.sql.query(&query, &self.parameters(span))?.into_iter();
-        rows.map(|mut row| {
-            let (cursor, direction) = (Cursor::from_row(&mut row)?, Direction::of(row.number()? != 0));
-            Ok(Change { cursor, direction, amount: Amount(row.number()?), balance: Amount(row.number()?) })
-        })
-        .collect()
     }
 
     fn parameters(&self, span: Span) -> Vec<Value> {

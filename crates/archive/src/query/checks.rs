@@ -130,31 +130,6 @@ impl Account<'_> {
         Ok(())
     }
 
-    /// `place` is where the movement's row says that its transfer is, if that is in the same block.
-    pub fn check_transfer(&self, movement: &Movement, place: Option<(ShardId, u64)>) -> Result<(), Error> {
-        let Some(archived) = movement.transfer() else { return Ok(()) };
-        let (transfer, settlement) = (&archived.transfer, &archived.settlement);
-        let at = settlement.position;
-        let is_in_place =
-            |(shard, entry)| (at.shard, at.height.0, archived.entry()) == (shard, movement.cursor.position()[1], entry);
-        // V1: one that is sealed is held only against its neighbours.
-        let shows = |balance| settlement.balance.plain().is_none_or(|plain| plain == balance);
-        let is_its_side = match movement.direction {
-            // The settlement of a transfer to oneself shows the balance after both halves.
-            Direction::Debit if transfer.payee == transfer.payer => {
-                transfer.payer == self.address && shows(movement.balance_before())
-            }
-            Direction::Debit => transfer.payer == self.address && shows(movement.balance),
-            Direction::Credit => transfer.payee == self.address,
-        };
-        let is_paid = matches!(settlement.outcome, Outcome::Paid(_));
-        if is_paid && is_its_side && transfer.amount == movement.amount && place.is_none_or(is_in_place) {
-            return Ok(());
-        }
-        let time = calendar::show(movement.time());
-        Err(Error::Damaged(format!("the movement of {} at {time} differs from its transfer", self.address)))
-    }
-
     /// Whether a gap, or blocks in doubt, may hide movements between these two. Without a second, up to the present.
     fn may_lack_blocks(&self, earlier: Cursor, later: Option<Cursor>) -> bool {
         let [generation, height, _] = earlier.position();
@@ -164,4 +139,33 @@ impl Account<'_> {
         let heights = if generation == later_generation { height..later_height } else { 0..u64::MAX };
         self.coverage.lacks_blocks_after(heights, |shard| self.was_in(shard))
     }
+}
+
+/// `place` is where the movement's row says that its transfer is, if that is in the same block.
+pub(super) fn check_transfer(
+    account: Address,
+    movement: &Movement,
+    place: Option<(ShardId, u64)>,
+) -> Result<(), Error> {
+    let Some(archived) = movement.transfer() else { return Ok(()) };
+    let (transfer, settlement) = (&archived.transfer, &archived.settlement);
+    let at = settlement.position;
+    let is_in_place =
+        |(shard, entry)| (at.shard, at.height.0, archived.entry()) == (shard, movement.cursor.position()[1], entry);
+    // V1: one that is sealed is held only against its neighbours.
+    let shows = |balance| settlement.balance.plain().is_none_or(|plain| plain == balance);
+    let is_its_side = match movement.direction {
+        // The settlement of a transfer to oneself shows the balance after both halves.
+        Direction::Debit if transfer.payee == transfer.payer => {
+            transfer.payer == account && shows(movement.balance_before())
+        }
+        Direction::Debit => transfer.payer == account && shows(movement.balance),
+        Direction::Credit => transfer.payee == account,
+    };
+    let is_paid = matches!(settlement.outcome, Outcome::Paid(_));
+    if is_paid && is_its_side && transfer.amount == movement.amount && place.is_none_or(is_in_place) {
+        return Ok(());
+    }
+    let time = calendar::show(movement.time());
+    Err(Error::Damaged(format!("the movement of {account} at {time} differs from its transfer")))
 }

@@ -43,7 +43,7 @@ impl Cursor {
     /// Just after this movement.
     pub(crate) fn next(self) -> Self {
         let [time, generation, height, step] = self.0;
-        Self([time, generation, height, step.saturating_add(1)])
+        Self([time, generation, height, step.saturating_add(1).min(LARGEST)])
     }
 
     pub(crate) fn from_row(row: &mut Row) -> Result<Self, Error> {

@@ -6,7 +6,9 @@ mod checks;
 mod cursor;
 mod dates;
 mod operations;
+mod origins;
 mod owners;
+mod scanning;
 mod searching;
 mod seen;
 mod statement;
@@ -25,8 +27,9 @@ pub use statement_pieces::MAX_PIECES_AT_ONCE;
 pub use totals::{Grouping, Totals};
 pub use transfers::Absence;
 
+use crate::catalog::KnownCatalog;
 use crate::progress::Coverage;
-use crate::sql::{Connection, values};
+use crate::sql::{Connection, time_left, values};
 use crate::{ArchivedTransfer, Database, Error, Location, Progress, calendar, subtrees};
 use protocol::merkle::Proof;
 use protocol::{CLOCK_TOLERANCE, Committees, Epoch, Genesis, Height, Introduction, ShardId, Time, Zip215, codec};
@@ -47,6 +50,7 @@ pub struct Archive {
     genesis: Arc<Genesis>,
     /// The files of opening balances, by shard. They need not exist.
     openings: Arc<[PathBuf]>,
+    catalog: Arc<KnownCatalog>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,7 +80,12 @@ impl Freshness {
 impl Archive {
     /// Connects when it is first asked, and again after a failure.
     pub fn new(location: Location, genesis: Arc<Genesis>) -> Self {
-        Self { database: Arc::new(Database::new(location, genesis.network, false)), genesis, openings: Arc::default() }
+        Self {
+            database: Arc::new(Database::new(location, genesis.network, false)),
+            genesis,
+            openings: Arc::default(),
+            catalog: Arc::default(),
+        }
     }
 
     /// With these files, it also notices the loss of an account's first movements.
@@ -88,7 +97,7 @@ impl Archive {
     /// Of each ledger shard.
     pub fn progress(&self) -> Result<Vec<Progress>, Error> {
         // It is read in one statement, so no gap can overtake it.
-        self.database.with(|sql| Ok(Coverage::load(sql, &self.genesis)?.written))
+        self.database.with(|sql| Ok(Coverage::load(sql, &self.genesis, &self.catalog)?.written))
     }
 
     /// M5: a shard's committees after `known`, oldest first. They are there even when its validators no longer are.
@@ -127,18 +136,28 @@ impl Archive {
         })
     }
 
-    fn ask<T>(&self, mut question: impl FnMut(&mut dyn Connection, &Coverage) -> Result<T, Error>) -> Result<T, Error> {
+    /// The question is put again if rows have changed their home meanwhile, as each shard's do after a new partition.
+    pub(crate) fn ask<T>(
+        &self,
+        mut question: impl FnMut(&mut dyn Connection, &Coverage) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         self.database.with(|sql| {
-            sql.begin_reading()?;
-            let loaded = Coverage::load(sql, &self.genesis);
-            let asked = loaded.map(|coverage| (question(sql, &coverage), coverage));
-            // Some failures end the transaction themselves. They say more than the failure to end it again.
-            let ended = sql.end_reading();
-            let (answer, coverage) = asked?;
-            match answer.and_then(|answer| ended.map(|()| answer)) {
-                // Rows from both sides of a gap that the question did not know of look like damage.
-                answer @ (Ok(_) | Err(Error::Damaged(_))) => coverage.require_no_new_gap(sql).and(answer),
-                failed => failed,
+            loop {
+                sql.begin_reading()?;
+                let loaded = Coverage::load(sql, &self.genesis, &self.catalog);
+                let asked = loaded.map(|coverage| (question(sql, &coverage), coverage));
+                // Some failures end the transaction themselves. They say more than the failure to end it again.
+                let ended = sql.end_reading();
+                let (answer, coverage) = asked?;
+                return match answer.and_then(|answer| ended.map(|()| answer)) {
+                    Ok(_) | Err(Error::Damaged(_)) if !coverage.catalog.is_current(sql, coverage.format)? => {
+                        coverage.slowest().require(!time_left().is_zero())?;
+                        continue;
+                    }
+                    // Rows from both sides of a gap that the question did not know of look like damage.
+                    answer @ (Ok(_) | Err(Error::Damaged(_))) => coverage.require_no_new_gap(sql).and(answer),
+                    failed => failed,
+                };
             }
         })
     }

@@ -169,7 +169,7 @@ impl Searcher<'_> {
 }
 
 impl Account<'_> {
-    fn searcher(&mut self) -> Searcher<'_> {
+    pub fn searcher(&mut self) -> Searcher<'_> {
         Searcher { sql: self.sql, coverage: self.coverage }
     }
 

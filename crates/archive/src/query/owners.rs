@@ -60,6 +60,16 @@ impl Owners {
         }
     }
 
+    pub fn first(&self) -> Generation {
+        self.ended.first().map_or(self.latest, |&(owner, _)| owner).generation
+    }
+
+    /// None for a generation that began and ended within a gap.
+    pub fn of(&self, generation: Generation) -> Option<ShardId> {
+        let mut owners = self.ended.iter().map(|(owner, _)| owner).chain([&self.latest]);
+        owners.find(|owner| owner.generation == generation).map(|owner| owner.shard)
+    }
+
     /// The last generation whose movements can belong before `time`. A day that one owner has closed stays closed,
     /// whatever the clocks of the next show.
     pub fn last_generation_before(&self, time: Time) -> Generation {

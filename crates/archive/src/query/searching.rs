@@ -37,7 +37,7 @@ impl Listing<'_> {
     }
 }
 
-pub(super) struct Searcher<'a> {
+pub(crate) struct Searcher<'a> {
     pub sql: &'a mut dyn Connection,
     pub coverage: &'a Coverage,
 }

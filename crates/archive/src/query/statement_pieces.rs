@@ -2,6 +2,7 @@
 //! is too much for one core. So several pieces are read at once, and the statement joins them.
 
 use super::account::{Account, Walk, does_not_add_up};
+use super::scanning::Scan;
 use super::{Archive, Cursor, Movement, Origin};
 use crate::sums::Sum;
 use crate::{Error, sql};
@@ -79,7 +80,8 @@ impl Account<'_> {
 
     /// Its first movements, at most so many.
     fn cut(&mut self, span: Span, lines: u32) -> Result<Span, Error> {
-        let last = self.skip(span.after, lines)?.filter(|it| it.position() < span.last.position());
+        let changes = self.changes(Scan::from(span.after.next(), lines).until(span.last))?;
+        let last = changes.get(lines as usize - 1).map(|it| it.cursor);
         Ok(Span { last: last.unwrap_or(span.last), ..span })
     }
 

@@ -206,7 +206,7 @@ fn delete_disproven(sql: &mut dyn Connection, chain: &Chain) -> Result<(), Error
 pub(super) fn make_way(sql: &mut dyn Connection, genesis: &Genesis, movements: &[&[Value]]) -> Result<(), Error> {
     let query = "DELETE FROM movements WHERE account = $1 AND generation = $2 AND height = $3 AND step = $4
                  AND shard = $5 AND height > $6 AND height <= $7";
-    for (shard, after, last) in Coverage::load(sql, genesis)?.hidden_for_good() {
+    for (shard, after, last) in Coverage::load(sql, genesis, &Default::default())?.hidden_for_good() {
         for row in movements {
             sql.query(query, &[&key_of_movement(row)[..], &values![shard, after, last]].concat())?;
         }

@@ -111,6 +111,15 @@ pub(crate) trait Connection: Send {
     /// Runs one step of the migrations.
     fn change_schema(&mut self, step: &str) -> Result<(), Error>;
 
+    /// Whether each partition has tables of its own. Otherwise it is only a run of blocks.
+    fn has_partitions(&self) -> bool {
+        false
+    }
+
+    fn add_partition(&mut self, _number: u64) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// How to get page checksums, if it has none.
     fn advice_on_checksums(&mut self) -> Result<Option<String>, Error>;
 

@@ -12,6 +12,13 @@ pub(crate) enum Value {
     Word(&'static str),
 }
 
+impl Value {
+    /// In bytes, roughly.
+    pub fn size(&self) -> usize {
+        if let Self::Bytes(bytes) = self { bytes.len() } else { 8 }
+    }
+}
+
 macro_rules! values {
     ($($value:expr),* $(,)?) => { Vec::from([$(crate::sql::Value::from($value)),*]) };
 }

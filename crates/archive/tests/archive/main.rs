@@ -14,6 +14,7 @@ mod migrations;
 mod misdated;
 mod model;
 mod operations;
+mod partitions;
 mod restoring;
 mod retirements;
 mod salvage;

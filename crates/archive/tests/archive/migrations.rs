@@ -8,8 +8,12 @@ use ridgeline_archive::{Archive, Cursor, Database, Error, Location};
 use std::time::Duration;
 
 /// As the runbook tells operators to.
-fn back_to_format_3() -> String {
-    let (_, section) = include_str!("../../../../docs/runbooks.md").split_once("### Going back to format 4").unwrap();
+pub fn back_to_format_3() -> String {
+    runbooks_code_after("### Going back to format 4")
+}
+
+pub fn runbooks_code_after(phrase: &str) -> String {
+    let (_, section) = include_str!("../../../../docs/runbooks.md").split_once(phrase).unwrap();
     let is_code = |line: &&str| line.starts_with("    ");
     section.lines().skip_while(|line| !is_code(line)).take_while(is_code).collect()
 }

@@ -149,12 +149,20 @@ fn side(movement: &Movement) -> Option<(TransferId, &'static str)> {
 }
 
 fn tell(seed: u64, books: impl FnOnce(&World) -> Books) -> Tally {
+    tell_with_chore(seed, books, |_| ())
+}
+
+/// The chore is done after every so many steps.
+fn tell_with_chore(seed: u64, books: impl FnOnce(&World) -> Books, chore: impl Fn(&Books)) -> Tally {
     println!("seed {seed}");
     let world = World::new();
     let (books, feeds) = (books(&world), vec![Vec::new(); WALLETS as usize]);
     let mut story =
         Story { world, books, random: Rng::with_seed(seed), receipts: vec![], feeds, tally: Tally::default() };
-    (0..800).for_each(|_| story.step());
+    for _ in 0..20 {
+        (0..40).for_each(|_| story.step());
+        chore(&story.books);
+    }
     story.finish()
 }
 
@@ -175,6 +183,15 @@ fn postgres_tells_readers_the_truth_in_any_order_of_archiving() {
     let story = |seed| {
         let server = Postgres::start();
         tell(seed, |world| Books::at(server.location(), world))
+    };
+    assert_hard_enough(&Vec::from_iter((100..103).map(story)));
+}
+
+#[test]
+fn so_does_postgres_with_partitions() {
+    let story = |seed| {
+        let server = Postgres::start();
+        tell_with_chore(seed, |world| Books::at(server.location(), world), |books| _ = books.roll().unwrap())
     };
     assert_hard_enough(&Vec::from_iter((100..103).map(story)));
 }

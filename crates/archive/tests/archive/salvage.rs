@@ -1051,7 +1051,8 @@ fn settings(books: &Books, key: Option<SecretKey>) -> Settings {
         sign_after: Duration::ZERO,
         // With no opening balances it asks for a snapshot at once.
         opening: Box::new(|_| Default::default()),
-        checkpoint_every_bytes: u64::MAX,
+        checkpoint_every_bytes: Some(u64::MAX),
+        keeping: Default::default(),
         accept_gaps: true,
     }
 }

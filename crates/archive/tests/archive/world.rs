@@ -5,7 +5,8 @@ use client::ReadToken;
 use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
 use protocol::*;
 use ridgeline_archive::{
-    Archive, Cursor, Database, Error, Grouping, Indexer, Inquiry, Layout, Location, Movement, calendar,
+    Archive, Cursor, Database, Error, Grouping, Housekeeper, Indexer, Inquiry, Keeping, Layout, Location, Movement,
+    calendar,
 };
 use std::ops::Range;
 use std::sync::Arc;
@@ -302,6 +303,11 @@ impl Books {
             Location::Sqlite(path) => rusqlite::Connection::open(path).unwrap().execute_batch(statements).unwrap(),
             Location::Postgres(url) => ridgeline_archive::fixtures::execute_at(url, statements),
         }
+    }
+
+    /// Opens a new partition, unless the last has no transfer.
+    pub fn roll(&self) -> Result<bool, Error> {
+        Housekeeper::new(self.database.clone(), Keeping { partition_size: 1 }).roll()
     }
 
     pub fn scribe(&mut self, shard: ShardId) -> &mut Indexer {

@@ -2,6 +2,7 @@
 //! Statements stay prepared only in a session that is known to be our own.
 
 mod address;
+mod partitions;
 mod tls;
 
 pub(super) use address::Address;
@@ -28,6 +29,8 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 const CANCEL_PATIENCE: Duration = Duration::from_millis(100);
 /// So that no COPY of a writer that is well lasts as long as a wait may.
 const BYTES_PER_COPY: usize = 4 << 20;
+/// Each partition has statements of its own, so they are forgotten from time to time.
+const MAX_PREPARED: usize = 512;
 const ROWS_PER_WAIT: usize = 1024;
 /// Every query walks an index for a page of rows, whatever the planner makes of tables that grow faster than it looks.
 /// The server ends a session that freezes between two statements, so that it keeps no locks.
@@ -57,6 +60,8 @@ pub(super) struct Postgres {
     /// None behind a pooler.
     prepared: Option<HashMap<String, Statement>>,
     is_in_transaction: bool,
+    /// It is asked only once, since no connection outlasts the database that a restore replaces.
+    are_partitions_whole: bool,
     is_closed: Cell<bool>,
     tls: MakeRustlsConnect,
     driver: Driver,
@@ -94,8 +99,15 @@ impl Postgres {
         let connected = driver.run(time_left(), config.connect(tls.clone()));
         let (client, connection) = connected.ok_or_else(Error::no_answer)?.map_err(not_connected)?;
         driver.runtime().spawn(connection);
-        let mut postgres =
-            Self { client, prepared: None, is_in_transaction: false, is_closed: Cell::new(false), tls, driver };
+        let mut postgres = Self {
+            client,
+            prepared: None,
+            is_in_transaction: false,
+            are_partitions_whole: false,
+            is_closed: Cell::new(false),
+            tls,
+            driver,
+        };
         let is_ours = !postgres.query(BEGAN_AS, &values![first_name.into_bytes()])?.is_empty();
         postgres.query(RENAME, &values![name])?;
         postgres.prepared = is_ours.then(HashMap::new);
@@ -126,6 +138,7 @@ impl Postgres {
             Some(Some(known)) => known.clone(),
             Some(None) => {
                 let new = self.wait(self.client.prepare_typed(sql, &types))?;
+                self.prepared.take_if(|prepared| prepared.len() >= MAX_PREPARED);
                 self.prepared.get_or_insert_default().insert(sql.into(), new.clone());
                 new
             }
@@ -164,14 +177,13 @@ impl Connection for Postgres {
         let Some(first) = rows.first() else { return Ok(()) };
         let statement = self.wait(self.client.prepare(&format!("COPY {table} FROM STDIN BINARY")))?;
         let types: Vec<_> = first.iter().map(type_of).collect();
-        let size = |value: &Value| if let Value::Bytes(bytes) = value { bytes.len() } else { 8 };
         let mut rows = rows.iter().peekable();
         while rows.peek().is_some() {
             self.wait(async {
                 let mut writer = pin!(BinaryCopyInWriter::new(self.client.copy_in(&statement).await?, &types));
                 let mut bytes = 0;
                 while let Some(row) = rows.next_if(|_| bytes < BYTES_PER_COPY) {
-                    bytes += row.iter().map(size).sum::<usize>();
+                    bytes += row.iter().map(Value::size).sum::<usize>();
                     writer.as_mut().write(&borrowed(row)).await?;
                 }
                 writer.finish().await
@@ -203,6 +215,14 @@ impl Connection for Postgres {
         tables_of(step).try_for_each(|table| self.execute(&inherit_grants(table)))
     }
 
+    fn has_partitions(&self) -> bool {
+        true
+    }
+
+    fn add_partition(&mut self, number: u64) -> Result<(), Error> {
+        self.create_partition(number)
+    }
+
     fn advice_on_checksums(&mut self) -> Result<Option<String>, Error> {
         let is_off = !self.query("SELECT 1::bigint WHERE current_setting('data_checksums') = 'off'", &[])?.is_empty();
         let advice =
@@ -212,7 +232,11 @@ impl Connection for Postgres {
 
     fn require_whole(&mut self, format: Format) -> Result<(), Error> {
         if !self.query(&is_whole(format), &[])?.is_empty() {
-            return Ok(());
+            self.are_partitions_whole =
+                self.are_partitions_whole || format < Format::PARTITIONS || self.has_whole_partitions()?;
+            if self.are_partitions_whole {
+                return Ok(());
+            }
         }
         Err(Error::Database("it lacks an index or a table's rows, so a restore is under way or has failed".into()))
     }
@@ -259,7 +283,7 @@ static NOTE_FILLED: LazyLock<String> = LazyLock::new(|| {
 
 /// An expression for what `archive.filled` should be.
 fn tables_with_rows(format: Format) -> String {
-    let bits = format.tables().enumerate().map(|(bit, table)| format!("(EXISTS (TABLE {table})::int << {bit})"));
+    let bits = format.tables().enumerate().map(|(bit, table)| format!("(EXISTS (TABLE ONLY {table})::int << {bit})"));
     bits.collect::<Vec<_>>().join(" | ")
 }
 

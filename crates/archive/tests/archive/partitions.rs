@@ -1,0 +1,64 @@
+//! PostgreSQL's partitions. `model.rs` reads across them.
+
+use crate::migrations::{back_to_format_3, runbooks_code_after};
+use crate::world::*;
+use client::ReadToken;
+use ridgeline_archive::fixtures::Postgres;
+use ridgeline_archive::{Archive, Database, Error, Location, MAX_PARTITIONS};
+
+/// Each credit lands in the partition after its transfer's. Returns the payee.
+fn pay_in_partitions(world: &mut World, books: &mut Books, count: u64) -> u64 {
+    let [rider, shop, _] = SHARDS.map(|shard| world.wallet_in(shard));
+    for _ in 0..count {
+        world.pay(rider, shop, 1, "fare");
+        books.catch_up(world, SHARDS);
+        assert_eq!((books.roll(), books.roll()), (Ok(true), Ok(false)));
+        world.deliver();
+    }
+    books.catch_up(world, SHARDS);
+    shop
+}
+
+#[test]
+fn new_rows_go_to_the_newest_partition_which_an_old_role_may_read_up_to_a_limit() {
+    let (server, mut world) = (Postgres::start(), World::new());
+    let mut books = Books::at(server.location(), &world);
+    server.execute("CREATE ROLE reader LOGIN; GRANT SELECT ON ALL TABLES IN SCHEMA public TO reader");
+    books.archive =
+        Archive::new(Location::Postgres(server.url().replace("ridgeline@", "reader@")), world.genesis.clone());
+    let shop = pay_in_partitions(&mut world, &mut books, MAX_PARTITIONS - 1);
+    server.execute(
+        "DO $$ BEGIN ASSERT (SELECT count(*) FROM ONLY transfers) = 1 AND (SELECT count(*) FROM ids_7) = 1; END $$",
+    );
+
+    world.pay(shop, WALLETS, 1, "");
+    books.catch_up(&world, SHARDS);
+    assert!(matches!(books.roll(), Err(Error::Setup(why)) if why.contains("the last one grows")));
+    assert_eq!(books.history(shop, &ReadToken::default()).unwrap().len() as u64, MAX_PARTITIONS);
+}
+
+#[test]
+fn a_partition_that_was_not_restored_gives_no_answer() {
+    let (server, mut world) = (Postgres::start(), World::new());
+    let mut books = Books::at(server.location(), &world);
+    pay_in_partitions(&mut world, &mut books, 3);
+    server.execute("DELETE FROM transfers_1; DELETE FROM ids_1");
+    let answer = Archive::new(server.location(), world.genesis.clone()).progress();
+    assert!(matches!(&answer, Err(Error::Database(why)) if why.contains("restore")), "{answer:?}");
+}
+
+/// U6.
+#[test]
+fn the_runbooks_way_back_joins_the_partitions_and_they_can_begin_anew() {
+    let (server, mut world) = (Postgres::start(), World::new());
+    let mut books = Books::at(server.location(), &world);
+    let shop = pay_in_partitions(&mut world, &mut books, 3);
+    let before = books.history(shop, &ReadToken::default()).unwrap();
+    server.execute(&(runbooks_code_after("It joins the partitions") + &back_to_format_3()));
+    assert_eq!(books.history(shop, &ReadToken::default()).unwrap(), before);
+
+    drop(Database::for_writing(server.location(), world.genesis.network).unwrap());
+    pay_in_partitions(&mut world, &mut books, 2);
+    let after = books.history(shop, &ReadToken::default()).unwrap();
+    assert_eq!((&after[..3], after.len()), (&before[..], 5));
+}
