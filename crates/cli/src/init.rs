@@ -98,13 +98,14 @@ impl Args {
         if self.endpoints.is_some() {
             (config.verify_threads, config.store, config.validator) = Default::default();
         }
+        let government = self.government()?;
         Ok(Plan {
             shards: self.shards.into(),
             standbys: self.standbys.into(),
             accounts: self.balances.clone().map_or(derived, Accounts::Csv),
             endpoints: self.endpoints.clone().map_or(consecutive, Endpoints::Listed),
-            config,
-            government: self.government()?,
+            config: config.rated_for(&government.policy),
+            government,
         })
     }
 }

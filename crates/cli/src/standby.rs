@@ -7,7 +7,7 @@ use anyhow::Result;
 use client::Options;
 use fleet::{Network, Tuning};
 use node::NodeConfig;
-use protocol::{Member, PublicKey, ShardId};
+use protocol::{Member, Policy, PublicKey, ShardId};
 use serde_json::json;
 use std::time::Duration;
 
@@ -45,8 +45,10 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let mut network = Network::open(&args.network.dir)?;
     let alone = Tuning { store: node::StoreConfig::default(), ..Tuning::default() };
     let shares_the_disk = network.validators().into_iter().any(|id| network.can_run(id));
-    let mut tuning = if shares_the_disk { Tuning::default() } else { alone };
-    tuning.validator.contacts = governance_now(&network).unwrap_or_default();
+    let at_genesis = (Vec::new(), network.genesis().constitution.policy.clone());
+    let (contacts, policy) = governance_now(&network).unwrap_or(at_genesis);
+    let mut tuning = if shares_the_disk { Tuning::default() } else { alone }.rated_for(&policy);
+    tuning.validator.contacts = contacts;
     tuning.validator.archives = args.archives;
     // Or governance's removal of that archive would not reach this validator.
     tuning.validator.archives.retain(|key| !network.genesis().directory.archives.contains(key));
@@ -67,8 +69,10 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     Ok(Code::Done)
 }
 
-fn governance_now(network: &Network) -> Option<Vec<Member>> {
+/// Its members and its policy.
+fn governance_now(network: &Network) -> Option<(Vec<Member>, Policy)> {
     let governed =
         connected(network, Options::default(), async |client| client.governance(PATIENCE).await).ok()?.ok()?;
-    Some(governed.state.directory().committee(ShardId::GOVERNANCE)?.members.to_vec())
+    let members = governed.state.directory().committee(ShardId::GOVERNANCE)?.members.to_vec();
+    Some((members, governed.state.policy().clone()))
 }

@@ -13,8 +13,8 @@ use node::contacts::is_endpoint;
 use node::{NodeConfig, StoreConfig, ValidatorConfig};
 use protocol::version::Rules;
 use protocol::{
-    Bucket, Committee, Constitution, Directory, Epoch, Genesis, Member, NetworkId, Opening, Placement, PublicKey,
-    Roles, SEATS, Scope, Seat, ShardId, Time,
+    Bucket, Committee, Constitution, Directory, Epoch, Genesis, Member, NetworkId, Opening, Placement, Policy,
+    PublicKey, Roles, SEATS, Scope, Seat, ShardId, Time,
 };
 use rayon::prelude::*;
 use std::fs::{self, File};
@@ -65,6 +65,15 @@ impl Tuning {
     /// N2: with few shards on many cores, each leader gets help with its signatures. The threads sleep until then.
     pub fn for_machine(machine: &crate::Machine, shards: usize) -> Self {
         Self { verify_threads: (machine.cores / shards.max(1) / 4).saturating_sub(1).min(7), ..Self::default() }
+    }
+
+    /// M8: a shard takes a fifth more than the policy's capacity, so that governance can see it overloaded (G4). Up to
+    /// the rate that a config has by default, that one stays: a leader must have no higher one than its followers.
+    pub fn rated_for(mut self, policy: &Policy) -> Self {
+        if policy.capacity_per_s > ValidatorConfig::default().shard_rate {
+            self.validator.shard_rate = policy.capacity_per_s.saturating_add(policy.capacity_per_s / 5);
+        }
+        self
     }
 }
 

@@ -66,6 +66,11 @@ pub struct Policy {
     pub step_bytes: u32,
 }
 
+impl Policy {
+    /// What `capacity_per_s` is in a genesis of format 4, unless its operators chose another.
+    pub const FORMAT_4_CAPACITY_PER_S: u32 = 10_000;
+}
+
 impl Default for Policy {
     fn default() -> Self {
         Self {
@@ -79,7 +84,7 @@ impl Default for Policy {
             drain_slow_after_ms: 4_000,
             drain_stalled_after_ms: 30_000,
             refill_after_ms: 60_000,
-            capacity_per_s: 10_000,
+            capacity_per_s: 25_000,
             relieve_after_ms: 10_000,
             step_bytes: 400_000,
         }

@@ -66,7 +66,8 @@ pub fn genesis(openings: Vec<Opening>) -> Genesis {
         notices: Notices::default(),
     };
     let operators = Operators { keys: (0..3).map(|number| operator_key(number).public()).collect(), threshold: 2 };
-    let constitution = Constitution { operators, ..Constitution::default() };
+    let policy = crate::Policy { capacity_per_s: crate::Policy::FORMAT_4_CAPACITY_PER_S, ..Default::default() };
+    let constitution = Constitution { operators, policy, ..Constitution::default() };
     Genesis {
         version: Rules::NEWEST.0,
         network: NETWORK,

@@ -7,7 +7,7 @@ use crate::network::VALIDATORS_FOLDER;
 use crate::{Accounts, Network, OnProgress, Tuning, ValidatorId};
 use anyhow::{Context, Result, bail, ensure};
 use node::{NodeConfig, ValidatorConfig};
-use protocol::{Constitution, Genesis, Member, Operators, Placement, PublicKey, ShardId, gist};
+use protocol::{Constitution, Genesis, Member, Operators, Placement, Policy, PublicKey, Rules, ShardId, gist};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs;
@@ -46,6 +46,7 @@ impl Part {
 /// Makes the folders and keys that are missing, so it can be run again. No key is ever replaced.
 pub fn make_keys(topology: &Topology, part: &Part, dir: &Path) -> Result<Vec<Introduced>> {
     let tuning = Tuning { verify_threads: 0, store: Default::default(), validator: ValidatorConfig::default() };
+    let tuning = tuning.rated_for(&topology.policy);
     let introduce = |post: &Post| {
         let folder = dir.join(VALIDATORS_FOLDER).join(post.id.to_string());
         let key = if folder.join(node::KEY_FILE).exists() {
@@ -141,10 +142,14 @@ pub fn check(topology: &Topology, part: &Part, dir: &Path) -> Result<Network> {
             post.endpoint
         );
     }
-    ensure!(
-        *found == constitution(topology, &members),
-        "the genesis has other operators, policy or sites than the topology"
-    );
+    let mut expected = constitution(topology, &members);
+    let defaults = (Policy::FORMAT_4_CAPACITY_PER_S, Policy::default().capacity_per_s);
+    if network.genesis().rules() < Rules::V5
+        && (found.policy.capacity_per_s, expected.policy.capacity_per_s) == defaults
+    {
+        expected.policy.capacity_per_s = found.policy.capacity_per_s;
+    }
+    ensure!(*found == expected, "the genesis has other operators, policy or sites than the topology");
     let roles = network.genesis().role_table();
     ensure!(
         directory.access_keys.iter().map(|key| (*key, roles.of(key))).eq(topology.roles()),

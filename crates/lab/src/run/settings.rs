@@ -2,14 +2,15 @@
 
 use anyhow::{Context, Result, bail};
 use fleet::{Machine, Size, Tuning};
+use protocol::Policy;
 use serde_json::{Value, json};
 
 /// All validators share one disk. Between snapshots they write at most this part of its free space, which leaves room
 /// for the snapshots themselves and for the record.
 const LOG_SHARE_OF_DISK: u64 = 3;
 
-pub fn tuning(settings: &[String], size: Size, machine: &Machine) -> Result<Tuning> {
-    let mut tuning = Tuning::for_machine(machine, size.shards);
+pub fn tuning(settings: &[String], policy: &Policy, size: Size, machine: &Machine) -> Result<Tuning> {
+    let mut tuning = Tuning::for_machine(machine, size.shards).rated_for(policy);
     tuning.validator.snapshot_every_bytes = (machine.disk_bytes / LOG_SHARE_OF_DISK / size.validators() as u64)
         .min(node::ValidatorConfig::default().snapshot_every_bytes);
     changed(&tuning, settings)

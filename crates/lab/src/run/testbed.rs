@@ -67,7 +67,8 @@ impl Testbed {
         for setting in &options.policy {
             fleet::set_policy(&mut plan.government.policy, setting).with_context(|| format!("--policy {setting}"))?;
         }
-        plan.config = settings::tuning(&options.settings, plan.size(), &fleet::Machine::measure(&options.out))?;
+        let machine = fleet::Machine::measure(&options.out);
+        plan.config = settings::tuning(&options.settings, &plan.government.policy, plan.size(), &machine)?;
         let archive_key = workload.faults.iter().any(|it| it.action == Action::Retire).then(node::key_file::generate);
         plan.config.validator.archives.extend(archive_key.iter().map(SecretKey::public));
         fleet::preflight(plan.size(), &options.out)?;

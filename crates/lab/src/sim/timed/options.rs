@@ -66,7 +66,7 @@ impl Options {
     }
 
     pub(super) fn tuning(&self) -> Result<Tuning> {
-        with_settings(&Tuning::default(), &self.settings)
+        with_settings(&Tuning::default().rated_for(&self.policy()?), &self.settings)
     }
 
     pub(super) fn policy(&self) -> Result<Policy> {
