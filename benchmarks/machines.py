@@ -23,12 +23,12 @@ def seat(args):
     sites = defaultdict(list)
     for host, site in map(str.split, args.hosts.read_text().splitlines()):
         sites[site].append(host)
-    if len(sites) < 4 or min(map(len, sites.values())) < 2:
-        raise SystemExit("it takes four sites of two hosts to keep three of a shard out of one site, and two off one host")
+    if len(sites) < 4 or sum(len(hosts) > 1 for hosts in sites.values()) < 3:
+        raise SystemExit("it takes four sites, three of them with two hosts, to keep three of a shard out of one site, and two off one host")
     seated, leading = Counter(), Counter()
     for slot in range(args.shards + 1):
-        # The most crowded site comes last, and gets one seat where the others get two.
-        names = sorted(sites, key=lambda site: sum(seated[host] for host in sites[site]) / len(sites[site]))
+        # A site with one host, or else the most crowded, comes last, and gets one seat where the others get two.
+        names = sorted(sites, key=lambda site: (len(sites[site]) < 2, sum(seated[host] for host in sites[site]) / len(sites[site])))
         taken = []
         for number in range(SEATS):
             site = names[(slot + number) % SEATS % 4]

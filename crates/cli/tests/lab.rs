@@ -1,9 +1,11 @@
 //! The lab's runs that need `ridgeline` itself, which Cargo builds only for the tests of this package.
 
 use clap::Parser;
+use fleet::{Accounts, Endpoints, Network, Plan, Supervisor, Tuning};
 use lab::run::{Options, Teardown};
 use serde_json::Value;
 use std::path::Path;
+use std::time::Duration;
 
 #[derive(Parser)]
 struct Arguments {
@@ -14,7 +16,7 @@ struct Arguments {
 /// Returns the report of a run through two gateways, in which every request must be answered.
 fn through_gateways(folder: &Path, more: &[&str]) -> Value {
     let out = folder.join("out");
-    let load = "--shards 1 --wallets 2000 --rate 100 --gateways 2 --gates 32 --keep-data";
+    let load = "--shards 1 --wallets 2000 --rate 100 --gateways 2 --gates 32";
     let places = ["run", "--out", out.to_str().unwrap(), "--node", env!("CARGO_BIN_EXE_ridgeline")];
     let options = Arguments::parse_from(places.into_iter().chain(load.split(' ')).chain(more.iter().copied())).options;
 
@@ -33,7 +35,29 @@ fn through_gateways(folder: &Path, more: &[&str]) -> Value {
 fn gates_pay_and_read_through_gateways_and_the_record_passes() {
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
 
-    through_gateways(folder.path(), &["--seconds", "2"]);
+    let report = through_gateways(folder.path(), &["--seconds", "2"]);
+
+    let bytes = |name: &str| report["footprints"][0][name].as_u64().unwrap();
+    assert!((1..bytes("rss_bytes")).contains(&bytes("largest_rss_bytes")));
+    assert!((1..bytes("disk_bytes")).contains(&bytes("largest_disk_bytes")));
+}
+
+#[test]
+fn gateways_for_a_network_that_runs_elsewhere_leave_no_token_in_its_folder() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (accounts, endpoints) = (Accounts::Derived { wallets: 2000, merchants: 9000 }, Endpoints::private_loopback());
+    let plan =
+        Plan { shards: 1, standbys: 0, accounts, endpoints, config: Tuning::default(), government: Default::default() };
+    let elsewhere = folder.path().join("elsewhere");
+    let network = Network::create(&elsewhere, &plan, &|_| ()).unwrap();
+    let node = |_, folder: &Path| fleet::node_command(env!("CARGO_BIN_EXE_ridgeline").as_ref(), folder);
+    let supervisor = Supervisor::new(network, node).unwrap();
+    supervisor.start_all(&|_| ()).and_then(|()| supervisor.wait_ready(Duration::from_secs(120), &|_| ())).unwrap();
+
+    let report = through_gateways(folder.path(), &["--seconds", "5", "--network", elsewhere.to_str().unwrap()]);
+
+    assert!(report["cpu_us_per_transfer"]["gateways"].as_f64() > Some(0.0));
+    assert!(!elsewhere.join("tokens.json").exists(), "the network's own gateways would honour it");
 }
 
 #[test]

@@ -23,7 +23,7 @@ pub use create::{Accounts, Plan, Tuning};
 pub use derived::Derived;
 pub use endpoints::Endpoints;
 pub use government::{Government, OperatorKeys, set_policy};
-pub use machine::{Machine, Size, TooSmall, allow_all_open_files, preflight};
+pub use machine::{Machine, Size, TooSmall, allow_all_open_files, bytes_under, preflight};
 pub use network::{Network, ValidatorId};
 pub use progress::{OnProgress, Progress, Step};
 pub use signals::{on_stop_signal, stop_signal};

@@ -149,7 +149,8 @@ pub fn preflight(size: Size, dir: &Path) -> Result<(), TooSmall> {
     machine.check(size)
 }
 
-fn bytes_under(dir: &Path) -> u64 {
+/// The length of all the files in a folder, and in those within it.
+pub fn bytes_under(dir: &Path) -> u64 {
     let bytes = |entry: fs::DirEntry| match entry.metadata() {
         Ok(about) if about.is_dir() => bytes_under(&entry.path()),
         about => about.map_or(0, |about| about.len()),

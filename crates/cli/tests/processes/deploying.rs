@@ -260,3 +260,23 @@ fn a_deployed_network_begins_paused_so_that_late_hosts_keep_their_seats() {
     desk.says("deploy genesis --balances balances.csv all.keys", 0, "admin resume");
     assert!(node::read_genesis(&desk.path("network/genesis.json")).unwrap().constitution.policy.paused);
 }
+
+/// M8, G4. A network whose capacity is 10,000, as those of format 4 have, gets validators like the ones that it has.
+#[test]
+fn init_deploy_and_standby_give_a_shard_the_rate_that_its_policy_needs() {
+    let rate = |shell: &Shell, validator: &str| {
+        node::NodeConfig::load(&shell.path("network/validators").join(validator)).unwrap().validator.shard_rate
+    };
+    for (setting, expected) in
+        [("paused=false", 30_000), ("capacity_per_s=10000", 10_000), ("capacity_per_s=50000", 60_000)]
+    {
+        let shell = Shell::new();
+        shell.run(&format!("init --wallets 1 --host {} --policy {setting}", private_host()), 0);
+        shell.run(&format!("standby {}:7000", private_host()), 0);
+        let (_, hosts) = prepare(&format!("[policy]\n{setting}\n"));
+        let keys = hosts[0].shell.events(&format!("deploy keys --host {}", hosts[0].name), 0);
+        let deployed = rate(&hosts[0].shell, keys[0]["validator"].as_str().unwrap());
+
+        assert_eq!([rate(&shell, "shard-0-seat-0"), rate(&shell, "standby-0"), deployed], [expected; 3], "{setting}");
+    }
+}

@@ -5,21 +5,31 @@ use anyhow::{Result, ensure};
 use protocol::{Address, Amount, Bucket, SecretKey};
 use rayon::prelude::*;
 
+const DERIVED_AT_ONCE: usize = 1 << 20;
+
 /// By bucket, each in order of address. They are shared by all shards' replays, each of which copies only what it changes.
 pub struct Balances(Vec<Vec<(Address, Amount)>>);
 
 impl Balances {
     pub fn make(setup: &Setup) -> Result<Self> {
         let (funding, genesis) = (&setup.funding, &setup.genesis);
-        let mut accounts = funding.listed.clone();
+        // Addresses spread evenly, so hardly a bucket outgrows this.
+        let mean = funding.derived.iter().map(|derived| derived.count as usize).sum::<usize>() / Bucket::COUNT;
+        let mut buckets: Vec<_> = Bucket::all().map(|_| Vec::with_capacity(mean + 4 * mean.isqrt())).collect();
+        let mut add = |bucket: Bucket, account, balance| {
+            if balance > Amount::ZERO {
+                buckets[bucket.index()].push((account, balance));
+            }
+        };
+        funding.listed.iter().for_each(|&(account, balance)| add(account.bucket(), account, balance));
         for derived in &funding.derived {
             let address = |number| Address(SecretKey::derived(&derived.label, number as u64).public());
-            accounts.par_extend((0..derived.count as usize).into_par_iter().map(|n| (address(n), derived.balance)));
+            for first in (0..derived.count as usize).step_by(DERIVED_AT_ONCE) {
+                let numbers = (first..derived.count as usize).into_par_iter().take(DERIVED_AT_ONCE);
+                let some: Vec<_> = numbers.map(address).map(|account| (account.bucket(), account)).collect();
+                some.into_iter().for_each(|(bucket, account)| add(bucket, account, derived.balance));
+            }
         }
-        accounts.retain(|&(_, balance)| balance > Amount::ZERO);
-        let places: Vec<_> = accounts.par_iter().map(|(account, _)| account.bucket()).collect();
-        let mut buckets = vec![Vec::new(); Bucket::COUNT];
-        places.into_iter().zip(accounts).for_each(|(bucket, account)| buckets[bucket.index()].push(account));
         buckets.par_iter_mut().for_each(|accounts| accounts.sort_unstable());
 
         let mut found = vec![(0, 0); genesis.openings.len()];

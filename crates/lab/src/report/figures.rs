@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 use std::collections::{BTreeMap, HashMap};
 
-const WINDOW_US: u64 = 5_000_000;
+pub const WINDOW_US: u64 = 5_000_000;
 /// The plots have at most this many points, a round time apart.
 const MAX_BINS: u64 = 150;
 const BIN_MS: [u64; 9] = [100, 250, 500, 1_000, 2_000, 5_000, 10_000, 30_000, 60_000];
@@ -112,23 +112,28 @@ pub struct Waits {
     pub worst_shard_window_p99: Wait,
     pub worst_shard: Option<ShardId>,
     pub worst_window_from_s: u64,
+    /// Of all shards together, for the taps of each 5 s that has any, by its first second.
+    pub window_p99: Vec<(u64, Wait)>,
 }
 
 impl Waits {
     pub fn of(fares: &[Fare]) -> Self {
         let windows: Vec<_> = fares.chunk_by(|a, b| a.at_us / WINDOW_US == b.at_us / WINDOW_US).collect();
+        let from_s = |window: &[Fare]| window[0].at_us / WINDOW_US * WINDOW_US / 1_000_000;
+        let p99 = |window: &[Fare]| Percentiles::of(window.iter().filter_map(Fare::wait).collect()).p99;
+        let window_p99 = windows.par_iter().map(|window| (from_s(window), p99(window))).collect();
         let worst_in = |window: &&[Fare]| {
             let mut by_shard: BTreeMap<ShardId, Vec<Wait>> = BTreeMap::new();
             for fare in *window {
                 by_shard.entry(fare.answer.shard).or_default().extend(fare.wait());
             }
-            let from_s = window[0].at_us / WINDOW_US * WINDOW_US / 1_000_000;
+            let from_s = from_s(window);
             by_shard.into_iter().map(|(shard, waits)| (Percentiles::of(waits).p99, Some(shard), from_s)).max()
         };
         let (worst_shard_window_p99, worst_shard, worst_window_from_s) =
             windows.par_iter().filter_map(worst_in).max().unwrap_or_default();
         let overall = Percentiles::of(fares.par_iter().filter_map(Fare::wait).collect());
-        Self { overall, worst_shard_window_p99, worst_shard, worst_window_from_s }
+        Self { overall, worst_shard_window_p99, worst_shard, worst_window_from_s, window_p99 }
     }
 }
 

@@ -34,6 +34,9 @@ pub struct Findings {
     pub governance: GovernanceFindings,
     pub faults: Vec<AppliedFault>,
     pub usage: Vec<Usage>,
+    pub footprints: Vec<Footprint>,
+    /// The CPU time of the other parts' gateways.
+    other_gateways_us: u64,
     /// How many of `usage` lie between the first tap and the end of the last request.
     pub samples_under_load: u32,
     /// None if the validators ran elsewhere.
@@ -59,6 +62,8 @@ impl Findings {
             governance: GovernanceFindings::default(),
             faults: Vec::new(),
             usage: Vec::new(),
+            footprints: Vec::new(),
+            other_gateways_us: 0,
             samples_under_load: 0,
             peak_rss_bytes: None,
             largest_rss_bytes: None,
@@ -76,6 +81,11 @@ impl Findings {
         Some(samples.last()?.since(*samples.first()?))
     }
 
+    /// The same, of all parts' gateways.
+    pub fn gateways_us(&self) -> u64 {
+        self.other_gateways_us + self.usage_under_load().map_or(0, |spent| spent.gateways_us)
+    }
+
     pub fn warn_of(&mut self, validators: &[String], what: &str) {
         let some = validators[..validators.len().min(5)].join(", ");
         self.warnings.push(format!("{} validators {what}, among them {some}", validators.len()));
@@ -88,6 +98,7 @@ impl Findings {
             self.void.push(format!("part {} had another start or another workload than part 0", other.part));
         }
         self.ended = self.ended.max(other.ended);
+        self.other_gateways_us += other.gateways_us();
         self.gates.extend(other.gates);
         for (word, count) in other.resent_at_close {
             *self.resent_at_close.entry(word).or_default() += count;
@@ -333,6 +344,17 @@ pub struct AppliedFault {
     pub validators: Vec<String>,
     /// For a row about one shard: how far its healthy validators had shown its log to be final.
     pub final_height: Option<Height>,
+}
+
+/// The memory and the disks of the running validators at one time: together, and the largest.
+#[derive(Clone, Copy, Debug, Default, Serialize, BorshSerialize, BorshDeserialize)]
+pub struct Footprint {
+    pub at_ms: u64,
+    pub rss_bytes: u64,
+    pub largest_rss_bytes: u64,
+    pub disk_bytes: u64,
+    pub largest_disk_bytes: u64,
+    pub lab_rss_bytes: u64,
 }
 
 /// CPU time and writes so far.

@@ -12,11 +12,11 @@ mod summary;
 mod tests;
 mod waits;
 
-pub use figures::{Bin, Pays, Restart, Waits};
+pub use figures::{Bin, Pays, Restart, WINDOW_US, Waits};
 pub use findings::{
     Answer, AppliedFault, Findings, GateFindings, Landing, Proven, RunSetup, ShardFindings, Usage, Word,
 };
-pub use findings::{GovernanceFindings, Newcomer, Return, SeenDecision};
+pub use findings::{Footprint, GovernanceFindings, Newcomer, Return, SeenDecision};
 pub use governing::Governing;
 pub use waits::{Percentiles, Wait};
 
@@ -67,6 +67,7 @@ pub struct Report {
     pub bin_ms: u64,
     pub over_time: Vec<Bin>,
     pub busy_cores: Vec<BusyCores>,
+    pub footprints: Vec<Footprint>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -118,9 +119,7 @@ pub struct BusyCores {
 
 /// Writes all three files into `out`.
 pub fn write(out: &Path, mut findings: Findings, verdict: Verdict) -> Result<Report> {
-    let mut answers = Vec::with_capacity(findings.gates.iter().map(|gate| gate.answers.len()).sum());
-    findings.gates.iter_mut().for_each(|gate| answers.extend(std::mem::take(&mut gate.answers)));
-    answers.par_sort_unstable_by_key(|answer| answer.row);
+    let answers = take_answers(&mut findings);
     let report = Report::new(&answers, findings, verdict);
     let write = || {
         requests::write(&out.join("requests.csv"), &answers)?;
@@ -129,6 +128,20 @@ pub fn write(out: &Path, mut findings: Findings, verdict: Verdict) -> Result<Rep
     };
     write().with_context(|| format!("cannot write the reports into {}", out.display()))?;
     Ok(report)
+}
+
+/// One part's own `requests.csv`.
+pub fn write_requests(out: &Path, mut findings: Findings) -> Result<()> {
+    let path = out.join("requests.csv");
+    requests::write(&path, &take_answers(&mut findings)).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// In order of row.
+fn take_answers(findings: &mut Findings) -> Vec<Answer> {
+    let mut answers = Vec::with_capacity(findings.gates.iter().map(|gate| gate.answers.len()).sum());
+    findings.gates.iter_mut().for_each(|gate| answers.extend(std::mem::take(&mut gate.answers)));
+    answers.par_sort_unstable_by_key(|answer| answer.row);
+    answers
 }
 
 impl Report {
@@ -184,6 +197,7 @@ impl Report {
             warnings: [findings.warnings.clone(), caveats::of(&findings, &lab)].concat(),
             checked: verdict.tally,
             busy_cores: findings.usage.windows(2).filter_map(|pair| BusyCores::between(pair[0], pair[1])).collect(),
+            footprints: findings.footprints,
             faults: findings.faults,
             setup: findings.setup,
             pays,
@@ -206,7 +220,7 @@ impl Cpu {
         let spent = local_usage(findings);
         Self {
             validators: spent.map(|spent| ratio(spent.validators_us, receipts)),
-            gateways: spent.map_or(0.0, |spent| ratio(spent.gateways_us, receipts)),
+            gateways: ratio(findings.gateways_us(), receipts),
             clients: ratio(findings.gates.iter().map(|gate| gate.cpu_us).sum(), receipts),
         }
     }

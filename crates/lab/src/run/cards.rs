@@ -1,125 +1,165 @@
-//! The riders' cards. A card signs, not the gate, so keys are derived and transfers signed before the clock starts,
-//! and none of that counts as the clients' work.
+//! The riders' cards. A card signs, not the gate, so transfers are signed ahead of their taps, and none of that counts as
+//! the clients' work. A short run's are all signed before the clock starts; a long run signs the rest as it goes.
 
-use super::clock::calendar;
+use super::book::Book;
+use super::clock::{Clock, calendar};
+use super::lock;
 use super::progress::Step;
-use crate::workload::{Account, Op, Workload};
-use protocol::{Address, DEFAULT_LIFETIME, NetworkId, PublicKey, Signature, SignedTransfer, Time, Transfer};
+use crate::workload::{Op, Workload};
+use protocol::{Address, DEFAULT_LIFETIME, NetworkId, Signature, SignedTransfer, Time, Transfer};
 use rayon::prelude::*;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-/// How many untouched accounts the closing audit looks at.
-const SAMPLE: usize = 10_000;
-/// Of work for one core between updates of the progress bar.
-const CHUNK: usize = 1024;
+/// Rows of the trace are signed, and forgotten, so many at a time.
+const BATCH: usize = 512;
+/// About the most signatures that are kept: 400 MB, or a little more than rush hour's minute.
+pub const KEPT: usize = 4_000_000;
+/// A batch makes way for another this long after its last tap, when nearly all of it has been answered.
+const KEPT_FOR_US: u64 = 5_000_000;
+/// How soon a signer notices that the load has been stopped.
+const LOOK_UP_EVERY_US: u64 = 100_000;
 
-/// The addresses of every account that the workload names, and of a sample of the rest.
-pub struct Book<'a> {
-    workload: &'a Workload,
-    /// By the population's index; zeros for the accounts left out.
-    keys: Vec<[u8; 32]>,
+/// The rest of a transfer follows from its row.
+#[derive(Clone, Copy)]
+struct Signed {
+    row: u32,
+    /// A look into the book would miss every cache.
+    payer: Address,
+    signature: Signature,
 }
 
-impl<'a> Book<'a> {
-    pub fn derive(workload: &'a Workload, seed: u64) -> Self {
-        let population = workload.population;
-        let mut wanted = vec![false; population.size()];
-        for account in workload.rows.iter().flat_map(|row| [row.from, row.to]) {
-            wanted[population.index(account)] = true;
-        }
-        let mut rng = fastrand::Rng::with_seed(!seed);
-        for _ in 0..SAMPLE.min(population.size()) {
-            wanted[rng.usize(..population.size())] = true;
-        }
-
-        let step = Step::counted("deriving the clients' keys", population.size() as u64);
-        let mut keys = vec![[0; 32]; population.size()];
-        keys.par_chunks_mut(CHUNK).enumerate().for_each(|(chunk, keys)| {
-            for (index, slot) in (chunk * CHUNK..).zip(keys.iter_mut()).filter(|&(index, _)| wanted[index]) {
-                *slot = population.account(index).key().public().0;
-            }
-            step.advance(keys.len() as u64);
-        });
-        Self { workload, keys }
-    }
-
-    pub fn address(&self, account: Account) -> Address {
-        Address(PublicKey(self.keys[self.workload.population.index(account)]))
-    }
-
-    pub fn addresses(&self) -> impl ParallelIterator<Item = Address> {
-        self.keys.par_iter().filter(|&key| *key != [0; 32]).map(|&key| Address(PublicKey(key)))
-    }
-}
-
-/// Only the signatures and their keys are kept: the rest of a transfer follows from its row.
 pub struct Cards<'a> {
-    pub book: &'a Book<'a>,
+    pub book: &'a Book,
+    workload: &'a Workload,
+    /// This machine's, in order.
+    rows: &'a [u32],
     network: NetworkId,
     /// Keeps this run's transfers apart from any other's.
     salt: u64,
     /// When the load is expected to begin. A transfer expires the usual time after its tap, counted from here.
     pub planned_start: Time,
-    /// By row.
-    signatures: Vec<[u8; 64]>,
-    /// By row too. A look into the book, of a gigabyte at rush hour, would miss every cache.
-    payers: Vec<[u8; 32]>,
+    /// Each in order of row, and empty unless it is among the `window` that are kept.
+    batches: Vec<Mutex<Box<[Signed]>>>,
+    window: usize,
+    next_batch: AtomicUsize,
 }
 
 impl<'a> Cards<'a> {
-    /// Signs the pays among `rows`, for a load that begins at `start` or else as soon as they are signed.
-    pub fn sign(book: &'a Book<'a>, rows: &[u32], network: NetworkId, start: Option<Time>) -> Self {
-        let all = &book.workload.rows;
-        let mut wanted = vec![false; all.len()];
-        for &row in rows.iter().filter(|&&row| all[row as usize].op == Op::Pay) {
-            wanted[row as usize] = true;
-        }
-        let payers = all.par_iter().map(|row| book.address(row.from).0.0).collect();
-        let mut cards =
-            Self { book, network, payers, salt: fastrand::u64(..), planned_start: Time(0), signatures: Vec::new() };
+    /// Signs about the first `kept` pays among `rows`, for a load that begins at `start` or else as soon as they are signed.
+    pub fn sign(
+        book: &'a Book,
+        workload: &'a Workload,
+        rows: &'a [u32],
+        network: NetworkId,
+        start: Option<Time>,
+        kept: usize,
+    ) -> Self {
+        let count = workload.rows.len().div_ceil(BATCH);
+        let window = (count * kept).div_ceil(rows.len().max(1)).min(count);
+        let (batches, next_batch) = ((0..count).map(|_| Mutex::default()).collect(), window.into());
+        let (salt, planned_start) = (fastrand::u64(..), Time(0));
+        let mut cards = Self { book, workload, rows, network, salt, planned_start, batches, window, next_batch };
         cards.planned_start = start.unwrap_or_else(|| {
-            let signing = cards.time_to_sign(rows);
+            let signing = cards.time_to_sign(&rows[..kept.min(rows.len())]);
             calendar() + signing
         });
 
-        let step = Step::counted("signing the transfers", all.len() as u64);
-        let mut signatures = vec![[0; 64]; all.len()];
-        signatures.par_chunks_mut(CHUNK).enumerate().for_each(|(chunk, signatures)| {
-            for (row, slot) in (chunk * CHUNK..).zip(signatures.iter_mut()).filter(|&(row, _)| wanted[row]) {
-                *slot = cards.signature(row as u32).0;
-            }
-            step.advance(signatures.len() as u64);
+        let step = Step::counted("signing the transfers", window as u64);
+        (0..window).into_par_iter().for_each(|batch| {
+            cards.sign_batch(batch);
+            step.advance(1);
         });
-        Self { signatures, ..cards }
+        cards
     }
 
     /// Estimated by signing one row in 32.
     fn time_to_sign(&self, rows: &[u32]) -> Duration {
         let began = Instant::now();
-        rows.par_iter().step_by(32).for_each(|&row| _ = std::hint::black_box(self.signature(row)));
+        rows.par_iter().step_by(32).for_each(|&row| _ = std::hint::black_box(self.sign_row(row)));
         began.elapsed() * 32
     }
 
-    /// What the pay or resend of this row sends.
+    /// Signs a later batch for each that is done with, until there is none or the load is `stopped`. Threads may share it.
+    pub fn keep_ahead(&self, clock: Clock, stopped: &AtomicBool) {
+        loop {
+            let batch = self.next_batch.fetch_add(1, Ordering::Relaxed);
+            if batch >= self.batches.len() {
+                return;
+            }
+            let oldest = batch - self.window;
+            let due_us = self.workload.rows[(oldest + 1) * BATCH - 1].at_us + KEPT_FOR_US;
+            while clock.now_us() < due_us {
+                if stopped.load(Ordering::Relaxed) {
+                    return;
+                }
+                clock.sleep_until(due_us.min(clock.now_us() + LOOK_UP_EVERY_US));
+            }
+            *lock(&self.batches[oldest]) = Box::default();
+            self.sign_batch(batch);
+        }
+    }
+
+    /// What the pay or resend of this row sends. One that is not kept is signed again, which gives the same bytes.
     pub fn signed(&self, row: u32) -> SignedTransfer {
-        let original = self.book.workload.rows[row as usize].original;
-        SignedTransfer { transfer: self.transfer(original), signature: Signature(self.signatures[original as usize]) }
+        let original = self.workload.rows[row as usize].original;
+        let Signed { payer, signature, .. } = self.kept(original).unwrap_or_else(|| self.sign_row(original));
+        SignedTransfer { transfer: self.transfer(original, payer), signature }
     }
 
-    fn signature(&self, row: u32) -> Signature {
-        self.transfer(row).sign(&self.book.workload.rows[row as usize].from.key()).signature
+    fn kept(&self, row: u32) -> Option<Signed> {
+        let batch = lock(&self.batches[row as usize / BATCH]);
+        batch.binary_search_by_key(&row, |signed| signed.row).ok().map(|found| batch[found])
     }
 
-    fn transfer(&self, number: u32) -> Transfer {
-        let row = &self.book.workload.rows[number as usize];
+    fn sign_batch(&self, batch: usize) {
+        let [from, to] = [batch, batch + 1].map(|edge| self.rows.partition_point(|&row| (row as usize) < edge * BATCH));
+        let pays = self.rows[from..to].iter().filter(|&&row| self.workload.rows[row as usize].op == Op::Pay);
+        let signed = pays.map(|&row| self.sign_row(row)).collect();
+        *lock(&self.batches[batch]) = signed;
+    }
+
+    fn sign_row(&self, row: u32) -> Signed {
+        let key = self.workload.rows[row as usize].from.key();
+        let payer = Address(key.public());
+        Signed { row, payer, signature: self.transfer(row, payer).sign(&key).signature }
+    }
+
+    fn transfer(&self, number: u32, payer: Address) -> Transfer {
+        let row = &self.workload.rows[number as usize];
         Transfer {
             network: self.network,
-            payer: Address(PublicKey(self.payers[number as usize])),
+            payer,
             payee: self.book.address(row.to),
             amount: row.amount,
             nonce: (u128::from(self.salt) << 64 | u128::from(number)).to_le_bytes(),
             reference: Default::default(),
             expiry: self.planned_start + Duration::from_micros(row.at_us) + DEFAULT_LIFETIME,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::{Population, Traffic};
+
+    #[test]
+    fn a_long_run_keeps_few_signatures_and_a_forgotten_pay_is_resent_with_the_same_bytes() {
+        let population = Population { shards: 1, wallets: 100_000, merchants: 10 };
+        let workload = Traffic { pays_per_s: 5_000.0, seconds: 1.0, seed: 1 }.generate(population).unwrap();
+        let pays: Vec<u32> = workload.rows.iter().filter(|row| row.op == Op::Pay).map(|row| row.original).collect();
+        let book = Book::derive(population, workload.rows.iter(), 1);
+        let cards = Cards::sign(&book, &workload, &pays, NetworkId([1; 16]), None, 900);
+        let kept = || -> Vec<u32> { pays.iter().copied().filter(|&row| cards.kept(row).is_some()).collect() };
+        let (before, first) = (kept(), cards.signed(0));
+
+        cards.keep_ahead(Clock::starting_at(calendar()), &AtomicBool::new(false));
+
+        let after = kept();
+        assert!(pays.starts_with(&before) && pays.ends_with(&after));
+        assert!([before, after].iter().all(|kept| (BATCH..=2 * BATCH).contains(&kept.len())));
+        assert_eq!((cards.signed(0), first.transfer.payer), (first, book.address(workload.rows[0].from)));
     }
 }

@@ -1,7 +1,8 @@
 //! After the load: every unknown pay is sent again, every credit lands, and the balances are audited from certified
 //! snapshots.
 
-use super::cards::{Book, Cards};
+use super::book::Book;
+use super::cards::Cards;
 use super::clock::calendar;
 use super::gates::{heard, word};
 use super::observer::Observer;
@@ -31,6 +32,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 const RESENDS_AT_ONCE: usize = 128;
 /// One that is past its grace costs the shard only a refusal, and waits out all of its patience.
 const PAST_GRACE_AT_ONCE: usize = 32 * RESENDS_AT_ONCE;
+/// The audit holds the states of shards with about so many accounts: 3 GB.
+const ACCOUNTS_AT_ONCE: u64 = 25_000_000;
 
 /// The rows of the pays of which no answer, not even a resend's, told the outcome.
 pub fn unknown_pays<'a>(answers: impl Iterator<Item = &'a Answer> + Clone) -> Vec<u32> {
@@ -113,7 +116,8 @@ pub fn audit(book: &Book, access: &Access, observer: &Observer, recorder: &Recor
     }
     let has_moved = |account: &Address| directory.placement.route(account.bucket()).generation > Generation(1);
     let work = &mut heights[1..];
-    let share = work.len().div_ceil(cores().div_ceil(2));
+    let largest = access.genesis.openings.iter().map(|opening| opening.accounts).fold(1, u64::max);
+    let share = work.len().div_ceil(cores().div_ceil(2).min(ACCOUNTS_AT_ONCE.div_ceil(largest) as usize));
     thread::scope(|scope| {
         let audit_some = |work: &mut [(ShardId, Height)]| {
             runtime()?.block_on(async {

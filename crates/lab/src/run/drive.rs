@@ -1,8 +1,10 @@
 //! A run on a network that is up: from signing the transfers to sealing the record.
 
-use super::cards::{Book, Cards};
+use super::book::Book;
+use super::cards::{self, Cards};
 use super::clock::{Clock, calendar};
 use super::gates::{self, Counts, Gates};
+use super::gateways::Gateways;
 use super::injector::Injector;
 use super::observer::Observer;
 use super::operator::{Operator, Wish};
@@ -35,6 +37,7 @@ pub struct Run<'a> {
     pub access: &'a Access,
     pub recorder: &'a Recorder,
     pub testbed: Option<&'a Testbed>,
+    pub gateways: &'a Gateways,
     /// None for a network that is somebody else's.
     pub operator_keys: Vec<SecretKey>,
 }
@@ -62,7 +65,9 @@ impl Run<'_> {
             let operating = named(scope, "operator", || operator.serve())?;
             let watching = is_first_part.then(|| named(scope, "observer", || observer.watch())).transpose()?;
             let rows = gates::rows_of(workload, options.share());
-            let book = Book::derive(workload, options.load.seed);
+            // The first part audits everybody's accounts.
+            let needed = workload.rows.iter().filter(|row| is_first_part || options.share().has(workload, row));
+            let book = Book::derive(workload.population, needed, options.load.seed);
             let cards = self.sign(&book, &rows)?;
 
             let injector =
@@ -105,11 +110,11 @@ impl Run<'_> {
         Ok(findings)
     }
 
-    fn sign<'b>(&self, book: &'b Book, rows: &[u32]) -> Result<Cards<'b>> {
+    fn sign<'b>(&'b self, book: &'b Book, rows: &'b [u32]) -> Result<Cards<'b>> {
         let mut start = self.options.agreed_start();
         loop {
             let began = calendar();
-            let cards = Cards::sign(book, rows, self.access.genesis.network, start);
+            let cards = Cards::sign(book, self.workload, rows, self.access.genesis.network, start, cards::KEPT);
             let now = calendar();
             if let Some(agreed) = self.options.agreed_start() {
                 ensure!(
@@ -134,14 +139,13 @@ impl Run<'_> {
         injector: Option<&Injector>,
         findings: &mut Findings,
     ) -> Result<(Clock, usize)> {
-        let Self { options, workload, access, recorder, testbed, .. } = *self;
+        let Self { options, workload, access, recorder, testbed, gateways, .. } = *self;
         let (verify_each, tick_us) = (options.load.verify_each, options.tick_us);
         let threads = options.threads.map_or_else(|| gates::threads_for(workload, rows, options), usize::from);
         let hands = gates::deal(workload, rows, cards.book, access, threads);
         let threads = hands.len();
         let (patience, counts) = (options.load.patience(), Counts::default());
-        let front =
-            testbed.map(|testbed| testbed.start_gateways(options.gateways, access.keys.len())).transpose()?.flatten();
+        let front = gateways.front();
         let front =
             front.map(|it| (it, (usize::from(options.gateways) * usize::from(options.gates)).div_ceil(threads)));
         let gates = Gates { workload, cards, access, recorder, front, verify_each, patience, tick_us, counts };
@@ -165,7 +169,11 @@ impl Run<'_> {
             let clock = Clock::starting_at(self.options.agreed_start().unwrap_or(earliest));
             findings.began = clock.start_time;
             starter.send_replace(Some(clock));
-            let timeline = Timeline { workload, clock, counts: &gates.counts, local: testbed.zip(injector), findings };
+            let counts = &gates.counts;
+            for _ in 0..threads {
+                named(scope, "cards", move || cards.keep_ahead(clock, &counts.stopped))?;
+            }
+            let timeline = Timeline { workload, clock, counts, gateways, local: testbed.zip(injector), findings };
             timeline.follow(|| playing.iter().all(ScopedJoinHandle::is_finished));
             findings.gates = playing.into_iter().map(joined).collect::<Result<_>>()?;
             anyhow::Ok(clock)

@@ -1,7 +1,8 @@
 //! The load: a few threads, each with one client library, that play thousands of gates. It is open loop: a tap goes
 //! out when the schedule says so, whatever became of the earlier ones.
 
-use super::cards::{Book, Cards};
+use super::book::Book;
+use super::cards::Cards;
 use super::clock::{Alarm, Clock, calendar};
 use super::gateways::Front;
 use super::http_gates::{Connections, Manner};
@@ -43,10 +44,9 @@ pub struct Tap {
     bucket: Bucket,
 }
 
-/// This machine's rows. Each client stays on one machine.
+/// This machine's rows.
 pub fn rows_of(workload: &Workload, share: Share) -> Vec<u32> {
-    let is_ours = |row: &Row| workload.population.index(row.from) % share.count as usize == share.index as usize;
-    (0..).zip(&workload.rows).filter(|(_, row)| is_ours(row)).map(|(number, _)| number).collect()
+    (0..).zip(&workload.rows).filter(|(_, row)| share.has(workload, row)).map(|(number, _)| number).collect()
 }
 
 /// Enough that each should be idle for more than half of the busiest second.

@@ -1,22 +1,25 @@
 //! `--gateways`: real gateway processes, through which the gates pay and read.
 
+use super::lock;
 use super::meter::cpu_of;
 use crate::wrapped::access_key_of_site;
 use anyhow::{Context, Result};
+use fleet::Network;
 use serde_json::Value;
 use std::fs;
 use std::io::BufRead;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 const CORES: &str = "RIDGELINE_GATEWAY_CORES";
 
-/// They are killed when this is dropped.
+/// None, until they are started.
 #[derive(Default)]
 pub struct Gateways {
-    processes: Vec<Child>,
-    front: Front,
+    processes: Mutex<Vec<Child>>,
+    front: OnceLock<Front>,
 }
 
 /// All that a gate needs. They all share one token, which is the hardest case for a gateway's limits (M7).
@@ -29,11 +32,7 @@ pub struct Front {
 
 impl Gateways {
     /// They are dealt round the sites.
-    pub fn start(program: &Path, network: &Path, count: u16, sites: usize) -> Result<Self> {
-        let mut gateways = Self::default();
-        if count == 0 {
-            return Ok(gateways);
-        }
+    pub fn start(&self, program: &Path, network: &Path, count: u16, sites: usize) -> Result<()> {
         let command = |line: &str, folder: &Path| {
             let mut command = Command::new(program);
             command.args(line.split(' ')).args(["--json", "--dir"]).arg(folder).stdout(Stdio::piped());
@@ -47,27 +46,42 @@ impl Gateways {
             Ok(said[name].as_str().with_context(|| format!("expected a {name}, and got {said}"))?.into())
         };
         let added = command("token add gates --scope pay --scope balance:all", network).output()?;
-        gateways.front.token = field(&added.stdout, "token")?;
-        gateways.front.addresses = vec![Vec::new(); sites];
+        let mut front = Front { token: field(&added.stdout, "token")?, addresses: vec![Vec::new(); sites] };
         let folders = (0..sites).map(|site| folder_of(site, network)).collect::<Result<Vec<_>>>()?;
         for (site, folder) in folders.iter().enumerate().cycle().take(count.into()) {
             let mut process =
                 command("gateway --listen 127.0.0.1:0", folder).spawn().context("cannot start a gateway")?;
             let output = std::io::BufReader::new(process.stdout.take().expect("it is piped"));
-            gateways.processes.push(process);
+            lock(&self.processes).push(process);
             let line = output.lines().next().context("a gateway did not start")??;
-            gateways.front.addresses[site].push(field(line.as_bytes(), "url")?.replace("http://", ""));
+            front.addresses[site].push(field(line.as_bytes(), "url")?.replace("http://", ""));
         }
-        Ok(gateways)
+        self.front.get_or_init(|| front);
+        Ok(())
     }
 
     pub fn front(&self) -> Option<Front> {
-        (!self.processes.is_empty()).then(|| self.front.clone())
+        self.front.get().cloned()
     }
 
     pub fn cpu(&self) -> Duration {
-        self.processes.iter().filter_map(|process| cpu_of(process.id())).sum()
+        lock(&self.processes).iter().filter_map(|process| cpu_of(process.id())).sum()
     }
+
+    pub fn stop(&self) {
+        for mut process in lock(&self.processes).drain(..) {
+            let _ = process.kill().and_then(|()| process.wait());
+        }
+    }
+}
+
+/// Gives gateways a `folder` of their own for somebody else's network, so that no token of the lab's is left in that one's.
+pub fn furnish(folder: &Path, network: &Network) -> Result<()> {
+    fs::create_dir(folder)?;
+    fs::copy(network.dir().join("genesis.json"), folder.join("genesis.json")).context("cannot copy genesis.json")?;
+    // M7: an access key has few connections, so they take another than the gates' if there is one.
+    let key = Network::open(network.dir())?.access_key().or_else(|_| network.access_key())?;
+    Ok(node::key_file::write(&folder.join("access.key"), &key)?)
 }
 
 /// The first site's gateways use the network's own folder. The others have its files, and their site's access key.
@@ -82,12 +96,4 @@ fn folder_of(site: usize, network: &Path) -> Result<PathBuf> {
     }
     node::key_file::write(&folder.join("access.key"), &access_key_of_site(site))?;
     Ok(folder)
-}
-
-impl Drop for Gateways {
-    fn drop(&mut self) {
-        for process in &mut self.processes {
-            let _ = process.kill().and_then(|()| process.wait());
-        }
-    }
 }

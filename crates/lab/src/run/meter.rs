@@ -1,6 +1,7 @@
 //! CPU time, memory and writes of the validators' processes, from `/proc`. Where there is none, they read as zero.
 
-use fleet::ValidatorId;
+use crate::report::Footprint;
+use fleet::{Supervisor, ValidatorId};
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeMap;
 use std::fs;
@@ -44,6 +45,17 @@ impl Meter {
     pub fn peaks_of_rss_bytes(&self) -> impl Iterator<Item = u64> {
         self.peak_rss_bytes.values().copied()
     }
+}
+
+pub fn footprint(supervisor: &Supervisor, at_ms: u64) -> Footprint {
+    let rss_of = |pid| number_in(pid, "status", "VmRSS:").map_or(0, |kib| kib * 1024);
+    let mut all = Footprint { at_ms, lab_rss_bytes: rss_of(std::process::id()), ..Footprint::default() };
+    for id in supervisor.running() {
+        let (rss, disk) = (supervisor.pid(id).map_or(0, rss_of), fleet::bytes_under(&supervisor.network().data(id)));
+        (all.rss_bytes, all.largest_rss_bytes) = (all.rss_bytes + rss, all.largest_rss_bytes.max(rss));
+        (all.disk_bytes, all.largest_disk_bytes) = (all.disk_bytes + disk, all.largest_disk_bytes.max(disk));
+    }
+    all
 }
 
 pub fn cpu_of(pid: u32) -> Option<Duration> {

@@ -2,6 +2,7 @@
 //!
 //! Threads: the gates send the load, the observer follows the logs, the operator sends commands, and the calling thread keeps the timeline.
 
+mod book;
 mod cards;
 mod clock;
 mod closing;
@@ -41,6 +42,7 @@ use crate::wrapped::access_key_of_site;
 use anyhow::{Context, Result, ensure};
 use client::Client;
 use fleet::Network;
+use gateways::Gateways;
 use progress::Step;
 use protocol::{Genesis, SecretKey};
 use std::path::{Path, PathBuf};
@@ -63,22 +65,23 @@ pub fn run(options: &Options, teardown: &Teardown) -> Result<Option<Report>> {
     folder::claim(&options.out)?;
 
     let findings = match &elsewhere {
-        Some(network) => record(options, &workload, &sites, network, None),
+        Some(network) => record(options, &workload, &sites, network, None, &teardown.gateways),
         None => {
             teardown.plan().data = (!options.keep_data).then(|| options.out.clone());
-            let findings = Testbed::create(options, &workload, &sites).map(Arc::new).and_then(|testbed| {
+            Testbed::create(options, &workload, &sites).map(Arc::new).and_then(|testbed| {
                 teardown.plan().testbed = Some(Arc::clone(&testbed));
                 testbed.start()?;
-                record(options, &workload, &sites, testbed.network(), Some(&testbed))
-            });
-            teardown.carry_out();
-            findings
+                record(options, &workload, &sites, testbed.network(), Some(&testbed), &teardown.gateways)
+            })
         }
-    }?;
+    };
+    teardown.carry_out();
+    let findings = findings?;
     drop(workload);
 
     if options.share().count > 1 {
-        return findings.save(&options.out).map(|()| None);
+        findings.save(&options.out)?;
+        return crate::report::write_requests(&options.out, findings).map(|()| None);
     }
     conclude(&options.out, findings).map(Some)
 }
@@ -105,6 +108,7 @@ fn record(
     sites: &Sites,
     network: &Network,
     testbed: Option<&Testbed>,
+    gateways: &Gateways,
 ) -> Result<Findings> {
     let (population, share) = (workload.population, options.share());
     let genesis = network.genesis();
@@ -138,8 +142,16 @@ fn record(
         parts: share.count,
         settings: testbed.map(|testbed| testbed.settings.clone()).unwrap_or_default(),
     };
+    if options.gateways > 0 {
+        let folder = folder::network(&options.out);
+        if testbed.is_none() {
+            fleet::allow_all_open_files()?;
+            gateways::furnish(&folder, network)?;
+        }
+        gateways.start(&options.program()?, &folder, options.gateways, sites.count())?;
+    }
     let operator_keys = if testbed.is_some() { network.operator_keys()? } else { Vec::new() };
-    let run = drive::Run { options, workload, access: &access, recorder: &recorder, testbed, operator_keys };
+    let run = drive::Run { options, workload, access: &access, recorder: &recorder, testbed, gateways, operator_keys };
     run.drive(Findings::new(setup, share.index))
 }
 
@@ -155,7 +167,10 @@ fn conclude(out: &Path, mut findings: Findings) -> Result<Report> {
 
 /// What must be undone however a run ends. Another thread may carry it out, on Ctrl-C.
 #[derive(Default)]
-pub struct Teardown(Mutex<Plan>);
+pub struct Teardown {
+    plan: Mutex<Plan>,
+    gateways: Gateways,
+}
 
 #[derive(Default)]
 struct Plan {
@@ -167,9 +182,10 @@ struct Plan {
 impl Teardown {
     pub fn carry_out(&self) {
         let mut plan = self.plan();
+        self.gateways.stop();
         if let Some(testbed) = plan.testbed.take() {
             let _step = Step::new("stopping the validators");
-            testbed.stop();
+            testbed.supervisor.stop_all();
         }
         if let Some(Err(error)) = plan.data.take().map(|out| folder::remove_data(&out)) {
             eprintln!("warning: {error:#}");
@@ -177,7 +193,7 @@ impl Teardown {
     }
 
     fn plan(&self) -> MutexGuard<'_, Plan> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.plan.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The command line of `ridgeline-lab run`.
 
-use crate::workload::{Load, Sites, Workload};
-use anyhow::{Result, ensure};
+use crate::workload::{Load, Row, Sites, Workload};
+use anyhow::{Context, Result, ensure};
 use protocol::Time;
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -21,8 +21,8 @@ pub struct Options {
     /// A thread sends its due taps at most this often. The wait for that counts against the system
     #[arg(long, value_name = "US", default_value_t = 1000, help_heading = "Load")]
     pub tick_us: u64,
-    /// Pay and read over HTTP, through so many gateways. Rush hour has 12
-    #[arg(long, value_name = "N", default_value_t = 0, help_heading = "Load", conflicts_with = "network")]
+    /// Pay and read over HTTP, through so many gateways on this machine. Rush hour has 12
+    #[arg(long, value_name = "N", default_value_t = 0, help_heading = "Load")]
     pub gateways: u16,
     /// The connections to each gateway. Rush hour has 50,000 to all of them
     #[arg(long, value_name = "N", default_value_t = 4167, help_heading = "Load", requires = "gateways")]
@@ -47,7 +47,7 @@ pub struct Options {
     /// A setting of governance's policy, such as dead_after_ms=3000 or paused=true. May be repeated
     #[arg(long, value_name = "NAME=VALUE", help_heading = "Validators")]
     pub policy: Vec<String>,
-    /// The program that runs plain validators [default: `ridgeline`, beside this one]
+    /// The program that runs plain validators and gateways [default: `ridgeline`, beside this one]
     #[arg(long, value_name = "FILE", help_heading = "Validators")]
     pub node: Option<PathBuf>,
     /// Keep the validators' disks afterwards
@@ -56,7 +56,7 @@ pub struct Options {
 
     /// Drive the running network of this folder (its genesis and access key) instead of making one
     #[arg(long, value_name = "DIR", help_heading = "Other machines")]
-    #[arg(conflicts_with_all = ["faults", "rtt_ms", "sites", "standbys", "settings", "policy", "node", "keep_data"])]
+    #[arg(conflicts_with_all = ["faults", "rtt_ms", "sites", "standbys", "settings", "policy", "keep_data"])]
     pub network: Option<PathBuf>,
     /// Play only this share of the clients, such as 0/4; `merge` then checks and reports on all the parts
     #[arg(long, value_name = "I/N", help_heading = "Other machines", requires_all = ["network", "start_at"])]
@@ -71,6 +71,13 @@ pub struct Options {
 pub struct Share {
     pub index: u32,
     pub count: u32,
+}
+
+impl Share {
+    /// Each client stays on one machine.
+    pub fn has(self, workload: &Workload, row: &Row) -> bool {
+        workload.population.index(row.from) % self.count as usize == self.index as usize
+    }
 }
 
 impl FromStr for Share {
@@ -91,6 +98,18 @@ impl Options {
 
     pub fn agreed_start(&self) -> Option<Time> {
         self.start_at.map(|seconds| Time(0) + Duration::from_secs(seconds))
+    }
+
+    /// `ridgeline`.
+    pub fn program(&self) -> Result<PathBuf> {
+        let own = std::env::current_exe().context("cannot find this program's own file")?;
+        let program = self.node.clone().unwrap_or_else(|| own.with_file_name("ridgeline"));
+        ensure!(
+            program.exists(),
+            "{} is missing: build it with `cargo build --release`, or name another with --node",
+            program.display()
+        );
+        Ok(program)
     }
 
     pub fn load_sites(&self) -> Result<Sites> {

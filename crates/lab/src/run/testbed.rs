@@ -1,12 +1,11 @@
 //! The network that a run makes for itself, and the handles by which it breaks it.
 
-use super::gateways::{Front, Gateways};
 use super::meter::Meter;
 use super::progress::following;
 use super::{Options, folder, lock, settings};
 use crate::workload::{Action, Sites, Targets, Workload};
 use crate::wrapped::{Conditions, access_key_of_site};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use fleet::{Accounts, Endpoints, Government, Network, Plan, Supervisor, Tuning, ValidatorId};
 use protocol::{Seat, SecretKey};
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,9 +39,6 @@ pub struct Testbed {
     pub supervisor: Supervisor,
     reins: Arc<Reins>,
     meter: Mutex<Meter>,
-    /// `ridgeline`.
-    program: PathBuf,
-    gateways: Mutex<Gateways>,
     /// In a run that retires a shard. Its last blocks would go with its validators, unless they wait for an archive.
     pub archive_key: Option<SecretKey>,
     /// For the report.
@@ -73,12 +69,7 @@ impl Testbed {
         plan.config.validator.archives.extend(archive_key.iter().map(SecretKey::public));
         fleet::preflight(plan.size(), &options.out)?;
         let own = std::env::current_exe().context("cannot find this program's own file")?;
-        let plain = options.node.clone().unwrap_or_else(|| own.with_file_name("ridgeline"));
-        ensure!(
-            plain.exists(),
-            "{} is missing: build it with `cargo build --release`, or name another with --node",
-            plain.display()
-        );
+        let plain = options.program()?;
         let network = following(|progress| Network::create(folder::network(&options.out), &plan, progress))?;
 
         let everyone = network.validators();
@@ -92,15 +83,14 @@ impl Testbed {
         let conditions = Conditions { sites: sites.clone(), ..Conditions::default() };
         let reins = wrapped.into_iter().map(|id| (id, Rein { conditions: conditions.clone(), pipe: None }));
         let reins: Arc<Reins> = Arc::new(Mutex::new(reins.collect()));
-        let (held, program) = (Arc::clone(&reins), plain.clone());
+        let held = Arc::clone(&reins);
         let supervisor = Supervisor::new(network, move |id, folder| match lock(&held).get_mut(&id) {
             Some(rein) => steered_command(&own, folder, rein),
             None => fleet::node_command(&plain, folder),
         })?;
         let mut settings = settings::describe(&plan.config);
         settings["policy"] = serde_json::json!(plan.government.policy);
-        let (meter, gateways) = Default::default();
-        Ok(Self { supervisor, reins, meter, program, gateways, archive_key, build, settings })
+        Ok(Self { supervisor, reins, meter: Mutex::default(), archive_key, build, settings })
     }
 
     pub fn start(&self) -> Result<()> {
@@ -108,22 +98,6 @@ impl Testbed {
             self.supervisor.start_all(progress)?;
             self.supervisor.wait_ready(START_PATIENCE, progress)
         })
-    }
-
-    /// None if `count` is 0.
-    pub fn start_gateways(&self, count: u16, sites: usize) -> Result<Option<Front>> {
-        let mut gateways = lock(&self.gateways);
-        *gateways = Gateways::start(&self.program, self.network().dir(), count, sites)?;
-        Ok(gateways.front())
-    }
-
-    pub fn gateways_cpu(&self) -> Duration {
-        lock(&self.gateways).cpu()
-    }
-
-    pub fn stop(&self) {
-        *lock(&self.gateways) = Gateways::default();
-        self.supervisor.stop_all();
     }
 
     pub fn network(&self) -> &Network {

@@ -2,14 +2,15 @@
 
 use super::clock::Clock;
 use super::gates::Counts;
+use super::gateways::Gateways;
 use super::injector::Injector;
 use super::joined;
 use super::lanes::Lanes;
-use super::meter::{machine_cpu, own_cpu};
+use super::meter::{footprint, machine_cpu, own_cpu};
 use super::precedence::Precedence;
 use super::progress::Step;
 use super::testbed::Testbed;
-use crate::report::{AppliedFault, Findings, Usage};
+use crate::report::{AppliedFault, Findings, Usage, WINDOW_US};
 use crate::workload::{Action, Fault, Workload};
 use protocol::ShardId;
 use std::sync::atomic::Ordering;
@@ -25,6 +26,7 @@ pub struct Timeline<'a, 'b> {
     pub workload: &'a Workload,
     pub clock: Clock,
     pub counts: &'a Counts,
+    pub gateways: &'a Gateways,
     /// None when the validators are somebody else's.
     pub local: Option<(&'a Testbed, &'a Injector<'b>)>,
     pub findings: &'a mut Findings,
@@ -131,8 +133,11 @@ impl<'a> Timeline<'a, '_> {
     fn sample(&mut self) {
         let (at_us, lab_us) = (self.clock.now_us(), own_cpu().as_micros() as u64);
         let mut usage = Usage { at_us, lab_us, machine_us: machine_cpu().as_micros() as u64, ..Usage::default() };
+        usage.gateways_us = self.gateways.cpu().as_micros() as u64;
         if let Some((testbed, injector)) = self.local {
-            usage.gateways_us = testbed.gateways_cpu().as_micros() as u64;
+            if at_us / WINDOW_US >= self.findings.footprints.len() as u64 {
+                self.findings.footprints.push(footprint(&testbed.supervisor, at_us / 1000));
+            }
             let meter = testbed.measure(&testbed.supervisor.running());
             (usage.validators_us, usage.written_bytes) = (meter.cpu().as_micros() as u64, meter.written_bytes());
             drop(meter);

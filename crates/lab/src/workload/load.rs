@@ -22,6 +22,9 @@ pub struct Load {
     /// For how long load is offered [default: 10]
     #[arg(long, value_name = "T", help_heading = "Load", conflicts_with = "workload")]
     pub seconds: Option<f64>,
+    /// After that, so many fares a second for so many seconds, such as 50000:60. May be repeated
+    #[arg(long, value_name = "PER_S:T", help_heading = "Load", conflicts_with = "workload", value_parser = step)]
+    pub then: Vec<(f64, f64)>,
     /// Fixes the built-in traffic, which followers are hit, and which bits are flipped
     #[arg(long, value_name = "S", default_value_t = 1, help_heading = "Load")]
     pub seed: u64,
@@ -39,6 +42,12 @@ pub struct Load {
     pub busy_patience_ms: u64,
 }
 
+fn step(text: &str) -> Result<(f64, f64), &'static str> {
+    let positive = |number: &str| number.parse().ok().filter(|&number| number > 0.0);
+    let step = text.split_once(':').and_then(|(rate, seconds)| positive(rate).zip(positive(seconds)));
+    step.ok_or("give the fares a second and the seconds, both above zero, such as 50000:60")
+}
+
 impl Load {
     pub fn patience(&self) -> Duration {
         Duration::from_millis(self.patience_ms)
@@ -53,7 +62,13 @@ impl Load {
                 let (wallets, merchants) = (self.wallets.unwrap_or(100_000), self.merchants.unwrap_or(9_000));
                 let pays_per_s = self.rate.unwrap_or(1250.0 * f64::from(shards));
                 let traffic = Traffic { pays_per_s, seconds: self.seconds.unwrap_or(10.0), seed: self.seed };
-                traffic.generate(Population { shards, wallets, merchants })?
+                let mut workload = traffic.generate(Population { shards, wallets, merchants })?;
+                let mut seeds = fastrand::Rng::with_seed(self.seed);
+                for &(pays_per_s, seconds) in &self.then {
+                    let traffic = Traffic { pays_per_s, seconds, seed: seeds.u64(..) };
+                    workload.append(traffic.generate(workload.population)?)?;
+                }
+                workload
             }
         };
         let population = workload.population;

@@ -19,7 +19,7 @@ pub use sites::{Party, Sites};
 pub use trace::{Op, Row, read_trace};
 pub use traffic::Traffic;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use std::fmt;
 use std::path::Path;
 
@@ -49,6 +49,16 @@ impl Workload {
         let faults = if path.exists() { read_faults(&path, population.shards)? } else { Vec::new() };
         let span_us = rows.last().map_or(0, |row| row.at_us);
         Ok(Self { population, rows, faults, span_us })
+    }
+
+    /// Offers the rows of `later` once its own span is over.
+    fn append(&mut self, later: Self) -> Result<()> {
+        ensure!(self.rows.len() + later.rows.len() < u32::MAX as usize, "the steps have too many rows for one run");
+        let (first, from_us) = (self.rows.len() as u32, self.span_us);
+        let shifted = |row: Row| Row { at_us: from_us + row.at_us, original: first + row.original, ..row };
+        self.rows.extend(later.rows.into_iter().map(shifted));
+        self.span_us += later.span_us;
+        Ok(())
     }
 
     /// How many its faults may take.

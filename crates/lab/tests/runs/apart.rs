@@ -5,6 +5,21 @@ use std::time::{Duration, UNIX_EPOCH};
 
 #[test]
 fn two_machines_share_the_load_on_a_network_that_neither_runs() {
+    share_a_load("");
+}
+
+#[test]
+fn two_machines_offer_a_rising_load_and_each_lists_its_own_requests() {
+    let rig = share_a_load("--then 1000:4");
+
+    let report = rig.report();
+    assert!((4_000..4_800).contains(&report["pays"]["paid"].as_u64().unwrap()), "{}", report["pays"]);
+    assert_eq!(report["wait_ms"]["window_p99"][1][0], 5);
+    let rows = |part| std::fs::read_to_string(rig.path(part).join("requests.csv")).unwrap().lines().count() - 1;
+    assert_eq!(rows("part-0") + rows("part-1"), rig.requests().len());
+}
+
+fn share_a_load(more: &str) -> Rig {
     let rig = Rig::new();
     let accounts = Accounts::Derived { wallets: 1000, merchants: 20 };
     let plan = Plan {
@@ -28,7 +43,7 @@ fn two_machines_share_the_load_on_a_network_that_neither_runs() {
         "--network copy --wallets 1000 --merchants 20 --rate 200 --seconds 2 --patience-ms 8000 --start-at {start}"
     );
     let parts = [0, 1].map(|part| {
-        let mut command = rig.command(&format!("run --out part-{part} --part {part}/2 {load}"));
+        let mut command = rig.command(&format!("run --out part-{part} --part {part}/2 {load} {more}"));
         command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
     });
     for part in parts {
@@ -39,4 +54,5 @@ fn two_machines_share_the_load_on_a_network_that_neither_runs() {
     expect_exit(&rig.command("merge --out out part-1 part-0").output().unwrap(), 0);
     assert_all_paid(&rig.report());
     assert!(rig.requests().iter().zip(0..).all(|(request, row)| request["row"] == row.to_string()));
+    rig
 }
