@@ -1,0 +1,1 @@
+"""A checked run on separate machines."""

@@ -1,0 +1,132 @@
+"""The steps of a run. Each is given to every host, and does nothing on those that have no part in it."""
+
+import json
+import math
+import shutil
+import subprocess
+import sys
+import tarfile
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import rush
+
+from . import figures, files, usage
+from .hosts import Run
+
+SEATS = 7
+# Making a network of 300,000,000 wallets takes eight cores about ten minutes.
+MAKING_PATIENCE_S = 1800
+PATIENCE_S = 120
+# The gates of a site that is cut off go on trying for so long.
+LAB_OPTIONS = ["--verify-each", "--gateways=1", "--gates=8000", "--patience-ms=15000"]
+
+
+def call(*command: object) -> str:
+    return subprocess.run(list(map(str, command)), check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def prepare(run: Run, shards: int, wallets: int) -> None:
+    if run.folder.exists():
+        raise ValueError(f"{run.folder} exists, and a run needs an unused network: `clear` it, or take another name")
+    run.folder.mkdir(parents=True)
+    (run.folder / "size.json").write_text(json.dumps({"shards": shards, "wallets": wallets}))
+    if run.is_first:
+        make(run, shards, wallets)
+    else:
+        fetch(run)
+
+
+def make(run: Run, shards: int, wallets: int) -> None:
+    servers, endpoints = run.folder / "servers.txt", run.folder / "endpoints.txt"
+    servers.write_text("".join(f"{host.name} {host.site}\n" for host in run.hosts if host.role == "server"))
+    seat = [sys.executable, "-B", Path(rush.__file__).with_name("machines.py"), "seat"]
+    endpoints.write_text(call(*seat, servers, "--shards", shards))
+    size = ["--shards", shards, "--wallets", wallets, "--merchants", rush.MERCHANTS]
+    call(run.programs / "ridgeline", "init", "--dir", run.network, "--endpoints", endpoints, *size)
+
+    validators = [f"validators/shard-{shard}-seat-{n}" for shard in ["gov", *range(shards)] for n in range(SEATS)]
+    homes = [line.partition(":")[0] for line in endpoints.read_text().splitlines()]
+    for host in run.hosts:
+        own = [name for name, home in zip(validators, homes, strict=True) if home == host.name]
+        parcel = run.folder / f"{host.name}.tar"
+        with tarfile.open(files.draft(parcel), "w") as tar:
+            for name in ["genesis.json", *(own if host.role == "server" else ["access.key", "archives-access.key"])]:
+                tar.add(run.network / name, name)
+        files.draft(parcel).rename(parcel)
+
+
+def fetch(run: Run) -> None:
+    first = run.loaders[0]
+    with tarfile.open(files.copy(run, first, f"{run.me.name}.tar", MAKING_PATIENCE_S)) as tar:
+        tar.extractall(run.network, filter="data")
+    openings = json.loads((run.network / "genesis.json").read_text())["openings"]
+    (run.network / "openings").mkdir()
+    for shard in (folder.name.split("-")[1] for folder in run.network.glob("validators/shard-[0-9]*")):
+        # They are the bulk of a network, and the same in every one of its size.
+        name, kept = f"openings/shard-{shard}.bin", run.work / ".openings" / openings[int(shard)]["root"]
+        if not kept.exists():
+            files.copy(run, first, f"network/{name}", PATIENCE_S, kept)
+        (run.network / name).hardlink_to(kept)
+    # Or a power cut would take the validators' keys.
+    call("sync", "--file-system", run.network)
+
+
+def play(run: Run, loads: list[tuple[float, float]], start_in_s: int, seed: int) -> None:
+    size = json.loads((run.folder / "size.json").read_text())
+    run.results.mkdir(parents=True, exist_ok=True)
+    if run.me.role == "server":
+        for log in (folder / "node.log" for folder in run.network.glob("validators/*")):
+            if not log.is_symlink():
+                log.symlink_to(run.results / f"{log.parent.name}.log")
+        return usage.watch(run, [run.programs / "ridgeline", "up", "--dir", run.network, "--host", run.me.name])
+
+    start = run.folder / "start-at"
+    if run.is_first:
+        files.draft(start).write_text(str(math.ceil(time.time()) + start_in_s))
+        files.draft(start).rename(start)
+    else:
+        files.copy(run, run.loaders[0], start.name, PATIENCE_S)
+    (rate, seconds), *later = [(per_shard * size["shards"], seconds) for per_shard, seconds in loads]
+    part = run.loaders.index(run.me)
+    command = [run.programs / "ridgeline-lab", "run", "--network", run.network, "--out", run.folder / f"part-{part}"]
+    sharing = ["--part", f"{part}/{len(run.loaders)}", "--start-at", start.read_text(), "--seed", seed]
+    load = ["--wallets", size["wallets"], "--merchants", rush.MERCHANTS, "--rate", rate, "--seconds", seconds]
+    usage.watch(run, [*command, *sharing, *load, *(f"--then={it[0]}:{it[1]}" for it in later), *LAB_OPTIONS])
+
+
+def gather(run: Run, part: int) -> Path:
+    if part > 0:
+        copy = partial(files.copy, run, run.loaders[part], patience_s=PATIENCE_S)
+        record = f"record/part-{part}"
+        sealed = json.loads(copy(f"part-{part}/{record}/seal.json").read_text())["file_bytes"]
+        for name in ["record/setup.json", "findings", "requests.csv", *(f"{record}/{name}" for name in sealed)]:
+            copy(f"part-{part}/{name}")
+    return run.folder / f"part-{part}"
+
+
+def check(run: Run) -> int:
+    """Returns the lab's exit code."""
+    if not run.is_first:
+        return 0
+    with ThreadPoolExecutor() as threads:
+        parts = list(threads.map(partial(gather, run), range(len(run.loaders))))
+    with ProcessPoolExecutor() as processes:
+        tallies = list(processes.map(figures.tally, [part / "requests.csv" for part in parts]))
+    start_at = int((run.folder / "start-at").read_text())
+    (run.results / "waits.json").write_text(json.dumps({"start_at": start_at, "parts": tallies}))
+    # A lone part has checked itself.
+    whole = run.folder / "whole" if len(parts) > 1 else parts[0]
+    step = ["merge", "--out", whole, *parts] if len(parts) > 1 else ["check", whole]
+    code = subprocess.run(list(map(str, [run.programs / "ridgeline-lab", *step]))).returncode
+    for path in [whole / "report.json", whole / "report.html", run.folder / "endpoints.txt"]:
+        shutil.copy(path, run.results)
+    return code
+
+
+def clear(run: Run) -> None:
+    if not (run.folder / "size.json").exists():
+        raise ValueError(f"{run.folder} is not the folder of a run, so it is left alone")
+    shutil.rmtree(run.folder)
