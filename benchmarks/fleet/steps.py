@@ -53,7 +53,7 @@ def make(run: Run, shards: int, wallets: int) -> None:
         own = [name for name, home in zip(validators, homes, strict=True) if home == host.name]
         parcel = run.folder / f"{host.name}.tar"
         with tarfile.open(files.draft(parcel), "w") as tar:
-            for name in ["genesis.json", *(own if host.role == "server" else ["access.key", "archives-access.key"])]:
+            for name in ["genesis.json", "access.key", *(own if host.role == "server" else ["archives-access.key"])]:
                 tar.add(run.network / name, name)
         files.draft(parcel).rename(parcel)
 

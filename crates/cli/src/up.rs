@@ -64,11 +64,13 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let archives = Arc::new(Mutex::new(RunningArchives::start(&network, &this_program()?)?));
     let is_stopping = stop_on_signal(supervisor.clone(), archives.clone())?;
 
-    while let Err(why) = supervisor.wait_ready(REMINDER_INTERVAL, &terminal.fleet_progress()) {
+    let cannot_ask = |why: &anyhow::Error| terminal.warn(format!("cannot tell when the validators are ready: {why:#}"));
+    let can_ask = network.connector().inspect_err(cannot_ask).is_ok();
+    while can_ask && let Err(why) = supervisor.wait_ready(REMINDER_INTERVAL, &terminal.fleet_progress()) {
         terminal.warn(format!("{why:#}"));
     }
     let (ready, seconds) = (supervisor.running().len(), started.elapsed().as_secs_f64());
-    if ready > 0 {
+    if can_ask && ready > 0 {
         let mut lines = vec![format!("{ready} validators are ready, after {seconds:.1} s. Ctrl-C stops them.")];
         lines.extend(network.archives()?.iter().map(|it| format!("Archiving into {}.", it.database.display())));
         let archives = json!(BTreeMap::from_iter(lock(&archives).pids()));

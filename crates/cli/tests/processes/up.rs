@@ -157,3 +157,19 @@ fn two_hosts_each_run_their_part_of_one_network() {
     eventually("governance is gone", || governance.living() == 0);
     shell.json("pay --from w0 --to m0 --amount 1 --timeout 100", 0);
 }
+
+#[test]
+fn up_without_an_access_key_says_so_once_runs_its_validators_and_stops_when_told() {
+    let shell = Shell::new();
+    shell.json(&format!("init --wallets 10 --host {} --ignore-size", private_host()), 0);
+    std::fs::remove_file(shell.path("network/access.key")).unwrap();
+    let said = std::fs::File::create(shell.path("said")).unwrap();
+    let process = shell.command("up --ignore-size").stderr(said).spawn().unwrap();
+    let mut up = Up { process, events: channel().1, pids: Value::Null, archives: Value::Null };
+
+    shell.json("audit", 0);
+    assert_eq!(shell.read("said").lines().filter(|line| line.contains("access.key")).count(), 1);
+
+    kill_process(Pid::from_child(&up.process), Signal::TERM).unwrap();
+    eventually("it has stopped", || up.process.try_wait().unwrap().is_some_and(|status| status.success()));
+}
