@@ -19,7 +19,7 @@ SEATS, FIRST_PORT = 7, 7000
 
 
 def seat(args):
-    """Leaders are spread over the sites, and the seat that leads next is never in the same one."""
+    """Leaders and their successors are spread over the sites and hosts, and the seat that leads next is never in the same one."""
     sites = defaultdict(list)
     for host, site in map(str.split, args.hosts.read_text().splitlines()):
         sites[site].append(host)
@@ -33,11 +33,11 @@ def seat(args):
         for number in range(SEATS):
             site = names[(slot + number) % SEATS % 4]
             free = (host for host in sites[site] if host not in taken)
-            host = min(free, key=lambda host: (leading[host] if number == 0 else 0, seated[host]))
+            host = min(free, key=lambda host: (leading[number, host], seated[host]))
             print(f"{host}:{FIRST_PORT + seated[host]} {site}")
             taken.append(host)
             seated[host] += 1
-        leading[taken[0]] += 1
+            leading[number, host] += 1
 
 
 def one_second(seed, second, per_s, wallets):
