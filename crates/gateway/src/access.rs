@@ -2,7 +2,7 @@
 
 use crate::Gateway;
 use crate::credentials::{Credentials, MAX_CREDENTIAL_BYTES};
-use crate::grant::{Grant, Leg, Scope};
+use crate::grant::{Grant, Scope};
 use crate::json::Outcome;
 use crate::listing::BadListing;
 use crate::problem::{Kind, Problem};
@@ -10,7 +10,7 @@ use crate::tokens::{Token, Tokens, digest};
 use axum::extract::FromRequestParts;
 use axum::http::{HeaderMap, header, request::Parts};
 use client::Unknown;
-use protocol::{Hash, NetworkId};
+use protocol::{Hash, NetworkId, Transaction};
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock};
@@ -164,10 +164,10 @@ impl Caller {
         if self.may(wanted) { Ok(()) } else { Err(self.lacks(&wanted.to_string())) }
     }
 
-    /// P20: whether it may submit something that moves this money.
-    pub fn require_legs(&self, legs: &[Leg]) -> Result<(), Problem> {
+    /// P20: whether it may submit this, if it has the scope.
+    pub fn require_within_bounds(&self, signed: &Transaction) -> Result<(), Problem> {
         let forbidden = |what| Problem::new(Kind::Forbidden, format!("this credential does not allow {what}"));
-        self.grant.permits(legs).map_err(forbidden)
+        self.grant.permits_submitting(signed).map_err(forbidden)
     }
 
     /// Whether it may see some account's history.

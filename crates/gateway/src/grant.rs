@@ -1,6 +1,6 @@
 //! What a caller may do: its scopes and, under a device credential, whom it may pay and how much (P20).
 
-use protocol::{Address, Amount};
+use protocol::{AccountAction, Address, Amount, Transaction};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -16,7 +16,7 @@ pub struct Grant {
 }
 
 /// Money that a submission can move. The payee is None where it leaves that open, as a hold without payees does.
-pub(crate) type Leg = (Option<Address>, Amount);
+type Leg = (Option<Address>, Amount);
 
 impl Grant {
     /// With no bounds.
@@ -29,7 +29,27 @@ impl Grant {
     }
 
     /// The error says what is beyond it, and ends a sentence such as "it does not allow".
-    pub(crate) fn permits(&self, legs: &[Leg]) -> Result<(), String> {
+    pub(crate) fn permits_submitting(&self, signed: &Transaction) -> Result<(), String> {
+        let action = match signed {
+            Transaction::Transfer(it) => return self.permits(&[(Some(it.transfer.payee), it.transfer.amount)]),
+            Transaction::Operation(it) => &it.operation.action,
+        };
+        match action {
+            AccountAction::Debit(debit) => {
+                self.permits(&Vec::from_iter(debit.legs.iter().map(|leg| (Some(leg.payee), leg.amount))))
+            }
+            AccountAction::Authorize(hold) if hold.reserve => {
+                hold.payees.iter().try_for_each(|payee| self.permits_payee(Some(payee)))?;
+                self.permits(&[(hold.payees.first().copied(), hold.limit)])
+            }
+            _ if self.payees.is_some() => Err("operations other than debits and holds".into()),
+            // A limit that is renewed has no sum.
+            AccountAction::Authorize(terms) => self.permits_sum((terms.period_s == 0).then_some(terms.limit.0.into())),
+            AccountAction::Close(_) => Ok(()),
+        }
+    }
+
+    fn permits(&self, legs: &[Leg]) -> Result<(), String> {
         legs.iter().try_for_each(|(payee, _)| self.permits_payee(payee.as_ref()))?;
         self.permits_sum(Some(legs.iter().map(|(_, amount)| u128::from(amount.0)).sum()))
     }

@@ -7,8 +7,8 @@
 //! arrive together are checked as one batch, so the cost of each falls as the gateway gets busier.
 
 use crate::fares::{Fares, Turn};
-use client::{Client, Connector, Done, Operation, Options, Payment, Unknown};
-use protocol::{Directory, Invalid, ShardId, SignedTransfer, Verifier, Zip215};
+use client::{Client, Connector, Done, Operation, Options, Payment, Submission, Unknown};
+use protocol::{Directory, Invalid, OperationReceipt, Receipt, ShardId, Transaction, Verified, Verifier, Zip215};
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,7 +31,7 @@ pub(crate) struct Payers {
 
 struct Payer {
     client: Client,
-    queue: mpsc::Sender<(SignedTransfer, Purpose)>,
+    queue: mpsc::Sender<(Transaction, Purpose)>,
 }
 
 /// What follows the check of a signature. A caller may have hung up by then.
@@ -40,16 +40,50 @@ enum Purpose {
     Pay(Duration, Waiting),
 }
 
+/// What became of a transfer or an operation.
+pub(crate) enum Ending {
+    Transfer(Box<Verified<Receipt>>),
+    Operation(Box<Verified<OperationReceipt>>),
+    Invalid(Invalid),
+    Unknown(Unknown),
+}
+
+impl From<Done> for Ending {
+    fn from(done: Done) -> Self {
+        use Submission as S;
+        match done {
+            Done::Pay(Payment::Paid(it) | Payment::Declined(it) | Payment::Expired(it)) => Self::Transfer(it),
+            Done::Submit(S::Paid(it) | S::Done(it) | S::Denied(_, it) | S::Declined(it) | S::Expired(it)) => {
+                Self::Operation(it)
+            }
+            Done::Pay(Payment::Invalid(why)) | Done::Submit(S::Invalid(why)) => Self::Invalid(why),
+            Done::Pay(Payment::Unknown(why)) | Done::Submit(S::Unknown(why)) => Self::Unknown(why),
+            _ => unreachable!("only transfers and operations take a payer's lane"),
+        }
+    }
+}
+
+impl Ending {
+    pub fn word(&self) -> &'static str {
+        match self {
+            Self::Transfer(receipt) => receipt.settlement.outcome.word(),
+            Self::Operation(receipt) => receipt.settlement().outcome.word(),
+            Self::Invalid(_) => "invalid",
+            Self::Unknown(_) => "unknown",
+        }
+    }
+}
+
 struct Waiting {
-    caller: oneshot::Sender<Box<Payment>>,
+    caller: oneshot::Sender<Ending>,
     /// A fare goes on after its caller has hung up, so it must go on counting too.
     turn: Turn,
 }
 
 impl Waiting {
-    fn end(self, payment: Payment) {
+    fn end(self, ending: Ending) {
         drop(self.turn);
-        let _ = self.caller.send(Box::new(payment));
+        let _ = self.caller.send(ending);
     }
 }
 
@@ -78,22 +112,22 @@ impl Payers {
         &self.payers[owner(shard, self.payers.len())].client
     }
 
-    pub async fn is_signed_by_its_payer(&self, signed: SignedTransfer) -> Result<bool, Unknown> {
+    pub async fn is_well_signed(&self, signed: Transaction) -> Result<bool, Unknown> {
         let (caller, verdict) = oneshot::channel();
         self.hand_over(signed, Purpose::Tell(caller)).await;
         verdict.await.map_err(|_| Unknown::Stopped)
     }
 
     /// Dropping the future does not call the transfer back.
-    pub async fn pay(&self, signed: SignedTransfer, turn: Turn, patience: Duration) -> Box<Payment> {
+    pub async fn pay(&self, signed: Transaction, turn: Turn, patience: Duration) -> Ending {
         let (caller, payment) = oneshot::channel();
         self.hand_over(signed, Purpose::Pay(patience, Waiting { caller, turn })).await;
-        payment.await.unwrap_or_else(|_| Box::new(Payment::Unknown(Unknown::Stopped)))
+        payment.await.unwrap_or(Ending::Unknown(Unknown::Stopped))
     }
 
     /// If the gateway is stopping, the purpose is dropped.
-    async fn hand_over(&self, signed: SignedTransfer, purpose: Purpose) {
-        let shard = self.directory.borrow().shard_of(&signed.transfer.payer);
+    async fn hand_over(&self, signed: Transaction, purpose: Purpose) {
+        let shard = self.directory.borrow().shard_of(&signed.account());
         let _ = self.payers[owner(shard, self.payers.len())].queue.send((signed, purpose)).await;
     }
 }
@@ -108,7 +142,7 @@ async fn follow_directory(client: Client, latest: watch::Sender<Arc<Directory>>)
     }
 }
 
-async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Receiver<(SignedTransfer, Purpose)>) {
+async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Receiver<(Transaction, Purpose)>) {
     let ((lane, mut ends), mut ended, mut batch) = (client.lane(), Vec::new(), Vec::new());
     let (mut waiting, mut last_tag) = (HashMap::<u64, Waiting>::new(), 0);
     let mut tick = std::pin::pin!(tokio::time::sleep(NEXT_TICK));
@@ -121,8 +155,7 @@ async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Rece
             () = &mut tick, if held > 0 => is_due = true,
         }
         for (tag, done) in ended.drain(..) {
-            let Done::Pay(payment) = done else { unreachable!("only fares take this lane") };
-            waiting.remove(&tag).expect("a fare ends once").end(payment);
+            waiting.remove(&tag).expect("a fare ends once").end(done.into());
         }
         if batch.is_empty() {
             continue;
@@ -137,11 +170,15 @@ async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Rece
         for ((signed, purpose), is_valid) in batch.drain(..).zip(Zip215.each_valid(&checks)) {
             match purpose {
                 Purpose::Tell(caller) => drop(caller.send(is_valid)),
-                Purpose::Pay(_, fare) if !is_valid => fare.end(Payment::Invalid(Invalid::BadSignature)),
+                Purpose::Pay(_, fare) if !is_valid => fare.end(Ending::Invalid(Invalid::BadSignature)),
                 Purpose::Pay(patience, fare) => {
                     last_tag += 1;
                     waiting.insert(last_tag, fare);
-                    lane.start(last_tag, Operation::Pay(signed), patience);
+                    let operation = match signed {
+                        Transaction::Transfer(signed) => Operation::Pay(signed),
+                        Transaction::Operation(signed) => Operation::Submit(signed),
+                    };
+                    lane.start(last_tag, operation, patience);
                 }
             }
         }

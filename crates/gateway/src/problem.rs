@@ -1,4 +1,4 @@
-//! Every answer but success is an RFC 9457 problem. Only four of them have an `outcome`, and M4 gives its meaning.
+//! Every answer but success is an RFC 9457 problem. Only five of them have an `outcome`, and M4 gives its meaning.
 
 use crate::json;
 use axum::Json;
@@ -14,6 +14,7 @@ pub(crate) const MEDIA_TYPE: &str = "application/problem+json";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     Declined,
+    Denied,
     Expired,
     Invalid,
     Unknown,
@@ -35,6 +36,7 @@ impl Kind {
     fn particulars(self) -> (u16, &'static str, &'static str) {
         match self {
             Self::Declined => (402, "declined", "Declined: final, and no money moved"),
+            Self::Denied => (402, "denied", "Denied: final, and nothing changed"),
             Self::Expired => (410, "expired", "Expired: final, and no money moved"),
             Self::Invalid => (422, "invalid", "Invalid: these bytes can never be paid"),
             Self::Unknown => (504, "unknown", "No proof came in time"),
@@ -64,7 +66,7 @@ pub(crate) struct Body {
     status: u16,
     /// For people.
     detail: String,
-    /// What became of a submitted transfer. A problem without it says nothing of the transfer.
+    /// What became of a submitted transfer or operation. A problem without it says nothing of that.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     outcome: Option<json::Outcome>,
@@ -72,10 +74,10 @@ pub(crate) struct Body {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     reason: Option<Reason>,
-    /// The proof of `declined` or `expired`.
+    /// The proof of `declined`, `denied` or `expired`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
-    receipt: Option<json::Receipt>,
+    receipt: Option<json::Proof>,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     read_token: Option<String>,

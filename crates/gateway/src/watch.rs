@@ -3,7 +3,7 @@
 use crate::Gateway;
 use crate::credentials::Credentials;
 use crate::survey::Waits;
-use client::{Client, Payment, ReadToken};
+use client::{Client, ReadToken};
 use futures_util::future::select_ok;
 use monitor::{Histogram, Sheet, Subject};
 use protocol::ShardId;
@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
-const OUTCOMES: [&str; 5] = ["paid", "declined", "expired", "invalid", "unknown"];
+const OUTCOMES: [&str; 7] = ["paid", "declined", "expired", "invalid", "unknown", "done", "denied"];
 const INVALID: usize = 3;
 const UNKNOWN: usize = 4;
 const READ_PATIENCE: Duration = Duration::from_secs(1);
@@ -47,8 +47,8 @@ impl Counters {
 }
 
 impl Counted<'_> {
-    pub fn end(mut self, payment: &Payment) {
-        self.outcome = OUTCOMES.iter().position(|&word| word == payment.word()).expect("M4 has five outcomes");
+    pub fn end(mut self, outcome: &str) {
+        self.outcome = OUTCOMES.iter().position(|&word| word == outcome).expect("M4 and P8 have no others");
     }
 }
 

@@ -45,6 +45,16 @@ pub enum AuthorizationKind {
     Hold,
 }
 
+impl AuthorizationKind {
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Card => "card",
+            Self::Mandate => "mandate",
+            Self::Hold => "hold",
+        }
+    }
+}
+
 impl Authorization {
     pub fn kind(&self) -> AuthorizationKind {
         match (self.reserve, self.payees) {

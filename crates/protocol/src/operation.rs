@@ -68,6 +68,16 @@ pub struct Leg {
     pub reference: Reference,
 }
 
+impl AccountAction {
+    pub fn word(&self) -> &'static str {
+        match self {
+            Self::Authorize(_) => "authorize",
+            Self::Debit(_) => "debit",
+            Self::Close(_) => "close",
+        }
+    }
+}
+
 impl From<Authorize> for AccountAction {
     fn from(terms: Authorize) -> Self {
         Self::Authorize(terms)

@@ -2,7 +2,7 @@
 
 use crate::wire::Request;
 use crate::{
-    AccountOperation, Address, Amount, Check, Entry, Invalid, NetworkId, Outcome, Reference, Signature,
+    AccountAction, AccountOperation, Address, Amount, Check, Entry, Invalid, NetworkId, Outcome, Reference, Signature,
     SignedOperation, SignedTransfer, Time, Transfer, TransferId,
 };
 use std::sync::Arc;
@@ -57,6 +57,11 @@ impl Transaction {
         if let Self::Operation(signed) = self { signed.operation.weight() } else { 1 }
     }
 
+    /// Q6: whether it can be declined. A lost card is closed without waiting for a top-up.
+    pub fn needs_money(&self) -> bool {
+        !matches!(self, Self::Operation(it) if matches!(it.operation.action, AccountAction::Close(_)))
+    }
+
     pub fn check_form(&self, network: NetworkId) -> Result<(), Invalid> {
         match self {
             Self::Transfer(signed) => signed.transfer.check_form(network),
@@ -80,6 +85,12 @@ impl Transaction {
 impl From<SignedTransfer> for Transaction {
     fn from(signed: SignedTransfer) -> Self {
         Self::Transfer(signed)
+    }
+}
+
+impl From<SignedOperation> for Transaction {
+    fn from(signed: SignedOperation) -> Self {
+        Self::Operation(Arc::new(signed))
     }
 }
 

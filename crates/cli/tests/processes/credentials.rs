@@ -13,10 +13,10 @@ use std::{fs, thread};
 
 const LIST: &str = "issuer/public/revoked.jwt";
 const AGE: &str = "ridgeline_gateway_revocations_age_seconds";
-const GATES: &str = "device,payees,max_amount\ngate-17,m0,500\ngate-18,m0 m1,any\n";
+pub const GATES: &str = "device,payees,max_amount\ngate-17,m0,500\ngate-18,m0 m1,any\n";
 
 /// With a web server for its list.
-fn new_issuer(rig: &Rig) {
+pub fn new_issuer(rig: &Rig) {
     let (listener, file) = (TcpListener::bind("127.0.0.1:0").unwrap(), rig.shell.path(LIST));
     let url = format!("http://{}/revoked.jwt", listener.local_addr().unwrap());
     rig.shell.run(&format!("credential new-issuer metro --payees m0,m1 --revocations {url}"), 0);
@@ -30,7 +30,7 @@ fn new_issuer(rig: &Rig) {
 }
 
 /// Each device's id and credential.
-fn issue(rig: &Rig, devices: &str) -> BTreeMap<String, (String, String)> {
+pub fn issue(rig: &Rig, devices: &str) -> BTreeMap<String, (String, String)> {
     let out = rig.shell.path("out.csv");
     rig.shell.write("gates.csv", devices);
     rig.shell.run("credential issue gates.csv --out out.csv", 0);
@@ -42,7 +42,7 @@ fn issue(rig: &Rig, devices: &str) -> BTreeMap<String, (String, String)> {
 }
 
 /// One that keeps to plain requests, and one that hyper serves.
-fn both_paths(api: &Caller, credential: &str) -> [Caller; 2] {
+pub fn both_paths(api: &Caller, credential: &str) -> [Caller; 2] {
     [api.bearing(credential), api.bearing(credential).with("Connection", "close")]
 }
 

@@ -22,6 +22,7 @@ mod disks;
 mod example_gate;
 mod full_disks;
 mod gateway;
+mod gateway_operations;
 mod gateway_threads;
 mod history;
 mod hostile_peers;

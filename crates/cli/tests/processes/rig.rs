@@ -4,7 +4,10 @@ use crate::shell::{BINARY, Shell};
 use client::{Client, Done, Operation, Options, Payment, Question, Unknown};
 use fleet::{Accounts, Derived, Endpoints, Government, Network, Plan, Supervisor, Tuning, ValidatorId};
 use protocol::wire::{Reply, Status};
-use protocol::{Amount, MAX_LIFETIME, Policy, Seat, ShardId, SignedTransfer, Time, Transfer};
+use protocol::{
+    AccountAction, AccountOperation, Amount, MAX_LIFETIME, Policy, Seat, SecretKey, ShardId, SignedOperation,
+    SignedTransfer, Time, Transfer,
+};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -200,6 +203,11 @@ impl Rig {
 
     pub fn fare(&self, from: Derived, to: Derived, amount: u64) -> SignedTransfer {
         self.transfer(from, to, amount).sign(&from.key())
+    }
+
+    pub fn operation(&self, of: Derived, key: &SecretKey, action: impl Into<AccountAction>) -> SignedOperation {
+        let Transfer { network, payer: account, nonce, expiry, .. } = self.transfer(of, of, 1);
+        AccountOperation { network, account, signer: key.public(), nonce, expiry, action: action.into() }.sign(key)
     }
 
     /// Small fares, from every wallet in turn to every merchant in turn.

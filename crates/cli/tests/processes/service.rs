@@ -132,6 +132,11 @@ impl Caller {
         patiently(|| self.submit(transfer, 30_000))
     }
 
+    pub fn operate(&self, signed: &protocol::SignedOperation) -> Answer {
+        let body = json!({ "bytes": BASE64.encode(codec::encode(signed)) }).to_string();
+        patiently(|| self.call("POST", "/v1/operations?wait_ms=30000", &body))
+    }
+
     /// Checks that whatever is not a success is a problem.
     pub fn call(&self, method: &str, path: &str, body: &str) -> Answer {
         let request = ureq::http::Request::builder().method(method).uri(format!("{}{path}", self.url));

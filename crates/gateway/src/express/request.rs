@@ -2,7 +2,7 @@
 
 use crate::access::{Access, Bearer};
 use crate::extract::Patience;
-use crate::routes::{FARES, Submission};
+use crate::routes::{FARES, OPERATIONS, Submitted};
 use axum::body::Body;
 use axum::extract::Request;
 use client::ReadToken;
@@ -24,7 +24,7 @@ pub(super) struct Fare {
     pub bearer: Bearer,
     pub patience: Duration,
     pub token: ReadToken,
-    pub submission: Submission,
+    pub submission: Submitted,
 }
 
 /// The first request of `input`, and its length. None if it is not plain.
@@ -36,7 +36,11 @@ pub(super) fn parse(input: &[u8], access: &Access) -> Option<Status<(Plain, usiz
     let (target, known) = (head.path?, Known::of(head.headers)?);
     match (head.method?, head.version?, known.length) {
         ("POST", 1, Some(length)) => {
-            let wait_ms = match target.strip_prefix(FARES)? {
+            let (query, submitted): (_, fn(_) -> _) = match target.strip_prefix(FARES) {
+                Some(query) => (query, Submitted::Transfer),
+                None => (target.strip_prefix(OPERATIONS)?, Submitted::Operation),
+            };
+            let wait_ms = match query {
                 "" => None,
                 query => Some(number(query.strip_prefix("?wait_ms=")?.as_bytes())?),
             };
@@ -48,7 +52,7 @@ pub(super) fn parse(input: &[u8], access: &Access) -> Option<Status<(Plain, usiz
                 text => str::from_utf8(text).ok()?.parse().ok()?,
             };
             let Some(body) = input.get(start..end) else { return Some(Status::Partial) };
-            let submission = serde_json::from_slice(body).ok()?;
+            let submission = submitted(serde_json::from_slice(body).ok()?);
             Some(Status::Complete((Plain::Fare(Fare { bearer, patience, token, submission }), end)))
         }
         ("GET", 1, None) if start <= MAX_BYTES => {
@@ -63,7 +67,8 @@ pub(super) fn parse(input: &[u8], access: &Access) -> Option<Status<(Plain, usiz
 /// Answers are sent in one piece here, and a statement is a stream of any length.
 fn has_short_answer(path: &str) -> bool {
     let ends = ["/genesis", "/directory", "/committees", "/history-proof", "/reading", "/balance"];
-    let is_known = path.starts_with(FARES) || ends.iter().any(|end| path.ends_with(end));
+    let is_known =
+        path.starts_with(FARES) || path.starts_with(OPERATIONS) || ends.iter().any(|end| path.ends_with(end));
     path.starts_with("/v1/") && is_known
 }
 
@@ -121,7 +126,9 @@ mod tests {
 
     #[test]
     fn a_plain_request_ends_where_it_says_however_it_arrives() {
-        for request in [FARE, "GET /v1/genesis HTTP/1.1\r\nConnection: keep-alive\r\n\r\n"] {
+        for request in
+            [FARE, &FARE.replace(FARES, OPERATIONS), "GET /v1/genesis HTTP/1.1\r\nConnection: keep-alive\r\n\r\n"]
+        {
             (0..request.len()).for_each(|cut| assert_eq!(length(&request[..cut]), Some(Status::Partial)));
             assert_eq!(length(&request.repeat(2)), Some(Status::Complete(request.len())));
         }

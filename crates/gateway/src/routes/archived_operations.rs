@@ -12,7 +12,7 @@ use crate::problem::{Kind, Problem};
 use archive::{Archive, Cursor};
 use axum::Json;
 use axum::extract::State;
-use protocol::{AccountAction, AuthorizationKind, OperationId, Outcome};
+use protocol::{AccountAction, OperationId, Outcome};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -63,7 +63,7 @@ impl From<&archive::ArchivedOperation> for ArchivedOperation {
         Self {
             id: TransferId(archived.id),
             account: Address(operation.account),
-            action: archived.action(),
+            action: operation.action.word(),
             outcome: settlement.outcome.word(),
             denial: if let Outcome::Denied(why) = settlement.outcome { Some(why.word()) } else { None },
             authorization: operation.authorization().map(TransferId),
@@ -178,11 +178,7 @@ impl From<&archive::ArchivedAuthorization> for ArchivedAuthorization {
         Self {
             id: TransferId(record.id),
             account: Address(last.operation.account),
-            kind: match record.kind() {
-                AuthorizationKind::Card => "card",
-                AuthorizationKind::Mandate => "mandate",
-                AuthorizationKind::Hold => "hold",
-            },
+            kind: record.kind().word(),
             open: *is_open,
             total: record.total.0.into(),
             limit: record.limit.0.into(),

@@ -5,7 +5,7 @@ use crate::Gateway;
 use crate::access::Caller;
 use crate::extract::{Path, Patience, Seen, SeenHeader, Wait};
 use crate::grant::Scope;
-use crate::json::{Address, Bytes, Number, Reading, Shard};
+use crate::json::{Address, Authorization, Bytes, Number, Reading, Shard};
 use crate::problem::Problem;
 use axum::Json;
 use axum::extract::State;
@@ -18,6 +18,10 @@ pub struct Balance {
     address: Address,
     /// In minor units. An account that does not exist has 0.
     balance: Number,
+    /// What can be spent: the balance, less deposits and holds.
+    available: Number,
+    /// All that are open, oldest first.
+    authorizations: Vec<Authorization>,
     /// With the scope `balance:all`, it has the account's proof, which shows up to 15 other accounts.
     reading: Reading,
     /// With any narrower scope, this stands for that proof.
@@ -28,7 +32,7 @@ pub struct Balance {
     read_token: String,
 }
 
-/// Five validators' signatures of the reading's block, the account, its balance and its owners.
+/// Five validators' signatures of the reading's block, the account, its balance, its authorizations and its owners.
 #[derive(Serialize, ToSchema)]
 struct Attestation {
     bytes: Bytes,
@@ -51,15 +55,18 @@ pub async fn balance(
     Seen(mut token): Seen,
 ) -> Result<Json<Balance>, Problem> {
     caller.require(Scope::Balance(Some(address.0)))?;
-    let (balance, reading, attestation) = if caller.may(Scope::Balance(None)) {
+    let (amounts, records, reading, attestation) = if caller.may(Scope::Balance(None)) {
         let read = gateway.reader.balance(address.0, &mut token, patience).await?;
-        (read.balance(), read.reading, None)
+        ([read.balance(), read.available()], read.authorizations().to_vec(), read.reading, None)
     } else {
         let read = gateway.reader.attested_balance(address.0, &mut token, patience).await?;
-        (read.balance.claim.balance, read.reading, Some(Attestation { bytes: Bytes::of(&read.balance) }))
+        let (attestation, claim) = (Attestation { bytes: Bytes::of(&read.balance) }, &read.balance.claim);
+        ([claim.balance, claim.available()], claim.authorizations.clone(), read.reading, Some(attestation))
     };
-    let (balance, reading) = (balance.0.into(), (&reading).into());
-    Ok(Json(Balance { address, balance, reading, attestation, read_token: gateway.token_text(token).await }))
+    let authorizations = records.iter().map(|it| Authorization::new(it, reading.at.header.time)).collect();
+    let ([balance, available], reading) = (amounts.map(|it| it.0.into()), (&reading).into());
+    let read_token = gateway.token_text(token).await;
+    Ok(Json(Balance { address, balance, available, authorizations, reading, attestation, read_token }))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -9,9 +9,10 @@ mod network;
 mod operate;
 mod parameters;
 mod statements;
+mod submissions;
 mod transfers;
 
-pub(crate) use transfers::{Submission, settle};
+pub(crate) use submissions::{Submitted, settle};
 
 use crate::json::{self, Outcome};
 use crate::problem::{self, Kind, Problem};
@@ -35,6 +36,7 @@ use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub(crate) const FARES: &str = "/v1/transfers";
+pub(crate) const OPERATIONS: &str = "/v1/operations";
 
 #[derive(OpenApi)]
 #[openapi(
@@ -49,7 +51,8 @@ struct Document;
 
 fn api() -> OpenApiRouter<Arc<Gateway>> {
     OpenApiRouter::with_openapi(Document::openapi())
-        .routes(routes!(transfers::submit))
+        .routes(routes!(submissions::submit))
+        .routes(routes!(submissions::submit_operation))
         .routes(routes!(transfers::look_up))
         .routes(routes!(balances::balance))
         .routes(routes!(balances::reading))
@@ -139,9 +142,11 @@ impl Routes {
     /// A fare goes straight to its handler. Each of the router's layers would keep a future for it, which is cold by the
     /// time that the receipt comes.
     fn dispatch(&self, request: Request) -> BoxFuture<'static, Response> {
+        let path = request.uri().path();
         match *request.method() {
-            Method::POST if request.uri().path() == FARES => match self.known.check(FARES, &request) {
-                Ok(()) => Handler::call(transfers::submit, request, self.gateway.clone()),
+            Method::POST if [FARES, OPERATIONS].contains(&path) => match self.known.check(path, &request) {
+                Ok(()) if path == FARES => Handler::call(submissions::submit, request, self.gateway.clone()),
+                Ok(()) => Handler::call(submissions::submit_operation, request, self.gateway.clone()),
                 Err(problem) => ready(problem.into_response()).boxed(),
             },
             Method::OPTIONS if self.origin.is_some() => ready(preflight()).boxed(),

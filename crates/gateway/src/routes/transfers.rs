@@ -1,117 +1,21 @@
-//! The main job, and finding out afterwards what became of it.
+//! Finding out afterwards what became of a transfer.
 
 use super::asking::{Queue, ask_archive};
 use crate::Gateway;
 use crate::access::Caller;
-use crate::extract::{Body, Path, Patience, Query, Seen, SeenHeader, Wait};
+use crate::extract::{Path, Patience, Query, Seen, SeenHeader, Wait};
 use crate::grant::Scope;
-use crate::json::{Bytes, Outcome, Settled, TransferId};
+use crate::json::{Settled, TransferId};
 use crate::problem::{Kind, Problem};
 use archive::{Absence, calendar};
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
-use client::{Payment, ReadToken, Unknown};
-use protocol::{Invalid, Receipt, Signature, SignedTransfer, Verified};
+use protocol::{Receipt, Signature, SignedTransfer};
 use serde::Deserialize;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
-use utoipa::{IntoParams, ToSchema};
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Submission {
-    /// A signed transfer.
-    bytes: Bytes,
-}
-
-/// Pay, or learn what became of a transfer that was sent before
-///
-/// Only `paid` is a success, so a gate that opens on 200 opens only for money. The same bytes may be sent any number of
-/// times, to any gateway: the money moves at most once. If the read token has seen a top-up of the payer, the transfer
-/// waits for its credit. Scope: `pay`.
-#[utoipa::path(post, path = "/v1/transfers", tag = "pay", security(("token" = [])), params(Wait, SeenHeader),
-    request_body = Submission,
-    responses(
-        (status = 200, description = "Paid", body = Settled),
-        (status = 402, description = "`declined`: the payer had too little. Final, with a receipt"),
-        (status = 410, description = "`expired`: no money moved, and none will. Final, with a receipt"),
-        (status = 413, description = "`too-large`"),
-        (status = 422, description = "`invalid`: a bad signature, a zero amount, a weak key, a payee off the curve, or another network"),
-        (status = 504, description = "`unknown`: it may have been paid. Send the same bytes again; never sign anew"),
-    ))]
-pub async fn submit(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
-    Patience(patience): Patience,
-    Seen(token): Seen,
-    Body(submission): Body<Submission>,
-) -> Result<Settled, Problem> {
-    settle(&gateway, caller, patience, token, submission).await
-}
-
-pub async fn settle(
-    gateway: &Gateway,
-    caller: Caller,
-    patience: Duration,
-    mut token: ReadToken,
-    submission: Submission,
-) -> Result<Settled, Problem> {
-    caller.require(Scope::Pay)?;
-    let signed: SignedTransfer = submission.bytes.decode().map_err(|why| Problem::malformed("bytes", why))?;
-    drop(submission);
-    caller.require_legs(&[(Some(signed.transfer.payee), signed.transfer.amount)])?;
-    let signature = signed.signature;
-    let counted = gateway.counters.begin();
-    let payment = pay(gateway, &caller, signed, &mut token, patience).await;
-    counted.end(&payment);
-    let settled = |it: &Verified<Receipt>, token| Settled::new(it, it.settlement.balance.open(&signature), token);
-    let unpaid = |kind, detail, receipt| Problem::new(kind, detail).with_receipt(settled(receipt, token.clone()));
-    match &*payment {
-        Payment::Paid(receipt) => Ok(settled(receipt, token)),
-        Payment::Declined(receipt) => Err(unpaid(Kind::Declined, "the payer had too little", receipt)),
-        Payment::Expired(receipt) => Err(unpaid(Kind::Expired, "it reached its shard after its expiry", receipt)),
-        Payment::Invalid(why) => Err(Problem::new(Kind::Invalid, why).with_outcome(Outcome::Invalid)),
-        Payment::Unknown(why) => Err(Problem::from(*why).with_outcome(Outcome::Unknown)),
-    }
-}
-
-async fn pay(
-    gateway: &Gateway,
-    caller: &Caller,
-    signed: SignedTransfer,
-    token: &mut ReadToken,
-    mut patience: Duration,
-) -> Box<Payment> {
-    if let Err(invalid) = signed.transfer.check_form(gateway.genesis.network) {
-        return Payment::Invalid(invalid).into();
-    }
-    let Some(turn) = gateway.fares.admit(caller.holder.clone(), signed.transfer.id()) else {
-        return Payment::Unknown(Unknown::Overloaded).into();
-    };
-    if token.awaited_by(signed.transfer.payer).is_some() {
-        // Boxed, since few fares come here, and all would carry its state.
-        match Box::pin(await_credits(gateway, &signed, token, patience)).await {
-            Ok(Some(left)) => patience = left,
-            Ok(None) => return Payment::Invalid(Invalid::BadSignature).into(),
-            Err(why) => return Payment::Unknown(why).into(),
-        }
-    }
-    gateway.payers.pay(signed, turn, patience).await
-}
-
-/// Q6. Returns what is left of `patience`, or none for a forgery, which gets no balance read.
-async fn await_credits(
-    gateway: &Gateway,
-    signed: &SignedTransfer,
-    token: &mut ReadToken,
-    patience: Duration,
-) -> Result<Option<Duration>, Unknown> {
-    if !gateway.payers.is_signed_by_its_payer(signed.clone()).await? {
-        return Ok(None);
-    }
-    gateway.reader.await_credits(&signed.transfer, token, patience).await.map(Some)
-}
+use std::time::Instant;
+use utoipa::IntoParams;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -191,7 +95,7 @@ pub async fn look_up(
     let mut balance = None;
     if let Some(signature) = signature {
         let signed = SignedTransfer { transfer: receipt.transfer.clone(), signature };
-        if !gateway.payers.is_signed_by_its_payer(signed).await? {
+        if !gateway.payers.is_well_signed(signed.into()).await? {
             return Err(Problem::malformed("Transfer-Signature", "it is not the payer's signature of this transfer"));
         }
         balance = receipt.settlement.balance.open(&signature);

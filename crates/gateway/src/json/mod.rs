@@ -1,5 +1,9 @@
 //! The ledger's things as JSON: readable fields for people, beside the canonical bytes that a verifier needs.
 
+mod operations;
+
+pub(crate) use operations::{Authorization, OperationReceipt, SettledOperation};
+
 use archive::calendar;
 use axum::body::Body;
 use axum::http::{HeaderValue, header::CONTENT_TYPE};
@@ -78,8 +82,8 @@ pub(crate) struct Shard(pub protocol::ShardId);
 #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
 pub(crate) struct TransferId(pub protocol::TransferId);
 
-/// `paid`, `declined` and `expired` are final, and have a receipt. `invalid` can never be paid. `unknown` may have been
-/// paid, or may yet be: send the same bytes again, and never sign anew.
+/// `paid`, `declined` and `expired` are final, and have a receipt. So do `done` and `denied`, which only operations have.
+/// `invalid` can never be paid. `unknown` may have been paid, or may yet be: send the same bytes again, and never sign anew.
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub(crate) enum Outcome {
@@ -88,6 +92,8 @@ pub(crate) enum Outcome {
     Expired,
     Invalid,
     Unknown,
+    Done,
+    Denied,
 }
 
 impl From<protocol::Outcome> for Outcome {
@@ -96,7 +102,8 @@ impl From<protocol::Outcome> for Outcome {
             protocol::Outcome::Paid(_) => Self::Paid,
             protocol::Outcome::Declined => Self::Declined,
             protocol::Outcome::Expired => Self::Expired,
-            protocol::Outcome::Done | protocol::Outcome::Denied(_) => unreachable!("no transfer ends so"),
+            protocol::Outcome::Done => Self::Done,
+            protocol::Outcome::Denied(_) => Self::Denied,
         }
     }
 }
@@ -175,11 +182,26 @@ enum Certificate {
     Commit,
 }
 
+impl From<&protocol::Certificate> for Certificate {
+    fn from(certificate: &protocol::Certificate) -> Self {
+        if certificate.strength() == Some(Strength::Fast) { Self::Fast } else { Self::Commit }
+    }
+}
+
+/// The receipt of a transfer, or of an operation.
+#[derive(Debug, Serialize, ToSchema)]
+#[serde(untagged)]
+pub(crate) enum Proof {
+    Transfer(Receipt),
+    Operation(OperationReceipt),
+}
+
 /// A final outcome.
 #[derive(Debug, Serialize, ToSchema)]
 pub(crate) struct Settled {
     pub outcome: Outcome,
-    pub receipt: Receipt,
+    #[schema(value_type = Receipt)]
+    pub receipt: Proof,
     /// The request's token, and this receipt.
     pub read_token: String,
 }
@@ -190,15 +212,14 @@ impl Settled {
         token.observe_receipt(receipt);
         let protocol::Receipt { transfer, settlement, anchor, .. } = &**receipt;
         let certificate = &anchor.certified.certificate;
-        let is_fast = certificate.strength() == Some(Strength::Fast);
         let receipt = Receipt {
             bytes: (balance.is_some() || settlement.balance.plain().is_none()).then(|| Bytes::of(&**receipt)),
             transfer: Transfer::new(transfer, settlement, anchor.header().time),
             balance: balance.map(|balance| balance.0.into()),
             epoch: certificate.statement.epoch.0.into(),
-            certificate: if is_fast { Certificate::Fast } else { Certificate::Commit },
+            certificate: certificate.into(),
         };
-        Self { outcome: settlement.outcome.into(), receipt, read_token: token.to_string() }
+        Self { outcome: settlement.outcome.into(), receipt: Proof::Transfer(receipt), read_token: token.to_string() }
     }
 }
 
@@ -217,7 +238,11 @@ impl Settled {
     /// bytes, which are three quarters of the answer, are put in as they are.
     pub fn into_json(mut self) -> Vec<u8> {
         const FIELD: &[u8] = br#""bytes":""#;
-        let base64 = self.receipt.bytes.as_mut().map(|Bytes(text)| std::mem::take(text));
+        let bytes = match &mut self.receipt {
+            Proof::Transfer(receipt) => receipt.bytes.as_mut(),
+            Proof::Operation(receipt) => Some(&mut receipt.bytes),
+        };
+        let base64 = bytes.map(|Bytes(text)| std::mem::take(text));
         let mut json = Vec::with_capacity(USUAL_SETTLED_BYTES);
         serde_json::to_writer(&mut json, &self).expect("it is JSON");
         if let Some(base64) = base64 {
@@ -260,7 +285,7 @@ impl From<&Verified<protocol::Reading>> for Reading {
 mod tests {
     use super::*;
 
-    fn settled() -> Settled {
+    fn settled(bytes: Option<Bytes>) -> Settled {
         let address = || Address(protocol::Address(protocol::PublicKey([7; 32])));
         let transfer = Transfer {
             outcome: Outcome::Paid,
@@ -275,16 +300,18 @@ mod tests {
             index: 0,
             leg: None,
         };
-        let (bytes, balance) = (Some(Bytes::of(&[0xfb_u8; 1000])), Some(5.into()));
+        let balance = Some(5.into());
         let receipt = Receipt { bytes, transfer, balance, epoch: 0.into(), certificate: Certificate::Fast };
-        Settled { outcome: Outcome::Paid, receipt, read_token: ReadToken::default().to_string() }
+        Settled {
+            outcome: Outcome::Paid,
+            receipt: Proof::Transfer(receipt),
+            read_token: ReadToken::default().to_string(),
+        }
     }
 
     #[tokio::test]
     async fn an_answer_has_the_bytes_that_serde_would_write() {
-        let mut without_proof = settled();
-        without_proof.receipt.bytes = None;
-        for settled in [settled(), without_proof] {
+        for settled in [Some(Bytes::of(&[0xfb_u8; 1000])), None].map(settled) {
             let expected = serde_json::to_vec(&settled).unwrap();
             assert_eq!(axum::body::to_bytes(settled.into_response().into_body(), usize::MAX).await.unwrap(), expected);
         }

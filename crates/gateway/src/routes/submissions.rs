@@ -1,0 +1,157 @@
+//! The main job: a transfer or an operation (P19) goes to its shard, and its receipt comes back.
+
+use crate::Gateway;
+use crate::access::Caller;
+use crate::extract::{Body, Patience, Seen, SeenHeader, Wait};
+use crate::grant::Scope;
+use crate::json::{Bytes, Outcome, Settled, SettledOperation};
+use crate::payers::Ending;
+use crate::problem::{Kind, Problem};
+use axum::extract::State;
+use client::{ReadToken, Unknown};
+use protocol::{Invalid, Transaction};
+use serde::Deserialize;
+use std::sync::Arc;
+use std::time::Duration;
+use utoipa::ToSchema;
+
+/// A body, by the path that it came to.
+pub enum Submitted {
+    Transfer(Submission),
+    Operation(Submission),
+}
+
+impl Submitted {
+    fn decode(self) -> Result<Transaction, String> {
+        match self {
+            Self::Transfer(body) => body.bytes.decode().map(Transaction::Transfer),
+            Self::Operation(body) => body.bytes.decode().map(Transaction::Operation),
+        }
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Submission {
+    /// A signed transfer, or for `/v1/operations` a signed operation.
+    bytes: Bytes,
+}
+
+/// Pay, or learn what became of a transfer that was sent before
+///
+/// Only `paid` is a success, so a gate that opens on 200 opens only for money. The same bytes may be sent any number of
+/// times, to any gateway: the money moves at most once. If the read token has seen a top-up of the payer, the transfer
+/// waits for its credit. Scope: `pay`.
+#[utoipa::path(post, path = "/v1/transfers", tag = "pay", security(("token" = [])), params(Wait, SeenHeader),
+    request_body = Submission,
+    responses(
+        (status = 200, description = "Paid", body = Settled),
+        (status = 402, description = "`declined`: the payer had too little. Final, with a receipt"),
+        (status = 410, description = "`expired`: no money moved, and none will. Final, with a receipt"),
+        (status = 413, description = "`too-large`"),
+        (status = 422, description = "`invalid`: a bad signature, a zero amount, a weak key, a payee off the curve, or another network"),
+        (status = 504, description = "`unknown`: it may have been paid. Send the same bytes again; never sign anew"),
+    ))]
+pub async fn submit(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    Patience(patience): Patience,
+    Seen(token): Seen,
+    Body(submission): Body<Submission>,
+) -> Result<Settled, Problem> {
+    settle(&gateway, caller, patience, token, Submitted::Transfer(submission)).await
+}
+
+/// Authorize, debit or close, or learn what became of an operation that was sent before
+///
+/// It works as `/v1/transfers` does. A debit succeeds as `paid`, and the others as `done`. A credential that is bound to
+/// payees submits only debits and holds to those. Scope: `pay`.
+#[utoipa::path(post, path = "/v1/operations", tag = "pay", security(("token" = [])), params(Wait, SeenHeader),
+    request_body = Submission,
+    responses(
+        (status = 200, description = "Paid, or done", body = SettledOperation),
+        (status = 402, description = "`declined`: too little was available; or `denied`, and the receipt's `denial` says why. Final, with a receipt"),
+        (status = 410, description = "`expired`: nothing changed, and nothing will. Final, with a receipt"),
+        (status = 413, description = "`too-large`"),
+        (status = 422, description = "`invalid`: a bad signature, a sum that is zero or overflows, terms that contradict each other, a weak key, or another network"),
+        (status = 504, description = "`unknown`: it may have been executed. Send the same bytes again"),
+    ))]
+pub async fn submit_operation(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    Patience(patience): Patience,
+    Seen(token): Seen,
+    Body(submission): Body<Submission>,
+) -> Result<Settled, Problem> {
+    settle(&gateway, caller, patience, token, Submitted::Operation(submission)).await
+}
+
+pub async fn settle(
+    gateway: &Gateway,
+    caller: Caller,
+    patience: Duration,
+    mut token: ReadToken,
+    submitted: Submitted,
+) -> Result<Settled, Problem> {
+    caller.require(Scope::Pay)?;
+    let signed = submitted.decode().map_err(|why| Problem::malformed("bytes", why))?;
+    caller.require_within_bounds(&signed)?;
+    let signature = *signed.signature();
+    let counted = gateway.counters.begin();
+    let ending = pay(gateway, &caller, signed, &mut token, patience).await;
+    counted.end(ending.word());
+    let (outcome, settled) = match ending {
+        Ending::Transfer(it) => {
+            (it.settlement.outcome, Settled::new(&it, it.settlement.balance.open(&signature), token))
+        }
+        Ending::Operation(it) => {
+            (it.settlement().outcome, Settled::of_operation(&it, it.settlement().balance.open(&signature), token))
+        }
+        Ending::Invalid(why) => return Err(Problem::new(Kind::Invalid, why).with_outcome(Outcome::Invalid)),
+        Ending::Unknown(why) => return Err(Problem::from(why).with_outcome(Outcome::Unknown)),
+    };
+    let problem = match outcome {
+        protocol::Outcome::Paid(_) | protocol::Outcome::Done => return Ok(settled),
+        protocol::Outcome::Declined => Problem::new(Kind::Declined, "the payer had too little"),
+        protocol::Outcome::Denied(why) => Problem::new(Kind::Denied, why),
+        protocol::Outcome::Expired => Problem::new(Kind::Expired, "it reached its shard after its expiry"),
+    };
+    Err(problem.with_receipt(settled))
+}
+
+async fn pay(
+    gateway: &Gateway,
+    caller: &Caller,
+    signed: Transaction,
+    token: &mut ReadToken,
+    mut patience: Duration,
+) -> Ending {
+    if let Err(invalid) = signed.check_form(gateway.genesis.network) {
+        return Ending::Invalid(invalid);
+    }
+    let Some(turn) = gateway.fares.admit(caller.holder.clone(), signed.id()) else {
+        return Ending::Unknown(Unknown::Overloaded);
+    };
+    if signed.needs_money() && token.awaited_by(signed.account()).is_some() {
+        // Boxed, since few fares come here, and all would carry its state.
+        match Box::pin(await_credits(gateway, &signed, token, patience)).await {
+            Ok(Some(left)) => patience = left,
+            Ok(None) => return Ending::Invalid(Invalid::BadSignature),
+            Err(why) => return Ending::Unknown(why),
+        }
+    }
+    gateway.payers.pay(signed, turn, patience).await
+}
+
+/// Q6. Returns what is left of `patience`, or none for a forgery, which gets no balance read.
+async fn await_credits(
+    gateway: &Gateway,
+    signed: &Transaction,
+    token: &mut ReadToken,
+    patience: Duration,
+) -> Result<Option<Duration>, Unknown> {
+    if !gateway.payers.is_well_signed(signed.clone()).await? {
+        return Ok(None);
+    }
+    gateway.reader.await_credits_to(signed.account(), signed.expiry(), token, patience).await.map(Some)
+}
