@@ -59,7 +59,6 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    map_switches();
     carry_out(Arguments::parse().command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         VOID.into()
@@ -114,12 +113,4 @@ fn tear_down_on_signal(teardown: Arc<Teardown>) -> std::io::Result<()> {
         teardown.carry_out();
         std::process::exit(VOID.into());
     })
-}
-
-#[allow(unsafe_code)]
-fn map_switches() {
-    unsafe extern "C" { fn mmap(at: usize, len: usize, prot: i32, flags: i32, fd: i32, offset: i64) -> *const u32; }
-    if let Some(file) = std::env::var_os("SWITCHES").and_then(|it| std::fs::File::open(it).ok()) {
-        unsafe { protocol::TRIAL = mmap(0, 4, 1, 1, std::os::fd::AsRawFd::as_raw_fd(&file), 0) }
-    }
 }

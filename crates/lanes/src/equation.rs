@@ -31,9 +31,10 @@ impl Equation {
         let mut equations = Vec::with_capacity(all.len());
         for group in all.chunks(N) {
             let messages = in_lanes(group).map(|&(key, digest, signature)| [&signature.as_chunks().0[0], key, digest]);
-            let hashes = if crate::trial(1) { F::run(#[inline(always)] || sha512::digests::<N, true>(messages)) } else { F::run(
+            let hashes = F::run(
                 #[inline(always)]
-                || sha512::digests::<N, false>(messages)) };
+                || sha512::digests::<N>(messages),
+            );
             for (&(key, _, signature), hash) in group.iter().zip(&hashes) {
                 let (r, s) = (*signature.first_chunk()?, Residue::from_canonical(signature.last_chunk()?)?);
                 equations.push(Self { key: *key, r, s, k: Residue::from_wide(hash) });

@@ -141,5 +141,3 @@ impl<F: Field<N>, const N: usize> Lanes for Verifier<F, N> {
         )
     }
 }
-pub static mut TRIAL: *const u32 = &0;
-#[allow(unsafe_code)] #[inline(always)] pub fn trial(bit: u32) -> bool { unsafe { TRIAL.read_volatile() >> bit & 1 == 1 } }

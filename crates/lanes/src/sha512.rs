@@ -38,7 +38,7 @@ const ROUND_CONSTANTS: [u64; 80] = [
 /// FIPS 180-4, 6.4.2, for one block.
 #[inline(always)]
 #[allow(clippy::needless_range_loop)]
-pub fn digests<const N: usize, const V: bool>(messages: [[&Bytes; 3]; N]) -> [[u8; 64]; N] {
+pub fn digests<const N: usize>(messages: [[&Bytes; 3]; N]) -> [[u8; 64]; N] {
     let mut w = [[0_u64; N]; 80];
     for (lane, message) in messages.iter().enumerate() {
         for t in 0..12 {
@@ -49,8 +49,8 @@ pub fn digests<const N: usize, const V: bool>(messages: [[&Bytes; 3]; N]) -> [[u
     for t in 16..80 {
         for lane in 0..N {
             let (x, y) = (w[t - 15][lane], w[t - 2][lane]);
-            let sigma_0 = if V { ((x >> 1 ^ x) >> 6 ^ x) >> 1 ^ (x << 7 ^ x) << 56 } else { x.rotate_right(1) ^ x.rotate_right(8) ^ (x >> 7) };
-            let sigma_1 = if V { ((y >> 42 ^ y) >> 13 ^ y) >> 6 ^ (y << 42 ^ y) << 3 } else { y.rotate_right(19) ^ y.rotate_right(61) ^ (y >> 6) };
+            let sigma_0 = x.rotate_right(1) ^ x.rotate_right(8) ^ (x >> 7);
+            let sigma_1 = y.rotate_right(19) ^ y.rotate_right(61) ^ (y >> 6);
             w[t][lane] = w[t - 16][lane].wrapping_add(w[t - 7][lane]).wrapping_add(sigma_0).wrapping_add(sigma_1);
         }
     }
@@ -58,8 +58,8 @@ pub fn digests<const N: usize, const V: bool>(messages: [[&Bytes; 3]; N]) -> [[u
     for (words, constant) in w.iter().zip(ROUND_CONSTANTS) {
         for lane in 0..N {
             let [a, b, c, d, e, f, g, h] = each!(i in [0 1 2 3 4 5 6 7] state[i][lane]);
-            let sum_0 = if V { ((a >> 5 ^ a) >> 6 ^ a) >> 28 ^ ((a << 6 ^ a) << 5 ^ a) << 25 } else { a.rotate_right(28) ^ a.rotate_right(34) ^ a.rotate_right(39) };
-            let sum_1 = if V { ((e >> 23 ^ e) >> 4 ^ e) >> 14 ^ ((e << 4 ^ e) << 23 ^ e) << 23 } else { e.rotate_right(14) ^ e.rotate_right(18) ^ e.rotate_right(41) };
+            let sum_0 = a.rotate_right(28) ^ a.rotate_right(34) ^ a.rotate_right(39);
+            let sum_1 = e.rotate_right(14) ^ e.rotate_right(18) ^ e.rotate_right(41);
             let (choice, majority) = (g ^ (e & (f ^ g)), (a & b) | (c & (a | b)));
             let t1 = words[lane].wrapping_add(constant).wrapping_add(h).wrapping_add(choice).wrapping_add(sum_1);
             let next = [t1.wrapping_add(sum_0).wrapping_add(majority), a, b, c, d.wrapping_add(t1), e, f, g];

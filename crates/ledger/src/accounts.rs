@@ -153,21 +153,17 @@ impl Accounts {
     /// Takes each way from its bucket down to its page. All go a level at a time, so that their cache misses overlap.
     pub fn descend_together(ways: &mut [(&Self, &Account)]) {
         let (mut open, mut depth) = (ways.len(), Bucket::BITS);
-        let mut above: Vec<Option<&Node>> = vec![None; if protocol::trial(2) { open } else { 0 }];
         while open > 0 {
             for at in (0..open).rev() {
                 let (here, account) = ways[at];
-                if let Some(Node::Split(above)) = above.get_mut(at).and_then(|it| it.replace(&here.node)) {
-                    std::hint::black_box((above.is_unique(), above.halves[0].hash.0[31], above.halves[1].hash.0[31]));
-                }
                 match &here.node {
                     Node::Page(page, _) => {
                         prefetch::counted(&**page);
                         open -= 1;
-                        ways.swap(at, open); if !above.is_empty() { above.swap(at, open); }
+                        ways.swap(at, open);
                     }
                     Node::Split(split) => {
-                        if protocol::trial(4) { prefetch::value(&split.len); prefetch::value(&split.halves[0].hash.0[0]); } else { prefetch::counted(&**split); }
+                        prefetch::counted(&**split);
                         ways[at].0 = &split.halves[usize::from(account.place.goes_right(depth))];
                     }
                 }

@@ -92,7 +92,6 @@ thread_local! {
 /// None also while the thread is ending.
 #[inline]
 fn with_stack<T>(class: Class, work: impl FnOnce(&Stack) -> Option<T>) -> Option<T> {
-    if protocol::trial(0) || protocol::trial(3) && class.0 > Class::of_size(10 << 10).0 { return None; }
     FREED.try_with(|freed| work(freed.0.get(class.0)?)).ok().flatten()
 }
 

@@ -99,4 +99,3 @@ pub use transfer::{DEFAULT_LIFETIME, GRACE, MAX_LIFETIME, Reference, SignedTrans
 pub use verifier::{AlreadyChecked, Check, Hint, HintCollector, Hints, Portable, Verified, Verifier, Zip215};
 pub use version::Rules;
 pub use view_change::{Report, ReportClaim, Suspect, ViewProof, WINDOW};
-pub use lanes::{TRIAL, trial};

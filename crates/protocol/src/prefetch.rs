@@ -17,10 +17,6 @@ pub fn counted<T: ?Sized>(value: &T) {
 #[inline]
 fn with_before<T: ?Sized>(before: usize, value: &T) {
     let (start, len) = (std::ptr::from_ref(value).cast::<i8>().wrapping_sub(before), before + size_of_val(value));
-    if crate::trial(5) {
-        let skew = start.addr() % LINE;
-        return (0..(skew + len).div_ceil(LINE)).for_each(|nth| line(start.wrapping_sub(skew).wrapping_add(nth * LINE)));
-    }
     (0..len).step_by(LINE).for_each(|offset| line(start.wrapping_add(offset)));
     line(start.wrapping_add(len.saturating_sub(1)));
 }
