@@ -57,7 +57,7 @@ fn lead(per_block: usize, seconds: usize, lifetime: usize) {
     let mut follower = Command::new(std::env::current_exe().unwrap());
     let mut follower = follower.args(["follow", &per_block.to_string()]).stdin(Stdio::piped()).spawn().unwrap();
     let mut pipe = BufWriter::new(follower.stdin.take().unwrap());
-    (&genesis, files[0].len()).serialize(&mut pipe).and_then(|()| pipe.write_all(&files[0])).unwrap();
+    (codec::encode(&genesis), files[0].len()).serialize(&mut pipe).and_then(|()| pipe.write_all(&files[0])).unwrap();
 
     let blocks_per_second = FARES_PER_SECOND / per_block;
     for number in 0..seconds * blocks_per_second {
@@ -91,7 +91,8 @@ fn lead(per_block: usize, seconds: usize, lifetime: usize) {
 
 fn follow(per_block: usize) {
     let mut pipe = BufReader::new(std::io::stdin().lock());
-    let (genesis, len) = <(Arc<Genesis>, usize)>::deserialize_reader(&mut pipe).unwrap();
+    let (genesis, len) = <(Vec<u8>, usize)>::deserialize_reader(&mut pipe).unwrap();
+    let genesis: Arc<Genesis> = codec::decode(&genesis).unwrap();
     let mut file = vec![0; len];
     pipe.read_exact(&mut file).unwrap();
     let mut sweep = vec![1u8; 32 << 20];
