@@ -35,6 +35,35 @@ const ROUND_CONSTANTS: [u64; 80] = [
     0x4cc5d4becb3e42b6, 0x597f299cfc657e2a, 0x5fcb6fab3ad6faec, 0x6c44198c4a475817,
 ];
 
+/// AVX2, which has so many, cannot rotate. If the compiler saw a rotation there, it would work on one word at a time.
+const LANES_WITHOUT_ROTATION: usize = 4;
+
+/// The exclusive or of three shifts to the right, by rising amounts.
+#[inline(always)]
+fn shifts(x: u64, [a, b, c]: [u32; 3]) -> u64 {
+    ((((x >> (c - b)) ^ x) >> (b - a)) ^ x) >> a
+}
+
+/// The same of three rotations.
+#[inline(always)]
+fn rotations<const N: usize>(x: u64, [a, b, c]: [u32; 3]) -> u64 {
+    if N == LANES_WITHOUT_ROTATION {
+        shifts(x, [a, b, c]) ^ (((((x << (b - a)) ^ x) << (c - b)) ^ x) << (64 - c))
+    } else {
+        x.rotate_right(a) ^ x.rotate_right(b) ^ x.rotate_right(c)
+    }
+}
+
+/// FIPS 180-4, 4.1.3: σ0 of `x`, and σ1 of `y`.
+#[inline(always)]
+fn sigmas<const N: usize>(x: u64, y: u64) -> [u64; 2] {
+    if N == LANES_WITHOUT_ROTATION {
+        [shifts(x, [1, 7, 8]) ^ (((x << 7) ^ x) << 56), shifts(y, [6, 19, 61]) ^ (((y << 42) ^ y) << 3)]
+    } else {
+        [x.rotate_right(1) ^ x.rotate_right(8) ^ (x >> 7), y.rotate_right(19) ^ y.rotate_right(61) ^ (y >> 6)]
+    }
+}
+
 /// FIPS 180-4, 6.4.2, for one block.
 #[inline(always)]
 #[allow(clippy::needless_range_loop)]
@@ -49,8 +78,7 @@ pub fn digests<const N: usize>(messages: [[&Bytes; 3]; N]) -> [[u8; 64]; N] {
     for t in 16..80 {
         for lane in 0..N {
             let (x, y) = (w[t - 15][lane], w[t - 2][lane]);
-            let sigma_0 = x.rotate_right(1) ^ x.rotate_right(8) ^ (x >> 7);
-            let sigma_1 = y.rotate_right(19) ^ y.rotate_right(61) ^ (y >> 6);
+            let [sigma_0, sigma_1] = sigmas::<N>(x, y);
             w[t][lane] = w[t - 16][lane].wrapping_add(w[t - 7][lane]).wrapping_add(sigma_0).wrapping_add(sigma_1);
         }
     }
@@ -58,8 +86,7 @@ pub fn digests<const N: usize>(messages: [[&Bytes; 3]; N]) -> [[u8; 64]; N] {
     for (words, constant) in w.iter().zip(ROUND_CONSTANTS) {
         for lane in 0..N {
             let [a, b, c, d, e, f, g, h] = each!(i in [0 1 2 3 4 5 6 7] state[i][lane]);
-            let sum_0 = a.rotate_right(28) ^ a.rotate_right(34) ^ a.rotate_right(39);
-            let sum_1 = e.rotate_right(14) ^ e.rotate_right(18) ^ e.rotate_right(41);
+            let (sum_0, sum_1) = (rotations::<N>(a, [28, 34, 39]), rotations::<N>(e, [14, 18, 41]));
             let (choice, majority) = (g ^ (e & (f ^ g)), (a & b) | (c & (a | b)));
             let t1 = words[lane].wrapping_add(constant).wrapping_add(h).wrapping_add(choice).wrapping_add(sum_1);
             let next = [t1.wrapping_add(sum_0).wrapping_add(majority), a, b, c, d.wrapping_add(t1), e, f, g];
