@@ -4,9 +4,10 @@
 //! each to find the next, so most allocations wait for memory. The block that was freed last is the likeliest to be warm.
 //! journal/decisions/warm-blocks.md has the costs.
 //!
-//! SAFETY, for all of this file: a layout that has a [`Class`] always gets a block that mimalloc made for that class's
-//! layout, and any other goes straight to mimalloc. A block on a stack is of that stack's class, and nobody else has it.
+//! SAFETY, for all of this file: a layout that has a [`Class`] always gets a block that `mi_malloc` made for that class's
+//! size, and any other goes to [`MiMalloc`]. A block on a stack is of that stack's class, and nobody else has it.
 
+use libmimalloc_sys::{mi_free, mi_malloc};
 use mimalloc::MiMalloc;
 use protocol::prefetch;
 use std::alloc::{GlobalAlloc, Layout};
@@ -14,6 +15,7 @@ use std::cell::Cell;
 use std::mem::MaybeUninit;
 use std::{ptr, slice};
 
+/// As any `malloc` gives.
 const ALIGN: usize = 16;
 const MAX_BYTES: usize = 64 << 10;
 const CLASSES: usize = Class::of_size(MAX_BYTES).0 + 1;
@@ -43,9 +45,15 @@ impl Class {
     }
 
     #[inline]
-    fn layout(self) -> Layout {
+    fn size(self) -> usize {
         let doublings = (self.0 / 4).saturating_sub(1);
-        unsafe { Layout::from_size_align_unchecked((self.0 - 4 * doublings + 1) << (4 + doublings), ALIGN) }
+        (self.0 - 4 * doublings + 1) << (4 + doublings)
+    }
+
+    /// Asked for an alignment, mimalloc would add room for it, and so take a block of the next size.
+    #[inline]
+    fn new_block(self) -> *mut u8 {
+        unsafe { mi_malloc(self.size()).cast() }
     }
 }
 
@@ -76,9 +84,9 @@ struct Freed([Stack; CLASSES]);
 
 impl Drop for Freed {
     fn drop(&mut self) {
-        for (class, stack) in self.0.iter().enumerate() {
+        for stack in &self.0 {
             while let Some(block) = stack.pop() {
-                unsafe { MiMalloc.dealloc(block, Class(class).layout()) }
+                unsafe { mi_free(block.cast()) }
             }
         }
     }
@@ -99,7 +107,7 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let Some(class) = Class::of(layout) else { return unsafe { MiMalloc.alloc(layout) } };
-        let Some(block) = with_stack(class, Stack::pop) else { return unsafe { MiMalloc.alloc(class.layout()) } };
+        let Some(block) = with_stack(class, Stack::pop) else { return class.new_block() };
         let soon_written = layout.size().min(PREFETCHED_BYTES);
         prefetch::value(unsafe { slice::from_raw_parts(block.cast::<MaybeUninit<u8>>(), soon_written) });
         block
@@ -107,9 +115,9 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        let class = Class::of(layout);
-        if class.and_then(|class| with_stack(class, |stack| stack.push(block))).is_none() {
-            unsafe { MiMalloc.dealloc(block, class.map_or(layout, Class::layout)) }
+        let Some(class) = Class::of(layout) else { return unsafe { MiMalloc.dealloc(block, layout) } };
+        if with_stack(class, |stack| stack.push(block)).is_none() {
+            unsafe { mi_free(block.cast()) }
         }
     }
 
@@ -154,8 +162,17 @@ mod tests {
     #[test]
     fn each_size_gets_the_smallest_class_that_holds_it() {
         for size in 1..=MAX_BYTES {
-            let smallest = (0..CLASSES).find(|&class| Class(class).layout().size() >= size);
+            let smallest = (0..CLASSES).find(|&class| Class(class).size() >= size);
             assert_eq!(Some(Class::of(bytes(size)).unwrap().0), smallest, "{size}");
+        }
+    }
+
+    #[test]
+    fn new_blocks_are_aligned_and_no_larger_than_their_class() {
+        for size in (0..CLASSES).map(|class| Class(class).size()) {
+            let blocks = HashSet::<usize>::from_iter((0..200).map(|_| unsafe { Allocator.alloc(bytes(size)).addr() }));
+            assert!(blocks.iter().all(|block| block.is_multiple_of(ALIGN)), "{size}");
+            assert!(blocks.iter().any(|block| blocks.contains(&(block + size))), "{size}");
         }
     }
 
