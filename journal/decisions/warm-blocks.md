@@ -1,7 +1,7 @@
 # Warm blocks: the allocator, and the savings that were tried with it
 
 **The problem.** Packed rush hour took 26.4 of 32 cores, against an aim of 22, and a fare 0.57 to 0.73 of what it cost at `6ab2237`, against half.
-**What follows takes off about a fifteenth, and meets neither.**
+**What follows takes off 3 to 7%, and meets neither.**
 
 ## Where it goes
 
@@ -38,6 +38,7 @@ Percent of CPU. The standard error is 0.3 for followers and 0.6 for leaders. A s
 | and their first kilobyte is prefetched (on for half of the time) | −0.6, −0.3 | −0.7, −0.5 |
 | [secret weights](secret-weights.md) | −2.1, −4.4 | −0.8, −1.1 |
 | a turn's frames are written once, and not copied for each link | 0.0, −0.3 | −1.3, −1.7 |
+| SHA-512 written without rotations, which AVX2 lacks (\*) | −1.0 | +1.3 |
 | **Lost** | | |
 | exact buffers for the log's records and batches | 0.0, −0.1 | 0.0, +1.1 |
 | a tier unsealed without branches, and planned without growing a queue | 0.0, +0.4 | 0.0, +1.1 |
@@ -53,12 +54,32 @@ Percent of CPU. The standard error is 0.3 for followers and 0.6 for leaders. A s
 | prefetching the validator's own fields as it wakes | +0.2 | +0.4 |
 | or its stack | +0.1 | −0.2 |
 | all prefetches to the second-level cache only | −0.4 | +0.4 |
+| no stacks for blocks above 10 KiB (\*) | +0.8 | +0.9 |
+| loading each count and hash on an account's way, besides prefetching them (\*) | −0.1 | −0.5 |
+| prefetching only the start of each node on that way (\*) | 0.0 | −0.9 |
+| never prefetching a line twice (\*) | −0.4 | −0.6 |
 | **Left** | | |
 | never lending a sync to [its thread](slow-syncs.md) | −1.1 | −0.7 |
+
+(\*) With AVX2 forced, on 3 shards of 625,000 accounts ("lab: try five more savings behind the switches"). The error for leaders is 0.8. There, doing without the stacks cost 4.5 and 2.1.
 
 The last would stall reads on a disk that is really slow. But a sync's time includes waiting for a core, so a crowded machine takes the dearer way: in the profile above, over half of the log's work was on that thread.
 
 **A wrong verdict, put right.** [cold-pages.md](cold-pages.md) lists such a stack before mimalloc among what lost, by 2% in one pair. That was within its noise.
+
+**A mistake of ours.** The first version asked mimalloc for new blocks with an alignment. It then adds room for that, and so gave the next size: a validator of 625,000 accounts had 54.7 MB of heap for 50.9.
+With plain `mi_malloc` it has 50.8.
+
+## All together
+
+`b925749` and the new build, which also had that day's other work, as two networks of 2 shards on the same four cores, for 14 s with blocks set 30 ms apart. The last pair was overloaded.
+
+| | Validators' µs a fare | Blocks | The gates' µs |
+|---|---|---|---|
+| IFMA | 413 → 392; 392 → 381 | 1,013 → 999; 883 → 934 | 62 → 65; 58 → 58 |
+| AVX2, forced | 457 → 426; 418 → 398 | 917 → 929; 612 → 637 | 62 → 63; 60 → 61 |
+
+**The paying side gained nothing.** Neither a gateway nor packed rush hour was measured.
 
 ## By other methods
 
@@ -77,3 +98,4 @@ and two builds compare only if as many processes run each.
 ## Memory
 
 The lab adds up the validators' peaks, and each of those counts the program's 15 MB, which the machine holds once. Reports now have `closing_pss_bytes` too, and the scorecard shows both.
+In the last run above, 21 validators had 882 MB by the one and 509 by the other.

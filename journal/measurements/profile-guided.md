@@ -34,6 +34,13 @@ So one gateway on four cores just carries 40,000 a second, and has nothing to sp
 - We did not profile the guided build, and do not know where it loses. One guess is that it compiles [the verifier's kernels](../decisions/lanes.md) worse. Leaving that crate unguided is the next thing to try.
 - A kernel for a processor other than the trainer's is never run, and so would be compiled as cold code.
 
+## Tried again, with the kernels unguided
+
+A `RUSTC_WORKSPACE_WRAPPER` gave the script's flags to every crate of ours but `lanes`, and to no dependency. The training was 12 s of 4 healthy shards. Both builds were `--profile measure`, and half of
+the followers of 4 shards ran each, on a Xeon ([the method](../decisions/warm-blocks.md#by-other-methods)). The guided followers cost **3.8% less with IFMA, and 5.8% less with AVX2 forced,** in one run each.
+
+That profile optimizes less than a release does, so a release may gain less. It was not built, and nor were the kernels guided again to see whether they were the cause.
+
 ## The script
 
 It took seven minutes, with `llvm-profdata` 22.1.2, and was in `scripts/`.
