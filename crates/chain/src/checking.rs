@@ -1,6 +1,7 @@
 //! A block as everyone but its leader takes it: whole, and only if executing it gives the header that it claims.
 
 use crate::execution::Execution;
+use crate::places::Places;
 use crate::{BadBlock, Chain, Effect, Executed};
 use protocol::codec::encoded_len;
 use protocol::{Block, Entry, Header, Verifier};
@@ -44,7 +45,7 @@ impl Chain {
         if !verifier.all_valid(&checks) {
             return Err(BadBlock::BadSignature);
         }
-        execution.take_all(&body.entries, vetted)?;
+        execution.take_all(&body.entries, Places::of(&body.entries), vetted)?;
         // Only a sending shard with more liars than it tolerates can bring this about.
         if execution.has_overflowed() {
             return Err(BadBlock::Overflow);

@@ -121,7 +121,7 @@ impl<'e> Signatures<'e> {
     }
 }
 
-fn transfers(entries: &[Entry]) -> impl Iterator<Item = &Transfer> + Clone {
+pub(crate) fn transfers(entries: &[Entry]) -> impl Iterator<Item = &Transfer> + Clone {
     entries.iter().filter_map(|entry| if let Entry::Transfer(signed) = entry { Some(&signed.transfer) } else { None })
 }
 
@@ -236,19 +236,23 @@ impl<'a> Execution<'a> {
 
     /// Works out the places of the accounts that some entries name, and fetches what they will read into the processor's cache.
     pub fn warm(&mut self, entries: &[Entry]) {
+        self.warm_at(entries, Places::of(entries));
+    }
+
+    fn warm_at(&mut self, entries: &[Entry], places: Places) {
         let Machine::Ledger(ledger) = &mut self.state.machine else { return };
         Transfer::warm(transfers(entries));
         self.state.streams.reserve(entries.len());
         self.records.reserve(entries.len());
         self.transfers.reserve(entries.len());
         self.unsealed.reserve(entries.len());
-        self.places = Places::of(entries);
+        self.places = places;
         ledger.warm(self.places.accounts());
     }
 
     /// Screens and applies all the `entries` of a block, which fails with the first that is refused.
-    pub fn take_all(&mut self, entries: &[Entry], vetted: Vec<Vetted>) -> Result<(), BadBlock> {
-        self.warm(entries);
+    pub fn take_all(&mut self, entries: &[Entry], places: Places, vetted: Vec<Vetted>) -> Result<(), BadBlock> {
+        self.warm_at(entries, places);
         self.chain.memory.warm(vetted.iter().filter_map(Checked::transfer_id));
         for (index, entry) in vetted.into_iter().enumerate() {
             let screened = self.screen(entry).map_err(|why| BadBlock::Entry { index, why })?;

@@ -10,6 +10,7 @@ mod handover;
 pub mod opening;
 mod operations;
 mod pieces;
+mod pipeline;
 mod records;
 #[cfg(test)]
 mod tests;
@@ -18,7 +19,8 @@ mod undo;
 mod version;
 
 pub use operations::{Allowed, Clocks, NotAllowed, judge, may_see_balance};
-pub use pieces::{BadPiece, Cutting, Import, Outline, PIECE_ACCOUNTS, Piece};
+pub use pieces::{BadPiece, Built, Cutting, Import, Outline, PIECE_ACCOUNTS, Piece};
+pub use pipeline::Pipeline;
 pub use version::{TooLittle, Version};
 
 use accounts::Accounts;

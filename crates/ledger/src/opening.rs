@@ -4,17 +4,18 @@
 //! balance. Numbers are little-endian. Accounts are in order of place, so that the tree is built in one pass.
 
 use crate::accounts::{by_place, with_places};
-use crate::{Account, Accounts, Holding, Ledger};
+use crate::{Account, Accounts, Holding, Ledger, Pipeline};
 use protocol::version::OPENING_LAYOUT;
 use protocol::{Address, Amount, Bucket, Opening, Owners, Placement, PublicKey, ShardId};
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 use triomphe::Arc;
 
 pub const MAGIC: &[u8; 16] = b"ridgeline-opens\n";
 const HEAD_BYTES: usize = MAGIC.len() + 2;
 const ACCOUNT_BYTES: usize = 40;
-const ACCOUNTS_AT_ONCE: usize = 512;
+const READ_BYTES: usize = 1024 * ACCOUNT_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OpeningError {
@@ -43,7 +44,7 @@ pub fn write(
     balances: &[(Address, Amount)],
 ) -> Result<(Vec<u8>, Opening), OpeningError> {
     let sorted = by_place(balances);
-    let (_, summary) = build(placement, shard, sorted.iter().copied(), || ())?;
+    let (_, summary) = build(placement, shard, fill(placement, shard, &sorted))?;
     let mut file = Vec::with_capacity(HEAD_BYTES + ACCOUNT_BYTES * sorted.len());
     file.extend(MAGIC);
     file.extend(OPENING_LAYOUT.to_le_bytes());
@@ -54,16 +55,15 @@ pub fn write(
     Ok((file, summary))
 }
 
-/// The ledger with which a shard begins, if the file matches the genesis's `summary` of it. A large one takes a
-/// while, so `between` is called after each bucket.
+/// The ledger with which a shard begins, if the file matches the genesis's `summary` of it.
 pub fn read(
     placement: &Placement,
     shard: ShardId,
     file: &[u8],
     summary: &Opening,
-    between: impl Fn(),
+    pipeline: impl Pipeline,
 ) -> Result<Ledger, OpeningError> {
-    read_from(placement, shard, file, summary, between).expect("reading memory cannot fail")
+    read_from(placement, shard, file, summary, pipeline).expect("reading memory cannot fail")
 }
 
 /// The same, a piece at a time: the whole file beside its ledger would be the peak of a validator's memory.
@@ -72,30 +72,36 @@ pub fn read_from(
     shard: ShardId,
     mut file: impl Read,
     summary: &Opening,
-    between: impl Fn(),
+    pipeline: impl Pipeline,
 ) -> io::Result<Result<Ledger, OpeningError>> {
-    let (mut piece, mut failure) = (Vec::with_capacity(ACCOUNTS_AT_ONCE * ACCOUNT_BYTES), None);
-    file.by_ref().take(HEAD_BYTES as u64).read_to_end(&mut piece)?;
-    if let Err(why) = after_head(&piece) {
+    let mut head = Vec::new();
+    file.by_ref().take(HEAD_BYTES as u64).read_to_end(&mut head)?;
+    if let Err(why) = after_head(&head) {
         return Ok(Err(why));
     }
-    let pieces = std::iter::from_fn(|| {
-        piece.clear();
-        let read = file.by_ref().take((ACCOUNTS_AT_ONCE * ACCOUNT_BYTES) as u64).read_to_end(&mut piece);
-        match read.map(|_| accounts_in(&piece)) {
-            Ok(Ok(accounts)) => return (accounts.len() > 0).then(|| with_places(accounts)),
-            Ok(Err(why)) => failure = Some(Ok(why)),
-            Err(cause) => failure = Some(Err(cause)),
-        }
-        None
-    });
-    let built = build(placement, shard, pieces.fuse().flatten(), between);
-    match failure {
-        Some(failure) => failure.map(Err),
-        None => {
-            Ok(built.and_then(|(ledger, found)| (found == *summary).then_some(ledger).ok_or(OpeningError::Mismatch)))
+    let prepare = |piece: Vec<u8>| match accounts_in(&piece) {
+        Ok(accounts) => fill(placement, shard, &with_places(accounts)),
+        Err(why) => vec![Err(why)],
+    };
+    let (bytes, mut filled) = (summary.accounts.saturating_mul(ACCOUNT_BYTES as u64), Vec::new());
+    pipeline.run(bytes, |give| cut_between_buckets(file, give), prepare, |some| filled.extend(some))?;
+    let built = build(placement, shard, filled);
+    Ok(built.and_then(|(ledger, found)| (found == *summary).then_some(ledger).ok_or(OpeningError::Mismatch)))
+}
+
+fn cut_between_buckets(mut file: impl Read, give: &mut dyn FnMut(Vec<u8>)) -> io::Result<()> {
+    let (mut piece, bucket) = (Vec::with_capacity(2 * READ_BYTES), |entry: &_| decode(entry).0.bucket());
+    while file.by_ref().take(READ_BYTES as u64).read_to_end(&mut piece)? == READ_BYTES {
+        let entries = piece.as_chunks().0;
+        let last = entries.last().map(bucket);
+        let whole = entries.partition_point(|entry| Some(bucket(entry)) != last) * ACCOUNT_BYTES;
+        if whole > 0 {
+            give(piece[..whole].to_vec());
+            piece.drain(..whole);
         }
     }
+    give(piece);
+    Ok(())
 }
 
 /// What a file lists, unchecked.
@@ -138,19 +144,22 @@ fn decode(&[key @ .., a, b, c, d, e, f, g, h]: &[u8; ACCOUNT_BYTES]) -> (Address
     (Address(PublicKey(key)), Amount(u64::from_le_bytes([a, b, c, d, e, f, g, h])))
 }
 
-fn build(
-    placement: &Placement,
-    shard: ShardId,
-    sorted: impl Iterator<Item = (Account, Amount)>,
-    between: impl Fn(),
-) -> Result<(Ledger, Opening), OpeningError> {
-    let owners = Arc::new(Owners::of(&[shard]));
-    let (mut sorted, mut total) = (sorted.peekable(), Amount::ZERO);
-    let (mut holdings, mut members) = (Vec::new(), Vec::<(Account, Amount)>::new());
-    for bucket in placement.buckets_of(shard) {
-        members.clear();
-        while let Some((account, balance)) = sorted.next_if(|(account, _)| account.bucket() == bucket) {
-            if members.last().is_some_and(|(last, _)| last.place >= account.place) {
+/// A bucket that has accounts.
+struct Filled {
+    first: Account,
+    total: Amount,
+    accounts: Accounts,
+}
+
+/// Each bucket of these accounts.
+fn fill(placement: &Placement, shard: ShardId, sorted: &[(Account, Amount)]) -> Vec<Result<Filled, OpeningError>> {
+    let fill_one = |members: &[(Account, Amount)]| {
+        let (first, mut total, mut last_place) = (members[0].0, Amount::ZERO, None);
+        if placement.route(first.bucket()).shard != shard {
+            return Err(OpeningError::Foreign(first.address));
+        }
+        for &(account, balance) in members {
+            if last_place.replace(account.place) >= Some(account.place) {
                 return Err(OpeningError::Repeated(account.address));
             } else if balance == Amount::ZERO {
                 return Err(OpeningError::Empty(account.address));
@@ -158,23 +167,34 @@ fn build(
                 return Err(OpeningError::WeakKey(account.address));
             }
             total = total.checked_add(balance).ok_or(OpeningError::Supply)?;
-            members.push((account, balance));
         }
-        let mut accounts = Accounts::of(&members, Bucket::BITS);
+        let mut accounts = Accounts::of(members, Bucket::BITS);
         // Now, while the pages are still in the cache.
         accounts.seal();
-        holdings.push((bucket, Holding { owners: owners.clone(), accounts }));
-        between();
-    }
-    match sorted.next() {
-        Some((stray, _)) if placement.route(stray.bucket()).shard == shard => {
-            Err(OpeningError::Repeated(stray.address))
+        Ok(Filled { first, total, accounts })
+    };
+    sorted.chunk_by(|a, b| a.0.bucket() == b.0.bucket()).map(fill_one).collect()
+}
+
+fn build(
+    placement: &Placement,
+    shard: ShardId,
+    filled: Vec<Result<Filled, OpeningError>>,
+) -> Result<(Ledger, Opening), OpeningError> {
+    let (mut buckets, mut sum) = (BTreeMap::new(), Amount::ZERO);
+    for next in filled {
+        let Filled { first, total, accounts } = next?;
+        if buckets.range(first.bucket()..).next().is_some() {
+            return Err(OpeningError::Repeated(first.address));
         }
-        Some((stray, _)) => Err(OpeningError::Foreign(stray.address)),
-        None => {
-            let mut ledger = Ledger::of(holdings);
-            let summary = Opening { accounts: ledger.accounts(), total, root: ledger.seal() };
-            Ok((ledger, summary))
-        }
+        sum = sum.checked_add(total).ok_or(OpeningError::Supply)?;
+        buckets.insert(first.bucket(), accounts);
     }
+    let owners = Arc::new(Owners::of(&[shard]));
+    let holding = |bucket| {
+        (bucket, Holding { owners: owners.clone(), accounts: buckets.remove(&bucket).unwrap_or_else(Accounts::empty) })
+    };
+    let mut ledger = Ledger::of(placement.buckets_of(shard).map(holding).collect());
+    let summary = Opening { accounts: ledger.accounts(), total: sum, root: ledger.seal() };
+    Ok((ledger, summary))
 }

@@ -9,7 +9,7 @@ use crate::buckets::root_over;
 use crate::records::records_of;
 use crate::{Account, Accounts, Authorized, Holding, Ledger};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Address, Amount, Bucket, BucketHead, Hash, Owners, page_hash};
+use protocol::{Address, Amount, Bucket, BucketHead, Hash, Owners, PAGE_CAPACITY, Place, page_hash};
 use std::collections::VecDeque;
 use triomphe::Arc;
 
@@ -35,6 +35,33 @@ pub struct Piece {
     /// Both halves of each split on the way down, always leftwards, from the first subtree not sent yet.
     splits: Vec<[Hash; 2]>,
     accounts: Vec<(Address, Amount)>,
+}
+
+/// A piece's sealed subtree and its depth, if they were worked out ahead of its turn.
+#[derive(Default)]
+pub struct Built(Option<(usize, Accounts)>);
+
+impl Piece {
+    /// Nearly all the work of importing it, which needs none of the pieces before it.
+    pub fn build(&self, records: &Authorized) -> Built {
+        Built((self.accounts.len() > PAGE_CAPACITY).then(|| self.build_at(None, records)).flatten())
+    }
+
+    /// Without a depth, it takes the one at which its accounts part. That is wrong only if keys were ground.
+    fn build_at(&self, depth: Option<usize>, records: &Authorized) -> Option<(usize, Accounts)> {
+        let sorted = (self.accounts.len() + records.len() <= PIECE_ACCOUNTS).then(|| by_place(&self.accounts))?;
+        let distinct = sorted.is_sorted_by(|a, b| a.0.place < b.0.place);
+        let parting = sorted.first().zip(sorted.last()).and_then(|((first, _), (last, _))| {
+            (0..Place::BITS).find(|&depth| first.place.goes_right(depth) != last.place.goes_right(depth))
+        });
+        let depth = depth.or(parting).filter(|&depth| distinct && parting.is_none_or(|parting| parting >= depth))?;
+        let mut subtree = Accounts::of(&sorted, depth);
+        for (address, list) in records {
+            subtree.replace_records(depth, &Account::new(*address), records_of(list));
+        }
+        subtree.seal();
+        Some((depth, subtree))
+    }
 }
 
 /// A piece that is yet to be copied out of the tree.
@@ -112,8 +139,8 @@ impl BucketImport {
     }
 
     /// Returns all the accounts once this piece completes them. A bad piece changes nothing.
-    fn add(&mut self, piece: &Piece, records: &Authorized) -> Result<Option<Accounts>, BadPiece> {
-        let mut subtree = self.verify(piece, records).ok_or(BadPiece::Accounts)?;
+    fn add(&mut self, piece: &Piece, records: &Authorized, built: Built) -> Result<Option<Accounts>, BadPiece> {
+        let mut subtree = self.verify(piece, records, built).ok_or(BadPiece::Accounts)?;
         self.way.extend(piece.splits.iter().map(|&[_, right]| Turn::Left { right }));
         while let Some(turn) = self.way.pop() {
             match turn {
@@ -128,21 +155,13 @@ impl BucketImport {
         Ok(Some(subtree))
     }
 
-    fn verify(&self, piece: &Piece, records: &Authorized) -> Option<Accounts> {
+    fn verify(&self, piece: &Piece, records: &Authorized, built: Built) -> Option<Accounts> {
         let descend = |above, [left, right]: &[Hash; 2]| (Hash::node(left, right) == above).then_some(*left);
         let expected = piece.splits.iter().try_fold(self.expected, descend)?;
         let depth = Bucket::BITS + self.way.len() + piece.splits.len();
-
-        let sorted = (piece.accounts.len() + records.len() <= PIECE_ACCOUNTS).then(|| by_place(&piece.accounts))?;
-        let distinct = sorted.is_sorted_by(|a, b| a.0.place < b.0.place);
-        let together = sorted.first().zip(sorted.last()).is_none_or(|((first, _), (last, _))| {
-            (0..depth).all(|above| first.place.goes_right(above) == last.place.goes_right(above))
-        });
-        let mut subtree = (distinct && together).then(|| Accounts::of(&sorted, depth))?;
-        for (address, list) in records {
-            subtree.replace_records(depth, &Account::new(*address), records_of(list));
-        }
-        (subtree.seal() == expected).then_some(subtree)
+        let built =
+            built.0.filter(|&(its_depth, _)| its_depth == depth).or_else(|| piece.build_at(Some(depth), records));
+        built.map(|(_, subtree)| subtree).filter(|subtree| subtree.hash() == expected)
     }
 }
 
@@ -175,8 +194,13 @@ impl Import {
 
     /// The same, with the records of its accounts.
     pub fn add_with(&mut self, piece: &Piece, records: &Authorized) -> Result<(), BadPiece> {
+        self.add_built(piece, records, Built::default())
+    }
+
+    /// The same, with what [`Piece::build`] gave.
+    pub fn add_built(&mut self, piece: &Piece, records: &Authorized, built: Built) -> Result<(), BadPiece> {
         let (at, bucket) = self.missing.front_mut().ok_or(BadPiece::Surplus)?;
-        if let Some(accounts) = bucket.add(piece, records)? {
+        if let Some(accounts) = bucket.add(piece, records, built)? {
             self.holdings[*at].1.accounts = accounts;
             self.missing.pop_front();
         }

@@ -2,7 +2,7 @@
 
 use crate::bookmark::{self, BookmarkFile};
 use crate::{Error, NodeConfig, key_file};
-use chain::Chain;
+use chain::{Chain, Pipeline};
 use protocol::version::{self, Rules};
 use protocol::{Genesis, PublicKey, ShardId};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -132,7 +132,7 @@ pub(crate) fn read_opening(
     folder: &Path,
     config: &NodeConfig,
     genesis: Arc<Genesis>,
-    breathe: impl Fn(),
+    pipeline: impl Pipeline,
 ) -> Result<Chain, Error> {
     let shard = config.shard.expect("a standby starts from no opening");
     let Some(path) = &config.opening else {
@@ -142,7 +142,7 @@ pub(crate) fn read_opening(
         });
     };
     let path = folder.join(path);
-    let read = File::open(&path).and_then(|file| Chain::from_genesis_in_steps(genesis, shard, file, breathe));
+    let read = File::open(&path).and_then(|file| Chain::from_genesis_in_steps(genesis, shard, file, pipeline));
     read.map_err(Error::file("read the opening balances", &path))?.map_err(|why| Error::invalid("opening", &path, why))
 }
 

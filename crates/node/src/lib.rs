@@ -10,6 +10,7 @@
 //! | `sockets`, only with four `verify-N` or more | `sockets::thread` | the links, TLS, encoding and decoding |
 //! | `chores`, once needed, at a low priority | `chores` | snapshots, the next segment, reads of the log |
 //! | `verify-N`, only if the config asks for them | `verifier` | large batches of signatures |
+//! | `load-N`, only while a large state is loaded | `loader` | decoding and hashing |
 //! | `monitor`, only if the config asks for it | `watch` | metrics, health and readiness |
 
 mod acquaintances;
@@ -29,6 +30,7 @@ mod folder;
 #[cfg(target_os = "linux")]
 mod huge_pages;
 pub mod key_file;
+mod loader;
 mod process;
 mod recovery;
 mod shell;

@@ -1,9 +1,9 @@
 //! Starting and stopping.
 
 use crate::bookmark::{Age, Bookmark, BookmarkFile};
-use crate::breather::Breather;
 use crate::clock::Clock;
 use crate::folder::{OLD_COPY_FILE, RETIRED_FILE, erase_key, lock_data, read_opening, retire};
+use crate::loader::Loader;
 use crate::shell::{Ending, Shell, news_channel};
 use crate::sockets::{SocketThread, Sockets};
 use crate::syncer::Syncer;
@@ -15,7 +15,6 @@ use net::Links;
 use protocol::Genesis;
 use protocol::wire::{Status, ValidatorState};
 use rustix::process::{Resource, getrlimit, setrlimit};
-use std::cell::RefCell;
 use std::io;
 use std::net::TcpListener;
 use std::path::Path;
@@ -154,10 +153,9 @@ pub fn run_with<C: Core>(
 }
 
 fn load(folder: &Path, config: &NodeConfig, genesis: &Arc<Genesis>, disk: &Folder) -> Result<Recovered<Folder>, Error> {
-    let breather = RefCell::new(Breather::new());
-    let breathe = || breather.borrow_mut().breathe();
-    let opening = || read_opening(folder, config, genesis.clone(), breathe);
-    crate::recover(disk.clone(), config.store.clone(), genesis, config.shard, opening, breathe)
+    let loader = &Loader::new();
+    let opening = || read_opening(folder, config, genesis.clone(), loader);
+    crate::recover(disk.clone(), config.store.clone(), genesis, config.shard, opening, loader)
 }
 
 fn listen(folder: &Path, address: &str) -> Result<TcpListener, Error> {

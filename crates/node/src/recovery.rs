@@ -1,11 +1,13 @@
 //! R2, R3: from a disk to a validator. It has no sockets, threads or clocks, so the simulator starts up the same way.
 
 use crate::{Age, Bookmark, Error, LogEnd};
-use chain::{Chain, Restore};
+use chain::{Chain, Pipeline, Restore, Unpacked};
 use protocol::{Genesis, Height, ShardId, Zip215};
 use std::sync::Arc;
 use store::{Config, Damage, Disk, FileKind, Log, SnapshotReader};
-use validator::Replay;
+use validator::{Decoded, Replay};
+
+const RECORD_BYTES_AT_ONCE: usize = 128 << 10;
 
 pub struct Recovered<D: Disk> {
     pub log: Log<D>,
@@ -38,33 +40,68 @@ pub fn format(disk: impl Disk, config: Config) -> Result<LogEnd, Error> {
 }
 
 /// Replays the log on the newest good snapshot, or if there is none, on what `opening` gives. A validator that began
-/// as a standby has no `shard`, and needs no opening. `breathe` is called between small pieces of the work.
+/// as a standby has no `shard`, and needs no opening.
 pub fn recover<D: Disk>(
     disk: D,
     config: Config,
     genesis: &Arc<Genesis>,
     shard: Option<ShardId>,
-    opening: impl FnOnce() -> Result<Chain, Error>,
-    breathe: impl Fn(),
+    opening: impl Fn() -> Result<Chain, Error>,
+    pipeline: impl Pipeline,
 ) -> Result<Recovered<D>, Error> {
-    let has_log = || disk.list().is_ok_and(|names| names.iter().any(|it| FileKind::of(it) == Some(FileKind::Segment)));
-    let (mut replay, bad_opening) = match (newest_snapshot(&disk, genesis, shard, &breathe)?, shard) {
+    let replay = |skims| replay_disk(disk.clone(), config.clone(), genesis, shard, &opening, &pipeline, skims);
+    let mut skimmed = replay(true)?;
+    if skimmed.replay.seal() {
+        return Ok(skimmed);
+    }
+    drop(skimmed);
+    tracing::warn!("the log does not lead to the state that its last block names; executing every block in full");
+    replay(false)
+}
+
+fn replay_disk<D: Disk>(
+    disk: D,
+    config: Config,
+    genesis: &Arc<Genesis>,
+    shard: Option<ShardId>,
+    opening: impl Fn() -> Result<Chain, Error>,
+    pipeline: &impl Pipeline,
+    skims: bool,
+) -> Result<Recovered<D>, Error> {
+    let names = disk.list().unwrap_or_default();
+    let segments = names.iter().filter(|it| FileKind::of(it) == Some(FileKind::Segment)).count() as u64;
+    let (mut replay, bad_opening) = match (newest_snapshot(&disk, genesis, shard, pipeline)?, shard) {
         (Some(snapshot), _) => (Replay::new(snapshot), None),
         (None, None) => (Replay::standby(genesis.clone()), None),
         (None, Some(shard)) => match opening() {
-            Err(why) if why.may_be_damage() && has_log() => {
+            Err(why) if why.may_be_damage() && segments > 0 => {
                 (Replay::new(Chain::stateless(genesis.clone(), shard)), Some(why))
             }
             opened => (Replay::new(opened?), None),
         },
     };
-    replay.snapshots(store::snapshots(&disk)?);
-    let mut last_record = Vec::new();
-    let (log, damage) = Log::open(disk, config, |_, record| {
-        record.clone_into(&mut last_record);
-        replay.record(record);
-        breathe();
-    })?;
+    let (base, snapshots) = (replay.chain().tip().id().height, store::snapshots(&disk)?);
+    // N3: the archives may still need all that follows the oldest snapshot.
+    let covered = snapshots.last().map(|&oldest| oldest.min(base));
+    replay.snapshots(snapshots);
+    let (bytes, mut last_record) = (segments.saturating_mul(config.segment_bytes), Vec::new());
+    let read = |give: &mut dyn FnMut(Vec<Vec<u8>>)| {
+        let (mut records, mut gathered) = (Vec::new(), 0);
+        let opened = Log::open_above(disk, config, covered, |_, record| {
+            if gathered >= RECORD_BYTES_AT_ONCE {
+                give(std::mem::take(&mut records));
+                gathered = 0;
+            }
+            records.push(record.to_vec());
+            gathered += record.len();
+        });
+        last_record = records.last().cloned().unwrap_or_default();
+        give(records);
+        opened
+    };
+    let decode =
+        |records: Vec<Vec<u8>>| Vec::from_iter(records.iter().map(|it| Decoded::new(it, skims.then_some(base))));
+    let (log, damage) = pipeline.run(bytes, read, decode, |all| all.into_iter().for_each(|it| replay.take(it)))?;
     // Peers have the state too. But at a first start it is a slip, which they probably share.
     match bad_opening {
         Some(why) if replay.has_run() => tracing::warn!("starting without the opening balances: {why}"),
@@ -83,10 +120,10 @@ fn newest_snapshot(
     disk: &impl Disk,
     genesis: &Arc<Genesis>,
     shard: Option<ShardId>,
-    breathe: impl Fn(),
+    pipeline: &impl Pipeline,
 ) -> Result<Option<Chain>, Error> {
     for height in store::snapshots(disk)? {
-        match restore(disk, height, genesis, shard, &breathe) {
+        match restore(disk, height, genesis, shard, pipeline) {
             Ok(chain) => return Ok(Some(chain)),
             Err(why) => match why.downcast::<store::Error>() {
                 Ok(why) if matches!(*why, store::Error::Version { .. }) => return Err(Error::Store(*why)),
@@ -103,15 +140,22 @@ fn restore(
     height: Height,
     genesis: &Arc<Genesis>,
     shard: Option<ShardId>,
-    breathe: impl Fn(),
+    pipeline: &impl Pipeline,
 ) -> Result<Chain, Box<dyn std::error::Error>> {
     let mut parts = SnapshotReader::open(disk, height)?;
     let head = parts.next_part()?.unwrap_or_default();
     let shard = shard.map_or_else(|| Restore::shard_of(&head), Ok)?;
     let mut restore = Restore::begin(genesis.clone(), shard, &head, &Zip215)?;
-    while let Some(part) = parts.next_part()? {
-        restore.add(&part)?;
-        breathe();
-    }
+    let read = |give: &mut dyn FnMut(Vec<u8>)| {
+        std::iter::from_fn(|| parts.next_part().transpose()).try_for_each(|part| part.map(&mut *give))
+    };
+    let (bytes, mut added) = (restore.rough_bytes(), Ok(()));
+    let add = |part: Result<_, _>| {
+        if added.is_ok() {
+            added = part.and_then(|part| restore.add_unpacked(part, &Zip215));
+        }
+    };
+    pipeline.run(bytes, read, |part| Unpacked::new(&part), add)?;
+    added?;
     Ok(restore.finish()?)
 }

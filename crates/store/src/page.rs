@@ -115,6 +115,11 @@ impl<F: DiskFile> Scan<F> {
         Ok(None)
     }
 
+    /// The beginning of a batch that is not whole yet.
+    pub fn gathered(&self) -> &[u8] {
+        &self.gathered
+    }
+
     /// One bad sector fails a whole read, and must not cost the pages around it.
     fn read_singly(&mut self, first: u64) {
         for (at, page) in (first..).zip(&mut self.buffer) {

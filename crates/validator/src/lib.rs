@@ -27,7 +27,7 @@ mod validator;
 pub use config::Config;
 pub use event::Event;
 pub use io::{Acquaintances, ClientId, Core, Handover, Input, LogRecord, Output, ReadId, Roster, WriteId};
-pub use replay::{Replay, Setup};
+pub use replay::{Decoded, Replay, Setup};
 pub use storage::pieces::Piece;
 pub use storage::record::{Stored, first_record};
 pub use validator::Validator;

@@ -6,7 +6,7 @@ use crate::storage::budget::Budget;
 use crate::storage::holdings::Holdings;
 use crate::storage::record::Stored;
 use crate::{Config, Core, Input, Validator};
-use chain::Chain;
+use chain::{Chain, Skimmable};
 use consensus::{Blocks, Replica, VotingState};
 use protocol::wire::Archived;
 use protocol::{AlreadyChecked, Block, Certificate, Height, Now, SecretKey, Verifier, codec};
@@ -48,6 +48,27 @@ impl Setup {
             voting.doubt();
         }
         Replica::new(self.key.clone(), voting, blocks, self.config.timing(), self.verifier.clone(), self.entropy, now)
+    }
+}
+
+/// A record of the log, after the work on it that any thread can do.
+pub struct Decoded {
+    /// None if it is malformed.
+    stored: Option<Stored>,
+    bytes: u64,
+    is_skimmed: bool,
+    block: Option<Skimmable>,
+}
+
+impl Decoded {
+    /// R2: with `skims_above`, blocks above that height are only skimmed, and the replay must be [sealed](Replay::seal).
+    pub fn new(bytes: &[u8], skims_above: Option<Height>) -> Self {
+        let stored = codec::decode(bytes).ok();
+        let block = match (&stored, skims_above) {
+            (Some(Stored::Block(it)), Some(base)) if it.header.height > base => Some(Skimmable::new(it.clone())),
+            _ => None,
+        };
+        Self { stored, bytes: bytes.len() as u64, is_skimmed: skims_above.is_some(), block }
     }
 }
 
@@ -109,16 +130,24 @@ impl Replay {
 
     /// Blocks that lack their parent are not executed. Peers have the final ones too.
     pub fn record(&mut self, bytes: &[u8]) {
+        self.take(Decoded::new(bytes, None));
+    }
+
+    pub fn take(&mut self, Decoded { stored, bytes, is_skimmed, block: skimmable }: Decoded) {
         let chain = &mut self.chain;
-        match codec::decode(bytes).inspect(|stored| self.holdings.replay(stored)) {
-            Err(_) => self.distrust(),
-            Ok(Stored::Born) => self.born = true,
-            Ok(Stored::Backfilled(_)) => {}
-            Ok(Stored::Archived(words, _)) => self.archived = words,
-            Ok(Stored::Spent(expense, _)) => self.budget.note(expense),
-            Ok(Stored::Voting(voting)) => (self.voting, self.admitted) = (Some(*voting), false),
-            Ok(Stored::Admitted) => self.admitted = true,
-            Ok(Stored::Warrant(warrant)) => {
+        let Some(stored) = stored else { return self.distrust() };
+        self.holdings.replay(&stored);
+        if chain.tip().id().height > self.base {
+            self.bytes_since_base += bytes;
+        }
+        match stored {
+            Stored::Born => self.born = true,
+            Stored::Backfilled(_) => {}
+            Stored::Archived(words, _) => self.archived = words,
+            Stored::Spent(expense, _) => self.budget.note(expense),
+            Stored::Voting(voting) => (self.voting, self.admitted) = (Some(*voting), false),
+            Stored::Admitted => self.admitted = true,
+            Stored::Warrant(warrant) => {
                 match Committees::new(chain.genesis()).verify_warrant(*warrant, &AlreadyChecked) {
                     Ok(warrant) if self.standby && warrant.charter.start.is_none() => {
                         (*chain, self.standby) = (Chain::founded(chain.genesis().clone(), warrant), false);
@@ -127,15 +156,15 @@ impl Replay {
                     Err(_) => self.distrust(),
                 }
             }
-            Ok(Stored::Block(block)) => {
-                if chain.insert_checked(block.clone()) {
-                    self.bytes_since_base += bytes.len() as u64;
-                } else if block.header.height > chain.tip().id().height {
+            Stored::Block(block) => {
+                let skimmed = skimmable.and_then(|it| chain.skim_prepared(chain.get(&block.header.parent)?, it).ok());
+                let follows = skimmed.map(|it| chain.insert(it)).is_some() || chain.insert_checked(block.clone());
+                if !follows && block.header.height > chain.tip().id().height {
                     self.orphans.drain(..(self.orphans.len() + 1).saturating_sub(MAX_ORPHANS));
                     self.orphans.push_back(block);
                 }
             }
-            Ok(Stored::Final(certificate)) => {
+            Stored::Final(certificate) => {
                 let block = certificate.block();
                 self.named_final = self.named_final.max(block.height);
                 if chain.get(&block.hash).is_none() {
@@ -144,10 +173,16 @@ impl Replay {
                 } else if block.height > chain.tip().id().height
                     && let Ok(certificate) = certificate.verify(chain.committee(), &AlreadyChecked)
                 {
-                    chain.finalize(&certificate);
+                    let finalize = if is_skimmed { Chain::finalize_unsealed } else { Chain::finalize };
+                    finalize(chain, &certificate);
                 }
             }
         }
+    }
+
+    /// R2: hashes what was skimmed, and says whether it has the certified root. If not, this replay is worthless.
+    pub fn seal(&mut self) -> bool {
+        self.chain.seal_held()
     }
 
     /// As far as the records so far have brought it.

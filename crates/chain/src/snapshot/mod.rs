@@ -9,8 +9,10 @@
 //! fixes its roots. The standbys of a rescue start from it when no survivor holds a final certificate (G5).
 
 mod restore;
+mod unpacked;
 
 pub use restore::Restore;
+pub use unpacked::Unpacked;
 
 use crate::backlog::Entries;
 use crate::duties::Duties;

@@ -1,7 +1,8 @@
 //! Rebuilds a chain from a stranger's snapshot. Nothing is kept until a certified root vouches for it, so a liar can
 //! neither plant state nor fill our memory.
 
-use super::{Head, Item, Part, Tip};
+use super::unpacked::{Hashed, Unpacked};
+use super::{Head, Item, PART_BYTES, Tip};
 use crate::backlog::Backlog;
 use crate::epoch::KeyChanges;
 use crate::error::certified;
@@ -11,13 +12,13 @@ use crate::state::{State, other_books};
 use crate::streams::{Sent, Streams};
 use crate::{BadSnapshot, Chain, Executed};
 use governance::Governance;
-use ledger::{Import, Version};
+use ledger::{Authorized, Import, Version};
 use protocol::codec::{decode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
 use protocol::version::{self, SNAPSHOT_LAYOUT};
 use protocol::{
     Committee, Committees, Directory, Epoch, FinalHeader, Genesis, Hash, Header, Height, Introduction, Invalid,
-    Lineage, Link, Record, ShardId, StateRoots, StreamCounts, StreamEntry, Verifier, Zip215, is_full_page,
+    Lineage, Link, ShardId, StateRoots, StreamCounts, StreamEntry, Verifier, Zip215, is_full_page,
 };
 use std::collections::BTreeMap;
 use std::fmt;
@@ -135,6 +136,11 @@ impl Restore {
         self.head.parts
     }
 
+    /// About how large all the parts are together.
+    pub fn rough_bytes(&self) -> u64 {
+        u64::from(self.parts()) * PART_BYTES as u64
+    }
+
     /// X6: each link with the kept entries of its stream, which are its last. None until all of them have come.
     pub fn streams(&self) -> Option<impl Iterator<Item = (&Link, impl Iterator<Item = &StreamEntry>)>> {
         let kept = self.streams.iter().map(|(_, backlog)| backlog.entries().run(backlog.kept()));
@@ -164,12 +170,16 @@ impl Restore {
 
     /// The same, with a verifier of the caller's for the pages.
     pub fn add_with(&mut self, part: &[u8], verifier: &dyn Verifier) -> Result<(), BadSnapshot> {
-        let Part { index, items } = decode(part)?;
+        self.add_unpacked(Unpacked::new(part)?, verifier)
+    }
+
+    pub fn add_unpacked(&mut self, part: Unpacked, verifier: &dyn Verifier) -> Result<(), BadSnapshot> {
+        let Unpacked { index, items } = part;
         if Some(index) != self.next_part() || items.is_empty() {
             return Err(BadSnapshot::OutOfOrder);
         }
         self.next = None;
-        items.into_iter().try_for_each(|item| self.add_item(item, verifier))?;
+        items.into_iter().try_for_each(|(item, hashed)| self.add_item(item, hashed, verifier))?;
         match (self.is_whole(), index + 1 == self.parts()) {
             (true, false) => return Err(BadSnapshot::OutOfOrder),
             (false, true) => return Err(BadSnapshot::Incomplete),
@@ -178,7 +188,7 @@ impl Restore {
         Ok(())
     }
 
-    fn add_item(&mut self, item: Item, verifier: &dyn Verifier) -> Result<(), BadSnapshot> {
+    fn add_item(&mut self, item: Item, hashed: Hashed, verifier: &dyn Verifier) -> Result<(), BadSnapshot> {
         if let Trust::Paging(paging) = &mut self.trust {
             let Item::Introductions(page) = item else { return Err(BadSnapshot::OutOfOrder) };
             paging.committees.admit_page(paging.shard, &page, paging.known.as_deref(), verifier)?;
@@ -200,9 +210,11 @@ impl Restore {
             (Item::Outline(outline), Arriving::Nothing) => {
                 self.machine = Arriving::Ledger(Import::begin(outline, &root)?)
             }
-            (Item::Accounts(piece), Arriving::Ledger(import)) => import.add(&piece)?,
+            (Item::Accounts(piece), Arriving::Ledger(import)) => {
+                import.add_built(&piece, &Authorized::new(), hashed.accounts)?
+            }
             (Item::AccountsWithRecords(piece, records), Arriving::Ledger(import)) => {
-                import.add_with(&piece, &records)?
+                import.add_built(&piece, &records, hashed.accounts)?
             }
             (
                 Item::Governance(_)
@@ -214,7 +226,7 @@ impl Restore {
             ) => {
                 return Err(BadSnapshot::OutOfOrder);
             }
-            (Item::Block(header, records), _) => self.add_block(*header, records)?,
+            (Item::Block(header, _), _) => self.add_block(*header, *hashed.block.expect("it was unpacked"))?,
             (Item::History(forgotten), _) => self.add_history(forgotten)?,
         }
         Ok(())
@@ -257,11 +269,10 @@ impl Restore {
         self.blocks.last().map(|(_, minutes)| &minutes.header)
     }
 
-    fn add_block(&mut self, header: Header, records: Vec<Record>) -> Result<(), BadSnapshot> {
+    fn add_block(&mut self, header: Header, minutes: BlockResults) -> Result<(), BadSnapshot> {
         let tip = self.header().ok_or(BadSnapshot::OutOfOrder)?;
         let expected = self.oldest_header().map_or_else(|| tip.id(), Header::parent_id);
         certified(header.id() == expected && expected.height >= self.head.horizon.first_remembered, "memory")?;
-        let minutes = BlockResults::new(records, |records| Header { records, ..header.clone() });
         certified(minutes.header == header, "memory")?;
         self.blocks.push((expected.hash, minutes));
         Ok(())

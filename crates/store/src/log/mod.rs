@@ -10,6 +10,7 @@ mod chores;
 mod end_mark;
 mod read;
 mod recovery;
+mod released;
 mod segment;
 
 pub use chores::{Chore, ChoreDone};
@@ -26,6 +27,9 @@ use protocol::{Height, Rules};
 use segment::Segment;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+
+/// Of the log that is only retained, no more than this is claimed. A start need not read the rest.
+const MAX_CLAIMED_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -96,8 +100,9 @@ impl<D: Disk> Log<D> {
         let bytes = segment::join_records(records);
         let length = page::pages_for(bytes.len());
         self.rotate_for(length, self.next.batch);
-        let &Segment { number: first_kept, first_batch, .. } = self.first_kept();
-        self.next.claim = self.next.claim.max(first_batch);
+        let first_kept = self.first_kept().number;
+        let first_claimed = self.first_needed(self.config.retain_bytes.min(MAX_CLAIMED_BYTES));
+        self.next.claim = self.next.claim.max(first_claimed.first_batch);
 
         let batch = Batch { label: self.next, bytes };
         let segment = self.segments.back_mut().expect("there is always a segment");
@@ -185,11 +190,15 @@ impl<D: Disk> Log<D> {
 
     /// The oldest segment that must stay.
     fn first_kept(&self) -> &Segment {
+        self.first_needed(self.config.retain_bytes)
+    }
+
+    fn first_needed(&self, retain_bytes: u64) -> &Segment {
         let mut bytes_after: u64 = self.segments.iter().map(Segment::used_bytes).sum();
         let mut finished = self.segments.range(..self.segments.len() - 1);
         let needed = finished.find(|segment| {
             bytes_after -= segment.used_bytes();
-            segment.highest > self.covered || bytes_after < self.config.retain_bytes
+            segment.highest > self.covered || bytes_after < retain_bytes
         });
         needed.unwrap_or(self.current())
     }

@@ -1,8 +1,6 @@
 //! Reading old records back, for whoever is catching up (L4).
 
-use super::{Log, segment};
-use crate::error::Doing;
-use crate::page::Scan;
+use super::{Log, released, segment};
 use crate::{Disk, Error};
 use protocol::Height;
 use protocol::wire::MAX_RUN_BLOCKS;
@@ -17,6 +15,8 @@ pub struct LogRead<D> {
     wanted: RangeInclusive<Height>,
     /// Segments and their pages. Records that are filed apart have one each, after their height, lowest first.
     places: Vec<(Height, u64, Range<u64>)>,
+    /// The places in segments up to this one are still to be searched.
+    last_unread: Option<u64>,
     max_bytes: usize,
 }
 
@@ -26,9 +26,10 @@ impl<D: Disk> Log<D> {
     /// a height, lowest first, and no further up than a run reaches.
     pub fn read(&self, from: Height, max_bytes: usize) -> LogRead<D> {
         let disk = self.disk.clone();
+        let last_unread = self.segments.iter().rfind(|it| it.is_unread).map(|it| it.number);
         if !from.is_apart() {
             let places = self.segments.iter().filter_map(|it| Some((from, it.number, it.pages_from(from)?))).collect();
-            return LogRead { disk, wanted: from..=Height(u64::MAX).plain(), places, max_bytes };
+            return LogRead { disk, wanted: from..=Height(u64::MAX).plain(), places, last_unread, max_bytes };
         }
         let (wanted, mut places) = (from..=Height(from.0.saturating_add(MAX_RUN_BLOCKS as u64)), Vec::new());
         for segment in &self.segments {
@@ -36,7 +37,7 @@ impl<D: Disk> Log<D> {
             places.extend(near.map(|(height, pages)| (*height, segment.number, pages.clone())));
         }
         places.sort_by_key(|&(height, ..)| height);
-        LogRead { disk, wanted, places, max_bytes }
+        LogRead { disk, wanted, places, last_unread, max_bytes }
     }
 }
 
@@ -52,7 +53,9 @@ impl<D: Disk> LogRead<D> {
                 records.push(record);
                 bytes >= self.max_bytes
             };
-            if self.scan_until(*number, pages, fills)? {
+            let searched = (Some(*number) <= self.last_unread)
+                .then(|| released::search(&self.disk, *number, pages, *self.wanted.start()));
+            if self.scan_until(*number, searched.transpose()?.as_ref().unwrap_or(pages), fills)? {
                 break;
             }
         }
@@ -92,9 +95,7 @@ impl<D: Disk> LogRead<D> {
         pages: &Range<u64>,
         mut is_last: impl FnMut(Height, Vec<u8>) -> bool,
     ) -> Result<bool, Error> {
-        let name = segment::name(number);
-        let file = self.disk.open(&name).doing("open", &name)?;
-        let mut scan = Scan::new(file, name, segment::home(number), pages.clone());
+        let mut scan = segment::scan(&self.disk, number, pages.clone())?;
         while let Some(found) = scan.next()? {
             let Some(batch) = found.whole else { continue };
             let mut wanted = segment::split_records(&batch).filter(|(height, _)| self.wanted.contains(height));

@@ -3,7 +3,7 @@
 use super::chores::{Spare, extend_with_zeros};
 use super::end_mark::{Batch, EndMark, Evidence};
 use super::segment::{self, Segment};
-use super::{Config, Log};
+use super::{Config, Log, released};
 use crate::disk::{numbers, sync_names};
 use crate::error::Doing;
 use crate::page::{self, Label, Scan};
@@ -53,15 +53,26 @@ struct Survey {
 impl<D: Disk> Log<D> {
     /// Hands every readable record to `replay`, in the order in which they were written. All of them are durable by the
     /// time that it returns. On a disk without a log, it starts one.
-    pub fn open(
+    pub fn open(disk: D, config: Config, replay: impl FnMut(Height, &[u8])) -> Result<(Self, Option<Damage>), Error> {
+        Self::open_above(disk, config, None, replay)
+    }
+
+    /// The same, but of the records up to `covered` it may leave out those that were [pruned](Self::prune) and are
+    /// only retained. Reads still find them.
+    pub fn open_above(
         disk: D,
         config: Config,
+        covered: Option<Height>,
         mut replay: impl FnMut(Height, &[u8]),
     ) -> Result<(Self, Option<Damage>), Error> {
         let next = Label { batch: 0, claim: 0, layout: FIRST_LAYOUT };
         let mut survey =
             Survey { segments: VecDeque::new(), next, newest: None, last_gap: None, is_mixed: false, unreadable: None };
-        for number in numbers(&disk, segment::PREFIX)? {
+        let numbers = numbers(&disk, segment::PREFIX)?;
+        if let Some(covered) = covered {
+            survey.segments.extend(released::find(&disk, &numbers, covered)?);
+        }
+        for &number in &numbers[survey.segments.len()..] {
             survey.read_segment(&disk, number, &mut replay)?;
         }
         // Such a batch must not pass for a torn one. Nor is it damage yet: the disk may give it next time.

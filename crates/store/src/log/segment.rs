@@ -1,8 +1,9 @@
 //! What is kept in memory about one file of the log, and how records lie in a batch.
 
-use crate::PAGE_BYTES;
 use crate::disk::numbered;
-use crate::page::Home;
+use crate::error::Doing;
+use crate::page::{Home, Scan};
+use crate::{Disk, Error, PAGE_BYTES};
 use protocol::Height;
 use std::ops::{Range, RangeInclusive};
 
@@ -18,6 +19,11 @@ pub(super) fn home(number: u64) -> Home {
     Home { magic: *b"RL", number }
 }
 
+pub(super) fn scan<D: Disk>(disk: &D, number: u64, pages: Range<u64>) -> Result<Scan<D::File>, Error> {
+    let name = name(number);
+    Ok(Scan::new(disk.open(&name).doing("open", &name)?, name, home(number), pages))
+}
+
 pub(super) struct Segment {
     pub number: u64,
     /// In pages, as is `used`.
@@ -25,6 +31,8 @@ pub(super) struct Segment {
     pub used: u64,
     pub first_batch: u64,
     pub highest: Option<Height>,
+    /// It was [released](super::released) before the start, and has one span for all its pages.
+    pub is_unread: bool,
     /// The page at which each run of batches starts, and the highest record in it. Heights may go down as well as up,
     /// as they do after a view change.
     spans: Vec<(u64, Option<Height>)>,
@@ -34,7 +42,21 @@ pub(super) struct Segment {
 
 impl Segment {
     pub fn new(number: u64, length: u64, first_batch: u64) -> Self {
-        Self { number, length, used: 0, first_batch, highest: None, spans: Vec::new(), apart: Vec::new() }
+        Self {
+            number,
+            length,
+            used: 0,
+            first_batch,
+            highest: None,
+            is_unread: false,
+            spans: Vec::new(),
+            apart: Vec::new(),
+        }
+    }
+
+    pub fn unread(number: u64, length: u64, highest: Height) -> Self {
+        let (highest, empty) = (Some(highest), Self::new(number, length, 0));
+        Self { used: length, highest, is_unread: true, spans: vec![(0, highest)], ..empty }
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -81,6 +103,10 @@ pub(super) fn join_records<'a>(records: impl IntoIterator<Item = (Height, &'a [u
         batch.extend_from_slice(bytes);
     }
     batch
+}
+
+pub(super) fn first_height(batch: &[u8]) -> Option<Height> {
+    batch.first_chunk().map(|height| Height(u64::from_le_bytes(*height)))
 }
 
 pub(super) fn split_records(mut batch: &[u8]) -> impl Iterator<Item = (Height, &[u8])> {

@@ -54,7 +54,7 @@ struct Snapshots {
 impl Durability {
     /// `stagger` spreads the first snapshots of validators that start together, and so all their later ones.
     pub fn new(snapshot_every_bytes: u64, logged_bytes: u64, stagger: u8) -> Self {
-        let first = snapshot_every_bytes / 2 + snapshot_every_bytes / 256 * u64::from(stagger);
+        let first = snapshot_every_bytes / 2 + snapshot_every_bytes / 512 * u64::from(stagger);
         Self {
             unwritten: Vec::new(),
             write_due: Moment::NEVER,

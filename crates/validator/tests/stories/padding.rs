@@ -189,7 +189,8 @@ impl World {
 fn boot(genesis: &Arc<Genesis>, opening: &[u8], seat: usize, verifier: Arc<dyn Verifier>, now: Now) -> Validator {
     let (disk, base) = (MemoryDisk::default(), Chain::from_genesis(genesis.clone(), VICTIM, opening).unwrap());
     node::format(disk.clone(), store::Config::default()).unwrap();
-    let found = node::recover(disk, store::Config::default(), genesis, Some(VICTIM), || Ok(base), || ()).unwrap();
+    let found =
+        node::recover(disk, store::Config::default(), genesis, Some(VICTIM), || Ok(base.clone()), || ()).unwrap();
     let key = fixtures::validator_key(VICTIM, Seat::new(seat));
     let setup = Setup { key, config: Config::default(), verifier, entropy: [seat as u8; 32] };
     found.replay.finish(setup, now)

@@ -32,21 +32,24 @@ pub fn new_disk() -> (Disk, Bookmark) {
 /// The one that was in memory when this disk was the newest.
 pub fn bookmark_of(disk: &Disk, genesis: &Arc<Genesis>) -> Bookmark {
     let (base, mut bookmark) = (Chain::stateless(genesis.clone(), SHARD), Bookmark::default());
-    bookmark.after_sync(node::recover(disk.copy(), config(), genesis, Some(SHARD), || Ok(base), || ()).unwrap().end);
+    bookmark.after_sync(
+        node::recover(disk.copy(), config(), genesis, Some(SHARD), || Ok(base.clone()), || ()).unwrap().end,
+    );
     bookmark
 }
 
 impl Storage {
     /// Reads the newest snapshot, or else starts from `base`, and replays the log on it.
     pub fn recover(disk: Disk, mut bookmark: Bookmark, genesis: &Arc<Genesis>, base: Chain) -> (Self, Replay) {
-        let mut found = node::recover(disk.clone(), config(), genesis, Some(SHARD), || Ok(base), || ()).unwrap();
+        let mut found =
+            node::recover(disk.clone(), config(), genesis, Some(SHARD), || Ok(base.clone()), || ()).unwrap();
         found.judge(&mut bookmark);
         (Self { disk, bookmark, log: found.log, saving: None }, found.replay)
     }
 
     /// The process must have stopped, and is started afresh from the disk and the bookmark.
     pub fn vouch(&mut self, word: Word, genesis: &Arc<Genesis>, base: Chain) -> Result<(), node::Error> {
-        node::recover(self.disk.clone(), config(), genesis, Some(SHARD), || Ok(base), || ())?
+        node::recover(self.disk.clone(), config(), genesis, Some(SHARD), || Ok(base.clone()), || ())?
             .vouch(word, &mut self.bookmark)
     }
 

@@ -1,0 +1,43 @@
+//! The work on a part that needs none of the others, so that any thread can do it. Nothing vouches for its result yet.
+
+use super::{Item, Part};
+use crate::BadSnapshot;
+use crate::memory::BlockResults;
+use ledger::{Authorized, Built};
+use protocol::Header;
+use protocol::codec::decode;
+
+/// A part that is decoded and hashed.
+pub struct Unpacked {
+    pub(super) index: u32,
+    pub(super) items: Vec<(Item, Hashed)>,
+}
+
+/// Each field is for one kind of item.
+#[derive(Default)]
+pub(super) struct Hashed {
+    pub accounts: Built,
+    /// It has taken the item's records.
+    pub block: Option<Box<BlockResults>>,
+}
+
+impl Unpacked {
+    pub fn new(part: &[u8]) -> Result<Self, BadSnapshot> {
+        let Part { index, items } = decode(part)?;
+        Ok(Self { index, items: items.into_iter().map(hash).collect() })
+    }
+}
+
+fn hash(mut item: Item) -> (Item, Hashed) {
+    let mut hashed = Hashed::default();
+    match &mut item {
+        Item::Accounts(piece) => hashed.accounts = piece.build(&Authorized::new()),
+        Item::AccountsWithRecords(piece, records) => hashed.accounts = piece.build(records),
+        Item::Block(header, records) => {
+            let header = |records| Header { records, ..Header::clone(header) };
+            hashed.block = Some(Box::new(BlockResults::new(std::mem::take(records), header)));
+        }
+        _ => {}
+    }
+    (item, hashed)
+}
