@@ -9,8 +9,8 @@ const FIRST_WORK: Duration = Duration::from_millis(30);
 const REST_PER_WAIT: u32 = 12;
 /// So it keeps a quarter of its speed, however full the machine is.
 const MAX_REST: Duration = Duration::from_millis(45);
-/// G4: our shard may need us, and after 10 s of absence we are replaced.
-const ALL_RESTS: Duration = Duration::from_secs(4);
+/// G4: our shard may need us, and takes a long absence for death.
+const ALL_RESTS: Duration = Duration::from_secs(1);
 
 pub(crate) struct Breather {
     rest_due: Instant,
@@ -57,11 +57,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_rests_only_after_queueing_and_for_four_seconds_in_all() {
+    fn it_rests_only_after_queueing_and_for_one_second_in_all() {
         let all_rests = [0, 10].map(|wait_ms| {
             let mut breather = Breather::new();
             (0..1_000).map(|_| breather.rest_after(Duration::from_millis(wait_ms))).sum::<Duration>()
         });
-        assert_eq!(all_rests, [0, 4].map(Duration::from_secs));
+        assert_eq!(all_rests, [0, 1].map(Duration::from_secs));
     }
 }

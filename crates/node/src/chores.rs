@@ -14,6 +14,8 @@ use validator::{Input, ReadId};
 /// The rest after a part is this many times as long as its write, so a busy disk slows snapshots down by itself.
 const REST_FACTOR: u32 = 3;
 const MAX_REST: Duration = Duration::from_millis(100);
+/// For a snapshot that its validator's votes wait for.
+const ALL_RESTS_IF_AWAITED: Duration = Duration::from_millis(500);
 
 /// At most one segment and one snapshot are under way, and the validator bounds its reads.
 pub(crate) enum Task<D: Disk> {
@@ -129,7 +131,8 @@ impl<D: Disk> Worker<D> {
         let part = snapshot.part(index).expect("a snapshot has all its parts");
         let began = Instant::now();
         file.add(&part).inspect_err(|error| self.give_up(&snapshot, error)).ok()?;
-        let rest = (REST_FACTOR * began.elapsed()).min(MAX_REST);
+        let share = if snapshot.is_awaited { ALL_RESTS_IF_AWAITED / snapshot.parts() } else { MAX_REST };
+        let rest = (REST_FACTOR * began.elapsed()).min(MAX_REST).min(share);
         Some(Saving { snapshot, file, rests_until: Instant::now() + rest })
     }
 

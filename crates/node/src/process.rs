@@ -10,22 +10,26 @@ use crate::syncer::Syncer;
 use crate::watch::Watch;
 use crate::writer::Writer;
 use crate::{CONFIG_FILE, DATA_FOLDER, Error, KEY_FILE, NodeConfig, Recovered, Waker, acquaintances, key_file};
+use chain::Chain;
 use monitor::Monitor;
 use net::Links;
-use protocol::Genesis;
 use protocol::wire::{Status, ValidatorState};
+use protocol::{Genesis, ShardId};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use std::io;
 use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
-use store::{Disk, Folder};
+use store::{Disk, FileKind, Folder};
 use validator::{Core, Setup, Validator};
 
 /// Enough for all the clients, peers and strangers that the links allow.
 const OPEN_FILES: u64 = 16_384;
 /// N2: so many `verify_threads` say that there are cores to spare, for the sockets and for large writes too.
 const MANY_THREADS: usize = 4;
+/// R3: a validator whose disk is empty fetches a snapshot rather than load so many opening balances. It would have to follow
+/// them with every block since, or hold both states at once.
+const LARGE_OPENING: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
@@ -154,7 +158,13 @@ pub fn run_with<C: Core>(
 
 fn load(folder: &Path, config: &NodeConfig, genesis: &Arc<Genesis>, disk: &Folder) -> Result<Recovered<Folder>, Error> {
     let loader = &Loader::new();
-    let opening = || read_opening(folder, config, genesis.clone(), loader);
+    let is_large =
+        |shard: &ShardId| genesis.openings.get(usize::from(shard.0)).is_some_and(|it| it.accounts >= LARGE_OPENING);
+    let is_empty = disk.list().is_ok_and(|names| names.iter().all(|name| FileKind::of(name).is_none()));
+    let opening = || match config.shard.filter(|shard| is_empty && is_large(shard)) {
+        Some(shard) => Ok(Chain::stateless(genesis.clone(), shard)),
+        None => read_opening(folder, config, genesis.clone(), loader),
+    };
     crate::recover(disk.clone(), config.store.clone(), genesis, config.shard, opening, loader)
 }
 

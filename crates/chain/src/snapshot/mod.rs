@@ -148,7 +148,11 @@ impl Source {
 
 /// It shares the state instead of copying it, so that it is cheap to take, and another thread can write it out.
 #[derive(Clone)]
-pub struct Snapshot(Arc<Taken>);
+pub struct Snapshot {
+    taken: Arc<Taken>,
+    /// N3: its validator signs nothing until it is saved.
+    pub is_awaited: bool,
+}
 
 struct Taken {
     state: State,
@@ -191,7 +195,7 @@ impl Chain {
         while is_full_page(&pages[pages.len() - 1]) {
             pages.push(take_page(&mut rest));
         }
-        Some(Snapshot(Arc::new(Taken {
+        let taken = Arc::new(Taken {
             state: State { machine, ..self.tip.state.clone() },
             roots: self.roots(),
             tip: self.final_header.clone().map(Box::new).map_or(Tip::Genesis(self.shard()), Tip::Final),
@@ -200,41 +204,42 @@ impl Chain {
             blocks: self.memory.newest_first().cloned().collect(),
             history: self.memory.history().forgotten(),
             plan: OnceLock::new(),
-        })))
+        });
+        Some(Snapshot { taken, is_awaited: false })
     }
 }
 
 impl Snapshot {
     pub fn height(&self) -> Height {
-        self.0.tip.height()
+        self.taken.tip.height()
     }
 
     /// They give it its layout.
     pub fn rules(&self) -> Rules {
-        self.0.state.extension.rules()
+        self.taken.state.extension.rules()
     }
 
     pub fn parts(&self) -> u32 {
-        (self.0.pages.len() + self.plan().len()) as u32
+        (self.taken.pages.len() + self.plan().len()) as u32
     }
 
     pub fn part(&self, index: u32) -> Option<Vec<u8>> {
-        let items = match (index as usize).checked_sub(self.0.pages.len()) {
+        let items = match (index as usize).checked_sub(self.taken.pages.len()) {
             None if index == 0 => return Some(encode(&self.head())),
-            None => vec![Item::Introductions(self.0.pages[index as usize].clone())],
+            None => vec![Item::Introductions(self.taken.pages[index as usize].clone())],
             Some(after_pages) => self.plan().get(after_pages)?.iter().map(Source::item).collect(),
         };
         Some(encode(&Part { index, items }))
     }
 
     fn head(&self) -> Head {
-        let Taken { state, roots, .. } = &*self.0;
+        let Taken { state, roots, .. } = &*self.taken;
         let peers = state.streams.peers().map(|peer| (peer.link.clone(), peer.committee.clone(), peer.acknowledged));
         Head {
             version: self.rules().0,
             parts: self.parts(),
-            introductions: self.0.pages[0].clone(),
-            tip: self.0.tip.clone(),
+            introductions: self.taken.pages[0].clone(),
+            tip: self.taken.tip.clone(),
             roots: roots.clone(),
             directory: state.directory.clone(),
             horizon: state.horizon.clone(),
@@ -246,9 +251,9 @@ impl Snapshot {
     }
 
     fn plan(&self) -> &[Vec<Source>] {
-        self.0.plan.get_or_init(|| {
+        self.taken.plan.get_or_init(|| {
             let (mut parts, mut bytes) = (Vec::<Vec<_>>::new(), 0);
-            for source in self.0.sources() {
+            for source in self.taken.sources() {
                 let weight = source.weight();
                 bytes += weight;
                 match parts.last_mut() {

@@ -34,7 +34,11 @@ const STUCK_AFTER: Duration = Duration::from_millis(1250);
 const MAX_UNANSWERED: usize = 2 * SEATS;
 const BULK_PATIENCE: Duration = Duration::from_millis(750);
 const UNREACHABLE_PAUSE: Duration = Duration::from_millis(50);
-const PARTS_IN_FLIGHT: u32 = 4;
+/// A snapshot comes in about this many round trips, as far as the bounds on the parts in flight allow.
+const ROUND_TRIPS: u32 = 64;
+const MIN_PARTS_IN_FLIGHT: u32 = 4;
+/// As much as a peer serves in 25 ms, and fewer questions than it queues for one asker.
+const MAX_PARTS_IN_FLIGHT: u32 = 12;
 /// An honest peer sends this fast, some 8 MB a second, unless the network is slow. One that does not loses its turn.
 const FAIR_PACE_PER_BYTE: Duration = Duration::from_nanos(125);
 const MAX_SLOWDOWNS: u32 = 12;
@@ -263,7 +267,8 @@ impl CatchUp {
         if let (Some(Fetch::Parts { restore, asked_until, .. }), Some(peer)) = (&mut self.snapshot, self.parts.asked)
             && let Some(next) = next_part(restore)
         {
-            while *asked_until < restore.parts().min(next.index.saturating_add(PARTS_IN_FLIGHT)) {
+            let in_flight = (restore.parts() / ROUND_TRIPS).clamp(MIN_PARTS_IN_FLIGHT, MAX_PARTS_IN_FLIGHT);
+            while *asked_until < restore.parts().min(next.index.saturating_add(in_flight)) {
                 ask(peer, wire::CatchUp::WantPart(PartId { index: *asked_until, ..next }), out);
                 *asked_until += 1;
             }
@@ -419,7 +424,7 @@ impl CatchUp {
             return Ok(Some(chain));
         }
         // Our own rests are not held against the peer.
-        self.parts.asked_at += self.straggling.rest_after_part(part.bytes.len(), now);
+        self.parts.asked_at += self.straggling.rest_after_part(part.bytes.len(), restore.parts(), now);
         let at_fair_pace = self.parts.asked_at + (BULK_PATIENCE * 2 + fair_time(bytes)) * (1 << self.slowdowns);
         self.parts.due = at_fair_pace.min(now.max(self.straggling.rests_until()) + BULK_PATIENCE * 2);
         self.snapshot = Some(Fetch::Parts { restore, asked_until, bytes });

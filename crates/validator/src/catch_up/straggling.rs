@@ -22,6 +22,8 @@ const MAX_FIRST_REST: Duration = Duration::from_secs(3);
 /// At their longest, these rests are about fifteen times as long as the work.
 const REST_PER_BYTE_OF_BLOCKS: Duration = Duration::from_nanos(2000);
 const REST_PER_BYTE_OF_SNAPSHOT: Duration = Duration::from_nanos(400);
+/// A large state must not keep a shard short of a validator for minutes.
+const ALL_RESTS_OF_A_SNAPSHOT: Duration = Duration::from_secs(3);
 const MAX_REST_AFTER_PARTS: Duration = Duration::from_millis(500);
 /// We fetch blocks at least this many times as fast as they were made...
 const MIN_SPEED: f64 = 3.0;
@@ -153,11 +155,12 @@ impl Straggling {
     }
 
     /// Says for how much longer we now rest.
-    pub fn rest_after_part(&mut self, bytes: usize, now: Moment) -> Duration {
+    pub fn rest_after_part(&mut self, bytes: usize, parts: u32, now: Moment) -> Duration {
         if self.has_jumped || !self.holds_back(now) {
             return Duration::ZERO;
         }
-        let rest = self.restraint.rest(REST_PER_BYTE_OF_SNAPSHOT.mul_f64(bytes as f64));
+        let longest = REST_PER_BYTE_OF_SNAPSHOT.mul_f64(bytes as f64).min(ALL_RESTS_OF_A_SNAPSHOT / parts);
+        let rest = self.restraint.rest(longest);
         // A liar that sends parts unasked must not have us rest for them all.
         let before = self.rests_until.max(now);
         self.rests_until = (before + rest).min(now + MAX_REST_AFTER_PARTS).max(before);

@@ -177,8 +177,9 @@ impl Durability {
         if due
             && !snapshots.under_way
             && now >= snapshots.not_before
-            && let Some(snapshot) = chain.snapshot()
+            && let Some(mut snapshot) = chain.snapshot()
         {
+            snapshot.is_awaited = snapshots.jumped_to.is_some();
             (snapshots.under_way, snapshots.bytes_left) = (true, snapshots.every_bytes.max(1));
             out.push(Output::SaveSnapshot(snapshot));
         }
