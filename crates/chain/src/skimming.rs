@@ -81,9 +81,7 @@ fn only_moves_money(Block { header, body }: &Block) -> bool {
     let is_payment = |entry: &Entry| match entry {
         Entry::Transfer(_) | Entry::Operation(_) => true,
         Entry::Slice(slice) => {
-            slice.sender() != ShardId::GOVERNANCE
-                && slice.successions.is_empty()
-                && slice.entries.iter().all(|entry| matches!(entry, StreamEntry::Credit(_)))
+            slice.successions.is_empty() && slice.entries.iter().all(|entry| matches!(entry, StreamEntry::Credit(_)))
         }
         _ => false,
     };

@@ -179,9 +179,14 @@ impl Import {
             return Err(BadPiece::Outline);
         }
         let (mut heads, mut holdings, mut missing) = (Vec::new(), Vec::new(), VecDeque::new());
+        let mut shared = Arc::<Owners>::default();
         for (bucket, owners, accounts) in lines {
             missing.extend(accounts.map(|root| (holdings.len(), BucketImport::new(root))));
-            holdings.push((bucket, Holding { owners: Arc::new(owners.clone()), accounts: Accounts::empty() }));
+            // Neighbours nearly always have the same. Every fare reads them, so one copy saves it a miss in the cache.
+            if *shared != owners {
+                shared = Arc::new(owners.clone());
+            }
+            holdings.push((bucket, Holding { owners: shared.clone(), accounts: Accounts::empty() }));
             heads.push((bucket, BucketHead { owners, accounts: accounts.unwrap_or(nobody) }.hash()));
         }
         if root_over(&heads, 0) == *root { Ok(Self { holdings, missing }) } else { Err(BadPiece::Outline) }

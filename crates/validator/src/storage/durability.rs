@@ -16,6 +16,10 @@ const MAX_UNWRITTEN_BYTES: usize = 1 << 20;
 const MAX_UNSYNCED_BYTES: usize = 32 << 20;
 const MAX_HELD: usize = 4096;
 const SNAPSHOT_RETRY: Duration = Duration::from_secs(5);
+/// R2: a restart replays this much in under two seconds. So a snapshot is due after it, whatever the setting allows...
+const QUICKLY_REPLAYED_BYTES: u64 = 80 << 20;
+/// ...but no oftener than this, since a faster shard would write little but the same memory of transfers (M3) again.
+const EARLY_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(60);
 
 pub struct Durability {
     unwritten: Vec<LogRecord>,
@@ -44,6 +48,8 @@ struct Unsynced {
 struct Snapshots {
     every_bytes: u64,
     bytes_left: u64,
+    /// The same for an early one, and when that may be.
+    early: (u64, Moment),
     under_way: bool,
     not_before: Moment,
     /// The state has jumped to this height, which the log on disk does not lead to. Nothing is attested until a
@@ -54,7 +60,8 @@ struct Snapshots {
 impl Durability {
     /// `stagger` spreads the first snapshots of validators that start together, and so all their later ones.
     pub fn new(snapshot_every_bytes: u64, logged_bytes: u64, stagger: u8) -> Self {
-        let first = snapshot_every_bytes / 2 + snapshot_every_bytes / 512 * u64::from(stagger);
+        let first = snapshot_every_bytes / 2 + snapshot_every_bytes / 256 * u64::from(stagger);
+        let first_early = QUICKLY_REPLAYED_BYTES / 512 * (256 + u64::from(stagger));
         Self {
             unwritten: Vec::new(),
             write_due: Moment::NEVER,
@@ -69,6 +76,7 @@ impl Durability {
             snapshots: Snapshots {
                 every_bytes: snapshot_every_bytes,
                 bytes_left: first.saturating_sub(logged_bytes),
+                early: (first_early.saturating_sub(logged_bytes), Moment(0)),
                 under_way: false,
                 not_before: Moment(0),
                 jumped_to: None,
@@ -103,6 +111,7 @@ impl Durability {
             let (tip, backfilled) = (blocks.chain().tip().id().height, apart.map(Height::plain).max());
             self.unsynced.push_back(Unsynced { write: self.issued, bytes, tip, backfilled });
             self.snapshots.bytes_left = self.snapshots.bytes_left.saturating_sub(bytes as u64);
+            self.snapshots.early.0 = self.snapshots.early.0.saturating_sub(bytes as u64);
             (self.written, self.write_due) = (Some(voting.clone()), Moment::NEVER);
             out.push(Output::Write(self.issued, std::mem::take(&mut self.unwritten)));
         }
@@ -173,12 +182,14 @@ impl Durability {
 
     pub fn snapshot_if_due(&mut self, chain: &Chain, now: Moment, out: &mut Outbox) {
         let snapshots = &mut self.snapshots;
-        let due = snapshots.bytes_left == 0 || snapshots.jumped_to.is_some();
+        let is_due_early = snapshots.early.0 == 0 && now >= snapshots.early.1;
+        let due = snapshots.bytes_left == 0 || is_due_early || snapshots.jumped_to.is_some();
         if due
             && !snapshots.under_way
             && now >= snapshots.not_before
             && let Some(mut snapshot) = chain.snapshot()
         {
+            snapshots.early = (QUICKLY_REPLAYED_BYTES, now + EARLY_SNAPSHOT_INTERVAL);
             snapshot.is_awaited = snapshots.jumped_to.is_some();
             (snapshots.under_way, snapshots.bytes_left) = (true, snapshots.every_bytes.max(1));
             out.push(Output::SaveSnapshot(snapshot));
