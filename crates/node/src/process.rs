@@ -186,3 +186,26 @@ fn allow_open_files() {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{Amount, Hash, Opening, fixtures};
+
+    /// The file is missing, so whoever wants it fails.
+    #[test]
+    fn only_an_empty_disk_does_without_its_opening_and_only_if_that_is_large() {
+        let starts = |accounts, is_new| {
+            let folder = tempfile::tempdir().unwrap();
+            let genesis = fixtures::genesis(vec![Opening { accounts, total: Amount(accounts), root: Hash::ZERO }]);
+            let config = NodeConfig::new("localhost:1", ShardId(0), "genesis.json", Some("opening".into()));
+            let disk = Folder::lock(&folder.path().join(DATA_FOLDER)).unwrap();
+            if is_new {
+                crate::format(disk.clone(), config.store.clone()).unwrap();
+            }
+            load(folder.path(), &config, &Arc::new(genesis), &disk).is_ok()
+        };
+        assert!(starts(LARGE_OPENING, false));
+        assert!(!starts(LARGE_OPENING, true) && !starts(LARGE_OPENING - 1, false));
+    }
+}

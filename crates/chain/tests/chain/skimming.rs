@@ -65,3 +65,18 @@ fn a_state_that_differs_from_the_certified_one_stops_the_process() {
     let skimmed = skim(&mut late, [Arc::new(wrong)]);
     late.make_final(&skimmed[0]);
 }
+
+/// R9: a shard whose fares stay at home is sent several a second.
+#[test]
+fn an_acknowledgement_from_governance_costs_no_hashing_of_the_state() {
+    let (mut a, mut governance) = (open(A), open(ShardId::GOVERNANCE));
+    a.commit([pay((A, 1), (A, 5), 3, 0)]);
+    let mut late = a.clone();
+    resume(&mut a, &mut governance);
+    let mut wrong = Block::clone(&block(a.tip()));
+    wrong.header.state = Hash([1; 32]);
+
+    skim(&mut late, [Arc::new(wrong)]);
+
+    assert!(!late.seal_held());
+}

@@ -70,3 +70,20 @@ fn a_changed_outline_is_refused_and_an_unfinished_import_gives_nothing() {
     }
     assert!(Import::begin(ledger.outline(), &root).unwrap().finish().is_none());
 }
+
+#[test]
+fn a_piece_that_was_built_ahead_is_held_to_the_same() {
+    let mut ledger = open(&funded(300));
+    let none = &crate::Authorized::new();
+    for most in [40, PIECE_ACCOUNTS] {
+        let pieces = pieces(&ledger, most);
+        let mut import = Import::begin(ledger.outline(), &ledger.seal()).unwrap();
+        for piece in &pieces {
+            for wrong in tampered(piece).step_by(13).chain(pieces.iter().filter(|other| *other != piece).cloned()) {
+                assert_eq!(import.add_built(&wrong, none, wrong.build(none)), Err(BadPiece::Accounts));
+            }
+            import.add_built(piece, none, piece.build(none)).unwrap();
+        }
+        assert!(import.finish().unwrap().balances().eq(ledger.balances()));
+    }
+}

@@ -48,13 +48,20 @@ struct Unsynced {
 struct Snapshots {
     every_bytes: u64,
     bytes_left: u64,
-    /// The same for an early one, and when that may be.
-    early: (u64, Moment),
+    early_bytes_left: u64,
+    early_not_before: Moment,
     under_way: bool,
     not_before: Moment,
     /// The state has jumped to this height, which the log on disk does not lead to. Nothing is attested until a
     /// snapshot does.
     jumped_to: Option<Height>,
+}
+
+impl Snapshots {
+    fn count(&mut self, logged_bytes: u64) {
+        self.bytes_left = self.bytes_left.saturating_sub(logged_bytes);
+        self.early_bytes_left = self.early_bytes_left.saturating_sub(logged_bytes);
+    }
 }
 
 impl Durability {
@@ -76,7 +83,8 @@ impl Durability {
             snapshots: Snapshots {
                 every_bytes: snapshot_every_bytes,
                 bytes_left: first.saturating_sub(logged_bytes),
-                early: (first_early.saturating_sub(logged_bytes), Moment(0)),
+                early_bytes_left: first_early.saturating_sub(logged_bytes),
+                early_not_before: Moment(0),
                 under_way: false,
                 not_before: Moment(0),
                 jumped_to: None,
@@ -110,8 +118,7 @@ impl Durability {
             let apart = self.unwritten.iter().map(|record| record.height).filter(|height| height.is_apart());
             let (tip, backfilled) = (blocks.chain().tip().id().height, apart.map(Height::plain).max());
             self.unsynced.push_back(Unsynced { write: self.issued, bytes, tip, backfilled });
-            self.snapshots.bytes_left = self.snapshots.bytes_left.saturating_sub(bytes as u64);
-            self.snapshots.early.0 = self.snapshots.early.0.saturating_sub(bytes as u64);
+            self.snapshots.count(bytes as u64);
             (self.written, self.write_due) = (Some(voting.clone()), Moment::NEVER);
             out.push(Output::Write(self.issued, std::mem::take(&mut self.unwritten)));
         }
@@ -182,14 +189,15 @@ impl Durability {
 
     pub fn snapshot_if_due(&mut self, chain: &Chain, now: Moment, out: &mut Outbox) {
         let snapshots = &mut self.snapshots;
-        let is_due_early = snapshots.early.0 == 0 && now >= snapshots.early.1;
+        let is_due_early = snapshots.early_bytes_left == 0 && now >= snapshots.early_not_before;
         let due = snapshots.bytes_left == 0 || is_due_early || snapshots.jumped_to.is_some();
         if due
             && !snapshots.under_way
             && now >= snapshots.not_before
             && let Some(mut snapshot) = chain.snapshot()
         {
-            snapshots.early = (QUICKLY_REPLAYED_BYTES, now + EARLY_SNAPSHOT_INTERVAL);
+            (snapshots.early_bytes_left, snapshots.early_not_before) =
+                (QUICKLY_REPLAYED_BYTES, now + EARLY_SNAPSHOT_INTERVAL);
             snapshot.is_awaited = snapshots.jumped_to.is_some();
             (snapshots.under_way, snapshots.bytes_left) = (true, snapshots.every_bytes.max(1));
             out.push(Output::SaveSnapshot(snapshot));
@@ -216,5 +224,30 @@ impl Durability {
 
     pub fn deadline(&self) -> Moment {
         self.write_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{Amount, Hash, Opening, ShardId, fixtures};
+
+    #[test]
+    fn a_snapshot_comes_before_the_log_is_slow_to_replay_but_once_a_minute_at_most() {
+        let genesis = fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }]);
+        let chain = Chain::from_genesis(genesis.into(), ShardId::GOVERNANCE, &[]).unwrap();
+        let seconds_of_snapshots = |mebibytes_a_second: u64| {
+            let mut durability = Durability::new(crate::Config::default().snapshot_every_bytes, 0, 0);
+            Vec::from_iter((1..=200).filter(|&second| {
+                let mut out = Outbox::default();
+                durability.snapshots.count(mebibytes_a_second << 20);
+                durability.snapshot_if_due(&chain, Moment(0) + Duration::from_secs(second), &mut out);
+                durability.on_snapshot_saved(Height(0));
+                !out.take().is_empty()
+            }))
+        };
+        assert_eq!(seconds_of_snapshots(1), [40, 120, 200]);
+        assert_eq!(seconds_of_snapshots(2), [20, 80, 140, 200]);
+        assert_eq!(seconds_of_snapshots(8)[..3], [5, 37, 69]);
     }
 }
