@@ -157,8 +157,8 @@ impl Errand {
 }
 
 impl CatchUp {
-    pub fn new(always_gently: bool) -> Self {
-        Self { straggling: Straggling::new(always_gently), ..Self::default() }
+    pub fn new(always_gently: bool, loaded: &Chain) -> Self {
+        Self { straggling: Straggling::new(always_gently, loaded.rough_weight()), ..Self::default() }
     }
 
     pub fn watch_shard(&mut self, replica: &Replica, blocks: &BlockTree, now: Now) {

@@ -4,6 +4,7 @@
 //! processors that we would take. The leader then spaces its blocks, and only then do we hold back.
 
 use super::waking::Waking;
+use crate::storage::RUN_BYTES;
 use chain::Executed;
 use consensus::Replica;
 use flow::Restraint;
@@ -51,11 +52,14 @@ pub struct Straggling {
     rests_until: Moment,
     /// Whether we have straggled ever since our last snapshot. If we need another, we were too slow.
     has_jumped: bool,
+    /// R2: the blocks that may still come without a rest, until we first take part.
+    unrested_bytes: u64,
 }
 
 impl Straggling {
-    pub fn new(always_gently: bool) -> Self {
-        Self { restraint: Restraint::new(always_gently), ..Self::default() }
+    /// A long load misses more blocks. A byte of them for each account adds only a tenth to its work, and is worth no rest.
+    pub fn new(always_gently: bool, accounts_loaded: u64) -> Self {
+        Self { restraint: Restraint::new(always_gently), unrested_bytes: accounts_loaded, ..Self::default() }
     }
 
     /// `is_fetching` says whether a snapshot is on its way.
@@ -74,7 +78,10 @@ impl Straggling {
         self.round_trip = replica.peers().least_round_trip();
         self.missed_at = (now.moment + TIME_BEHIND).max(replica.deadline().max(now.moment) + OVERSLEPT);
         self.has_jumped &= self.is_long_past(tip.id().height);
-        if !self.holds_back(now.moment) {
+        if replica.is_active() {
+            self.unrested_bytes = 0;
+        }
+        if !self.holds_back(now.moment) || self.unrested_bytes >= RUN_BYTES as u64 {
             self.rests_until = Moment(0);
         } else if !was_straggler && !is_fetching {
             // Those who come back together should not all begin together. Their heights are as good as dice.
@@ -147,6 +154,7 @@ impl Straggling {
         asked_at: Moment,
         now: Moment,
     ) {
+        self.unrested_bytes = self.unrested_bytes.saturating_sub(bytes as u64);
         let least = if self.is_recovering { MIN_SPEED_RECOVERING } else { MIN_SPEED };
         let speed = least + lag.div_duration_f64(LAG_PER_SPEED);
         let rest = self.restraint.rest(REST_PER_BYTE_OF_BLOCKS.mul_f64(bytes as f64));
@@ -156,6 +164,7 @@ impl Straggling {
 
     /// Says for how much longer we now rest.
     pub fn rest_after_part(&mut self, bytes: usize, parts: u32, now: Moment) -> Duration {
+        self.unrested_bytes = 0;
         if self.has_jumped || !self.holds_back(now) {
             return Duration::ZERO;
         }

@@ -220,7 +220,7 @@ impl Validator {
             proposer: Proposer::new(config),
             forwarder: Forwarder::new(config),
             relay: Relay::new(millis(config.slice_interval_ms)),
-            catch_up: CatchUp::new(config.catch_up_gently),
+            catch_up: CatchUp::new(config.catch_up_gently, chain),
             backfill: Backfill::default(),
             pieces: Unwritten::default(),
             base: Base::default(),
