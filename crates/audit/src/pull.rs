@@ -4,6 +4,7 @@ use crate::books::{Cut, Ends};
 use crate::{Patience, Source};
 use chain::{BadSnapshot, Chain, Restore};
 use client::Unknown;
+use futures_util::{StreamExt, stream};
 use protocol::wire::{PartId, Refusal};
 use protocol::{Genesis, Height, SEATS, Seat, ShardId, WEAK_QUORUM, Zip215};
 use std::sync::Arc;
@@ -141,11 +142,12 @@ async fn from_one(
     if matches!(extent, Extent::Whole(least) if header.directory_version < least) {
         return Err(Failure::Uninformed);
     }
-    while let Some(index) = restore.next_part() {
-        if matches!(extent, Extent::Streams) && restore.streams().is_some() {
-            break;
-        }
-        let part = source.part(shard, seat, PartId { height: restore.height(), index }).await?;
+    let (height, wants_all) = (restore.height(), !matches!(extent, Extent::Streams));
+    let questions = stream::iter(1..restore.parts()).map(|index| source.part(shard, seat, PartId { height, index }));
+    let mut parts = questions.buffered(if wants_all { restore.parts_in_flight() as usize } else { 1 });
+    while (wants_all || restore.streams().is_none())
+        && let Some(part) = parts.next().await.transpose()?
+    {
         restore = compute(move || restore.add(&part).map(|()| restore)).await?;
     }
     Ok(restore)

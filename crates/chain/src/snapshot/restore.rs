@@ -27,6 +27,11 @@ use std::sync::Arc;
 /// A true one has a few KB, if it is bare. But no root covers the rejoin before a rescue, so old keys could pad that.
 const MAX_INTRODUCTION_BYTES: usize = 64 << 10;
 
+/// A snapshot is fetched in about this many round trips...
+const ROUND_TRIPS: u32 = 64;
+/// ...but with no more under way than a validator serves in 25 ms, which is fewer questions than it queues for one asker.
+const MAX_PARTS_IN_FLIGHT: u32 = 12;
+
 pub struct Restore {
     genesis: Arc<Genesis>,
     trust: Trust,
@@ -134,6 +139,11 @@ impl Restore {
 
     pub fn parts(&self) -> u32 {
         self.head.parts
+    }
+
+    /// How many to ask for at once. Its sender keeps an old state alive until the last has come.
+    pub fn parts_in_flight(&self) -> u32 {
+        (self.parts() / ROUND_TRIPS).clamp(1, MAX_PARTS_IN_FLIGHT)
     }
 
     /// About how large all the parts are together.

@@ -34,11 +34,7 @@ const STUCK_AFTER: Duration = Duration::from_millis(1250);
 const MAX_UNANSWERED: usize = 2 * SEATS;
 const BULK_PATIENCE: Duration = Duration::from_millis(750);
 const UNREACHABLE_PAUSE: Duration = Duration::from_millis(50);
-/// A snapshot comes in about this many round trips, as far as the bounds on the parts in flight allow.
-const ROUND_TRIPS: u32 = 64;
 const MIN_PARTS_IN_FLIGHT: u32 = 4;
-/// As much as a peer serves in 25 ms, and fewer questions than it queues for one asker.
-const MAX_PARTS_IN_FLIGHT: u32 = 12;
 /// An honest peer sends this fast, some 8 MB a second, unless the network is slow. One that does not loses its turn.
 const FAIR_PACE_PER_BYTE: Duration = Duration::from_nanos(125);
 const MAX_SLOWDOWNS: u32 = 12;
@@ -267,7 +263,7 @@ impl CatchUp {
         if let (Some(Fetch::Parts { restore, asked_until, .. }), Some(peer)) = (&mut self.snapshot, self.parts.asked)
             && let Some(next) = next_part(restore)
         {
-            let in_flight = (restore.parts() / ROUND_TRIPS).clamp(MIN_PARTS_IN_FLIGHT, MAX_PARTS_IN_FLIGHT);
+            let in_flight = restore.parts_in_flight().max(MIN_PARTS_IN_FLIGHT);
             while *asked_until < restore.parts().min(next.index.saturating_add(in_flight)) {
                 ask(peer, wire::CatchUp::WantPart(PartId { index: *asked_until, ..next }), out);
                 *asked_until += 1;
