@@ -1,18 +1,24 @@
 //! Where a reader finds the rows of each block.
 
+use crate::files::{Caches, FOLDER_VARIABLE, Reader, Volume};
 use crate::partitions::table_of;
 use crate::sql::{Connection, Format, values};
 use crate::{Error, lock};
-use protocol::{ShardId, StreamCounts, codec};
+use protocol::{Height, NetworkId, ShardId, StreamCounts, codec};
 use std::collections::{BTreeMap, HashMap};
+use std::ffi::OsString;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Mutex};
+use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock, Mutex};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Home {
     /// All of the database.
     Database,
     Partition(u64),
+    /// The database may still have some of its rows too.
+    Files(Volume),
 }
 
 impl Home {
@@ -44,6 +50,8 @@ pub(crate) struct Catalog {
     /// Oldest first.
     pub stores: Vec<Store>,
     counts: Mutex<HashMap<ShardId, Counts>>,
+    folder: PathBuf,
+    caches: LazyLock<Caches>,
 }
 
 /// The last that a reader has loaded.
@@ -57,8 +65,17 @@ impl KnownCatalog {
             return Ok(known);
         }
         let whole = Store { home: Home::Database, last_partition: 0, heights: BTreeMap::new() };
-        let stores = if version.is_some() { load_stores(sql)? } else { vec![whole] };
-        Ok(lock(&self.0).insert(Arc::new(Catalog { version, stores, counts: Mutex::default() })).clone())
+        let (folder, volumes) = if format >= Format::FILES { load_volumes(sql)? } else { Default::default() };
+        let stores = if version.is_some() { load_stores(sql, &volumes)? } else { vec![whole] };
+        Ok(lock(&self.0)
+            .insert(Arc::new(Catalog {
+                version,
+                stores,
+                counts: Mutex::default(),
+                folder,
+                caches: LazyLock::default(),
+            }))
+            .clone())
     }
 }
 
@@ -73,11 +90,31 @@ pub(crate) fn incomplete() -> Error {
     Error::Damaged("its list of partitions has lost a row".into())
 }
 
-fn load_stores(sql: &mut dyn Connection) -> Result<Vec<Store>, Error> {
+/// With their folder. They must leave out no partition that has left the database.
+fn load_volumes(sql: &mut dyn Connection) -> Result<(PathBuf, Vec<Volume>), Error> {
+    let (mut recorded, mut exported, mut volumes) = (Vec::new(), 0, Vec::new());
+    for mut row in
+        sql.query("SELECT exported, first, last, folder FROM catalog LEFT JOIN volumes ON true ORDER BY first", &[])?
+    {
+        exported = row.number()?;
+        if let Some(first) = row.number_or_null()? {
+            volumes.push(Volume { first, last: row.number()? });
+            recorded = row.bytes()?;
+        }
+    }
+    let starts = volumes.iter().map(|it| it.first).chain([exported]);
+    if !starts.eq([0].into_iter().chain(volumes.iter().map(|it| it.last.wrapping_add(1)))) {
+        return Err(incomplete());
+    }
+    Ok((std::env::var_os(FOLDER_VARIABLE).unwrap_or(OsString::from_vec(recorded)).into(), volumes))
+}
+
+fn load_stores(sql: &mut dyn Connection, volumes: &[Volume]) -> Result<Vec<Store>, Error> {
     let ends = sql.query("SELECT number, shard, height FROM partition_shards ORDER BY number, shard", &[])?;
     let newest = sql.query("SELECT max(number) FROM partitions", &[])?[0].number_or_null()?.ok_or_else(incomplete)?;
-    let mut stores: Vec<Store> = Vec::new();
-    for number in 0..=newest {
+    let of_volume = |&it: &Volume| Store { home: Home::Files(it), last_partition: it.last, heights: BTreeMap::new() };
+    let mut stores = Vec::from_iter(volumes.iter().map(of_volume));
+    for number in volumes.last().map_or(0, |it| it.last + 1)..=newest {
         let home = if sql.has_partitions() && newest > 0 { Home::Partition(number) } else { Home::Database };
         match stores.last_mut().filter(|last| last.home == home) {
             Some(last) => last.last_partition = number,
@@ -102,6 +139,19 @@ fn load_stores(sql: &mut dyn Connection) -> Result<Vec<Store>, Error> {
 impl Catalog {
     pub fn is_current(&self, sql: &mut dyn Connection, format: Format) -> Result<bool, Error> {
         Ok(version(sql, format)? == self.version)
+    }
+
+    /// Oldest first.
+    pub fn volumes(&self) -> impl DoubleEndedIterator<Item = Volume> {
+        self.stores.iter().filter_map(|it| if let Home::Files(volume) = it.home { Some(volume) } else { None })
+    }
+
+    pub fn read<'s>(&self, sql: &'s mut dyn Connection, volume: Volume, network: NetworkId) -> Reader<'_, 's> {
+        Reader::new(sql, volume, &self.folder, &self.caches, network)
+    }
+
+    pub fn home_of_block(&self, shard: ShardId, Height(height): Height) -> &Home {
+        self.stores.iter().rfind(|it| it.has_any_of(shard, height..=height)).map_or(&Home::Database, |it| &it.home)
     }
 
     /// Of the block in which the sender filled that place of its stream, unless a thief has written blocks of it (G2).

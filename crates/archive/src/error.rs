@@ -36,6 +36,8 @@ pub enum Error {
     Unfit(String),
     #[error("the archive's database is damaged: {0}. Restore it from a backup")]
     Damaged(String),
+    #[error("cannot use the archive's file {}: {why}. If it is damaged or lost, put it back from a backup", path.display())]
+    File { path: std::path::PathBuf, why: String },
     /// It was restored from a backup, or replaced by a replica that lags.
     #[error("the database no longer has all of shard {0} that was written to it")]
     Rewound(ShardId),

@@ -9,6 +9,7 @@ mod busy;
 pub mod calendar;
 mod catalog;
 mod error;
+mod files;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
 mod follow;
@@ -29,7 +30,7 @@ mod watch;
 pub use archived::{ArchivedOperation, ArchivedTransfer};
 pub use error::{Error, pause_after};
 pub use follow::{Settings, Share, follow};
-pub use housekeeper::{Housekeeper, Keeping, MAX_PARTITIONS};
+pub use housekeeper::{Folder, Housekeeper, Keeping, MAX_PARTITIONS, Pause};
 pub use inquiry::{Inquiry, Witnesses};
 pub use progress::Progress;
 pub use query::{

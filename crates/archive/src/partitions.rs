@@ -1,11 +1,16 @@
 //! The indexes by id, by account and by reference are written all over, and are slow once they outgrow the database's cache.
 //! So new rows go to a partition of their own from time to time. Each holds a run of every shard's blocks.
 
-use crate::sql::{Connection, values};
-use crate::{Error, calendar};
+use crate::query::StreamPlace;
+use crate::sql::{Connection, Durability, Value, note_deletion, values};
+use crate::{Database, Error, calendar};
 use chain::Chain;
-use protocol::codec;
+use protocol::{Height, ShardId, StreamCounts, codec};
+use std::collections::{BTreeMap, HashSet};
+use std::ops::RangeInclusive;
 
+/// SQLite's writer waits while so many are looked at.
+const ROWS_PER_DELETION: u32 = 8192;
 pub(crate) const TABLES: [&str; 5] = ["transfers", "ids", "blocks", "movements", "streams"];
 
 /// Where the database [has them](Connection::has_partitions).
@@ -46,4 +51,97 @@ impl Target {
 pub(crate) fn tell_readers(sql: &mut dyn Connection) -> Result<(), Error> {
     let query = "UPDATE catalog SET version = CASE WHEN version < $1 THEN $1 ELSE version + 1 END";
     sql.query(query, &values![calendar::now()]).map(drop)
+}
+
+#[derive(PartialEq, Eq)]
+pub(crate) struct ShardsEnd {
+    /// Of its blocks in the partition, which may be none.
+    pub heights: RangeInclusive<Height>,
+    pub transfers: u64,
+    counts: Vec<StreamCounts>,
+}
+
+/// Where a partition that is closed has left the shards.
+pub(crate) struct Ends {
+    pub shards: BTreeMap<ShardId, ShardsEnd>,
+    forwarded: HashSet<StreamPlace>,
+}
+
+impl Ends {
+    pub fn of(sql: &mut dyn Connection, number: u64) -> Result<Self, Error> {
+        let query = "SELECT p.shard, p.number, height, transfers, counts
+                     FROM (SELECT shard, max(number) AS number FROM partition_shards WHERE number <= $1 GROUP BY shard, number = $1) last
+                     JOIN partition_shards p ON p.number = last.number AND p.shard = last.shard ORDER BY p.number";
+        let (mut shards, mut forwarded) = (BTreeMap::<_, ShardsEnd>::new(), HashSet::new());
+        for mut row in sql.query(query, &values![number])? {
+            let (shard, is_within, last, transfers) =
+                (row.shard()?, row.number()? == number, Height(row.number()?), row.number()?);
+            let after =
+                if is_within { shards.get(&shard).map_or(Height(0), |before| *before.heights.end()) } else { last };
+            let (transfers, counts) = (if is_within { transfers } else { 0 }, codec::decode(&row.bytes()?)?);
+            shards.insert(shard, ShardsEnd { heights: after.next()..=last, transfers, counts });
+        }
+        for mut row in sql.query("SELECT sender, shard, sender_position FROM forwards", &[])? {
+            forwarded.insert(StreamPlace { sender: row.shard()?, receiver: row.shard()?, position: row.number()? });
+        }
+        Ok(Self { shards, forwarded })
+    }
+
+    /// Whether a credit that was sent by then may be a movement of a later partition.
+    pub fn may_land_later(&self, place: &StreamPlace) -> bool {
+        let counts = self.shards.get(&place.receiver).and_then(|end| end.counts.get(place.sender.slot()));
+        counts.is_none_or(|it| it.received <= place.position) || self.forwarded.contains(place)
+    }
+
+    /// A condition: whether a row of the table is of this partition, or of an earlier one.
+    pub fn covers(&self, table: &str) -> String {
+        let cases = self.shards.iter().map(|(shard, end)| format!(" WHEN {} THEN {}", shard.0, end.heights.end().0));
+        format!("{table}.height <= CASE {table}.shard{} ELSE 0 END", String::from_iter(cases))
+    }
+}
+
+/// Drops the rows of the oldest partition, which is in files. Says whether it got to the end.
+pub(crate) fn purge(database: &Database, number: u64, may_go_on: impl Fn() -> bool) -> Result<bool, Error> {
+    let ends = database.with(|sql| (!sql.has_partitions()).then(|| Ends::of(sql, number)).transpose())?;
+    // What leads to a row goes before that row.
+    let keys = [
+        ("movements", "account, generation, height, step"),
+        ("ids", "id, shard, height, entry"),
+        ("streams", "shard, receiver, position"),
+        ("transfers", "shard, height, entry"),
+        ("blocks", "shard, height"),
+    ];
+    for (ends, (table, key)) in ends.iter().flat_map(|ends| keys.map(|it| (ends, it))) {
+        let mut from = Some(vec![Value::Number(0); key.split(',').count()]);
+        while let Some(first) = from {
+            if !may_go_on() {
+                return Ok(false);
+            }
+            from = database.transaction(Durability::Lazy, |sql| delete_some(sql, ends, (table, key), first))?;
+            // The shards' writers get their turn at the one connection.
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+    }
+    database.transaction(Durability::Synced, |sql| {
+        sql.drop_partition(number)?;
+        sql.query("UPDATE catalog SET purged = $1", &values![number + 1])?;
+        note_deletion(sql).map(|()| true)
+    })
+}
+
+/// Among the rows from one key on. Returns the key at which to go on.
+fn delete_some(
+    sql: &mut dyn Connection,
+    ends: &Ends,
+    (table, key): (&str, &str),
+    first: Vec<Value>,
+) -> Result<Option<Vec<Value>>, Error> {
+    let marks = |after: usize| Vec::from_iter((1..=first.len()).map(|it| format!("${}", after + it))).join(", ");
+    let rows = format!("FROM {table} WHERE ({key}) >= ({})", marks(0));
+    let next =
+        sql.query(&format!("SELECT {key} {rows} ORDER BY {key} LIMIT 1 OFFSET {ROWS_PER_DELETION}"), &first)?.pop();
+    let next = next.map(|row| Vec::from_iter(row.0));
+    let and_before_next = next.as_ref().map_or(String::new(), |_| format!(" AND ({key}) < ({})", marks(first.len())));
+    let parameters = [&first[..], next.as_deref().unwrap_or_default()].concat();
+    sql.query(&format!("DELETE {rows}{and_before_next} AND {}", ends.covers(table)), &parameters).map(|_| next)
 }

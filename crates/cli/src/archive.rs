@@ -52,6 +52,13 @@ pub struct Args {
     /// Open a new partition after so many transfers. Allow 800 bytes of PostgreSQL's shared_buffers for each
     #[arg(long, value_name = "N", default_value_t = Keeping::default().partition_size, value_parser = clap::value_parser!(u64).range(1..))]
     partition_size: u64,
+    /// Move old partitions to Parquet files in this folder, which is this archive's alone. Its readers need the folder
+    /// too, and so do its backups
+    #[arg(long, value_name = "DIR")]
+    files: Option<PathBuf>,
+    /// How long a full partition stays in the database first, such as 36h
+    #[arg(long, value_name = "SPAN", requires = "files", default_value_t = Keeping::default().keep.into())]
+    keep: humantime::Duration,
     /// Validators keep a block until the database has held it for this long. Make it longer than a failover or a
     /// restore may take the database back
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = crate::seconds)]
@@ -97,7 +104,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         key: key.map(|path| node::key_file::read(&path)).transpose()?,
         opening: Box::new(move |shard| network.opening(shard)),
         checkpoint_every_bytes: args.checkpoint_every,
-        keeping: Keeping { partition_size: args.partition_size },
+        keeping: Keeping { partition_size: args.partition_size, files: args.files, keep: args.keep.into() },
         accept_gaps: args.accept_gaps,
         sign_after: args.sign_after,
     };

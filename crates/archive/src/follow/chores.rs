@@ -1,14 +1,67 @@
 //! The housekeeper's threads. A chore that fails is tried again, and stops no shard from being written.
 
-use super::Stop;
-use crate::Error;
+use super::{Shared, Stop};
+use crate::{Error, Folder, Housekeeper, Pause};
+use std::sync::Arc;
 use std::time::Duration;
+use tokio::task::JoinSet;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(300);
 
+pub(super) fn start(shared: &Arc<Shared>, stop: &Arc<Stop>, threads: &mut JoinSet<Result<(), Error>>) {
+    let housekeeper = Housekeeper::new(shared.database.clone(), shared.settings.keeping.clone());
+    if shared.settings.keeping.files.is_some() {
+        let (housekeeper, shared, stop) = (housekeeper.clone(), shared.clone(), stop.clone());
+        threads.spawn_blocking(move || keep_files(&housekeeper, &shared, &stop));
+    }
+    let stop = stop.clone();
+    threads.spawn_blocking(move || {
+        repeat(&stop, "open a new partition", || housekeeper.roll());
+        Ok(())
+    });
+}
+
+/// A folder that cannot be used ends the archive, since its operator has just named it.
+fn keep_files(
+    housekeeper: &Housekeeper,
+    Shared { settings, genesis, .. }: &Shared,
+    stop: &Arc<Stop>,
+) -> Result<(), Error> {
+    while !stop.is_asked() {
+        match housekeeper.take_folder(&settings.database, genesis, settings.key.as_ref().map(|key| key.public())) {
+            Ok(None) | Err(Error::Database(_) | Error::Behind { .. }) => stop.sleep(INTERVAL),
+            Ok(Some(folder)) => {
+                let folder = Arc::new(folder);
+                detach(&folder, stop, "move a partition to files", Folder::export);
+                detach(&folder, stop, "merge files", Folder::merge);
+                break;
+            }
+            Err(why) => return Err(why),
+        }
+    }
+    Ok(())
+}
+
+/// Nobody waits for its end: some steps are long, and it is safe to end the process at any point.
+fn detach(
+    folder: &Arc<Folder>,
+    stop: &Arc<Stop>,
+    name: &'static str,
+    chore: fn(&Folder, Pause) -> Result<bool, Error>,
+) {
+    let (folder, stop) = (folder.clone(), stop.clone());
+    std::thread::spawn(move || {
+        let pause = |span| {
+            stop.sleep(span);
+            !stop.is_asked()
+        };
+        repeat(&stop, name, || chore(&folder, &pause));
+    });
+}
+
 /// `chore` says whether it found something to do.
-pub(super) fn repeat(stop: &Stop, name: &str, mut chore: impl FnMut() -> Result<bool, Error>) {
+fn repeat(stop: &Stop, name: &str, mut chore: impl FnMut() -> Result<bool, Error>) {
     let mut pause = INTERVAL;
     while !stop.is_asked() {
         pause = match chore() {

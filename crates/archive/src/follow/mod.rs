@@ -10,7 +10,7 @@ mod source;
 mod turns;
 mod witness;
 
-use crate::{Database, Error, Housekeeper, Keeping, Location};
+use crate::{Database, Error, Keeping, Location};
 use client::{Client, Connector, Options, ReadToken, Subject};
 use follower::Follower;
 use protocol::{Genesis, NetworkId, SecretKey, ShardId};
@@ -121,12 +121,7 @@ pub async fn follow(connector: Connector, settings: Settings, until: impl Future
     let shared = Arc::new(Shared { settings, genesis, database, client, runtime: Handle::current() });
 
     let (stop, mut followers) = (StopOnDrop::default(), JoinSet::new());
-    let (housekeeper, asked) =
-        (Housekeeper::new(shared.database.clone(), shared.settings.keeping.clone()), stop.0.clone());
-    followers.spawn_blocking(move || {
-        chores::repeat(&asked, "open a new partition", || housekeeper.roll());
-        Ok(())
-    });
+    chores::start(&shared, &stop.0, &mut followers);
     let mut ended = tokio::select! {
         () = until => Ok(()),
         () = witness::tell_heights(shared.clone()) => Ok(()),

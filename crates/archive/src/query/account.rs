@@ -68,7 +68,7 @@ impl Movement {
     }
 }
 
-pub(super) fn does_not_add_up(account: Address, time: Time) -> Error {
+pub(crate) fn does_not_add_up(account: Address, time: Time) -> Error {
     Error::Damaged(format!("the movements of {account} do not add up at {}", calendar::show(time)))
 }
 

@@ -17,10 +17,14 @@ mod statement_pieces;
 mod totals;
 mod transfers;
 
+pub(crate) use account::does_not_add_up;
 pub use account::{Direction, Movement, Origin};
 pub use checks::{Newest, PROOF_PATIENCE, ProvenBalance};
 pub use cursor::Cursor;
 pub use operations::ArchivedAuthorization;
+pub(crate) use origins::{StreamPlace, movements_with_transfers};
+pub(crate) use scanning::{Change, Scan};
+pub(crate) use searching::{Listing, Searcher};
 pub use statement::Statement;
 pub use statement_lines::Layout;
 pub use statement_pieces::MAX_PIECES_AT_ONCE;
@@ -150,7 +154,9 @@ impl Archive {
                 let ended = sql.end_reading();
                 let (answer, coverage) = asked?;
                 return match answer.and_then(|answer| ended.map(|()| answer)) {
-                    Ok(_) | Err(Error::Damaged(_)) if !coverage.catalog.is_current(sql, coverage.format)? => {
+                    Ok(_) | Err(Error::Damaged(_) | Error::File { .. })
+                        if !coverage.catalog.is_current(sql, coverage.format)? =>
+                    {
                         coverage.slowest().require(!time_left().is_zero())?;
                         continue;
                     }

@@ -5,6 +5,7 @@ use super::scanning::Change;
 use super::searching::Searcher;
 use super::{Movement, Origin};
 use crate::catalog::Home;
+use crate::files::keys;
 use crate::sql::{Format, Row, values};
 use crate::{ArchivedTransfer, Error};
 use protocol::{Address, Outcome, ShardId};
@@ -97,6 +98,9 @@ impl Searcher<'_> {
     }
 
     fn sent_at(&mut self, home: &Home, place: StreamPlace) -> Result<Option<ArchivedTransfer>, Error> {
+        if let Home::Files(volume) = *home {
+            return self.read(volume).find(keys::of_place(place), |it| StreamPlace::of(it) == Some(place));
+        }
         let query = format!(
             "SELECT {} FROM {} s JOIN {} t ON t.shard = s.shard AND t.height = s.height AND t.entry = s.entry
              WHERE s.shard = $1 AND s.receiver = $2 AND s.position = $3{}",

@@ -55,6 +55,13 @@ impl Scan {
         Self { positions: [0; 3]..end.position(), is_backward: true, limit }
     }
 
+    /// Of what several places have given.
+    pub fn keep_nearest<T>(&self, found: &mut Vec<T>, position: impl Fn(&T) -> [u64; 3]) {
+        found.sort_by_key(|it| position(it).map(|part| if self.is_backward { !part } else { part }));
+        found.dedup_by_key(|it| position(it));
+        found.truncate(self.limit as usize);
+    }
+
     /// Of one that goes forward.
     pub fn until(self, last: Cursor) -> Self {
         Self { positions: self.positions.start..last.next().position(), ..self }
@@ -67,6 +74,10 @@ impl Account<'_> {
             scan,
             |it: &Change| it.cursor,
             |account, home, scan| {
+                if let Home::Files(volume) = *home {
+                    let address = account.address;
+                    return account.searcher().read(volume).changes(address, scan);
+                }
                 let select = format!("{} FROM {} m", Change::COLUMNS, home.table("movements"));
                 Ok(account.select(&select, scan)?.into_iter().map(|(change, _)| change).collect())
             },
@@ -79,8 +90,12 @@ impl Account<'_> {
             scan,
             |it: &Movement| it.cursor,
             |account, home, scan| {
+                let address = account.address;
+                if let Home::Files(volume) = *home {
+                    return account.searcher().read(volume).movements(address, scan);
+                }
                 let rows = account.select(&movements_with_transfers(home, account.coverage.format), scan)?;
-                let (address, mut searcher) = (account.address, account.searcher());
+                let mut searcher = account.searcher();
                 rows.into_iter().map(|(change, rest)| searcher.movement(address, change, rest)).collect()
             },
         )
@@ -104,9 +119,7 @@ impl Account<'_> {
                 continue;
             }
             found.extend(fetch(self, &store.home, &scan)?);
-            found.sort_by_key(|it| cursor_of(it).position().map(|part| if scan.is_backward { !part } else { part }));
-            found.dedup_by_key(|it| cursor_of(it));
-            found.truncate(scan.limit as usize);
+            scan.keep_nearest(&mut found, |it| cursor_of(it).position());
             match found.last().map(cursor_of).filter(|_| found.len() == scan.limit as usize) {
                 Some(furthest) if scan.is_backward => scan.positions.start = furthest.next().position(),
                 Some(furthest) => scan.positions.end = furthest.position(),

@@ -1,6 +1,8 @@
 //! Finds rows of `transfers` by what they are listed under.
 
 use super::Cursor;
+use crate::catalog::Home;
+use crate::files::{Reader, StoredBlock, Volume, keys};
 use crate::progress::Coverage;
 use crate::sql::{Connection, Format, Value, values};
 use crate::{ArchivedTransfer, Direction, Error};
@@ -42,13 +44,40 @@ pub(crate) struct Searcher<'a> {
     pub coverage: &'a Coverage,
 }
 
-impl Searcher<'_> {
+impl<'a> Searcher<'a> {
+    pub fn read(&mut self, volume: Volume) -> Reader<'a, '_> {
+        self.coverage.catalog.read(self.sql, volume, self.coverage.network)
+    }
+
+    /// One that has transfers. Its `records` are left empty unless they are wanted.
+    pub fn block(&mut self, shard: ShardId, height: Height, wants_records: bool) -> Result<StoredBlock, Error> {
+        let missing = || Error::Damaged(format!("block {height} of shard {shard}: it is missing"));
+        let home = self.coverage.catalog.home_of_block(shard, height);
+        if let Home::Files(volume) = *home {
+            return self.read(volume).block(shard, height, wants_records)?.ok_or_else(missing);
+        }
+        let columns = if wants_records { "anchor, records" } else { "anchor" };
+        let query = format!("SELECT {columns} FROM {} WHERE shard = $1 AND height = $2", home.table("blocks"));
+        let mut row = self.sql.query(&query, &values![shard, height])?.pop().ok_or_else(missing)?;
+        Ok(StoredBlock {
+            shard,
+            height,
+            anchor: row.bytes()?,
+            records: if wants_records { row.bytes()? } else { Vec::new() },
+        })
+    }
+
     /// None if it is not written so far.
     pub fn by_id(&mut self, id: TransferId) -> Result<Option<ArchivedTransfer>, Error> {
         // This is asked first, or a transfer that was written between the two questions would pass for a lost one.
         let query = format!("SELECT t.shard FROM ids t WHERE t.id = $1{}", self.coverage.and_shows("t"));
         let is_listed = !self.sql.query(&query, &values![id.0])?.is_empty();
-        match self.select("t.id = $1", "", &values![id.0])?.pop() {
+        let (mut found, mut volumes) =
+            (self.select("t.id = $1", "", &values![id.0])?.pop(), self.coverage.catalog.volumes());
+        while let Some(volume) = volumes.next_back().filter(|_| found.is_none()) {
+            found = self.read(volume).find(keys::of_id(id), |it| it.settlement.id == id)?;
+        }
+        match found {
             Some(found) if found.settlement.id == id => Ok(Some(found)),
             Some(_) => Err(Error::Damaged(format!("another transfer is listed under the id {id}"))),
             None if is_listed => Err(Error::Damaged(format!("it lists the id {id}, and has lost that transfer"))),
@@ -63,7 +92,17 @@ impl Searcher<'_> {
         heights: &RangeInclusive<Height>,
     ) -> Result<Vec<ArchivedTransfer>, Error> {
         let parameters = values![shard, *heights.start(), *heights.end()];
-        self.select("t.shard = $1 AND t.height >= $2 AND t.height <= $3", "ORDER BY t.height, t.entry", &parameters)
+        let mut found = self.select("t.shard = $1 AND t.height >= $2 AND t.height <= $3", "", &parameters)?;
+        for store in
+            self.coverage.catalog.stores.iter().filter(|it| it.has_any_of(shard, heights.start().0..=heights.end().0))
+        {
+            if let Home::Files(volume) = store.home {
+                found.extend(self.read(volume).in_blocks(shard, heights)?);
+            }
+        }
+        found.sort_by_key(|it| (it.settlement.position.height, it.entry()));
+        found.dedup();
+        Ok(found)
     }
 
     /// A page of what `pick` makes of the listing's rows, last first, and where to go on.
@@ -111,9 +150,19 @@ impl Searcher<'_> {
         };
         parameters.push(limit.into());
         let order = format!("ORDER BY {order}, t.height DESC, t.entry DESC LIMIT ${}", parameters.len());
-        let found = self.select(&filter, &order, &parameters)?;
+        let mut found = self.select(&filter, &order, &parameters)?;
         if let Some(stray) = found.iter().find(|it| !listing.has(it) || listing.cursor_of(it) >= before) {
             return Err(Error::Damaged(format!("{} is listed under another reference or time", stray.settlement.id)));
+        }
+        for volume in self.coverage.catalog.volumes().rev() {
+            let furthest = found
+                .last()
+                .filter(|_| found.len() == limit as usize)
+                .map_or(Cursor::START, |it| listing.cursor_of(it));
+            found.extend(self.read(volume).listed(listing, furthest..before, limit)?);
+            found.sort_by_key(|it| std::cmp::Reverse(listing.cursor_of(it)));
+            found.dedup();
+            found.truncate(limit as usize);
         }
         Ok(found)
     }

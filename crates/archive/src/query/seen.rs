@@ -1,9 +1,8 @@
 //! Q2: the read token of whoever has been shown a list.
 
 use super::account::{Account, Walk};
-use super::{Archive, ArchivedTransfer, Cursor, Movement};
+use super::{Archive, ArchivedTransfer, Cursor, Movement, Searcher};
 use crate::Error;
-use crate::sql::{Connection, values};
 use client::ReadToken;
 use protocol::{Address, Anchor, Outcome, Position, Settlement, codec};
 use std::collections::BTreeMap;
@@ -18,7 +17,7 @@ impl Archive {
         shown: impl IntoIterator<Item = &'a ArchivedTransfer>,
     ) -> Result<ReadToken, Error> {
         let shown = Vec::from_iter(shown);
-        self.database.with(|sql| token_of(sql, &shown))
+        self.ask(|sql, coverage| token_of(Searcher { sql, coverage }, &shown))
     }
 
     pub fn token_of_movements(&self, account: Address, shown: &[Movement]) -> Result<ReadToken, Error> {
@@ -51,7 +50,7 @@ impl Account<'_> {
     }
 
     pub fn token_of(&mut self, shown: &[Movement]) -> Result<ReadToken, Error> {
-        let mut token = token_of(self.sql, &Vec::from_iter(shown.iter().filter_map(Movement::transfer)))?;
+        let mut token = token_of(self.searcher(), &Vec::from_iter(shown.iter().filter_map(Movement::transfer)))?;
         // A credit that is listed without its transfer has no receipt here. It is among those that the owners have applied.
         if shown.iter().any(|movement| movement.transfer().is_none()) {
             for progress in self.coverage.shards.iter().filter(|progress| self.was_in(progress.shard)) {
@@ -78,14 +77,12 @@ fn last_of_each_stream(shown: &[&ArchivedTransfer]) -> Vec<Settlement> {
     last.into_values().map(|it| it.settlement).collect()
 }
 
-fn token_of(sql: &mut dyn Connection, shown: &[&ArchivedTransfer]) -> Result<ReadToken, Error> {
+fn token_of(mut searcher: Searcher, shown: &[&ArchivedTransfer]) -> Result<ReadToken, Error> {
     let mut token = ReadToken::default();
     for settlement in &last_of_each_stream(shown) {
         let Position { shard, height, .. } = settlement.position;
-        let row =
-            sql.query("SELECT anchor FROM blocks WHERE shard = $1 AND height = $2", &values![shard, height])?.pop();
-        let mut row = row.ok_or_else(|| Error::Damaged(format!("block {height} of shard {shard}: it is missing")))?;
-        token.observe_settlement(settlement, codec::decode::<Anchor>(&row.bytes()?)?.header());
+        let block = searcher.block(shard, height, false)?;
+        token.observe_settlement(settlement, codec::decode::<Anchor>(&block.anchor)?.header());
     }
     shown.iter().for_each(|it| token.observe_payee(it.transfer.payee, &it.settlement, it.time));
     Ok(token)

@@ -145,10 +145,8 @@ impl Archive {
     ) -> Result<(T, Committees), Error> {
         let Position { shard, height, .. } = settlements[0].position;
         let damaged = |why: &dyn std::fmt::Display| Error::Damaged(format!("block {height} of shard {shard}: {why}"));
-        let query = "SELECT anchor, records FROM blocks WHERE shard = $1 AND height = $2";
-        let row = self.database.with(|sql| sql.query(query, &values![shard, height]))?.pop();
-        let mut row = row.ok_or_else(|| damaged(&"it is missing"))?;
-        let (anchor, records) = (codec::decode(&row.bytes()?)?, codec::decode::<Vec<Hash>>(&row.bytes()?)?);
+        let block = self.ask(|sql, coverage| Searcher { sql, coverage }.block(shard, height, true))?;
+        let (anchor, records) = (codec::decode(&block.anchor)?, codec::decode::<Vec<Hash>>(&block.records)?);
 
         let log: Log = records.iter().copied().collect();
         let proofs = settlements.iter().map(|&settlement| {

@@ -3,7 +3,7 @@
 use super::rows::{date_of, key_of_movement, passed_after, steady_time_of};
 use super::{Indexer, advance, checkpoint_rows, locked, replace_checkpoint};
 use crate::progress::{Coverage, Progress};
-use crate::sql::{Connection, Durability, Value, values};
+use crate::sql::{Connection, Durability, Value, note_deletion, values};
 use crate::{Database, Error, calendar, subtrees};
 use chain::Chain;
 use protocol::{
@@ -212,11 +212,6 @@ pub(super) fn make_way(sql: &mut dyn Connection, genesis: &Genesis, movements: &
         }
     }
     Ok(())
-}
-
-/// A table may be empty now. The commit notes again which are not.
-fn note_deletion(sql: &mut dyn Connection) -> Result<(), Error> {
-    sql.query("UPDATE archive SET filled = 0", &[]).map(drop)
 }
 
 /// Any bucket may have left the shard during the gap, so the owners as of its end are written down.

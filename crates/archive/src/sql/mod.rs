@@ -120,6 +120,15 @@ pub(crate) trait Connection: Send {
         Ok(())
     }
 
+    fn drop_partition(&mut self, _number: u64) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// In a transaction: waits until those that have changed the table have ended. SQLite has only one at a time.
+    fn await_writers_of(&mut self, _table: &str) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// How to get page checksums, if it has none.
     fn advice_on_checksums(&mut self) -> Result<Option<String>, Error>;
 
@@ -277,4 +286,9 @@ impl Database {
 /// Whether the connection that gave this may be used again.
 fn is_sound_after<T>(result: &Result<T, Error>) -> bool {
     result.as_ref().err().is_none_or(|why| why.is_too_soon() || matches!(why, Error::Gap { .. } | Error::NoSuchDay(_)))
+}
+
+/// A table may be empty now. The commit notes again which are not.
+pub(crate) fn note_deletion(sql: &mut dyn Connection) -> Result<(), Error> {
+    sql.query("UPDATE archive SET filled = 0", &[]).map(drop)
 }

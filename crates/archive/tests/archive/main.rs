@@ -7,6 +7,7 @@ mod clocks;
 mod damage;
 mod denials;
 mod encryption;
+mod files;
 mod gaps;
 mod hard_cases;
 mod large_accounts;

@@ -195,3 +195,21 @@ fn so_does_postgres_with_partitions() {
     };
     assert_hard_enough(&Vec::from_iter((100..103).map(story)));
 }
+
+#[test]
+fn so_do_both_while_their_partitions_move_to_files() {
+    let story = |seed| {
+        let (server, folder) = ((seed >= 100).then(Postgres::start), tempfile::TempDir::new().unwrap());
+        let books = |world: &World| {
+            server.as_ref().map_or_else(|| Books::in_sqlite(world), |it| Books::at(it.location(), world))
+        };
+        // An odd number, so that readers also meet rows that are in both stores.
+        let tally = tell_with_chore(seed, books, |books| match crate::files::export(books, folder.path(), 3) {
+            Err(Error::Behind { .. }) => {}
+            ended => ended.unwrap(),
+        });
+        assert!(folder.path().join("debits").read_dir().unwrap().count() > 0);
+        tally
+    };
+    assert_hard_enough(&[0, 1, 2, 3, 100, 101].map(story));
+}

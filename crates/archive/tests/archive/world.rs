@@ -269,6 +269,7 @@ pub struct Books {
     pub database: Arc<Database>,
     pub scribes: [Indexer; 3],
     pub location: Location,
+    pub genesis: Arc<Genesis>,
     _folder: Option<TempDir>,
 }
 
@@ -293,6 +294,7 @@ impl Books {
             database,
             scribes,
             location,
+            genesis: world.genesis.clone(),
             _folder: None,
         }
     }
@@ -307,7 +309,7 @@ impl Books {
 
     /// Opens a new partition, unless the last has no transfer.
     pub fn roll(&self) -> Result<bool, Error> {
-        Housekeeper::new(self.database.clone(), Keeping { partition_size: 1 }).roll()
+        Housekeeper::new(self.database.clone(), Keeping { partition_size: 1, ..Keeping::default() }).roll()
     }
 
     pub fn scribe(&mut self, shard: ShardId) -> &mut Indexer {

@@ -5,6 +5,7 @@
 mod accountant;
 mod admin;
 mod archive_damage;
+mod archive_files;
 mod archive_routes;
 mod archived_operations;
 mod archives;

@@ -223,6 +223,14 @@ impl Connection for Postgres {
         self.create_partition(number)
     }
 
+    fn drop_partition(&mut self, number: u64) -> Result<(), Error> {
+        self.remove_partition(number)
+    }
+
+    fn await_writers_of(&mut self, table: &str) -> Result<(), Error> {
+        self.lock_briefly(table, "SHARE")
+    }
+
     fn advice_on_checksums(&mut self) -> Result<Option<String>, Error> {
         let is_off = !self.query("SELECT 1::bigint WHERE current_setting('data_checksums') = 'off'", &[])?.is_empty();
         let advice =
@@ -233,7 +241,7 @@ impl Connection for Postgres {
     fn require_whole(&mut self, format: Format) -> Result<(), Error> {
         if !self.query(&is_whole(format), &[])?.is_empty() {
             self.are_partitions_whole =
-                self.are_partitions_whole || format < Format::PARTITIONS || self.has_whole_partitions()?;
+                self.are_partitions_whole || format < Format::PARTITIONS || self.has_whole_partitions(format)?;
             if self.are_partitions_whole {
                 return Ok(());
             }

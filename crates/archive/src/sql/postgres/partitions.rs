@@ -4,7 +4,7 @@
 use super::{Postgres, inherit_grants};
 use crate::Error;
 use crate::partitions::{TABLES, table_of};
-use crate::sql::Connection;
+use crate::sql::{Connection, Format};
 
 impl Postgres {
     pub(super) fn create_partition(&mut self, number: u64) -> Result<(), Error> {
@@ -16,12 +16,26 @@ impl Postgres {
         })
     }
 
+    pub(super) fn remove_partition(&mut self, number: u64) -> Result<(), Error> {
+        // Every use of a connection begins with a look at this table. So none that knew of the partition is still going on.
+        self.lock_briefly("transfers", "ACCESS EXCLUSIVE")?;
+        let command = if number == 0 { "TRUNCATE ONLY" } else { "DROP TABLE" };
+        TABLES.into_iter().try_for_each(|table| self.execute(&format!("{command} {}", table_of(table, number))))
+    }
+
+    /// Others queue behind whoever waits for a lock, and a dump may hold its own for hours.
+    pub(super) fn lock_briefly(&self, table: &str, mode: &str) -> Result<(), Error> {
+        self.execute(&format!("SET LOCAL lock_timeout = '500ms'; LOCK TABLE ONLY {table} IN {mode} MODE"))
+    }
+
     /// A restore that has failed may have left one of their tables empty. Lost movements show by their balances.
-    pub(super) fn has_whole_partitions(&mut self) -> Result<bool, Error> {
+    pub(super) fn has_whole_partitions(&mut self, format: Format) -> Result<bool, Error> {
         let mut conditions = String::new();
-        for mut row in
-            self.query("SELECT DISTINCT number FROM partition_shards WHERE number > 0 AND transfers > 0", &[])?
-        {
+        let first = if format >= Format::FILES { "(SELECT max(exported) FROM catalog)" } else { "0" };
+        let query = format!(
+            "SELECT DISTINCT number FROM partition_shards WHERE number > 0 AND number >= {first} AND transfers > 0"
+        );
+        for mut row in self.query(&query, &[])? {
             let number = row.number()?;
             conditions.extend(
                 ["transfers", "ids", "blocks"].map(|it| format!(" AND EXISTS (TABLE {})", table_of(it, number))),

@@ -1,0 +1,50 @@
+//! Old partitions, as Parquet files that any tool can read. A volume is the five files of a run of partitions.
+//! The database lists them with their checksums, and every byte that is read is checked against those.
+
+mod checked;
+pub mod keys;
+pub mod lines;
+mod reading;
+pub mod schema;
+mod table;
+mod table_writer;
+mod writing;
+
+pub use reading::{Reader, StoredBlock};
+pub use table::{Caches, Table};
+pub use writing::Writer;
+
+use crate::Error;
+use schema::Kind;
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+
+/// Names the folder for a reader that has it in another place than the archive.
+pub const FOLDER_VARIABLE: &str = "RIDGELINE_ARCHIVE_FILES";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Volume {
+    pub first: u64,
+    pub last: u64,
+}
+
+impl Volume {
+    pub fn name(self) -> String {
+        format!("{:06}-{:06}", self.first, self.last)
+    }
+
+    pub fn path(self, folder: &Path, kind: Kind) -> PathBuf {
+        folder.join(kind.name()).join(self.name() + ".parquet")
+    }
+}
+
+/// For `map_err`.
+pub fn failed<E: Display>(path: &Path) -> impl Fn(E) -> Error {
+    move |why| Error::File { path: path.into(), why: why.to_string() }
+}
+
+/// They hold riders' travel, so only the archive's user and group may enter.
+pub fn make_folder(path: &Path) -> Result<(), Error> {
+    use std::os::unix::fs::DirBuilderExt;
+    std::fs::DirBuilder::new().recursive(true).mode(0o750).create(path).map_err(failed(path))
+}

@@ -1,0 +1,203 @@
+//! The questions that a volume answers.
+
+use super::checked::Checksums;
+use super::lines::Line;
+use super::schema::{Column, Kind};
+use super::table::{Caches, Table};
+use super::{Volume, failed, keys};
+use crate::query::{Change, Listing, Scan};
+use crate::sql::{Connection, Value, values};
+use crate::{ArchivedTransfer, Cursor, Error, Movement, Origin};
+use protocol::{Address, Height, NetworkId, ShardId, codec};
+use std::ops::{Range, RangeInclusive};
+use std::path::Path;
+use std::sync::Arc;
+
+/// A row of `blocks`.
+pub struct StoredBlock {
+    pub shard: ShardId,
+    pub height: Height,
+    pub anchor: Vec<u8>,
+    pub records: Vec<u8>,
+}
+
+impl Table<'_> {
+    pub fn block(&mut self, row: u64) -> Result<StoredBlock, Error> {
+        let (shard, height) = (ShardId(self.number(row, 0)? as u16), Height(self.number(row, 1)?));
+        Ok(StoredBlock { shard, height, anchor: self.bytes(row, 2)?.into(), records: self.bytes(row, 3)?.into() })
+    }
+
+    /// It never falls from one row to the next.
+    pub fn order(&mut self, row: u64) -> Result<([u8; 32], [u64; 3]), Error> {
+        Ok(match self.kind() {
+            Kind::Debits | Kind::Credits => (self.account(row)?.0.0, self.position(row)?),
+            Kind::Others => Default::default(),
+            Kind::Blocks => ([0; 32], [self.number(row, 0)?, self.number(row, 1)?, 0]),
+            Kind::Keys => ([0; 32], [self.number(row, 0)?, 0, 0]),
+        })
+    }
+
+    /// The rows that a scan asks for, of debits or of credits.
+    fn scan(&mut self, account: Address, scan: &Scan) -> Result<Vec<([u64; 3], Kind, u64)>, Error> {
+        let near = if scan.is_backward { scan.positions.end } else { scan.positions.start };
+        let split = self.partition_point(self.rows(), |table, row| {
+            let found = table.account(row)?;
+            Ok(found.0.0 < account.0.0 || (found == account && table.position(row)? < near))
+        })?;
+        let (mut found, most) = (Vec::new(), if scan.is_backward { split } else { self.rows().end - split });
+        for distance in 0..most.min(scan.limit.into()) {
+            let row = if scan.is_backward { split - 1 - distance } else { split + distance };
+            if self.account(row)? != account || !scan.positions.contains(&self.position(row)?) {
+                break;
+            }
+            found.push((self.position(row)?, self.kind(), row));
+        }
+        Ok(found)
+    }
+}
+
+/// It opens each file when it first needs it.
+pub struct Reader<'a, 's> {
+    sql: &'s mut dyn Connection,
+    volume: Volume,
+    folder: &'a Path,
+    caches: &'a Caches,
+    network: NetworkId,
+    tables: [Option<Table<'a>>; Kind::ALL.len()],
+}
+
+impl<'a, 's> Reader<'a, 's> {
+    pub fn new(
+        sql: &'s mut dyn Connection,
+        volume: Volume,
+        folder: &'a Path,
+        caches: &'a Caches,
+        network: NetworkId,
+    ) -> Self {
+        Self { sql, volume, folder, caches, network, tables: Default::default() }
+    }
+
+    pub fn open(&mut self, kind: Kind) -> Result<Table<'a>, Error> {
+        let (Volume { first, last }, path) = (self.volume, self.volume.path(self.folder, kind));
+        Table::open(path.clone(), (self.volume, kind), self.caches, || {
+            let query = "SELECT size, checksums FROM files WHERE first = $1 AND last = $2 AND kind = $3";
+            let row = self.sql.query(query, &values![first, last, Value::Word(kind.name())])?.pop();
+            let mut row =
+                row.ok_or_else(|| Error::Damaged(format!("it has lost the checksums of {}", path.display())))?;
+            Ok(Arc::new(Checksums { size: row.number()?, blocks: codec::decode(&row.bytes()?)? }))
+        })
+    }
+
+    fn table(&mut self, kind: Kind) -> Result<&mut Table<'a>, Error> {
+        if self.tables[kind as usize].is_none() {
+            self.tables[kind as usize] = Some(self.open(kind)?);
+        }
+        Ok(self.tables[kind as usize].as_mut().expect("it is open"))
+    }
+
+    fn line(&mut self, (kind, row): (Kind, u64)) -> Result<Line, Error> {
+        let network = self.network;
+        self.table(kind)?.line(row, network)
+    }
+
+    fn rows(&mut self, account: Address, scan: &Scan) -> Result<Vec<(Kind, u64)>, Error> {
+        let mut rows = self.table(Kind::Debits)?.scan(account, scan)?;
+        rows.extend(self.table(Kind::Credits)?.scan(account, scan)?);
+        scan.keep_nearest(&mut rows, |row| row.0);
+        Ok(rows.into_iter().map(|(_, kind, row)| (kind, row)).collect())
+    }
+
+    pub fn changes(&mut self, account: Address, scan: &Scan) -> Result<Vec<Change>, Error> {
+        self.rows(account, scan)?.into_iter().map(|(kind, row)| self.table(kind)?.change(row)).collect()
+    }
+
+    pub fn movements(&mut self, account: Address, scan: &Scan) -> Result<Vec<Movement>, Error> {
+        let movement =
+            |line: Line| line.change.with(line.transfer.map_or(Origin::Lost, |it| Origin::Known(Box::new(it))));
+        self.rows(account, scan)?.into_iter().map(|row| self.line(row).map(movement)).collect()
+    }
+
+    /// The transfer with that key of which `is_sought` holds.
+    pub fn find(
+        &mut self,
+        key: u64,
+        is_sought: impl Fn(&ArchivedTransfer) -> bool,
+    ) -> Result<Option<ArchivedTransfer>, Error> {
+        let (mut index, entries) = self.entries(key)?;
+        entries
+            .map(|entry| self.indexed(&mut index, entry))
+            .find(|found| found.as_ref().map_or(true, &is_sought))
+            .transpose()
+    }
+
+    /// The last within those cursors, last first.
+    pub fn listed(
+        &mut self,
+        listing: Listing,
+        cursors: Range<Cursor>,
+        limit: u32,
+    ) -> Result<Vec<ArchivedTransfer>, Error> {
+        let ((mut index, entries), mut found) = (self.entries(keys::of_listing(listing))?, Vec::new());
+        let mut is_before =
+            |index: &mut Table, entry| Ok(listing.cursor_of(&self.indexed(index, entry)?) < cursors.end);
+        let are_all_before = entries.is_empty() || is_before(&mut index, entries.end - 1)?;
+        let end = if are_all_before { entries.end } else { index.partition_point(entries.clone(), is_before)? };
+        for entry in (entries.start..end).rev() {
+            let archived = self.indexed(&mut index, entry)?;
+            if found.len() == limit as usize || listing.cursor_of(&archived) < cursors.start {
+                break;
+            }
+            found.extend(listing.has(&archived).then_some(archived));
+        }
+        Ok(found)
+    }
+
+    fn entries(&mut self, key: u64) -> Result<(Table<'a>, Range<u64>), Error> {
+        let mut index = self.open(Kind::Keys)?;
+        let mut first_from =
+            |least| index.partition_point(index.rows(), |index, entry| Ok(index.number(entry, 0)? < least));
+        let entries = first_from(key)?..first_from(key + 1)?;
+        Ok((index, entries))
+    }
+
+    fn indexed(&mut self, index: &mut Table, entry: u64) -> Result<ArchivedTransfer, Error> {
+        self.line(keys::unpack(index.number(entry, 1)?))?
+            .transfer
+            .ok_or("it leads to no transfer")
+            .map_err(failed(&index.path))
+    }
+
+    /// Its `records` are left empty unless they are wanted.
+    pub fn block(&mut self, shard: ShardId, height: Height, wants_records: bool) -> Result<Option<StoredBlock>, Error> {
+        let (blocks, sought) = (self.table(Kind::Blocks)?, (u64::from(shard.0), height.0));
+        let key = |blocks: &mut Table, row| Ok((blocks.number(row, 0)?, blocks.number(row, 1)?));
+        let row = blocks.partition_point(blocks.rows(), |blocks, row| key(blocks, row).map(|key| key < sought))?;
+        if row == blocks.rows().end || key(blocks, row)? != sought {
+            return Ok(None);
+        }
+        if wants_records {
+            return blocks.block(row).map(Some);
+        }
+        Ok(Some(StoredBlock { shard, height, anchor: blocks.bytes(row, 2)?.into(), records: Vec::new() }))
+    }
+
+    /// It reads two columns of all the volume's transfers.
+    pub fn in_blocks(
+        &mut self,
+        shard: ShardId,
+        heights: &RangeInclusive<Height>,
+    ) -> Result<Vec<ArchivedTransfer>, Error> {
+        let (mut found, network) = (Vec::new(), self.network);
+        for kind in [Kind::Debits, Kind::Others] {
+            let table = self.table(kind)?;
+            for row in table.rows() {
+                if table.number(row, Column::Shard as usize)? == u64::from(shard.0)
+                    && heights.contains(&Height(table.number(row, Column::Height as usize)?))
+                {
+                    found.extend(table.line(row, network)?.transfer);
+                }
+            }
+        }
+        Ok(found)
+    }
+}

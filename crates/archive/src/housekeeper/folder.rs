@@ -1,0 +1,107 @@
+//! The folder of an archive's files, as the one process that writes to it has it.
+
+use super::{Housekeeper, MAX_PARTITIONS};
+use crate::catalog::incomplete;
+use crate::files::schema::Kind;
+use crate::files::{Volume, failed, make_folder};
+use crate::sql::{Durability, values};
+use crate::{Archive, Database, Error, Location, calendar, partitions};
+use protocol::{Genesis, PublicKey, Time};
+use std::fs::{self, File, TryLockError};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// With so many in PostgreSQL, the oldest goes to files however young it is.
+const CROWDED: u64 = MAX_PARTITIONS * 3 / 4;
+
+/// Long work calls this between its steps. It may sleep for so long, and says whether to go on.
+pub type Pause<'a> = &'a dyn Fn(Duration) -> bool;
+
+pub struct Folder {
+    pub(super) path: PathBuf,
+    pub(super) database: Arc<Database>,
+    pub(super) archive: Archive,
+    keep: Duration,
+    _lock: File,
+}
+
+impl Housekeeper {
+    /// None if there is to be no such folder, or while another process of this archive has it. `key` is the archive's.
+    pub fn take_folder(
+        &self,
+        at: &Location,
+        genesis: &Arc<Genesis>,
+        key: Option<PublicKey>,
+    ) -> Result<Option<Folder>, Error> {
+        let Some(path) = &self.keeping.files else { return Ok(None) };
+        let path = make_folder(path).and_then(|()| path.canonicalize().map_err(failed(path)))?;
+        let (owner, ours) = (
+            path.join("owner"),
+            format!(
+                "network {}, archive {}\n",
+                genesis.network,
+                key.map_or("without a key".into(), |key| key.to_string())
+            ),
+        );
+        let lock = File::options().append(true).create(true).open(&owner).map_err(failed(&owner))?;
+        let locked = lock.try_lock();
+        let found = fs::read_to_string(&owner).map_err(failed(&owner))?;
+        if !found.is_empty() && found != ours {
+            return Err(Error::Setup(format!(
+                "{} names another archive, and each needs a folder of its own. If this is a copy for this archive, or its key has changed, delete that file",
+                owner.display()
+            )));
+        }
+        match locked {
+            Err(TryLockError::WouldBlock) => return Ok(None),
+            locked => locked.map_err(failed(&owner))?,
+        }
+        let archive = Archive::new(at.clone(), genesis.clone());
+        let folder = Folder { path, database: self.database.clone(), archive, keep: self.keeping.keep, _lock: lock };
+        // Readers must not be sent to a folder that lacks the files so far.
+        for file in
+            folder.volumes()?.into_iter().flat_map(|volume| Kind::ALL.map(|kind| volume.path(&folder.path, kind)))
+        {
+            file.metadata().map_err(failed(&file))?;
+        }
+        fs::write(&owner, ours).map_err(failed(&owner))?;
+        let _ = fs::remove_dir_all(folder.path.join("unfinished"));
+        self.database.transaction(Durability::Synced, |sql| {
+            sql.query("UPDATE catalog SET folder = $1", &values![folder.path.as_os_str().as_encoded_bytes().to_vec()])?;
+            partitions::tell_readers(sql)
+        })?;
+        Ok(Some(folder))
+    }
+}
+
+impl Folder {
+    /// Oldest first.
+    pub(super) fn volumes(&self) -> Result<Vec<Volume>, Error> {
+        self.archive.ask(|_, coverage| Ok(coverage.catalog.volumes().collect()))
+    }
+
+    /// Takes the next step that is due, and says whether there was one: a partition is written to files, or else its rows are dropped.
+    pub fn export(&self, pause: Pause) -> Result<bool, Error> {
+        let query = "SELECT exported, purged, (SELECT max(number) FROM partitions),
+                            (SELECT opened_at FROM partitions WHERE number = exported + 1) FROM catalog";
+        let (row, has_partitions) =
+            self.database.with(|sql| Ok((sql.query(query, &[])?.pop(), sql.has_partitions())))?;
+        let mut row = row.ok_or_else(incomplete)?;
+        let (exported, purged, newest, closed_at) =
+            (row.number()?, row.number()?, row.number()?, row.number_or_null()?);
+        if purged < exported {
+            return partitions::purge(&self.database, purged, || pause(Duration::ZERO));
+        }
+        let is_old = closed_at.is_some_and(|time| calendar::now().since(Time(time)) >= self.keep);
+        if is_old || (has_partitions && newest >= exported + CROWDED) {
+            self.write_partition(exported, pause)
+        } else {
+            Ok(false)
+        }
+    }
+}
+
+pub(super) fn stopped() -> Error {
+    Error::Setup("it was stopped".into())
+}

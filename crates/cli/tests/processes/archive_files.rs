@@ -1,0 +1,34 @@
+//! An archive that moves its partitions to files by itself, while it is killed now and then.
+
+use crate::archives::assert_archived;
+use crate::rig::{Rig, eventually};
+use crate::service::Service;
+use archive::fixtures::Postgres;
+
+#[test]
+fn history_that_has_moved_to_files_is_found_and_a_lost_file_is_named() {
+    let (mut rig, server) = (Rig::start(2), Postgres::start());
+    let database = server.url();
+    let line = format!("archive --database {database} --partition-size 150 --files old --keep 0s");
+    let (mut archive, mut payments) = (Service::start(&rig, &line), Vec::new());
+    for round in 1..=3 {
+        eventually("another partition is in files", || {
+            payments.extend(rig.pay(&rig.further_fares(10)));
+            rig.shell.path(&format!("old/keys/{round:06}-{round:06}.parquet")).exists()
+                || rig.shell.path("old/keys/000000-000015.parquet").exists()
+        });
+        drop(archive);
+        archive = Service::start(&rig, &line);
+    }
+    assert_archived(&rig, &database, &payments);
+    archive.stop();
+
+    let lookup = format!("lookup {} --database {database}", payments[0].receipt().unwrap().settlement.id);
+    assert_eq!(rig.shell.json(&lookup, 0)["outcome"], "paid");
+    std::fs::rename(rig.shell.path("old"), rig.shell.path("elsewhere")).unwrap();
+    rig.shell.says(&lookup, 1, "old/keys/0000");
+    rig.shell.says(&line, 1, "old/debits/0000");
+    let elsewhere = rig.shell.path("elsewhere");
+    rig.shell.env.push(("RIDGELINE_ARCHIVE_FILES", elsewhere.into()));
+    assert_eq!(rig.shell.json(&lookup, 0)["outcome"], "paid");
+}
