@@ -1,4 +1,4 @@
-"""The rules of one epoch, with R4 and R6. S1 to S6 are as in ../protocol.py, which also shows that S7 makes each action
+"""The rules of one epoch, with R4 to R8. S1 to S6 are as in ../protocol.py, which also shows that S7 makes each action
 and its sync count as one step. So there is no difference here between a validator's memory and its disk.
 """
 
@@ -156,15 +156,23 @@ def trust(shard, us):
     us.in_doubt = us.is_calling = us.has_fence = NO
 
 
-def call(shard, us):
-    """R6, `begin_again`: a new nonce."""
-    shard.require(us.in_doubt)
+def call(shard, us, one: Validator, other: Validator):
+    """R6, `begin_again`: a new nonce. R8: it leaves out `one` and `other`. To leave out fewer, it names itself."""
+
+    def is_left_out(seat):
+        return And(seat != us.id, Or(seat == one, seat == other))
+
+    def is_no_witness(seat):
+        return Or(lies(seat), shard.is_old(seat), is_left_out(seat))
+
+    is_within_r4 = Not(count(MOST_FAULTS + 1, is_no_witness))
+    shard.require(us.in_doubt, Implies(count(1, is_left_out), is_within_r4))
     us.is_calling, us.has_fence = YES, NO
     shard.answered.update([us.id], NO)
-    shard.said_lost.update([us.id], NO)
+    shard.said_lost.update([us.id], is_left_out)
 
     # The rest only records history.
-    shard.remembered_at_call.update([us.id], lambda peer: Not(Or(lies(peer), shard.is_old(peer))))
+    shard.remembered_at_call.update([us.id], lambda peer: Not(is_no_witness(peer)))
     shard.view_at_call.update([us.id], shard.reached)
     shard.final_at_call.update([us.id], shard.is_final)
 
@@ -172,7 +180,7 @@ def call(shard, us):
 def hear_process(shard, us, peer: Validator, still_runs: Bool):
     """R6 step 1: an answer names a process that is new to us."""
     shard.knows_process.update([us.id, peer], still_runs)
-    call(shard, us)
+    call(shard, us, us.id, us.id)
 
 
 def answer(shard, us, asker: Validator, is_lost: Bool):

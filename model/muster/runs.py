@@ -15,7 +15,7 @@ class Run(replay.Run):
     axioms = AXIOMS
 
     def __init__(self, protocol):
-        self.liars, self.answers = "FG", {}
+        self.liars, self.left_out, self.answers = "FG", "", {}
         super().__init__(protocol, lies=lambda seat: seat in self.liars, **dict(zip(map(str, ALL), SEATS)))
 
     @property
@@ -76,10 +76,11 @@ class Run(replay.Run):
         for us in askers:
             for peer in self.honest:
                 self.do("hear_process", us, peer=peer, still_runs=True)
-            self.do("call", us)
+            one, other = self.left_out.ljust(2, us)
+            self.do("call", us, one=one, other=other)
 
     def ask(self, us, peers=None):
-        for peer in peers or self.honest:
+        for peer in peers or [it for it in self.honest if it not in self.left_out]:
             self.do("answer", peer, asker=us, is_lost=False)
             self.answers.setdefault(us, {})[peer] = self.held(peer)
 
@@ -114,7 +115,7 @@ def rank(lock):
 
 
 def a_long_life(run):
-    """Every action. Nobody lies, and first four disks are put back, and then the other three."""
+    """Every action. Nobody lies, and first four disks are put back, and then three that leave a peer out."""
     run.liars, empty = "", run.held("A")
     run.do("copy_disk", "A")
     run.vote(SEATS, "a")
@@ -126,6 +127,7 @@ def a_long_life(run):
     run.finalize("CDEFG", "aa")
     run.put_back("EFG")
     run.enter("EFG", 1)
+    run.left_out, run.answers = "A", {}
     run.muster("EFG", 2, "aa")
     run.change_view(SEATS, 2, "aa", heard="ABEFG")
     run.vote(SEATS, "aaa")
@@ -168,6 +170,14 @@ def miss_the_one_who_remembers(run):
     run.finalize("ABC", "a")
     run.put_back("AB")
     run.muster("A", 1, "", peers="BDE")
+    start_over(run)
+
+
+def leave_out_the_one_who_remembers(run):
+    run.finalize("ABC", "a")
+    run.put_back("AB")
+    run.left_out = "C"
+    run.muster("A", 1, "")
     start_over(run)
 
 

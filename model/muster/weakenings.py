@@ -1,4 +1,4 @@
-"""Each part of R4 to R6, made a little weaker, as in ../weakenings.py. The edits are of protocol.py in this folder."""
+"""Each part of R4 to R6 and R8, made a little weaker, as in ../weakenings.py. The edits are of protocol.py in this folder."""
 
 from muster import runs
 from muster.state import is_seat
@@ -78,5 +78,10 @@ WEAKENINGS = {
         "adopt keeps musters_reach_it",
         runs.end_in_the_tail,
         breaks="no_end_is_missed",
+    ),
+    "R8: five liars, old disks and peers left out": Weakening(
+        {"MOST_FAULTS + 1, is_no_witness": "MOST_FAULTS + 2, is_no_witness"},
+        "call keeps three_remember",
+        runs.leave_out_the_one_who_remembers,
     ),
 }
