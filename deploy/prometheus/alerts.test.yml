@@ -426,7 +426,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, shard: "1", peer: "6" }
             exp_annotations:
-              summary: Shard 1 waits for seat 6, or for an operator's word. 1 of its validators say so, and two may lie
+              summary: Shard 1 waits for seat 6, or for `ridgeline admin short-muster`. 1 of its validators say so, and two may lie
               runbook: docs/runbooks.md#a-shard-waits-after-a-reboot
 
   - interval: 1m

@@ -20,7 +20,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: >-
-            Shard {{ $labels.shard }} waits for seat {{ $labels.peer }}, or for an operator's word.
+            Shard {{ $labels.shard }} waits for seat {{ $labels.peer }}, or for `ridgeline admin short-muster`.
             {{ $value }} of its validators say so, and two may lie
           runbook: docs/runbooks.md#a-shard-waits-after-a-reboot
       # Three, since two may lie.

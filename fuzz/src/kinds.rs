@@ -226,6 +226,7 @@ fn stream_entries() -> Vec<StreamEntry> {
         Order::CountAgain { shard },
         Order::Rules(protocol::Rules::V5),
         Order::Suspend { is_suspended: true, decision: 1 },
+        Order::Operators(protocol::Operators { keys: vec![fixtures::operator_key(0).public()], threshold: 1 }),
         Order::Roles([(protocol::fixtures::access_key().public(), protocol::Roles::READ)].into_iter().collect()),
     ];
     let confirmations = [

@@ -19,6 +19,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [shares.md](shares.md) | three checks of a signature instead of seven: a rule that was taken out again |
 | [every-signature.md](every-signature.md) | why everyone checks every signature again, what that costs, and how a forger is evicted |
 | [floors.md](floors.md) | stopping a shard whose disks were all put back, by what outsiders have seen of it |
+| [short-muster.md](short-muster.md) | going on after a power cut from which some machines do not return |
 | [runs.md](runs.md) | keeping final blocks fetchable, and whose word to take that we are behind |
 
 | State and money | |

@@ -191,6 +191,7 @@ mod tests {
             refuses_transfers: false,
             waits_for: Vec::new(),
             is_backfilling: false,
+            may_leave_out_peers: false,
             floor: Default::default(),
         };
         Some(Reply::Status { ticket, status })

@@ -74,6 +74,11 @@ impl Executed {
         &self.state.extension.roles
     }
 
+    /// R8: those that governance has named in place of the genesis's. Under rules 4 it names none.
+    pub fn later_operators(&self) -> Option<&protocol::Operators> {
+        self.state.extension.operators.as_ref()
+    }
+
     /// U4: those in force after it. Only they make a request valid in its children.
     pub fn rules(&self) -> Rules {
         self.state.extension.rules()

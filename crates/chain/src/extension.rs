@@ -1,7 +1,7 @@
 //! U2: a shard's rules, and all its state that came after rules 4.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Genesis, RoleTable};
+use protocol::{Genesis, Operators, RoleTable};
 
 /// The bookkeeping root covers it, and it ends a snapshot's head.
 pub(crate) type Extension = protocol::Extension<Added>;
@@ -15,6 +15,8 @@ pub(crate) struct Added {
     pub roles: RoleTable,
     /// D1.
     pub is_suspended: bool,
+    /// R8. None while they are those of the genesis.
+    pub operators: Option<Operators>,
 }
 
 pub(crate) fn at_genesis(genesis: &Genesis) -> Extension {

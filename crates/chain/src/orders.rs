@@ -123,6 +123,10 @@ impl Execution<'_> {
             }
             Order::CountAgain { shard } => _ = Arc::make_mut(&mut self.state.duties).set_aside.remove(shard),
             Order::Roles(roles) => self.state.extension.roles = roles.clone(),
+            Order::Operators(operators) => {
+                let are_new = *operators != self.chain.genesis().constitution.operators;
+                self.state.extension.operators = are_new.then(|| operators.clone());
+            }
             &Order::Rules(rules) => self.confirm(Confirmation::Switched(rules)),
             &Order::Suspend { is_suspended, decision } => {
                 self.state.extension.is_suspended = is_suspended;

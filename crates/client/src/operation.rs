@@ -47,6 +47,7 @@ pub enum Question {
     Archived(Archived),
     AttestBalance(Box<BalanceProof>),
     Witnessed(Witnessed),
+    ShortMuster(Box<SignedCommand>),
 }
 
 /// The end of the [`Operation`] of the same name. Every operation ends exactly once.

@@ -1,7 +1,7 @@
 //! R7: the floors that outsiders have given a validator in doubt, and whether a chain meets them. It sees no clock.
 
 use protocol::wire::{FloorCheck, Outsider};
-use protocol::{Floor, Height, PublicKey, QUORUM, SEATS, ShardId, StreamCounts, WEAK_QUORUM};
+use protocol::{Floor, Height, PublicKey, QUORUM, SEATS, Seat, ShardId, StreamCounts, WEAK_QUORUM};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Default)]
@@ -37,13 +37,29 @@ impl Floors {
         !self.shards.is_empty() && self.check(height, table) == FloorCheck::default()
     }
 
+    /// R8: a short muster waits for every shard, and heeds every single answer.
+    pub(crate) fn check_strictly(&self, height: Height, table: &[StreamCounts]) -> FloorCheck {
+        let mut check = self.check(height, table);
+        check.awaited.retain(|outsider| matches!(outsider, Outsider::Archive(_)));
+        for &(shard, keys) in &self.shards {
+            let answers = keys.map(|key| self.is_met(&key, Some(shard), height, table));
+            let dissenters = Seat::all().filter(|seat| answers[seat.index()] == Some(false));
+            check.seen_more.extend(dissenters.map(|seat| Outsider::Validator(shard, seat)));
+            check.awaited.extend((answers.iter().flatten().count() < QUORUM).then_some(Outsider::Shard(shard)));
+        }
+        check
+    }
+
+    /// None if that key has given no floor.
+    fn is_met(&self, key: &PublicKey, shard: Option<ShardId>, height: Height, table: &[StreamCounts]) -> Option<bool> {
+        let &(least, counts) = self.heard.get(key)?;
+        Some(Floor { height: least, counts: Vec::from_iter(shard.zip(Some(counts))) }.is_met(height, table))
+    }
+
     /// Three of a shard that have seen more include an honest one. Five that have not include one of the three honest
     /// validators who hold any block that is final there. Until either is so, the shard is awaited.
     pub(crate) fn check(&self, height: Height, table: &[StreamCounts]) -> FloorCheck {
-        let is_met = |key: &PublicKey, shard: Option<ShardId>| {
-            let &(least, counts) = self.heard.get(key)?;
-            Some(Floor { height: least, counts: Vec::from_iter(shard.zip(Some(counts))) }.is_met(height, table))
-        };
+        let is_met = |key: &PublicKey, shard| self.is_met(key, shard, height, table);
         let (mut check, mut agreeing) = (FloorCheck::default(), 0);
         for &(shard, keys) in &self.shards {
             let count = |met| keys.iter().filter(|key| is_met(key, Some(shard)) == Some(met)).count();

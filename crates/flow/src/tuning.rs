@@ -23,6 +23,9 @@ pub const FLOOR_PATIENCE: Duration = Duration::from_secs(10);
 /// R7: while the doubt lasts, a validator that has answered is called again this often, since a slice may reach it later.
 pub const FLOOR_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
+/// R8: a short muster leaves out a peer from which nothing has come for this long. One that runs speaks every second.
+pub const LEAVE_OUT_WHEN_SILENT_FOR: Duration = Duration::from_secs(10);
+
 const _: () = assert!(RATE_LIMIT_BURST.as_micros() >= 100 * PEER_MESSAGE_COST.as_micros());
 
 /// L1: from this round trip on, ballots skip the leader. On a nearer network, the packets cost more than the trip saves.

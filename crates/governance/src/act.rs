@@ -83,7 +83,10 @@ impl Governance {
                 }
                 self.policy = policy;
             }
-            Act::SetOperators(operators) => self.operators = operators,
+            Act::SetOperators(operators) => {
+                self.operators = operators;
+                self.publish_operators();
+            }
             Act::Halt { shard, survivors, members } => self.halt(shard, survivors, *members, decision),
             Act::Charter { shard, epoch, start } => self.charter(shard, epoch, start),
         }

@@ -1,7 +1,7 @@
 //! G1: which commands governance obeys. One that fails here enters no block, and so changes nothing.
 
 use crate::{Cause, Decision, Governance, WrongRules};
-use protocol::{Action, Command, Invalid, NetworkId, PublicKey, SignedCommand, Time, Verifier};
+use protocol::{Action, Command, Invalid, NetworkId, Order, PublicKey, Rules, ShardId, SignedCommand, Time, Verifier};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadCommand {
@@ -54,6 +54,8 @@ impl Governance {
         let (signed_by, needed) = (checks.len() as u32, self.operators.threshold.max(1));
         if command.network != self.network() {
             Err(Invalid::WrongNetwork.into())
+        } else if matches!(command.action, Action::ShortMuster { .. }) {
+            Err(Invalid::WrongSubject.into())
         } else if command.sequence < next && !self.remembers_sequence(command.sequence) {
             Err(BadCommand::Forgotten)
         } else if command.sequence < next {
@@ -89,6 +91,20 @@ impl Governance {
 
     fn remembers_sequence(&self, sequence: u64) -> bool {
         self.decisions().any(|it| matches!(&it.cause, Cause::Command { command, .. } if command.sequence == sequence))
+    }
+
+    /// R8: a shard must know them while governance is down.
+    pub(crate) fn publish_operators(&mut self) {
+        if self.rules() >= Rules::V5 {
+            self.extension.has_published_operators = true;
+            Vec::from_iter(self.ledger_shards()).into_iter().for_each(|shard| self.tell_shard_of_operators(shard));
+        }
+    }
+
+    pub(crate) fn tell_shard_of_operators(&mut self, shard: ShardId) {
+        if self.extension.has_published_operators {
+            self.order(shard, Order::Operators(self.operators.clone()));
+        }
     }
 
     pub(crate) fn network(&self) -> NetworkId {

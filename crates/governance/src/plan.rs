@@ -99,6 +99,7 @@ impl Governance {
                 require(operators.can_command(), Refused::BadOperators)?;
                 Plan::of([Act::SetOperators(operators)])
             }
+            Action::ShortMuster { .. } => Plan::default(),
             Action::Upgrade { rules } => Plan::of([Act::Upgrade(rules)]),
             Action::Suspend => Plan::of((!self.is_suspended()).then_some(Act::SetSuspended(true))),
             Action::Reopen => Plan::of(self.is_suspended().then_some(Act::SetSuspended(false))),

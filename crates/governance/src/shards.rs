@@ -194,6 +194,7 @@ impl Governance {
         self.tell_new_shard_of_rules(shard);
         self.tell_new_shard_of_roles(shard);
         self.tell_new_shard_of_suspension(shard);
+        self.tell_shard_of_operators(shard);
         self.list_charter(committee, None);
         self.tell_new_shard_of_seatings(shard);
         self.outbox.push((shard, StreamEntry::Change(Box::new(Change::Whole((*self.directory).clone())))));

@@ -15,6 +15,8 @@ pub(crate) struct Added {
     pub roles: RoleTable,
     /// D1.
     pub suspension: Suspension,
+    /// R8: whether the operators may be others than those of the genesis.
+    pub has_published_operators: bool,
 }
 
 impl Added {
@@ -75,6 +77,7 @@ impl Governance {
         unconfirmed.iter().for_each(|&shard| self.order(shard, Order::Rules(rules)));
         self.extension.raise(rules);
         self.extension.upgrade = Some(Upgrade { decision, unconfirmed });
+        self.publish_operators();
     }
 
     /// An added shard opens with the rules of the genesis, and the extension's default. This is the first that it is sent.

@@ -23,6 +23,7 @@ pub(crate) fn log(what: &Event) {
         Event::Retired => ("retired", None, None),
         Event::RolledBack(_) => ("rolled-back", None, None),
         Event::Decided(_) => ("decided", None, None),
+        Event::Consensus(Note::LeftOut(_)) => ("left-out", None, None),
     };
     let field = |of: fn(&Leadership) -> u64| leadership.map(of);
     let (epoch, view, leader) = (field(|it| it.epoch.0), field(|it| it.view.0), field(|it| it.leader.index() as u64));

@@ -4,11 +4,12 @@ use crate::archives::WAIVER;
 use crate::error::require;
 use crate::quoting::quoted;
 use crate::{
-    Check, Domain, Hash, Invalid, Member, NetworkId, Operators, Policy, PublicKey, Roles, Rules, Run, SecretKey,
-    ShardId, Signature, Time,
+    Check, Domain, Hash, Invalid, Member, NetworkId, Operators, Policy, ProcessId, PublicKey, Roles, Rules, Run, Seat,
+    SecretKey, ShardId, Signature, Time,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fmt;
 
 /// Validators are named by key and not by seat, since a seat may change hands while signatures are being collected.
@@ -111,6 +112,11 @@ pub enum Action {
     /// D1.
     Suspend,
     Reopen,
+    /// R8. It goes to these validators themselves, and never to governance, so its command's number means nothing. A process
+    /// waits at most once and draws its id at random, which keeps the command from serving a later wait.
+    ShortMuster {
+        waiting: Vec<(ShardId, Seat, ProcessId)>,
+    },
 }
 
 impl Action {
@@ -241,6 +247,13 @@ impl fmt::Display for Action {
                 f,
                 "switch every shard to rules {rules}, for good. Validators, archives, gateways and gates that do not \
                  know those rules will stop working"
+            ),
+            Self::ShortMuster { waiting } => write!(
+                f,
+                "let {} validators that are waiting now, in {:?}, go on without up to two silent peers. If disks of one of \
+                 those shards were put back from copies, its last fares may be lost",
+                waiting.len(),
+                Vec::from_iter(BTreeSet::from_iter(waiting.iter().map(|(shard, ..)| shard)))
             ),
             Self::Pause => f.write_str("stop governance from acting unprompted"),
             Self::Resume => f.write_str("let governance act unprompted"),

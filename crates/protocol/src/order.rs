@@ -2,8 +2,8 @@
 //! takes effect exactly once, and waits for a shard that has stalled.
 
 use crate::{
-    Address, Amount, Authorization, Bucket, ClosedExpiries, Committee, Generation, Height, HistoryRoot, Member, Owners,
-    PublicKey, RoleTable, Rules, Run, SEATS, Seat, Settlement, ShardId, Time,
+    Address, Amount, Authorization, Bucket, ClosedExpiries, Committee, Generation, Height, HistoryRoot, Member,
+    Operators, Owners, PublicKey, RoleTable, Rules, Run, SEATS, Seat, Settlement, ShardId, Time,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -28,6 +28,8 @@ pub enum Order {
     Roles(RoleTable),
     /// D1: refuse new transfers and operations, or take them again. Confirm that.
     Suspend { is_suspended: bool, decision: u64 },
+    /// R8: these may allow a short muster from now on.
+    Operators(Operators),
 }
 
 impl Order {
@@ -36,7 +38,7 @@ impl Order {
         match self {
             Self::HandOver { .. } | Self::Seat { .. } | Self::Flush { .. } => Rules::V4,
             Self::SetAside { .. } | Self::CountAgain { .. } => Rules::V4,
-            Self::Roles(_) | Self::Suspend { .. } => Rules::V5,
+            Self::Roles(_) | Self::Suspend { .. } | Self::Operators(_) => Rules::V5,
             Self::Rules(rules) => Rules::V5.max(*rules),
         }
     }

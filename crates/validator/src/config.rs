@@ -2,7 +2,7 @@ use protocol::{Member, PublicKey};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// Settings that bear on speed and cost. None bears on safety, and a shard's validators need not agree on them.
+/// Settings that bear on speed and cost. Only `short_muster` bears on safety, and a shard's validators need not agree on them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
@@ -45,6 +45,11 @@ pub struct Config {
     /// See journal/decisions/two-archives.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub lose_history: bool,
+    /// R8: after a reboot it does without up to two silent peers, as after `ridgeline admin short-muster`. Its shard then
+    /// needs no operator when a machine does not return. It is off, since with three old disks it can lose the last second's
+    /// fares. Turn it on where no disk is ever put back from a copy. See journal/decisions/short-muster.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub short_muster: bool,
     /// G4: how often it reports to governance when there is no news. Keep it under half of the policy's
     /// `report_life_ms`.
     pub report_interval_ms: u32,
@@ -72,6 +77,7 @@ impl Default for Config {
             archives: Vec::new(),
             ignored_archives: Vec::new(),
             lose_history: false,
+            short_muster: false,
             report_interval_ms: 2_000,
             contacts: Vec::new(),
             acquaintances: Default::default(),

@@ -42,6 +42,7 @@ impl Event {
                 Note::ValidatorState(ValidatorState::Recovering | ValidatorState::Halted)
                     | Note::Caught(_)
                     | Note::CaughtForging(..)
+                    | Note::LeftOut(_)
                     | Note::Suspected(_, Reason::Lied)
             ) | Self::BadSnapshot { .. }
                 | Self::DiskLow(true)
@@ -81,6 +82,7 @@ impl fmt::Display for Event {
             Self::Consensus(Note::CaughtForging(seat, height)) => {
                 write!(f, "seat {seat} proposed a block with a forged signature for height {height}")
             }
+            Self::Consensus(Note::LeftOut(seat)) => write!(f, "a short muster has ended without seat {seat}, which is silent"),
             Self::FetchingSnapshot { from, height, parts } => {
                 write!(f, "fetching the snapshot of height {height}, in {parts} parts, from {from:?}")
             }

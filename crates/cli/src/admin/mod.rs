@@ -7,6 +7,7 @@ mod follow;
 mod history;
 mod names;
 mod send;
+mod short_muster;
 mod upgrade;
 
 use crate::connection::connected;
@@ -60,6 +61,7 @@ pub struct Args {
 enum Verb {
     #[command(flatten)]
     Command(actions::Wish),
+    ShortMuster(short_muster::Args),
     Sign(files::SignArgs),
     Combine(files::CombineArgs),
     Show(files::ShowArgs),
@@ -79,18 +81,21 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         _ => {}
     }
     let network = Network::open_as_operator(&args.dir)?;
+    fleet::allow_all_open_files()?;
     connected(&network, Options::default(), async |client| {
         let admin = Admin { network: &network, client, began: Instant::now(), timeout: args.timeout, terminal };
-        let state = admin.state().await?;
         match args.verb {
             Verb::Command(wish) => {
+                let state = admin.state().await?;
                 let (action, how) = wish.resolve(&names::Names { network: &network, state: &state })?;
                 admin.command(action, &how, &state).await
             }
-            Verb::Submit(args) => admin.submit(&args, &state).await,
-            Verb::Decisions(args) => decisions::list(&args, &state, terminal),
-            Verb::Settings => decisions::settings(&state, terminal),
+            Verb::Submit(args) => admin.submit(&args).await,
+            Verb::ShortMuster(args) => admin.short_muster(&args).await,
+            Verb::Decisions(args) => decisions::list(&args, &admin.state().await?, terminal),
+            Verb::Settings => decisions::settings(&admin.state().await?, terminal),
             Verb::Watch => {
+                admin.state().await?;
                 if admin.follow(None).await.is_none() {
                     return Ok(admin.leave_unfinished("orders are still pending, or governance does not answer"));
                 }

@@ -8,10 +8,10 @@ use anyhow::Result;
 use client::CommandError;
 use governance::{BadCommand, Decision, Governance, Refused, Verdict};
 use net::LinkError;
-use protocol::{Action, Member, PublicKey, SignedCommand, Zip215};
+use protocol::{Action, Member, PublicKey, SecretKey, SignedCommand, Zip215};
 use serde_json::json;
 use std::fmt::Display;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 /// Of a command that is sent at once: if its fate is unknown, that does not last long.
@@ -26,10 +26,10 @@ const REDIAL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct How {
     /// Show the plan, and do no more
     #[arg(long)]
-    dry_run: bool,
+    pub(super) dry_run: bool,
     /// Write the command to a new file for the operators to sign, and do not send it
     #[arg(long, value_name = "FILE", conflicts_with = "dry_run")]
-    draft: Option<PathBuf>,
+    pub(super) draft: Option<PathBuf>,
     /// An operator's key file; may be repeated [default, except for a draft: those in the folder's operators/]
     #[arg(id = "keys", long = "key", value_name = "FILE")]
     keys: Vec<PathBuf>,
@@ -38,10 +38,16 @@ pub struct How {
     expires_in: Option<Duration>,
     /// Return once it is decided, without following the work
     #[arg(long)]
-    no_wait: bool,
+    pub(super) no_wait: bool,
     /// Needed to sign a rescue, or go-on-without: you vouch for what its sentence says
     #[arg(long)]
     vouch: bool,
+}
+
+impl How {
+    pub(super) fn life(&self) -> Duration {
+        self.expires_in.unwrap_or(if self.draft.is_some() { DRAFT_EXPIRY } else { PROMPT_EXPIRY })
+    }
 }
 
 /// Send a drafted command that enough operators have signed
@@ -68,18 +74,12 @@ impl Admin<'_> {
         if planned != Code::Done || how.dry_run {
             return Ok(planned);
         }
-        let life = how.expires_in.unwrap_or(if how.draft.is_some() { DRAFT_EXPIRY } else { PROMPT_EXPIRY });
-        let mut signed = SignedCommand::unsigned(state.draft(action, state.time() + life));
-        let mut keys = read_keys(&how.keys)?;
-        if keys.is_empty() && how.draft.is_none() {
-            keys = self.network.operator_keys()?;
-            keys.retain(|key| state.operators().keys.contains(&key.public()));
-        }
+        let mut signed = SignedCommand::unsigned(state.draft(action, state.time() + how.life()));
+        let keys = self.signing_keys(how, |key| state.operators().keys.contains(&key.public()))?;
         files::sign_with(&mut signed, &keys, how.vouch)?;
 
         if let Some(file) = &how.draft {
-            save_new(file, &signed)?;
-            return Ok(files::present(&signed, file, self.terminal));
+            return self.save_draft(signed, file);
         }
         if let Err(why) = state.authorize(&signed, state.time(), &Zip215) {
             return Ok(self.refuse(with_advice(why)));
@@ -87,8 +87,26 @@ impl Admin<'_> {
         self.send(signed, how.no_wait).await
     }
 
-    pub(super) async fn submit(&self, args: &SubmitArgs, state: &Governance) -> Result<Code> {
+    /// Those that are named. Otherwise, unless it is a draft, the wanted ones of the folder's.
+    pub(super) fn signing_keys(&self, how: &How, is_wanted: impl Fn(&SecretKey) -> bool) -> Result<Vec<SecretKey>> {
+        if how.keys.is_empty() && how.draft.is_none() {
+            return Ok(self.network.operator_keys()?.into_iter().filter(is_wanted).collect());
+        }
+        read_keys(&how.keys)
+    }
+
+    pub(super) fn save_draft(&self, signed: SignedCommand, file: &Path) -> Result<Code> {
+        save_new(file, &signed)?;
+        Ok(files::present(&signed, file, self.terminal))
+    }
+
+    pub(super) async fn submit(&self, args: &SubmitArgs) -> Result<Code> {
         let signed = files::read(&args.files)?;
+        if let Action::ShortMuster { waiting } = &signed.command.action {
+            self.learn_seats().await?;
+            return self.give_leave(&signed, waiting, args.dry_run, args.no_wait).await;
+        }
+        let state = &self.state().await?;
         if let Some(decision) = state.decision_on(&signed.command) {
             self.terminal.warn("this command was decided before, and is not sent again");
             return Ok(self.conclude(decision, args.no_wait || args.dry_run).await);
@@ -139,7 +157,7 @@ impl Admin<'_> {
         Code::Done
     }
 
-    fn refuse(&self, why: impl Display) -> Code {
+    pub(super) fn refuse(&self, why: impl Display) -> Code {
         self.terminal.result(json!({ "event": "refused", "reason": why.to_string() }), format!("refused: {why}."));
         Code::Refused
     }

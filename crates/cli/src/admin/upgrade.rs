@@ -14,7 +14,6 @@ impl Admin<'_> {
     /// Fails while a validator or standby is too old for an upgrade. Otherwise it warns of each that is silent.
     pub(super) async fn judge_builds(&self, action: &Action, directory: &Directory) -> Result<Vec<String>, String> {
         let Action::Upgrade { rules } = action else { return Ok(Vec::new()) };
-        fleet::allow_all_open_files().map_err(|why| format!("{why:#}"))?;
         let (stranger, network) = (node::key_file::generate(), self.network.genesis().network);
         let patience = HELLO_PATIENCE.min(self.patience() / 2);
         let greet = async |member| {

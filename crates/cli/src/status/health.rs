@@ -120,6 +120,7 @@ mod tests {
             refuses_transfers: false,
             waits_for: Vec::new(),
             is_backfilling: false,
+            may_leave_out_peers: false,
             floor: Default::default(),
         };
         let mut validators = vec![Some(status); SEATS];
@@ -197,6 +198,23 @@ mod tests {
         {
             assert!(health == expected && told.contains("seen by shard 1") && !told.contains("trust-disk"), "{told}");
         }
+    }
+
+    #[test]
+    fn a_short_muster_is_suggested_where_it_can_help_and_then_what_holds_it_up_is_named() {
+        let told = |running: usize, amend: fn(&mut Status)| {
+            let mut shard = shard("stalled", SEATS, |it| {
+                (it.standing, it.waits_for) = (ValidatorState::InDoubt, vec![Seat::new(6)]);
+                amend(it);
+                it.may_leave_out_peers = it.floor != Default::default();
+            });
+            shard.validators[running..].fill(None);
+            Shard { health: Health::NoQuorum, ..shard }.restart_trouble().unwrap()
+        };
+        assert!(told(5, |_| ()).contains("`ridgeline admin short-muster`") && !told(4, |_| ()).contains("short"));
+        assert!(told(5, |it| it.floor.awaited = vec![Outsider::Shard(ShardId(1))]).contains("or start shard 1"));
+        let held_up = told(5, |it| it.floor.seen_more = vec![Outsider::Validator(ShardId(1), Seat::new(2))]);
+        assert!(held_up.contains("seen by seat 2 of shard 1") && !held_up.contains("`"), "{held_up}");
     }
 
     #[test]

@@ -1,10 +1,10 @@
-//! Why a shard does not go on after reboots or with old disks (R3, R6, R7), and the way out. Any two validators may lie, so
+//! Why a shard does not go on after reboots or with old disks (R3, R6 to R8), and the way out. Any two validators may lie, so
 //! no cause is stated on the word of fewer than three.
 
 use super::health::Health;
 use super::survey::Shard;
 use protocol::wire::{Outsider, Status, ValidatorState};
-use protocol::{QUORUM, Seat, WEAK_QUORUM};
+use protocol::{FAULTS, QUORUM, Seat, WEAK_QUORUM};
 use std::collections::BTreeSet;
 
 /// Of the outsiders in one sentence. `--json` has all.
@@ -27,8 +27,7 @@ impl Shard {
     fn lost_disks(&self) -> Option<String> {
         let lost = || self.validators.iter().flatten().filter(|it| it.standing == ValidatorState::Recovering);
         // One that musters has had its operator's word. While three have not, the others cannot leave their view.
-        let is_mustering = |it: &&Status| !it.waits_for.is_empty() || it.floor != Default::default();
-        match (lost().count(), lost().filter(|it| !is_mustering(it)).count()) {
+        match (lost().count(), lost().filter(|it| !it.is_mustering()).count()) {
             (all @ QUORUM.., _) => {
                 Some(format!("{all} disks are lost or old, too many for a muster or a rescue: {NEWEST_DISKS}"))
             }
@@ -47,9 +46,10 @@ impl Shard {
         let waiting: Vec<_> = waits().filter(|(_, it)| !it.is_empty()).map(|(seat, _)| seat.to_string()).collect();
         // `trust-disk` skips R7, so it is not named where R7 may have something to say.
         let seen_more = self.named_by_three(|it| only_if(it.standing == ValidatorState::InDoubt, &it.floor.seen_more));
-        let or_else = seen_more.map_or("or see `ridgeline trust-disk --help`".into(), |who| {
-            format!("and vouch for no disk: some lack blocks that were seen by {who}")
-        });
+        let or_else = match seen_more {
+            Some(who) => format!("and vouch for no disk: some lack blocks that were seen by {who}"),
+            None => self.short_muster().unwrap_or("or see `ridgeline trust-disk --help`".into()),
+        };
         if !awaited.is_empty() {
             Some(format!("a muster waits for seat {}: bring that back, {or_else}", awaited.join(", ")))
         } else if let Some(who) = self.named_by_three(|it| only_if(it.waits_for.is_empty(), &it.floor.awaited)) {
@@ -60,6 +60,31 @@ impl Shard {
                 "a muster waits, by the word of seat {seats} alone: bring back the seats that are not ready, {or_else}"
             ))
         }
+    }
+
+    /// R8: the command, or what holds it up once it is given. None where it cannot help.
+    fn short_muster(&self) -> Option<String> {
+        let count = |holds: fn(&Status) -> bool| self.validators.iter().flatten().filter(|it| holds(it)).count();
+        let silent = self.validators.iter().filter(|it| it.is_none()).count();
+        if silent + count(|it| it.standing == ValidatorState::Recovering) > FAULTS {
+            None
+        } else if count(|it| it.takes_part() || it.may_leave_out_peers) < QUORUM {
+            Some("or if no disk was put back from a copy, go on without it: `ridgeline admin short-muster`".into())
+        } else if let Some(who) = self.named_by_any(|it| &it.floor.seen_more) {
+            Some(format!("since the short muster lacks blocks that were seen by {who}"))
+        } else if let Some(who) = self.named_by_any(|it| &it.floor.awaited) {
+            Some(format!("or start {who}, which the short muster must hear from"))
+        } else {
+            Some("or stop it if it runs: the short muster leaves it out after 10 s of silence".into())
+        }
+    }
+
+    /// A single validator may be all that musters, so the sentence says on whose word it rests.
+    fn named_by_any(&self, named: impl Fn(&Status) -> &[Outsider]) -> Option<String> {
+        Seat::all().zip(&self.validators).find_map(|(seat, status)| {
+            let first = named(status.as_ref().filter(|it| it.may_leave_out_peers)?).first()?;
+            Some(format!("{first} (says seat {seat})"))
+        })
     }
 
     /// None unless three validators that take no part name somebody. If three name the same ones, only those are listed.

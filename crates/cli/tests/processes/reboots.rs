@@ -1,4 +1,4 @@
-//! R5, R6: power cuts, old and empty disks, and the operators' two words.
+//! R5, R6, R8: power cuts, old and empty disks, and the operators' words.
 
 use crate::admin::{admin, start_planned};
 use crate::books::Books;
@@ -9,7 +9,7 @@ use fleet::{Derived, ValidatorId};
 use protocol::wire::ValidatorState;
 use protocol::{Seat, ShardId};
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub fn cut_power(rig: &Rig, ids: impl IntoIterator<Item = ValidatorId>) {
     let ids = Vec::from_iter(ids);
@@ -147,4 +147,59 @@ fn three_old_folders_do_not_spend_the_same_money_twice() {
 #[test]
 fn three_old_folders_after_a_reboot_do_not_spend_the_same_money_twice() {
     spend_twice(true);
+}
+
+/// R8. The operator's folder has heard neither of the new seat nor of the new shard.
+#[test]
+fn one_command_resumes_a_network_that_has_lost_machines_in_a_power_cut_and_serves_no_later_one() {
+    let (rig, mut books) = (start_planned(1, 8, overlook_standstills), Books::open());
+    rig.shell.says("admin short-muster", 8, "no validator that answers is waiting");
+    admin(&rig, "replace 0/6 --with standby-7");
+    admin(&rig, "add-shard");
+    books.pay(&rig, &rig.fares(100));
+    eventually("the old key is erased", || !rig.network.can_run(seat(6)));
+    let committees = [
+        Vec::from_iter(seats_of(ShardId::GOVERNANCE)),
+        (0..6).map(seat).chain([ValidatorId::Standby(7)]).collect(),
+        (0..7).map(ValidatorId::Standby).collect(),
+    ];
+    let back = Vec::from_iter(committees.iter().flat_map(|ids| &ids[2..]).copied());
+    cut_power(&rig, committees.concat());
+    fs::remove_dir_all(rig.network.client_folder()).unwrap();
+    rig.restart(back.clone());
+    let await_advice = || {
+        eventually("`status` names the command for every shard", || {
+            let shown = rig.shell.command("status").output().unwrap().stdout;
+            String::from_utf8_lossy(&shown).matches("`ridgeline admin short-muster`").count() == committees.len()
+        })
+    };
+    await_advice();
+    fs::remove_dir_all(rig.network.client_folder()).unwrap();
+    let pids = || Vec::from_iter(back.iter().map(|&id| rig.validators.pid(id)));
+    let (before, began) = (pids(), Instant::now());
+    rig.shell.says("admin short-muster", 0, "15 validators took it");
+    books.pay(&rig, &rig.fares(100));
+    println!("paying again after {:?}", began.elapsed());
+    assert!(began.elapsed() < Duration::from_secs(30) && pids() == before);
+
+    // With the keys on separate machines.
+    cut_power(&rig, back.clone());
+    rig.restart(back.clone());
+    await_advice();
+    rig.shell.says("admin short-muster --draft muster.json", 0, "nobody yet");
+    rig.shell.says(
+        "admin sign muster.json --key network/operators/operator-0.key",
+        0,
+        "15 validators that are waiting",
+    );
+    rig.shell.says("admin submit muster.json", 8, "too few operators");
+    rig.shell.says("admin sign muster.json --key network/operators/operator-1.key", 0, "put back from copies");
+    rig.shell.says("admin submit muster.json", 0, "has a quorum again");
+    books.pay(&rig, &rig.fares(100));
+    books.check(&rig);
+
+    cut_power(&rig, back.clone());
+    rig.restart(back.clone());
+    rig.status(seat(2));
+    rig.shell.says("admin submit muster.json", 8, "made for an earlier wait");
 }

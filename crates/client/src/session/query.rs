@@ -241,6 +241,7 @@ fn request(ticket: u64, question: &Question) -> Request {
         Question::SavedSnapshot(part) => Request::SavedSnapshot { ticket, part },
         Question::Archived(word) => Request::Archived { ticket, word },
         Question::AttestBalance(proof) => Request::AttestBalance { ticket, proof },
+        Question::ShortMuster(command) => Request::ShortMuster { ticket, command },
         Question::Witnessed(word) => Request::Witnessed { ticket, word },
     }
 }
@@ -248,7 +249,7 @@ fn request(ticket: u64, question: &Question) -> Request {
 fn answers(reply: &Reply, question: &Question) -> bool {
     matches!(
         (question, reply),
-        (Question::Status, Reply::Status { .. })
+        (Question::Status | Question::ShortMuster(_), Reply::Status { .. })
             | (Question::Directory, Reply::Directory { .. })
             | (Question::Blocks(_), Reply::Blocks { .. })
             | (Question::Hashes(_), Reply::Hashes { .. })

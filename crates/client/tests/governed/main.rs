@@ -26,6 +26,7 @@ mod rollbacks;
 mod seats;
 mod setting_aside;
 mod shards;
+mod short_musters;
 mod sleepers;
 mod standstills;
 mod stolen_keys;

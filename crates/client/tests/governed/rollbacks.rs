@@ -14,34 +14,34 @@ use validator::Input;
 /// Of whole folders.
 type Copies = Vec<(PublicKey, Disk, validator::Acquaintances)>;
 
-fn start(shards: usize) -> Network {
+pub fn start(shards: usize) -> Network {
     let mut network = Network::start(Setting::paused(shards, 4));
     (network.is_quiet, network.gate.reads_after_paying) = (true, false);
     network.wait(secs(3));
     network
 }
 
-fn keys(network: &Network, shard: ShardId) -> [PublicKey; 7] {
+pub fn keys(network: &Network, shard: ShardId) -> [PublicKey; 7] {
     network.genesis.directory.committee(shard).unwrap().keys()
 }
 
-fn seated(network: &Network) -> Vec<PublicKey> {
+pub fn seated(network: &Network) -> Vec<PublicKey> {
     network.genesis.directory.shards().flat_map(|shard| keys(network, shard)).collect()
 }
 
-fn copy(network: &Network, keys: &[PublicKey]) -> Copies {
+pub fn copy(network: &Network, keys: &[PublicKey]) -> Copies {
     keys.iter()
         .map(|key| (*key, network.machines[key].disk.clone(), network.machines[key].acquaintances.clone()))
         .collect()
 }
 
-fn reboot(network: &mut Network, keys: &[PublicKey]) {
+pub fn reboot(network: &mut Network, keys: &[PublicKey]) {
     network.crash(keys.to_vec(), true);
     network.boot(keys.to_vec());
 }
 
 /// With a reboot. Returns what they had.
-fn put_back(network: &mut Network, copies: Copies) -> Copies {
+pub fn put_back(network: &mut Network, copies: Copies) -> Copies {
     let keys = Vec::from_iter(copies.iter().map(|copy| copy.0));
     let newest = copy(network, &keys);
     network.crash(keys.clone(), true);
@@ -53,7 +53,7 @@ fn put_back(network: &mut Network, copies: Copies) -> Copies {
 }
 
 /// Returns the moment that the credit is final.
-fn pay(network: &mut Network, from: ShardId, to: ShardId) {
+pub fn pay(network: &mut Network, from: ShardId, to: ShardId) {
     let of = |mut accounts: Range<u64>, shard| {
         accounts.find(|&it| network.genesis.directory.shard_of(&address(it)) == shard).unwrap()
     };
@@ -84,7 +84,7 @@ fn assert_rolled_back(network: &mut Network, shard: ShardId, by: Outsider) {
 
 /// Returns how long it took.
 #[track_caller]
-fn assert_goes_on(network: &mut Network, keys: &[PublicKey]) -> Duration {
+pub fn assert_goes_on(network: &mut Network, keys: &[PublicKey]) -> Duration {
     network.until("all take part", |network| {
         assert!(!keys.iter().any(|&key| is_rolled_back(network, key)), "the newest disks pass for old ones");
         keys.iter().all(|&key| network.is_active(key))
@@ -95,7 +95,7 @@ fn archive() -> SecretKey {
     SecretKey::derived("archive", 0)
 }
 
-fn list_archive(network: &mut Network) {
+pub fn list_archive(network: &mut Network) {
     network.carry_out(Action::AddArchive { key: archive().public() });
     network.wait(secs(3));
 }
@@ -289,7 +289,7 @@ fn lie(network: &mut Network, floor: u64) {
     lie_as(network, liars, floor);
 }
 
-fn lie_as(network: &mut Network, liars: Vec<PublicKey>, floor: u64) {
+pub fn lie_as(network: &mut Network, liars: Vec<PublicKey>, floor: u64) {
     network.meddle(move |from, _, message| {
         if let PeerMessage::Floor(FloorMessage::Answer { height, counts, .. }) = message
             && liars.contains(&from)

@@ -3,8 +3,8 @@
 
 use super::Replica;
 use crate::{Blocks, Floors};
-use protocol::BlockId;
 use protocol::wire::FloorCheck;
+use protocol::{BlockId, Height, StreamCounts};
 
 /// What R7 has made of a muster that is otherwise over. It goes when the muster begins again.
 #[derive(Default)]
@@ -44,7 +44,7 @@ impl Replica {
         let Holdup { backed, is_rolled_back, .. } = self.muster.holdup;
         let backed = backed.filter(|_| self.is_mustering());
         let (height, counts) = blocks.counts_after(backed.unwrap_or(self.voting.head()));
-        let check = self.floors.check(height, &counts);
+        let check = self.hold_against_floors(height, &counts);
         let is_beyond_peers = is_rolled_back || self.is_survivor_in_doubt();
         FloorCheck { is_rolled_back: is_beyond_peers && !check.seen_more.is_empty(), ..check }
     }
@@ -53,14 +53,15 @@ impl Replica {
     /// power cut, a final block may be only in tails.
     pub(super) fn meets_floors(&mut self, backed: BlockId, blocks: &impl Blocks) -> bool {
         let (height, counts) = blocks.counts_after(backed);
-        if self.floors.are_met(height, &counts) {
+        if self.floors.are_met(height, &counts) && self.hold_against_floors(height, &counts) == FloorCheck::default() {
             self.muster.holdup = Holdup::default();
             return true;
         }
         // Five peers may have gone on since they answered. So only answers that are younger than a floor tell against it.
         let is_missed = |floors: &Floors| !floors.check(height, &counts).seen_more.is_empty();
         if self.muster.holdup.missed.as_ref().is_some_and(is_missed) {
-            self.muster.holdup.is_rolled_back = self.muster.has_fresh_answers();
+            // R8: a peer that is left out may hold the missing blocks.
+            self.muster.holdup.is_rolled_back = self.muster.has_fresh_answers() && self.short.left_out.is_empty();
         } else {
             let missed = is_missed(&self.floors).then(|| self.floors.clone());
             if missed.is_some() {
@@ -70,6 +71,11 @@ impl Replica {
         }
         self.muster.holdup.backed = Some(backed);
         false
+    }
+
+    fn hold_against_floors(&self, height: Height, counts: &[StreamCounts]) -> FloorCheck {
+        let is_short = self.is_mustering() && !self.short.left_out.is_empty();
+        if is_short { self.floors.check_strictly(height, counts) } else { self.floors.check(height, counts) }
     }
 
     fn is_survivor_in_doubt(&self) -> bool {

@@ -12,9 +12,9 @@
 
 use super::Replica;
 use super::floor::Holdup;
-use crate::{Blocks, Held, choose_adoption};
+use crate::{Blocks, Held, Note, choose_adoption};
 use protocol::wire::{ConsensusMessage, MusterAnswer};
-use protocol::{Moment, QUORUM, SEATS, Seat, View, WINDOW};
+use protocol::{FAULTS, Moment, QUORUM, SEATS, Seat, View, WINDOW};
 use std::time::Duration;
 
 /// Lets the other answers to a call come in before the next, and keeps a liar from prompting calls without end.
@@ -102,6 +102,10 @@ impl Replica {
         self.others().filter(|&seat| self.is_mustering() && !is_heard(seat)).collect()
     }
 
+    fn has_heard_enough(&self) -> bool {
+        self.unheard().iter().all(|seat| self.short.left_out.contains(seat))
+    }
+
     pub(super) fn on_muster_call(&mut self, from: Seat, nonce: [u8; 16]) {
         // G5: a survivor has promised that the old committee will finalize nothing more.
         if self.voting.halted().is_some() {
@@ -153,16 +157,17 @@ impl Replica {
         }
         // If five own to a lost disk, there may be a final block that nobody remembers.
         let lost = self.muster.answers.iter().flatten().filter(|answer| answer.is_lost).count();
-        if !self.is_in_step() || lost + usize::from(self.voting.is_recovering()) >= QUORUM {
+        let (lost, left_out) = (lost + usize::from(self.voting.is_recovering()), self.short.left_out.len());
+        if !self.is_in_step() || lost >= QUORUM || left_out > 0 && lost + left_out > FAULTS {
             return;
         }
-        if self.muster.fence.is_none() && self.unheard().is_empty() {
+        if self.muster.fence.is_none() && self.has_heard_enough() {
             self.muster.fence = Some(self.voting.view());
         }
         self.judge_leader(now);
         if let Some(fence) = self.muster.fence
             && self.voting.view() > fence
-            && self.unheard().is_empty()
+            && self.has_heard_enough()
         {
             self.adopt(fence, blocks);
         }
@@ -180,6 +185,7 @@ impl Replica {
             let ends_epoch = blocks.parent_time(adoption.backed).is_none();
             self.voting.mustered(fence, adoption, ends_epoch, self.committee.signers());
             self.presence.end_roll_call();
+            self.ready.notes.extend(self.short.left_out.iter().copied().map(Note::LeftOut));
             self.ready.must_sync = true;
         }
     }

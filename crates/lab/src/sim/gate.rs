@@ -147,6 +147,8 @@ impl World {
                     let signed = self.gates[index].commands.remove(&op).expect("an operation ends once");
                     self.hear_of_command(index, signed, answer);
                 }
+                // R8: operators give their leave again while it is needed.
+                Output::Done(_, Done::Ask(_)) => {}
                 Output::Done(op, done) if self.timed.is_some() => self.time_answer(index, op, done),
                 Output::Done(op, done) => self.hear_answer(index, op, done),
             }

@@ -32,6 +32,8 @@ pub enum Mark {
     OldDiskCleared,
     /// An operator had to vouch for the disk of a validator in doubt
     DiskTrusted,
+    /// A short muster ended without a silent peer
+    PeerLeftOut,
     /// The roll call exposed a disk that looked whole
     OldDiskDetected,
     /// A validator went on from a harmed disk that nobody exposed (R4)
@@ -228,6 +230,7 @@ impl Marks {
             Event::Consensus(Note::CaughtForging(..)) => Mark::ForgerCaught,
             Event::Consensus(Note::Caught(_)) => Mark::EquivocatorCaught,
             Event::Consensus(Note::Suspected(_, Reason::Censors)) => Mark::CensorSuspected,
+            Event::Consensus(Note::LeftOut(_)) => Mark::PeerLeftOut,
             Event::InstalledSnapshot(_) => Mark::SnapshotInstalled,
             Event::BadSnapshot { .. } => Mark::BadSnapshotRefused,
             Event::Consensus(Note::ValidatorState(standing)) => {

@@ -28,6 +28,8 @@ pub struct Mix {
     pub has_reboots: bool,
     /// R4: whether liars and old disks are together up to four a shard, of which no roll call exposes any.
     pub has_many_old_disks: bool,
+    /// R8: whether operators allow short musters in the lull.
+    pub has_short_musters: bool,
     /// Validators often crash just after these.
     pub fatal_milestones: Vec<Milestone>,
     /// At most two a shard.
@@ -89,6 +91,7 @@ impl Mix {
             has_straggler: false,
             has_reboots: true,
             has_many_old_disks: false,
+            has_short_musters: false,
             fatal_milestones: Vec::new(),
             traitors: Vec::new(),
             liars_rush: false,
@@ -108,7 +111,7 @@ impl Mix {
     }
 
     pub fn draw(seed: u64) -> Self {
-        let mix = Self::ungoverned(seed);
+        let mix = Self { has_short_musters: seed % 3 == 1, ..Self::ungoverned(seed) };
         match Self::chance_of_government(seed) {
             Some(mut rng) => mix.governed(&mut rng),
             None => mix,
@@ -243,6 +246,7 @@ impl Mix {
             has_straggler,
             has_reboots: true,
             has_many_old_disks: false,
+            has_short_musters: false,
             liars_rush: rng.u8(..4) < if improvises { 3 } else { 1 },
             lies: drawn.into_iter().map(Some).chain(rng.bool().then_some(None)).collect(),
             between_taps: span(rng, ms(25), ms(if has_straggler { 40 } else { 300 })),

@@ -5,6 +5,7 @@
 
 use super::machine::{Machine, Role};
 use super::mix::ms;
+use super::operators::SHORT_MUSTER_TIME;
 use super::service::Service;
 use super::world::World;
 use protocol::wire::ValidatorState;
@@ -49,7 +50,14 @@ impl World {
             }
         }
         // More than two faults promise no progress while anybody lies.
-        if self.mix.has_many_old_disks { self.begin_calm() } else { self.begin_phase() }
+        if !self.mix.has_many_old_disks {
+            self.begin_phase();
+        } else if self.mix.has_short_musters {
+            self.silence_witnesses();
+            self.agenda.after(SHORT_MUSTER_TIME, Self::begin_calm);
+        } else {
+            self.begin_calm();
+        }
     }
 
     fn begin_calm(&mut self) {

@@ -80,6 +80,12 @@ pub enum Request {
     },
     /// P8: as [`Request::Pay`].
     Submit(Arc<SignedOperation>),
+    /// R8: the operators' [leave](crate::Action::ShortMuster) for this validator's present wait. Answered with its status.
+    /// Refused as gone once it has expired, and with `NoQuorum` if too few operators have signed.
+    ShortMuster {
+        ticket: u64,
+        command: Box<SignedCommand>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -258,12 +264,20 @@ pub struct Status {
     pub is_backfilling: bool,
     /// R7.
     pub floor: FloorCheck,
+    /// R8: it is calling a muster that may do without silent peers.
+    pub may_leave_out_peers: bool,
 }
 
 impl Status {
     /// Whether it takes part in agreement, and has a final header to answer reads with.
     pub fn takes_part(&self) -> bool {
         self.standing == ValidatorState::Active && self.final_height > Height(0)
+    }
+
+    /// R6.
+    pub fn is_mustering(&self) -> bool {
+        let is_held_up = !self.waits_for.is_empty() || self.floor != FloorCheck::default();
+        self.standing == ValidatorState::InDoubt || self.standing == ValidatorState::Recovering && is_held_up
     }
 
     /// Whether it also holds its copy of the shard's history, so that an operator may go on to the next disk.

@@ -1,6 +1,6 @@
 //! R7: what outsiders have seen of a shard. No copy of the shard's own disks can take that back.
 
-use crate::{Check, Domain, Height, PublicKey, Scope, SecretKey, ShardId, Signature, StreamCounts};
+use crate::{Check, Domain, Height, PublicKey, Scope, Seat, SecretKey, ShardId, Signature, StreamCounts};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -40,6 +40,8 @@ impl Witnessed {
 pub enum Outsider {
     Shard(ShardId),
     Archive(PublicKey),
+    /// R8: only a short muster heeds a single one.
+    Validator(ShardId, Seat),
 }
 
 impl fmt::Display for Outsider {
@@ -47,6 +49,7 @@ impl fmt::Display for Outsider {
         match self {
             Self::Shard(ShardId::GOVERNANCE) => f.write_str("governance"),
             Self::Shard(shard) => write!(f, "shard {shard}"),
+            Self::Validator(shard, seat) => write!(f, "seat {seat} of {}", Self::Shard(*shard)),
             Self::Archive(key) => write!(f, "the archive {key:?}"),
         }
     }

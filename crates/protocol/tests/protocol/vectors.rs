@@ -57,6 +57,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
             Request::Witnessed { ticket: TICKET, word: Witnessed::sign(&committee(0).scope, Height(5), &key(0)) },
         ),
         ("subscribe", Request::Subscribe { name: 9 }),
+        ("short_muster", Request::ShortMuster { ticket: TICKET, command: Box::new(command()) }),
     ]
 }
 
@@ -80,6 +81,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         refuses_transfers: false,
         waits_for: vec![Seat::new(4)],
         is_backfilling: false,
+        may_leave_out_peers: false,
         floor: FloorCheck {
             seen_more: vec![Outsider::Shard(PEER)],
             is_rolled_back: true,

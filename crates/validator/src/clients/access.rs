@@ -75,6 +75,7 @@ fn needed_to_ask(request: &Request) -> Option<(u64, AccessRole)> {
         | Request::Hashes { .. }
         | Request::Governance { .. }
         | Request::Archived { .. }
+        | Request::ShortMuster { .. }
         | Request::Witnessed { .. } => None,
     }
 }

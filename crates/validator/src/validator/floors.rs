@@ -37,6 +37,9 @@ impl Validator {
             (self.floor_calls, *self.replica.floors_mut()) = Default::default();
             return;
         }
+        if self.setup.config.short_muster {
+            self.replica.allow_short_muster();
+        }
         let is_due = self.floor_calls.as_ref().map_or_else(|| !self.expects_rejoin(now), |calls| now >= calls.due);
         if !is_due {
             return;

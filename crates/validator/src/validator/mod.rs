@@ -5,6 +5,7 @@ mod membership;
 mod messages;
 mod requests;
 mod rescue;
+mod short_muster;
 mod standby;
 mod succession;
 
@@ -593,6 +594,7 @@ impl Validator {
             waits_for: self.replica.waits_for(),
             is_backfilling: self.is_backfilling(),
             floor: self.replica.floor_check(&self.blocks),
+            may_leave_out_peers: self.replica.may_leave_out_peers(),
             refuses_transfers: chain.governance().is_none()
                 && (self.clients.disk_low
                     || chain.closed_expiries().contains(chain.tip().time() + protocol::DEFAULT_LIFETIME)),

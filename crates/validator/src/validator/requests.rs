@@ -38,6 +38,7 @@ impl Validator {
                 (ticket, self.on_attest_balance(client, ticket, &proof, now.moment))
             }
             Request::Witnessed { ticket, word } => (ticket, self.on_witnessed(client, ticket, &word, now.moment)),
+            Request::ShortMuster { ticket, command } => (ticket, self.on_short_muster(client, ticket, &command, now)),
             Request::Status { ticket } => {
                 return self.out.reply(client, Reply::Status { ticket, status: self.status() });
             }

@@ -198,7 +198,7 @@ impl World {
         });
     }
 
-    fn tell_of(&self, victims: &[usize], what: fmt::Arguments) {
+    pub fn tell_of(&self, victims: &[usize], what: fmt::Arguments) {
         self.trace.fault(self.now(), format_args!("{}: {what}", self.trace.names(victims)));
     }
 }

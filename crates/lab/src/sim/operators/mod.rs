@@ -2,9 +2,11 @@
 //! sent again until they have an answer. They draft them from the newest state that governance has made final.
 
 mod repairs;
+mod short_musters;
 mod vouching;
 mod wishes;
 
+pub use short_musters::SHORT_MUSTER_TIME;
 pub use wishes::{WISHES, Wish};
 
 use super::checks::Seen;

@@ -19,6 +19,9 @@ impl World {
         if !self.mix.has_reboots {
             return;
         }
+        if self.is_trying_short_musters() {
+            self.allow_short_musters();
+        }
         let waiting = Vec::from_iter(self.machines.iter().filter_map(|it| Some((it.who.machine, self.word_for(it)?))));
         for &(index, word) in waiting.iter().filter(|(index, _)| waited.contains(index)) {
             self.stop(index, true);
@@ -48,7 +51,7 @@ impl World {
             ValidatorState::Halted if may_vouch => {
                 machine.validator()?.status().floor.is_rolled_back.then_some(Word::Current)
             }
-            ValidatorState::InDoubt if may_vouch => {
+            ValidatorState::InDoubt if may_vouch && !self.is_trying_short_musters() => {
                 (!is_whole && count(ValidatorState::Active) < QUORUM + liars).then_some(Word::Current)
             }
             ValidatorState::Recovering if self.mix.has_many_old_disks && !replica.is_mustering() => {

@@ -102,13 +102,14 @@ fn seeds_that_keep_their_acquaintances_pass() {
 fn the_first_seeds_pass_without_reboots_and_reach_every_mark() {
     assert_reaches_every_mark_but(
         &play_seeds(0..SEEDS, Disks::NoReboots),
-        &[Mark::OldDiskCleared, Mark::DiskTrusted, Mark::SliceOverlapped, Mark::BriskViewChange],
+        &[Mark::OldDiskCleared, Mark::DiskTrusted, Mark::PeerLeftOut, Mark::SliceOverlapped, Mark::BriskViewChange],
     );
 }
 
 #[test]
 fn liars_and_old_disks_that_are_together_four_fork_no_shard() {
-    assert!(play_seeds(0..SEEDS / 5, Disks::ManyOld).marks.contains_key(&Mark::OldDiskCleared));
+    let marks = play_seeds(0..SEEDS / 5, Disks::ManyOld).marks;
+    assert!(marks.contains_key(&Mark::OldDiskCleared) && marks.contains_key(&Mark::PeerLeftOut));
 }
 
 fn pass_ungoverned(disks: Disks) {
