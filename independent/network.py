@@ -172,6 +172,8 @@ class Network:
             f"paused={str(paused).lower()}",
             "--policy",
             "step_bytes=100000",
+            "--policy",
+            "dead_after_ms=10000",
         )
         if made["code"] != 0:
             raise RuntimeError(f"init failed: {made}")

@@ -177,7 +177,7 @@ class Network:
                 file.writelines(f"{Account(it).address},{10_000 if it[0] == 'w' else 10**8}\n" for it in names)
             accounts = "--balances balances.csv"
         sizes = f"--shards {shards} --standbys {standbys} {accounts} --ignore-size"
-        policy = f"--policy paused={str(paused).lower()} --policy step_bytes=100000"
+        policy = f"--policy paused={str(paused).lower()} --policy step_bytes=100000 --policy dead_after_ms=10000"
         self.must(f"init {sizes} {policy} --host {self.host} --base-port {BASE_PORT}" + " --archive" * archive)
         with open(os.path.join(self.folder, "network", "genesis.json")) as file:
             self.id = bytes.fromhex(json.load(file)["network"])

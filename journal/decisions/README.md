@@ -36,6 +36,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | Governance | |
 |---|---|
 | [health-reports.md](health-reports.md) | what governance believes, and from whom |
+| [maintenance.md](maintenance.md) | how long a host may be away before its keys are retired, and what operators sign |
 | [handover.md](handover.md) | moving buckets, with never two owners |
 | [charters.md](charters.md) | trusting the committee of a new or rescued shard |
 | [epochs.md](epochs.md) | why rejoins make nothing grow, who is evicted for them, and the sizes after a simulated year |

@@ -12,7 +12,7 @@ describe("the demo", NEEDS_CHROMIUM, () => {
   let [network, demo, window, page, link] = [] as unknown as [Network, Process, Window, Page, string];
   before(async () => {
     network = new Network();
-    await network.init("--shards 2 --standbys 1");
+    await network.init("--shards 2 --standbys 1 --policy dead_after_ms=10000");
     demo = network.start("demo --port 0 --rate 50 --console", CONSOLE);
     link = (await demo.event<{ console: string }>("ready")).console;
     window = await Window.open();

@@ -7,7 +7,7 @@ use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Result, anyhow};
 use fleet::{Accounts, Endpoints, Government, Machine, Network, OperatorKeys, Plan, Size, Tuning};
 use protocol::archives::{self, MIN_ARCHIVES, WAIVER};
-use protocol::{PublicKey, SecretKey};
+use protocol::{Policy, PublicKey, SecretKey};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
@@ -81,7 +81,7 @@ pub struct Args {
 
 impl Args {
     fn government(&self) -> Result<Government> {
-        let mut government = Government::default();
+        let mut government = Government { policy: Policy::for_new_networks(), ..Government::default() };
         if !self.operators.is_empty() {
             government.operators = OperatorKeys::Given(self.operators.clone());
             government.threshold = self.operators.len() as u32 / 2 + 1;

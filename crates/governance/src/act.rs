@@ -48,6 +48,8 @@ pub enum Act {
     Upgrade(Rules),
     SetRoles(PublicKey, Roles),
     SetSuspended(bool),
+    /// Its standby goes on following the shard, as a reserve.
+    CallOffSeating(ShardId),
 }
 
 impl Governance {
@@ -67,6 +69,7 @@ impl Governance {
                 self.call_off_seatings(|seating| seating.incoming.key == key);
                 self.change(Change::Dismiss(key));
             }
+            Act::CallOffSeating(shard) => self.call_off_seatings(|seating| seating.shard == shard),
             Act::SetSite(key, site) => drop(self.sites.insert(key, site)),
             Act::SetAccessKeys(keys) => self.set_access_keys(keys),
             Act::SetRoles(key, roles) => self.set_roles(key, roles),
@@ -115,6 +118,9 @@ impl fmt::Display for Act {
             }
             Self::ListStandby(member) => write!(f, "list the standby {}", listed([member])),
             Self::Dismiss(key) => write!(f, "dismiss the standby {key:?}, and retire its key"),
+            Self::CallOffSeating(shard) => {
+                write!(f, "call off the replacement in {shard:?}, and keep its standby in reserve there")
+            }
             Self::SetSite(key, site) => write!(f, "put {key:?} in site {site}"),
             Self::SetRoles(key, roles) => write!(f, "set the roles of the access key {key:?} to {roles}"),
             Self::SetAccessKeys(keys) => write!(f, "let clients connect with the access keys {keys:?}, and no others"),

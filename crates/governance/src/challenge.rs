@@ -32,7 +32,7 @@ pub(crate) enum Question {
 }
 
 impl Question {
-    /// None for a cause that time does not undo.
+    /// None for a cause that time does not undo, or that only speaks against an act.
     fn about(cause: &Cause) -> Option<Self> {
         match *cause {
             Cause::Stalled { shard, .. } => Some(Self::Mark(shard)),
@@ -44,7 +44,7 @@ impl Question {
             Cause::Well { shard, .. } => Some(Self::Move(shard, Verdict::Well)),
             Cause::Overloaded { shard, .. } => Some(Self::Move(shard, Verdict::Overloaded)),
             Cause::Lied(_) | Cause::Forged { .. } | Cause::KeepsRejoining { .. } | Cause::KeepsStalling { .. } => None,
-            Cause::Command { .. } | Cause::Testified { .. } | Cause::Settled { .. } => None,
+            Cause::Command { .. } | Cause::Testified { .. } | Cause::Settled { .. } | Cause::Back { .. } => None,
         }
     }
 

@@ -85,6 +85,11 @@ pub enum Cause {
     Settled {
         shard: ShardId,
     },
+    /// It was to be replaced as dead, and these hear it again.
+    Back {
+        validator: PublicKey,
+        witnesses: Vec<PublicKey>,
+    },
 }
 
 impl Governance {
@@ -169,6 +174,7 @@ impl Cause {
             Self::Overloaded { .. } => "overloaded",
             Self::Testified { .. } => "testified",
             Self::Settled { .. } => "settled",
+            Self::Back { .. } => "back",
         }
     }
 }
@@ -205,6 +211,7 @@ impl fmt::Display for Cause {
                 write!(f, "the survivors of {shard:?} have halted")?;
                 heads.iter().try_for_each(|(key, epoch, height)| write!(f, ", {key:?} at {height} in epoch {epoch}"))
             }
+            Self::Back { validator, witnesses } => write!(f, "{validator:?} is back, say {witnesses:?}"),
             Self::Settled { shard } => write!(f, "every credit that was routed to {shard:?} has landed"),
         }
     }

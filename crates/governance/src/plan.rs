@@ -3,10 +3,13 @@
 use crate::planner::Planner;
 use crate::{Act, Governance, Refused, Role, Warning};
 use protocol::{Action, Directory, Member, Policy, PublicKey, Run, SEATS, ShardId};
+use std::collections::BTreeSet;
 
 /// Of shards, of standbys and of access keys, each.
 const MAX_LISTED: usize = 1024;
 const MAX_NAME: usize = 255;
+/// Of one command: about 150 with usual names. Its decision is then no larger than one that lists all access keys.
+const MAX_STANDBYS_BYTES: usize = 11 << 10;
 const MIN_REPORT_LIFE_MS: u32 = 1_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -65,6 +68,7 @@ impl Governance {
                 Plan::of([Act::SetRole(shard, Role::Filling)])
             }
             Action::AddStandby { member, site } => self.plan_standby(member, site)?,
+            Action::AddStandbys { standbys } => self.plan_standbys(standbys)?,
             Action::RemoveStandby { key } => self.plan_dismissal(key)?,
             Action::Replace { validator, standby } => self.plan_replacement(&validator, standby)?,
             Action::SetEndpoint { validator, endpoint } => self.plan_endpoint(Member { key: validator, endpoint })?,
@@ -206,6 +210,17 @@ impl Governance {
         require(self.directory.standbys.len() < MAX_LISTED, Refused::Full)?;
         let set_site = site.map(|site| Act::SetSite(member.key, site));
         Ok(Plan::of([Act::ListStandby(member)].into_iter().chain(set_site)))
+    }
+
+    fn plan_standbys(&self, standbys: Vec<(Member, Option<String>)>) -> Result<Plan, Refused> {
+        require(self.directory.standbys.len() + standbys.len() <= MAX_LISTED, Refused::Full)?;
+        require(protocol::codec::encoded_len(&standbys) <= MAX_STANDBYS_BYTES, Refused::TooManyAtOnce)?;
+        let (mut plan, mut keys) = (Plan::default(), BTreeSet::new());
+        for (member, site) in standbys {
+            require(keys.insert(member.key), Refused::KeyTaken(member.key))?;
+            plan.acts.extend(self.plan_standby(member, site)?.acts);
+        }
+        Ok(plan)
     }
 
     /// While the leaving key is set aside, its seating cannot be called back.

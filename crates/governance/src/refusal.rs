@@ -66,6 +66,8 @@ pub enum Refused {
     Rules(#[from] WrongRules),
     #[error("{0} is not an access key; `ridgeline admin settings` lists them")]
     NoSuchAccessKey(PublicKey),
+    #[error("those are too many for one command; list half of them at a time")]
+    TooManyAtOnce,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

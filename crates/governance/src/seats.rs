@@ -6,11 +6,14 @@ use crate::policy::{backfill_limit_ms, has_failed};
 use crate::{Act, Governance, Plan, Refused, Role, Warning};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{
-    Change, Committee, Condition, FAULTS, Member, Order, PublicKey, SEATS, Seat, ShardId, Swap, Time, WEAK_QUORUM,
+    Change, Committee, Condition, FAULTS, Member, Order, PublicKey, Rules, SEATS, Seat, ShardId, Swap, Time,
+    WEAK_QUORUM,
 };
 
 /// For how long a validator whose key is retired may still connect, to learn of it.
 const LEAVING_MS: u32 = 3_600_000;
+/// X5: a shard's credits wait while its key is set aside. Patience with absent hosts must not prolong that.
+const MAX_HOLDUP_MS: u32 = 10_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seating {
@@ -70,6 +73,12 @@ impl Governance {
     /// The standbys that are free, and say that they are ready.
     pub fn spares(&self) -> Vec<&Member> {
         self.free_standbys(Condition::Spare)
+    }
+
+    /// Those that follow the shard and report, though the replacement that they came for was called off. None ever follows another.
+    fn reserves(&self, shard: ShardId) -> impl Iterator<Item = &Member> {
+        let follows = move |key| self.directory.assignment(key) == Some(shard) && self.report(key).is_some();
+        self.directory.standbys.iter().filter(move |it| self.rules() >= Rules::V5 && follows(&it.key))
     }
 
     fn free_standbys(&self, condition: Condition) -> Vec<&Member> {
@@ -136,7 +145,7 @@ impl Governance {
         require(!at_risk, Refused::QuorumAtRisk(shard))?;
 
         // R3: a wiped standby is a fault until its rejoin is final, so it takes only a seat that is one already.
-        let mut spares = self.spares();
+        let mut spares = Vec::from_iter(self.reserves(shard).chain(self.spares()));
         if is_absent(validator) {
             spares.extend(self.free_standbys(Condition::Wiped));
         }
@@ -153,7 +162,7 @@ impl Governance {
     }
 
     pub(crate) fn begin_seating(&mut self, shard: ShardId, seat: Seat, incoming: Member, decision: u64) {
-        if self.directory.standby(&incoming.key).is_some() {
+        if self.directory.standby(&incoming.key).is_some() && self.directory.assignment(&incoming.key).is_none() {
             self.change(Change::Assign(incoming.key, shard));
         }
         self.seatings.push(Seating {
@@ -274,7 +283,8 @@ impl Governance {
     /// goes back to waiting for that shard. Not for a key of governance, without which the order might not be attested.
     fn count_again_if_held_up(&mut self, index: usize) {
         let seating @ Seating { shard, aware: Some(aware), ordered: false, .. } = &self.seatings[index] else { return };
-        let (shard, limit_ms) = (*shard, self.policy.dead_after_ms);
+        let most_ms = if self.rules() >= Rules::V5 { MAX_HOLDUP_MS } else { u32::MAX };
+        let (shard, limit_ms) = (*shard, self.policy.dead_after_ms.min(most_ms));
         let holds_up = |it: ShardId| {
             let (state, is_awaited) = (self.shard(it), it != shard && !aware.contains(&it) && !self.awaits_charter(it));
             let has_lasted = state.stalls.last().is_none_or(|&at| self.has_passed(limit_ms, at));

@@ -117,9 +117,25 @@ pub enum Action {
     ShortMuster {
         waiting: Vec<(ShardId, Seat, ProcessId)>,
     },
+    /// `AddStandby` for each, with its site, in one round of signing. All are listed, or none.
+    AddStandbys {
+        standbys: Vec<(Member, Option<String>)>,
+    },
 }
 
 impl Action {
+    /// The listed validators that it names by key alone.
+    pub fn validators(&self) -> Vec<PublicKey> {
+        match self {
+            Self::AddShard { standbys: keys } | Self::Rescue { survivors: keys, .. } => keys.clone(),
+            Self::RemoveStandby { key }
+            | Self::SetEndpoint { validator: key, .. }
+            | Self::SetSite { validator: key, .. } => vec![*key],
+            Self::Replace { validator, standby } => [*validator].into_iter().chain(*standby).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     /// U4: the first that have it. Variants are only appended, so its number tells.
     pub fn rules(&self) -> Rules {
         const ACTIONS_OF_RULES_4: u8 = 24;
@@ -204,9 +220,10 @@ impl fmt::Display for Action {
             Self::Drain { shard } => write!(f, "move all buckets off {shard:?}, and keep it empty"),
             Self::Refill { shard } => write!(f, "give {shard:?} its share of the buckets again"),
             Self::Retire { shard } => write!(f, "drain {shard:?}, then retire it and its validators' keys for good"),
-            Self::AddStandby { member: Member { key, endpoint }, site } => {
-                write!(f, "add the standby {key} at {}", quoted(endpoint))?;
-                site.iter().try_for_each(|site| write!(f, ", in site {}", quoted(site)))
+            Self::AddStandby { member, site } => write!(f, "add the standby {}", located(member, site)),
+            Self::AddStandbys { standbys } => {
+                let each = Vec::from_iter(standbys.iter().map(|(member, site)| located(member, site)));
+                write!(f, "add the standbys {}", each.join("; "))
             }
             Self::RemoveStandby { key } => write!(f, "remove the standby {key}, and retire its key"),
             Self::Replace { validator, standby: None } => write!(f, "replace the validator {validator} with a standby"),
@@ -269,6 +286,11 @@ impl fmt::Display for Action {
             ),
         }
     }
+}
+
+fn located(Member { key, endpoint }: &Member, site: &Option<String>) -> String {
+    let site = site.as_ref().map(|site| format!(", in site {}", quoted(site)));
+    format!("{key} at {}{}", quoted(endpoint), site.unwrap_or_default())
 }
 
 fn listed(keys: &[PublicKey]) -> String {

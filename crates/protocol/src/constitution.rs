@@ -69,8 +69,15 @@ pub struct Policy {
 impl Policy {
     /// What `capacity_per_s` is in a genesis of format 4, unless its operators chose another.
     pub const FORMAT_4_CAPACITY_PER_S: u32 = 10_000;
+
+    /// What `init` and `deploy` write into a genesis. A host may be away for five minutes, and then has as long again to read
+    /// its disks and catch up. See journal/decisions/maintenance.md.
+    pub fn for_new_networks() -> Self {
+        Self { dead_after_ms: 600_000, ..Self::default() }
+    }
 }
 
+/// What the lab uses, and what a genesis means by a setting that it leaves out.
 impl Default for Policy {
     fn default() -> Self {
         Self {

@@ -82,7 +82,7 @@ pub use order::{Confirmation, Order, Parcel, Swap};
 pub use pages::{is_full_page, take_page};
 pub use placement::{Placement, Route, Run};
 pub use process::{BuildId, Process, ProcessId};
-pub use quoting::gist;
+pub use quoting::{gist, quoted};
 pub use reading::{AccountProof, BucketHead, Floor, Owners, PAGE_CAPACITY, PageRecords, Reading, page_hash};
 pub use receipt::{Anchor, CreditRoute, Outcome, Position, Receipt, Record, Settlement};
 pub use retirement::{HistoryRoot, Retirement};

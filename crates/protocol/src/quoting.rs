@@ -4,7 +4,7 @@ const MAX_SHOWN: usize = 400;
 
 /// All of a name. A plain one stands as it is. Any other is put in quotes, in printable ASCII, so that it cannot pass for
 /// our own words.
-pub(crate) fn quoted(name: &str) -> String {
+pub fn quoted(name: &str) -> String {
     let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b".:-_[]".contains(&it));
     if is_plain { name.into() } else { format!("\"{}\"", name.escape_default()).replace("  ", "\\u{20}\\u{20}") }
 }

@@ -3,7 +3,7 @@
 use super::names::Names;
 use super::send::How;
 use crate::keys::public_key;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use protocol::archives::WAIVER;
 use protocol::{Action, Address, Bucket, Member, Operators, PublicKey, Roles, Rules, Run, SEATS, ShardId};
 
@@ -103,6 +103,17 @@ pub enum Wish {
         /// No shard gets three seats in one site, where the standbys allow it
         #[arg(long)]
         site: Option<String>,
+        #[command(flatten)]
+        how: How,
+    },
+    /// List many spare validators in one round of signing
+    #[command(
+        after_help = "Example:\n  ridgeline admin add-standbys KEY,ledger-8.example:7000,north KEY,ledger-9.example:7000,east"
+    )]
+    AddStandbys {
+        /// Each as for `add-standby`. The site may be left out
+        #[arg(value_name = "KEY,HOST:PORT,SITE", required = true, value_parser = standby)]
+        standbys: Vec<(Member, Option<String>)>,
         #[command(flatten)]
         how: How,
     },
@@ -289,6 +300,7 @@ impl Wish {
             Self::AddStandby { key, endpoint, site, how } => {
                 (Action::AddStandby { member: Member { key, endpoint }, site }, how)
             }
+            Self::AddStandbys { standbys, how } => (Action::AddStandbys { standbys }, how),
             Self::RemoveStandby { standby, how } => (Action::RemoveStandby { key: names.validator(&standby)? }, how),
             Self::Replace { validator, with, how } => {
                 let standby = with.map(|name| names.validator(&name)).transpose()?;
@@ -331,6 +343,15 @@ impl Wish {
             }
         })
     }
+}
+
+fn standby(text: &str) -> Result<(Member, Option<String>)> {
+    let mut fields = text.splitn(3, ',').map(str::trim);
+    let (Some(key), Some(endpoint)) = (fields.next(), fields.next()) else {
+        bail!("expected KEY,HOST:PORT, and perhaps ,SITE")
+    };
+    let member = Member { key: public_key(key).map_err(anyhow::Error::msg)?, endpoint: endpoint.into() };
+    Ok((member, fields.next().filter(|site| !site.is_empty()).map(String::from)))
 }
 
 fn run(text: &str) -> Result<Run, String> {

@@ -69,7 +69,9 @@ fn evidence(cause: &Cause) -> Value {
             let Caught { liar, ballots } = &**caught;
             json!({ "validator": liar, "ballots": ballots.map(|ballot| hex::encode(codec::encode(&ballot))) })
         }
-        Cause::Forged { validator, witnesses } => json!({ "validator": validator, "witnesses": witnesses }),
+        Cause::Forged { validator, witnesses } | Cause::Back { validator, witnesses } => {
+            json!({ "validator": validator, "witnesses": witnesses })
+        }
         Cause::KeepsRejoining { validator, rejoins } => json!({ "validator": validator, "rejoins": rejoins }),
         Cause::NeverCaughtUp { standby } => json!({ "standby": standby }),
         Cause::Slow { shard, delay_ms } => json!({ "shard": shard, "delay_ms": delay_ms }),
@@ -93,6 +95,7 @@ fn concerns(decision: &Decision, wanted: ShardId) -> bool {
         | Act::Found(shard, _)
         | Act::Retire(shard)
         | Act::GiveUp(shard)
+        | Act::CallOffSeating(shard)
         | Act::MarkStalled(shard, _) => shard == wanted,
         Act::Seat { shard, .. } | Act::Halt { shard, .. } | Act::Charter { shard, .. } => shard == wanted,
         _ => false,

@@ -9,6 +9,7 @@ mod names;
 mod send;
 mod short_muster;
 mod upgrade;
+mod whereabouts;
 
 use crate::connection::connected;
 use crate::terminal::{Code, Terminal};
@@ -75,9 +76,9 @@ enum Verb {
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     match &args.verb {
-        Verb::Sign(args) => return files::sign(args, terminal),
-        Verb::Combine(args) => return files::combine(args, terminal),
-        Verb::Show(args) => return files::show(args, terminal),
+        Verb::Sign(sign) => return files::sign(sign, &args.dir, terminal),
+        Verb::Combine(combine) => return files::combine(combine, &args.dir, terminal),
+        Verb::Show(show) => return files::show(show, &args.dir, terminal),
         _ => {}
     }
     let network = Network::open_as_operator(&args.dir)?;

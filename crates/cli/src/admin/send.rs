@@ -1,14 +1,17 @@
 //! A command's way: its plan, its signatures, governance's decision.
 
+use super::files::Draft;
+use super::whereabouts::Whereabouts;
 use super::{Admin, decisions, files, history, read_keys};
 use crate::saving::save_new;
 use crate::seconds;
 use crate::terminal::Code;
 use anyhow::Result;
 use client::CommandError;
+use futures_util::future::try_join_all;
 use governance::{BadCommand, Decision, Governance, Refused, Verdict};
 use net::LinkError;
-use protocol::{Action, Member, PublicKey, SecretKey, SignedCommand, Zip215};
+use protocol::{Action, Directory, Member, PublicKey, SecretKey, SignedCommand, Zip215};
 use serde_json::json;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
@@ -79,7 +82,7 @@ impl Admin<'_> {
         files::sign_with(&mut signed, &keys, how.vouch)?;
 
         if let Some(file) = &how.draft {
-            return self.save_draft(signed, file);
+            return self.save_draft(signed, file, state.directory());
         }
         if let Err(why) = state.authorize(&signed, state.time(), &Zip215) {
             return Ok(self.refuse(with_advice(why)));
@@ -95,13 +98,14 @@ impl Admin<'_> {
         read_keys(&how.keys)
     }
 
-    pub(super) fn save_draft(&self, signed: SignedCommand, file: &Path) -> Result<Code> {
-        save_new(file, &signed)?;
-        Ok(files::present(&signed, file, self.terminal))
+    pub(super) fn save_draft(&self, signed: SignedCommand, file: &Path, directory: &Directory) -> Result<Code> {
+        let draft = Draft { validators: Whereabouts::of_all(&signed.command.action, directory), signed };
+        save_new(file, &draft)?;
+        Ok(files::present(&draft, file, self.network.dir(), self.terminal))
     }
 
     pub(super) async fn submit(&self, args: &SubmitArgs) -> Result<Code> {
-        let signed = files::read(&args.files)?;
+        let Draft { signed, validators } = files::read(&args.files)?;
         if let Action::ShortMuster { waiting } = &signed.command.action {
             self.learn_seats().await?;
             return self.give_leave(&signed, waiting, args.dry_run, args.no_wait).await;
@@ -113,6 +117,11 @@ impl Admin<'_> {
         }
         if let Err(why) = state.authorize(&signed, state.time(), &Zip215) {
             return Ok(self.turn_down(why));
+        }
+        let listed = Whereabouts::of_all(&signed.command.action, state.directory());
+        if let Some(truth) = listed.iter().find(|&truth| validators.iter().any(|it| it.key == truth.key && it != truth))
+        {
+            return Ok(self.refuse(format!("{truth}, and the file told its signers otherwise. Draft it anew")));
         }
         let state = &self.await_reports(&signed.command.action, state).await?;
         let planned = self.show_plan(&signed.command.action, state).await;
@@ -149,10 +158,12 @@ impl Admin<'_> {
         let acts: Vec<_> = plan.acts.iter().map(ToString::to_string).collect();
         let warnings: Vec<_> =
             plan.warnings.iter().map(ToString::to_string).chain(of_history).chain(of_builds).collect();
-        let mut lines = vec![format!("Command: {action}."), "Plan:".into()];
+        let validators = Vec::from_iter(Whereabouts::of_all(action, state.directory()).iter().map(ToString::to_string));
+        let mut lines = vec![format!("Command: {action}.")];
+        lines.extend(validators.iter().map(|it| format!("  {it}")).chain(["Plan:".into()]));
         lines.extend(acts.iter().map(|act| format!("  {act}")));
         lines.extend(warnings.iter().map(|warning| format!("Mind: {warning}.")));
-        let json = json!({ "event": "plan", "says": action.to_string(), "acts": acts, "warnings": warnings });
+        let json = json!({ "event": "plan", "says": action.to_string(), "validators": validators, "acts": acts, "warnings": warnings });
         self.terminal.result(json, lines.join("\n"));
         Code::Done
     }
@@ -172,12 +183,17 @@ impl Admin<'_> {
     }
 
     /// Governance cannot dial, and enough seats at wrong addresses would put it beyond every later command.
-    async fn try_address(&self, action: &Action) -> Result<(), String> {
-        let member = match action {
-            Action::SetEndpoint { validator, endpoint } => Member { key: *validator, endpoint: endpoint.clone() },
-            Action::AddStandby { member, .. } => member.clone(),
-            _ => return Ok(()),
+    async fn try_addresses(&self, action: &Action) -> Result<(), String> {
+        let members = match action.clone() {
+            Action::SetEndpoint { validator, endpoint } => vec![Member { key: validator, endpoint }],
+            Action::AddStandby { member, .. } => vec![member],
+            Action::AddStandbys { standbys } => standbys.into_iter().map(|(member, _)| member).collect(),
+            _ => Vec::new(),
         };
+        try_join_all(members.into_iter().map(|member| self.try_address(member))).await.map(drop)
+    }
+
+    async fn try_address(&self, member: Member) -> Result<(), String> {
         let (stranger, network) = (node::key_file::generate(), self.network.genesis().network);
         let mut why = LinkError::TimedOut;
         let tries = async {
@@ -192,7 +208,7 @@ impl Admin<'_> {
     }
 
     async fn send(&self, signed: SignedCommand, no_wait: bool) -> Result<Code> {
-        if let Err(why) = self.try_address(&signed.command.action).await {
+        if let Err(why) = self.try_addresses(&signed.command.action).await {
             return Ok(self.refuse(why));
         }
         let why = match self.client.command(signed.clone(), self.patience()).await {

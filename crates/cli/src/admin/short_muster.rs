@@ -59,7 +59,7 @@ impl Admin<'_> {
             files::sign_with(&mut signed, &self.signing_keys(how, |_| true)?, false)?;
         }
         match &how.draft {
-            Some(file) => self.save_draft(signed, file),
+            Some(file) => self.save_draft(signed, file, &directory),
             None => self.give_leave(&signed, &waiting, how.dry_run, how.no_wait).await,
         }
     }

@@ -9,7 +9,7 @@ use serde_json::json;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// Long enough for governance to give the seat to a standby, if it has one.
+/// Long enough for governance to give the seat to a standby, if it has one and `dead_after_ms` is 10,000.
 const DEAD_FOR: Duration = Duration::from_secs(25);
 const PATIENCE: Duration = Duration::from_secs(10);
 

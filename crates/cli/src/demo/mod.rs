@@ -33,7 +33,9 @@ const PHASE: Duration = Duration::from_secs(4);
 /// It starts the validators of a network that `ridgeline init` made, as `ridgeline up` would. Enter kills a leader, a
 /// shard's number kills that shard's, and q or Ctrl-C stops everything. It kills only what it has started itself.
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  ridgeline init --shards 4 --standbys 2 && ridgeline demo --console web/dist")]
+#[command(
+    after_help = "Examples:\n  ridgeline init --shards 4 --standbys 2 --policy dead_after_ms=10000 && ridgeline demo --console web/dist"
+)]
 pub struct Args {
     #[command(flatten)]
     network: NetworkDir,

@@ -280,3 +280,20 @@ fn init_deploy_and_standby_give_a_shard_the_rate_that_its_policy_needs() {
         assert_eq!([rate(&shell, "shard-0-seat-0"), rate(&shell, "standby-0"), deployed], [expected; 3], "{setting}");
     }
 }
+
+#[test]
+fn hosts_get_ten_minutes_beside_other_settings_and_a_genesis_of_rules_4_still_passes_the_check() {
+    let (desk, hosts) = prepare("[policy]\nslow_ms = 70\n");
+    gather_keys(&desk, &hosts);
+    desk.json("deploy genesis --balances balances.csv all.keys", 0);
+    let mut genesis = node::read_genesis(&desk.path("network/genesis.json")).unwrap();
+    let policy = &mut genesis.constitution.policy;
+    assert_eq!((policy.dead_after_ms, policy.slow_ms), (600_000, 70));
+
+    policy.capacity_per_s = 10_000;
+    (policy.dead_after_ms, genesis.version, genesis.roles) = (10_000, 4, Vec::new());
+    desk.write("network/genesis.json", &serde_json::to_string(&genesis).unwrap());
+    hand_out(&desk, "network", &hosts[0].shell);
+    hosts[0].shell.json(&format!("deploy check --host {}", hosts[0].name), 0);
+    prepare("[policy]\ndead_after = 1\n").0.says("deploy plan", 1, "unknown field `dead_after`");
+}

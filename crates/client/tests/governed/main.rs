@@ -11,6 +11,7 @@ mod gate;
 mod hearsay;
 mod history;
 mod long_life;
+mod maintenance;
 mod many_keys;
 mod moves;
 mod network;

@@ -7,7 +7,7 @@ use crate::network::VALIDATORS_FOLDER;
 use crate::{Accounts, Network, OnProgress, Tuning, ValidatorId};
 use anyhow::{Context, Result, bail, ensure};
 use node::{NodeConfig, ValidatorConfig};
-use protocol::{Constitution, Genesis, Member, Operators, Placement, Policy, PublicKey, Rules, ShardId, gist};
+use protocol::{Constitution, Genesis, Member, Operators, Placement, PublicKey, ShardId, gist};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs;
@@ -142,14 +142,14 @@ pub fn check(topology: &Topology, part: &Part, dir: &Path) -> Result<Network> {
             post.endpoint
         );
     }
-    let mut expected = constitution(topology, &members);
-    let defaults = (Policy::FORMAT_4_CAPACITY_PER_S, Policy::default().capacity_per_s);
-    if network.genesis().rules() < Rules::V5
-        && (found.policy.capacity_per_s, expected.policy.capacity_per_s) == defaults
-    {
-        expected.policy.capacity_per_s = found.policy.capacity_per_s;
-    }
-    ensure!(*found == expected, "the genesis has other operators, policy or sites than the topology");
+    ensure!(
+        *found
+            == Constitution {
+                policy: topology.policy_under(network.genesis().rules())?,
+                ..constitution(topology, &members)
+            },
+        "the genesis has other operators, policy or sites than the topology"
+    );
     let roles = network.genesis().role_table();
     ensure!(
         directory.access_keys.iter().map(|key| (*key, roles.of(key))).eq(topology.roles()),

@@ -5,7 +5,7 @@ use crate::{Derived, Government, OperatorKeys};
 use anyhow::{Context, Result, ensure};
 use node::contacts::is_endpoint;
 use protocol::archives::{MIN_ARCHIVES, WAIVER};
-use protocol::{Address, Bucket, FAULTS, Policy, PublicKey, Roles, SEATS};
+use protocol::{Address, Bucket, FAULTS, Policy, PublicKey, Roles, Rules, SEATS};
 use serde::Deserialize;
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -34,7 +34,10 @@ pub struct Topology {
     /// Let validators drop blocks that fewer than two archives hold.
     #[serde(default)]
     lose_history: bool,
-    #[serde(default)]
+    /// Only those that the file names.
+    #[serde(default, rename = "policy")]
+    policy_settings: toml::Table,
+    #[serde(skip)]
     pub(super) policy: Policy,
     /// A host's validators take the ports from here up...
     #[serde(default = "first_port")]
@@ -108,8 +111,7 @@ impl Topology {
     pub fn parse(text: String) -> Result<Self> {
         let mut topology: Self = toml::from_str(&text)?;
         topology.check_form()?;
-        // Hosts are started one after another, and the late ones must not lose their seats meanwhile.
-        topology.policy.paused = true;
+        topology.policy = topology.policy_under(Rules::NEWEST)?;
         (topology.posts, topology.text) = (place(&topology)?, text);
         let Crowding { on_a_host, in_a_site } = topology.crowding();
         ensure!(
@@ -122,6 +124,16 @@ impl Topology {
              which have {SEATS} hosts when at most {FAULTS} of each are counted; or set allow_crowding"
         );
         Ok(topology)
+    }
+
+    /// Of a genesis with these rules. One of rules 4 was made with other defaults, and must still pass the check.
+    pub(super) fn policy_under(&self, rules: Rules) -> Result<Policy> {
+        let of_rules_4 = Policy { capacity_per_s: Policy::FORMAT_4_CAPACITY_PER_S, ..Policy::default() };
+        let mut settings =
+            toml::Table::try_from(if rules == Rules::V4 { of_rules_4 } else { Policy::for_new_networks() })?;
+        settings.extend(self.policy_settings.clone());
+        // Hosts are started one after another, and the late ones must not lose their seats meanwhile.
+        Ok(Policy { paused: true, ..settings.try_into().context("`policy` is wrong")? })
     }
 
     /// Every access key, with its roles.

@@ -15,6 +15,8 @@ use std::time::Duration;
 /// A peer that is heard, and is not taking part yet, has this long before its absence is counted: on a crowded machine
 /// it catches up gently (L4).
 const TIME_TO_COME_BACK: Duration = Duration::from_secs(60);
+/// G3: the return of a peer that was gone for this long is news, since a standby may be about to take its seat.
+const LONG_GONE: Duration = Duration::from_secs(5);
 /// An idle shard makes a block a second.
 const PULSE: Duration = Duration::from_secs(2);
 /// How often it looks for news that cannot wait for the next report, and the least time between two reports.
@@ -35,6 +37,7 @@ pub struct Reporter {
     woke_at: Option<Moment>,
     load: Load,
     absent_since: BTreeMap<PublicKey, Moment>,
+    long_gone: usize,
     /// Kept beyond their epoch, for as long as the liar sits.
     caught: Vec<Caught>,
     forgers: Vec<PublicKey>,
@@ -93,6 +96,7 @@ impl Reporter {
             woke_at: None,
             load: Load::default(),
             absent_since: BTreeMap::new(),
+            long_gone: 0,
             caught: Vec::new(),
             forgers: Vec::new(),
             look_due: now,
@@ -153,6 +157,11 @@ impl Reporter {
         let absent =
             Seat::all().filter(|&seat| Some(seat) != replica.seat() && is_absent(seat)).map(|seat| committee.key(seat));
         self.absent_since = absent.map(|key| (key, self.absent_since.get(&key).copied().unwrap_or(now))).collect();
+        let long_absent = self.absent_since.iter().filter(|&(_, &since)| now.since(since) >= LONG_GONE);
+        let long_gone = long_absent.filter(|(key, _)| committee.seat_of(key).is_some_and(is_gone)).count();
+        if std::mem::replace(&mut self.long_gone, long_gone) > long_gone {
+            self.report_due = now;
+        }
 
         self.caught.retain(|caught| committee.seat_of(&caught.liar).is_some());
         for proof in replica.equivocations() {

@@ -1,0 +1,95 @@
+//! G3, G4: ordinary work on hosts retires no key.
+
+use crate::network::{A, GOV, Network, Setting, secs, standby};
+use protocol::wire::PeerMessage;
+use protocol::{Action, Policy, PublicKey, Rules, SEATS};
+
+fn causes(network: &Network) -> Vec<&'static str> {
+    network.state().decisions().map(|decision| decision.cause.word()).collect()
+}
+
+#[test]
+fn a_new_network_outlasts_five_minutes_without_a_host_and_reboots_in_turn_and_still_replaces_the_dead() {
+    let mut network = Network::start(Setting { shards: 1, standbys: 2, policy: Policy::for_new_networks() });
+    network.is_quiet = true;
+    let committees = [GOV, A].map(|shard| network.committee(shard).keys());
+    for seat in 0..SEATS {
+        let host = committees.map(|keys| keys[seat]);
+        network.crash(host, true);
+        network.wait(secs(if seat == 0 { 300 } else { 16 }));
+        network.open_gates();
+        network.boot(host);
+        network.until("the host is back", |it| host.iter().all(|&key| it.is_active(key)));
+    }
+    network.audit();
+    assert_eq!((causes(&network), network.state().spares().len()), (vec![], 2));
+
+    network.kill([committees[1][0]]);
+    network.wait(secs(590));
+    assert!(causes(&network).is_empty());
+    network.until("it is replaced", |it| it.state().totals().seats_replaced == 1);
+}
+
+/// Returns once its replacement is decided. No standby can catch up, until the caller meddles otherwise.
+fn stay_away(network: &mut Network, key: PublicKey) {
+    let standbys = [0, 1].map(|number| standby(number).1.key);
+    network.is_quiet = true;
+    network.meddle(move |_, to, message| !(standbys.contains(&to) && matches!(message, PeerMessage::CatchUp(_))));
+    network.crash([key], true);
+    network.until("it is to be replaced", |it| !it.state().seatings().is_empty());
+}
+
+#[test]
+fn a_validator_that_is_back_in_time_keeps_its_seat_and_the_standby_serves_the_next_one() {
+    for shard in [A, GOV] {
+        let mut network = Network::start(Setting::unpaused(1, 2));
+        let keys = network.committee(shard).keys();
+        stay_away(&mut network, keys[1]);
+        network.boot([keys[1]]);
+        network.until("it takes part", |it| it.is_active(keys[1]));
+        network.wait(secs(1));
+        network.meddle(|_, _, _| true);
+        network.wait(secs(20));
+        assert_eq!(causes(&network), ["dead", "back"]);
+        assert_eq!((network.committee(shard).keys(), network.state().spares().len()), (keys, 1));
+        assert!(network.machines.values().all(|it| !it.retired));
+
+        network.open_gates();
+        network.kill([keys[3]]);
+        network.until("the dead one is replaced", |it| it.state().totals().seats_replaced == 1);
+        assert_eq!(network.state().spares().len(), 1);
+        network.audit();
+    }
+}
+
+#[test]
+fn it_is_replaced_all_the_same_under_rules_4_or_on_the_operators_order() {
+    for rules in [Rules::V4, Rules::V5] {
+        let mut network = Network::start_with(rules, Setting::unpaused(1, 2));
+        let late = network.committee(A).keys()[1];
+        if rules == Rules::V5 {
+            network.meddle(|_, _, message| !matches!(message, PeerMessage::CatchUp(_)));
+            network.order(Action::Replace { validator: late, standby: None });
+        }
+        stay_away(&mut network, late);
+        network.boot([late]);
+        network.wait(secs(10));
+        network.meddle(|_, _, _| true);
+        network.until("it is retired", |it| it.machines[&late].retired);
+    }
+}
+
+#[test]
+fn many_standbys_are_listed_all_or_none() {
+    let network = Network::start(Setting::paused(1, 1));
+    let plan = |numbers: Vec<u64>| {
+        let standbys = numbers.into_iter().map(|number| (standby(number).1, Some("north".into()))).collect();
+        network.state().plan(&Action::AddStandbys { standbys }).map(|plan| plan.acts.len())
+    };
+    use governance::Refused::*;
+    assert_eq!(plan((1..=100).collect()), Ok(200));
+    assert_eq!(plan((1..=200).collect()), Err(TooManyAtOnce));
+    assert_eq!(plan(vec![1, 0]), Err(KeyTaken(standby(0).1.key)));
+    assert_eq!(plan(vec![1, 2, 1]), Err(KeyTaken(standby(1).1.key)));
+    assert_eq!(plan(vec![]), Err(NothingToDo));
+}
