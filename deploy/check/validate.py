@@ -59,6 +59,19 @@ def manifests(stage, home):
     budgets_keep_quorums([it["spec"] for it in objects if it["kind"] == "PodDisruptionBudget"], pods)
     topology = next(it for it in objects if it["kind"] == "ConfigMap")["data"]["topology.toml"]
     pods_make_their_keys(stage, topology, pods)
+    gateway = next(it for it in objects if it["kind"] == "Deployment")["spec"]["template"]
+    new_gateways_get_contacts(stage, gateway)
+
+
+def new_gateways_get_contacts(stage, pod):
+    secret, state = stage.folder / "secret", stage.folder / "state"
+    secret.mkdir()
+    state.mkdir()
+    for name in "genesis.json", "access.key", "contacts":
+        (secret / name).write_text(name)
+    command = [word.replace("/secret", str(secret)) for word in pod["spec"]["initContainers"][0]["command"]]
+    assert stage.start("gateway-keys", *command, cwd=state).wait(DEADLINE_S) == 0
+    assert (state / "contacts").read_text() == "contacts"
 
 
 def budgets_keep_quorums(budgets, pods):

@@ -32,6 +32,7 @@ spec:
             - -ec
             - |
               install -m 600 /secret/genesis.json /secret/access.key /secret/archive.key .
+              ln -sf /secret/contacts contacts
               until [ -d openings ]; do sleep 2; done
           volumeMounts:
             - { name: state, mountPath: /var/lib/ridgeline }

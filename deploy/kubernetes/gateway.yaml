@@ -57,9 +57,15 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       initContainers:
         # A secret's files can be read by the group, and such a key is refused.
+        # A new pod has no checkpoint, so it needs `contacts` in the secret once the validators of the genesis are gone.
         - name: keys
           image: "${image}"
-          command: [install, -m, "600", /secret/genesis.json, /secret/access.key, /var/lib/ridgeline]
+          command:
+            - /bin/sh
+            - -ec
+            - |
+              install -m 600 /secret/genesis.json /secret/access.key .
+              ln -sf /secret/contacts contacts
           volumeMounts:
             - { name: state, mountPath: /var/lib/ridgeline }
             - { name: secret, mountPath: /secret, readOnly: true }

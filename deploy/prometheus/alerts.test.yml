@@ -1,5 +1,5 @@
 # For `promtool test rules`. Each alert is silent at first, and then fires. The series have a value a minute.
-rule_files: [alerts.yml]
+rule_files: [alerts.yml, "*-pods.yml"]
 tests:
   - interval: 1m
     input_series:
@@ -470,3 +470,29 @@ tests:
             exp_annotations:
               summary: The gateway front cannot refresh an issuer's revocation list
               runbook: docs/runbooks.md#revocations-are-stale
+
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="ridgeline-gateway", instance="a"}', values: 1x9 stale }
+    alert_rule_test:
+      - { alertname: NoGatewayPod, eval_time: 9m }
+      - alertname: NoGatewayPod
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: page, job: "ridgeline-gateway" }
+            exp_annotations:
+              summary: No gateway has a pod
+              runbook: docs/runbooks.md#a-gateway-is-down
+
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="ridgeline-archive", instance="a"}', values: 1x9 stale }
+    alert_rule_test:
+      - { alertname: NoArchivePod, eval_time: 9m }
+      - alertname: NoArchivePod
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: "ridgeline-archive" }
+            exp_annotations:
+              summary: No archive has a pod
+              runbook: docs/runbooks.md#an-archive-is-behind

@@ -3,7 +3,7 @@ global:
   scrape_timeout: 4s
   evaluation_interval: 5s
 
-rule_files: [alerts.yml]
+rule_files: [alerts.yml, "*-pods.yml"]
 
 # A standby that is made later must be added here, and a validator that has retired taken out.
 scrape_configs:

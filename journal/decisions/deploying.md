@@ -64,3 +64,20 @@ Every run of `benchmarks/rolling.py`, all on 32 cores that were shared with buil
 
 The run that missed the limit had missed it before its first restart. We then gave the network precedence over the other
 work, and rolled two shards at once so as to end within the load. A figure from an idle machine is still to be taken.
+
+## What hosts do
+
+An independent review tried the units and manifests against ordinary hosts.
+
+| Found | Mended by | Rejected |
+|---|---|---|
+| SIGHUP killed a validator, and systemd counts that as a clean exit | it is ignored | `Restart=always` would restart a retired key for ever |
+| `After=time-sync.target` waited for nothing | a unit of our own that waits 30 s at most | `systemd-time-wait-sync` has no limit, so a dead time server would stop the ledger |
+| Stopping the target stopped nothing | `PartOf=` | |
+| Gateways and archives of IPv6 hosts listened on IPv4 | the host's own family | `[::]` everywhere fails where IPv6 is switched off |
+| `GatewayDown` could not fire without a pod | `absent`, in a file that is made only for a topology with such pods | in the common rules it would page those who run no gateway |
+| A new gateway pod knew only the genesis | `contacts` from its secret | a volume for each pod does nothing for a new one |
+| Limits of cgroup v1 were ignored | both versions, at every level | |
+| A `chmod` of a SQLite archive missed its side files, so it could not shut a reader out either | the writer copies the mode and the group | a `*` in the manual's command |
+
+The units are checked by `systemd-analyze verify`, and have not run under a real systemd.

@@ -73,9 +73,11 @@ impl Machine {
     pub fn measure(dir: &Path) -> Self {
         let dir = std::path::absolute(dir).unwrap_or_else(|_| dir.into());
         let disk = dir.ancestors().find_map(|dir| rustix::fs::statvfs(dir).ok());
+        let cgroups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+        let limit = cgroup_memory(Path::new("/sys/fs/cgroup"), &cgroups);
         Self {
             cores: std::thread::available_parallelism().map_or(1, usize::from),
-            memory_bytes: available_memory().into_iter().chain(container_memory()).min().unwrap_or(u64::MAX),
+            memory_bytes: available_memory().into_iter().chain(limit).min().unwrap_or(u64::MAX),
             disk_bytes: disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize)),
             open_files: getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX),
         }
@@ -164,7 +166,7 @@ pub fn allow_all_open_files() -> Result<()> {
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).context("cannot raise the limit on open files")
 }
 
-fn number_after(label: &str, path: &str) -> Option<u64> {
+fn number_after(label: &str, path: impl AsRef<Path>) -> Option<u64> {
     let text = fs::read_to_string(path).ok()?;
     text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
 }
@@ -173,8 +175,46 @@ fn available_memory() -> Option<u64> {
     number_after("MemAvailable:", "/proc/meminfo").map(|kib| kib * 1024)
 }
 
-/// A container's limit, less what it could not give back: the page cache does not count.
-fn container_memory() -> Option<u64> {
-    let limit = number_after("", "/sys/fs/cgroup/memory.max")?;
-    Some(limit.saturating_sub(number_after("anon ", "/sys/fs/cgroup/memory.stat").unwrap_or(0)))
+/// The tightest limit on our cgroups or their parents, less what each could not give back: the page cache does not count.
+/// `ours` is as /proc/self/cgroup has it. A container often sees its own cgroup at the root.
+fn cgroup_memory(root: &Path, ours: &str) -> Option<u64> {
+    let room = |line: &str| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+        let (tree, limit, used) = match controllers {
+            "" => (root.to_owned(), "memory.max", "anon "),
+            _ if controllers.split(',').any(|it| it == "memory") => {
+                (root.join("memory"), "memory.limit_in_bytes", "total_rss ")
+            }
+            _ => return None,
+        };
+        let room_in = |group: &Path| {
+            let read = |label, name| number_after(label, tree.join(group).join(name));
+            Some(read("", limit)?.saturating_sub(read(used, "memory.stat").unwrap_or(0)))
+        };
+        Path::new(path).ancestors().filter_map(room_in).min()
+    };
+    ours.lines().chain(["0::/", "1:memory:/"]).filter_map(room).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_limits_count_in_both_versions_of_cgroups_and_at_any_level() {
+        for (ours, folder, limit, stat) in [
+            ("4:memory:/docker/abc", "memory", "memory.limit_in_bytes", "total_cache 500\ntotal_rss 100"),
+            ("0::/", "", "memory.max", "anon 100\nfile 500"),
+            ("0::/user.slice/a.scope", "user.slice", "memory.max", "anon 100"),
+        ] {
+            let root = tempfile::tempdir().unwrap();
+            let folder = root.path().join(folder);
+            fs::create_dir_all(&folder).unwrap();
+            fs::write(folder.join("memory.stat"), stat).unwrap();
+            for (text, room) in [("max\n", None), ("1000\n", Some(900))] {
+                fs::write(folder.join(limit), text).unwrap();
+                assert_eq!(cgroup_memory(root.path(), ours), room);
+            }
+        }
+    }
 }

@@ -21,6 +21,7 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
 use store::{Disk, FileKind, Folder};
+use tokio::signal::unix::{SignalKind, signal};
 use validator::{Core, Setup, Validator};
 
 /// Enough for all the clients, peers and strangers that the links allow.
@@ -84,6 +85,8 @@ pub fn run_with<C: Core>(
     }
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Error::Resources)?;
+    // Log rotation and closed terminals send SIGHUP. The handler outlasts its listener, and so the signal is ignored.
+    drop(runtime.block_on(async { signal(SignalKind::hangup()) }).map_err(Error::Resources)?);
     let mut found = load(folder, &config, &genesis, &disk)?;
     let mut bookmark = BookmarkFile::open(key.public(), folder).inspect_err(|why| tracing::warn!("{why}")).ok();
     if bookmark.is_none() {

@@ -27,6 +27,7 @@ mod gateway_operations;
 mod gateway_threads;
 mod history;
 mod hostile_peers;
+mod hosts;
 mod maintenance;
 mod monitoring;
 mod near_misses;

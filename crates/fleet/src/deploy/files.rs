@@ -40,18 +40,21 @@ fn units(topology: &Topology) -> Files {
             |name: &str, text: &str| files.push((["systemd", &host.name, name].iter().collect(), text.into()));
         let posts = topology.posts().iter().filter(|post| post.host == host.name);
         let mut wanted: Vec<_> = posts.map(|post| format!("ridgeline-validator@{}.service", post.id)).collect();
+        let is_ipv6 = host.listen.as_ref().unwrap_or(&host.name).starts_with('[');
+        let any = if is_ipv6 { "[::]" } else { "0.0.0.0" };
+        add("ridgeline-clock.service", text!("systemd/ridgeline-clock.service"));
         if host.runs(Service::Validators) {
             add("ridgeline-validator@.service", text!("systemd/ridgeline-validator@.service"));
         }
         if host.runs(Service::Gateway) {
-            add("ridgeline-gateway.service", text!("systemd/ridgeline-gateway.service"));
+            add("ridgeline-gateway.service", &fill(text!("systemd/ridgeline-gateway.service"), &[("any", &any)]));
             wanted.push("ridgeline-gateway.service".into());
         }
         for (number, hosts) in (1..).zip(&archives) {
             let Some(index) = hosts.iter().position(|archive| archive.name == host.name) else { continue };
             add(
                 "ridgeline-archive@.service",
-                &fill(text!("systemd/ridgeline-archive@.service"), &[("number", &number)]),
+                &fill(text!("systemd/ridgeline-archive@.service"), &[("number", &number), ("any", &any)]),
             );
             wanted.push(format!("ridgeline-archive@{}-{}.service", index + 1, hosts.len()));
         }
@@ -91,12 +94,14 @@ fn manifests(topology: &Topology, kubernetes: &Kubernetes) -> Files {
         files.push(file(&id.to_string(), fill(text!("kubernetes/validator.yaml"), &values)));
     }
     let replicas = topology.running(Service::Gateway).len();
-    files.extend(
-        (replicas > 0).then(|| file("gateway", fill(text!("kubernetes/gateway.yaml"), &[("replicas", &replicas)]))),
-    );
+    if replicas > 0 {
+        files.push(file("gateway", fill(text!("kubernetes/gateway.yaml"), &[("replicas", &replicas)])));
+        files.push(("prometheus/gateway-pods.yml".into(), text!("prometheus/gateway-pods.yml").into()));
+    }
     for (number, hosts) in (1..).zip(topology.archives()) {
         if number == 1 {
             files.push(file("archive-pods", fill(text!("kubernetes/archive-pods.yaml"), &[])));
+            files.push(("prometheus/archive-pods.yml".into(), text!("prometheus/archive-pods.yml").into()));
         }
         let name = if number == 1 { "archive".into() } else { format!("archive{number}") };
         let values: [(_, &dyn ToString); _] = [("name", &name), ("number", &number), ("replicas", &hosts.len())];

@@ -22,6 +22,9 @@ const WRITER_SETTINGS: &str = "
     PRAGMA wal_autocheckpoint = 32768;
     PRAGMA journal_size_limit = 268435456;";
 
+/// An idle shard makes a block a second.
+const SIDE_FILES_PATIENCE: Duration = Duration::from_secs(3);
+
 /// N3: SQLite may take these for a database that ends with its connection, and the archive signs for what it writes.
 pub(super) fn require_file_name(path: &Path) -> Result<(), Error> {
     if path.to_str().is_some_and(|name| name.is_empty() || name == ":memory:" || name.starts_with("file:")) {
@@ -59,8 +62,25 @@ pub(super) fn open_file(path: &Path, writes: bool) -> Result<rusqlite::Connectio
             }
             std::thread::sleep(Duration::from_millis(10));
         }
+    } else {
+        await_side_files(&connection, path)?;
     }
     Ok(connection)
+}
+
+/// Just after a `chmod`, another user cannot read them until the archive has written again.
+fn await_side_files(connection: &rusqlite::Connection, path: &Path) -> Result<(), Error> {
+    let deadline = Instant::now() + time_left().min(SIDE_FILES_PATIENCE);
+    let is_shut_out = |error: rusqlite::Error| error.sqlite_error_code() == Some(ErrorCode::CannotOpen);
+    while let Some(file) = replacing::side_files_with_other_access(path).pop()
+        && connection.execute_batch("PRAGMA schema_version").is_err_and(is_shut_out)
+    {
+        if Instant::now() > deadline {
+            return Err(Error::Database(format!("cannot read {}; give it the database's mode", file.display())));
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    Ok(())
 }
 
 impl Connection for rusqlite::Connection {
@@ -89,6 +109,8 @@ impl Connection for rusqlite::Connection {
     }
 
     fn begin(&mut self, durability: Durability) -> Result<(), Error> {
+        // If that fails, as for a group that is not ours, other users stay shut out. That is no reason to stop writing.
+        let _ = self.path().map(|path| replacing::share_access_with_side_files(Path::new(path)));
         self.busy_timeout(time_left())?;
         Ok(self.execute_batch(match durability {
             Durability::Lazy => "PRAGMA synchronous = NORMAL; BEGIN IMMEDIATE",

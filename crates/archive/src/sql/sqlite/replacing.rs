@@ -44,6 +44,26 @@ pub(in crate::sql) fn lock(database: &Path, take: fn(&File) -> Result<(), TryLoc
     }
 }
 
+/// SQLite copies the database's mode to its log and index only when it makes them. So a `chmod` or `chgrp` under a running
+/// archive would neither let a reader in, nor shut one out. It opens none of them, which would drop SQLite's locks.
+pub(super) fn share_access_with_side_files(database: &Path) -> io::Result<()> {
+    let wanted = database.metadata()?;
+    for path in side_files_with_other_access(database) {
+        if path.metadata()?.gid() != wanted.gid() {
+            fs::set_permissions(&path, Permissions::from_mode(0o600))?;
+            chown(&path, None, Some(wanted.gid()))?;
+        }
+        fs::set_permissions(&path, wanted.permissions())?;
+    }
+    Ok(())
+}
+
+pub(super) fn side_files_with_other_access(database: &Path) -> Vec<PathBuf> {
+    let access = |path: &Path| path.metadata().ok().map(|it| (it.mode(), it.gid()));
+    let side_files = SUFFIXES[1..].iter().map(|suffix| beside(database, suffix));
+    side_files.filter(|path| access(path).is_some_and(|found| Some(found) != access(database))).collect()
+}
+
 /// Puts a checked copy of `source`, with page checksums, in place of `target`. They may be the same file.
 ///
 /// Nothing is deleted: it returns where the database that was at `target` is now. A failed check changes nothing, and a
