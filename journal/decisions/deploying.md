@@ -81,3 +81,16 @@ An independent review tried the units and manifests against ordinary hosts.
 | A `chmod` of a SQLite archive missed its side files, so it could not shut a reader out either | the writer copies the mode and the group | a `*` in the manual's command |
 
 The units are checked by `systemd-analyze verify`, and have not run under a real systemd.
+
+## A roll forward and back
+
+`benchmarks/rolling.py --to`, whose limit is 300 ms. Four shards took 5,000 fares a second, with all 35 validators and the lab on four cores. Other work kept the machine's
+other cores and its disk busy. It was the `measure` profile, and the second build was the same code under another build id. Every promise held in all three runs.
+
+| Side by side | 70 restarts took | p99 and longest wait during them | |
+|---|---|---|---|
+| 2 | 118 s | 162 and 435 ms | missed. The load ended 3 s before the roll |
+| 2 | 131 s | 58 and 124 ms | run to find the cause of the first, which did not recur. The load ended 8 s before the roll |
+| all | 50 s | 122 and 308 ms | missed |
+
+So the limit is not shown to hold. We guess that validators which load their state crowd the four cores, but did not confirm it. One shard at a time, which is the default, was not run.
