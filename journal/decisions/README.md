@@ -32,6 +32,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [slices.md](slices.md) | how often credits cross to other shards, and what that costs |
 | [backlog.md](backlog.md) | where credits wait for a shard that is down |
 | [audit.md](audit.md) | adding up the supply of a network that does not stand still |
+| [export.md](export.md) | opening a new network with the money of one whose disks are gone |
 
 | Governance | |
 |---|---|

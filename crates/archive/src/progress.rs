@@ -39,7 +39,7 @@ pub struct Progress {
     pub(crate) directory_version: u64,
     pub(crate) counts: Vec<StreamCounts>,
     /// Q5: by slot, the heights that its directory lists.
-    flushed: Vec<Height>,
+    pub(crate) flushed: Vec<Height>,
     pub(crate) dependencies: Vec<(ShardId, Height)>,
     pub(crate) closed: ClosedExpiries,
     /// It holds no bucket.
@@ -290,6 +290,15 @@ impl Coverage {
         let gaps = self.gaps.iter().map(|gap| (gap.shard, gap.after));
         let mut starts = gaps.chain(self.unproven.iter().map(|it| (it.mark.shard, it.mark.height)));
         starts.any(|(shard, after)| matters(shard) && heights.contains(&after.0))
+    }
+
+    /// From `after` on: the last block before a gap, or before blocks that no notice proves, and its time.
+    pub fn next_break(&self, shard: ShardId, after: Height) -> Option<(Height, Time)> {
+        let gaps = self.gaps.iter().filter(|gap| gap.shard == shard && gap.after >= after);
+        let unproven = self.unproven.iter().filter(|it| it.mark.shard == shard && it.last > after);
+        let breaks =
+            gaps.map(|gap| (gap.after, gap.from)).chain(unproven.map(|it| (it.mark.height.max(after), it.mark.time)));
+        breaks.filter(|&(height, _)| height < self.of(shard).height).min()
     }
 
     /// M3: if a transfer with this expiry is not written, it never ran and never will. No clock appears in the argument:

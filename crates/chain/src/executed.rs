@@ -69,6 +69,11 @@ impl Executed {
         self.time
     }
 
+    /// D1: whether its children refuse new transfers.
+    pub fn is_suspended(&self) -> bool {
+        self.state.extension.is_suspended
+    }
+
     /// V4: those of the access keys, after it.
     pub fn roles(&self) -> &protocol::RoleTable {
         &self.state.extension.roles

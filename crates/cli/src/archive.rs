@@ -78,6 +78,10 @@ impl DatabaseArg {
         (self.database.is_some() || network.dir().join(DATABASE_FILE).exists()).then(|| self.location(network))
     }
 
+    pub fn named(self) -> Option<Location> {
+        self.database
+    }
+
     pub fn location(self, network: &Network) -> Location {
         self.database.unwrap_or_else(|| Location::Sqlite(network.dir().join(DATABASE_FILE)))
     }

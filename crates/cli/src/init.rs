@@ -34,7 +34,7 @@ pub struct Args {
     /// Spare validators, without a seat
     #[arg(long, value_name = "N", default_value_t = 0)]
     standbys: u16,
-    /// The opening balances: a file with `address,balance` on each line
+    /// The opening balances: a file with `address,balance` on each line, or a folder that `ridgeline export` has made
     #[arg(long, value_name = "FILE", conflicts_with_all = ["wallets", "merchants", "fit"])]
     balances: Option<PathBuf>,
     /// Demo wallets, with 10,000 units each

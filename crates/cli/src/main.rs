@@ -11,6 +11,7 @@ mod contacts;
 mod credential;
 mod demo;
 mod deploy;
+mod export;
 mod fresh;
 mod gate;
 mod gateway;
@@ -67,7 +68,8 @@ Exit codes:
   2  bad arguments         6  unknown: no proof either way. Resend the transfer; do not pay again
   3  declined: final       7  a shard has no quorum, or the books do not balance
                            8  governance refuses the command: nothing changed
-                           9  the archive says that no shard has executed the transfer";
+                           9  the archive says that no shard has executed the transfer
+                          10  a receipt of an earlier network was not carried over";
 
 /// Ridgeline: a sharded payment ledger whose fares are final in one round.
 #[derive(Parser)]
@@ -93,6 +95,7 @@ enum Command {
     Verify(verify::Args),
     Status(status::Args),
     Audit(audit::Args),
+    Export(export::Args),
     Admin(Box<admin::Args>),
     Standby(standby::Args),
     Contacts(contacts::Args),
@@ -151,6 +154,7 @@ fn main() -> ExitCode {
         Command::Balance(args) => balance::run(args, &terminal),
         Command::Verify(args) => verify::run(args, &terminal),
         Command::Status(args) => status::run(args, &terminal),
+        Command::Export(args) => export::run(args, &terminal),
         Command::Audit(args) => audit::run(args, &terminal),
         Command::Admin(args) => admin::run(*args, &terminal),
         Command::Standby(args) => standby::run(args, &terminal),

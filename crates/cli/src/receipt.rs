@@ -6,12 +6,26 @@ use protocol::{Amount, Genesis, Outcome, Receipt, SEATS, Strength, Verified};
 use serde::Serialize;
 
 /// What `verify` went by, to judge whether the receipt's keys still sit.
-#[derive(Clone, Copy, Serialize)]
-#[serde(rename_all = "lowercase")]
+#[derive(Clone, Copy)]
 pub enum Basis {
     Network,
     Checkpoint,
     Genesis,
+    /// D7: it is of the network that this one has replaced.
+    Cut {
+        is_carried_over: bool,
+    },
+}
+
+impl Basis {
+    fn word(self) -> &'static str {
+        match self {
+            Self::Network => "network",
+            Self::Checkpoint => "checkpoint",
+            Self::Genesis => "genesis",
+            Self::Cut { .. } => "cut",
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -19,7 +33,9 @@ struct Shown {
     #[serde(flatten)]
     summary: Summary,
     #[serde(skip_serializing_if = "Option::is_none")]
-    rests_on: Option<Basis>,
+    rests_on: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    carried_over: Option<bool>,
 }
 
 /// `balance` is the payer's after it, if that is known (V1).
@@ -58,6 +74,15 @@ pub fn show(
     if genesis.derived_keys {
         lines.push("  network   a demo, with public keys: this is not money".into());
     }
-    terminal.result(Shown { summary: Summary { balance, ..Summary::of(receipt) }, rests_on }, lines.join("\n"));
-    settlement.outcome.into()
+    let carried_over = if let Some(Basis::Cut { is_carried_over }) = rests_on { Some(is_carried_over) } else { None };
+    lines.extend(carried_over.map(|is_carried_over| match is_carried_over {
+        true => "carried over: it is of the old network, and this one's opening balances include it".into(),
+        false => "not carried over: it is of the old network, and this one's opening balances leave it out".into(),
+    }));
+    let (summary, rests_on) = (Summary { balance, ..Summary::of(receipt) }, rests_on.map(Basis::word));
+    terminal.result(Shown { summary, rests_on, carried_over }, lines.join("\n"));
+    match settlement.outcome.into() {
+        Code::Done if carried_over == Some(false) => Code::NotCarriedOver,
+        code => code,
+    }
 }

@@ -23,6 +23,7 @@ pub enum Code {
     Unwell = 7,
     Refused = 8,
     NotFound = 9,
+    NotCarriedOver = 10,
 }
 
 impl From<Outcome> for Code {

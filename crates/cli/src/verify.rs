@@ -10,13 +10,13 @@ use crate::{NetworkDir, fresh, receipt, seconds};
 use anyhow::{Context, Result, bail};
 use archive::Archive;
 use client::{BadReceipt, Checkpoint, Client, Options, SavedReceipt};
-use fleet::Network;
+use fleet::{Cut, Network};
 use protocol::version::{self, RECEIPT_LAYOUT};
 use protocol::{
     Anchor, Committees, Directory, Header, Height, HistoryRoot, Invalid, Receipt, ShardId, Time, Verified, codec,
 };
 use serde_json::json;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 /// A network that says nothing for this long is taken to be out of reach.
@@ -31,6 +31,9 @@ const REACH_PATIENCE: Duration = Duration::from_secs(2);
 /// If the network is out of reach, it goes by genesis.json and the checkpoint in the network's folder, and warns of that: if
 /// the receipt's keys have left since, it believes whoever holds three of them. So check a stranger's receipt with --online.
 /// With --json, `rests_on` is `network`, `checkpoint` or `genesis`.
+///
+/// In a network that opened from an export, it also checks the old network's receipts, and says whether each was carried
+/// over. A paid one that was not exits with 10.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  ridgeline verify fare.json\n  ridgeline verify fare.json --online")]
 pub struct Args {
@@ -82,6 +85,14 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             version::mismatch(found, RECEIPT_LAYOUT)
         );
     }
+    if let Some(cut) = network.cut()?
+        && let Ok(saved) = parse(&bytes, &Committees::new(&cut.genesis))
+        && saved.summary.network == cut.genesis.network
+    {
+        let archive = args.database.named().map(|location| Archive::new(location, cut.genesis.clone().into()));
+        let judged = judge_carried(&saved, &cut, archive, terminal);
+        return Ok(judged.unwrap_or_else(|doubt| show_doubt(doubt, &args.file, terminal)));
+    }
     let offline = || verify_offline(&bytes, &network, stored_checkpoint(&network).as_ref());
     let archive = Archive::new(args.database.location(&network), network.genesis().clone());
     let verdict = match offline() {
@@ -108,24 +119,52 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         let doubt = |why| Doubt::Unknown(format!("{why:#}. Mend that, or name another folder with --state"));
         gate.remember_receipt(&receipt).map(|()| (receipt, basis)).map_err(doubt)
     });
-    let (outcome, code, summary, why) = match verdict {
+    Ok(match verdict {
         Ok((receipt, basis)) => {
-            return Ok(receipt::show(
-                &receipt,
-                receipt.settlement.balance.plain(),
-                Some(basis),
-                gate.genesis(),
-                terminal,
-            ));
+            receipt::show(&receipt, receipt.settlement.balance.plain(), Some(basis), gate.genesis(), terminal)
         }
-        Err(Doubt::Invalid(why)) => ("invalid", Code::Invalid, "proves nothing", why),
-        Err(Doubt::Unknown(why) | Doubt::Unheard(why) | Doubt::Unintroduced(_, why)) => {
+        Err(doubt) => show_doubt(doubt, &args.file, terminal),
+    })
+}
+
+/// D7: for a receipt of the network that this one has replaced. Only that one's `archive` can show its block.
+fn judge_carried(
+    saved: &SavedReceipt,
+    cut: &Cut,
+    archive: Option<Archive>,
+    terminal: &Terminal,
+) -> Result<Code, Doubt> {
+    let committees = archive.as_ref().map(|archive| archive.committees(saved.summary.shard)).transpose();
+    let committees = committees.map_err(|why| Doubt::Unknown(why.to_string()))?;
+    let mut committees = committees.unwrap_or_else(|| Committees::new(&cut.genesis));
+    let receipt = match saved.verify_knowing(cut.genesis.network, &mut committees) {
+        Ok(receipt) => receipt,
+        Err(BadReceipt::RetiredKeys(receipt)) if archive.is_some() => *receipt,
+        Err(why @ (BadReceipt::RetiredKeys(_) | BadReceipt::NeedsCheckpoint(..))) => {
+            return Err(Doubt::Unknown(format!("{why}. Name an archive of the old network with --database")));
+        }
+        Err(why) => return Err(Doubt::Invalid(why.to_string())),
+    };
+    let header = receipt.anchor.header();
+    match archive.zip(cut.history_with(header.shard, header.height)) {
+        Some((archive, history)) => find_in_history(&receipt.anchor, history, &archive, Instant::now())?,
+        None => terminal.warn("this rests on the old network's keys: whoever has kept three could have forged it"),
+    }
+    let at = receipt.settlement.position;
+    let basis = Basis::Cut { is_carried_over: cut.history_with(at.shard, at.height).is_some() };
+    Ok(receipt::show(&receipt, receipt.settlement.balance.plain(), Some(basis), &cut.genesis, terminal))
+}
+
+fn show_doubt(doubt: Doubt, file: &Path, terminal: &Terminal) -> Code {
+    let (outcome, code, summary, why) = match doubt {
+        Doubt::Invalid(why) => ("invalid", Code::Invalid, "proves nothing", why),
+        Doubt::Unknown(why) | Doubt::Unheard(why) | Doubt::Unintroduced(_, why) => {
             ("unknown", Code::Unknown, "could not be checked", why)
         }
     };
-    let text = format!("{outcome}: {} {summary}: {why}", args.file.display());
+    let text = format!("{outcome}: {} {summary}: {why}", file.display());
     terminal.result(json!({ "outcome": outcome, "reason": why }), text);
-    Ok(code)
+    code
 }
 
 fn warn_offline(why: &str, network: &Network, terminal: &Terminal) -> Basis {

@@ -1,7 +1,7 @@
 //! The opening balances: read from a file of addresses and amounts, or derived.
 
 use crate::progress::Meter;
-use crate::{Derived, OnProgress, Step};
+use crate::{Completeness, Cut, Derived, Export, OnProgress, Step};
 use anyhow::{Context, Result, bail, ensure};
 use input::{Layout, Table};
 use protocol::{Address, Amount, Placement, gist};
@@ -22,6 +22,10 @@ const LAYOUT: Layout<2> = Layout {
 pub(crate) struct Balances {
     /// Sorted into shards batch by batch, by whichever thread made the batch.
     batches: Vec<Vec<Vec<(Address, Amount)>>>,
+    /// By shard.
+    pub authorized: Vec<ledger::Authorized>,
+    /// Of the export that they come from.
+    pub cut: Option<Cut>,
 }
 
 impl Balances {
@@ -44,33 +48,25 @@ impl Balances {
             meter.add(end - start);
             batch
         });
-        Ok(Self { batches: batches.collect() })
+        Ok(Self { batches: batches.collect(), authorized: vec![Vec::new(); shards], cut: None })
     }
 
-    /// A table of addresses and balances. Every row is read, or the file is refused by its lines.
+    /// From a table of addresses and balances, or from an export.
     pub fn read(path: &Path, shards: usize, progress: OnProgress) -> Result<Self> {
-        let (mut rows, mut mistakes) = read_rows(path, progress)?;
-        let mut supply = Amount::ZERO;
-        for row in &rows {
-            let Some(sum) = supply.checked_add(row.balance) else {
-                mistakes
-                    .push((row.line, format!("with this line the total passes {}, the most there can be", u64::MAX)));
-                break;
-            };
-            supply = sum;
-        }
-        rows.par_sort_unstable_by_key(|row| (row.address, row.line));
-        for pair in rows.windows(2).filter(|pair| pair[0].address == pair[1].address) {
-            let why = format!("{} is already on line {}; list each account once", pair[1].address, pair[0].line);
-            mistakes.push((pair[1].line, why));
-        }
-        if !mistakes.is_empty() {
-            bail!("{} cannot be used as opening balances:{}", path.display(), list(mistakes));
-        }
-        ensure!(!rows.is_empty(), "{} lists no account; each line should be `address,balance`", path.display());
-
-        let batch = |rows: &[Row]| by_shard(rows.iter().map(|row| (row.address, row.balance)), shards);
-        Ok(Self { batches: rows.par_chunks(LINES_AT_ONCE).map(batch).collect() })
+        let (rows, authorized, cut) = match Export::folder_of(path) {
+            None => (read_table(path, progress)?, Vec::new(), None),
+            Some(folder) => {
+                let Export { cut, balances, records } = Export::read(&folder, progress)?;
+                ensure!(
+                    cut.completeness != Completeness::BaseOnly,
+                    "{} has credits whose debits it lacks. Export again, and say who bears them with --shortfalls-from",
+                    path.display()
+                );
+                (balances, records.authorized, Some(cut))
+            }
+        };
+        let batches = rows.par_chunks(LINES_AT_ONCE).map(|rows| by_shard(rows.iter().copied(), shards)).collect();
+        Ok(Self { batches, authorized: by_shard(authorized.into_iter(), shards), cut })
     }
 
     pub fn of_shard(&self, shard: usize) -> Vec<(Address, Amount)> {
@@ -78,7 +74,30 @@ impl Balances {
     }
 }
 
-fn by_shard(accounts: impl Iterator<Item = (Address, Amount)>, shards: usize) -> Vec<Vec<(Address, Amount)>> {
+/// In order of key. Every row is read, or the file is refused by its lines.
+pub(crate) fn read_table(path: &Path, progress: OnProgress) -> Result<Vec<(Address, Amount)>> {
+    let (mut rows, mut mistakes) = read_rows(path, progress)?;
+    let mut supply = Amount::ZERO;
+    for row in &rows {
+        let Some(sum) = supply.checked_add(row.balance) else {
+            mistakes.push((row.line, format!("with this line the total passes {}, the most there can be", u64::MAX)));
+            break;
+        };
+        supply = sum;
+    }
+    rows.par_sort_unstable_by_key(|row| (row.address, row.line));
+    for pair in rows.windows(2).filter(|pair| pair[0].address == pair[1].address) {
+        let why = format!("{} is already on line {}; list each account once", pair[1].address, pair[0].line);
+        mistakes.push((pair[1].line, why));
+    }
+    if !mistakes.is_empty() {
+        bail!("{} cannot be used as opening balances:{}", path.display(), list(mistakes));
+    }
+    ensure!(!rows.is_empty(), "{} lists no account; each line should be `address,balance`", path.display());
+    Ok(rows.into_iter().map(|row| (row.address, row.balance)).collect())
+}
+
+fn by_shard<T: Clone>(accounts: impl Iterator<Item = (Address, T)>, shards: usize) -> Vec<Vec<(Address, T)>> {
     let placement = Placement::even(shards);
     let mut sorted = vec![Vec::new(); shards];
     for account in accounts {

@@ -2,12 +2,13 @@
 
 use crate::balances::Balances;
 use crate::endpoints::Place;
+use crate::export::BALANCES_FILE;
 use crate::network::{
     ACCESS_KEY_FILE, ARCHIVES_ACCESS_KEY_FILE, GENESIS_FILE, MEMBER_FILE, OPENINGS_FOLDER, OPERATORS_ACCESS_KEY_FILE,
     VALIDATORS_FOLDER, opening_file,
 };
 use crate::progress::Meter;
-use crate::{Endpoints, Government, Network, OnProgress, Size, Step, ValidatorId};
+use crate::{Cut, Endpoints, Export, Government, Network, OnProgress, Size, Step, ValidatorId};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use node::contacts::is_endpoint;
 use node::{NodeConfig, StoreConfig, ValidatorConfig};
@@ -40,7 +41,7 @@ pub struct Plan {
 pub enum Accounts {
     /// See [`Derived`](crate::Derived). The genesis says that its keys are public.
     Derived { wallets: u64, merchants: u64 },
-    /// A file with `address,balance` on each line.
+    /// A file with `address,balance` on each line, or the folder of an [`Export`].
     Csv(PathBuf),
 }
 
@@ -82,7 +83,10 @@ impl Plan {
     pub fn size(&self) -> Size {
         let accounts = match &self.accounts {
             Accounts::Derived { wallets, merchants } => wallets.saturating_add(*merchants),
-            Accounts::Csv(path) => fs::metadata(path).map_or(0, |file| file.len().div_ceil(MIN_ROW_BYTES)),
+            Accounts::Csv(path) => {
+                let table = Export::folder_of(path).map_or(path.clone(), |folder| folder.join(BALANCES_FILE));
+                fs::metadata(table).map_or(0, |file| file.len().div_ceil(MIN_ROW_BYTES))
+            }
         };
         Size { shards: self.shards, standbys: self.standbys, accounts }
     }
@@ -150,7 +154,8 @@ pub(crate) fn in_new_folder(
     claim.with_context(|| format!("cannot make a network in {}", dir.display()))?;
     let fill = || {
         let openings = write_openings(dir, shards, &balances, progress)?;
-        let genesis = genesis(accounts, openings, found()?)?;
+        let genesis = genesis(accounts, openings, found()?, balances.cut.as_ref())?;
+        balances.cut.iter().try_for_each(|cut| cut.write(dir))?;
         write_synced(&dir.join(GENESIS_FILE), &serde_json::to_vec_pretty(&genesis)?)?;
         Network::open(dir)
     };
@@ -197,7 +202,8 @@ fn write_openings(dir: &Path, shards: usize, balances: &Balances, progress: OnPr
     let placement = Placement::even(shards);
     let write = |index| {
         let shard = ShardId(index as u16);
-        let (bytes, opening) = ledger::opening::write(&placement, shard, &balances.of_shard(index))?;
+        let (bytes, opening) =
+            ledger::opening::write_with(&placement, shard, &balances.of_shard(index), &balances.authorized[index])?;
         write_synced(&dir.join(opening_file(shard)), &bytes)?;
         meter.add(1);
         Ok(opening)
@@ -229,10 +235,20 @@ pub(crate) fn config_of(id: ValidatorId, listen: &str, tuning: &Tuning) -> NodeC
     NodeConfig { verify_threads, store, validator, ..defaults }
 }
 
-fn genesis(accounts: &Accounts, openings: Vec<Opening>, founding: Founding) -> Result<Genesis> {
+fn genesis(accounts: &Accounts, openings: Vec<Opening>, founding: Founding, cut: Option<&Cut>) -> Result<Genesis> {
     let Founding { members, standbys, access_keys, archives, constitution } = founding;
+    let time = Time(0) + UNIX_EPOCH.elapsed().context("this machine's clock is set before 1970")?;
     let mut network = NetworkId([0; 16]);
-    aws_lc_rs::rand::fill(&mut network.0).map_err(|_| anyhow!("the system has no random numbers to give"))?;
+    match cut {
+        None => {
+            aws_lc_rs::rand::fill(&mut network.0).map_err(|_| anyhow!("the system has no random numbers to give"))?
+        }
+        Some(cut) => {
+            let old = cut.genesis.directory.validators().find(|old| members.iter().any(|it| it.key == old.key));
+            ensure!(old.is_none(), "the validators of the old network are named; make new keys on every host");
+            network = cut.network_id(time, members[0].key);
+        }
+    }
     let (seated, standbys) = members.split_at(members.len() - standbys);
     let committee = |(slot, members): (usize, &[Member; SEATS])| Committee {
         scope: Scope { network, shard: ShardId::from_slot(slot) },
@@ -250,8 +266,7 @@ fn genesis(accounts: &Accounts, openings: Vec<Opening>, founding: Founding) -> R
         archives,
         notices: Default::default(),
     };
-    let derived_keys = matches!(accounts, Accounts::Derived { .. });
-    let time = Time(0) + UNIX_EPOCH.elapsed().context("this machine's clock is set before 1970")?;
+    let derived_keys = matches!(accounts, Accounts::Derived { .. }) || cut.is_some_and(|cut| cut.genesis.derived_keys);
     Ok(Genesis {
         version: Rules::NEWEST.0,
         network,
@@ -264,7 +279,7 @@ fn genesis(accounts: &Accounts, openings: Vec<Opening>, founding: Founding) -> R
     })
 }
 
-fn write_synced(path: &Path, bytes: &[u8]) -> Result<()> {
+pub(crate) fn write_synced(path: &Path, bytes: &[u8]) -> Result<()> {
     let write = || -> io::Result<()> {
         let mut file = File::create_new(path)?;
         file.write_all(bytes)?;

@@ -22,6 +22,11 @@ pub enum Step {
     MakingValidators,
     Starting,
     AwaitingReadiness,
+    VerifyingShards,
+    VerifyingBackups,
+    /// Counted in blocks.
+    RollingForward,
+    WritingBalances,
 }
 
 impl fmt::Display for Step {
@@ -33,12 +38,16 @@ impl fmt::Display for Step {
             Self::MakingValidators => "making validators",
             Self::Starting => "starting processes",
             Self::AwaitingReadiness => "waiting until ready",
+            Self::VerifyingShards => "verifying shards",
+            Self::VerifyingBackups => "verifying backups",
+            Self::RollingForward => "adding later blocks",
+            Self::WritingBalances => "writing balances",
         })
     }
 }
 
 /// Counts one step's work across threads.
-pub(crate) struct Meter<'a> {
+pub struct Meter<'a> {
     progress: Mutex<Progress>,
     report: OnProgress<'a>,
 }

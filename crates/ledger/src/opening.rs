@@ -2,18 +2,23 @@
 //!
 //! It is the 16 bytes of [`MAGIC`], the format's version in two, and then 40 bytes for each account: its key and its
 //! balance. Numbers are little-endian. Accounts are in order of place, so that the tree is built in one pass.
+//! That is version 4. One with authorizations (D6) has version 5: the number of accounts comes before them, in 8 bytes, and
+//! the encoded list of each account's records after them.
 
 use crate::accounts::{by_place, with_places};
-use crate::{Account, Accounts, Holding, Ledger, Pipeline};
-use protocol::version::OPENING_LAYOUT;
-use protocol::{Address, Amount, Bucket, Opening, Owners, Placement, PublicKey, ShardId};
+use crate::records::records_of;
+use crate::{Account, Accounts, Authorized, Holding, Ledger, Pipeline};
+use protocol::version::{self, FIRST_LAYOUT, OPENING_LAYOUT};
+use protocol::{Address, Amount, Authorization, Bucket, Opening, Owners, Placement, PublicKey, ShardId, codec};
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::io::{self, Read};
+use std::ops::Range;
 use triomphe::Arc;
 
 pub const MAGIC: &[u8; 16] = b"ridgeline-opens\n";
 const HEAD_BYTES: usize = MAGIC.len() + 2;
+const COUNT_BYTES: usize = 8;
 const ACCOUNT_BYTES: usize = 40;
 const READ_BYTES: usize = 1024 * ACCOUNT_BYTES;
 
@@ -21,7 +26,7 @@ const READ_BYTES: usize = 1024 * ACCOUNT_BYTES;
 pub enum OpeningError {
     #[error("it is not a file of opening balances, or it is cut short; copy it again from the network's folder")]
     Format,
-    #[error("it has format version {0}, and this build reads version {OPENING_LAYOUT}")]
+    #[error("it {}", version::mismatch(.0, OPENING_LAYOUT))]
     Version(u16),
     #[error("the account {0} is listed twice, or out of order")]
     Repeated(Address),
@@ -31,6 +36,8 @@ pub enum OpeningError {
     WeakKey(Address),
     #[error("the account {0} belongs to another shard; check that this is the right shard's file")]
     Foreign(Address),
+    #[error("the authorizations of {0} lock more than it has")]
+    Unfunded(Address),
     #[error("its balances add up to more than 64 bits hold")]
     Supply,
     #[error("its balances are not the ones in the genesis; copy it again from the network's folder")]
@@ -43,14 +50,31 @@ pub fn write(
     shard: ShardId,
     balances: &[(Address, Amount)],
 ) -> Result<(Vec<u8>, Opening), OpeningError> {
+    write_with(placement, shard, balances, &Vec::new())
+}
+
+/// The same, with the authorizations that some of them have.
+pub fn write_with(
+    placement: &Placement,
+    shard: ShardId,
+    balances: &[(Address, Amount)],
+    authorized: &Authorized,
+) -> Result<(Vec<u8>, Opening), OpeningError> {
     let sorted = by_place(balances);
-    let (_, summary) = build(placement, shard, fill(placement, shard, &sorted))?;
+    let (_, summary) = build(placement, shard, fill(placement, shard, &sorted), authorized)?;
     let mut file = Vec::with_capacity(HEAD_BYTES + ACCOUNT_BYTES * sorted.len());
     file.extend(MAGIC);
-    file.extend(OPENING_LAYOUT.to_le_bytes());
+    if authorized.is_empty() {
+        file.extend(FIRST_LAYOUT.to_le_bytes());
+    } else {
+        file.extend(codec::encode(&(OPENING_LAYOUT, sorted.len() as u64)));
+    }
     for (account, balance) in sorted {
         file.extend(account.address.0.0);
         file.extend(balance.0.to_le_bytes());
+    }
+    if !authorized.is_empty() {
+        file.extend(codec::encode(authorized));
     }
     Ok((file, summary))
 }
@@ -75,17 +99,22 @@ pub fn read_from(
     pipeline: impl Pipeline,
 ) -> io::Result<Result<Ledger, OpeningError>> {
     let mut head = Vec::new();
-    file.by_ref().take(HEAD_BYTES as u64).read_to_end(&mut head)?;
-    if let Err(why) = after_head(&head) {
-        return Ok(Err(why));
-    }
+    file.by_ref().take((HEAD_BYTES + COUNT_BYTES) as u64).read_to_end(&mut head)?;
+    let mut file = match place_of_accounts(&head, u64::MAX) {
+        Ok(place) => head[place.start as usize..].chain(file).take(place.end - place.start),
+        Err(why) => return Ok(Err(why)),
+    };
     let prepare = |piece: Vec<u8>| match accounts_in(&piece) {
         Ok(accounts) => fill(placement, shard, &with_places(accounts)),
         Err(why) => vec![Err(why)],
     };
     let (bytes, mut filled) = (summary.accounts.saturating_mul(ACCOUNT_BYTES as u64), Vec::new());
-    pipeline.run(bytes, |give| cut_between_buckets(file, give), prepare, |some| filled.extend(some))?;
-    let built = build(placement, shard, filled);
+    pipeline.run(bytes, |give| cut_between_buckets(&mut file, give), prepare, |some| filled.extend(some))?;
+    let mut rest = Vec::new();
+    file.into_inner().read_to_end(&mut rest)?;
+    let authorized =
+        if rest.is_empty() { Ok(Vec::new()) } else { borsh::from_slice(&rest).or(Err(OpeningError::Format)) };
+    let built = authorized.and_then(|authorized| build(placement, shard, filled, &authorized));
     Ok(built.and_then(|(ledger, found)| (found == *summary).then_some(ledger).ok_or(OpeningError::Mismatch)))
 }
 
@@ -106,13 +135,21 @@ fn cut_between_buckets(mut file: impl Read, give: &mut dyn FnMut(Vec<u8>)) -> io
 
 /// What a file lists, unchecked.
 pub fn balances(file: &[u8]) -> Result<impl ExactSizeIterator<Item = (Address, Amount)>, OpeningError> {
-    accounts_in(after_head(file)?)
+    let place = place_of_accounts(file, file.len() as u64)?;
+    accounts_in(&file[place.start as usize..place.end as usize])
 }
 
-fn after_head(file: &[u8]) -> Result<&[u8], OpeningError> {
-    let (version, rest) = file.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or(OpeningError::Format)?;
+/// Where they are in a file of at most so many `bytes` that begins with `head`.
+fn place_of_accounts(head: &[u8], bytes: u64) -> Result<Range<u64>, OpeningError> {
+    let (version, rest) = head.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or(OpeningError::Format)?;
     match u16::from_le_bytes(*version) {
-        OPENING_LAYOUT => Ok(rest),
+        FIRST_LAYOUT => Ok(HEAD_BYTES as u64..bytes),
+        OPENING_LAYOUT => {
+            let (start, count) =
+                ((HEAD_BYTES + COUNT_BYTES) as u64, rest.first_chunk().copied().map(u64::from_le_bytes));
+            let end = count.and_then(|count| count.checked_mul(ACCOUNT_BYTES as u64)?.checked_add(start));
+            Ok(start..end.filter(|&end| end <= bytes).ok_or(OpeningError::Format)?)
+        }
         other => Err(OpeningError::Version(other)),
     }
 }
@@ -125,8 +162,10 @@ fn accounts_in(bytes: &[u8]) -> Result<impl ExactSizeIterator<Item = (Address, A
 /// The balance that a file of so many `bytes` lists for an account, unchecked. `read` fills a buffer from an offset, and is
 /// asked for a few accounts only.
 pub fn search<E>(address: Address, bytes: u64, read: impl Fn(&mut [u8], u64) -> Result<(), E>) -> Result<Amount, E> {
-    let (wanted, start) = (Account::new(address), HEAD_BYTES as u64);
-    let mut left = 0..bytes.saturating_sub(start) / ACCOUNT_BYTES as u64;
+    let (wanted, mut head) = (Account::new(address), vec![0; (HEAD_BYTES + COUNT_BYTES).min(bytes as usize)]);
+    read(&mut head, 0)?;
+    let Range { start, end } = place_of_accounts(&head, bytes).unwrap_or_default();
+    let mut left = 0..(end - start) / ACCOUNT_BYTES as u64;
     while !left.is_empty() {
         let (middle, mut entry) = (left.start.midpoint(left.end), [0; ACCOUNT_BYTES]);
         read(&mut entry, start + middle * ACCOUNT_BYTES as u64)?;
@@ -180,6 +219,7 @@ fn build(
     placement: &Placement,
     shard: ShardId,
     filled: Vec<Result<Filled, OpeningError>>,
+    authorized: &Authorized,
 ) -> Result<(Ledger, Opening), OpeningError> {
     let (mut buckets, mut sum) = (BTreeMap::new(), Amount::ZERO);
     for next in filled {
@@ -189,6 +229,12 @@ fn build(
         }
         sum = sum.checked_add(total).ok_or(OpeningError::Supply)?;
         buckets.insert(first.bucket(), accounts);
+    }
+    for (address, records) in authorized {
+        let account = Account::new(*address);
+        let can_lock = |it: &&mut Accounts| Authorization::available(it.funds(&account).balance, records).is_some();
+        let accounts = buckets.get_mut(&account.bucket()).filter(can_lock).ok_or(OpeningError::Unfunded(*address))?;
+        accounts.replace_records(Bucket::BITS, &account, records_of(records));
     }
     let owners = Arc::new(Owners::of(&[shard]));
     let holding = |bucket| {

@@ -33,6 +33,24 @@ pub struct Backup {
     pub bytes: u64,
 }
 
+impl Backup {
+    fn read(folder: &Path) -> Result<Self, Error> {
+        read_json("read the backup's manifest", "backup", BACKUP_LAYOUT, &folder.join(MANIFEST_FILE))
+    }
+
+    pub(crate) fn require_height(&self, yielded: Height, folder: &Path) -> Result<(), Error> {
+        let why = || format!("it is damaged: it held height {}, and now yields only {yielded}", self.height);
+        if yielded >= self.height { Ok(()) } else { Err(Error::invalid("backup", folder, why())) }
+    }
+}
+
+/// In an empty folder, where it may be written to.
+pub(crate) fn copy_of(from: &Path, scratch: &Path) -> Result<(Backup, Folder), Error> {
+    let backup = Backup::read(from)?;
+    let disk = lock_data(scratch, backup.validator)?;
+    copy_disk(&from.join(DATA_FOLDER), &scratch.join(DATA_FOLDER)).map(|_| (backup, disk))
+}
+
 /// The validator is neither stopped nor told. `to` must not exist, and is left so if anything goes wrong.
 pub fn back_up(folder: &Path, to: &Path) -> Result<Backup, Error> {
     let config = NodeConfig::load(folder)?;
@@ -70,7 +88,7 @@ pub fn back_up(folder: &Path, to: &Path) -> Result<Backup, Error> {
 
 /// Only onto a disk without a log: any disk of its own is worth more to a shard than a copy from the past.
 pub fn restore(from: &Path, folder: &Path) -> Result<Backup, Error> {
-    let backup: Backup = read_json("read the backup's manifest", "backup", BACKUP_LAYOUT, &from.join(MANIFEST_FILE))?;
+    let backup = Backup::read(from)?;
     let (config, key) = (NodeConfig::load(folder)?, key_file::read(&folder.join(KEY_FILE))?.public());
     if backup.validator != key {
         return Err(Error::AnothersBackup { path: from.to_owned(), owner: backup.validator });
@@ -81,13 +99,7 @@ pub fn restore(from: &Path, folder: &Path) -> Result<Backup, Error> {
     }
     let fill = || {
         copy_disk(&from.join(DATA_FOLDER), &data)?;
-        match reach(folder, &config, disk.clone())?.height {
-            height if height >= backup.height => Ok(backup),
-            height => {
-                let why = format!("it is damaged: it held height {}, and now yields only {height}", backup.height);
-                Err(Error::invalid("backup", from, why))
-            }
-        }
+        backup.require_height(reach(folder, &config, disk.clone())?.height, from).map(|()| backup)
     };
     fill().inspect_err(|_| drop(remove_copy(&data)))
 }

@@ -107,7 +107,7 @@ pub fn read_genesis(path: &Path) -> Result<Genesis, Error> {
 }
 
 /// N4: the version is looked at first, since the rest of another version's file may make no sense.
-pub(crate) fn read_json<T: DeserializeOwned>(
+pub fn read_json<T: DeserializeOwned>(
     reading: &'static str,
     what: &'static str,
     known: u16,

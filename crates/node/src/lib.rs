@@ -17,6 +17,7 @@ mod acquaintances;
 #[allow(unsafe_code)]
 mod allocator;
 mod backup;
+mod backup_replay;
 mod bookmark;
 mod breather;
 mod chores;
@@ -43,10 +44,11 @@ mod writer;
 
 pub use allocator::Allocator;
 pub use backup::{Backup, back_up, restore};
+pub use backup_replay::replay_backup;
 pub use bookmark::{Age, Bookmark, LogEnd, MEMORY_VARIABLE, bookmark_path};
 pub use config::NodeConfig;
 pub use error::Error;
-pub use folder::{CONFIG_FILE, DATA_FOLDER, KEY_FILE, RETIRED_FILE, create, is_running, read_genesis};
+pub use folder::{CONFIG_FILE, DATA_FOLDER, KEY_FILE, RETIRED_FILE, create, is_running, read_genesis, read_json};
 pub use monitor::log_to_stderr;
 pub use process::{Options, run, run_with};
 pub use recovery::{Recovered, format, recover};

@@ -116,7 +116,7 @@ fn replay_disk<D: Disk>(
 }
 
 /// Peers have all that a snapshot holds, so a bad one costs only time.
-fn newest_snapshot(
+pub(crate) fn newest_snapshot(
     disk: &impl Disk,
     genesis: &Arc<Genesis>,
     shard: Option<ShardId>,

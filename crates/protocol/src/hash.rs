@@ -46,6 +46,8 @@ pub enum Domain {
     Authorizations = 22,
     Payees = 23,
     Leg = 24,
+    Export = 25,
+    Cut = 26,
     // Digests that get signed.
     Transfer = 32,
     Statement = 33,

@@ -36,9 +36,11 @@ pub const PAGE_LAYOUT: u16 = Rules::NEWEST.0;
 /// Of a snapshot's parts, on a disk or on a link.
 pub const SNAPSHOT_LAYOUT: u16 = Rules::NEWEST.0;
 /// Of the file of a shard's opening balances.
-pub const OPENING_LAYOUT: u16 = 4;
+pub const OPENING_LAYOUT: u16 = 5;
 /// Of a backup's manifest.
 pub const BACKUP_LAYOUT: u16 = 4;
+/// Of an export's folder.
+pub const EXPORT_LAYOUT: u16 = 5;
 /// Of a receipt that is saved as JSON.
 pub const RECEIPT_LAYOUT: u16 = 5;
 

@@ -190,6 +190,10 @@ impl Replay {
         &self.chain
     }
 
+    pub fn into_chain(self) -> Chain {
+        self.chain
+    }
+
     /// Above the chain's tip if a snapshot or a part of the log is lost.
     pub fn named_final(&self) -> Height {
         self.named_final

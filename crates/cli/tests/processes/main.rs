@@ -37,6 +37,7 @@ mod privacy;
 mod questions;
 mod read_tokens;
 mod reboots;
+mod recovery;
 mod retirements;
 mod rig;
 mod roles;

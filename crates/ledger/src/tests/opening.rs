@@ -37,7 +37,7 @@ fn a_file_with_any_byte_changed_or_missing_is_refused() {
     assert_eq!(refusal(&[&MAGIC[..], &[1, 0]].concat()), Some(OpeningError::Version(1)));
     assert_eq!(refusal(&[&MAGIC[..], &[2, 0]].concat()), Some(OpeningError::Version(2)));
     assert_eq!(refusal(&[&MAGIC[..], &[3, 0]].concat()), Some(OpeningError::Version(3)));
-    assert_eq!(refusal(&[&MAGIC[..], &[5, 0]].concat()), Some(OpeningError::Version(5)));
+    assert_eq!(refusal(&[&MAGIC[..], &[6, 0]].concat()), Some(OpeningError::Version(6)));
     assert_eq!(refusal(&file[..FIRST_ACCOUNT + 40]), Some(OpeningError::Mismatch));
 
     let mut shuffled = file.clone();

@@ -1,0 +1,267 @@
+//! D4: all that took effect in a stretch of a shard's blocks, each verified as a receipt is.
+
+use super::searching::Searcher;
+use super::{Archive, ArchivedTransfer};
+use crate::catalog::Home;
+use crate::files::StoredBlock;
+use crate::progress::Coverage;
+use crate::sql::Row;
+use crate::{Error, lock, subtrees, within};
+use protocol::merkle::Frontier;
+use protocol::{
+    AccountOperation, Amount, Anchor, Committees, Credit, Hash, Height, Movement, Outcome, Record, Settlement, ShardId,
+    Time, Transfer, Zip215, codec,
+};
+use std::collections::HashSet;
+use std::sync::Mutex;
+use std::time::Duration;
+
+/// A few seconds of rush hour.
+const BLOCKS_AT_ONCE: u64 = 256;
+/// No index serves the questions that are asked once for each export.
+const SCAN_PATIENCE: Duration = Duration::from_secs(6 * 3600);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Stretch {
+    pub shard: ShardId,
+    pub after: Height,
+    pub until: Height,
+}
+
+#[derive(Clone, Debug)]
+pub enum Signed {
+    Transfer(Transfer),
+    Operation(AccountOperation),
+}
+
+impl Signed {
+    /// If it took effect.
+    pub fn movements(&self) -> impl Iterator<Item = Movement<'_>> {
+        let (transfer, legs) = match self {
+            Self::Transfer(transfer) => (Some(transfer.movement()), None),
+            Self::Operation(operation) => (None, Some(operation.movements())),
+        };
+        transfer.into_iter().chain(legs.into_iter().flatten())
+    }
+}
+
+/// A transfer or an operation that is paid or done.
+#[derive(Clone, Debug)]
+pub struct Effective {
+    pub signed: Signed,
+    /// At least one.
+    pub settlements: Vec<Settlement>,
+    /// Of its block.
+    pub time: Time,
+}
+
+impl Effective {
+    /// None if it changed nothing.
+    pub fn of(signed: Signed, settlements: Vec<Settlement>, time: Time) -> Option<Self> {
+        matches!(settlements.first()?.outcome, Outcome::Paid(_) | Outcome::Done).then_some(Self {
+            signed,
+            settlements,
+            time,
+        })
+    }
+}
+
+/// A credit that was applied, and its place in its stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Landed {
+    pub sender: ShardId,
+    pub receiver: ShardId,
+    pub position: u64,
+    pub credit: Credit,
+}
+
+/// The end of an unbroken run of written blocks.
+pub struct Reach {
+    pub height: Height,
+    pub time: Time,
+    pub retired: bool,
+    /// The lengths of its streams, by slot. Before a gap, this and the next are not known, and are empty.
+    pub sent: Vec<u64>,
+    pub follows: Vec<(ShardId, Height)>,
+}
+
+/// Q5: the heights of other shards that a header's `dependencies` and its directory's `flushed` name.
+pub fn follows(dependencies: impl Iterator<Item = (ShardId, Height)>, flushed: &[Height]) -> Vec<(ShardId, Height)> {
+    let flushed = flushed.iter().enumerate().skip(1).map(|(slot, &height)| (ShardId::from_slot(slot), height));
+    dependencies.chain(flushed).filter(|&(_, height)| height > Height(0)).collect()
+}
+
+/// An archive as far as it was written when this was made.
+pub struct Replay {
+    archive: Archive,
+    coverage: Coverage,
+    read: Mutex<Vec<(Stretch, Tally)>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    ids: u64,
+    debits: u64,
+}
+
+impl Archive {
+    pub fn replay(self) -> Result<Replay, Error> {
+        let coverage = self.database.with(|sql| Coverage::load(sql, &self.genesis, &self.catalog))?;
+        Ok(Replay { archive: self, coverage, read: Mutex::default() })
+    }
+}
+
+impl Replay {
+    /// Gaps and blocks in doubt may lie before them.
+    pub fn last_blocks(&self) -> impl Iterator<Item = (ShardId, Height)> {
+        self.coverage.written.iter().map(|it| (it.shard, it.height))
+    }
+
+    /// None if the block at `after` is not written.
+    pub fn reach(&self, shard: ShardId, after: Height) -> Result<Option<Reach>, Error> {
+        let last = self.coverage.of(shard);
+        if after > last.height || after > Height(0) && self.history(shard, after)?.is_none() {
+            return Ok(None);
+        }
+        Ok(Some(match self.coverage.next_break(shard, after) {
+            Some((height, time)) => Reach { height, time, retired: false, sent: Vec::new(), follows: Vec::new() },
+            None => Reach {
+                height: last.height,
+                time: last.time,
+                retired: last.retired,
+                sent: last.counts.iter().map(|it| it.sent).collect(),
+                follows: follows(last.dependencies.iter().copied(), &last.flushed),
+            },
+        }))
+    }
+
+    /// The root of the shard's history up to a block that is written, or at which a gap ends.
+    pub fn history(&self, shard: ShardId, height: Height) -> Result<Option<Hash>, Error> {
+        self.archive.database.with(|sql| {
+            let is_written = height > Height(0) && subtrees::has_block(sql, shard, height)?;
+            if is_written { subtrees::root(sql, shard, height) } else { Ok(None) }
+        })
+    }
+
+    /// In order. The stretch must lie within a [reach](Self::reach).
+    pub fn read(&self, stretch: Stretch, give: &mut dyn FnMut(Effective)) -> Result<(), Error> {
+        let (committees, mut tallied, mut tally) = (self.archive.committees(stretch.shard)?, stretch, Tally::default());
+        for after in (stretch.after.0..stretch.until.0).step_by(BLOCKS_AT_ONCE as usize) {
+            let heights = Height(after + 1)..=stretch.until.min(Height(after + BLOCKS_AT_ONCE));
+            let (blocks, is_in_files) = self.archive.ask(|sql, coverage| {
+                let mut searcher = Searcher { sql, coverage };
+                let rows = searcher.in_blocks(stretch.shard, &heights)?;
+                let height = |row: &ArchivedTransfer| row.settlement.position.height;
+                let with_block =
+                    |rows: &[_]| Ok((searcher.block(stretch.shard, height(&rows[0]), true)?, rows.to_vec()));
+                let blocks = rows.chunk_by(|a, b| height(a) == height(b)).map(with_block);
+                Ok((blocks.collect::<Result<Vec<_>, Error>>()?, is_in_files(coverage, stretch.shard, *heights.start())))
+            })?;
+            for (block, rows) in blocks {
+                tally.ids += rows.len() as u64;
+                for effective in verified(&block, rows, &committees)? {
+                    tally.debits += effective.signed.movements().count() as u64;
+                    give(effective);
+                }
+            }
+            // Files lose no row unnoticed.
+            if is_in_files {
+                (tallied.after, tally) = (*heights.end(), Tally::default());
+            }
+        }
+        lock(&self.read).push((tallied, tally));
+        Ok(())
+    }
+
+    /// A lost row verifies nothing false, so two other tables must agree with all that was read.
+    pub fn check(&self) -> Result<(), Error> {
+        let read = lock(&self.read);
+        let clause = |(Stretch { shard, after, until }, _): &(Stretch, _)| {
+            format!(" OR shard = {} AND height > {} AND height <= {}", shard.0, after.0, until.0)
+        };
+        let within = format!("(1 = 0{})", read.iter().map(clause).collect::<String>());
+        let require = |rows: &str, what: &str, of: fn(&Tally) -> u64| {
+            let listed = self.scan(&format!("SELECT count(*) FROM {rows} {within}"))?.remove(0).number()?;
+            match read.iter().map(|(_, tally)| of(tally)).sum::<u64>() {
+                found if found == listed => Ok(()),
+                found => Err(Error::Damaged(format!("it lists {listed} {what}, and has the transfers of {found}"))),
+            }
+        };
+        let checked = require("movements WHERE is_credit = 0 AND", "debits", |it| it.debits);
+        checked.and_then(|()| require("ids WHERE", "ids", |it| it.ids)).or_else(|why| {
+            self.archive.ask(|_, now| match read.iter().any(|(it, _)| is_in_files(now, it.shard, it.after.next())) {
+                true => Err(Error::Database("rows have moved to files meanwhile; try again".into())),
+                false => Err(why.clone()),
+            })
+        })
+    }
+
+    /// D5: those that have landed from beyond these lengths of each sender's streams, by slot.
+    pub fn credits_beyond<'a>(
+        &self,
+        senders: impl Iterator<Item = (ShardId, &'a [u64])>,
+    ) -> Result<Vec<Landed>, Error> {
+        let of_sender = |(sender, sent): (ShardId, &[u64])| {
+            let sent = |to: ShardId| sent.get(to.slot()).copied().unwrap_or(0);
+            let ahead = self.coverage.shards.iter().filter(|it| it.counts(sender).received > sent(it.shard));
+            let cases = ahead.map(|it| {
+                format!(" WHEN {} THEN position >= {} AND height <= {}", it.shard.0, sent(it.shard), it.height.0)
+            });
+            let cases = Some(cases.collect::<String>()).filter(|it| !it.is_empty())?;
+            Some(format!(" WHEN {} THEN CASE shard{cases} END", sender.0))
+        };
+        let cases: String = senders.filter_map(of_sender).collect();
+        if cases.is_empty() {
+            return Ok(Vec::new());
+        }
+        let query = format!(
+            "SELECT sender, shard, position, account, amount FROM movements
+             WHERE is_credit = 1 AND CASE sender{cases} END{}",
+            self.coverage.and_shows("movements")
+        );
+        let landed = |mut row: Row| {
+            let (sender, receiver, position) = (row.shard()?, row.shard()?, row.number()?);
+            let credit = Credit { payee: row.address()?, amount: Amount(row.number()?) };
+            Ok(Landed { sender, receiver, position, credit })
+        };
+        self.scan(&query)?.into_iter().map(landed).collect()
+    }
+
+    fn scan(&self, query: &str) -> Result<Vec<Row>, Error> {
+        within(SCAN_PATIENCE, || self.archive.database.with(|sql| sql.query(query, &[])))
+    }
+}
+
+fn is_in_files(coverage: &Coverage, shard: ShardId, height: Height) -> bool {
+    matches!(coverage.catalog.home_of_block(shard, height), Home::Files(_))
+}
+
+/// Those of a block's rows that took effect, in its order.
+fn verified(
+    block: &StoredBlock,
+    mut rows: Vec<ArchivedTransfer>,
+    committees: &Committees,
+) -> Result<Vec<Effective>, Error> {
+    let damaged = || Error::Damaged(format!("block {} of shard {} does not verify", block.height, block.shard));
+    let anchor = codec::decode::<Anchor>(&block.anchor)?.verify(committees, &Zip215).map_err(|_| damaged())?;
+    let (header, records) = (anchor.header(), codec::decode::<Vec<Hash>>(&block.records)?);
+    let root = records.iter().copied().collect::<Frontier>().root();
+    let mut unused = HashSet::<_>::from_iter(records);
+    let are_proven = rows.iter().all(|row| {
+        let at = row.settlement.position;
+        (at.shard, at.height) == (header.shard, header.height)
+            && unused.remove(&Record::Settlement(row.settlement).hash())
+    });
+    if root != header.records || header.shard != block.shard || !are_proven {
+        return Err(damaged());
+    }
+    rows.sort_by_key(|it| (it.settlement.position.index, it.leg()));
+    let whole = |legs: &[ArchivedTransfer]| {
+        let signed = match &legs[0].part_of {
+            Some(whole) => Signed::Operation(whole.operation.clone()),
+            None => Signed::Transfer(legs[0].transfer.clone()),
+        };
+        Effective::of(signed, legs.iter().map(|it| it.settlement).collect(), header.time)
+    };
+    Ok(rows.chunk_by(|a, b| a.settlement.position == b.settlement.position).filter_map(whole).collect())
+}

@@ -1,0 +1,116 @@
+//! `ridgeline export`.
+
+use crate::connection::connected;
+use crate::terminal::{Code, Terminal, grouped};
+use crate::{NetworkDir, seconds};
+use anyhow::{Context, Result};
+use archive::{Location, calendar};
+use export::{Exported, Remains};
+use fleet::{Completeness, Network, SHORTFALLS_FILE};
+use protocol::Address;
+use serde_json::json;
+use std::fs;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+const EXAMPLES: &str = "\
+Examples:
+  ridgeline export today                                                    from a suspended network
+  ridgeline export tuesday --from monday --archive network/archive.sqlite   each night
+  ridgeline export last --from tuesday --archive postgres://… --backups /backups/* --shortfalls-from toll1…";
+
+/// Write every balance and authorization, verified, so that a new network can open with them
+///
+/// With no source it asks the validators, which needs a network in which no money moves: see `admin suspend`. With
+/// --archive, --backups or --from it asks none, and changes no source. docs/recovery.md has the steps after a disaster.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+#[command(group = clap::ArgGroup::new("sources").args(["from", "archives", "backups"]).multiple(true))]
+pub struct Args {
+    /// A folder to make
+    to: PathBuf,
+    /// Begin from this earlier export, and not from the genesis
+    #[arg(long, value_name = "EXPORT")]
+    from: Option<PathBuf>,
+    /// An archive's SQLite file or postgres:// URL; may be repeated
+    #[arg(long = "archive", value_name = "DATABASE")]
+    archives: Vec<Location>,
+    /// Folders that `ridgeline backup` has made
+    #[arg(long, value_name = "DIR", num_args = 1..)]
+    backups: Vec<PathBuf>,
+    /// The account that pays for credits whose debits are lost
+    #[arg(long, value_name = "ADDRESS", requires = "sources")]
+    shortfalls_from: Option<Address>,
+    /// Where no source has some blocks of a shard, give up all its later ones
+    #[arg(long, requires = "shortfalls_from")]
+    accept_gaps: bool,
+    /// How long the validators may take
+    #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = seconds, conflicts_with = "sources")]
+    timeout: Duration,
+    #[command(flatten)]
+    network: NetworkDir,
+}
+
+pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
+    let (network, to) = (Network::open_as_operator(&args.network.dir)?, args.to.clone());
+    fleet::allow_all_open_files()?;
+    // It shows every rider's balance.
+    let made = fs::DirBuilder::new().mode(0o700).create(&to);
+    made.with_context(|| format!("cannot make {}; an export needs a new folder", to.display()))?;
+    let write = || {
+        let exported = work_out(args, &network, terminal)?;
+        exported.export.write(&to, &exported.shortfalls, &terminal.fleet_progress()).map(|()| exported)
+    };
+    let exported = write().inspect_err(|_| drop(fs::remove_dir_all(&to)))?;
+    describe(&exported, &to, terminal)
+}
+
+fn work_out(args: Args, network: &Network, terminal: &Terminal) -> Result<Exported> {
+    let Args { to, from, archives, backups, .. } = args;
+    let progress = terminal.fleet_progress();
+    if from.is_some() || !archives.is_empty() || !backups.is_empty() {
+        let remains = Remains { from, archives, backups, bearer: args.shortfalls_from, accepts_gaps: args.accept_gaps };
+        return export::from_remains(network, &remains, &to, &progress);
+    }
+    let (exported, is_suspended) = connected(network, client::Options::default(), async |client| {
+        export::from_validators(&client, network.genesis(), audit::Patience::in_all(args.timeout), &progress).await
+    })??;
+    if !is_suspended {
+        terminal.warn("the network is not suspended, so this export will lack whatever it pays from now on");
+    }
+    Ok(exported)
+}
+
+fn describe(
+    Exported { export, shortfalls, operations_left_out }: &Exported,
+    to: &Path,
+    terminal: &Terminal,
+) -> Result<Code> {
+    let (accounts, completeness) = (export.balances.len(), export.cut.completeness);
+    let authorizations: usize = export.records.authorized.iter().map(|(_, records)| records.len()).sum();
+    let as_of = export.cut.shards.iter().filter(|end| !end.retired).map(|end| end.time).min().unwrap_or_default();
+    let as_of = as_of.max(export.cut.genesis.time);
+    let shortfall: u128 = shortfalls.iter().map(|it| u128::from(it.amount.0)).sum();
+    let mut lines = vec![format!(
+        "Exported {} accounts and {} authorizations. Every shard is counted at least up to {}.",
+        grouped(accounts as u64),
+        grouped(authorizations as u64),
+        calendar::show(as_of)
+    )];
+    if shortfall > 0 {
+        lines.push(format!("Shortfalls come to {}: see {}.", grouped(shortfall), to.join(SHORTFALLS_FILE).display()));
+    }
+    if *operations_left_out > 0 {
+        lines.push(format!("{operations_left_out} operations follow lost ones, so only their money is counted."));
+    }
+    lines.push(match completeness {
+        Completeness::BaseOnly => "It is a base for the next export. To open a network, add --shortfalls-from.".into(),
+        _ => format!("A new network opens with: ridgeline init --balances {} --dir NEW", input::shell_word(to)),
+    });
+    let json = json!({
+        "folder": to, "completeness": completeness, "accounts": accounts, "authorizations": authorizations, "as_of": as_of,
+        "shortfalls": shortfalls.len(), "shortfall": shortfall, "operations_left_out": operations_left_out,
+    });
+    terminal.answer(json, lines.join("\n"))
+}

@@ -1,0 +1,289 @@
+//! D1 to D7: suspending a network, exporting it, and opening another with its money.
+
+use crate::rig::{DEADLINE, Rig, WALLETS, eventually, now, seats_of};
+use crate::service::Service;
+use crate::shell::{BINARY, private_host};
+use client::{Client, Payment, ReadToken, Unknown};
+use fleet::Derived::{self, Merchant, Wallet};
+use fleet::{Export, Network};
+use protocol::wire::Refusal;
+use protocol::{
+    AccountAction, AccountOperation, Amount, Authorize, Debit, NetworkId, OperationId, Outcome, ShardId,
+    SignedOperation, fixtures,
+};
+use std::collections::BTreeMap;
+use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
+
+const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
+const ARCHIVE: &str = "--archive network/archive.sqlite";
+/// No fare of these tests goes to it.
+const TREASURY: Derived = Wallet(WALLETS - 1);
+const CARD: Derived = Wallet(WALLETS);
+
+fn wallet_in(rig: &Rig, shard: usize) -> Derived {
+    (0..).map(Wallet).find(|&it| rig.shard_of(it) == SHARDS[shard]).unwrap()
+}
+
+fn sign(network: NetworkId, account: Derived, signer: Derived, action: impl Into<AccountAction>) -> SignedOperation {
+    let operation = fixtures::operation(account.address(), signer.address().0, action, fastrand::u64(..));
+    AccountOperation { network, expiry: now() + DEADLINE, ..operation }.sign(&signer.key())
+}
+
+fn operate(rig: &Rig, account: Derived, signer: Derived, action: impl Into<AccountAction>) -> OperationId {
+    let signed = sign(rig.network.genesis().network, account, signer, action);
+    let submission = rig.block_on(rig.client.submit(signed, DEADLINE));
+    let settlement = *submission.receipt().unwrap().settlement();
+    assert!(matches!(settlement.outcome, Outcome::Paid(_) | Outcome::Done), "{settlement:?}");
+    settlement.id
+}
+
+fn pay(rig: &Rig, count: u64) {
+    assert!(rig.pay(&rig.fares(count)).iter().all(|it| it.word() == "paid"));
+}
+
+fn await_archive(rig: &Rig, location: &str, shards: &[ShardId]) {
+    let location =
+        if location.contains(':') { location.into() } else { rig.shell.path(location).display().to_string() };
+    let (archive, since) = (archive::Archive::new(location.parse().unwrap(), rig.network.genesis().clone()), now());
+    let has_all = |all: Vec<archive::Progress>| shards.iter().all(|it| all[usize::from(it.0)].time > since);
+    eventually("the archive has all so far", || archive.progress().is_ok_and(has_all));
+}
+
+fn back_up(rig: &Rig, shard: usize, to: &str) {
+    (0..2).for_each(|_| rig.wait_until_all_are_current(SHARDS[shard]));
+    rig.shell.run(&format!("backup network/validators/{} {to}", rig.leader_first(SHARDS[shard])[0]), 0);
+}
+
+fn exported(rig: &Rig, folder: &str) -> Export {
+    Export::read(&rig.shell.path(folder), &|_| ()).unwrap()
+}
+
+fn balance(export: &Export, account: Derived) -> u64 {
+    export.balances.iter().find(|(address, _)| *address == account.address()).map_or(0, |(_, balance)| balance.0)
+}
+
+#[test]
+fn a_suspended_network_takes_no_new_payment_and_keeps_its_leaders_until_it_is_reopened() {
+    let rig = Rig::start(2);
+    let [before, during] = [1, 2].map(|amount| rig.fare(wallet_in(&rig, 0), wallet_in(&rig, 1), amount));
+    let first = rig.block_on(rig.client.pay(before.clone(), DEADLINE));
+    rig.shell.events("admin suspend", 0);
+    rig.shell.says("status", 0, "SUSPENDED");
+    rig.wait_until_all_are_current(SHARDS[0]);
+
+    let refused = rig.block_on(rig.client.pay(during.clone(), Duration::from_secs(4)));
+    assert_eq!(refused, Payment::Unknown(Unknown::Refused(Refusal::Suspended)));
+    let resent = rig.block_on(rig.client.pay(before, DEADLINE));
+    assert_eq!(resent.receipt().unwrap().settlement, first.receipt().unwrap().settlement);
+    let logs: String = seats_of(SHARDS[0]).map(|id| fs::read_to_string(rig.network.log(id)).unwrap()).collect();
+    assert!(!logs.contains("stays out"), "{logs}");
+
+    rig.shell.events("admin reopen", 0);
+    assert_eq!(rig.block_on(rig.client.pay(during, DEADLINE)).word(), "paid");
+}
+
+#[test]
+fn validators_backups_and_both_kinds_of_archive_give_the_same_export() {
+    let (rig, postgres) = (Rig::start(2), archive::fixtures::Postgres::start());
+    let _archives =
+        ["archive".into(), format!("archive --database {}", postgres.url())].map(|it| Service::start(&rig, &it));
+    let (shell, rider, legs) =
+        (&rig.shell, wallet_in(&rig, 0), [(Merchant(0).address(), 30), (Merchant(1).address(), 12)]);
+    let card = operate(&rig, rider, rider, Authorize { period_s: 86_400, ..fixtures::card(CARD.address().0, 1000) });
+    let lost = operate(&rig, rider, rider, fixtures::card(CARD.address().0, 5));
+    pay(&rig, 300);
+    await_archive(&rig, "network/archive.sqlite", &SHARDS);
+    shell.run(&format!("export earlier {ARCHIVE}"), 0);
+
+    // Its operations are now in two shards, and those of the higher come first.
+    shell.events("admin move --from 0 --to 1 --percent 100", 0);
+    let terms =
+        Authorize { card: Some(card), reserve: true, until: now() + DEADLINE, ..fixtures::card(CARD.address().0, 50) };
+    let hold = operate(&rig, rider, CARD, terms);
+    operate(&rig, rider, rider, AccountAction::Close(lost));
+    shell.events("admin move --from 1 --to 0 --percent 100", 0);
+    operate(&rig, rider, CARD, fixtures::debit(Some(hold), &legs));
+    operate(&rig, rider, CARD, fixtures::debit(Some(card), &legs));
+    pay(&rig, 300);
+    shell.events("admin suspend", 0);
+    ["network/archive.sqlite", &postgres.url()].into_iter().for_each(|it| await_archive(&rig, it, &SHARDS));
+    (0..2).for_each(|shard| back_up(&rig, shard, &format!("backup-{shard}")));
+
+    assert_eq!(shell.json("export live", 0)["authorizations"], 2);
+    let live = exported(&rig, "live");
+    let read = rig.block_on(rig.client.balance(rider.address(), &mut ReadToken::default(), DEADLINE)).unwrap();
+    assert_eq!(live.records.authorized, [(rider.address(), read.authorizations().to_vec())]);
+    assert_eq!(balance(&live, rider), read.balance().0);
+    let sources = [
+        ARCHIVE.into(),
+        format!("--archive {}", postgres.url()),
+        format!("--from earlier {ARCHIVE}"),
+        "--backups backup-0 backup-1".into(),
+        "--from earlier --backups backup-0 backup-1".into(),
+    ];
+    for (number, source) in sources.iter().enumerate() {
+        assert_eq!(shell.json(&format!("export {number} {source}"), 0)["completeness"], "whole");
+        assert!(shell.read(&format!("{number}/balances.csv")) == shell.read("live/balances.csv"), "{source}");
+        assert_eq!(exported(&rig, &number.to_string()).records.authorized, live.records.authorized, "{source}");
+    }
+}
+
+#[test]
+fn the_runbook_takes_a_network_that_dies_in_mid_move_to_one_that_pays() {
+    let text = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/recovery.md")).unwrap();
+    let lines = Vec::from_iter(
+        text.lines().filter(|it| it.starts_with("    ")).filter_map(|it| it.trim().strip_prefix("ridgeline ")),
+    );
+    let [monday, tuesday, last, init, up, status, audit, verify] = lines[..] else { panic!("{lines:?}") };
+    let (rig, host) = (Rig::start(2), private_host());
+    let command = |line: &str| {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("exec {BINARY} {line}")]).current_dir(rig.shell.path(""));
+        command.env("TREASURY", TREASURY.address().to_string()).env("HOST", &host);
+        command
+    };
+    let run = |line: &str| {
+        let output = command(line).output().unwrap();
+        assert!(output.status.success(), "{line}: {output:?}");
+    };
+
+    let (archive, rider) = (Service::start(&rig, "archive"), Wallet(WALLETS - 2));
+    let card = operate(&rig, rider, rider, fixtures::card(CARD.address().0, 1000));
+    for nightly in [monday, tuesday] {
+        operate(&rig, rider, CARD, fixtures::debit(Some(card), &[(Merchant(0).address(), 100)]));
+        await_archive(&rig, "network/archive.sqlite", &SHARDS);
+        run(nightly);
+    }
+    fs::create_dir(rig.shell.path("backups")).unwrap();
+    // Each wallet pays once, so its balance tells whether its fare is counted.
+    let fares = rig.fares(900);
+    let mut waves = fares.chunks(100).map(|wave| rig.send(wave, Duration::from_secs(5)));
+    let mut payments = waves.next().unwrap().finish();
+    back_up(&rig, 0, "backups/0");
+    payments.extend(waves.next().unwrap().finish());
+    back_up(&rig, 1, "backups/1");
+    rig.shell.run("admin move --from 0 --to 1 --percent 100 --no-wait", 0);
+    payments.extend(waves.by_ref().take(3).flat_map(|wave| wave.finish()));
+    drop(archive);
+    payments.extend(waves.by_ref().take(2).flat_map(|wave| wave.finish()));
+    let in_flight = Vec::from_iter(waves);
+    thread::sleep(Duration::from_millis(10));
+    rig.kill(rig.network.validators());
+    payments.extend(in_flight.into_iter().flat_map(|wave| wave.finish()));
+    fs::remove_dir_all(rig.shell.path("network/validators")).unwrap();
+
+    [last, init].into_iter().for_each(run);
+    let _new = Service::spawn(&mut command(up));
+    [status, audit].into_iter().for_each(run);
+
+    let (export, mut verdicts) = (exported(&rig, "last"), BTreeMap::new());
+    for receipt in payments.iter().filter_map(Payment::receipt) {
+        let at = receipt.settlement.position;
+        let is_carried = *verdicts.entry((at.shard, at.height)).or_insert_with(|| {
+            rig.shell
+                .write("fare.json", &serde_json::to_string(&rig.block_on(rig.client.save(receipt)).unwrap()).unwrap());
+            let output = command(verify).output().unwrap();
+            let said = String::from_utf8_lossy(&output.stdout);
+            match output.status.code() {
+                Some(0) if said.contains("\ncarried over") => true,
+                Some(10) if said.contains("\nnot carried over") => false,
+                _ => panic!("{output:?}"),
+            }
+        });
+        let after = Amount(Wallet(0).opening_balance().0 - if is_carried { receipt.transfer.amount.0 } else { 0 });
+        assert!(export.balances.contains(&(receipt.transfer.payer, after)), "{at:?}");
+    }
+    assert!([true, false].iter().all(|verdict| verdicts.values().any(|it| it == verdict)), "{verdicts:?}");
+
+    let new = Network::open(rig.shell.path("new")).unwrap();
+    rig.block_on(async {
+        let client = Client::new(new.genesis(), new.access_key().unwrap(), Default::default());
+        let debit =
+            Debit { expected: Some(Amount(200)), ..fixtures::debit(Some(card), &[(Merchant(0).address(), 100)]) };
+        assert_eq!(client.submit(sign(new.genesis().network, rider, CARD, debit), DEADLINE).await.word(), "paid");
+        assert_eq!(client.pay(fares[899].clone(), DEADLINE).await.word(), "invalid");
+    });
+}
+
+#[test]
+fn a_payee_keeps_a_credit_whose_debit_the_archive_lacks_and_a_later_source_finds_the_debit() {
+    let rig = Rig::start(2);
+    let (shell, payer, payee, shop) = (&rig.shell, wallet_in(&rig, 0), wallet_in(&rig, 1), Wallet(WALLETS + 1));
+    let [lagging, _other] = ["1/2", "2/2"].map(|share| Service::start(&rig, &format!("archive --share {share}")));
+    await_archive(&rig, "network/archive.sqlite", &SHARDS);
+    drop(lagging);
+    let mut token = ReadToken::default();
+    for fare in [rig.fare(payer, payee, 700), rig.fare(payee, shop, 10_600)] {
+        assert_eq!(rig.block_on(rig.client.pay_after(fare, &mut token, DEADLINE)).word(), "paid");
+    }
+    await_archive(&rig, "network/archive.sqlite", &SHARDS[1..]);
+    back_up(&rig, 0, "backup");
+    let balances = |folder| [payer, payee, shop, TREASURY].map(|it| balance(&exported(&rig, folder), it));
+
+    let base = shell.json(&format!("export base {ARCHIVE}"), 0);
+    assert_eq!((&base["completeness"], &base["shortfall"]), (&"base-only".into(), &700.into()));
+    shell.says("init --dir new --balances base/balances.csv", 1, "--shortfalls-from");
+    shell.says(&format!("export poor {ARCHIVE} --shortfalls-from {}", CARD.address()), 1, "has only 0");
+
+    shell.run(&format!("export borne --from base {ARCHIVE} --shortfalls-from {}", TREASURY.address()), 0);
+    assert_eq!(balances("borne"), [10_000, 100, 10_600, 9_300]);
+    assert!(
+        shell.read("borne/shortfalls.csv").ends_with(&format!("\n{},700,credit-without-debit,0\n", payee.address()))
+    );
+    shell.says("export next --from borne --backups backup", 1, "it is no base");
+    shell.run(&format!("export alone --from base --shortfalls-from {}", TREASURY.address()), 0);
+    assert_eq!(balances("alone"), [10_000, 0, 10_600, 9_400]);
+
+    assert_eq!(shell.json(&format!("export whole --from base {ARCHIVE} --backups backup"), 0)["shortfalls"], 0);
+    assert_eq!(balances("whole"), [9_300, 100, 10_600, 10_000]);
+}
+
+#[test]
+fn damaged_false_and_ill_fitting_sources_are_refused_and_leave_nothing() {
+    let rig = Rig::tuned(2, |tuning| tuning.validator.snapshot_every_bytes = 20_000);
+    let (shell, archive) = (&rig.shell, Service::start(&rig, "archive"));
+    back_up(&rig, 1, "early");
+    pay(&rig, 100);
+    await_archive(&rig, "network/archive.sqlite", &SHARDS);
+    archive.stop();
+    (0..3).for_each(|_| pay(&rig, 900));
+    back_up(&rig, 0, "late");
+    shell.run(&format!("export good {ARCHIVE} --shortfalls-from {}", TREASURY.address()), 0);
+
+    let refuses = |sources: &str, why| {
+        shell.says(&format!("export bad {sources}"), 1, why);
+        assert!(!shell.path("bad").exists());
+    };
+    refuses("--backups early late", "from different moments");
+    refuses(&format!("{ARCHIVE} --backups late"), "no source goes on from height");
+    let one = "id = (SELECT min(id) FROM transfers)";
+    for (number, (harm, why)) in [
+        (format!("DELETE FROM ids WHERE {one}; DELETE FROM transfers WHERE {one}"), "100 debits"),
+        (format!("UPDATE transfers SET amount = 99 WHERE {one}"), "is not as it was written"),
+        ("UPDATE blocks SET records = x'00000000'".into(), "does not verify"),
+        ("UPDATE subtrees SET hash = zeroblob(32)".into(), "has other blocks of shard 0"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let open = |name: &str| rusqlite::Connection::open(shell.path(name)).unwrap();
+        let copy = format!("{number}.sqlite");
+        open("network/archive.sqlite").execute("VACUUM INTO $1", [shell.path(&copy).to_str()]).unwrap();
+        open(&copy).execute_batch(&harm).unwrap();
+        refuses(&format!("--archive {copy} {ARCHIVE}"), why);
+    }
+    shell.says(&format!("export good {ARCHIVE}"), 1, "needs a new folder");
+
+    let (table, cut) = (shell.read("good/balances.csv"), shell.read("good/cut.json"));
+    shell.write("good/balances.csv", &table.replacen(",10000\n", ",10001\n", 1));
+    shell.says("init --dir new --balances good", 1, "is not as it was exported");
+    shell.write("good/balances.csv", &format!("\u{feff}{}", table.replace('\n', "\r\n")));
+    shell.write("good/cut.json", &cut.replacen("\"version\": 5", "\"version\": 6", 1));
+    shell.says("init --dir new --balances good", 1, "has format version 6");
+    shell.write("good/cut.json", &cut);
+    shell.run("init --dir new --balances good", 0);
+    shell.write("new/cut.json", &cut.replacen("\"height\": ", "\"height\": 1", 1));
+    shell.says("verify good/cut.json --dir new", 1, "is not the cut from which this network opened");
+}

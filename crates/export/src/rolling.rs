@@ -1,0 +1,84 @@
+//! D4: adding a shard's later transactions, from whichever sources have them.
+
+use crate::books::Books;
+use anyhow::{Context, Result, ensure};
+use archive::{Effective, Landed};
+use fleet::ShardEnd;
+use protocol::{Hash, Height, Outcome, ShardId};
+use std::fmt::Display;
+
+/// An archive, or a validator's backup. It verifies all that it gives.
+pub(crate) trait Source: Display + Sync {
+    /// The last block that it has of each shard, whatever it lacks before that.
+    fn last_blocks(&self) -> Vec<(ShardId, Height)>;
+
+    /// How far it has every block from `after` on. None if it cannot go on from there.
+    fn reach(&self, shard: ShardId, after: Height) -> Result<Option<ShardEnd>>;
+
+    /// The root of the shard's history, at a height from which it can go on.
+    fn history(&self, shard: ShardId, height: Height) -> Result<Option<Hash>>;
+
+    /// Gives all that took effect in the stretch, in order.
+    fn replay(&self, stretch: Stretch, give: &mut dyn FnMut(Effective)) -> Result<()>;
+
+    /// After its last replay. It fails if one of them has left something out.
+    fn check(&self) -> Result<()>;
+
+    /// D5: the credits that it shows from beyond these ends of their streams.
+    fn credits_beyond(&self, ends: &[ShardEnd]) -> Result<Vec<Landed>>;
+}
+
+pub(crate) use archive::Stretch;
+
+/// What is to be read of one shard, in order.
+pub(crate) type Route<'a> = Vec<(&'a dyn Source, Stretch)>;
+
+/// Moves `end` as far as the sources lead. The one that ends first goes first, so that the next vouches for its history.
+pub(crate) fn plan<'a>(shard: ShardId, end: &mut ShardEnd, sources: &[&'a dyn Source]) -> Result<Route<'a>> {
+    let mut route = Route::new();
+    while !end.retired {
+        let mut further = Vec::new();
+        for &source in sources {
+            let Some(reach) = source.reach(shard, end.height).with_context(|| source.to_string())? else { continue };
+            ensure!(
+                end.history.is_none() || end.history == source.history(shard, end.height)?,
+                "{source} has other blocks of shard {shard} up to height {} than {}. Leave out the one that is false",
+                end.height,
+                route.last().map_or("the base".into(), |(before, _)| before.to_string())
+            );
+            further.extend((reach.height > end.height || reach.retired).then_some((source, reach)));
+        }
+        let Some((source, reach)) = further.into_iter().min_by_key(|(_, reach)| reach.height) else { break };
+        route.push((source, Stretch { shard, after: end.height, until: reach.height }));
+        let sent = if reach.sent.is_empty() { std::mem::take(&mut end.sent) } else { reach.sent };
+        *end = ShardEnd { sent, ..reach };
+    }
+    Ok(route)
+}
+
+/// `advance` is told of the blocks that are done.
+pub(crate) fn follow(route: &Route, end: &mut ShardEnd, books: &Books, advance: impl Fn(u64)) -> Result<()> {
+    for &(source, stretch) in route {
+        let mut told = stretch.after;
+        let mut count = |effective: Effective| {
+            let height = effective.settlements[0].position.height;
+            if height > told {
+                advance(height.0 - std::mem::replace(&mut told, height).0);
+            }
+            // Where a gap ends the shard, no source says how long its streams were.
+            for settlement in &effective.settlements {
+                if let Outcome::Paid(route) = settlement.outcome
+                    && let Some(position) = route.position
+                {
+                    let slot = route.shard.slot();
+                    end.sent.resize(end.sent.len().max(slot + 1), 0);
+                    end.sent[slot] = end.sent[slot].max(position + 1);
+                }
+            }
+            books.count(effective);
+        };
+        source.replay(stretch, &mut count).with_context(|| source.to_string())?;
+        advance(stretch.until.0 - told.0);
+    }
+    Ok(())
+}

@@ -1,0 +1,93 @@
+//! D3: a base from one verified state of each shard. They fit if each stream's cursor lies among what its sender keeps.
+
+use crate::books::{Base, Books};
+use anyhow::{Context, Result, ensure};
+use chain::Chain;
+use fleet::ShardEnd;
+use protocol::{Directory, Height, Parcel, ShardId, StreamCounts, StreamEntry};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// All that is kept of a shard's state, once its accounts are in the books.
+pub(crate) struct Remainder {
+    pub shard: ShardId,
+    pub end: ShardEnd,
+    counts: Vec<StreamCounts>,
+    /// By slot, the last entries of each stream.
+    kept: Vec<Vec<StreamEntry>>,
+    directory: Arc<Directory>,
+}
+
+impl Remainder {
+    pub fn of(chain: &Chain) -> Self {
+        let counts = chain.counts();
+        let kept = (0..counts.len()).map(|slot| chain.unacknowledged(ShardId::from_slot(slot)).cloned().collect());
+        Self {
+            shard: chain.shard(),
+            end: end_of(chain),
+            kept: kept.collect(),
+            counts,
+            directory: chain.directory().clone(),
+        }
+    }
+
+    fn counts(&self, peer: ShardId) -> StreamCounts {
+        self.counts.get(peer.slot()).copied().unwrap_or_default()
+    }
+
+    /// What it has sent and the receiver has not applied. None if they do not fit.
+    fn undelivered(&self, receiver: &Self) -> Option<&[StreamEntry]> {
+        let kept = self.kept.get(receiver.shard.slot()).map_or(&[][..], Vec::as_slice);
+        let count = self.counts(receiver.shard).sent.checked_sub(receiver.counts(self.shard).received)?;
+        kept.get(kept.len().checked_sub(count as usize)?..)
+    }
+}
+
+fn end_of(chain: &Chain) -> ShardEnd {
+    let (tip, directory) = (chain.tip(), chain.directory());
+    let dependencies = chain.final_header().into_iter().flat_map(|it| it.header.dependencies.iter().copied());
+    ShardEnd {
+        height: tip.id().height,
+        history: (tip.id().height > Height(0)).then(|| chain.history().root()),
+        time: tip.time(),
+        retired: false,
+        sent: chain.counts().iter().map(|it| it.sent).collect(),
+        follows: archive::follows(dependencies, &directory.notices.flushed),
+    }
+}
+
+/// Adds the money on its way to `books`, which hold the accounts of these states.
+pub(crate) fn fit<'a>(books: Books, states: impl IntoIterator<Item = &'a Remainder>) -> Result<Base> {
+    let states: BTreeMap<_, _> = states.into_iter().map(|it| (it.shard, it)).collect();
+    let directory = states.values().map(|it| &it.directory).max_by_key(|it| it.version);
+    let directory = directory.context("there is no state of any ledger shard")?;
+    let end = |shard| match (states.get(&shard), directory.retirement(shard)) {
+        (Some(state), _) => Ok(state.end.clone()),
+        (None, Some(notice)) => {
+            // Q3: whoever holds that version has all that the shard sent.
+            let have_all = states.values().all(|it| it.directory.version >= notice.version);
+            ensure!(have_all, "some are from before shard {shard} retired, and there is no state of it");
+            let (height, history) = (notice.history.height, notice.history.root);
+            let history = (height > Height(0)).then_some(history);
+            Ok(ShardEnd { height, history, retired: true, ..ShardEnd::default() })
+        }
+        (None, None) => anyhow::bail!("there is no state of shard {shard}"),
+    };
+    let ends = (1..directory.committees.len()).map(ShardId::from_slot).map(end).collect::<Result<_>>()?;
+    for (sender, receiver) in states.values().flat_map(|sender| states.values().map(move |it| (sender, it))) {
+        let apart =
+            || format!("the states of shards {} and {} are from different moments", sender.shard, receiver.shard);
+        for entry in sender.undelivered(receiver).with_context(apart)? {
+            match entry {
+                StreamEntry::Credit(credit) => books.credit(credit.payee, credit.amount),
+                StreamEntry::Parcel(parcel) => match &**parcel {
+                    Parcel::Accounts(all) => all.iter().for_each(|&(address, balance)| books.credit(address, balance)),
+                    Parcel::Authorizations(all) => all.iter().for_each(|it| books.authorize(it.0, it.1.clone())),
+                    Parcel::Memory(_) | Parcel::Title { .. } => {}
+                },
+                StreamEntry::Change(_) | StreamEntry::Order(_) | StreamEntry::Confirmation(_) => {}
+            }
+        }
+    }
+    Ok((books, ends))
+}

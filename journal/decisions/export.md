@@ -1,0 +1,24 @@
+# Getting the money out of a network whose disks are gone
+
+**The problem.** Checked backups of every validator could not bring a network back, and nothing wrote its balances out. An archive keeps no blocks,
+and its shards end at different moments, so a lost shard cannot be continued. [The rules](../../docs/recovery.md#the-rules) open a new network instead.
+
+| Question | Options, weighed on paper | Chosen |
+|---|---|---|
+| What is a balance? | Each account's last movement loses the money in flight. Counting a credit with its debit needs no order between shards | With its debit. The sum is then the supply at any cut |
+| How do authorizations roll forward? | The archive's last record of each is unproven. Adding up totals writes P11 a second time | The ledger's own `judge`, on each operation that succeeded |
+| Their order across a move | Sorting all operations would take 80 GB for a day of cards. Only the bucket's first generation comes in order by itself | Those are applied at once, and later generations are sorted at the end |
+| A nightly export has credits without debits | Charging them each night would charge them twice. Waiting for a cut without any never ends under load | Such an export is only a base, and keeps its negative balances. One whose shortfalls are borne is no base |
+| How does the genesis hold the cut? | A new field changes three verifiers | The network's id is a hash of the cut, the time and one new key |
+| A lost row verifies nothing false | A block's list of records also holds those that came with a bucket, so its length proves nothing | Count the debits and the ids in the two other tables |
+| Is `balances.csv` enough? | Given alone, it would silently leave every card behind | `init` takes the whole folder if the file is in one |
+
+**Holes in the first design.**
+- A cut can count an operation in a bucket's new shard, and not an earlier one in its old shard. Balances do not mind. But the next export would then apply them in the wrong order,
+  and could open a closed hold again. Headers name the heights that they follow (Q5), so such a cut is refused unless it is the last.
+- "Below zero" is not enough: an account must also cover its deposits and holds, or the new ledger would break P14.
+- Suspending must still settle expired transfers, or no gate could learn the fate of a fare that was refused.
+- Opening a log writes to it, and a validator believes its own certificates. So a backup is copied first, and its certificates are verified.
+
+**Time.** 2.5M wallets in 4 shards, on four cores of a busy Xeon, in the test build, once each: 2.9 s from the validators, 1.6 s from the openings and an archive,
+and 5.5 s from an earlier export, most of it in checking addresses. The archive had one fare, so rolling forward was not timed.
