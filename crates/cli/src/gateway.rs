@@ -57,6 +57,12 @@ pub struct Args {
     /// Scopes that everybody has, even without a token
     #[arg(long, value_name = "SCOPES", value_delimiter = ',')]
     anonymous: Vec<Scope>,
+    /// Let riders read their own accounts and submit what they sign, with a JWT of the owner's or a card's key
+    ///
+    /// Off by default, since anyone can make a key and use the strangers' share. Turn it on where apps connect
+    /// (journal/decisions/payment-tools.md).
+    #[arg(long)]
+    riders: bool,
     /// The archive that answers for history: a SQLite file, or a postgres:// URL
     #[arg(long, value_name = "DATABASE", env = "RIDGELINE_ARCHIVE", hide_env_values = true)]
     archive: Option<Location>,
@@ -95,6 +101,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 
     serve(async |stop| {
         let access = access.with_issuers(issuers, network.dir().join("revocations"), genesis.network)?;
+        let access = if args.riders { access.with_riders(genesis.network) } else { access };
         if access.admits_nobody() {
             terminal.warn("nobody may use this gateway yet: make a token with `ridgeline token add`");
         }

@@ -1,16 +1,17 @@
-//! Who is calling: the holder of a token, a device with a credential, or nobody known.
+//! Who is calling: the holder of a token, a device with a credential, a rider, or nobody known.
 
 use crate::Gateway;
-use crate::credentials::{Credentials, MAX_CREDENTIAL_BYTES};
+use crate::credentials::{Credentials, MAX_CREDENTIAL_BYTES, alleged_issuer};
 use crate::grant::{Grant, Scope};
 use crate::json::Outcome;
 use crate::listing::BadListing;
 use crate::problem::{Kind, Problem};
+use crate::riders::{Rider, Riders};
 use crate::tokens::{Token, Tokens, digest};
 use axum::extract::FromRequestParts;
 use axum::http::{HeaderMap, header, request::Parts};
 use client::Unknown;
-use protocol::{Hash, NetworkId, Transaction};
+use protocol::{Hash, NetworkId, PublicKey, Transaction};
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock};
@@ -20,6 +21,7 @@ pub struct Access {
     anonymous: Arc<Grant>,
     tokens: RwLock<HashMap<Hash, Caller>>,
     pub(crate) credentials: Option<Arc<Credentials>>,
+    pub(crate) riders: Option<Riders>,
     /// Why a file could not be read last time. A token or an issuer that it no longer lists may then still work.
     pub(crate) flaw: Arc<Mutex<Option<String>>>,
 }
@@ -32,6 +34,8 @@ pub(crate) enum Bearer {
     Known(Caller),
     /// A credential that is not in the cache.
     Unverified(Box<[u8]>),
+    /// P23: a JWT that says it is this key's.
+    Rider(Box<[u8]>, Box<PublicKey>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +43,8 @@ pub(crate) enum Refusal {
     Unauthorized(String),
     /// P22: too many credentials wait to be verified.
     Busy,
+    /// P23: it could not be read whether a rider's card is open.
+    Unread(Unknown),
 }
 
 impl Refusal {
@@ -51,6 +57,7 @@ impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             Refusal::Unauthorized(why) => Self::new(Kind::Unauthorized, why),
+            Refusal::Unread(why) => why.into(),
             Refusal::Busy => Self::from(Unknown::Overloaded).with_outcome(Outcome::Unknown),
         }
     }
@@ -60,7 +67,8 @@ impl Access {
     /// Everybody has the `anonymous` scopes, with a token or without.
     pub fn new(file: PathBuf, anonymous: Vec<Scope>) -> Result<Self, BadListing> {
         let anonymous = Grant::of(anonymous).into();
-        let access = Self { file, anonymous, tokens: RwLock::default(), credentials: None, flaw: Arc::default() };
+        let access =
+            Self { file, anonymous, tokens: RwLock::default(), credentials: None, riders: None, flaw: Arc::default() };
         access.reload().map(|()| access)
     }
 
@@ -71,8 +79,14 @@ impl Access {
         Ok(Self { credentials: Some(credentials), ..self })
     }
 
+    /// Also admits riders.
+    pub fn with_riders(self, network: NetworkId) -> Self {
+        Self { riders: Some(Riders::new(network)), ..self }
+    }
+
     pub fn admits_nobody(&self) -> bool {
-        self.anonymous.scopes.is_empty()
+        self.riders.is_none()
+            && self.anonymous.scopes.is_empty()
             && self.tokens.read().expect("nothing panics under this lock").is_empty()
             && !self.credentials.as_ref().is_some_and(|it| it.has_issuers())
     }
@@ -87,7 +101,7 @@ impl Access {
     fn reload_tokens(&self) -> Result<(), BadListing> {
         let granted = |(name, token): (String, Token)| {
             let grant = Grant::of([&token.scopes[..], &self.anonymous.scopes].concat()).into();
-            (token.sha256, Caller { grant, holder: Some(name.into()) })
+            (token.sha256, Caller { grant, holder: Some(name.into()), rider: None })
         };
         let tokens = Tokens::load(&self.file)?.0.into_iter().map(granted).collect();
         let old = std::mem::replace(&mut *self.tokens.write().expect("nothing panics under this lock"), tokens);
@@ -102,27 +116,42 @@ impl Access {
             if self.anonymous.scopes.is_empty() {
                 return Err(Refusal::because("send a token in the header `Authorization: Bearer …`"));
             }
-            return Ok(Bearer::Known(Caller { grant: self.anonymous.clone(), holder: None }));
+            return Ok(Bearer::Known(Caller { grant: self.anonymous.clone(), holder: None, rider: None }));
         };
         let secret = secret_in(authorization).ok_or_else(not_one_bearer)?;
         let hash = digest(secret);
         if let Some(caller) = self.tokens.read().expect("nothing panics under this lock").get(&hash) {
             return Ok(Bearer::Known(caller.clone()));
         }
+        let unknown = || Refusal::because("the bearer token is not known here, or was removed");
         // A JWT has dots, and a token has none.
-        let Some(credentials) = self.credentials.as_ref().filter(|_| secret.contains(&b'.')) else {
-            return Err(Refusal::because("the bearer token is not known here, or was removed"));
-        };
+        if !secret.contains(&b'.') {
+            return Err(unknown());
+        }
         if secret.len() > MAX_CREDENTIAL_BYTES {
             return Err(Refusal::because(format!("a credential has at most {MAX_CREDENTIAL_BYTES} bytes")));
         }
-        credentials.cached(&hash).map_or_else(|| Ok(Bearer::Unverified(secret.into())), |it| it.map(Bearer::Known))
+        let credentials = self.credentials.as_ref();
+        if let Some(cached) = credentials.and_then(|it| it.cached(&hash)) {
+            return cached.map(Bearer::Known);
+        }
+        let stranger = alleged_issuer(secret).ok().filter(|name| !credentials.is_some_and(|it| it.knows(name)));
+        match stranger.and_then(|name| name.parse::<PublicKey>().ok()) {
+            Some(key) if self.riders.is_some() => Ok(Bearer::Rider(secret.into(), key.into())),
+            Some(_) => Err(Refusal::because("this gateway takes no rider's JWT: it runs without --riders")),
+            None => credentials.map(|_| Bearer::Unverified(secret.into())).ok_or_else(unknown),
+        }
     }
 
     pub(crate) async fn admit(&self, bearer: Bearer) -> Result<Caller, Refusal> {
         match bearer {
             Bearer::Known(caller) => Ok(caller),
             Bearer::Unverified(jwt) => self.credentials.as_ref().expect("they recognized it").verify(jwt).await,
+            Bearer::Rider(jwt, key) => {
+                // Boxed, since every fare would carry its state.
+                let rider = Box::pin(self.riders.as_ref().expect("they are admitted").verify(jwt, *key)).await?;
+                Ok(Caller { grant: self.anonymous.clone(), holder: None, rider: Some(rider.into()) })
+            }
         }
     }
 
@@ -153,6 +182,7 @@ fn secret_in(authorization: &[u8]) -> Option<&[u8]> {
 pub(crate) struct Caller {
     pub grant: Arc<Grant>,
     pub holder: Option<Holder>,
+    pub rider: Option<Arc<Rider>>,
 }
 
 impl Caller {
@@ -164,8 +194,12 @@ impl Caller {
         if self.may(wanted) { Ok(()) } else { Err(self.lacks(&wanted.to_string())) }
     }
 
-    /// P20: whether it may submit this, if it has the scope.
-    pub fn require_within_bounds(&self, signed: &Transaction) -> Result<(), Problem> {
+    /// P20, P23.
+    pub fn require_may_submit(&self, signed: &Transaction) -> Result<(), Problem> {
+        if self.rider.as_ref().is_some_and(|rider| rider.has_signed(signed)) {
+            return Ok(());
+        }
+        self.require(Scope::Pay)?;
         let forbidden = |what| Problem::new(Kind::Forbidden, format!("this credential does not allow {what}"));
         self.grant.permits_submitting(signed).map_err(forbidden)
     }
@@ -177,7 +211,7 @@ impl Caller {
     }
 
     pub fn lacks(&self, scope: &str) -> Problem {
-        let kind = if self.holder.is_some() { Kind::Forbidden } else { Kind::Unauthorized };
+        let kind = if self.holder.is_some() || self.rider.is_some() { Kind::Forbidden } else { Kind::Unauthorized };
         Problem::new(kind, format!("this needs a token with the scope {scope}; ask the gateway's operator for one"))
     }
 }

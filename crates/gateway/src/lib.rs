@@ -17,6 +17,7 @@ mod pages;
 mod payers;
 mod places;
 mod problem;
+mod riders;
 mod routes;
 mod server;
 mod stop;

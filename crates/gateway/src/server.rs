@@ -153,7 +153,12 @@ pub(crate) struct Desk {
 impl Desk {
     /// Any request but a plain fare. A route that needs no caller overlooks a refusal.
     pub async fn answer(&self, mut request: Request) -> Result<Response, Infallible> {
-        let caller = self.gateway.access.identify(request.headers()).await;
+        let caller = match (self.gateway.access.identify(request.headers()).await, &self.gateway.access.riders) {
+            (Ok(caller), Some(riders)) if request.method().is_safe() => {
+                Box::pin(riders.let_read(caller, &self.gateway.reader)).await
+            }
+            (caller, _) => caller,
+        };
         self.place.begin_request(caller.as_ref().ok().and_then(|it| it.holder.clone()));
         request.extensions_mut().insert(caller);
         self.routes.answer(request).await

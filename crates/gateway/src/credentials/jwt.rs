@@ -99,7 +99,7 @@ impl Verifier {
 }
 
 /// Whom it names, which says only with which key to verify it.
-pub(super) fn alleged_issuer(jwt: &[u8]) -> Result<String, String> {
+pub(crate) fn alleged_issuer(jwt: &[u8]) -> Result<String, String> {
     #[derive(Deserialize)]
     struct Alleged {
         iss: String,

@@ -11,6 +11,7 @@ mod tests;
 
 pub use issuers::{Issuer, Issuers};
 pub use jsonwebtoken::get_current_timestamp as now_s;
+pub(crate) use jwt::alleged_issuer;
 pub use jwt::{Claims, MAX_CREDENTIAL_BYTES, MAX_LIST_BYTES, MAX_NAME_BYTES, RevocationList, Signer, Verifier};
 
 use crate::access::{Caller, Refusal};
@@ -124,6 +125,10 @@ impl Credentials {
         !self.issuers().is_empty()
     }
 
+    pub fn knows(&self, issuer: &str) -> bool {
+        self.issuers().contains_key(issuer)
+    }
+
     /// The channel closes once each list that is missing has been asked for.
     pub fn reload(&self) -> Result<mpsc::Receiver<()>, BadListing> {
         let (old, (asking, asked)) = (self.issuers().clone(), mpsc::channel());
@@ -167,7 +172,7 @@ impl Credentials {
         let counter = match verdict {
             Ok(_) => &self.accepted,
             Err(Refusal::Unauthorized(_)) => &self.refused,
-            Err(Refusal::Busy) => &self.busy,
+            Err(_) => &self.busy,
         };
         counter.fetch_add(1, Relaxed);
         verdict
@@ -183,7 +188,7 @@ impl Credentials {
         issuer.issuer.may_grant.covers(&grant).map_err(|what| format!("its issuer may not grant {what}"))?;
         grant.scopes.extend(&self.anonymous);
         let grant = self.grants.get_or_insert_with(&grant, || Ok::<_, String>(grant.clone().into()))?;
-        let caller = Caller { grant, holder: Some(format!("{}@{}", claims.sub, issuer.name).into()) };
+        let caller = Caller { grant, holder: Some(format!("{}@{}", claims.sub, issuer.name).into()), rider: None };
         let device = Device { caller, issuer, id: claims.jti.into(), expiry_s: claims.exp };
         self.cache.insert(hash, device.clone());
         device.admit()

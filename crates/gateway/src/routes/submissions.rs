@@ -93,9 +93,11 @@ pub async fn settle(
     mut token: ReadToken,
     submitted: Submitted,
 ) -> Result<Settled, Problem> {
-    caller.require(Scope::Pay)?;
+    if caller.rider.is_none() {
+        caller.require(Scope::Pay)?;
+    }
     let signed = submitted.decode().map_err(|why| Problem::malformed("bytes", why))?;
-    caller.require_within_bounds(&signed)?;
+    caller.require_may_submit(&signed)?;
     let signature = *signed.signature();
     let counted = gateway.counters.begin();
     let ending = pay(gateway, &caller, signed, &mut token, patience).await;

@@ -1,0 +1,95 @@
+//! P23: riders, who sign a short JWT with the key of their account or of one of its cards.
+//!
+//! Keys are free, so all riders have the strangers' share, and their signatures are checked one at a time on another thread.
+
+use crate::access::{Caller, Refusal};
+use crate::credentials::{Verifier, now_s};
+use crate::grant::Scope;
+use client::{Client, ReadToken};
+use protocol::{Address, Authorization, AuthorizationKind, NetworkId, PublicKey, Transaction};
+use serde::Deserialize;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Mutex, Semaphore};
+
+const MAX_LIFETIME_S: u64 = 300;
+/// Requests whose signature or card is being checked.
+const MAX_CHECKS: usize = 1024;
+const READ_PATIENCE: Duration = Duration::from_secs(5);
+
+pub(crate) struct Riders {
+    network: NetworkId,
+    checks: Semaphore,
+    core: Arc<Mutex<()>>,
+}
+
+/// Whoever has proved to hold `key`. That says nothing yet of its right to the account.
+#[derive(Debug)]
+pub(crate) struct Rider {
+    account: Address,
+    key: PublicKey,
+}
+
+#[derive(Deserialize)]
+struct Claims {
+    sub: Address,
+    exp: u64,
+}
+
+impl Rider {
+    /// The ledger judges the key's right (P8), so no fare waits for a read.
+    pub fn has_signed(&self, signed: &Transaction) -> bool {
+        (signed.account(), signed.signer().0) == (self.account, self.key)
+    }
+
+    fn of(jwt: &[u8], key: PublicKey, network: NetworkId) -> Result<Self, String> {
+        if !key.is_usable() {
+            return Err("its key is weak or off the curve".into());
+        }
+        let Claims { sub, exp } = Verifier::new(&key.to_string(), key, network).open(jwt)?;
+        match exp.saturating_sub(now_s()) {
+            0 => Err("it has expired. Sign a new one".into()),
+            1..=MAX_LIFETIME_S => Ok(Self { account: sub, key }),
+            _ => Err("it must expire within 5 minutes, by the gateway's clock".into()),
+        }
+    }
+}
+
+fn refusal(why: &str) -> Refusal {
+    Refusal::because(format!("the rider's JWT is refused: {why}"))
+}
+
+impl Riders {
+    pub fn new(network: NetworkId) -> Self {
+        Self { network, checks: Semaphore::new(MAX_CHECKS), core: Arc::default() }
+    }
+
+    pub async fn verify(&self, jwt: Box<[u8]>, key: PublicKey) -> Result<Rider, Refusal> {
+        let _check = self.checks.try_acquire().map_err(|_| Refusal::Busy)?;
+        // It goes with the work, which outlives a caller who hangs up.
+        let (core, network) = (self.core.clone().lock_owned().await, self.network);
+        let verified = tokio::task::spawn_blocking(move || {
+            let _core = core;
+            Rider::of(&jwt, key, network)
+        });
+        verified.await.map_err(|_| Refusal::Busy)?.map_err(|why| refusal(&why))
+    }
+
+    /// Lets a rider read its account, if its key is the owner's or an open card's. Any other caller stays as it is.
+    pub async fn let_read(&self, mut caller: Caller, reader: &Client) -> Result<Caller, Refusal> {
+        let Some(&Rider { account, key }) = caller.rider.as_deref() else { return Ok(caller) };
+        if key != account.0 {
+            let _check = self.checks.try_acquire().map_err(|_| Refusal::Busy)?;
+            let read =
+                reader.balance(account, &mut ReadToken::default(), READ_PATIENCE).await.map_err(Refusal::Unread)?;
+            let now = read.reading.at.header.time;
+            let is_its_card =
+                |it: &Authorization| it.key == key && it.kind() == AuthorizationKind::Card && now <= it.until;
+            if !read.authorizations().iter().any(is_its_card) {
+                return Err(refusal("its key is neither the account's own nor an open card's"));
+            }
+        }
+        Arc::make_mut(&mut caller.grant).scopes.extend([Scope::Balance(Some(account)), Scope::History(Some(account))]);
+        Ok(caller)
+    }
+}
