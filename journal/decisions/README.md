@@ -75,6 +75,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [checkpoints.md](checkpoints.md) | starting a client when the validators of the genesis are gone |
 | [gateway.md](gateway.md) | the HTTP gateway, and why only `paid` is a 200 |
 | [credentials.md](credentials.md) | signed credentials for a million gates, and their revocation |
+| [payment-tools.md](payment-tools.md) | payouts, refunds, riders, and a gate that is refused |
 | [fares-in-doubt.md](fares-in-doubt.md) | what a gate does with a fare that nobody can settle |
 | [gateway-threads.md](gateway-threads.md) | what a fare costs a gateway, and how it uses several cores |
 | [paying-side.md](paying-side.md) | what a fare costs the client library and a gateway, a fast path for HTTP, and signatures left to the validators |

@@ -31,14 +31,6 @@ pub struct ArchivedOperation {
 }
 
 impl ArchivedOperation {
-    pub fn action(&self) -> &'static str {
-        match self.operation.action {
-            AccountAction::Authorize(_) => "authorize",
-            AccountAction::Debit(_) => "debit",
-            AccountAction::Close(_) => "close",
-        }
-    }
-
     /// That authorization right after it, and whether it is still open.
     pub fn left(&self, id: OperationId) -> Option<(Authorization, bool)> {
         self.changed.iter().copied().find(|(record, _)| record.id == id)

@@ -1,6 +1,6 @@
 use crate::calendar::show;
 use protocol::{Height, ShardId, Time, TransferId};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -70,5 +70,18 @@ pub fn pause_after(waited: Duration) -> Duration {
 impl From<protocol::codec::Malformed> for Error {
     fn from(malformed: protocol::codec::Malformed) -> Self {
         Self::Damaged(malformed.to_string())
+    }
+}
+
+/// Asks again while the archive is behind, up to the timeout. That also limits the wait for its database.
+pub fn patiently<T>(timeout: Duration, mut question: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+    let started = Instant::now();
+    loop {
+        match crate::within(timeout.saturating_sub(started.elapsed()), &mut question) {
+            Err(why) if why.is_too_soon() && started.elapsed() < timeout => {
+                std::thread::sleep(pause_after(started.elapsed()))
+            }
+            answer => return answer,
+        }
     }
 }

@@ -28,7 +28,7 @@ mod timeline;
 mod watch;
 
 pub use archived::{ArchivedOperation, ArchivedTransfer};
-pub use error::{Error, pause_after};
+pub use error::{Error, patiently, pause_after};
 pub use follow::{Settings, Share, follow};
 pub use housekeeper::{Folder, Housekeeper, Keeping, MAX_PARTITIONS, Pause};
 pub use inquiry::{Inquiry, Witnesses};

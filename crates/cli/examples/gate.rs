@@ -13,11 +13,11 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
-use client::SavedReceipt;
 use client::gate::{Charge, Gate, GateOptions, Ledger, Verdict, is_past_grace, save_whole};
+use client::{AnyReceipt, SavedReceipt};
 use protocol::{
-    Address, Amount, Committees, Directory, Epoch, Genesis, Header, Height, HistoryRoot, Reading, Receipt, SecretKey,
-    ShardId, SignedTransfer, Time, Transfer, Verified, Zip215, codec,
+    Address, Amount, Committees, Directory, Epoch, Genesis, Header, Height, HistoryRoot, Reading, SecretKey, ShardId,
+    Time, Transaction, Transfer, Verified, Zip215, codec,
 };
 use serde_json::{Value, json};
 use std::io::{self, Write};
@@ -121,10 +121,9 @@ fn setting(name: &str) -> Option<String> {
 }
 
 impl Ledger for Remote {
-    async fn ask(&self, fare: &SignedTransfer) -> Option<Verdict> {
+    async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
         // With what the operator needs to look it up.
-        let (card, id, expiry) =
-            (fare.transfer.payer, fare.transfer.id(), archive::calendar::show(fare.transfer.expiry));
+        let (card, id, expiry) = (fare.signer(), fare.id(), archive::calendar::show(fare.expiry()));
         self.verdict(fare).inspect_err(|why| eprintln!("unsettled/{card} (id {id}, expiry {expiry}): {why:#}")).ok()
     }
 
@@ -135,12 +134,48 @@ impl Ledger for Remote {
 }
 
 impl Remote {
-    fn verdict(&self, fare: &SignedTransfer) -> Result<Verdict> {
-        let Some(receipt) = self.gateways.ask(fare)? else { return Ok(Verdict::NeverExecuted) };
+    /// Any error leaves the fare unsettled.
+    fn verdict(&self, fare: &Transaction) -> Result<Verdict> {
+        let Gateways { url, trusted, .. } = &self.gateways;
+        if !is_past_grace(fare) {
+            let answer = self.gateways.send(fare)?;
+            let is_clock_wrong =
+                matches!(answer["reason"].as_str(), Some("too-early" | "past-grace")) && now() <= fare.expiry();
+            let is_refused = matches!(answer["status"].as_u64(), Some(400 | 401 | 403..=405 | 413 | 422));
+            return self.judge(fare, &answer, is_refused || is_clock_wrong);
+        }
+        // M3: the shard has forgotten it, and can no longer execute it.
+        let look_up = |url: &String| {
+            let answer = self.gateways.look_up(url, fare)?;
+            if answer["type"] == "urn:ridgeline:problem:not-found" && trusted.as_ref() == Some(url) {
+                return Ok(Verdict::NeverExecuted);
+            }
+            self.judge(fare, &answer, matches!(answer["status"].as_u64(), Some(401 | 403)))
+        };
+        match trusted {
+            Some(trusted) if trusted != url => look_up(trusted).or_else(|_| look_up(url)),
+            _ => look_up(url),
+        }
+    }
+
+    fn judge(&self, fare: &Transaction, answer: &Value, is_refused: bool) -> Result<Verdict> {
+        if is_refused {
+            eprintln!("this gate is refused: the gateway says {}", answer["detail"]);
+            return Ok(Verdict::Refused);
+        }
+        ensure!(answer["receipt"].is_object(), "no receipt: the gateway says {}", answer["detail"]);
+        match fare {
+            Transaction::Transfer(_) => self.prove(fare, &answer["receipt"]).map(Verdict::Receipt),
+            Transaction::Operation(_) => self.prove(fare, &answer["receipt"]).map(Verdict::OperationReceipt),
+        }
+    }
+
+    fn prove<R: AnyReceipt>(&self, fare: &Transaction, receipt: &Value) -> Result<Box<(Verified<R>, SavedReceipt<R>)>> {
         let mut trust = self.trust();
-        let receipt = trust.verify(receipt)?;
+        let receipt = trust.verify(decode(receipt)?)?;
+        ensure!(R::settled(&receipt).id == fare.id(), "the receipt is another fare's");
         let saved = SavedReceipt::new(&receipt, &trust.committees);
-        Ok(Verdict::Receipt(Box::new((receipt, saved))))
+        Ok(Box::new((receipt, saved)))
     }
 
     fn trust(&self) -> MutexGuard<'_, Trust> {
@@ -154,11 +189,11 @@ impl Trust {
     }
 
     /// M5: a receipt counts if the keys that sit have signed it, or vouch for its block.
-    fn verify(&mut self, receipt: Receipt) -> Result<Verified<Receipt>> {
-        let signed = receipt.anchor.certified.header.clone();
+    fn verify<R: AnyReceipt>(&mut self, receipt: R) -> Result<Verified<R>> {
+        let signed = receipt.anchor().certified.header.clone();
         // One shard's old keys must not answer for another's accounts. But the account may have moved.
         let is_enough = |(time, known): &(Time, Directory)| {
-            known.shard_of(&receipt.transfer.payer) == signed.shard || now().distance(*time) <= RECENT
+            known.shard_of(&receipt.account()) == signed.shard || now().distance(*time) <= RECENT
         };
         if !self.directory.as_ref().is_some_and(is_enough) {
             self.hear_governance(WAIT_MS)?;
@@ -167,9 +202,9 @@ impl Trust {
             self.try_governance(REFRESH_WAIT_MS);
         }
         self.meet_signers(&signed)?;
-        let receipt = receipt.verify(&self.committees, &Zip215).context("the receipt is forged")?;
+        let receipt = receipt.verified(&self.committees).context("the receipt is forged")?;
         if self.has_left(&signed) {
-            let (history, block) = (self.history_of(signed.shard)?, receipt.anchor.header());
+            let (history, block) = (self.history_of(signed.shard)?, receipt.anchor().header());
             let span = format!("height={}&until={}&wait_ms={WAIT_MS}", block.height, history.height);
             let proof = decode(&self.get(&format!("/v1/shards/{}/history-proof?{span}", signed.shard))?);
             let is_included = proof.is_ok_and(|proof| history.includes(block, &proof).is_ok());
@@ -244,28 +279,16 @@ impl Trust {
 }
 
 impl Gateways {
-    /// Its receipt, not yet verified; or none, if the trusted gateway says that it was never executed. Any error
-    /// leaves the fare unsettled.
-    fn ask(&self, fare: &SignedTransfer) -> Result<Option<Receipt>> {
-        if !is_past_grace(fare) {
-            let body = json!({ "bytes": BASE64.encode(codec::encode(fare)) });
-            let request = self.http.post(format!("{}/v1/transfers?wait_ms={WAIT_MS}", self.url));
-            return receipt_of(fare, &read(self.with_headers(request).send(body.to_string())?)?);
-        }
-        // M3: the shard has forgotten it, and can no longer execute it.
-        let (id, expiry) = (fare.transfer.id(), archive::calendar::show(fare.transfer.expiry));
-        let look_up = |url: &String| {
-            let request = self.http.get(format!("{url}/v1/transfers/{id}?expiry={expiry}&wait_ms={WAIT_MS}"));
-            // A receipt shows the rider's balance, so it is only for whoever has the signed fare.
-            let request = self.with_headers(request).header("Transfer-Signature", fare.signature.to_string());
-            let answer = read(request.call()?)?;
-            let is_denied = answer["type"] == "urn:ridgeline:problem:not-found";
-            if is_denied && self.trusted.as_ref() == Some(url) { Ok(None) } else { receipt_of(fare, &answer) }
-        };
-        match &self.trusted {
-            Some(trusted) if *trusted != self.url => look_up(trusted).or_else(|_| look_up(&self.url)),
-            _ => look_up(&self.url),
-        }
+    fn send(&self, fare: &Transaction) -> Result<Value> {
+        let request = self.http.post(format!("{}{}?wait_ms={WAIT_MS}", self.url, path_of(fare)));
+        read(self.with_headers(request).send(json!({ "bytes": BASE64.encode(fare.to_bytes()) }).to_string())?)
+    }
+
+    fn look_up(&self, url: &str, fare: &Transaction) -> Result<Value> {
+        let (path, id, expiry) = (path_of(fare), fare.id(), archive::calendar::show(fare.expiry()));
+        let request = self.http.get(format!("{url}{path}/{id}?expiry={expiry}&wait_ms={WAIT_MS}"));
+        // A receipt shows the rider's balance, so it is only for whoever has the signed fare.
+        read(self.with_headers(request).header("Transfer-Signature", fare.signature().to_string()).call()?)
     }
 
     fn get(&self, url: &str, path: &str) -> Result<Value> {
@@ -278,11 +301,8 @@ impl Gateways {
     }
 }
 
-fn receipt_of(fare: &SignedTransfer, answer: &Value) -> Result<Option<Receipt>> {
-    ensure!(answer["receipt"].is_object(), "no receipt: the gateway says {}", answer["detail"]);
-    let receipt: Receipt = decode(&answer["receipt"])?;
-    ensure!(receipt.transfer == fare.transfer, "the receipt is another transfer's");
-    Ok(Some(receipt))
+fn path_of(fare: &Transaction) -> &'static str {
+    if let Transaction::Transfer(_) = fare { "/v1/transfers" } else { "/v1/operations" }
 }
 
 fn read(response: ureq::http::Response<ureq::Body>) -> Result<Value> {

@@ -5,7 +5,8 @@ use crate::connection::explain;
 use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::Result;
-use protocol::Header;
+use client::Read;
+use protocol::{Address, Header};
 use serde_json::json;
 
 const EXAMPLES: &str = "\
@@ -29,6 +30,19 @@ pub struct Args {
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let gate = Gate::open(args.gate)?;
     let address = args.account.address(gate.genesis())?;
+    let Some(read) = read(&gate, address, terminal)? else { return Ok(Code::Unknown) };
+    let (balance, Header { shard, height, .. }) = (read.balance(), &read.reading.at.header);
+    let demo = if gate.genesis().derived_keys { " (a demo network)" } else { "" };
+    let available = read.available();
+    let locked = if available < balance { format!("\n  available {}", grouped(available.0)) } else { String::new() };
+    terminal.answer(
+        json!({ "outcome": "read", "address": address, "balance": balance, "available": available, "shard": shard, "height": height }),
+        format!("{}\n  account  {address}{demo}\n  proven   at height {height} of shard {shard}{locked}", grouped(balance.0)),
+    )
+}
+
+/// None if no proof comes, which it has then told the user.
+pub fn read(gate: &Gate, address: Address, terminal: &Terminal) -> Result<Option<Read>> {
     let mut token = gate.token()?;
     let answer = gate.connected(async |client| match client.balance(address, &mut token, gate.patience).await {
         Ok(read) => {
@@ -41,15 +55,9 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         Err(why) => {
             let json = json!({ "outcome": "unknown", "address": address, "reason": why });
             terminal.result(json, format!("unknown: {why}. `ridgeline status` shows which validators answer."));
-            return Ok(Code::Unknown);
+            return Ok(None);
         }
     };
     gate.remember(&token, &directory)?;
-
-    let (balance, Header { shard, height, .. }) = (read.balance(), &read.reading.at.header);
-    let demo = if gate.genesis().derived_keys { " (a demo network)" } else { "" };
-    terminal.answer(
-        json!({ "outcome": "read", "address": address, "balance": balance, "shard": shard, "height": height }),
-        format!("{}\n  account  {address}{demo}\n  proven   at height {height} of shard {shard}", grouped(balance.0)),
-    )
+    Ok(Some(read))
 }

@@ -3,17 +3,17 @@
 //! ```text
 //! read-token-NETWORK   Q2: all that this client has seen final, and on a second line its checksum
 //! checkpoint-NETWORK   the committees and the directory that it has verified
-//! unsettled/ID.json    M2: signed transfers whose outcome it has not learnt
-//! paid/ORDER.json      the transfer that paid each order
+//! unsettled/ID.json    M2: signed transfers and operations whose outcome it has not learnt
+//! paid/ORDER.json      the one that paid or carried out each order
 //! ```
 
 use crate::connection::connected_by;
 use crate::token_file::TokenFile;
 use crate::{NetworkDir, seconds};
 use anyhow::Result;
-use client::{Client, Connector, Options, ReadToken};
+use client::{AnyReceipt, Client, Connector, Options, ReadToken};
 use fleet::Network;
-use protocol::{Directory, Genesis, Receipt, Time, Transfer, TransferId, Verified};
+use protocol::{Directory, Genesis, TransferId, Verified};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -75,9 +75,9 @@ impl Gate {
     }
 
     /// Q2: nothing may be shown as final if this fails. Once the fault is mended, `balance` would go by the old token.
-    pub fn remember_receipt(&self, receipt: &Verified<Receipt>) -> Result<()> {
+    pub fn remember_receipt<R: AnyReceipt>(&self, receipt: &Verified<R>) -> Result<()> {
         let mut token = ReadToken::default();
-        token.observe_receipt(receipt);
+        R::add_to(receipt, &mut token);
         self.remember(&token, &self.genesis().directory)
     }
 
@@ -89,9 +89,7 @@ impl Gate {
         self.state.join("unsettled").join(format!("{id:.16}.json"))
     }
 
-    /// The same for all transfers of one network, payer, payee, amount and reference.
-    pub fn paid_file(&self, transfer: &Transfer) -> PathBuf {
-        let order = Transfer { nonce: [0; 16], expiry: Time(0), ..transfer.clone() }.id();
+    pub fn paid_file(&self, order: TransferId) -> PathBuf {
         self.state.join("paid").join(format!("{order}.json"))
     }
 

@@ -4,6 +4,7 @@ mod accounts;
 mod admin;
 mod archive;
 mod audit;
+mod authorizations;
 mod backup;
 mod balance;
 mod connection;
@@ -17,8 +18,10 @@ mod gate;
 mod gateway;
 mod history;
 mod init;
+mod jobs;
 mod keys;
 mod node;
+mod operations;
 mod orders;
 mod pay;
 mod receipt;
@@ -66,7 +69,7 @@ Exit codes:
   0  paid, or done         4  expired: final, no money moved
   1  failed: nothing sent  5  invalid: it can never be paid; or a receipt that does not verify
   2  bad arguments         6  unknown: no proof either way. Resend the transfer; do not pay again
-  3  declined: final       7  a shard has no quorum, or the books do not balance
+  3  declined or denied    7  a shard has no quorum, or the books do not balance
                            8  governance refuses the command: nothing changed
                            9  the archive says that no shard has executed the transfer
                           10  a receipt of an earlier network was not carried over";
@@ -92,6 +95,17 @@ enum Command {
     Address(keys::AddressArgs),
     Pay(pay::Args),
     Balance(balance::Args),
+    Card(operations::CardArgs),
+    Mandate(operations::MandateArgs),
+    Hold(operations::HoldArgs),
+    Debit(operations::DebitArgs),
+    Capture(operations::CaptureArgs),
+    Close(operations::CloseArgs),
+    Authorizations(authorizations::Args),
+    Holds(jobs::HoldsArgs),
+    Collect(jobs::CollectArgs),
+    Payout(jobs::PayoutArgs),
+    Refund(jobs::RefundArgs),
     Verify(verify::Args),
     Status(status::Args),
     Audit(audit::Args),
@@ -152,6 +166,17 @@ fn main() -> ExitCode {
         Command::Address(args) => keys::show(args, &terminal),
         Command::Pay(args) => pay::run(args, &terminal),
         Command::Balance(args) => balance::run(args, &terminal),
+        Command::Card(args) => operations::card(args, &terminal),
+        Command::Mandate(args) => operations::mandate(args, &terminal),
+        Command::Hold(args) => operations::hold(args, &terminal),
+        Command::Debit(args) => operations::debit(args, &terminal),
+        Command::Capture(args) => operations::capture(args, &terminal),
+        Command::Close(args) => operations::close(args, &terminal),
+        Command::Authorizations(args) => authorizations::run(args, &terminal),
+        Command::Holds(args) => jobs::holds(args, &terminal),
+        Command::Collect(args) => jobs::collect(args, &terminal),
+        Command::Payout(args) => jobs::payout(args, &terminal),
+        Command::Refund(args) => jobs::refund(args, &terminal),
         Command::Verify(args) => verify::run(args, &terminal),
         Command::Status(args) => status::run(args, &terminal),
         Command::Export(args) => export::run(args, &terminal),

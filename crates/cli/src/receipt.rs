@@ -1,9 +1,14 @@
 //! How a receipt is shown.
 
 use crate::terminal::{Code, Terminal, grouped};
-use client::Summary;
-use protocol::{Amount, Genesis, Outcome, Receipt, SEATS, Strength, Verified};
+use archive::calendar;
+use client::AnyReceipt;
+use protocol::{
+    AccountAction, Address, Amount, Genesis, OperationReceipt, Outcome, Receipt, Reference, SEATS, Settlement,
+    Strength, Time, Verified,
+};
 use serde::Serialize;
+use std::time::Duration;
 
 /// What `verify` went by, to judge whether the receipt's keys still sit.
 #[derive(Clone, Copy)]
@@ -29,9 +34,12 @@ impl Basis {
 }
 
 #[derive(Serialize)]
-struct Shown {
+struct Shown<S> {
     #[serde(flatten)]
-    summary: Summary,
+    summary: S,
+    /// A sealed one, which no summary has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    balance: Option<Amount>,
     #[serde(skip_serializing_if = "Option::is_none")]
     rests_on: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -39,38 +47,22 @@ struct Shown {
 }
 
 /// `balance` is the payer's after it, if that is known (V1).
-pub fn show(
-    receipt: &Verified<Receipt>,
+pub fn show<R: Described>(
+    receipt: &Verified<R>,
     balance: Option<Amount>,
     rests_on: Option<Basis>,
     genesis: &Genesis,
     terminal: &Terminal,
 ) -> Code {
-    let Receipt { transfer, settlement, anchor, .. } = &**receipt;
-    let amount = grouped(transfer.amount.0);
-    let headline = match settlement.outcome {
-        Outcome::Paid(route) => {
-            format!("paid {amount}, from shard {} to shard {}", settlement.position.shard, route.shard)
-        }
-        Outcome::Declined => format!("declined: the payer has less than {amount}. No money moved."),
-        Outcome::Expired => format!("expired: the transfer of {amount} came too late. No money moved, and none will."),
-        Outcome::Done | Outcome::Denied(_) => unreachable!("no such receipt of a transfer verifies"),
-    };
-    let certificate = &anchor.certified.certificate;
+    let (settlement, certificate) = (R::settled(receipt), &receipt.anchor().certified.certificate);
     let kind = if certificate.strength() == Some(Strength::Fast) { "fast" } else { "commit" };
     let position = settlement.position;
     let after = balance.map(|balance| format!("  (balance after: {})", grouped(balance.0))).unwrap_or_default();
-    let mut lines = vec![
-        headline,
-        format!("  from      {}{after}", transfer.payer),
-        format!("  to        {}", transfer.payee),
-        format!("  transfer  {}", settlement.id),
+    let mut lines = receipt.describe(settlement, &after);
+    lines.extend([
         format!("  final     in shard {}, at height {}, entry {}", position.shard, position.height, position.index),
         format!("  verified  {kind} certificate, signed by {} of {SEATS}", certificate.signatures.len()),
-    ];
-    if !transfer.reference.as_str().is_empty() {
-        lines.insert(3, format!("  for       {:?}", transfer.reference.as_str()));
-    }
+    ]);
     if genesis.derived_keys {
         lines.push("  network   a demo, with public keys: this is not money".into());
     }
@@ -79,10 +71,82 @@ pub fn show(
         true => "carried over: it is of the old network, and this one's opening balances include it".into(),
         false => "not carried over: it is of the old network, and this one's opening balances leave it out".into(),
     }));
-    let (summary, rests_on) = (Summary { balance, ..Summary::of(receipt) }, rests_on.map(Basis::word));
-    terminal.result(Shown { summary, rests_on, carried_over }, lines.join("\n"));
+    let (summary, rests_on) = (receipt.summary(), rests_on.map(Basis::word));
+    let balance = balance.filter(|_| settlement.balance.plain().is_none());
+    terminal.result(Shown { balance, summary, rests_on, carried_over }, lines.join("\n"));
     match settlement.outcome.into() {
         Code::Done if carried_over == Some(false) => Code::NotCarriedOver,
         code => code,
     }
+}
+
+pub trait Described: AnyReceipt {
+    /// What was asked, and what became of it. `after` follows the account.
+    fn describe(&self, settlement: &Settlement, after: &str) -> Vec<String>;
+}
+
+impl Described for Receipt {
+    fn describe(&self, settlement: &Settlement, after: &str) -> Vec<String> {
+        let transfer = &self.transfer;
+        let amount = grouped(transfer.amount.0);
+        let headline = match settlement.outcome {
+            Outcome::Paid(route) => {
+                format!("paid {amount}, from shard {} to shard {}", settlement.position.shard, route.shard)
+            }
+            Outcome::Declined => format!("declined: the payer has less than {amount}. No money moved."),
+            Outcome::Expired => {
+                format!("expired: the transfer of {amount} came too late. No money moved, and none will.")
+            }
+            Outcome::Done | Outcome::Denied(_) => unreachable!("no such receipt of a transfer verifies"),
+        };
+
+        let mut lines =
+            vec![headline, format!("  from      {}{after}", transfer.payer), format!("  to        {}", transfer.payee)];
+        lines.extend(purpose(&transfer.reference));
+        lines.push(format!("  transfer  {}", settlement.id));
+        lines
+    }
+}
+
+impl Described for OperationReceipt {
+    fn describe(&self, settlement: &Settlement, after: &str) -> Vec<String> {
+        let mut lines = vec![format!("  account   {}{after}", self.operation.account)];
+        lines.extend(self.operation.authorization().map(|id| format!("  under     {id}")));
+        let (asked, success) = match &self.operation.action {
+            AccountAction::Authorize(terms) => {
+                lines.push(format!("  key       {}", Address(terms.key)));
+                lines.push(format!("  limit     {}", limits(terms.limit, terms.period_s, terms.until)));
+                lines.extend(terms.payees.iter().map(|payee| format!("  to        {payee}")));
+                lines.extend(purpose(&terms.reference));
+                (terms.kind().word().into(), format!("done: the {} {} was made", terms.kind().word(), settlement.id))
+            }
+            AccountAction::Debit(debit) => {
+                for leg in self.operation.paying_legs() {
+                    lines.push(format!("  to        {}  {}", leg.payee, grouped(leg.amount.0)));
+                    lines.extend(purpose(&leg.reference));
+                }
+                let sum = grouped(debit.legs.iter().map(|leg| u128::from(leg.amount.0)).sum::<u128>());
+                (format!("debit of {sum}"), format!("paid {sum}"))
+            }
+            AccountAction::Close(_) => ("close".into(), "done: the authorization is closed".into()),
+        };
+        let headline = match settlement.outcome {
+            Outcome::Paid(_) | Outcome::Done => success,
+            Outcome::Declined => format!("declined: too little is available for the {asked}. Nothing changed."),
+            Outcome::Denied(why) => format!("denied: {why}. The {asked} changed nothing."),
+            Outcome::Expired => format!("expired: the {asked} came too late. Nothing changed, and nothing will."),
+        };
+        [vec![headline], lines, vec![format!("  operation {}", settlement.id)]].concat()
+    }
+}
+
+fn purpose(reference: &Reference) -> Option<String> {
+    Some(reference.as_str()).filter(|text| !text.is_empty()).map(|text| format!("  for       {text:?}"))
+}
+
+pub fn limits(limit: Amount, period_s: u32, until: Time) -> String {
+    let period = humantime::format_duration(Duration::from_secs(period_s.into()));
+    let renewal = if period_s == 0 { "in all".into() } else { format!("per {period}") };
+    let end = if until == Time::NEVER { "it is closed".into() } else { calendar::show(until) };
+    format!("{} {renewal}, until {end}", grouped(limit.0))
 }

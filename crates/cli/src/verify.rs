@@ -4,7 +4,7 @@ use crate::archive::DatabaseArg;
 use crate::connection::{connected, explain};
 use crate::gate::Gate;
 use crate::history::patiently;
-use crate::receipt::Basis;
+use crate::receipt::{Basis, Described};
 use crate::terminal::{Code, Terminal};
 use crate::{NetworkDir, fresh, receipt, seconds};
 use anyhow::{Context, Result, bail};
@@ -13,7 +13,8 @@ use client::{BadReceipt, Checkpoint, Client, Options, SavedReceipt};
 use fleet::{Cut, Network};
 use protocol::version::{self, RECEIPT_LAYOUT};
 use protocol::{
-    Anchor, Committees, Directory, Header, Height, HistoryRoot, Invalid, Receipt, ShardId, Time, Verified, codec,
+    Anchor, Committees, Directory, Header, Height, HistoryRoot, Invalid, OperationReceipt, Receipt, ShardId, Time,
+    Verified, codec,
 };
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -37,7 +38,7 @@ const REACH_PATIENCE: Duration = Duration::from_secs(2);
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  ridgeline verify fare.json\n  ridgeline verify fare.json --online")]
 pub struct Args {
-    /// A receipt saved by `ridgeline pay --receipt`, by the SDK or by a gate
+    /// A receipt saved by a command's --receipt, by the SDK or by a gate
     file: PathBuf,
     /// Exit with 6 if the network does not answer
     #[arg(long)]
@@ -85,15 +86,24 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             version::mismatch(found, RECEIPT_LAYOUT)
         );
     }
+    let is_operation = match crate::saving::parse::<serde_json::Value>(&bytes) {
+        Ok(file) => file["summary"].get("action").is_some(),
+        Err(_) => codec::decode::<Receipt>(&bytes).is_err() && codec::decode::<OperationReceipt>(&bytes).is_ok(),
+    };
+    let check = if is_operation { check::<OperationReceipt> } else { check::<Receipt> };
+    check(bytes, network, args, terminal)
+}
+
+fn check<R: Described>(bytes: Vec<u8>, network: Network, args: Args, terminal: &Terminal) -> Result<Code> {
     if let Some(cut) = network.cut()?
-        && let Ok(saved) = parse(&bytes, &Committees::new(&cut.genesis))
-        && saved.summary.network == cut.genesis.network
+        && let Ok(saved) = parse::<R>(&bytes, &Committees::new(&cut.genesis))
+        && R::origin(&saved.summary).0 == cut.genesis.network
     {
         let archive = args.database.named().map(|location| Archive::new(location, cut.genesis.clone().into()));
         let judged = judge_carried(&saved, &cut, archive, terminal);
         return Ok(judged.unwrap_or_else(|doubt| show_doubt(doubt, &args.file, terminal)));
     }
-    let offline = || verify_offline(&bytes, &network, stored_checkpoint(&network).as_ref());
+    let offline = || verify_offline::<R>(&bytes, &network, stored_checkpoint(&network).as_ref());
     let archive = Archive::new(args.database.location(&network), network.genesis().clone());
     let verdict = match offline() {
         Err(forged @ Doubt::Invalid(_)) => Err(forged),
@@ -109,7 +119,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             Keys::MaySit => Ok((receipt, warn_offline(&why, &network, terminal))),
             Keys::HaveLeft => Err(Doubt::Unknown(format!(
                 "its keys have left shard {}, so anyone may hold them by now. Check it with --online ({why})",
-                receipt.anchor.certified.header.shard
+                receipt.anchor().certified.header.shard
             ))),
         }),
         verdict => verdict.map(|receipt| (receipt, Basis::Network)),
@@ -121,20 +131,20 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     });
     Ok(match verdict {
         Ok((receipt, basis)) => {
-            receipt::show(&receipt, receipt.settlement.balance.plain(), Some(basis), gate.genesis(), terminal)
+            receipt::show(&receipt, R::settled(&receipt).balance.plain(), Some(basis), gate.genesis(), terminal)
         }
         Err(doubt) => show_doubt(doubt, &args.file, terminal),
     })
 }
 
 /// D7: for a receipt of the network that this one has replaced. Only that one's `archive` can show its block.
-fn judge_carried(
-    saved: &SavedReceipt,
+fn judge_carried<R: Described>(
+    saved: &SavedReceipt<R>,
     cut: &Cut,
     archive: Option<Archive>,
     terminal: &Terminal,
 ) -> Result<Code, Doubt> {
-    let committees = archive.as_ref().map(|archive| archive.committees(saved.summary.shard)).transpose();
+    let committees = archive.as_ref().map(|archive| archive.committees(R::origin(&saved.summary).1)).transpose();
     let committees = committees.map_err(|why| Doubt::Unknown(why.to_string()))?;
     let mut committees = committees.unwrap_or_else(|| Committees::new(&cut.genesis));
     let receipt = match saved.verify_knowing(cut.genesis.network, &mut committees) {
@@ -145,14 +155,14 @@ fn judge_carried(
         }
         Err(why) => return Err(Doubt::Invalid(why.to_string())),
     };
-    let header = receipt.anchor.header();
+    let header = receipt.anchor().header();
     match archive.zip(cut.history_with(header.shard, header.height)) {
-        Some((archive, history)) => find_in_history(&receipt.anchor, history, &archive, Instant::now())?,
+        Some((archive, history)) => find_in_history(receipt.anchor(), history, &archive, Instant::now())?,
         None => terminal.warn("this rests on the old network's keys: whoever has kept three could have forged it"),
     }
-    let at = receipt.settlement.position;
+    let at = R::settled(&receipt).position;
     let basis = Basis::Cut { is_carried_over: cut.history_with(at.shard, at.height).is_some() };
-    Ok(receipt::show(&receipt, receipt.settlement.balance.plain(), Some(basis), &cut.genesis, terminal))
+    Ok(receipt::show(&receipt, R::settled(&receipt).balance.plain(), Some(basis), &cut.genesis, terminal))
 }
 
 fn show_doubt(doubt: Doubt, file: &Path, terminal: &Terminal) -> Code {
@@ -184,7 +194,7 @@ fn stored_checkpoint(network: &Network) -> Option<Checkpoint> {
 }
 
 /// A receipt file, or a receipt's bare bytes.
-fn parse(bytes: &[u8], committees: &Committees) -> Result<SavedReceipt, Doubt> {
+fn parse<R: Described>(bytes: &[u8], committees: &Committees) -> Result<SavedReceipt<R>, Doubt> {
     match codec::decode(bytes) {
         Ok(receipt) => Ok(SavedReceipt::of_bare(receipt, committees)),
         Err(_) => crate::saving::parse(bytes).map_err(|why| Doubt::Invalid(format!("it is not a receipt: {why}"))),
@@ -192,11 +202,11 @@ fn parse(bytes: &[u8], committees: &Committees) -> Result<SavedReceipt, Doubt> {
 }
 
 /// By the genesis, and by whatever verifies of the checkpoint, if there is one.
-fn verify_offline(
+fn verify_offline<R: Described>(
     bytes: &[u8],
     network: &Network,
     checkpoint: Option<&Checkpoint>,
-) -> Result<(Verified<Receipt>, Keys), Doubt> {
+) -> Result<(Verified<R>, Keys), Doubt> {
     let (genesis, path) = (network.genesis(), network.checkpoint_file());
     let mut committees = checkpoint.map_or_else(|| Committees::new(genesis), |it| it.committees(genesis));
     let saved = parse(bytes, &committees)?;
@@ -231,7 +241,7 @@ fn verify_offline(
         }
     };
     // The directory tells of changes in shards whose successions this client has never fetched.
-    let header = &receipt.anchor.certified.header;
+    let header = &receipt.anchor().certified.header;
     let lineage = committees.lineage(header.shard).expect("it has just vouched for the header");
     let mut directories = checkpoint.into_iter().flat_map(|it| it.directory.iter().chain(&it.copy));
     let is_damaged = |directory: &Directory| directory.committees.is_empty();
@@ -240,14 +250,14 @@ fn verify_offline(
 }
 
 /// Goes on from what was found `offline`. With `reach`, it gives up that soon on a network that says nothing.
-fn verify_online(
-    offline: Result<(Verified<Receipt>, Keys), Doubt>,
+fn verify_online<R: Described>(
+    offline: Result<(Verified<R>, Keys), Doubt>,
     bytes: &[u8],
     network: &Network,
     archive: &Archive,
     reach: Option<Duration>,
     patience: Duration,
-) -> Result<Verified<Receipt>, Doubt> {
+) -> Result<Verified<R>, Doubt> {
     let deadline = Instant::now() + patience;
     let asked = connected(network, Options::default(), async |client| {
         if let Some(reach) = reach
@@ -262,11 +272,11 @@ fn verify_online(
             }
             offline => offline?,
         };
-        let history = history_for(&receipt.anchor.certified.header, &client, deadline).await?;
+        let history = history_for(&receipt.anchor().certified.header, &client, deadline).await?;
         Ok((receipt, history))
     });
     let (receipt, history) = asked.map_err(|why| Doubt::Unheard(format!("{why:#}")))??;
-    history.map_or(Ok(()), |history| find_in_history(&receipt.anchor, history, archive, deadline)).map(|()| receipt)
+    history.map_or(Ok(()), |history| find_in_history(receipt.anchor(), history, archive, deadline)).map(|()| receipt)
 }
 
 /// A client learns a shard's committees by reading from it, once governance has told it where the shard is.

@@ -8,12 +8,17 @@ mod operation;
 mod saved;
 mod session;
 mod shell;
+mod signing;
 mod submission;
 mod token;
 
 pub use operation::{CommandError, Done, Governed, OpId, Operation, Payment, Question, Read, Subject, Unknown};
-pub use saved::{BadReceipt, MAX_INTRODUCTION_BYTES, SavedReceipt, Summary};
+pub use saved::{
+    AnyReceipt, BadReceipt, LegSummary, MAX_INTRODUCTION_BYTES, OperationSummary, SavedReceipt, Summary, TermsSummary,
+};
 pub use session::{Checkpoint, Counters, Options, Output, Session};
 pub use shell::{AttestedRead, Client, Connector, Lane, TokenShortener, lock_folder};
+use signing::now;
+pub use signing::{new_operation, random_nonce};
 pub use submission::Submission;
 pub use token::{BadToken, ReadToken};

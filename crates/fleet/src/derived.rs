@@ -1,7 +1,9 @@
 //! Accounts whose keys anyone can work out from their names: for demos and the lab, never for money.
 
 use protocol::{Address, Amount, SecretKey};
+use std::collections::HashMap;
 use std::fmt;
+use std::sync::LazyLock;
 
 /// Written `w0`, `w1`… and `m0`, `m1`…
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -16,8 +18,12 @@ impl Derived {
 
     /// Which demo account has this address, if it is one of the first.
     pub fn of(address: Address) -> Option<Self> {
-        let mut first = (0..Self::RECOGNIZED).flat_map(|number| [Self::Wallet(number), Self::Merchant(number)]);
-        first.find(|account| account.address() == address)
+        static FIRST: LazyLock<HashMap<Address, Derived>> = LazyLock::new(|| {
+            let first =
+                (0..Derived::RECOGNIZED).flat_map(|number| [Derived::Wallet(number), Derived::Merchant(number)]);
+            first.map(|account| (account.address(), account)).collect()
+        });
+        FIRST.get(&address).copied()
     }
 
     pub fn key(self) -> SecretKey {

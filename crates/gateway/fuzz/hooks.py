@@ -31,7 +31,7 @@ def before_call(context, case, kwargs):
     if "zone" in (case.query or {}):
         case.query["zone"] = "UTC"
     if case.body and case.method == "POST":
-        transfer = bytearray.fromhex(random.choice(REAL["transfers"]))
+        transfer = bytearray.fromhex(random.choice(REAL[case.operation.path]))
         if random.random() < 0.5:
             transfer[random.randrange(len(transfer))] ^= 1 << random.randrange(8)
         case.body = {"bytes": base64.b64encode(transfer).decode()}

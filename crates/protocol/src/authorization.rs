@@ -46,6 +46,14 @@ pub enum AuthorizationKind {
 }
 
 impl AuthorizationKind {
+    pub(crate) fn of(reserves: bool, is_bound: bool) -> Self {
+        match (reserves, is_bound) {
+            (true, _) => Self::Hold,
+            (false, true) => Self::Mandate,
+            (false, false) => Self::Card,
+        }
+    }
+
     pub fn word(self) -> &'static str {
         match self {
             Self::Card => "card",
@@ -57,11 +65,7 @@ impl AuthorizationKind {
 
 impl Authorization {
     pub fn kind(&self) -> AuthorizationKind {
-        match (self.reserve, self.payees) {
-            (true, _) => AuthorizationKind::Hold,
-            (false, Some(_)) => AuthorizationKind::Mandate,
-            (false, None) => AuthorizationKind::Card,
-        }
+        AuthorizationKind::of(self.reserve, self.payees.is_some())
     }
 
     /// P10: what is stored of a list of payees. None if it is empty.

@@ -3,8 +3,8 @@
 use crate::codec::read_at_most;
 use crate::error::require;
 use crate::{
-    Address, Amount, Check, Domain, Hash, Invalid, NetworkId, PublicKey, Reference, SecretKey, Signature, Time,
-    TransferId, Verified, Verifier, payees,
+    Address, Amount, AuthorizationKind, Check, Domain, Hash, Invalid, NetworkId, PublicKey, Reference, SecretKey,
+    Signature, Time, TransferId, Verified, Verifier, payees,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -87,6 +87,12 @@ impl From<Authorize> for AccountAction {
 impl From<Debit> for AccountAction {
     fn from(debit: Debit) -> Self {
         Self::Debit(debit)
+    }
+}
+
+impl Authorize {
+    pub fn kind(&self) -> AuthorizationKind {
+        AuthorizationKind::of(self.reserve, !self.payees.is_empty())
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::wire::Request;
 use crate::{
     AccountAction, AccountOperation, Address, Amount, Check, Entry, Invalid, NetworkId, Outcome, Reference, Signature,
-    SignedOperation, SignedTransfer, Time, Transfer, TransferId,
+    SignedOperation, SignedTransfer, Time, Transfer, TransferId, Verifier,
 };
 use std::sync::Arc;
 
@@ -45,6 +45,14 @@ impl Transaction {
         }
     }
 
+    /// The canonical bytes of the signed transfer or operation, which do not say which it is.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        match self {
+            Self::Transfer(signed) => crate::codec::encode(signed),
+            Self::Operation(signed) => crate::codec::encode(signed),
+        }
+    }
+
     pub fn expiry(&self) -> Time {
         match self {
             Self::Transfer(signed) => signed.transfer.expiry,
@@ -67,6 +75,11 @@ impl Transaction {
             Self::Transfer(signed) => signed.transfer.check_form(network),
             Self::Operation(signed) => signed.operation.check_form(network),
         }
+    }
+
+    /// Its form, and its signature.
+    pub fn verify(&self, network: NetworkId, verifier: &dyn Verifier) -> Result<(), Invalid> {
+        self.check_form(network).and_then(|()| verifier.require(&[self.check()]))
     }
 
     pub fn check(&self) -> Check {

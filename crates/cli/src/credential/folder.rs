@@ -9,19 +9,17 @@
 //! ```
 
 use super::devices::Device;
-use crate::saving::{parse, save_new};
+use crate::saving::{parse, save_new, write_whole};
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use gateway::Grant;
 use gateway::credentials::{Claims, Issuer, Issuers, MAX_LIST_BYTES, RevocationList, Signer, Verifier, now_s};
 use protocol::{Genesis, SecretKey};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
-use std::fs::{self, File, Permissions};
+use std::fs::{self};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tempfile::NamedTempFile;
 
 const LOCK_PATIENCE: Duration = Duration::from_secs(30);
 /// So many fit in the longest credential that a gateway takes.
@@ -161,21 +159,5 @@ impl Folder {
 }
 
 fn random_id() -> String {
-    let mut bytes = [0; 16];
-    aws_lc_rs::rand::fill(&mut bytes).expect("the system has randomness");
-    hex::encode(bytes)
-}
-
-/// Whole or not at all, and on disk when it returns.
-fn write_whole(path: &Path, mode: u32, write: impl FnOnce(&File) -> Result<()>) -> Result<()> {
-    let attempt = || -> Result<()> {
-        let folder = std::path::absolute(path)?.with_file_name("");
-        let draft = NamedTempFile::new_in(&folder)?;
-        write(draft.as_file())?;
-        draft.as_file().set_permissions(Permissions::from_mode(mode))?;
-        draft.as_file().sync_all()?;
-        draft.persist(path)?;
-        Ok(File::open(folder)?.sync_all()?)
-    };
-    attempt().with_context(|| format!("cannot write {}", path.display()))
+    hex::encode(client::random_nonce())
 }

@@ -5,20 +5,19 @@ mod remote;
 mod shown;
 mod source;
 
+pub use archive::patiently;
 pub use books::{StatementArgs, TotalsArgs, statement, totals};
-pub use source::patiently;
 
 use crate::accounts::Account;
 use crate::saving::save_new;
-use crate::terminal::{Code, Terminal, grouped};
-use anyhow::{Context, Result, ensure};
+use crate::terminal::{Code, Terminal};
+use anyhow::{Context, Result};
 use archive::{Absence, ArchivedOperation, Cursor, Direction, Inquiry, Witnesses, calendar};
-use base64::prelude::{BASE64_STANDARD, Engine};
-use client::{ReadToken, SavedReceipt};
-use protocol::{Outcome, Reference, Time, TransferId, codec};
+use client::SavedReceipt;
+use protocol::{Reference, Time, TransferId};
 use serde_json::json;
 use source::{LARGEST_PAGE, OWN_FOLDER, Reader, ReaderArgs, Source, SourceArgs};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 use tokio::task::spawn_blocking;
@@ -112,11 +111,7 @@ pub fn lookup(args: LookupArgs, terminal: &Terminal) -> Result<Code> {
             return Ok(Code::NotFound);
         };
         if let Some(whole) = &found.part_of {
-            ensure!(
-                args.receipt.is_none(),
-                "{id} is an operation, and --receipt saves only a transfer's. --json prints this one"
-            );
-            return show_operation(reader, whole, terminal);
+            return show_operation(reader, whole, args.receipt.as_deref(), terminal);
         }
         let (receipt, committees) = reader.patiently(|| archive.receipt(&found))?;
         gate.remember_receipt(&receipt).context(OWN_FOLDER)?;
@@ -125,38 +120,16 @@ pub fn lookup(args: LookupArgs, terminal: &Terminal) -> Result<Code> {
     })
 }
 
-fn show_operation(reader: &Reader, archived: &ArchivedOperation, terminal: &Terminal) -> Result<Code> {
-    let ((receipt, _), mut seen) =
-        (reader.patiently(|| reader.archive.operation_receipt(archived))?, ReadToken::default());
-    seen.observe_operation(&receipt);
-    reader.remember(&seen)?;
-    let (operation, outcome, time) = (&receipt.operation, archived.settlement.outcome, calendar::show(archived.time));
-    let denial = if let Outcome::Denied(why) = outcome { Some(why) } else { None };
-    let mut lines =
-        vec![format!("{}: the operation `{}` on {}, at {time}", outcome.word(), archived.action(), operation.account)];
-    lines.extend(denial.map(|why| format!("  because {why}")));
-    lines.extend(operation.authorization().map(|id| format!("  under the authorization {id}")));
-    lines.extend(
-        operation
-            .paying_legs()
-            .map(|it| format!("  {} to {}  {:?}", grouped(it.amount.0), it.payee, it.reference.as_str())),
-    );
-    let legs = operation
-        .paying_legs()
-        .map(|it| json!({ "payee": it.payee, "amount": it.amount, "reference": it.reference.as_str() }));
-    let json = json!({
-        "outcome": outcome.word(),
-        "denial": denial.map(|why| why.word()),
-        "id": archived.id,
-        "account": operation.account,
-        "action": archived.action(),
-        "authorization": operation.authorization(),
-        "legs": Vec::from_iter(legs),
-        "time": time,
-        "receipt": BASE64_STANDARD.encode(codec::encode(&*receipt)),
-    });
-    terminal.result(json, lines.join("\n"));
-    Ok(outcome.into())
+fn show_operation(
+    reader: &Reader,
+    archived: &ArchivedOperation,
+    file: Option<&Path>,
+    terminal: &Terminal,
+) -> Result<Code> {
+    let (receipt, committees) = reader.patiently(|| reader.archive.operation_receipt(archived))?;
+    reader.gate.remember_receipt(&receipt).context(OWN_FOLDER)?;
+    file.iter().try_for_each(|path| save_new(path, &SavedReceipt::whole(&receipt, &committees)))?;
+    Ok(crate::receipt::show(&receipt, None, None, reader.gate.genesis(), terminal))
 }
 
 /// Print an account's debits and credits as they happen, until Ctrl-C

@@ -7,11 +7,10 @@ use crate::archive::DatabaseArg;
 use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result};
-use archive::{Archive, Cursor, Direction, Error, Newest, PROOF_PATIENCE};
+use archive::{Archive, Cursor, Direction, Error, Newest, PROOF_PATIENCE, patiently};
 use client::ReadToken;
 use protocol::{Address, Reference};
 use serde_json::json;
-use std::thread;
 use std::time::{Duration, Instant};
 
 /// How often a feed without news checks that it lacks none.
@@ -177,18 +176,5 @@ impl Reader {
 
     pub fn patiently<T>(&self, question: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
         patiently(self.gate.patience, question)
-    }
-}
-
-/// Asks again while the archive is behind, up to the timeout. That also limits the wait for its database.
-pub fn patiently<T>(timeout: Duration, mut question: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
-    let started = Instant::now();
-    loop {
-        match archive::within(timeout.saturating_sub(started.elapsed()), &mut question) {
-            Err(why) if why.is_too_soon() && started.elapsed() < timeout => {
-                thread::sleep(archive::pause_after(started.elapsed()))
-            }
-            answer => return answer,
-        }
     }
 }

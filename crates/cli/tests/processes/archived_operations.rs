@@ -1,10 +1,10 @@
 //! A back office reads a mandate's history through a gateway.
 
 use crate::rig::{DEADLINE, Rig, now};
-use crate::service::{Service, add_token, gateway};
-use client::ReadToken;
+use crate::service::{Service, add_token, decode, gateway};
+use client::{ReadToken, SavedReceipt};
 use fleet::Derived::{Merchant, Wallet};
-use protocol::{AccountAction, AccountOperation, Amount, Authorize, Debit, Leg, Transfer};
+use protocol::{AccountAction, AccountOperation, Amount, Authorize, Debit, Leg, OperationReceipt, Transfer};
 use serde_json::json;
 use std::time::Duration;
 
@@ -68,5 +68,7 @@ fn a_payee_reads_the_mandate_that_is_bound_to_it_and_nothing_else_of_the_rider()
         assert_eq!(office.get(&path).status, 403);
         assert_eq!(issuer.get_patiently(&path).json["items"].as_array().unwrap().len(), count);
     }
-    assert_eq!(rig.shell.json(&format!("lookup {debit}"), 0)["receipt"], found["receipt"]);
+    rig.shell.json(&format!("lookup {debit} --receipt debit.json"), 0);
+    let saved: SavedReceipt<OperationReceipt> = serde_json::from_str(&rig.shell.read("debit.json")).unwrap();
+    assert_eq!(*saved.verify(rig.network.genesis()).unwrap(), decode(&json!({ "bytes": found["receipt"] })));
 }

@@ -1,5 +1,6 @@
 //! `examples/gate.rs`, which `cargo test` builds, as a process that is killed in mid-fare.
 
+use crate::credentials::{issue, new_issuer};
 use crate::rig::{Rig, SHARD, eventually, now, seats_of};
 use crate::service::{Service, add_token, gateway};
 use crate::shell::BINARY;
@@ -16,6 +17,7 @@ use std::{fs, thread};
 
 const UNKNOWN: &str = "closed: unknown, tap again";
 const BARRED: &str = "closed: barred until an earlier fare is settled, see staff";
+const REFUSED: &str = "closed: out of service, use another gate";
 
 struct Gate(Service);
 
@@ -206,6 +208,39 @@ fn a_gateway_that_denies_fares_gets_none_signed_anew_and_only_so_many_rides_a_da
     assert_eq!(fs::read(&record).unwrap(), codec::encode(&fares[0]));
     fs::File::open(record).unwrap().set_modified(SystemTime::now() - Duration::from_secs(86_401)).unwrap();
     assert_eq!(gate.tap(2, 250), "open");
+}
+
+#[test]
+fn a_gate_that_is_refused_gives_no_ride_away_and_has_one_card_sign_at_a_time() {
+    let rig = Rig::start(1);
+    new_issuer(&rig);
+    let (token, limited) = (add_token(&rig, "gate", "pay"), issue(&rig, "gate,m0,100").remove("gate").unwrap().1);
+    let (_gateway, api) = gateway(&rig, "");
+    leave(&rig, 0, &never_sent(&rig, 0));
+    assert_eq!(Gate::start(&rig, &api.url, "removed").tap(0, 250), REFUSED);
+    fs::remove_file(rig.shell.path("gate/refused/250")).unwrap();
+
+    // This one may look fares up, and take cheaper ones.
+    let mut gate = Gate::start(&rig, &api.url, &limited);
+    let said = [(1, 250), (2, 250), (3, 100), (0, 250)].map(|(wallet, fare)| gate.ride(wallet, fare));
+    assert_eq!(said, [REFUSED, REFUSED, "open", REFUSED]);
+    assert_eq!([1, 2].map(|wallet| unsettled(&rig, wallet).exists()), [true, false]);
+    drop(gate);
+
+    let mut mended = Gate::start(&rig, &api.url, &token);
+    assert_eq!([1, 2, 0].map(|wallet| mended.ride(wallet, 250)), ["open"; 3]);
+    assert_eq!([1, 2, 0].map(|wallet| debited(&rig, wallet)), [250, 250, 0]);
+}
+
+#[test]
+fn a_gate_whose_access_key_is_not_listed_gives_no_ride_away() {
+    let rig = Rig::start(1);
+    let stranger = async { client::Client::new(rig.network.genesis(), Wallet(9).key(), Default::default()) };
+    let options = GateOptions::new(rig.network.genesis().network, Merchant(0).address());
+    leave(&rig, 0, &never_sent(&rig, 0));
+    let gate = client::gate::Gate::open(&rig.shell.path("gate"), rig.block_on(stranger), options).unwrap();
+    let tap = gate.tap(Wallet(0).address(), Amount(250), |_| panic!("it signed anew"), || panic!("it opened"));
+    assert_eq!(rig.block_on(tap).unwrap(), Charge::Refused);
 }
 
 #[test]

@@ -156,6 +156,7 @@ fn the_runbook_takes_a_network_that_dies_in_mid_move_to_one_that_pays() {
         await_archive(&rig, "network/archive.sqlite", &SHARDS);
         run(nightly);
     }
+    run(&format!("lookup {card} --receipt early.json --timeout 100"));
     fs::create_dir(rig.shell.path("backups")).unwrap();
     // Each wallet pays once, so its balance tells whether its fare is counted.
     let fares = rig.fares(900);
@@ -168,6 +169,7 @@ fn the_runbook_takes_a_network_that_dies_in_mid_move_to_one_that_pays() {
     payments.extend(waves.by_ref().take(3).flat_map(|wave| wave.finish()));
     drop(archive);
     payments.extend(waves.by_ref().take(2).flat_map(|wave| wave.finish()));
+    run("debit --signer w950 --to m0=1 --to m1=2 --receipt late.json --timeout 100");
     let in_flight = Vec::from_iter(waves);
     thread::sleep(Duration::from_millis(10));
     rig.kill(rig.network.validators());
@@ -196,6 +198,13 @@ fn the_runbook_takes_a_network_that_dies_in_mid_move_to_one_that_pays() {
         assert!(export.balances.contains(&(receipt.transfer.payer, after)), "{at:?}");
     }
     assert!([true, false].iter().all(|verdict| verdicts.values().any(|it| it == verdict)), "{verdicts:?}");
+    for (operation, code, verdict) in [("early.json", 0, "\ncarried over"), ("late.json", 10, "\nnot carried over")] {
+        let output = command(&verify.replace("fare.json", operation)).output().unwrap();
+        assert!(
+            output.status.code() == Some(code) && String::from_utf8_lossy(&output.stdout).contains(verdict),
+            "{output:?}"
+        );
+    }
 
     let new = Network::open(rig.shell.path("new")).unwrap();
     rig.block_on(async {

@@ -4,11 +4,13 @@
 //! unsettled/CARD        the card's signed fare, from before it is sent until it is settled
 //! owed/CARD-PRICE-ID    a fare that is good for a ride, until the barrier has opened for it
 //! honoured/ID           a fare that got its ride without a receipt, for the operator's books
+//! refused/PRICE         a fare of this price was refused, and none has been executed since
 //! receipts/ID           every receipt, as `ridgeline verify` reads it
 //! ```
 
-use crate::{SavedReceipt, lock_folder};
-use protocol::{Address, Amount, SignedTransfer, TransferId, codec};
+use super::fare::{self, is_overdue, price_of};
+use crate::{AnyReceipt, SavedReceipt, lock_folder};
+use protocol::{Address, Amount, Transaction, TransferId};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -20,17 +22,18 @@ pub(super) struct Folder {
     unsettled: PathBuf,
     owed: PathBuf,
     honoured: PathBuf,
+    refused: PathBuf,
     receipts: PathBuf,
     _lock: File,
 }
 
 impl Folder {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let folders = ["unsettled", "owed", "honoured", "receipts"].map(|name| path.join(name));
+        let folders = ["unsettled", "owed", "honoured", "refused", "receipts"].map(|name| path.join(name));
         folders.iter().try_for_each(fs::create_dir_all)?;
         sync(path)?;
-        let [unsettled, owed, honoured, receipts] = folders;
-        Ok(Self { unsettled, owed, honoured, receipts, _lock: lock_folder(path, Duration::ZERO)? })
+        let [unsettled, owed, honoured, refused, receipts] = folders;
+        Ok(Self { unsettled, owed, honoured, refused, receipts, _lock: lock_folder(path, Duration::ZERO)? })
     }
 
     pub fn file_of(&self, card: Address) -> PathBuf {
@@ -38,36 +41,36 @@ impl Folder {
     }
 
     /// None also if its file is damaged.
-    pub fn fare_of(&self, card: Address) -> Option<SignedTransfer> {
-        load(&self.file_of(card)).filter(|fare| fare.transfer.payer == card)
+    pub fn fare_of(&self, card: Address) -> Option<Transaction> {
+        load(&self.file_of(card)).filter(|fare| fare.signer() == card)
     }
 
-    pub fn unsettled(&self) -> io::Result<Vec<SignedTransfer>> {
+    pub fn unsettled(&self) -> io::Result<Vec<Transaction>> {
         let fares = files_in(&self.unsettled)?.iter().filter_map(|file| load(file)).collect();
         // Rule 1: one of them may have been saved this instant.
         sync(&self.unsettled).map(|()| fares)
     }
 
-    pub fn keep(&self, fare: &SignedTransfer) -> io::Result<()> {
-        save_whole(&self.file_of(fare.transfer.payer), &codec::encode(fare))
+    pub fn keep(&self, fare: &Transaction) -> io::Result<()> {
+        save_whole(&self.file_of(fare.signer()), &fare.to_bytes())
     }
 
-    pub fn keep_receipt(&self, id: TransferId, receipt: &SavedReceipt) -> io::Result<()> {
+    pub fn keep_receipt(&self, id: TransferId, receipt: &SavedReceipt<impl AnyReceipt>) -> io::Result<()> {
         save_whole(&self.receipts.join(id.to_string()), &serde_json::to_vec_pretty(receipt)?)
     }
 
-    pub fn forget(&self, fare: &SignedTransfer) -> io::Result<()> {
-        remove(&self.file_of(fare.transfer.payer))
+    pub fn forget(&self, fare: &Transaction) -> io::Result<()> {
+        remove(&self.file_of(fare.signer()))
     }
 
-    pub fn owe(&self, SignedTransfer { transfer, .. }: &SignedTransfer) -> io::Result<()> {
-        let name = format!("{}-{}-{}", transfer.payer, transfer.amount.0, transfer.id());
-        fs::rename(self.file_of(transfer.payer), self.owed.join(name))?;
+    pub fn owe(&self, fare: &Transaction) -> io::Result<()> {
+        let name = format!("{}-{}-{}", fare.signer(), price_of(fare).0, fare.id());
+        fs::rename(self.file_of(fare.signer()), self.owed.join(name))?;
         sync(&self.owed).and_then(|()| sync(&self.unsettled))
     }
 
-    pub fn honour(&self, fare: &SignedTransfer) -> io::Result<()> {
-        save_whole(&self.honoured.join(fare.transfer.id().to_string()), &codec::encode(fare))?;
+    pub fn honour(&self, fare: &Transaction) -> io::Result<()> {
+        save_whole(&self.honoured.join(fare.id().to_string()), &fare.to_bytes())?;
         self.owe(fare)
     }
 
@@ -78,10 +81,31 @@ impl Folder {
         Ok(files_in(&self.honoured)?.iter().filter(|file| !is_old(file)).count())
     }
 
-    pub fn owed_ride(&self, card: Address, price: Amount) -> io::Result<Option<PathBuf>> {
+    pub fn is_refused(&self, price: Amount) -> io::Result<bool> {
+        self.refused.join(price.0.to_string()).try_exists()
+    }
+
+    pub fn set_refused(&self, price: Amount, is_refused: bool) -> io::Result<()> {
+        let file = self.refused.join(price.0.to_string());
+        match (self.is_refused(price)?, is_refused) {
+            (false, true) => save_whole(&file, &[]),
+            (true, false) => remove(&file),
+            _ => Ok(()),
+        }
+    }
+
+    /// Its file, and its fare's id.
+    pub fn owed_ride(&self, card: Address, price: Amount) -> io::Result<Option<(PathBuf, TransferId)>> {
         let start = format!("{card}-{}-", price.0);
-        let is_theirs = |file: &PathBuf| file.file_name().is_some_and(|it| it.to_string_lossy().starts_with(&start));
-        Ok(files_in(&self.owed)?.into_iter().find(is_theirs))
+        let id_in = |file: &Path| file.file_name()?.to_str()?.strip_prefix(&start)?.parse().ok();
+        for file in files_in(&self.owed)? {
+            match id_in(&file) {
+                Some(_) if load(&file).is_some_and(|fare| is_overdue(&fare)) => remove(&file)?,
+                Some(id) => return Ok(Some((file, id))),
+                None => {}
+            }
+        }
+        Ok(None)
     }
 }
 
@@ -101,8 +125,8 @@ fn sync(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
-fn load(file: &Path) -> Option<SignedTransfer> {
-    codec::decode(&fs::read(file).ok()?).ok()
+fn load(file: &Path) -> Option<Transaction> {
+    fare::decode(&fs::read(file).ok()?)
 }
 
 /// Without the drafts that [`save_whole`] was cut short in.

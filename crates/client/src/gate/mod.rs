@@ -1,23 +1,24 @@
 //! One ride, one charge: the rules of `docs/gateway.md` for a fare gate, which the comments cite by number.
 
+mod fare;
 mod folder;
+mod ledger;
 
+pub use fare::{Card, HoldTerms, is_past_grace};
 pub use folder::save_whole;
+pub use ledger::{Ledger, Verdict};
 
-use crate::{Client, Payment, SavedReceipt};
+use crate::{AnyReceipt, SavedReceipt, new_operation, now, random_nonce};
+use fare::price_of;
 use folder::Folder;
 use protocol::{
-    Address, Amount, DEFAULT_LIFETIME, GRACE, NetworkId, Outcome, Receipt, Reference, SignedTransfer, Time, Transfer,
-    Verified, Zip215,
+    AccountAction, AccountOperation, Address, Amount, Authorize, DEFAULT_LIFETIME, Debit, Leg, NetworkId, OperationId,
+    Outcome, Reference, SignedOperation, SignedTransfer, Transaction, Transfer, Verified, Zip215,
 };
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, UNIX_EPOCH};
 use std::{fmt, io};
 use tokio::sync::Mutex;
-
-/// How long a [`Client`] keeps a rider waiting.
-const PATIENCE: Duration = Duration::from_secs(1);
 
 /// A fare gate's memory. A restart needs no code of its own. Its calls wait for the disk on the caller's thread.
 pub struct Gate<L> {
@@ -35,38 +36,36 @@ pub struct GateOptions {
     pub reference: Reference,
     /// Rule 5: how many fares in 24 hours get their ride without a receipt. Beyond that, their cards are barred.
     pub honours_a_day: usize,
+    /// With these, [`Gate::tap_card`] holds the price, and does not debit it.
+    pub hold: Option<HoldTerms>,
 }
 
 impl GateOptions {
     pub fn new(network: NetworkId, merchant: Address) -> Self {
-        Self { network, merchant, reference: Reference::default(), honours_a_day: 1000 }
+        Self { network, merchant, reference: Reference::default(), honours_a_day: 1000, hold: None }
     }
-}
 
-/// How a gate reaches the network: a [`Client`], or a gateway as in `examples/gate.rs`.
-pub trait Ledger {
-    /// Sends the fare, or looks it up if it [`is_past_grace`]. None leaves it unsettled.
-    fn ask(&self, fare: &SignedTransfer) -> impl Future<Output = Option<Verdict>>;
-
-    /// G1: a rider is not charged by a gate that could believe no receipt.
-    fn can_verify(&self) -> impl Future<Output = bool>;
-}
-
-/// Rule 4: what settles a fare.
-pub enum Verdict {
-    Receipt(Box<(Verified<Receipt>, SavedReceipt)>),
-    /// Only from somebody whom the operator trusts for that. If it is a lie, the rider pays twice.
-    NeverExecuted,
+    fn action(&self, card: Card, price: Amount) -> AccountAction {
+        let (card, reference) = (Some(card.authorization), self.reference.clone());
+        let Some(HoldTerms { key, other_payees, lasts }) = &self.hold else {
+            let legs = vec![Leg { payee: self.merchant, amount: price, reference }];
+            return Debit { authorization: card, expected: None, close: false, legs }.into();
+        };
+        let (payees, until) = ([&[self.merchant], &other_payees[..]].concat(), now() + *lasts);
+        Authorize { card, key: *key, payees, limit: price, period_s: 0, until, reserve: true, reference }.into()
+    }
 }
 
 /// What became of a tap, or of a fare. Only for the first two is a ride given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Charge {
-    /// Also for a ride that was owed from earlier.
+    /// Also for a hold that was made, and for a ride that was owed from earlier.
     Paid,
     /// Nobody can tell whether it was paid, and the operator bears that risk.
     Honoured,
     Declined,
+    /// The card is closed, has lapsed, or is over its limit.
+    Denied,
     Expired,
     NeverExecuted,
     Invalid,
@@ -74,6 +73,8 @@ pub enum Charge {
     Unknown,
     /// The card's earlier fare is damaged, or is in doubt and cannot be honoured.
     Barred,
+    /// Rule 6: the gate needs its operator.
+    Refused,
 }
 
 impl fmt::Display for Charge {
@@ -82,11 +83,13 @@ impl fmt::Display for Charge {
             Self::Paid => "paid",
             Self::Honoured => "honoured",
             Self::Declined => "declined",
+            Self::Denied => "denied",
             Self::Expired => "expired",
             Self::NeverExecuted => "never executed",
             Self::Invalid => "invalid",
             Self::Unknown => "unknown, tap again",
             Self::Barred => "barred until an earlier fare is settled, see staff",
+            Self::Refused => "out of service, use another gate",
         })
     }
 }
@@ -106,20 +109,55 @@ impl<L: Ledger> Gate<L> {
         sign: impl FnOnce(Transfer) -> io::Result<SignedTransfer>,
         open: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<Charge> {
+        let fare = || {
+            let (&GateOptions { network, merchant: payee, .. }, nonce) = (&self.options, random_nonce());
+            let (reference, expiry) = (self.options.reference.clone(), now() + DEFAULT_LIFETIME);
+            let transfer = Transfer { network, payer: card, payee, amount: price, nonce, reference, expiry };
+            // A card that signed something else has not signed this.
+            Ok(SignedTransfer { signature: sign(transfer.clone())?.signature, transfer }.into())
+        };
+        self.ride(card, price, fare, |_| open()).await
+    }
+
+    /// As [`Self::tap`], for a card that signs a debit, or else the options' hold. `open` is given the operation's id. The
+    /// back office needs that to capture a hold, so record it before the barrier opens.
+    pub async fn tap_card(
+        &self,
+        card: Card,
+        price: Amount,
+        sign: impl FnOnce(AccountOperation) -> io::Result<SignedOperation>,
+        open: impl FnOnce(OperationId) -> io::Result<()>,
+    ) -> io::Result<Charge> {
+        let fare = || {
+            let operation =
+                new_operation(self.options.network, card.account, card.key, self.options.action(card, price));
+            Ok(SignedOperation { signature: sign(operation.clone())?.signature, operation }.into())
+        };
+        self.ride(Address(card.key), price, fare, open).await
+    }
+
+    async fn ride(
+        &self,
+        card: Address,
+        price: Amount,
+        sign: impl FnOnce() -> io::Result<Transaction>,
+        open: impl FnOnce(OperationId) -> io::Result<()>,
+    ) -> io::Result<Charge> {
         let _turn = self.turn.lock().await;
         let is_owed = self.folder.owed_ride(card, price)?.is_some();
         let charge = if is_owed { Charge::Paid } else { self.charge(card, price, sign).await? };
-        if let Some(ride) = self.folder.owed_ride(card, price)? {
-            // Rule 2: in this order, a kill may give a ride away, and never charges twice.
-            open()?;
-            folder::remove(&ride)?;
-        }
-        Ok(charge)
+        let Some((ride, id)) = self.folder.owed_ride(card, price)? else {
+            // Only an overdue hold is settled so, and yet gets no ride.
+            return Ok(if matches!(charge, Charge::Paid | Charge::Honoured) { Charge::Expired } else { charge });
+        };
+        // Rule 2: in this order, a kill may give a ride away, and never charges twice.
+        open(id)?;
+        folder::remove(&ride).map(|()| charge)
     }
 
     /// Asks after the unsettled fares, and tells `settled` of each that it settles. Call it every second, beside the taps.
     /// Those past their grace take turns, since the others must be asked after while their shards still remember them.
-    pub async fn ask_after_unsettled(&self, mut settled: impl FnMut(&Transfer, Charge)) -> io::Result<()> {
+    pub async fn ask_after_unsettled(&self, mut settled: impl FnMut(&Transaction, Charge)) -> io::Result<()> {
         let (old, young): (Vec<_>, Vec<_>) = self.folder.unsettled()?.into_iter().partition(is_past_grace);
         let fares = young.iter().chain(old.get(self.rounds.fetch_add(1, Relaxed) % old.len().max(1)));
         // Of a damaged fare, "never executed" would be the answer to another question.
@@ -128,7 +166,7 @@ impl<L: Ledger> Gate<L> {
             let turn = self.turn.lock().await;
             let charge = self.record(fare, verdict)?;
             drop(turn);
-            charge.into_iter().for_each(|charge| settled(&fare.transfer, charge));
+            charge.into_iter().filter(|&it| it != Charge::Refused).for_each(|charge| settled(fare, charge));
         }
         Ok(())
     }
@@ -137,7 +175,7 @@ impl<L: Ledger> Gate<L> {
         &self,
         payer: Address,
         amount: Amount,
-        sign: impl FnOnce(Transfer) -> io::Result<SignedTransfer>,
+        sign: impl FnOnce() -> io::Result<Transaction>,
     ) -> io::Result<Charge> {
         // Rule 3: nothing new is signed until the card's earlier fare is settled.
         if self.folder.file_of(payer).try_exists()? {
@@ -150,19 +188,20 @@ impl<L: Ledger> Gate<L> {
                 Charge::Unknown if is_past_grace(&earlier) => self.honour(&earlier)?,
                 charge => charge,
             };
-            if earlier.transfer.amount == amount || matches!(charge, Charge::Unknown | Charge::Barred) {
+            if price_of(&earlier) == amount || matches!(charge, Charge::Unknown | Charge::Barred | Charge::Refused) {
                 return Ok(charge);
             }
+        }
+        // Rule 6: one fare at a time finds out whether the gate has been mended.
+        let is_finding_out =
+            |fare: &Transaction| price_of(fare) == amount && !is_past_grace(fare) && self.is_valid(fare);
+        if self.folder.is_refused(amount)? && self.folder.unsettled()?.iter().any(is_finding_out) {
+            return Ok(Charge::Refused);
         }
         if !self.ledger.can_verify().await {
             return Ok(Charge::Unknown);
         }
-        let (GateOptions { network, merchant: payee, .. }, mut nonce) = (&self.options, [0; 16]);
-        aws_lc_rs::rand::fill(&mut nonce).expect("the system has randomness");
-        let (reference, expiry) = (self.options.reference.clone(), now() + DEFAULT_LIFETIME);
-        let transfer = Transfer { network: *network, payer, payee: *payee, amount, nonce, reference, expiry };
-        // A card that signed something else has not signed this.
-        let fare = SignedTransfer { signature: sign(transfer.clone())?.signature, transfer };
+        let fare = sign()?;
         if !self.is_valid(&fare) {
             return Ok(Charge::Invalid);
         }
@@ -170,71 +209,63 @@ impl<L: Ledger> Gate<L> {
         self.settle(&fare).await
     }
 
-    async fn settle(&self, fare: &SignedTransfer) -> io::Result<Charge> {
+    async fn settle(&self, fare: &Transaction) -> io::Result<Charge> {
         let Some(verdict) = self.ledger.ask(fare).await else { return Ok(Charge::Unknown) };
         Ok(self.record(fare, verdict)?.unwrap_or(Charge::Unknown))
     }
 
     /// None if it settles nothing.
-    fn record(&self, fare: &SignedTransfer, verdict: Verdict) -> io::Result<Option<Charge>> {
+    fn record(&self, fare: &Transaction, verdict: Verdict) -> io::Result<Option<Charge>> {
         let charge = match verdict {
-            Verdict::NeverExecuted => Charge::NeverExecuted,
-            Verdict::Receipt(proven) => {
-                let (receipt, saved) = *proven;
-                if receipt.transfer != fare.transfer {
-                    return Ok(None);
-                }
-                self.folder.keep_receipt(fare.transfer.id(), &saved)?;
-                match receipt.settlement.outcome {
-                    Outcome::Paid(_) => Charge::Paid,
-                    Outcome::Expired => Charge::Expired,
-                    _ => Charge::Declined,
-                }
-            }
+            Verdict::Refused => return self.folder.set_refused(price_of(fare), true).map(|()| Some(Charge::Refused)),
+            Verdict::NeverExecuted => Some(Charge::NeverExecuted),
+            Verdict::Receipt(proven) => self.take_receipt(fare, &proven)?,
+            Verdict::OperationReceipt(proven) => self.take_receipt(fare, &proven)?,
         };
+        let Some(charge) = charge else { return Ok(None) };
         // A tap or the operator may have settled it while the answer was on its way.
-        if self.folder.fare_of(fare.transfer.payer).as_ref() != Some(fare) {
+        if self.folder.fare_of(fare.signer()).as_ref() != Some(fare) {
             return Ok(None);
         }
         if charge == Charge::Paid { self.folder.owe(fare) } else { self.folder.forget(fare) }.map(|()| Some(charge))
     }
 
+    /// None if it is another fare's.
+    fn take_receipt<R: AnyReceipt>(
+        &self,
+        fare: &Transaction,
+        (receipt, saved): &(Verified<R>, SavedReceipt<R>),
+    ) -> io::Result<Option<Charge>> {
+        let settlement = R::settled(receipt);
+        if settlement.id != fare.id() {
+            return Ok(None);
+        }
+        self.folder.keep_receipt(settlement.id, saved)?;
+        // An older one was only looked up, which shows nothing of what the gate may submit.
+        if !is_past_grace(fare) {
+            self.folder.set_refused(price_of(fare), false)?;
+        }
+        Ok(Some(match settlement.outcome {
+            Outcome::Paid(_) | Outcome::Done => Charge::Paid,
+            Outcome::Expired => Charge::Expired,
+            Outcome::Declined => Charge::Declined,
+            Outcome::Denied(_) => Charge::Denied,
+        }))
+    }
+
     /// Rule 5: paid or lost, one signed fare gets one ride, so nobody's word is needed.
-    fn honour(&self, fare: &SignedTransfer) -> io::Result<Charge> {
+    fn honour(&self, fare: &Transaction) -> io::Result<Charge> {
+        if self.folder.is_refused(price_of(fare))? {
+            return Ok(Charge::Refused);
+        }
         if self.folder.honoured_in_a_day()? >= self.options.honours_a_day {
             return Ok(Charge::Barred);
         }
-        tracing::warn!("the fare {} gets its ride without a receipt", fare.transfer.id());
+        tracing::warn!("the fare {} gets its ride without a receipt", fare.id());
         self.folder.honour(fare).map(|()| Charge::Honoured)
     }
 
-    fn is_valid(&self, fare: &SignedTransfer) -> bool {
-        fare.clone().verify(self.options.network, &Zip215).is_ok()
+    fn is_valid(&self, fare: &Transaction) -> bool {
+        fare.verify(self.options.network, &Zip215).is_ok()
     }
-}
-
-/// It has no archive, so it settles no fare that is past its grace.
-impl Ledger for Client {
-    async fn ask(&self, fare: &SignedTransfer) -> Option<Verdict> {
-        let payment = self.pay(fare.clone(), PATIENCE).await;
-        if let Payment::Unknown(why) = &payment {
-            tracing::info!("the fare {} is unsettled: {why}", fare.transfer.id());
-        }
-        let receipt = payment.receipt()?;
-        Some(Verdict::Receipt(Box::new((receipt.clone(), self.save(receipt).await.ok()?))))
-    }
-
-    /// Its session hears governance by itself.
-    async fn can_verify(&self) -> bool {
-        true
-    }
-}
-
-/// M3: whether its shard has forgotten it, and can no longer execute it, by this machine's clock.
-pub fn is_past_grace(fare: &SignedTransfer) -> bool {
-    now() > fare.transfer.expiry + GRACE
-}
-
-fn now() -> Time {
-    Time(0) + UNIX_EPOCH.elapsed().unwrap_or_default()
 }

@@ -35,6 +35,8 @@ struct Wanted {
 pub(super) struct Driver {
     pub session: Session,
     pub last_link_error: Option<(String, LinkError)>,
+    /// A validator has turned its access key away, and none has taken it since.
+    pub is_key_refused: bool,
     links: Links,
     wanted: HashMap<PublicKey, Wanted>,
     redials: BTreeSet<(Moment, PublicKey)>,
@@ -48,6 +50,7 @@ impl Driver {
         Self {
             session,
             last_link_error: None,
+            is_key_refused: false,
             links,
             wanted: HashMap::new(),
             redials: BTreeSet::new(),
@@ -114,10 +117,12 @@ impl Driver {
                 }
                 Event::Up(Remote::Validator(key), _) => {
                     self.session.handle_link_up(key, now);
+                    self.is_key_refused = false;
                     self.wanted.entry(key).and_modify(|wanted| wanted.redial_pause = FIRST_REDIAL_PAUSE);
                 }
                 Event::Down(Remote::Validator(key), why) => {
                     self.session.handle_link_down(key, now);
+                    self.is_key_refused |= matches!(why, LinkError::NotListed(_));
                     if let Some(wanted) = self.wanted.get_mut(&key) {
                         self.redials.insert((now.moment + wanted.redial_pause, key));
                         wanted.redial_pause = MAX_REDIAL_PAUSE.min(2 * wanted.redial_pause);

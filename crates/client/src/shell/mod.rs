@@ -14,16 +14,16 @@ pub use folders::lock_folder;
 pub use shortener::TokenShortener;
 
 use crate::{
-    CommandError, Counters, Done, Governed, Operation, Options, Payment, Question, Read, ReadToken, SavedReceipt,
-    Session, Subject, Submission, Unknown,
+    AnyReceipt, CommandError, Counters, Done, Governed, Operation, Options, Payment, Question, Read, ReadToken,
+    SavedReceipt, Session, Subject, Submission, Unknown,
 };
 use driver::{Caller, Command, Driver};
 use futures_util::future::join_all;
 use governance::Decision;
 use protocol::wire::{FinalRun, PartId, Refusal, Reply, Status};
 use protocol::{
-    Address, Committees, Directory, Epoch, Genesis, Height, Introduction, Lineage, PublicKey, Receipt, Seat, SecretKey,
-    ShardId, SignedCommand, SignedOperation, SignedTransfer, Time, Verified, Zip215,
+    Address, Committees, Directory, Epoch, Genesis, Height, Introduction, Lineage, PublicKey, Seat, SecretKey, ShardId,
+    SignedCommand, SignedOperation, SignedTransfer, Time, Verified, Zip215,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -213,7 +213,7 @@ impl Client {
     }
 
     /// One of this client's receipts, with all that it needs to verify offline.
-    pub async fn save(&self, receipt: &Verified<Receipt>) -> Result<SavedReceipt, Unknown> {
+    pub async fn save<R: AnyReceipt>(&self, receipt: &Verified<R>) -> Result<SavedReceipt<R>, Unknown> {
         let receipt = receipt.clone();
         self.visit(move |driver| SavedReceipt::new(&receipt, driver.session.committees())).await
     }
@@ -288,6 +288,10 @@ impl Client {
     pub async fn last_link_error(&self) -> Option<String> {
         let describe = |(endpoint, error): &(String, net::LinkError)| format!("{endpoint}: {error}");
         self.visit(move |driver| driver.last_link_error.as_ref().map(describe)).await.ok()?
+    }
+
+    pub(crate) async fn is_key_refused(&self) -> bool {
+        self.visit(|driver| driver.is_key_refused).await.unwrap_or(false)
     }
 
     async fn run(&self, operation: Operation, patience: Duration) -> Option<Done> {

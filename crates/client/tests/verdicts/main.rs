@@ -136,7 +136,7 @@ fn receipts_get_their_verdicts() {
     judge("receipts", |case| {
         let (mut committees, receipt) = (committees(case)?, decode::<Receipt>(&case["bytes"])?);
         let proof = BASE64.encode(codec::encode(&(&receipt, Vec::<Introduction>::new())));
-        let saved = SavedReceipt {
+        let saved: SavedReceipt = SavedReceipt {
             version: protocol::version::RECEIPT_LAYOUT,
             summary: Summary::of(&receipt),
             proof,

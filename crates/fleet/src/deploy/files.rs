@@ -56,6 +56,8 @@ fn units(topology: &Topology) -> Files {
                 "ridgeline-archive@.service",
                 &fill(text!("systemd/ridgeline-archive@.service"), &[("number", &number), ("any", &any)]),
             );
+            add("ridgeline-holds.service", text!("systemd/ridgeline-holds.service"));
+            add("ridgeline-holds.timer", text!("systemd/ridgeline-holds.timer"));
             wanted.push(format!("ridgeline-archive@{}-{}.service", index + 1, hosts.len()));
         }
         let wants = wanted.iter().map(|unit| format!("Wants={unit}")).collect::<Vec<_>>().join("\n");

@@ -1,0 +1,58 @@
+//! `ridgeline authorizations`.
+
+use crate::accounts::Account;
+use crate::gate::{Gate, GateArgs};
+use crate::receipt::limits;
+use crate::terminal::{Code, Terminal, grouped};
+use anyhow::Result;
+use protocol::{Address, Time};
+use serde_json::json;
+
+/// List an account's open cards, mandates and holds, with a proof that is verified here
+///
+/// It is as fresh as `balance` is, and exits with 6 if no proof comes.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  ridgeline authorizations w0")]
+pub struct Args {
+    /// An address, or a demo account such as w0
+    account: Account,
+    #[command(flatten)]
+    gate: GateArgs,
+}
+
+pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
+    let gate = Gate::open(args.gate)?;
+    let address = args.account.address(gate.genesis())?;
+    let Some(read) = crate::balance::read(&gate, address, terminal)? else { return Ok(Code::Unknown) };
+    let (balance, available, count) = (read.balance(), read.available(), read.authorizations().len());
+    let mut lines = vec![format!("{count} open. Of {}, {} is available", grouped(balance.0), grouped(available.0))];
+    let mut records = Vec::new();
+    for it in read.authorizations() {
+        let (kind, key, remaining) = (it.kind().word(), Address(it.key), it.remaining(read.reading.at.header.time));
+        lines.extend([
+            format!("{kind} {}", it.id),
+            format!("  key       {key}"),
+            format!("  limit     {}", limits(it.limit, it.period_s, it.until)),
+            format!("  left      {}  (debited in all: {})", grouped(remaining.0), grouped(it.total.0)),
+        ]);
+        records.push(json!({
+            "id": it.id,
+            "kind": kind,
+            "key": key,
+            "limit": it.limit,
+            "period_s": it.period_s,
+            "remaining": remaining,
+            "total": it.total,
+            "until": (it.until != Time::NEVER).then_some(it.until),
+            "card": it.card,
+        }));
+    }
+    let json = json!({
+        "outcome": "read",
+        "address": address,
+        "balance": balance,
+        "available": available,
+        "authorizations": records,
+    });
+    terminal.answer(json, lines.join("\n"))
+}

@@ -1,0 +1,183 @@
+//! `ridgeline collect`, `refund` and `holds release`: a back office's jobs, which are safe to run again from any machine.
+
+mod payout;
+
+pub use payout::{PayoutArgs, payout};
+
+use crate::accounts::Account;
+use crate::archive::DatabaseArg;
+use crate::connection::explain;
+use crate::gate::{Gate, GateArgs};
+use crate::operations::Party;
+use crate::pay::units;
+use crate::terminal::{Code, Terminal, grouped};
+use anyhow::{Result, bail};
+use archive::Archive;
+use clap::builder::NonEmptyStringValueParser;
+use office::{Authority, Collected, Error, Office, Refunded};
+use protocol::{Amount, OperationId, Reference, TransferId};
+use serde_json::json;
+
+#[derive(clap::Args)]
+struct DeskArgs {
+    #[command(flatten)]
+    database: DatabaseArg,
+    #[command(flatten)]
+    gate: GateArgs,
+}
+
+struct Desk<'a> {
+    gate: Gate,
+    archive: Archive,
+    terminal: &'a Terminal,
+}
+
+impl<'a> Desk<'a> {
+    fn open(args: DeskArgs, terminal: &'a Terminal) -> Result<Self> {
+        let gate = Gate::open(args.gate)?;
+        let archive = Archive::new(args.database.location(&gate.network), gate.network.genesis().clone());
+        Ok(Self { archive: archive.with_openings(|shard| gate.network.opening(shard)), gate, terminal })
+    }
+
+    /// Runs the job, remembers what it has seen (Q2), and then shows its result or why it has none.
+    fn run<T>(
+        &self,
+        job: impl AsyncFnOnce(&mut Office) -> Result<T, Error>,
+        show: impl FnOnce(T) -> Result<Code>,
+    ) -> Result<Code> {
+        let (gate, archive, token) = (&self.gate, self.archive.clone(), self.gate.token()?);
+        let (ended, seen) = gate.connected(async |client| {
+            let mut office =
+                Office { client, archive, network: gate.genesis().network, patience: gate.patience, token };
+            let ended = match job(&mut office).await {
+                Err(Error::Unknown(why)) => Err((explain(why, &office.client).await, why.into())),
+                ended => ended.map_err(|why| (why.to_string(), why)),
+            };
+            (ended, office.token)
+        })?;
+        let (reason, error) = match (gate.remember(&seen, &gate.genesis().directory), ended) {
+            (Err(why), _) => (format!("{why:#}"), client::Unknown::Stopped.into()),
+            (Ok(()), Err(failure)) => failure,
+            (Ok(()), Ok(result)) => return show(result),
+        };
+        let (outcome, code, advice) = match error {
+            Error::Unknown(_) | Error::Archive(_) => ("unknown", Code::Unknown, "\nIt is safe to run this again."),
+            Error::Gap(_) => ("unknown", Code::Unknown, "\nName a whole archive with --database."),
+            Error::Declined => ("declined", Code::Declined, ""),
+            Error::Denied(_) | Error::Tampered(_) => ("denied", Code::Declined, ""),
+            Error::Expired => ("expired", Code::Expired, ""),
+            Error::Invalid(_) => ("invalid", Code::Invalid, ""),
+            Error::NoSuchFare(_) => ("not-found", Code::NotFound, ""),
+            Error::SeenBefore(_) => bail!(
+                "{reason}. To go on with that payout, run its plan, or get that back with --recover. To pay the same \
+                 lines a second time, give another --name"
+            ),
+            _ => bail!("{reason}. Nothing was paid"),
+        };
+        self.terminal.result(json!({ "outcome": outcome, "reason": reason }), format!("{outcome}: {reason}.{advice}"));
+        Ok(code)
+    }
+}
+
+/// Charge a mandate or a hold for taps that were priced afterwards
+///
+/// It debits what --owed has beyond all that was debited under the authorization so far, or as much of that as the balance
+/// and the limit allow. So it charges nothing twice, wherever it is run again. It exits with 3 if anything stays owed.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  ridgeline collect MANDATE --account w0 --signer office.key --to m0 --owed 750")]
+pub struct CollectArgs {
+    /// The id of the mandate or the hold
+    #[arg(requires = "account")]
+    id: OperationId,
+    #[command(flatten)]
+    party: Party,
+    /// Its one payee
+    #[arg(long, value_name = "ADDRESS")]
+    to: Account,
+    /// The price of all the taps that were ever stored under it, in minor units
+    #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
+    owed: Amount,
+    /// A note of up to 64 bytes for the payee's books
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<Reference>,
+    #[command(flatten)]
+    desk: DeskArgs,
+}
+
+pub fn collect(args: CollectArgs, terminal: &Terminal) -> Result<Code> {
+    let (desk, reference) = (Desk::open(args.desk, terminal)?, args.reference.unwrap_or_default());
+    let ((account, key), payee) = (args.party.open(desk.gate.genesis())?, args.to.payee(desk.gate.genesis())?);
+    let under = Authority { account, id: args.id, key: &key };
+    let show = |it: Collected| {
+        if it.total > args.owed {
+            terminal
+                .warn("more than --owed was debited already. It must count every tap since the authorization began");
+        }
+        let [debited, total, outstanding] = [it.debited, it.total, it.outstanding].map(|it| grouped(it.0));
+        let closed = if it.is_open { "" } else { " The authorization is closed." };
+        terminal.result(it, format!("collected {debited}, and {total} in all. {outstanding} stays owed.{closed}"));
+        Ok(if it.outstanding == Amount::ZERO { Code::Done } else { Code::Declined })
+    };
+    desk.run(async |office| office.collect(under, payee, args.owed, &reference).await, show)
+}
+
+/// Pay back all or part of a fare, once, and never more than it paid
+///
+/// The money goes to the fare's account, with the fare's id as its reference. All of a merchant's refunds must use one card
+/// of its account. It believes the archive, so use your own.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  ridgeline refund FARE --account m0 --under CARD --signer till.key --amount 100 --idempotency-key case-881")]
+pub struct RefundArgs {
+    /// The id of the transfer or the debit
+    fare: TransferId,
+    #[command(flatten)]
+    party: Party,
+    /// The id of the merchant's card for refunds, whose key signs
+    #[arg(long, value_name = "ID", requires = "account")]
+    under: OperationId,
+    /// Whole minor units
+    #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
+    amount: Amount,
+    /// Your name for this refund, such as its case's number. A fare is refunded once for each
+    #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
+    idempotency_key: String,
+    #[command(flatten)]
+    desk: DeskArgs,
+}
+
+pub fn refund(args: RefundArgs, terminal: &Terminal) -> Result<Code> {
+    let desk = Desk::open(args.desk, terminal)?;
+    let (account, key) = args.party.open(desk.gate.genesis())?;
+    let under = Authority { account, id: args.under, key: &key };
+    let show = |it: Refunded| {
+        let when = if it.is_new { "" } else { " before, and not again" };
+        terminal.result(
+            it,
+            format!("refunded {}{when}\n  to        {}\n  operation {}", grouped(it.amount.0), it.payee, it.id),
+        );
+        Ok(Code::Done)
+    };
+    desk.run(async |office| office.refund(under, args.fare, args.amount, &args.idempotency_key).await, show)
+}
+
+/// Release the holds that are overdue
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  ridgeline holds release")]
+pub struct HoldsArgs {
+    #[command(subcommand)]
+    command: HoldsCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum HoldsCommand {
+    /// Close every hold that the archive lists as overdue. It needs no account's key. Run it on a timer
+    Release(DeskArgs),
+}
+
+pub fn holds(HoldsArgs { command: HoldsCommand::Release(desk) }: HoldsArgs, terminal: &Terminal) -> Result<Code> {
+    let key = node::key_file::generate();
+    let show = |count: u64| terminal.answer(json!({ "released": count }), format!("overdue holds released: {count}"));
+    Desk::open(desk, terminal)?.run(async |office| office.release_overdue_holds(&key).await, show)
+}

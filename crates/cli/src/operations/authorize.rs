@@ -1,0 +1,186 @@
+//! `ridgeline card`, `mandate` and `hold` (P9).
+
+use super::{Party, Sending, span};
+use crate::accounts::{Account, Signer};
+use crate::gate::{Gate, GateArgs};
+use crate::keys::public_key;
+use crate::pay::{Sender, Shown, units};
+use crate::terminal::{Code, Terminal};
+use anyhow::{Result, ensure};
+use archive::calendar;
+use protocol::{
+    AccountAction, Address, Amount, AuthorizationKind, Authorize, Genesis, MAX_LEGS, OperationId, PublicKey, Reference,
+    Time,
+};
+use std::time::Duration;
+
+const CARD_EXAMPLES: &str = "\
+Examples:
+  ridgeline card issue --owner w0 --key $(ridgeline keygen card.key) --limit 2000 --per 1day
+  ridgeline card replace 5f0c…9a --owner w0 --key $(ridgeline keygen new.key) --limit 2000 --per 1day";
+
+/// Issue a card, or replace a lost one
+///
+/// A card is a key that may pay anyone from an account, and make holds, up to a limit. It locks a deposit of 5 units.
+#[derive(clap::Args)]
+#[command(after_help = CARD_EXAMPLES)]
+pub struct CardArgs {
+    #[command(subcommand)]
+    command: CardCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum CardCommand {
+    /// Let a new key spend from the account
+    Issue(Grant),
+    /// Close a card, and then issue another. If it is cut short, run it again
+    Replace {
+        /// The lost card's id, as `ridgeline authorizations` lists it
+        card: OperationId,
+        #[command(flatten)]
+        new: Grant,
+    },
+}
+
+/// Let a back office debit an account later, to these payees alone
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  ridgeline mandate --owner w0 --key toll1… --to m0 --limit 900 --per 1day")]
+pub struct MandateArgs {
+    /// Up to 8 payees. Each debit must name them all, in this order
+    #[arg(long, value_name = "ADDRESS", value_delimiter = ',', required = true)]
+    to: Vec<Account>,
+    #[command(flatten)]
+    grant: Grant,
+}
+
+#[derive(clap::Args)]
+struct Grant {
+    /// The account's own key: a key file, or a demo account such as w0
+    #[arg(long, value_name = "KEY")]
+    owner: Signer,
+    /// The key that may debit, as `ridgeline keygen` printed it
+    #[arg(long, value_name = "ADDRESS", value_parser = public_key)]
+    key: PublicKey,
+    /// The most that it may debit, in minor units
+    #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
+    limit: Amount,
+    /// Renew the limit this often, such as 1day. Days begin at midnight UTC [default: never]
+    #[arg(long, value_name = "TIME", value_parser = span)]
+    per: Option<Duration>,
+    /// [default: until it is closed]
+    #[arg(long, value_name = "TIME", value_parser = span)]
+    valid_for: Option<Duration>,
+    /// A note of up to 64 bytes, such as the card's number
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<Reference>,
+    #[command(flatten)]
+    sending: Sending,
+    #[command(flatten)]
+    gate: GateArgs,
+}
+
+/// Reserve money for a fare that is not known yet
+///
+/// The hold's key then takes the fare with `ridgeline capture`, or lets it all go with `ridgeline close`.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  ridgeline hold --account w0 --under CARD --signer card.key --key toll1… --to m0 --amount 900"
+)]
+pub struct HoldArgs {
+    #[command(flatten)]
+    party: Party,
+    /// The id of the card that signs, unless the owner does
+    #[arg(long, value_name = "ID", requires = "account")]
+    under: Option<OperationId>,
+    /// The key that may capture it, as `ridgeline keygen` printed it
+    #[arg(long, value_name = "ADDRESS", value_parser = public_key)]
+    key: PublicKey,
+    /// Up to 8 payees. A capture must name them all, in this order [default: it may pay anyone]
+    #[arg(long, value_name = "ADDRESS", value_delimiter = ',')]
+    to: Vec<Account>,
+    /// Whole minor units
+    #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
+    amount: Amount,
+    /// After this, anyone may release it. A card's hold has at most 48 hours
+    #[arg(long, value_name = "TIME", value_parser = span, default_value = "24h")]
+    valid_for: Duration,
+    /// A note of up to 64 bytes. It tells this hold from others of the same amount
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<Reference>,
+    #[command(flatten)]
+    sending: Sending,
+    #[command(flatten)]
+    gate: GateArgs,
+}
+
+pub fn card(args: CardArgs, terminal: &Terminal) -> Result<Code> {
+    match args.command {
+        CardCommand::Issue(new) => grant(new, &[], None, terminal),
+        CardCommand::Replace { card, new } => grant(new, &[], Some(card), terminal),
+    }
+}
+
+pub fn mandate(args: MandateArgs, terminal: &Terminal) -> Result<Code> {
+    grant(args.grant, &args.to, None, terminal)
+}
+
+fn grant(args: Grant, payees: &[Account], lost: Option<OperationId>, terminal: &Terminal) -> Result<Code> {
+    let (gate, owner) = (Gate::open(args.gate)?, Party { signer: args.owner, account: None });
+    let terms = Authorize {
+        period_s: args.per.map_or(0, |span| span.as_secs() as u32),
+        until: args.valid_for.map_or(Time::NEVER, |span| calendar::now() + span),
+        ..terms(args.key, payees, args.limit, args.reference, gate.genesis())?
+    };
+    if let Some(lost) = lost {
+        // A mistake in the new card's arguments must not leave half the job done.
+        owner.sign(terms.clone().into(), gate.genesis())?.check_form(gate.genesis().network)?;
+        Sender::new(&gate, args.sending.receipt.clone(), terminal)?;
+        let code = close_card(&owner, lost, args.key, &gate, terminal)?;
+        if code != Code::Done {
+            return Ok(code);
+        }
+    }
+    args.sending.send(&owner, terms.into(), &gate, terminal)
+}
+
+fn close_card(owner: &Party, card: OperationId, new: PublicKey, gate: &Gate, terminal: &Terminal) -> Result<Code> {
+    let closing = owner.sign(AccountAction::Close(card), gate.genesis())?;
+    let mut sender = Sender::new(gate, None, terminal)?;
+    sender.shown = Shown::Nothing;
+    if let Some(code) = sender.finish_earlier(&closing)? {
+        return Ok(code);
+    }
+    let Some(read) = crate::balance::read(gate, closing.account(), terminal)? else { return Ok(Code::Unknown) };
+    // If the reading is older than the card, the ledger still knows it.
+    if let Some(record) = read.authorizations().iter().find(|it| it.id == card) {
+        ensure!(record.kind() == AuthorizationKind::Card, "{card} is a {}, and not a card", record.kind().word());
+        ensure!(record.key != new, "that is the lost card's own key. Make another with `ridgeline keygen`");
+    }
+    sender.send_new(closing, None, false)
+}
+
+pub fn hold(args: HoldArgs, terminal: &Terminal) -> Result<Code> {
+    let (gate, until) = (Gate::open(args.gate)?, calendar::now() + args.valid_for);
+    let terms = terms(args.key, &args.to, args.amount, args.reference, gate.genesis())?;
+    args.sending.send(
+        &args.party,
+        Authorize { card: args.under, until, reserve: true, ..terms }.into(),
+        &gate,
+        terminal,
+    )
+}
+
+fn terms(
+    key: PublicKey,
+    payees: &[Account],
+    limit: Amount,
+    reference: Option<Reference>,
+    genesis: &Genesis,
+) -> Result<Authorize> {
+    ensure!(payees.len() <= MAX_LEGS, "there can be at most {MAX_LEGS} payees. For more, name a clearing account");
+    // A demo account's key would let anyone spend.
+    Account::Address(Address(key)).payee(genesis)?;
+    let payees = payees.iter().map(|it| it.payee(genesis)).collect::<Result<_>>()?;
+    let reference = reference.unwrap_or_default();
+    Ok(Authorize { card: None, key, payees, limit, period_s: 0, until: Time::NEVER, reserve: false, reference })
+}

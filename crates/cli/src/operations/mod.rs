@@ -1,0 +1,74 @@
+//! The commands that send one operation (P8). Each is saved, sent and remembered as `pay` does a transfer.
+
+mod authorize;
+mod spend;
+
+pub use authorize::{CardArgs, HoldArgs, MandateArgs, card, hold, mandate};
+pub use spend::{CaptureArgs, CloseArgs, DebitArgs, capture, close, debit};
+
+use crate::accounts::{Account, Signer};
+use crate::gate::Gate;
+use crate::pay::{Sender, Shown};
+use crate::terminal::{Code, Terminal};
+use anyhow::Result;
+use protocol::{AccountAction, Address, Genesis, SecretKey, Transaction};
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// Who signs, and for which account.
+#[derive(clap::Args)]
+pub struct Party {
+    /// Who signs: a key file, or a demo account such as w0
+    #[arg(long, value_name = "KEY")]
+    signer: Signer,
+    /// Whose money it is: an address, or a demo account [default: the signer's own]
+    #[arg(long, value_name = "ADDRESS")]
+    account: Option<Account>,
+}
+
+impl Party {
+    pub fn open(&self, genesis: &Genesis) -> Result<(Address, SecretKey)> {
+        let key = self.signer.key(genesis)?;
+        Ok((self.account.map_or(Ok(Address(key.public())), |it| it.address(genesis))?, key))
+    }
+
+    fn sign(&self, action: AccountAction, genesis: &Genesis) -> Result<Transaction> {
+        let (account, key) = self.open(genesis)?;
+        Ok(client::new_operation(genesis.network, account, key.public(), action).sign(&key).into())
+    }
+}
+
+#[derive(clap::Args)]
+struct Sending {
+    /// Save the receipt to this new file, for `ridgeline verify`
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+    /// If it succeeds, print only its id. A new card, mandate or hold has that id
+    #[arg(short, long)]
+    quiet: bool,
+    /// Save the signed operation to this new file, for `ridgeline pay --resend`, and keep it whatever the outcome
+    #[arg(long, value_name = "FILE")]
+    save_operation: Option<PathBuf>,
+    /// Send it even though the same order is unsettled, or has succeeded, from this --state folder
+    #[arg(long)]
+    allow_duplicate: bool,
+}
+
+impl Sending {
+    fn send(&self, party: &Party, action: AccountAction, gate: &Gate, terminal: &Terminal) -> Result<Code> {
+        let mut sender = Sender::new(gate, self.receipt.clone(), terminal)?;
+        sender.shown = if self.quiet { Shown::Id } else { Shown::Receipt };
+        let signed = party.sign(action, gate.genesis())?;
+        let code = sender.send_new(signed, self.save_operation.as_deref(), self.allow_duplicate)?;
+        if self.quiet && code != Code::Done {
+            terminal.warn("no success was proven. Standard output has the outcome, in place of an id");
+        }
+        Ok(code)
+    }
+}
+
+pub fn span(text: &str) -> Result<Duration, String> {
+    let is_fit = |span: &Duration| (1..=u32::MAX.into()).contains(&span.as_secs()) && span.subsec_nanos() == 0;
+    let span = humantime::parse_duration(text).ok().filter(is_fit);
+    span.ok_or_else(|| "expected a time such as 90s, 4h or 1day: whole seconds, up to 136 years".into())
+}

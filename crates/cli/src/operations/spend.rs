@@ -1,0 +1,106 @@
+//! `ridgeline debit`, `capture` and `close` (P10 to P12).
+
+use super::{Party, Sending};
+use crate::accounts::Account;
+use crate::gate::{Gate, GateArgs};
+use crate::pay::units;
+use crate::terminal::{Code, Terminal};
+use anyhow::{Result, ensure};
+use protocol::{AccountAction, Amount, Debit, Leg, MAX_LEGS, OperationId, Reference};
+
+const EXAMPLES: &str = "\
+Examples:
+  ridgeline debit --account w0 --under CARD --signer card.key --to m0=250 --reference ride-17
+  ridgeline debit --signer w0 --to m0=200 --to m1=50
+
+Exit codes: 0 paid, 3 declined or denied, 4 expired, 5 invalid, 6 unknown. With 1 or 2, nothing was sent.";
+
+/// Pay by a card or a mandate, or split a fare among up to 8 payees
+///
+/// All are paid, or none. Like `pay`, it is saved before it is sent, and is paid once from one --state folder, however
+/// often it is run. After an unknown outcome, `ridgeline pay --resend` sends the same one again.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct DebitArgs {
+    /// The id of the card, mandate or hold whose key signs, unless the owner does. A hold stays open
+    #[arg(long, value_name = "ID", requires = "account")]
+    under: Option<OperationId>,
+    #[command(flatten)]
+    order: Order,
+}
+
+/// Take a fare from a hold, and release the rest
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  ridgeline capture HOLD --account w0 --signer office.key --to m0=250")]
+pub struct CaptureArgs {
+    /// The hold's id
+    #[arg(value_name = "HOLD", requires = "account")]
+    under: OperationId,
+    #[command(flatten)]
+    order: Order,
+}
+
+#[derive(clap::Args)]
+struct Order {
+    #[command(flatten)]
+    party: Party,
+    /// A payee and its minor units. Give it once for each payee. One that the authorization names may get 0
+    #[arg(long, value_name = "ADDRESS=UNITS", value_parser = share, required = true)]
+    to: Vec<(Account, Amount)>,
+    /// A note of up to 64 bytes for the payees' books. It tells this order from others of the same amounts
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<Reference>,
+    /// Be denied unless this is all that was debited under the authorization so far
+    #[arg(long, value_name = "UNITS", value_parser = units, requires = "under")]
+    expected: Option<Amount>,
+    #[command(flatten)]
+    sending: Sending,
+    #[command(flatten)]
+    gate: GateArgs,
+}
+
+fn share(text: &str) -> Result<(Account, Amount), String> {
+    let (payee, amount) = text.split_once('=').ok_or("expected a payee and an amount, such as m0=250")?;
+    Ok((payee.parse::<Account>().map_err(|why| why.to_string())?, units(amount)?))
+}
+
+/// Close a card, a mandate or a hold, and unlock its deposit
+///
+/// The owner closes a card or a mandate. A hold is closed by its own key, or by anyone once it is overdue.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  ridgeline close CARD --signer w0\n  ridgeline close HOLD --account w0 --signer office.key"
+)]
+pub struct CloseArgs {
+    /// As `ridgeline authorizations` lists it
+    id: OperationId,
+    #[command(flatten)]
+    party: Party,
+    #[command(flatten)]
+    sending: Sending,
+    #[command(flatten)]
+    gate: GateArgs,
+}
+
+pub fn debit(args: DebitArgs, terminal: &Terminal) -> Result<Code> {
+    send(args.order, args.under, false, terminal)
+}
+
+pub fn capture(args: CaptureArgs, terminal: &Terminal) -> Result<Code> {
+    send(args.order, Some(args.under), true, terminal)
+}
+
+fn send(order: Order, authorization: Option<OperationId>, close: bool, terminal: &Terminal) -> Result<Code> {
+    ensure!(order.to.len() <= MAX_LEGS, "a debit has at most {MAX_LEGS} payees. For more, see `ridgeline payout`");
+    let (gate, reference) = (Gate::open(order.gate)?, order.reference.unwrap_or_default());
+    let leg = |&(payee, amount): &(Account, _)| {
+        Ok(Leg { payee: payee.payee(gate.genesis())?, amount, reference: reference.clone() })
+    };
+    let legs = order.to.iter().map(leg).collect::<Result<_>>()?;
+    let debit = Debit { authorization, expected: order.expected, close, legs };
+    order.sending.send(&order.party, debit.into(), &gate, terminal)
+}
+
+pub fn close(args: CloseArgs, terminal: &Terminal) -> Result<Code> {
+    args.sending.send(&args.party, AccountAction::Close(args.id), &Gate::open(args.gate)?, terminal)
+}

@@ -1,0 +1,249 @@
+//! M2 to M4: sending a transfer or an operation so that it runs at most once, and showing what became of it.
+
+use super::unsettled;
+use crate::connection::explain;
+use crate::gate::Gate;
+use crate::receipt::{self, Described};
+use crate::saving::save_new;
+use crate::terminal::{Code, Terminal};
+use anyhow::{Result, bail, ensure};
+use archive::{Absence, Archive, calendar, patiently};
+use client::{Client, Payment, ReadToken, SavedReceipt, Submission, Unknown};
+use protocol::wire::Refusal;
+use protocol::{Committees, GRACE, Invalid, Timing, Transaction, Verified, Zip215};
+use serde_json::json;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+#[derive(Clone)]
+pub struct Sender<'a> {
+    gate: &'a Gate,
+    terminal: &'a Terminal,
+    receipt_file: Option<PathBuf>,
+    pub shown: Shown,
+}
+
+/// What is printed of a success.
+#[derive(Clone, Copy)]
+pub enum Shown {
+    Receipt,
+    Id,
+    Nothing,
+}
+
+impl<'a> Sender<'a> {
+    pub fn new(gate: &'a Gate, receipt_file: Option<PathBuf>, terminal: &'a Terminal) -> Result<Self> {
+        gate.connector()?;
+        if let Some(path) = &receipt_file {
+            ensure!(!path.exists(), "{} exists, and a receipt never replaces a file. Name another", path.display());
+            let has_folder = std::path::absolute(path)?.parent().is_some_and(Path::is_dir);
+            ensure!(has_folder, "there is no folder for the receipt {}", path.display());
+        }
+        Ok(Self { gate, terminal, receipt_file, shown: Shown::Receipt })
+    }
+
+    /// See [`unsettled::record`].
+    pub fn send_new(&self, signed: Transaction, copy: Option<&Path>, may_duplicate: bool) -> Result<Code> {
+        if let Err(why) = signed.verify(self.gate.genesis().network, &Zip215) {
+            return Ok(invalid(why, self.terminal));
+        }
+        let (signed, file) = unsettled::record(self.gate, signed, copy, may_duplicate, self.terminal)?;
+        self.send(signed, file, None)
+    }
+
+    /// For a step of a command that is run again. None if this folder knows of no earlier one of the same order.
+    pub fn finish_earlier(&self, signed: &Transaction) -> Result<Option<Code>> {
+        match unsettled::earlier(self.gate, signed, self.terminal)? {
+            Some(file) => self.send(unsettled::load(&file)?, file, None).map(Some),
+            None => Ok(unsettled::has_succeeded(self.gate, signed)?.then_some(Code::Done)),
+        }
+    }
+
+    /// One that is saved in `file`.
+    pub(super) fn send(&self, signed: Transaction, file: PathBuf, archive: Option<Archive>) -> Result<Code> {
+        let Self { gate, terminal, receipt_file, shown } = self.clone();
+        match signed.verify(gate.genesis().network, &Zip215) {
+            // From here on money may have moved, so nothing may end in the exit code that says it has not.
+            Ok(()) => Sending { gate, terminal, signed, file, receipt_file, shown }.run(archive),
+            // These are faults of the file or of the folder, and not of the transfer.
+            Err(why @ (Invalid::WrongNetwork | Invalid::BadSignature)) => bail!(
+                "cannot resend {}: {why}. Nothing was sent, but the transfer may have been paid before. Do not pay again: \
+                 use its own network's --dir, or an undamaged copy, or `ridgeline lookup {}`",
+                file.display(),
+                signed.id()
+            ),
+            Err(why) => Ok(invalid(why, terminal)),
+        }
+    }
+}
+
+fn invalid(why: Invalid, terminal: &Terminal) -> Code {
+    let text = format!("invalid: {why}. It was not paid, and never can be.");
+    terminal.result(json!({ "outcome": "invalid", "reason": why.to_string() }), text);
+    Code::Invalid
+}
+
+struct Sending<'a> {
+    gate: &'a Gate,
+    terminal: &'a Terminal,
+    signed: Transaction,
+    /// Where the signed transfer is.
+    file: PathBuf,
+    receipt_file: Option<PathBuf>,
+    shown: Shown,
+}
+
+impl Sending<'_> {
+    fn run(&self, archive: Option<Archive>) -> Result<Code> {
+        if let Some(Ok(code)) = archive.as_ref().map(|archive| self.ask_archive(archive, Duration::ZERO)) {
+            return Ok(code);
+        }
+        let sent_at = Instant::now();
+        let sent = self.gate.connected(async |client| {
+            let ended = tokio::select! {
+                biased;
+                Ok(()) = tokio::signal::ctrl_c() => Err(Unknown::Stopped),
+                ended = self.ask_shard(&client) => ended,
+            };
+            match ended {
+                Ok(code) => Ok(code),
+                Err(why) => Err((why, explain(why, &client).await)),
+            }
+        })?;
+        let (why, explanation) = match sent {
+            Ok(code) => return Ok(code),
+            Err(unknown) => unknown,
+        };
+        let is_forgotten = why == Unknown::Refused(Refusal::PastGrace)
+            || Timing::of(self.signed.expiry(), calendar::now()) == Timing::PastGrace;
+        let advice = match archive {
+            _ if !is_forgotten || why == Unknown::Stopped => format!(
+                "Its shard can say what became of it until {} s after it expires. After that, only an archive can.",
+                GRACE.as_secs()
+            ),
+            Some(archive) => match self.ask_archive(&archive, self.gate.patience.saturating_sub(sent_at.elapsed())) {
+                Ok(code) => return Ok(code),
+                Err(why) => format!("Its shard has forgotten it, and the archive has no answer: {why:#}."),
+            },
+            None => "Its shard has forgotten it, so only an archive can say. Name one with --database, or run \
+                     `ridgeline archive`."
+                .into(),
+        };
+        Ok(self.unknown(&explanation, &advice))
+    }
+
+    async fn ask_shard(&self, client: &Client) -> Result<Code, Unknown> {
+        // If it is damaged, no new transfer gets this far, and no outcome of an old one is shown.
+        let (mut token, patience) = (self.gate.token().unwrap_or_default(), self.gate.patience);
+        match &self.signed {
+            Transaction::Transfer(it) => match client.pay_after(it.clone(), &mut token, patience).await {
+                Payment::Invalid(why) => Ok(invalid(why, self.terminal)),
+                Payment::Unknown(why) => Err(why),
+                ended => Ok(self.answered(ended.receipt(), &token, client).await),
+            },
+            Transaction::Operation(it) => match client.submit_after((**it).clone(), &mut token, patience).await {
+                Submission::Invalid(why) => Ok(invalid(why, self.terminal)),
+                Submission::Unknown(why) => Err(why),
+                ended => Ok(self.answered(ended.receipt(), &token, client).await),
+            },
+        }
+    }
+
+    async fn answered(&self, receipt: Option<&Verified<impl Described>>, seen: &ReadToken, client: &Client) -> Code {
+        let receipt = receipt.expect("every final outcome has one");
+        self.settled(receipt, seen, client.save(receipt).await.map_err(Into::into))
+    }
+
+    fn archived(&self, (receipt, committees): (Verified<impl Described>, Committees), seen: &ReadToken) -> Code {
+        self.settled(&receipt, seen, Ok(SavedReceipt::whole(&receipt, &committees)))
+    }
+
+    /// M3: fails unless the archive has the transfer, or has every block that could have executed it.
+    fn ask_archive(&self, archive: &Archive, patience: Duration) -> Result<Code> {
+        let (id, absence, token) = (self.signed.id(), Absence::Expired(self.signed.expiry()), self.gate.token()?);
+        let find = || {
+            let show = |found: archive::ArchivedTransfer| match &found.part_of {
+                Some(whole) => archive.operation_receipt(whole).map(|it| self.archived(it, &token)),
+                None => archive.receipt(&found).map(|it| self.archived(it, &token)),
+            };
+            archive.transfer(id, absence.clone(), &token)?.map(show).transpose()
+        };
+        if let Some(code) = patiently(patience, find)? {
+            return Ok(code);
+        }
+        let text = "never executed: no shard has run this transfer, and none can any more. No money moved, so you may pay \
+                    again.\nThat is the archive's word: there is no receipt.";
+        self.terminal.result(json!({ "outcome": "never-executed", "id": id }), text);
+        self.forget();
+        Ok(Code::NotFound)
+    }
+
+    fn forget(&self) {
+        drop(fs::remove_file(self.gate.unsettled_file(self.signed.id())));
+    }
+
+    fn settled<R: Described>(&self, receipt: &Verified<R>, seen: &ReadToken, saved: Result<SavedReceipt<R>>) -> Code {
+        let (mut seen, settlement) = (seen.clone(), R::settled(receipt));
+        R::add_to(receipt, &mut seen);
+        if let Err(why) = self.gate.remember(&seen, &self.gate.genesis().directory) {
+            return self
+                .unknown(&format!("{why:#}"), "Mend that first, so that a later balance includes the transfer.");
+        }
+        let kept = self.keep(saved);
+        let balance = settlement.balance.open(self.signed.signature());
+        let code = match (self.shown, settlement.outcome.is_success()) {
+            (Shown::Nothing, true) => Code::Done,
+            (Shown::Id, true) => {
+                self.terminal.result(json!({ "id": settlement.id }), settlement.id);
+                Code::Done
+            }
+            _ => receipt::show(receipt, balance, None, self.gate.genesis(), self.terminal),
+        };
+        match kept {
+            Ok(()) if settlement.outcome.is_success() => {
+                // If this fails it stays unsettled, which stops a second payment just as well.
+                drop(unsettled::note_paid(self.gate, &self.signed));
+            }
+            Ok(()) => self.forget(),
+            Err(why) => self.terminal.warn(format!("{why:#}\nTo get the receipt again: {}", self.resend_command())),
+        }
+        code
+    }
+
+    fn keep(&self, saved: Result<SavedReceipt<impl Described>>) -> Result<()> {
+        self.receipt_file.as_ref().map_or(Ok(()), |path| save_new(path, &saved?))
+    }
+
+    fn unknown(&self, why: &str, advice: &str) -> Code {
+        let resend = self.resend_command();
+        let json = json!({
+            "outcome": "unknown",
+            "id": self.signed.id(),
+            "reason": why,
+            "advice": advice,
+            "transfer_file": self.file.to_string_lossy(),
+            "resend": resend,
+        });
+        let what = match self.signed {
+            Transaction::Transfer(_) => "transfer may or may not be paid",
+            Transaction::Operation(_) => "operation may or may not run",
+        };
+        let text = format!(
+            "unknown: {why}.\nThis {what}. Do not pay again: send the same one, which can \
+             never pay twice.\n{advice}\n  {resend}"
+        );
+        self.terminal.result(json, text);
+        Code::Unknown
+    }
+
+    fn resend_command(&self) -> String {
+        let receipt = self.receipt_file.as_ref().map(|path| format!(" --receipt {}", input::shell_word(path)));
+        format!(
+            "ridgeline pay {} --resend {}{}",
+            self.gate.as_options(),
+            input::shell_word(&self.file),
+            receipt.unwrap_or_default()
+        )
+    }
+}

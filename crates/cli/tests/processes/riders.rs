@@ -1,0 +1,80 @@
+//! P23: riders at a gateway.
+
+use crate::credentials::both_paths;
+use crate::rig::{Rig, eventually};
+use crate::service::{Caller, gateway};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+use fleet::Derived::{self, Merchant, Wallet};
+use gateway::credentials::{Signer, now_s};
+use protocol::fixtures::{card, debit};
+use protocol::{AccountAction, Authorize, NetworkId, PublicKey, SecretKey};
+use serde_json::json;
+
+const RIDER: Derived = Wallet(0);
+
+fn jwt(key: &SecretKey, network: NetworkId, lasts_s: u64) -> String {
+    Signer::new(&key.public().to_string(), key, network)
+        .sign(&json!({ "sub": RIDER.address(), "exp": now_s() + lasts_s }))
+}
+
+fn status(app: &Caller, account: Derived, what: &str) -> u16 {
+    app.get_patiently(&format!("/v1/accounts/{}/{what}", account.address())).status
+}
+
+#[test]
+fn a_rider_reads_its_own_account_and_submits_what_its_own_key_signed() {
+    let (rig, key, shop) = (Rig::start(1), SecretKey::derived("card", 0), Merchant(0));
+    let ((_gateway, api), network) = (gateway(&rig, "--riders"), rig.network.genesis().network);
+    let [owners, phones] = [&RIDER.key(), &key].map(|key| both_paths(&api, &jwt(key, network, 290)));
+    for (owner, phone) in owners.iter().zip(&phones) {
+        assert_eq!(status(phone, RIDER, "balance"), 401);
+        let issuing = rig.operation(RIDER, &RIDER.key(), card(key.public(), 500));
+        assert_eq!([phone, owner].map(|app| app.operate(&issuing).status), [403, 200]);
+        eventually("the card may read", || status(phone, RIDER, "balance") == 200);
+        for app in [owner, phone] {
+            let read = app.get_patiently(&format!("/v1/accounts/{}/balance", RIDER.address())).json;
+            assert!(read["attestation"].is_object(), "it must not see its neighbours: {read}");
+            // This gateway has no archive, so 501 is as far as anybody gets.
+            assert_eq!(
+                [status(app, RIDER, "history"), status(app, shop, "history"), status(app, shop, "balance")],
+                [501, 403, 403]
+            );
+        }
+        let id = issuing.operation.id();
+        let fare = |account| rig.operation(account, &key, debit(Some(id), &[(shop.address(), 1)]));
+        assert_eq!([RIDER, Wallet(1)].map(|account| phone.operate(&fare(account)).status), [200, 403]);
+        assert_eq!([RIDER, Wallet(1)].map(|payer| owner.pay(&rig.fare(payer, shop, 1)).status), [200, 403]);
+
+        assert_eq!(owner.operate(&rig.operation(RIDER, &RIDER.key(), AccountAction::Close(id))).status, 200);
+        eventually("the closed card reads nothing", || status(phone, RIDER, "balance") == 401);
+        assert_eq!(phone.operate(&fare(RIDER)).kind(), (402, "denied"));
+    }
+    let mandate = Authorize { payees: vec![shop.address()], ..card(key.public(), 500) };
+    let made = owners[0].operate(&rig.operation(RIDER, &RIDER.key(), mandate));
+    assert_eq!([&owners[0], &phones[0]].map(|app| status(&app.having_seen(&made), RIDER, "balance")), [200, 401]);
+}
+
+#[test]
+fn a_riders_jwt_must_be_short_lived_well_signed_and_wanted() {
+    let rig = Rig::stopped(1, |_| ());
+    let ((_open, api), (_closed, closed)) = (gateway(&rig, "--riders"), gateway(&rig, ""));
+    let (key, network) = (RIDER.key(), rig.network.genesis().network);
+    let (good, claims) = (jwt(&key, network, 290), json!({ "sub": RIDER.address(), "exp": now_s() + 290 }));
+    let in_name_of = |issuer: PublicKey| Signer::new(&issuer.to_string(), &Wallet(1).key(), network).sign(&claims);
+    let with_algorithm =
+        |name| format!("{}.{}", BASE64.encode(json!({ "alg": name }).to_string()), good.split_once('.').unwrap().1);
+    for (gateway, jwt, phrase) in [
+        (&closed, good.clone(), "without --riders"),
+        (&api, jwt(&key, network, 0), "has expired"),
+        (&api, jwt(&key, network, 3600), "within 5 minutes"),
+        (&api, jwt(&key, NetworkId([7; 16]), 290), "another network"),
+        (&api, in_name_of(key.public()), "signature"),
+        (&api, in_name_of(PublicKey([0; 32])), "weak"),
+        (&api, with_algorithm("HS256"), "EdDSA"),
+        (&api, with_algorithm("none"), "refused"),
+    ] {
+        let answer = gateway.bearing(&jwt).get(&format!("/v1/accounts/{}/history", RIDER.address()));
+        assert!(answer.status == 401 && answer.text.contains(phrase), "{phrase}: {answer:?}");
+    }
+    assert_eq!(status(&api.bearing(&good), RIDER, "history"), 501);
+}

@@ -1,0 +1,99 @@
+//! A payout's lines, and the file that they come from.
+
+use input::{Layout, Table};
+use protocol::{Address, Amount, Hash, Leg, MAX_HOLDS_OF_A_CARD, codec, gist};
+use sha2::{Digest, Sha256};
+use std::io::Read;
+
+/// A smaller part would lock a deposit and a record for a second's gain.
+const LEAST_LINES_OF_A_PART: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Line {
+    /// In its file, for people.
+    pub number: u64,
+    pub leg: Leg,
+}
+
+/// Its lines are sorted, so a file that was sorted or saved anew is the same payout.
+pub struct Payout(Vec<Line>);
+
+impl Payout {
+    pub fn new(mut lines: Vec<Line>) -> Result<Self, String> {
+        if let Some(Line { number, .. }) = lines.iter().find(|it| it.leg.amount == Amount::ZERO) {
+            return Err(format!("line {number}: an amount of 0 cannot be paid. Take the line out"));
+        }
+        match lines.iter().try_fold(Amount::ZERO, |sum, it| sum.checked_add(it.leg.amount)) {
+            None => return Err(format!("its amounts add up to more than {}", u64::MAX)),
+            Some(Amount::ZERO) => return Err("it has no line to pay".into()),
+            Some(_) => {}
+        }
+        lines.sort_by_cached_key(|it| codec::encode(&it.leg));
+        Ok(Self(lines))
+    }
+
+    /// CSV with the columns `payee`, `amount` and `reference`, as a spreadsheet may save it. `address` reads a payee.
+    pub fn read(file: impl Read, address: impl Fn(&str) -> Result<Address, String>) -> Result<Self, String> {
+        let layout = Layout { columns: ["payee", "amount", "reference"], is_data };
+        let (mut table, mut lines) = (Table::new(file, layout).map_err(|why| why.to_string())?, Vec::new());
+        while let Some(row) = table.next_row().map_err(|why| why.to_string())? {
+            let leg = row.cells.and_then(|[payee, amount, reference]| {
+                let payee = address(&payee).map_err(|why| format!("the payee `{}`: {why}", gist(&payee)))?;
+                let amount =
+                    input::whole_number(&amount).map_err(|why| format!("the amount `{}` {why}", gist(&amount)))?;
+                if reference.contains(char::REPLACEMENT_CHARACTER) {
+                    return Err("the reference is not UTF-8. Save the file as CSV in UTF-8".into());
+                }
+                Ok(Leg { payee, amount: Amount(amount), reference: reference.parse()? })
+            });
+            lines.push(Line { number: row.line, leg: leg.map_err(|why| format!("line {}: {why}", row.line))? });
+        }
+        let all_have_references = table.has_heading() && lines.iter().all(|it| !it.leg.reference.as_str().is_empty());
+        if let Some(Line { number, leg }) = lines.iter().find(|it| !all_have_references && may_be_one_number(&it.leg)) {
+            return Err(format!(
+                "line {number}: `{},{}` may be one number, or an amount and a reference. Write the amount in plain digits, \
+                 or give the file a heading and every line a reference",
+                leg.amount,
+                leg.reference.as_str()
+            ));
+        }
+        Self::new(lines)
+    }
+
+    pub fn lines(&self) -> &[Line] {
+        &self.0
+    }
+
+    pub fn sum(&self) -> Amount {
+        sum(&self.0)
+    }
+
+    pub fn hash(&self, name: &str) -> Hash {
+        hash_of([codec::encode(&name)].into_iter().chain(self.0.iter().map(|it| codec::encode(&it.leg))))
+    }
+
+    /// The lines of each hold. Saved plans depend on this division.
+    pub(super) fn parts(&self) -> impl Iterator<Item = &[Line]> {
+        self.0.chunks(self.0.len().div_ceil(MAX_HOLDS_OF_A_CARD).max(LEAST_LINES_OF_A_PART))
+    }
+}
+
+pub(super) fn sum(lines: &[Line]) -> Amount {
+    Amount(lines.iter().map(|it| it.leg.amount.0).sum())
+}
+
+pub(super) fn hash_of(pieces: impl IntoIterator<Item = Vec<u8>>) -> Hash {
+    Hash(pieces.into_iter().fold(Sha256::new(), Sha256::chain_update).finalize().into())
+}
+
+/// As an unquoted `1,000` or `12,50` would be read.
+fn may_be_one_number(Leg { amount, reference, .. }: &Leg) -> bool {
+    let digits = reference.as_str();
+    digits.bytes().all(|it| it.is_ascii_digit()) && (digits.len() == 2 || digits.len() == 3 && amount.0 < 1000)
+}
+
+/// An address, or the name of a demo account.
+fn is_data(cell: &str) -> bool {
+    let cell = cell.to_ascii_lowercase();
+    cell.starts_with("toll1") || cell.strip_prefix(['w', 'm']).is_some_and(|number| number.parse::<u64>().is_ok())
+}

@@ -1,0 +1,39 @@
+//! P13: giving riders back the money of holds that nobody captured.
+
+use crate::{Authority, Error, Office, PAGE};
+use archive::Cursor;
+use futures_util::{StreamExt, stream};
+use protocol::SecretKey;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+const AT_ONCE: usize = 64;
+
+impl Office {
+    /// Closes the holds that the archive lists as overdue, and returns how many. Any key may sign. A shard that does not
+    /// answer fails it, but only after the other shards' holds are closed.
+    pub async fn release_overdue_holds(&mut self, key: &SecretKey) -> Result<u64, Error> {
+        let (mut released, mut next, failures) = (0, Some(Cursor::START), RefCell::new(BTreeMap::new()));
+        // The list need not wait for what this run has closed.
+        let first = self.clone();
+        while let Some(after) = next {
+            let page = first.ask(move |archive, token| archive.overdue_holds(after, PAGE, token)).await?;
+            let directory = self.client.directory().await?;
+            let closing = page.items.iter().map(async |hold| {
+                let (account, id, mut office) = (hold.last.operation.account, hold.record.id, first.clone());
+                let shard = directory.shard_of(&account);
+                if failures.borrow().contains_key(&shard) {
+                    return None;
+                }
+                let closed = office.close(Authority { account, id, key }).await;
+                closed.map_err(|why| failures.borrow_mut().insert(shard, why)).ok()?.then_some(office.token)
+            });
+            for seen in stream::iter(closing).buffer_unordered(AT_ONCE).collect::<Vec<_>>().await.iter().flatten() {
+                self.token.merge(seen);
+                released += 1;
+            }
+            next = page.next;
+        }
+        failures.into_inner().into_values().next().map_or(Ok(released), Err)
+    }
+}
