@@ -19,6 +19,7 @@ const PAUSE_MS = 1_000;
 const WORDS: Partial<Record<Charge, string>> = {
   unknown: "unknown, tap again",
   barred: "barred until an earlier fare is settled, see staff",
+  refused: "out of service, use another gate",
   "never-executed": "never executed",
 };
 

@@ -1,14 +1,29 @@
 // Q7: one account's balance, for a reader who may not see the page of accounts that proves it.
 
 import { Address } from "./account.js";
-import { pair, struct, u64, type Value } from "./borsh.js";
+import { type Authorization, Authorizations } from "./authorization.js";
+import { marked, pair, struct, u64, type Value } from "./borsh.js";
 import { BlockId, ensureQuorum, headerHash, Scope, Signatures, verifySignatures } from "./certificate.js";
 import type { Committees } from "./committees.js";
 import { ensure } from "./errors.js";
 import { hashOf } from "./hash.js";
 import { Owners, type Reading } from "./reading.js";
 
-export const BalanceClaim = struct({ block: BlockId, account: Address, balance: u64, owners: Owners });
+interface BalanceClaim {
+  block: Value<typeof BlockId>;
+  account: Address;
+  balance: bigint;
+  authorizations?: Authorization[];
+  owners: Owners;
+}
+
+export const BalanceClaim = struct<BalanceClaim>({
+  block: BlockId,
+  account: Address,
+  balance: u64,
+  authorizations: marked(Authorizations, ({ length }) => length === 0),
+  owners: Owners,
+});
 
 export const AttestedBalance = struct({ claim: BalanceClaim, signatures: Signatures });
 export type AttestedBalance = Value<typeof AttestedBalance>;

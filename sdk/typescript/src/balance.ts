@@ -2,6 +2,7 @@
 
 import { type Address, bucketOf } from "./account.js";
 import type { AttestedBalance } from "./attested.js";
+import { type Authorization, availableOf } from "./authorization.js";
 import { type Header, shardName, slotOf } from "./certificate.js";
 import { retirementOf, routeOf } from "./directory.js";
 import { ensure, Unknown } from "./errors.js";
@@ -14,6 +15,10 @@ import type { Trust } from "./trust.js";
 export interface Balance {
   /** In minor units. An account that does not exist has 0. */
   balance: bigint;
+  /** P14: what it can spend. The rest is in holds and deposits. */
+  available: bigint;
+  /** All its open cards, mandates and holds, oldest first. */
+  authorizations: Authorization[];
   /** The proof. */
   reading: Reading;
   /** Q7: unless the bearer token may read all balances, the reading has no account, and this stands for it. */
@@ -73,16 +78,19 @@ export class BalanceRead {
       this.seen.observeReading(reading);
       this.seen.markLanded(this.account, this.#token);
       this.seen.forgetRetired(this.trust.governancesDirectory);
-      return { ...shown, reading };
+      return { ...shown, available: availableOf(shown.balance, shown.authorizations), reading };
     }
   }
 
   #accountIn(reading: Reading, answer: Answer) {
     const proof = reading.account;
-    if (proof !== null) return { account: proof.account, owners: proof.owners, balance: balanceIn(proof) };
+    if (proof !== null) {
+      const { account, owners, records } = proof;
+      return { account, owners, balance: balanceIn(proof), authorizations: records?.own ?? [] };
+    }
     const attestation = this.trust.attestedBalance(answer.bytes("attestation"), reading);
-    const { account, owners, balance } = attestation.claim;
-    return { account, owners, balance, attestation };
+    const { account, owners, balance, authorizations = [] } = attestation.claim;
+    return { account, owners, balance, authorizations, attestation };
   }
 
   /** Q8: of a long token the gateway gets only the part for `shard`. The answer is held to all of it. */

@@ -13,6 +13,8 @@ export type Value<C> = C extends Codec<infer T> ? T : never;
 /** Hashes, keys and signatures are lower-case hexadecimal, so that `===` compares them. */
 export type Hex = string;
 
+const MARK = 0xffff_ffff;
+
 class Input {
   #at = 0;
   readonly #view: DataView;
@@ -23,6 +25,13 @@ class Input {
 
   get left(): number {
     return this.bytes.length - this.#at;
+  }
+
+  /** Takes the next four bytes if they are the mark. */
+  takesMark(): boolean {
+    const isMarked = this.left >= 4 && this.#view.getUint32(this.#at) === MARK;
+    if (isMarked) this.#skip(4);
+    return isMarked;
   }
 
   take(count: number): Uint8Array {
@@ -57,6 +66,15 @@ export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
   const value = codec.read(input);
   ensure(input.left === 0, "Malformed", "bytes are left over");
   return value;
+}
+
+/** For bytes that do not say which of two things they are. */
+export function decodeEither<A, B>(first: Codec<A>, second: Codec<B>, bytes: Uint8Array): A | B {
+  try {
+    return decode(first, bytes);
+  } catch {
+    return decode(second, bytes);
+  }
 }
 
 /** Encoded as `inner` is, and known to the program as something else. */
@@ -137,6 +155,21 @@ export function list<T>(item: Codec<T>): Codec<T[]> {
   };
 }
 
+export function atMost<T>(most: number, items: string, item: Codec<T>): Codec<T[]> {
+  return limited(list(item), ({ length }) => length <= most, `there may be at most ${most} ${items}`);
+}
+
+/** A field that format 5 has added. It takes no bytes while it is empty, and is then absent. */
+export function marked<T>(inner: Codec<T>, isEmpty: (value: T) => boolean): Codec<T | undefined> {
+  const filled = limited(inner, (value) => !isEmpty(value), "an empty value is marked");
+  return {
+    read: (input) => (input.takesMark() ? filled.read(input) : undefined),
+    write(value, output) {
+      if (value !== undefined && !isEmpty(value)) pair(u32, inner).write([MARK, value], output);
+    },
+  };
+}
+
 // By default a decoder mends bad bytes and drops a byte order mark, and the text would no longer hash as it came.
 const UTF8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
@@ -172,13 +205,20 @@ export function pair<A, B>(first: Codec<A>, second: Codec<B>): Codec<[A, B]> {
   };
 }
 
-type Codecs<T> = { [K in keyof T]: Codec<T[K]> };
+type Codecs<T> = { [K in keyof T]-?: Codec<T[K]> };
 
 /** The fields are encoded in the order in which they are written. */
 export function struct<T extends object>(fields: Codecs<T>): Codec<T> {
   const names = Object.keys(fields) as (keyof T)[];
   return {
-    read: (input) => Object.fromEntries(names.map((name) => [name, fields[name].read(input)])) as T,
+    read(input) {
+      const value = {} as T;
+      for (const name of names) {
+        const field = fields[name].read(input);
+        if (field !== undefined) value[name] = field;
+      }
+      return value;
+    },
     write(value, output) {
       for (const name of names) fields[name].write(value[name], output);
     },

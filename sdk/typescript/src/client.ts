@@ -2,45 +2,34 @@
 
 import { type Address, parseAddress } from "./account.js";
 import { type Balance, BalanceRead, shorten } from "./balance.js";
-import { encode, type Hex } from "./borsh.js";
+import { decode, type Hex } from "./borsh.js";
 import type { Directory } from "./directory.js";
-import { ensure, Invalid, type Reason, Unknown, type Verdict } from "./errors.js";
+import { ensure, Invalid, Unknown } from "./errors.js";
 import { type Gateway, type GatewayOptions, Gateways, type Patience } from "./gateway.js";
 import { type Genesis, genesisFromBytes, genesisHash } from "./genesis.js";
-import { openReceipt, type Receipt } from "./receipt.js";
-import { parseReceipt } from "./saved.js";
+import type { SignedOperation } from "./operation.js";
+import type { Payment, Submission } from "./outcome.js";
+import { type AnyReceipt, openReceipt, type Receipt, settlementOf } from "./receipt.js";
+import { parseAnyReceipt, parseReceipt } from "./saved.js";
+import { type Authority, type Fare, type Intent, signOperation, signTransfer } from "./signing.js";
 import { ReadToken } from "./token.js";
 import {
-  expiryOf,
-  type Fare,
-  isPastGrace,
-  millisOf,
-  SignedTransfer,
-  signTransfer,
-  transferId,
-  verifyTransfer,
-} from "./transfer.js";
+  encodeTransaction,
+  headOf,
+  idOf,
+  OPERATIONS,
+  TRANSFERS,
+  type Transaction,
+  verifyTransaction,
+} from "./transaction.js";
+import { expiryOf, isPastGrace, millisOf, type SignedTransfer } from "./transfer.js";
 import { Trust } from "./trust.js";
-import { knownDemoAddresses, type Signer } from "./wallet.js";
+import { knownDemoAddresses, type OperationSigner, type Signer } from "./wallet.js";
 
 /** The directory changes with every step of a move, and is tens of kilobytes. */
 const DIRECTORY_INTERVAL_MS = 10_000;
 const DOUBT_INTERVAL_MS = 1_000;
 const DIRECTORY_PATIENCE_MS = 1_000;
-
-/** M4: a client learns exactly one of these. Only `paid` means that money moved. */
-export type Payment =
-  | { outcome: "paid"; receipt: Receipt }
-  /** Final: the payer had too little. */
-  | { outcome: "declined"; receipt: Receipt }
-  /** Final: no money moved, and none will. */
-  | { outcome: "expired"; receipt: Receipt }
-  /** Past its grace, and `trustedGateway` says that no shard ran it. That is its word, with no receipt. */
-  | { outcome: "never-executed"; detail: string }
-  /** These bytes can never be paid, so none were sent. If they come from a damaged file, the true ones may have been paid. */
-  | { outcome: "invalid"; reason: Verdict; detail: string }
-  /** It may have been paid, or may yet be. Pay the same signed transfer again; never sign anew. */
-  | { outcome: "unknown"; reason: Reason; detail: string };
 
 export interface Options extends GatewayOptions {
   /** What an earlier run, or another client, has seen. */
@@ -94,9 +83,19 @@ export class Client {
     return new Client(genesisFromBytes(bytes), options);
   }
 
+  /** Hears governance, unless it has lately. Until then it can believe no receipt, so the first fare would do this. */
+  ready(patience: Patience = {}): Promise<void> {
+    return this.#persist(patience, async () => {});
+  }
+
   /** Makes a new transfer, and sends nothing. Put it somewhere safe before you pay it. */
   sign(payer: Signer, fare: Fare): Promise<SignedTransfer> {
     return signTransfer(this.genesis, payer, fare, this.#now());
+  }
+
+  /** The same for an operation. `by` is the account's own key, or one that it has authorized. */
+  signOperation(by: OperationSigner | Authority, intent: Intent): Promise<SignedOperation> {
+    return signOperation(this.genesis, by, intent, this.#now());
   }
 
   /**
@@ -104,25 +103,13 @@ export class Client {
    * for one transfer, at any age: the money moves at most once. If the read token has seen a top-up of the payer, the
    * gateway holds the transfer back until that has arrived.
    */
-  async pay(signed: SignedTransfer, patience: Patience = {}): Promise<Payment> {
-    try {
-      verifyTransfer(signed, this.genesis.network);
-      const { payer, expiry } = signed.transfer;
-      const awaited = this.readToken.awaitedBy(payer);
-      const receipt = await this.#persist(patience, (gateway) => this.#settle(signed, awaited, gateway));
-      if (receipt === null)
-        return { outcome: "never-executed", detail: "the trusted gateway says that no shard ran it" };
-      // Q6: a gateway waits only with a transfer that has not expired.
-      if (awaited && this.#now() < millisOf(expiry)) this.readToken.markLanded(payer, awaited);
-      this.readToken.observeReceipt(receipt);
-      const isNews = receipt.anchor.certified.header.directoryVersion > this.#trust.directory.version;
-      if (isNews) this.#followDirectory(DIRECTORY_INTERVAL_MS);
-      return { outcome: receipt.settlement.outcome.kind, receipt };
-    } catch (error) {
-      if (error instanceof Invalid) return { outcome: "invalid", reason: error.verdict, detail: error.message };
-      if (error instanceof Unknown) return { outcome: "unknown", reason: error.reason, detail: error.message };
-      throw error;
-    }
+  pay(signed: SignedTransfer, patience: Patience = {}): Promise<Payment> {
+    return this.#send(signed, patience) as Promise<Payment>;
+  }
+
+  /** As `pay`, for an operation. */
+  submit(signed: SignedOperation, patience: Patience = {}): Promise<Submission> {
+    return this.#send(signed, patience) as Promise<Submission>;
   }
 
   /** A proven, recent balance that includes all that the read token has seen. Throws `Unknown` if there is none. */
@@ -138,7 +125,7 @@ export class Client {
   }
 
   /** The text of a file that `verify` and `ridgeline verify` read, for a receipt that this client has returned. */
-  save(receipt: Receipt): string {
+  save(receipt: AnyReceipt): string {
     return this.#trust.save(receipt);
   }
 
@@ -148,7 +135,15 @@ export class Client {
    * shard's history. See for yourself what it proves, and of which transfer.
    */
   async verify(file: Uint8Array | string, patience: Patience = {}): Promise<Receipt> {
-    const decoded = parseReceipt(file).receipt;
+    return this.#verify(parseReceipt(file).receipt, patience);
+  }
+
+  /** The same, for the receipt of a transfer or of an operation. */
+  async verifyAny(file: Uint8Array | string, patience: Patience = {}): Promise<AnyReceipt> {
+    return this.#verify(parseAnyReceipt(file).receipt, patience);
+  }
+
+  async #verify<R extends AnyReceipt>(decoded: R, patience: Patience): Promise<R> {
     await this.#gateways.persist(patience, (gateway) => this.#trust.hearGovernance(gateway));
     await this.#gateways.persist(patience, (gateway) =>
       this.#trust.requireSigners(decoded.anchor.certified.header, gateway),
@@ -187,16 +182,44 @@ export class Client {
     this.#gateways.askAll({ patienceMs: DIRECTORY_PATIENCE_MS }, fetch).catch(() => {});
   }
 
-  /** The gateway's status and `outcome` are never looked at: only a receipt says what happened. Null if it never ran. */
-  async #settle(signed: SignedTransfer, awaited: ReadToken | undefined, gateway: Gateway): Promise<Receipt | null> {
-    const { transfer, signature } = signed;
-    const [id, isForgotten] = [transferId(transfer), isPastGrace(transfer, this.#now())];
+  async #send(signed: Transaction, patience: Patience) {
+    let isRefused = false;
+    try {
+      verifyTransaction(signed, this.genesis.network);
+      const { account, expiry } = headOf(signed);
+      const awaited = this.readToken.awaitedBy(account);
+      const receipt = await this.#persist(patience, (it) =>
+        this.#settle(signed, awaited, it, () => (isRefused = true)),
+      );
+      if (receipt === null)
+        return { outcome: "never-executed", detail: "the trusted gateway says that no shard ran it" };
+      // Q6: a gateway waits only with a transfer that has not expired.
+      if (awaited && this.#now() < millisOf(expiry)) this.readToken.markLanded(account, awaited);
+      this.readToken.observeReceipt(receipt);
+      const isNews = receipt.anchor.certified.header.directoryVersion > this.#trust.directory.version;
+      if (isNews) this.#followDirectory(DIRECTORY_INTERVAL_MS);
+      const { outcome } = settlementOf(receipt);
+      return { outcome: outcome.kind, ...(outcome.kind === "denied" && { denial: outcome.denial }), receipt };
+    } catch (error) {
+      if (error instanceof Invalid) return { outcome: "invalid", reason: error.verdict, detail: error.message };
+      if (!(error instanceof Unknown)) throw error;
+      isRefused ||= error.reason === "unauthorized";
+      return { outcome: "unknown", reason: error.reason, detail: error.message, ...(isRefused && { isRefused }) };
+    }
+  }
+
+  /** Only a receipt says what happened, and never the gateway's status or `outcome`. Null if it never ran. */
+  async #settle(signed: Transaction, awaited: ReadToken | undefined, gateway: Gateway, onRefusal: () => void) {
+    const [id, head] = [idOf(signed), headOf(signed)];
+    const isForgotten = isPastGrace(head, this.#now());
+    const { path, codec } = "transfer" in signed ? TRANSFERS : OPERATIONS;
     const answer = isForgotten
-      ? await gateway.ask(`/v1/transfers/${id}?expiry=${expiryOf(transfer)}`, { signature })
-      : await gateway.ask("/v1/transfers", {
-          body: encode(SignedTransfer, signed),
-          readToken: awaited?.toString() ?? "none",
-        });
+      ? await gateway.ask(
+          `${path}/${id}?expiry=${expiryOf(head)}`,
+          "transfer" in signed ? { signature: signed.signature } : {},
+        )
+      : await gateway.ask(path, { body: encodeTransaction(signed), readToken: awaited?.toString() });
+    if (!isForgotten && answer.blamesSender(this.#now() <= millisOf(head.expiry))) onRefusal();
     if (isForgotten && answer.isProblem("not-found")) {
       if (gateway.isTrusted) return null;
       throw new Unknown("not-in-archive", "a gateway says that it was never executed, and nothing proves that");
@@ -204,8 +227,8 @@ export class Client {
     if (isForgotten && answer.isProblem("no-archive")) {
       throw new Unknown("past-grace", "its shard has forgotten it, and this gateway has no archive to ask");
     }
-    const receipt = await this.#trust.receipt(answer.bytes("receipt"), gateway, isForgotten);
-    ensure(receipt.settlement.id === id, "WrongSubject", "the receipt is another transfer's");
-    return openReceipt(receipt, signature);
+    const receipt = await this.#trust.receipt(decode(codec, answer.bytes("receipt")), gateway, isForgotten);
+    ensure(settlementOf(receipt).id === id, "WrongSubject", "the receipt is of something else");
+    return openReceipt(receipt, signed.signature);
   }
 }

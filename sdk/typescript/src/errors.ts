@@ -4,6 +4,8 @@ const REASONS = {
   BadSignature: "a signature does not match",
   WrongNetwork: "it belongs to another network",
   ZeroAmount: "the amount is zero",
+  Overflow: "the legs add up to more than an amount can be",
+  BadTerms: "a hold has no period, and only a debit under an authorization has `expected`, or is a capture",
   WeakKey: "an account's key is non-canonical, of small order, or off the curve",
   RepeatedSigner: "the certificate repeats a signer, or lists its signers out of order",
   NoQuorum: "the certificate has too few signatures of a kind that counts",

@@ -23,6 +23,7 @@ const STRAGGLERS_MS = 250;
 const GATEWAY_REASONS: Reason[] = ["busy", "too-early", "unreachable", "timed-out", "stalled", "awaiting-credit"];
 /** Asking again would change nothing. */
 const LASTING_REASONS: Reason[] = ["unauthorized", "not-in-archive"];
+const REFUSALS = [400, 401, 403, 404, 405, 413, 422];
 
 export interface GatewayOptions {
   /** One URL, or several of the same network. When one fails, stalls or lies, the next is tried. */
@@ -184,9 +185,9 @@ export class Answer {
     return path.reduce((value, name) => (value as Record<string, unknown> | null | undefined)?.[name], this.json);
   }
 
-  /** The canonical bytes of the object at `path`. If there are none, throws why. */
+  /** The canonical bytes at `path`, or of the object there. If there are none, throws why. */
   bytes(...path: string[]): Uint8Array {
-    const text = this.#at([...path, "bytes"]);
+    const text = this.#at([...path, "bytes"]) ?? this.#at(path);
     if (typeof text !== "string") throw this.#problem();
     ensure(text.length <= (this.mostBytes / 3) * 4, "Malformed", "it is longer than any true one");
     return parsing("its bytes are not base64", () => base64.decode(text));
@@ -201,6 +202,12 @@ export class Answer {
 
   isProblem(name: string): boolean {
     return this.#at(["type"]) === `urn:ridgeline:problem:${name}`;
+  }
+
+  /** Whether the gateway lays the fault with whoever submitted this. `isLive`: it has not expired, by our clock. */
+  blamesSender(isLive: boolean): boolean {
+    const isOfClocks = ["too-early", "past-grace"].some((it) => it === this.#at(["reason"]));
+    return REFUSALS.some((it) => it === this.#at(["status"])) || (isLive && isOfClocks);
   }
 
   get reason(): Reason {

@@ -22,14 +22,24 @@ const DOMAINS = {
   charter: 16,
   signers: 17,
   pad: 20,
+  pageWithRecords: 21,
+  authorizations: 22,
+  leg: 24,
   transfer: 32,
   statement: 33,
   balance: 41,
+  operation: 43,
   derived: 64,
 } as const;
 
 export function hashOf<T>(domain: keyof typeof DOMAINS, codec: Codec<T>, value: T): Hex {
   return bytesToHex(sha256(encode(pair(u8, codec), [DOMAINS[domain], value])));
+}
+
+/** For an id from a caller. */
+export function parseId(text: string): Hex {
+  ensure(/^[0-9a-f]{64}$/i.test(text), "Malformed", "an id has 64 hexadecimal digits. Copy it again from its source");
+  return text.toLowerCase();
 }
 
 export function node(left: Hex, right: Hex): Hex {

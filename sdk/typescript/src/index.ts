@@ -2,28 +2,53 @@
 
 export { type Address, parseAddress } from "./account.js";
 export { AttestedBalance, verifyAttestedBalance } from "./attested.js";
+export { type Authorization, kindOf, remainingOf } from "./authorization.js";
 export type { Balance } from "./balance.js";
 export { decode, encode, type Hex } from "./borsh.js";
 export { GOVERNANCE, type Header, headerHash, shardName } from "./certificate.js";
-export { Client, type Options, type Payment } from "./client.js";
+export { Client, type Options } from "./client.js";
 export { Committees, Introduction } from "./committees.js";
 export type { Directory, Retirement } from "./directory.js";
 export { DemoAccount, Invalid, type Reason, Unknown, type Verdict } from "./errors.js";
+export { BaseGate, type Charge, type GateTerms } from "./gate/rules.js";
+export type { GateStore } from "./gate/state.js";
 export type { Patience } from "./gateway.js";
 export { type Genesis, genesisFromBytes, genesisFromJson, genesisHash } from "./genesis.js";
 export { Proof } from "./hash.js";
+export { Operation, operationId, SignedOperation, verifyOperation } from "./operation.js";
+export type { Payment, Submission } from "./outcome.js";
 export { Reading, verifyReading } from "./reading.js";
-export { anchoredHeader, openReceipt, Receipt, verifyInHistory, verifyReceipt } from "./receipt.js";
-export { formatReceipt, parseReceipt, type SavedReceipt } from "./saved.js";
+export {
+  type AnyReceipt,
+  accountOf,
+  anchoredHeader,
+  legsOf,
+  OperationReceipt,
+  openReceipt,
+  Receipt,
+  settlementOf,
+  verifyInHistory,
+  verifyReceipt,
+} from "./receipt.js";
+export { formatReceipt, parseAnyReceipt, parseReceipt, type SavedReceipt } from "./saved.js";
+export type { Denial } from "./settlement.js";
+export {
+  type Authority,
+  authorityOf,
+  type Fare,
+  type Intent,
+  type Share,
+  signOperation,
+  signTransfer,
+} from "./signing.js";
 export { ReadToken } from "./token.js";
+export { idOf, type Transaction } from "./transaction.js";
 export {
   expiryOf,
-  type Fare,
   isPastGrace,
   SignedTransfer,
-  signTransfer,
   Transfer,
   transferId,
   verifyTransfer,
 } from "./transfer.js";
-export { type Signer, Wallet } from "./wallet.js";
+export { type OperationSigner, type Signer, Wallet } from "./wallet.js";

@@ -1,7 +1,8 @@
 // Q1: a balance, or its absence, proven against a final header.
 
 import { Address, BUCKET_BITS, placeOf } from "./account.js";
-import { array, type Hex, list, option, pair, struct, u32, u64, type Value } from "./borsh.js";
+import { Authorizations } from "./authorization.js";
+import { array, atMost, type Hex, list, marked, option, pair, struct, u32, u64, type Value } from "./borsh.js";
 import { FinalHeader, Shard, StateRoots } from "./certificate.js";
 import type { Committees } from "./committees.js";
 import { ensure } from "./errors.js";
@@ -15,14 +16,27 @@ export const Owners = struct({ generation: u32, shards: list(Shard) });
 export type Owners = Value<typeof Owners>;
 const BucketHead = struct({ owners: Owners, accounts: Hash });
 
-const AccountProof = struct({
+/** P15: of each account in the page that has any, the hash of its authorizations. */
+const Digests = atMost(16, "digests", pair(Address, Hash));
+const PageRecords = struct({ digests: Digests, own: Authorizations });
+
+export interface AccountProof {
+  account: Address;
+  page: Value<typeof Page>;
+  withinBucket: Hex[];
+  records?: Value<typeof PageRecords>;
+  owners: Owners;
+  aboveBucket: Hex[];
+}
+
+const AccountProof = struct<AccountProof>({
   account: Address,
   page: Page,
   withinBucket: list(Hash),
+  records: marked(PageRecords, ({ digests, own }) => digests.length + own.length === 0),
   owners: Owners,
   aboveBucket: array(Hash, BUCKET_BITS),
 });
-export type AccountProof = Value<typeof AccountProof>;
 
 export const Reading = struct({ at: FinalHeader, roots: StateRoots, counts: Counts, account: option(AccountProof) });
 export type Reading = Value<typeof Reading>;
@@ -40,7 +54,17 @@ export function verifyReading({ at, roots, counts, account }: Reading, committee
   committees.verify(at);
 }
 
-export function rootAbove({ account, page, withinBucket, owners, aboveBucket }: AccountProof): Hex {
+function leafOf({ account, page, records }: AccountProof): Hex {
+  const { digests = [], own = [] } = records ?? {};
+  const digest = digests.find(([address]) => address === account)?.[1];
+  ensure(digest === (own.length > 0 ? hashOf("authorizations", Authorizations, own) : undefined), "BadProof");
+  return digests.length > 0
+    ? hashOf("pageWithRecords", pair(Page, Digests), [page, digests])
+    : hashOf("page", Page, page);
+}
+
+export function rootAbove(proof: AccountProof): Hex {
+  const { account, withinBucket, owners, aboveBucket } = proof;
   ensure(BUCKET_BITS + withinBucket.length <= 256, "TooLong");
   // G2: a bucket has no owners while its parcels are still arriving.
   ensure(owners.shards.length > 0, "WrongSubject");
@@ -50,6 +74,6 @@ export function rootAbove({ account, page, withinBucket, owners, aboveBucket }: 
       const goesRight = (place >> BigInt(255 - top - depth)) & 1n;
       return goesRight ? node(sibling, hash) : node(hash, sibling);
     }, from);
-  const accounts = climb(hashOf("page", Page, page), withinBucket, BUCKET_BITS);
+  const accounts = climb(leafOf(proof), withinBucket, BUCKET_BITS);
   return climb(hashOf("bucket", BucketHead, { owners, accounts }), aboveBucket, 0);
 }

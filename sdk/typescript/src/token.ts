@@ -8,7 +8,7 @@ import { Credit, withCredit } from "./credits.js";
 import type { Directory } from "./directory.js";
 import { ensure, parsing } from "./errors.js";
 import type { Reading } from "./reading.js";
-import { anchoredHeader, type Receipt } from "./receipt.js";
+import { type AnyReceipt, anchoredHeader, legsOf, settlementsOf } from "./receipt.js";
 
 /** Of a token that remembers no credit, and of one that does. */
 const PREFIX = "seen1.";
@@ -90,14 +90,17 @@ export class ReadToken {
   }
 
   /** It must be verified. From now on, reads show its debit and its credit, and the payee's fares wait for the credit. */
-  observeReceipt(receipt: Receipt): void {
-    const { position, outcome } = receipt.settlement;
-    this.#least.heights.raise(position.shard, position.height);
-    this.observeCauses(anchoredHeader(receipt));
-    if (outcome.kind !== "paid" || outcome.position === null) return;
-    const [from, to, { payee }, { time }] = [position.shard, outcome.shard, receipt.transfer, anchoredHeader(receipt)];
-    this.#least.received.raise(link(to, from), outcome.position + 1n);
-    this.#addCredits([{ payee, from, to, position: outcome.position, time, hasLanded: false }]);
+  observeReceipt(receipt: AnyReceipt): void {
+    const [header, legs] = [anchoredHeader(receipt), legsOf(receipt)];
+    this.observeCauses(header);
+    for (const [leg, [{ position, outcome }]] of settlementsOf(receipt).entries()) {
+      this.#least.heights.raise(position.shard, position.height);
+      const payee = legs[leg]?.payee;
+      if (outcome.kind !== "paid" || outcome.position === null || payee === undefined) continue;
+      const [from, to] = [position.shard, outcome.shard];
+      this.#least.received.raise(link(to, from), outcome.position + 1n);
+      this.#addCredits([{ payee, from, to, position: outcome.position, time: header.time, hasLanded: false }]);
+    }
   }
 
   /** Q6: the token that goes with a fare of this payer's, or none if the fare need not wait. It names nobody else. */

@@ -14,7 +14,7 @@ import type { Gateway, Gateways } from "./gateway.js";
 import type { Genesis } from "./genesis.js";
 import { Proof } from "./hash.js";
 import { Reading, verifyReading } from "./reading.js";
-import { anchoredHeader, Receipt, verifyInHistory, verifyReceipt } from "./receipt.js";
+import { type AnyReceipt, accountOf, anchoredHeader, verifyInHistory, verifyReceipt } from "./receipt.js";
 import { formatReceipt } from "./saved.js";
 import { millisOf } from "./transfer.js";
 
@@ -129,10 +129,9 @@ export class Trust {
   }
 
   /** `isOld`: only an archive has it. Otherwise its shard can prove it again, under the keys that sit now. */
-  async receipt(bytes: Uint8Array, gateway: Gateway, isOld: boolean): Promise<Receipt> {
-    const receipt = decode(Receipt, bytes);
+  async receipt<R extends AnyReceipt>(receipt: R, gateway: Gateway, isOld: boolean): Promise<R> {
     const { header } = receipt.anchor.certified;
-    await this.#maySpeakFor(header, bucketOf(receipt.transfer.payer), gateway);
+    await this.#maySpeakFor(header, bucketOf(accountOf(receipt)), gateway);
     await this.#noting(async () => {
       await this.meetSigners(header, gateway);
       this.verifyReceipt(receipt);
@@ -143,7 +142,7 @@ export class Trust {
   }
 
   /** Throws `Invalid` only if no false succession can be the cause. */
-  judge(receipt: Receipt): void {
+  judge(receipt: AnyReceipt): void {
     const { shard, epoch } = receipt.anchor.certified.header;
     try {
       this.verifyReceipt(receipt);
@@ -157,11 +156,11 @@ export class Trust {
     }
   }
 
-  save(receipt: Receipt): string {
+  save(receipt: AnyReceipt): string {
     return formatReceipt(receipt, this.#committees);
   }
 
-  verifyReceipt(receipt: Receipt): void {
+  verifyReceipt(receipt: AnyReceipt): void {
     verifyReceipt(receipt, this.#network, this.#committees);
   }
 
@@ -169,7 +168,7 @@ export class Trust {
    * Whoever has gathered keys that no longer sit can sign a header of any height and time. So their receipts count only
    * with a proof from an archive that the block is in the shard's true history.
    */
-  async checkOldKeys(receipt: Receipt, gateway: Gateway): Promise<void> {
+  async checkOldKeys(receipt: AnyReceipt, gateway: Gateway): Promise<void> {
     const { header } = receipt.anchor.certified;
     if (!this.#hasRetiredKeys(header)) return;
     try {

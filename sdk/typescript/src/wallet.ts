@@ -6,6 +6,7 @@ import { type Address, addressOf } from "./account.js";
 import { type Hex, pair, string, u64 } from "./borsh.js";
 import { DemoAccount } from "./errors.js";
 import { hashOf } from "./hash.js";
+import { type Operation, operationId } from "./operation.js";
 import { sign } from "./signature.js";
 import { type Transfer, transferId } from "./transfer.js";
 
@@ -19,8 +20,14 @@ export interface Signer {
   sign(transfer: Transfer): Hex | Promise<Hex>;
 }
 
+/** The same for operations. It judges the action, and signs `operationId(operation)`. */
+export interface OperationSigner {
+  readonly address: Address;
+  signOperation(operation: Operation): Hex | Promise<Hex>;
+}
+
 /** A key in this program's memory. */
-export class Wallet implements Signer {
+export class Wallet implements Signer, OperationSigner {
   readonly address: Address;
   readonly #seed: Uint8Array;
 
@@ -43,6 +50,10 @@ export class Wallet implements Signer {
 
   sign(transfer: Transfer): Hex {
     return sign(transferId(transfer), this.#seed);
+  }
+
+  signOperation(operation: Operation): Hex {
+    return sign(operationId(operation), this.#seed);
   }
 }
 

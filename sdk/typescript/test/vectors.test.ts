@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { addressOf, bucketOf, isWeak, keyOf } from "../src/account.js";
+import { availableOf } from "../src/authorization.js";
 import type { Codec } from "../src/borsh.js";
 import { Directory, directoryHash } from "../src/directory.js";
 import { ensure } from "../src/errors.js";
@@ -17,7 +18,7 @@ import { GENESIS } from "./stage.js";
 const genesis = sdk.genesisFromBytes(hexToBytes(VERDICTS.genesis));
 
 type Fields = "name" | "verdict" | "bytes" | "key" | "message" | "signature" | "text" | "reading";
-type Case = Record<Fields, string> & { after?: string[]; balance?: string | null };
+type Case = Record<Fields, string> & { after?: string[]; balance?: string | null; id?: string; shows?: unknown };
 
 /** Also checks that the value has no other encoding than the one that it came in. */
 function read<T>(codec: Codec<T>, hex: string): T {
@@ -41,6 +42,12 @@ function verdictOf(verify: () => void): string {
     throw error;
   }
 }
+
+const shown = (balance: bigint, records: sdk.Authorization[] = []) => ({
+  balance: String(balance),
+  available: String(availableOf(balance, records)),
+  authorizations: records.map(({ id, total }) => ({ id, total: String(total) })),
+});
 
 const JUDGES: Record<string, (it: Case) => void> = {
   signatures: (it) => verifySignature(it.key, it.message, it.signature),
@@ -71,6 +78,38 @@ const JUDGES: Record<string, (it: Case) => void> = {
     sdk.verifyAttestedBalance(attested, reading, committees);
     assert.equal(String(attested.claim.balance), it.balance);
   },
+  operations(it) {
+    const signed = read(sdk.SignedOperation, it.bytes);
+    sdk.verifyOperation(signed, genesis.network);
+    assert.equal(sdk.idOf(signed), it.id);
+  },
+  operation_receipts(it) {
+    const [committees, receipt, token] = [committeesAfter(), read(sdk.OperationReceipt, it.bytes), new sdk.ReadToken()];
+    const opened = sdk.openReceipt(receipt, it.signature);
+    sdk.verifyReceipt(opened, genesis.network, committees);
+    token.observeReceipt(opened);
+    const { outcome, balance } = sdk.settlementOf(opened);
+    const denial = outcome.kind === "denied" ? outcome.denial : null;
+    assert.deepEqual(
+      { outcome: outcome.kind, denial, balance: balance?.toString() ?? null, token: `${token}` },
+      it.shows,
+    );
+    for (const file of [sdk.formatReceipt(opened, committees), hexToBytes(it.bytes)]) {
+      assert.deepEqual(sdk.parseAnyReceipt(file).receipt, receipt);
+      assert.throws(() => sdk.parseReceipt(file), /an operation's receipt/);
+    }
+  },
+  readings_with_records(it) {
+    const reading = read(sdk.Reading, it.bytes);
+    sdk.verifyReading(reading, committeesAfter());
+    assert.deepEqual(reading.account && shown(balanceIn(reading.account), reading.account.records?.own), it.shows);
+  },
+  attested_balances_with_records(it) {
+    const [reading, attested] = [read(sdk.Reading, it.reading), read(sdk.AttestedBalance, it.bytes)];
+    sdk.verifyReading(reading, committeesAfter());
+    sdk.verifyAttestedBalance(attested, reading, committeesAfter());
+    assert.deepEqual(shown(attested.claim.balance, attested.claim.authorizations), it.shows);
+  },
   directories(it) {
     const [directory, reading] = [read(Directory, it.bytes), read(sdk.Reading, it.reading)];
     sdk.verifyReading(reading, committeesAfter());
@@ -87,6 +126,13 @@ for (const [section, judge] of Object.entries(JUDGES)) {
     );
   });
 }
+
+test("no section of the verdicts goes unjudged", () => {
+  assert.deepEqual(
+    Object.keys(VERDICTS).filter((it) => !(it in JUDGES)),
+    ["about", "genesis", "introductions", "tokens"],
+  );
+});
 
 test("a token grows as Rust's does", () => {
   const token = new sdk.ReadToken();

@@ -1,107 +1,77 @@
-// What a gate keeps on disk. Every change is whole, and safe from a power cut when it returns.
-//
-//     unsettled/CARD        the card's signed fare, from before it is sent until it is settled
-//     owed/CARD-PRICE-ID    a fare that is good for a ride, until the barrier has opened for it
-//     honoured/ID           a fare that got its ride without a receipt, for the operator's books
-//     receipts/ID           every receipt, as `ridgeline verify` and `client.verify` read it
-//     checkpoint            who sits where, so that the gate can start while governance is down
+// A gate's store on disk.
 
+import { spawnSync } from "node:child_process";
 import fs from "node:fs";
 import { dirname, join } from "node:path";
-import type { Address } from "../account.js";
-import { decode, encode, type Hex } from "../borsh.js";
-import { SignedTransfer, transferId } from "../transfer.js";
+import { type GateStore, PARTS } from "./state.js";
 
-const DAY_MS = 86_400_000;
-const PARTS = ["unsettled", "owed", "honoured", "receipts"] as const;
+export class Folder implements GateStore {
+  /** The lock lasts while this is open, so it ends with the process, however that ends. */
+  #handle = -1;
+  #turn: Promise<unknown> = Promise.resolve();
+  #closed: Promise<void> | undefined;
 
-export class Folder {
-  checkpoint: Uint8Array | undefined;
+  constructor(private readonly root: string) {}
 
-  constructor(private readonly path: string) {
-    for (const part of PARTS) fs.mkdirSync(join(path, part), { recursive: true });
-    sync(path);
-    if (fs.existsSync(join(path, "checkpoint"))) this.checkpoint = fs.readFileSync(join(path, "checkpoint"));
-  }
-
-  fileOf(card: Address): string {
-    return join(this.path, "unsettled", card);
-  }
-
-  hasFare(card: Address): boolean {
-    return fs.statSync(this.fileOf(card), { throwIfNoEntry: false }) !== undefined;
-  }
-
-  /** Null also if its file is damaged. */
-  fareOf(card: Address): SignedTransfer | null {
-    try {
-      const fare = decode(SignedTransfer, fs.readFileSync(this.fileOf(card)));
-      return fare.transfer.payer === card ? fare : null;
-    } catch {
-      return null;
+  /** Makes it, if need be. */
+  lock(warn: (line: string) => void): void {
+    const { root } = this;
+    for (const part of PARTS) fs.mkdirSync(join(root, part), { recursive: true });
+    sync(root);
+    this.#handle = fs.openSync(root, "r");
+    // Node has no flock(2). This is the Rust gate's lock too.
+    const { error, status } = spawnSync("flock", ["-n", "3"], { stdio: ["ignore", "ignore", "inherit", this.#handle] });
+    if (error) warn(`${root} is not locked, since \`flock\` did not run. See to it that no other gate uses it`);
+    else if (status !== 0) {
+      fs.closeSync(this.#handle);
+      throw new Error(`another gate has locked ${root}. Stop that one, or give this one a folder of its own`);
     }
   }
 
-  unsettled(): SignedTransfer[] {
-    return this.#namesIn("unsettled").flatMap((card) => this.fareOf(card) ?? []);
+  close(): Promise<void> {
+    this.#closed ??= this.inTurn(async () => fs.closeSync(this.#handle));
+    return this.#closed;
   }
 
-  keep(fare: SignedTransfer): void {
-    save(this.fileOf(fare.transfer.payer), encode(SignedTransfer, fare));
+  readNow(path: string): Uint8Array | undefined {
+    const file = join(this.root, path);
+    return fs.statSync(file, { throwIfNoEntry: false }) && fs.readFileSync(file);
   }
 
-  keepReceipt(id: Hex, text: string): void {
-    save(join(this.path, "receipts", id), text);
+  async read(path: string): Promise<Uint8Array | undefined> {
+    return this.readNow(path);
   }
 
-  keepCheckpoint(latest: Uint8Array): void {
-    if (!this.checkpoint || Buffer.compare(latest, this.checkpoint) !== 0) save(join(this.path, "checkpoint"), latest);
-    this.checkpoint = latest;
+  async write(path: string, bytes: Uint8Array): Promise<void> {
+    fs.writeFileSync(join(this.root, `${path}.new`), bytes, { flush: true });
+    await this.rename(`${path}.new`, path);
   }
 
-  forget(fare: SignedTransfer): void {
-    remove(this.fileOf(fare.transfer.payer));
+  async rename(from: string, to: string): Promise<void> {
+    fs.renameSync(join(this.root, from), join(this.root, to));
+    for (const part of new Set([dirname(to), dirname(from)])) sync(join(this.root, part));
   }
 
-  owe({ transfer }: SignedTransfer): void {
-    const name = `${transfer.payer}-${transfer.amount}-${transferId(transfer)}`;
-    fs.renameSync(this.fileOf(transfer.payer), join(this.path, "owed", name));
-    for (const part of ["owed", "unsettled"]) sync(join(this.path, part));
+  async remove(path: string): Promise<void> {
+    fs.rmSync(join(this.root, path), { force: true });
+    sync(join(this.root, dirname(path)));
   }
 
-  honour(fare: SignedTransfer): void {
-    save(join(this.path, "honoured", transferId(fare.transfer)), encode(SignedTransfer, fare));
-    this.owe(fare);
+  /** Without the drafts that `write` was cut short in. */
+  async list(part: string): Promise<string[]> {
+    return fs.readdirSync(join(this.root, part)).flatMap((name) => (name.endsWith(".new") ? [] : `${part}/${name}`));
   }
 
-  honouredInADay(): number {
-    const ageMs = (name: string) => Date.now() - fs.statSync(join(this.path, "honoured", name)).mtimeMs;
-    return this.#namesIn("honoured").filter((name) => ageMs(name) <= DAY_MS).length;
+  async writtenAt(path: string): Promise<number> {
+    return fs.statSync(join(this.root, path)).mtimeMs;
   }
 
-  owedRide(card: Address, price: bigint): string | undefined {
-    return this.#namesIn("owed").find((name) => name.startsWith(`${card}-${price}-`));
+  inTurn<T>(work: () => Promise<T>): Promise<T> {
+    if (this.#closed) return Promise.reject(new Error("this gate has been closed"));
+    const result = this.#turn.then(work);
+    this.#turn = result.catch(() => {});
+    return result;
   }
-
-  endRide(name: string): void {
-    remove(join(this.path, "owed", name));
-  }
-
-  /** Without the drafts that `save` was cut short in. */
-  #namesIn(part: (typeof PARTS)[number]): string[] {
-    return fs.readdirSync(join(this.path, part)).filter((name) => !name.endsWith(".new"));
-  }
-}
-
-function save(file: string, bytes: Uint8Array | string): void {
-  fs.writeFileSync(`${file}.new`, bytes, { flush: true });
-  fs.renameSync(`${file}.new`, file);
-  sync(dirname(file));
-}
-
-function remove(file: string): void {
-  fs.rmSync(file);
-  sync(dirname(file));
 }
 
 function sync(folder: string): void {

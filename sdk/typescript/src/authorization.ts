@@ -1,0 +1,55 @@
+// P9, P11, P14: the record by which another key may debit an account, within limits.
+
+import { Address } from "./account.js";
+import { atMost, bool, option, struct, u32, u64, type Value } from "./borsh.js";
+import { Hash } from "./hash.js";
+
+/** What each locks until it is closed. */
+export const DEPOSIT = 5n;
+/** The `until` of one that never lapses. */
+export const NEVER = (1n << 64n) - 1n;
+
+export const Authorization = struct({
+  id: Hash,
+  key: Address,
+  /** The hash of the only payees that it pays. */
+  payees: option(Hash),
+  limit: u64,
+  periodS: u32,
+  until: u64,
+  reserve: bool,
+  /** The card that made this hold. */
+  card: option(Hash),
+  /** All that was ever debited under it. */
+  total: u64,
+  period: u64,
+  used: u64,
+});
+export type Authorization = Value<typeof Authorization>;
+
+export const Authorizations = atMost(16, "authorizations", Authorization);
+
+/** Of a record, or of the action that makes one. */
+export function kindOf({
+  reserve,
+  payees,
+}: {
+  reserve: boolean;
+  payees: string | Address[] | null;
+}): "card" | "mandate" | "hold" {
+  if (reserve) return "hold";
+  return payees?.length ? "mandate" : "card";
+}
+
+export const atLeastZero = (amount: bigint) => (amount > 0n ? amount : 0n);
+
+/** What is left of its limit in a block of that time. */
+export function remainingOf({ limit, periodS, period, used }: Authorization, time: bigint): bigint {
+  const present = periodS === 0 ? 0n : time / 1_000_000n / BigInt(periodS);
+  return atLeastZero(period === present ? limit - used : limit);
+}
+
+export function availableOf(balance: bigint, records: Authorization[]): bigint {
+  const locked = ({ reserve, limit, total }: Authorization) => DEPOSIT + (reserve ? atLeastZero(limit - total) : 0n);
+  return atLeastZero(records.reduce((left, record) => left - locked(record), balance));
+}

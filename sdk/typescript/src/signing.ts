@@ -1,0 +1,143 @@
+// From what a caller wants to the transfer or the operation that a key signs.
+
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import { type Address, parseAddress } from "./account.js";
+import { NEVER } from "./authorization.js";
+import { encode, type Hex } from "./borsh.js";
+import { DemoAccount, ensure } from "./errors.js";
+import type { Genesis } from "./genesis.js";
+import { parseId } from "./hash.js";
+import { type Action, Operation, operationId, type SignedOperation } from "./operation.js";
+import type { SignedTransfer } from "./transfer.js";
+import { knownDemoAddresses, type OperationSigner, type Signer } from "./wallet.js";
+
+const DEFAULT_LIFETIME_MS = 30_000;
+const MAX_LIFETIME_MS = 120_000;
+
+export interface Share {
+  to: Address;
+  amount: bigint;
+  /** A note for the payee's books, of up to 64 bytes. */
+  reference?: string;
+}
+
+interface Lifetime {
+  /** How long it may take to reach its shard: 30 s unless given, and two minutes at most. */
+  lifetimeMs?: number;
+}
+
+export interface Fare extends Share, Lifetime {}
+
+/** A card, a mandate or a hold, with the key that may use it. */
+export interface Authority {
+  account: Address;
+  authorization: Hex;
+  signer: OperationSigner;
+}
+
+interface Grant {
+  /** The address of the key that may use it. */
+  key: Address;
+  reference?: string;
+}
+
+interface Allowance extends Grant {
+  /** For each period, or without one for its whole life. */
+  limit: bigint;
+  periodS?: number;
+  until?: Date;
+}
+
+export type Intent = Lifetime & {
+  /** 16 bytes in hexadecimal. Random unless given. */
+  nonce?: Hex;
+} & (
+    | ({ kind: "card" } & Allowance)
+    | ({ kind: "mandate"; payees: Address[] } & Allowance)
+    /** With no `payees` it pays anyone. A card's hold ends within 48 hours. */
+    | ({ kind: "hold"; payees: Address[]; amount: bigint; until: Date } & Grant)
+    /** A capture also closes its hold. With `expected`, either is denied unless that is the authorization's total. */
+    | ({ kind: "debit" | "capture"; expected?: bigint } & (Share | { legs: Share[] }))
+    | { kind: "close"; authorization: Hex }
+  );
+
+/** What `signer` may use once this card, mandate or hold is `done`. It takes the signed operation, or its receipt. */
+export function authorityOf({ operation }: { operation: Operation }, signer: OperationSigner): Authority {
+  const { account, action } = operation;
+  ensure(action.kind === "authorize" && action.key === signer.address, "WrongSubject", "it authorizes no such key");
+  return { account, authorization: operationId(operation), signer };
+}
+
+/** Each call makes a new transfer. Never call it again for a fare whose outcome is unknown: resend the first. */
+export async function signTransfer(
+  genesis: Genesis,
+  payer: Signer,
+  fare: Fare,
+  now = Date.now(),
+): Promise<SignedTransfer> {
+  const transfer = { ...newHead(genesis, fare, now), payer: payer.address, ...legOf(genesis, fare) };
+  return { transfer, signature: await payer.sign(transfer) };
+}
+
+/** The same goes for an operation. `by` is the account's own key, or one that it has authorized. */
+export async function signOperation(
+  genesis: Genesis,
+  by: OperationSigner | Authority,
+  intent: Intent,
+  now = Date.now(),
+): Promise<SignedOperation> {
+  const [signer, account, under] =
+    "authorization" in by ? [by.signer, parseAddress(by.account), parseId(by.authorization)] : [by, by.address, null];
+  const [head, action] = [newHead(genesis, intent, now), actionOf(genesis, intent, under)];
+  const operation = { ...head, nonce: intent.nonce ?? head.nonce, account, signer: signer.address, action };
+  // So that no card is asked to sign what has no encoding.
+  encode(Operation, operation);
+  return { operation, signature: await signer.signOperation(operation) };
+}
+
+function newHead({ network }: Genesis, { lifetimeMs = DEFAULT_LIFETIME_MS }: Lifetime, now: number) {
+  ensure(lifetimeMs <= MAX_LIFETIME_MS, "TooLong", "`lifetimeMs` is two minutes at most");
+  return { network, nonce: bytesToHex(randomBytes(16)), expiry: BigInt(Math.floor(now + lifetimeMs)) * 1000n };
+}
+
+function realAddress(genesis: Genesis, role: string, text: string): Address {
+  const address = parseAddress(text);
+  if (!genesis.derivedKeys && knownDemoAddresses().has(address)) throw new DemoAccount(`the ${role} ${address}`);
+  return address;
+}
+
+export function legOf(genesis: Genesis, { to, amount, reference = "" }: Share) {
+  return { payee: realAddress(genesis, "payee", to), amount, reference };
+}
+
+function actionOf(genesis: Genesis, intent: Intent, under: Hex | null): Action {
+  switch (intent.kind) {
+    case "close":
+      return { kind: "close", authorization: parseId(intent.authorization) };
+    case "debit":
+    case "capture": {
+      const legs = ("legs" in intent ? intent.legs : [intent]).map((share) => legOf(genesis, share));
+      const [expected, close] = [intent.expected ?? null, intent.kind === "capture"];
+      return { kind: "debit", authorization: under, expected, close, legs };
+    }
+    case "card":
+    case "mandate":
+    case "hold": {
+      const { kind, until, reference = "" } = intent;
+      const payees = ("payees" in intent ? intent.payees : []).map((it) => realAddress(genesis, "payee", it));
+      const isBound = payees.length > 0;
+      ensure(kind === "hold" || isBound === (kind === "mandate"), "BadTerms", "a mandate has payees, and a card none");
+      const isDated = until === undefined ? kind !== "hold" : until instanceof Date && until.getTime() >= 0;
+      ensure(isDated, "BadTerms", "`until` must be a valid Date, and a hold needs one");
+      return {
+        ...{ kind: "authorize", card: under, key: realAddress(genesis, "key", intent.key), payees },
+        ...(kind === "hold"
+          ? { limit: intent.amount, periodS: 0 }
+          : { limit: intent.limit, periodS: intent.periodS ?? 0 }),
+        ...{ until: until ? BigInt(until.getTime()) * 1000n : NEVER, reserve: kind === "hold", reference },
+      };
+    }
+    default:
+      throw new TypeError("an operation's kind is card, mandate, hold, debit, capture or close");
+  }
+}

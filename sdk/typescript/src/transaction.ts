@@ -1,0 +1,37 @@
+// What a transfer and an operation have in common, so that both are sent and kept by the same code.
+
+import type { Address } from "./account.js";
+import { type Codec, decodeEither, encode, type Hex } from "./borsh.js";
+import { operationId, SignedOperation, verifyOperation } from "./operation.js";
+import { type AnyReceipt, OperationReceipt, Receipt } from "./receipt.js";
+import { SignedTransfer, transferId, verifyTransfer } from "./transfer.js";
+
+export type Transaction = SignedTransfer | SignedOperation;
+
+/** Where a gateway takes each kind, and what proves its outcome. */
+export const TRANSFERS = { path: "/v1/transfers", codec: Receipt as Codec<AnyReceipt> };
+export const OPERATIONS = { path: "/v1/operations", codec: OperationReceipt as Codec<AnyReceipt> };
+
+export function idOf(signed: Transaction): Hex {
+  return "transfer" in signed ? transferId(signed.transfer) : operationId(signed.operation);
+}
+
+export function headOf(signed: Transaction): { account: Address; signer: Address; expiry: bigint } {
+  if ("operation" in signed) return signed.operation;
+  const { payer, expiry } = signed.transfer;
+  return { account: payer, signer: payer, expiry };
+}
+
+export function verifyTransaction(signed: Transaction, network: Hex): void {
+  if ("transfer" in signed) verifyTransfer(signed, network);
+  else verifyOperation(signed, network);
+}
+
+export function encodeTransaction(signed: Transaction): Uint8Array {
+  return "transfer" in signed ? encode(SignedTransfer, signed) : encode(SignedOperation, signed);
+}
+
+/** The bytes of one kind never verify as the other. */
+export function decodeTransaction(bytes: Uint8Array): Transaction {
+  return decodeEither(SignedTransfer, SignedOperation, bytes);
+}
