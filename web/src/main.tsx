@@ -1,6 +1,6 @@
 import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import { GatePage } from "./gate.js";
+import { GatePage } from "./gate/page.js";
 import { NetworkPage } from "./network.js";
 
 function Console() {
@@ -10,7 +10,7 @@ function Console() {
   useEffect(() => addEventListener("hashchange", () => setPage(location.hash)), []);
   useEffect(() => sessionStorage.setItem("bearer", bearer), [bearer]);
 
-  const isGate = page === "#gate";
+  const isGate = page.startsWith("#gate");
   return (
     <>
       <header>
@@ -33,7 +33,7 @@ function Console() {
       <main>
         {/* It stays alive out of sight, since it may hold a fare whose outcome is unknown. */}
         <div hidden={!isGate}>
-          <GatePage bearer={bearer} onToken={setBearer} />
+          <GatePage isJourney={page === "#gate/card"} bearer={bearer} onToken={setBearer} />
         </div>
         {!isGate && <NetworkPage bearer={bearer} onToken={setBearer} />}
       </main>

@@ -1,0 +1,161 @@
+// A card that taps in and out, and is lost. The page plays the card, both gates, the back office and the issuer.
+
+import * as sdk from "@ridgeline/sdk";
+import { useEffect, useMemo, useState } from "preact/hooks";
+import { grouped, shortened } from "../words.js";
+import {
+  evidenceIn,
+  merchantOf,
+  PATIENCE,
+  PageGate,
+  provenBalance,
+  type Shown,
+  type Station,
+  useBarrier,
+  type Words,
+} from "./barrier.js";
+import { Fares, NeedsToken, Outcome, Panels, Row, WriteOff } from "./panels.js";
+
+const EXITS = { "1 zone": 180n, "3 zones": 420n, Airport: 900n };
+const HIGHEST = EXITS.Airport;
+const DAILY_LIMIT = 9_000n;
+const HOLD_MS = 4 * 3_600_000;
+/** Where the page keeps the secret of the card, and of the last that was lost, with its authorization. */
+const [SEED, LOST_SEED, LOST_ID] = ["journey/seed", "journey/lost-seed", "journey/lost-id"];
+
+const TAPPED_IN: Words = ["Open: tapped in", `The card holds the highest fare, ${HIGHEST}, until the exit is known.`];
+const STOPPED: Words = ["Closed: denied", "That card is closed. Whoever found it can spend nothing."];
+const UNKNOWN: Words = ["Unknown", "No receipt came. It is safe to try again."];
+
+function castOf(station: Pick<Station, "client" | "kept">) {
+  const { genesis } = station.client;
+  const [owner, office] = [sdk.Wallet.demo(genesis, "wallet", 1), sdk.Wallet.demo(genesis, "wallet", 2)];
+  return { owner, office, gate: new PageGate(station, { key: office.address, lastsMs: HOLD_MS }) };
+}
+
+/** The ledger says which card is open and whether it has tapped in, so a reload loses nothing. */
+async function look(station: Pick<Station, "client" | "kept">, { owner, office, gate }: ReturnType<typeof castOf>) {
+  const read = await provenBalance(station, owner.address);
+  const [seed, lostSeed, lostId] = await Promise.all([SEED, LOST_SEED, LOST_ID].map((it) => station.kept.read(it)));
+  const openFor = (signer: sdk.Wallet) => {
+    const record = read.authorizations.find(({ key }) => key === signer.address);
+    return record && { account: owner.address, authorization: record.id, signer, record };
+  };
+  const card = seed && openFor(new sdk.Wallet(seed));
+  const authorization = new TextDecoder().decode(lostId);
+  const isLost = lostSeed && lostId && authorization !== card?.authorization;
+  const lost = isLost ? { account: owner.address, authorization, signer: new sdk.Wallet(lostSeed) } : undefined;
+  const isPending = !!card && (await gate.pendingPrice(card.signer.address)) !== undefined;
+  return { read, seed, card, lost, hold: openFor(office), isPending };
+}
+
+type Sight = Awaited<ReturnType<typeof look>>;
+
+export function Journey(station: Station) {
+  const { client, kept } = station;
+  const cast = useMemo(() => castOf({ client, kept }), [client, kept]);
+  const [sight, setSight] = useState<Sight | Error>();
+  const [fare, setFare] = useState(EXITS["3 zones"]);
+  const refresh = useMemo(() => () => look({ client, kept }, cast).then(setSight, setSight), [client, kept, cast]);
+  useEffect(() => void refresh(), [refresh]);
+  const barrier = useBarrier(station, cast.gate, refresh);
+  const seen = sight instanceof Error ? undefined : sight;
+  const { card, lost, hold, isPending } = seen ?? {};
+
+  const submit = async (by: sdk.Wallet | sdk.Authority, intent: sdk.Intent, words?: Words): Promise<Shown> => {
+    const answer = await client.submit(await client.signOperation(by, intent), PATIENCE);
+    const charge = answer.outcome === "done" ? "paid" : answer.outcome;
+    return {
+      charge,
+      ...evidenceIn(answer),
+      words: charge === "paid" ? words : charge === "unknown" ? UNKNOWN : undefined,
+    };
+  };
+
+  // A hold closes only once, so a capture that is signed anew cannot charge twice.
+  const tapOut = (hold: sdk.Authority) =>
+    barrier.run(async (show) => {
+      const words: Words = ["Open: tapped out", `The back office took ${fare} of the hold, and let the rest go.`];
+      await show(
+        await submit(hold, { kind: "capture", to: merchantOf(client), amount: fare, reference: "console" }, words),
+      );
+    });
+
+  // It closes every card, so also one that was issued in another browser, or with no receipt.
+  const issue = ({ read, seed, card }: Sight) =>
+    barrier.run(async (show) => {
+      if (card && seed) {
+        await kept.write(LOST_SEED, seed);
+        await kept.write(LOST_ID, new TextEncoder().encode(card.authorization));
+      }
+      for (const { id } of read.authorizations.filter((it) => sdk.kindOf(it) === "card")) {
+        const closed = await submit(cast.owner, { kind: "close", authorization: id });
+        if (closed.charge !== "paid" && closed.charge !== "denied") return show(closed);
+      }
+      const next = sdk.Wallet.newSeed();
+      await kept.write(SEED, next);
+      const words: Words = card
+        ? ["Card replaced", "The owner closed the lost card, and authorized a new key. The money stays."]
+        : ["Card issued", `The owner authorized its key for ${grouped(DAILY_LIMIT)} a day.`];
+      const key = new sdk.Wallet(next).address;
+      await show(await submit(cast.owner, { kind: "card", key, limit: DAILY_LIMIT, periodS: 86_400 }, words));
+    });
+
+  if (sight instanceof sdk.Unknown && sight.reason === "unauthorized") return <NeedsToken {...station} />;
+  /** A button's properties. It is off while `subject` is missing. */
+  const acts = <T,>(subject: T | undefined | false, act: (subject: T) => unknown) => ({
+    disabled: barrier.isBusy || !subject,
+    onClick: () => subject && act(subject),
+  });
+  return (
+    <Panels station={station} shown={barrier.shown}>
+      <Fares name="Exit" fares={EXITS} chosen={fare} choose={setFare} disabled={barrier.isBusy} />
+      <div class="choices">
+        <button
+          type="button"
+          class="reader"
+          {...acts((isPending || !hold) && card, (it) => barrier.tap(it, HIGHEST, { paid: TAPPED_IN }))}
+        >
+          Tap in
+        </button>
+        <button type="button" class="reader" {...acts(!isPending && hold, tapOut)}>
+          Tap out
+        </button>
+      </div>
+      <Outcome {...barrier} />
+      <WriteOff barrier={barrier} gate={cast.gate} />
+      <div class="choices">
+        <button type="button" class="quiet" {...acts(!isPending && seen, issue)}>
+          {card ? "Report the card lost" : "Issue a card"}
+        </button>
+        <button type="button" class="quiet" {...acts(lost, (it) => barrier.tap(it, HIGHEST, { denied: STOPPED }))}>
+          Try the lost card
+        </button>
+      </div>
+      {seen && <Account {...seen} />}
+      {sight instanceof Error && (
+        <button type="button" class="quiet" title={sight.message} {...acts(true, refresh)}>
+          No proof of the account came. Read it again
+        </button>
+      )}
+    </Panels>
+  );
+}
+
+function Account({ read: { balance, available, reading }, card, hold }: Sight) {
+  const { shard, time } = reading.at.header;
+  return (
+    <table aria-label="Account">
+      <tbody>
+        <Row name="Balance" note={`proven by shard ${shard}`} amount={grouped(balance)} />
+        <Row name="Held" note={hold ? "until the exit" : ""} amount={grouped(hold?.record.limit ?? 0)} />
+        <Row name="Available" note="less holds and deposits" amount={grouped(available)} />
+        <Row
+          name="The card's limit"
+          note={card ? `left today for ${shortened(card.signer.address)}` : "no card yet"}
+          amount={grouped(card ? sdk.remainingOf(card.record, time) : 0)}
+        />
+      </tbody>
+    </table>
+  );
+}

@@ -1,0 +1,70 @@
+// Fare gates in the browser. The SDK signs here and verifies here: the gateway only carries bytes.
+
+import { Client } from "@ridgeline/sdk";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { call, GATEWAY } from "../api.js";
+import type { Access } from "../token.js";
+import { shortened } from "../words.js";
+import { PATIENCE, PageGate } from "./barrier.js";
+import { FlatFare, flatCardOf } from "./flat.js";
+import { Journey } from "./journey.js";
+import { Kept } from "./kept.js";
+
+/** Between two rounds of asking after the unsettled fares. */
+const PAUSE_MS = 2_000;
+
+async function start(bearer: string) {
+  const linked = new URLSearchParams(location.search).get("genesis");
+  const pinned = linked ?? (await call<{ hash: string }>("GET", "v1/genesis", "")).hash;
+  const client = await Client.connect(pinned, { gateways: GATEWAY, bearer }, PATIENCE);
+  if (!client.genesis.derivedKeys) throw new Error("it taps demo cards, and this is not a demo network");
+  const kept = await Kept.open(client.genesis.network);
+  await kept.share(client.readToken);
+  const gate = new PageGate({ client, kept });
+  const source = linked
+    ? "pinned by the link that you opened"
+    : "taken on the gateway's word, since your link pins none";
+  const left = await gate.pendingPrice(flatCardOf(client).address);
+  return { client, kept, gate, left, bearer, genesis: `${shortened(pinned)}, ${source}` };
+}
+
+/** What it learns is kept for the next tap. */
+async function keepAsking(gate: PageGate, signal: AbortSignal): Promise<void> {
+  while (!signal.aborted) {
+    await new Promise((done) => setTimeout(done, PAUSE_MS));
+    for await (const _ of gate.askAfterUnsettled());
+  }
+}
+
+export function GatePage({ isJourney, bearer, onToken }: Access & { isJourney: boolean }) {
+  const [state, setState] = useState<Awaited<ReturnType<typeof start>> | Error>();
+  const wasJourneySeen = useRef(false);
+  wasJourneySeen.current ||= isJourney;
+  useEffect(() => {
+    const stop = new AbortController();
+    start(bearer).then((started) => {
+      if (!stop.signal.aborted) setState(started);
+      return keepAsking(started.gate, stop.signal);
+    }, setState);
+    return () => stop.abort();
+  }, [bearer]);
+
+  if (!state) return <p class="note">Fetching the genesis…</p>;
+  if (state instanceof Error) return <p class="panel">The gate cannot start: {state.message}.</p>;
+  return (
+    <div key={state.bearer}>
+      <nav class="kinds" aria-label="Kind of fare">
+        <a href="#gate" aria-current={!isJourney && "page"}>
+          A flat fare
+        </a>
+        <a href="#gate/card" aria-current={isJourney && "page"}>
+          In and out, and a lost card
+        </a>
+      </nav>
+      <div hidden={isJourney}>
+        <FlatFare {...state} onToken={onToken} />
+      </div>
+      <div hidden={!isJourney}>{wasJourneySeen.current && <Journey {...state} onToken={onToken} />}</div>
+    </div>
+  );
+}

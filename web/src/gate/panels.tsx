@@ -1,0 +1,113 @@
+// What the page's gates look like.
+
+import type { Charge } from "@ridgeline/sdk";
+import type { ComponentChildren } from "preact";
+import { type Access, TokenForm } from "../token.js";
+import { grouped, millis, sentence } from "../words.js";
+import type { Barrier, PageGate, Station, Words } from "./barrier.js";
+import { Proof } from "./proof.js";
+
+const WORDS: Record<Charge, Words> = {
+  paid: ["Open", "Paid, and final."],
+  honoured: ["Open: honoured", "Nobody can tell whether this fare was paid. It gets its ride, at the operator's risk."],
+  declined: ["Closed: declined", "The card has too little. That is final, and no money moved."],
+  denied: ["Closed: denied", "The ledger does not let this key do that. That is final, and no money moved."],
+  expired: ["Closed: expired", "The fare came too late. That is final, and no money moved."],
+  "never-executed": ["Closed: never executed", "No money moved, and none will."],
+  invalid: ["Closed: invalid", "What the card signed can never be paid, so it was not sent."],
+  unknown: ["Closed: unknown", "It may yet be paid. The next tap sends the same bytes, so it cannot be paid twice."],
+  barred: ["Closed: barred", "An earlier fare may have been paid. It is damaged, or too many were honoured today."],
+  refused: [
+    "Closed: out of service",
+    "The gateway refuses this gate's fares. Check its token and this machine's clock.",
+  ],
+};
+
+export function Outcome({ shown, isBusy }: Barrier) {
+  const idle = [isBusy ? "Waiting for a receipt…" : "Ready", ""];
+  const [headline, meaning] = shown ? (shown.words ?? WORDS[shown.charge]) : idle;
+  return (
+    <output class={shown?.charge}>
+      <b>{headline}</b>
+      <span class="note">{meaning}</span>
+    </output>
+  );
+}
+
+export const NeedsToken = (access: Access) => <TokenForm scopes="pay,balance:all,operate" {...access} />;
+
+export function WriteOff({ barrier: { shown, isBusy, run }, gate }: { barrier: Barrier; gate: PageGate }) {
+  // Rule 6: no other card comes by here to show that the gate has been mended.
+  const card = (shown?.charge === "barred" || shown?.charge === "refused") && shown.card;
+  return card ? (
+    <button type="button" class="quiet" disabled={isBusy} onClick={() => run(() => gate.writeOff(card))}>
+      As the operator, write that fare off
+    </button>
+  ) : null;
+}
+
+interface Choice {
+  name: string;
+  fares: Record<string, bigint>;
+  chosen: bigint;
+  choose(fare: bigint): void;
+  disabled: boolean;
+}
+
+export function Fares({ name, fares, chosen, choose, disabled }: Choice) {
+  return (
+    <fieldset disabled={disabled} aria-label={name}>
+      {Object.entries(fares).map(([label, fare]) => (
+        <label key={label}>
+          <input type="radio" name={name} checked={fare === chosen} onChange={() => choose(fare)} />
+          {label} <b>{grouped(fare)}</b>
+        </label>
+      ))}
+    </fieldset>
+  );
+}
+
+/** The barrier's controls, beside the receipt. */
+export function Panels({
+  station,
+  shown,
+  children,
+}: {
+  station: Station;
+  shown: Barrier["shown"];
+  children: ComponentChildren;
+}) {
+  if (shown?.needsToken) return <NeedsToken {...station} />;
+  return (
+    <div class="gate">
+      <section class="panel barrier" aria-label="Barrier">
+        {children}
+      </section>
+      <section class="panel" aria-label="Receipt">
+        <div class="heading">
+          <h2>Receipt</h2>
+          {shown?.receipt && <span class="note">signed, settled and verified in {millis(shown.ms)}</span>}
+        </div>
+        {shown?.receipt ? (
+          <Proof receipt={shown.receipt} client={station.client} genesis={station.genesis} />
+        ) : (
+          <p class="note">
+            {shown?.detail
+              ? `There is none. ${sentence(shown.detail)}.`
+              : "This page signs each fare, and opens the gate only for a receipt that it has verified."}
+          </p>
+        )}
+      </section>
+    </div>
+  );
+}
+
+export function Row({ name, note, amount }: Record<"name" | "note" | "amount", string>) {
+  return (
+    <tr class="balance">
+      <td>{name}</td>
+      <td class="note">{note}</td>
+      <td class="number">{amount}</td>
+    </tr>
+  );
+}
