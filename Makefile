@@ -129,7 +129,7 @@ scorecard: $(if $(findstring --bin,$(SCORECARD)),,build)
 	@PYTHONPATH=benchmarks python3 -B -m scorecard $(SCORECARD)
 
 test-scorecard:
-	PYTHONPATH=benchmarks python3 -B -m unittest scorecard.test_scorecard
+	PYTHONPATH=benchmarks python3 -B -m unittest scorecard.test_scorecard fleet.test_fleet
 
 # Coverage-guided fuzzing. Installs a nightly toolchain and cargo-fuzz if need be, and needs a C++ compiler.
 SECONDS_EACH ?= 60

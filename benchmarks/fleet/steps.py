@@ -39,11 +39,14 @@ def prepare(run: Run, shards: int, wallets: int) -> None:
         fetch(run)
 
 
+def seat(servers: Path, shards: int) -> str:
+    return call(sys.executable, "-B", Path(rush.__file__).with_name("machines.py"), "seat", servers, "--shards", shards)
+
+
 def make(run: Run, shards: int, wallets: int) -> None:
     servers, endpoints = run.folder / "servers.txt", run.folder / "endpoints.txt"
     servers.write_text("".join(f"{host.name} {host.site}\n" for host in run.hosts if host.role == "server"))
-    seat = [sys.executable, "-B", Path(rush.__file__).with_name("machines.py"), "seat"]
-    endpoints.write_text(call(*seat, servers, "--shards", shards))
+    endpoints.write_text(seat(servers, shards))
     size = ["--shards", shards, "--wallets", wallets, "--merchants", rush.MERCHANTS]
     call(run.programs / "ridgeline", "init", "--dir", run.network, "--endpoints", endpoints, *size)
 

@@ -122,6 +122,19 @@ class Figures:
         decisions = [it for it in self._field("governance.decisions") if window.has(it["at_ms"])]
         return max(((number(it["done_ms"]) - it["at_ms"]) / 1e3 for it in decisions), default=math.inf)
 
+    def _growth(self, name: str, window: Window) -> float:
+        """The peak of a phase's last third, in percent of that of the third before. The first is for warming up."""
+        values = [it[name] for it in self._field("footprints") if window.has(it["at_ms"])]
+        if not (third := len(values) // 3):
+            raise Failed("the phase is too short to show growth")
+        return 100 * max(values[-third:]) / max(values[-2 * third : -third])
+
+    def memory_growth(self, window: Window) -> float:
+        return self._growth("rss_bytes", window)
+
+    def disk_growth(self, window: Window) -> float:
+        return self._growth("disk_bytes", window)
+
     def unpaid(self) -> float:
         return self.riders.ms.count(math.inf)
 

@@ -67,6 +67,11 @@ def play(lab: Path, setup: str, case: Case, seed: int, folder: Path, more: list[
         size = ["--shards", shards, "--wallets", wallets, "--seconds", round(case.phases[0].seconds)]
         call(lab, "day", "--out", folder, "--seed", seed, *size)
         load = ["--workload", folder]
+    elif case.long:
+        # A trace of so many fares would take minutes and gigabytes to write.
+        (rate, seconds), *later = [(round(rush.FARES_PER_SHARD * shards * it.load), it.seconds) for it in case.phases]
+        load = ["--shards", shards, "--wallets", wallets, "--rate", rate, "--seconds", seconds]
+        load += [f"--then={step[0]}:{step[1]}" for step in later]
     else:
         load, hot_rows = rush.prepare(folder, case.phases, shards, seed, wallets)
     links = ["--sites", HERE / case.sites] if case.sites else ["--rtt-ms", case.rtt_ms]

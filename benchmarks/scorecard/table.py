@@ -34,6 +34,7 @@ class Case:
     day: bool = False
     options: list[str] = field(default_factory=list)
     headline: bool = False
+    # Its phases may differ only in their load.
     long: bool = False
 
 

@@ -52,6 +52,15 @@ class Scorecard(unittest.TestCase):
         figures = Figures(Run(case, {}, self.folder / "requests.csv", set(), originals={4: 3, 5: 2}))
         self.assertAlmostEqual(measure(figures, Row("", "", figure="percent_of_best_rate", phases=["over"]))[0], 50)
 
+    def test_growth_forgives_warming_up_and_a_later_burst(self):
+        (self.folder / "requests.csv").write_text("header")
+        sizes = zip([1, 9, 10, 8, 9, 10, 30], [1, 2, 3, 4, 5, 6, 30], strict=True)
+        samples = [{"at_ms": 5000 * n, "rss_bytes": rss, "disk_bytes": disk} for n, (rss, disk) in enumerate(sizes)]
+        case = Case("", [rush.Phase("steady", 30), rush.Phase("burst", 5)], shards=1)
+        figures = Figures(Run(case, {"footprints": samples}, self.folder / "requests.csv", set()))
+        rows = [Row("", "", figure=name, phases=["steady"]) for name in ("memory_growth", "disk_growth")]
+        self.assertEqual([measure(figures, row)[0] for row in rows], [100, 150])
+
     def test_the_worst_run_decides(self):
         card, row = Card("avx2", {}), Row("", "", targets={"roomy": 50, "packed": 50}, avx2_allowance=True)
         card.line("packed", row, Result([35, 70], ["", ""]))
