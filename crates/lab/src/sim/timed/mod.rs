@@ -61,7 +61,7 @@ pub fn play(options: &Options) -> Result<Figures> {
         sync: options.sync()?,
         counts: Counts::default(),
         processors: Processors::new(options.cores, world.machines.len()),
-        wires: Wires::new(Sites::choose(options.sites.as_deref(), options.rtt_ms)?, &world),
+        wires: Wires::new(Sites::choose(options.sites.as_deref(), options.rtt_ms)?, options.jitter()?, &world),
         script: Script::new(workload.faults.clone(), world.machines.len()),
         taps: Taps::new(workload, options.load.patience()),
     }));

@@ -28,6 +28,9 @@ pub struct Options {
     /// A CSV file of from,to,rtt_ms with a row for each pair of sites, in place of --rtt-ms
     #[arg(long, value_name = "FILE", help_heading = "Validators", conflicts_with = "rtt_ms")]
     pub sites: Option<PathBuf>,
+    /// A further delay of each packet, exponential with this mean, as between virtual machines on busy hosts
+    #[arg(long, value_name = "MS", default_value_t = 0.0, help_heading = "Validators")]
+    pub jitter_ms: f64,
     /// What a sync takes, give or take a quarter
     #[arg(long, value_name = "MS", default_value_t = 1.0, help_heading = "Validators")]
     pub sync_ms: f64,
@@ -63,6 +66,11 @@ impl Options {
     pub(super) fn sync(&self) -> Result<Duration> {
         ensure!((0.002..=10_000.0).contains(&self.sync_ms), "--sync-ms must be from 0.002 to 10000");
         Ok(Duration::from_secs_f64(self.sync_ms / 1e3))
+    }
+
+    pub(super) fn jitter(&self) -> Result<Duration> {
+        ensure!((0.0..=10_000.0).contains(&self.jitter_ms), "--jitter-ms must be from 0 to 10000");
+        Ok(Duration::from_secs_f64(self.jitter_ms / 1e3))
     }
 
     pub(super) fn tuning(&self) -> Result<Tuning> {

@@ -34,6 +34,12 @@ fn a_seed_gives_the_same_figures_twice_and_another_does_not() {
 }
 
 #[test]
+fn jitter_lengthens_a_wait_by_a_few_times_its_mean() {
+    let [calm, noisy] = [0, 3].map(|ms| figures(&format!("{LIGHT} --jitter-ms {ms}"), "").wait_ms.p50.ms().unwrap());
+    assert!((6.0..60.0).contains(&(noisy - calm)), "{calm} and {noisy}");
+}
+
+#[test]
 fn a_wait_is_a_few_trips_and_a_sync() {
     let median =
         |options| figures(&format!("--shards 1 --rate 20 --seconds 2 {options}"), "").wait_ms.p50.ms().unwrap();

@@ -12,6 +12,8 @@ const MAX_JITTER_US: u64 = 400;
 
 pub struct Wires {
     sites: Sites,
+    /// The mean of a further delay of each packet, which is exponential.
+    noise: Duration,
     /// By machine.
     pub conditions: Vec<Conditions>,
     /// When the last packet of each link left, and when it arrives.
@@ -53,8 +55,8 @@ impl Conditions {
 }
 
 impl Wires {
-    pub fn new(sites: Sites, world: &World) -> Self {
-        Self { sites, conditions: vec![Conditions::default(); world.machines.len()], last: HashMap::new() }
+    pub fn new(sites: Sites, noise: Duration, world: &World) -> Self {
+        Self { sites, noise, conditions: vec![Conditions::default(); world.machines.len()], last: HashMap::new() }
     }
 
     fn passes(&self, from: Party, to: Party) -> bool {
@@ -99,7 +101,7 @@ impl World {
 
     /// None if the link is cut.
     fn exact_arrival(&mut self, from: Party, to: Party) -> Option<Moment> {
-        let (now, one_way, jitter) = (self.now(), self.one_way(from, to), self.rng.u64(..MAX_JITTER_US));
+        let (now, one_way, jitter) = (self.now(), self.one_way(from, to), self.jitter_us());
         let super::Timed { wires, processors, .. } = self.timed();
         if !wires.passes(from, to) {
             return None;
@@ -123,6 +125,12 @@ impl World {
             } += 1;
         }
         Some(arrival)
+    }
+
+    fn jitter_us(&mut self) -> u64 {
+        let noise = self.timed().wires.noise;
+        let noise = if noise.is_zero() { noise } else { noise.mul_f64((1.0 - self.rng.f64()).ln().abs()) };
+        self.rng.u64(..MAX_JITTER_US) + noise.as_micros() as u64
     }
 
     fn one_way(&self, from: Party, to: Party) -> Duration {
