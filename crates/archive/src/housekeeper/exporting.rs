@@ -135,9 +135,13 @@ impl Export<'_> {
         );
         let (account, position) = last.map(Line::order).unwrap_or_default();
         let (settled, mut lines) = (Settled::load(searcher.sql, coverage)?, Vec::<Line>::new());
+        let mut rows = Vec::new();
         for mut row in searcher.sql.query(&query, &[&values![account][..], &position.map(Value::from)].concat())? {
-            let (account, change) = (row.address()?, Change::from_row(&mut row)?);
-            let transfer = match searcher.movement(account, change, row)?.origin {
+            rows.push((row.address()?, Change::from_row(&mut row)?, row));
+        }
+        let changes = Vec::from_iter(rows.iter().map(|&(account, change, _)| (account, change)));
+        for ((account, change), movement) in changes.into_iter().zip(searcher.movements(rows)?) {
+            let transfer = match movement.origin {
                 Origin::Known(archived) => Some(*archived),
                 Origin::Lost => None,
                 Origin::Awaited(shard) => return Err(Error::Behind { shard, time: coverage.of(shard).time }),

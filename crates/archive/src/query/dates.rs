@@ -21,10 +21,15 @@ impl Account<'_> {
                 return Ok(found.cursor);
             }
             let Some(oldest) = changes.last() else { return Ok(Cursor::START) };
-            // Each generation has its own owner, and so its own heights.
-            let is_new_generation = oldest.cursor.position()[0] < end.position()[0];
-            end = if is_new_generation { self.skip_later_dates(oldest, time)? } else { oldest.cursor };
-            stride = MAX_STRIDE.min(8 * stride);
+            // A block's movements have one date. And each generation has its own owner, and so its own heights.
+            let [generation, height, _] = oldest.cursor.position();
+            let is_new_generation = generation < end.position()[0];
+            end = if is_new_generation {
+                self.skip_later_dates(oldest, time)?
+            } else {
+                Cursor::at(time, [generation, height, 0])
+            };
+            stride = MAX_STRIDE.min(stride + stride.div_ceil(8));
         }
     }
 

@@ -9,6 +9,7 @@ use crate::files::keys;
 use crate::sql::{Format, Row, values};
 use crate::{ArchivedTransfer, Error};
 use protocol::{Address, Outcome, ShardId};
+use std::collections::HashMap;
 
 /// A place in the stream from one shard to another.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -26,15 +27,15 @@ impl StreamPlace {
     }
 
     /// The transfer must itself name the place at which it was found.
-    fn holds(self, archived: ArchivedTransfer) -> Result<Origin, Error> {
+    fn holds(self, archived: Box<ArchivedTransfer>) -> Result<Origin, Error> {
         if Self::of(&archived) == Some(self) {
-            return Ok(Origin::Known(Box::new(archived)));
+            return Ok(Origin::Known(archived));
         }
         Err(Error::Damaged(format!("the transfer {} is listed for another's credit", archived.settlement.id)))
     }
 }
 
-/// What follows `SELECT`: a [`Change`], and then what [`Searcher::movement`] takes. Nearly every transfer has its movements' home.
+/// What follows `SELECT`: a [`Change`], and then what [`Searcher::movements`] takes. Nearly every transfer has its movements' home.
 pub(crate) fn movements_with_transfers(home: &Home, format: Format) -> String {
     let [movements, streams, transfers] = ["movements", "streams", "transfers"].map(|table| home.table(table));
     format!(
@@ -54,21 +55,68 @@ impl Change {
 }
 
 impl Searcher<'_> {
-    pub fn movement(&mut self, account: Address, change: Change, mut row: Row) -> Result<Movement, Error> {
-        let (sender, receiver) = (row.shard()?, change.shard);
-        let origin = match row.number_or_null()?.map(|position| StreamPlace { sender, receiver, position }) {
-            Some(place) if row.next_is_null() => self.trace(account, place)?,
-            place => {
-                let archived = ArchivedTransfer::from_row(&mut row, self.coverage.network)?;
-                match place {
-                    Some(place) if self.coverage.shows(archived.settlement.position) => place.holds(archived)?,
-                    Some(place) => self.trace(account, place)?,
-                    None => Origin::Known(Box::new(archived)),
-                }
+    /// Each with its account, and the rest of its row.
+    pub fn movements(
+        &mut self,
+        rows: impl IntoIterator<Item = (Address, Change, Row)>,
+    ) -> Result<Vec<Movement>, Error> {
+        let mut joined = Vec::new();
+        for (account, change, mut row) in rows {
+            let (sender, receiver) = (row.shard()?, change.shard);
+            let place = row.number_or_null()?.map(|position| StreamPlace { sender, receiver, position });
+            let is_there = place.is_none() || !row.next_is_null();
+            let archived = is_there
+                .then(|| ArchivedTransfer::from_row(&mut row, self.coverage.network).map(Box::new))
+                .transpose()?;
+            joined.push((account, change, place, archived));
+        }
+        let mut apart =
+            self.in_other_partitions(joined.iter().filter(|(.., archived)| archived.is_none()).filter_map(|it| it.2))?;
+        let movement =
+            |(account, change, place, archived): (_, Change, Option<StreamPlace>, Option<Box<ArchivedTransfer>>)| {
+                let origin = match (place, archived.or_else(|| apart.remove(&place?))) {
+                    (Some(place), Some(archived)) if self.coverage.shows(archived.settlement.position) => {
+                        place.holds(archived)?
+                    }
+                    (Some(place), _) => self.trace(account, place)?,
+                    (None, archived) => Origin::Known(archived.expect("one of the same block is in the row")),
+                };
+                let movement = change.with(origin);
+                check_transfer(account, &movement, change.entry.map(|entry| (change.shard, entry))).map(|()| movement)
+            };
+        joined.into_iter().map(movement).collect()
+    }
+
+    /// Shards that catch up at different speeds put many credits in another partition than their transfers. Each is asked once.
+    fn in_other_partitions(
+        &mut self,
+        places: impl Iterator<Item = StreamPlace>,
+    ) -> Result<HashMap<StreamPlace, Box<ArchivedTransfer>>, Error> {
+        let (coverage, mut wanted, mut found) = (self.coverage, HashMap::<_, [Vec<String>; 3]>::new(), HashMap::new());
+        for StreamPlace { sender, receiver, position } in places {
+            if let Home::Partition(number) = *coverage.catalog.home_of_credit(self.sql, sender, receiver, position)? {
+                let columns = wanted.entry(number).or_default().iter_mut();
+                columns
+                    .zip([sender.0.into(), receiver.0.into(), position])
+                    .for_each(|(all, it): (_, u64)| all.push(it.to_string()));
             }
-        };
-        let movement = change.with(origin);
-        check_transfer(account, &movement, change.entry.map(|entry| (receiver, entry))).map(|()| movement)
+        }
+        for (number, columns) in wanted {
+            let [streams, transfers] = ["streams", "transfers"].map(|table| Home::Partition(number).table(table));
+            let lists =
+                [1, 2, 3].map(|it| format!("string_to_array(convert_from(${it}, 'UTF8'), ',')::bigint[]")).join(", ");
+            let query = format!(
+                "SELECT {} FROM unnest({lists}) AS w (shard, receiver, position)
+                 JOIN LATERAL (SELECT * FROM {streams} WHERE (shard, receiver, position) = (w.shard, w.receiver, w.position) LIMIT 1) s ON true
+                 JOIN {transfers} t ON t.shard = s.shard AND t.height = s.height AND t.entry = s.entry",
+                ArchivedTransfer::columns(coverage.format)
+            );
+            for mut row in self.sql.query(&query, &columns.map(|all| all.join(",").into_bytes().into()))? {
+                let archived = ArchivedTransfer::from_row(&mut row, coverage.network)?;
+                found.extend(StreamPlace::of(&archived).map(|place| (place, Box::new(archived))));
+            }
+        }
+        Ok(found)
     }
 
     /// G2: follows a credit back through the old owners that sent it on.
@@ -90,7 +138,7 @@ impl Searcher<'_> {
             found = self.sent_at(&Home::Database, place)?;
         }
         match found {
-            Some(archived) => place.holds(archived),
+            Some(archived) => place.holds(Box::new(archived)),
             // Of any shard, since a thief's row may have led the way here.
             None if coverage.lacks_blocks_after(0..u64::MAX, |_| true) => Ok(Origin::Lost),
             None => Err(Error::Damaged(format!("it has lost the transfer of a credit to {payee}"))),

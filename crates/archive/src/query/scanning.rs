@@ -95,8 +95,7 @@ impl Account<'_> {
                     return account.searcher().read(volume).movements(address, scan);
                 }
                 let rows = account.select(&movements_with_transfers(home, account.coverage.format), scan)?;
-                let mut searcher = account.searcher();
-                rows.into_iter().map(|(change, rest)| searcher.movement(address, change, rest)).collect()
+                account.searcher().movements(rows.into_iter().map(|(change, rest)| (address, change, rest)))
             },
         )
     }

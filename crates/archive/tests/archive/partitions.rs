@@ -38,6 +38,15 @@ fn new_rows_go_to_the_newest_partition_which_an_old_role_may_read_up_to_a_limit(
 }
 
 #[test]
+fn credits_whose_transfers_are_in_other_partitions_are_not_traced_one_by_one() {
+    let (server, mut world) = (Postgres::start(), World::new());
+    let mut books = Books::at(server.location(), &world);
+    let shop = pay_in_partitions(&mut world, &mut books, 3);
+    server.execute("ALTER TABLE forwards RENAME sender_position TO only_tracing_would_miss_this");
+    assert_eq!(books.history(shop, &ReadToken::default()).unwrap().iter().filter_map(|it| it.transfer()).count(), 3);
+}
+
+#[test]
 fn a_partition_that_was_not_restored_gives_no_answer() {
     let (server, mut world) = (Postgres::start(), World::new());
     let mut books = Books::at(server.location(), &world);
