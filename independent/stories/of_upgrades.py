@@ -18,7 +18,7 @@ UNDO_THE_MIGRATION = """
     DROP TABLE sums; DROP INDEX transfers_by_payer;
     DROP TABLE holds; DROP TABLE closed_holds; DROP INDEX transfers_by_authorization;
     ALTER TABLE transfers DROP COLUMN generation; ALTER TABLE transfers DROP COLUMN authorization_id;
-    ALTER TABLE transfers DROP COLUMN operation;
+    ALTER TABLE transfers DROP COLUMN operation; DROP TABLE opening_authorizations;
     DROP TABLE partitions; DROP TABLE partition_shards; DROP TABLE catalog; DROP TABLE volumes; DROP TABLE files;
     UPDATE archive SET format = 3, filled = filled & 32767;
     VACUUM;

@@ -70,7 +70,7 @@ impl Office {
             let (seen, found) = self
                 .ask(move |archive, token| {
                     let found = archive.authorization(account, id, token)?;
-                    Ok((archive.token_of_operations(found.iter().map(|it| &it.last))?, found))
+                    Ok((archive.token_of_operations(found.iter().flat_map(|it| &it.last))?, found))
                 })
                 .await?;
             self.token.merge(&seen);

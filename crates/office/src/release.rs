@@ -20,7 +20,7 @@ impl Office {
             let page = first.ask(move |archive, token| archive.overdue_holds(after, PAGE, token)).await?;
             let directory = self.client.directory().await?;
             let closing = page.items.iter().map(async |hold| {
-                let (account, id, mut office) = (hold.last.operation.account, hold.record.id, first.clone());
+                let (account, id, mut office) = (hold.account, hold.record.id, first.clone());
                 let shard = directory.shard_of(&account);
                 if failures.borrow().contains_key(&shard) {
                     return None;

@@ -9,6 +9,7 @@ use crate::{ArchivedOperation, ArchivedTransfer, Direction, Error, holds};
 use client::ReadToken;
 use protocol::{
     Address, Authorization, Committees, OperationId, OperationReceipt, Reference, Time, TransferId, Verified, Zip215,
+    codec,
 };
 
 /// An authorization, as far as the archive has its account's shard.
@@ -17,8 +18,9 @@ pub struct ArchivedAuthorization {
     /// Once it is closed, its `total` is final.
     pub record: Authorization,
     pub is_open: bool,
-    /// The one that left it so.
-    pub last: ArchivedOperation,
+    pub account: Address,
+    /// The one that left it so. None if the network has opened with it so (D6).
+    pub last: Option<ArchivedOperation>,
     pub freshness: Freshness,
 }
 
@@ -59,7 +61,7 @@ impl Archive {
             account.require(token)?;
             let found = account.authorization(id)?;
             if found.as_ref().is_none_or(|it| it.is_open) {
-                let since = found.as_ref().map_or(Time(0), |it| it.last.time);
+                let since = found.as_ref().and_then(|it| it.last.as_ref()).map_or(Time(0), |last| last.time);
                 account.coverage.require_whole(since..Time(u64::MAX), |shard| account.was_in(shard))?;
             }
             account.owner().require(found.is_some() || !account.freshness().is_behind())?;
@@ -176,10 +178,23 @@ impl Account<'_> {
     fn authorization(&mut self, id: OperationId) -> Result<Option<ArchivedAuthorization>, Error> {
         let used = self.operations_under(id, Cursor::END, 1)?.items.pop();
         let last = if used.is_some() { used } else { self.opening_of(id)? };
-        Ok(last.and_then(|last| {
-            let (record, is_open) = last.left(id)?;
-            Some(ArchivedAuthorization { record, is_open, last, freshness: self.freshness() })
-        }))
+        let state =
+            if let Some(last) = &last { last.left(id) } else { self.carried_over(id)?.map(|record| (record, true)) };
+        let (account, freshness) = (self.address, self.freshness());
+        Ok(state.map(|(record, is_open)| ArchivedAuthorization { record, is_open, account, last, freshness }))
+    }
+
+    /// D6: as the network has opened with it.
+    fn carried_over(&mut self, id: OperationId) -> Result<Option<Authorization>, Error> {
+        if self.coverage.format < Format::OPENING_AUTHORIZATIONS {
+            return Ok(None);
+        }
+        let query = "SELECT record FROM opening_authorizations WHERE account = $1 AND id = $2";
+        self.sql
+            .query(query, &values![self.address, id.0])?
+            .pop()
+            .map(|mut row| Ok(codec::decode(&row.bytes()?)?))
+            .transpose()
     }
 
     fn opening_of(&mut self, id: OperationId) -> Result<Option<ArchivedOperation>, Error> {
@@ -204,7 +219,8 @@ impl Account<'_> {
         let total = |it: &ArchivedOperation| it.left(id).map_or(0, |(record, _)| u128::from(record.total.0));
         let spent =
             |it: &ArchivedOperation| it.operation.paying_legs().map(|leg| u128::from(leg.amount.0)).sum::<u128>();
-        let totals_before = items.iter().skip(1).map(total).chain(next.is_none().then_some(0));
+        let at_first = self.carried_over(id)?.map_or(0, |record| record.total.0.into());
+        let totals_before = items.iter().skip(1).map(total).chain(next.is_none().then_some(at_first));
         if freshness.whole_since.is_none()
             && items.iter().zip(totals_before).any(|(it, before)| before + spent(it) != total(it))
         {

@@ -7,10 +7,9 @@ use crate::{ArchivedTransfer, Error, Inquiry, Progress};
 use client::ReadToken;
 use protocol::merkle::{Log, Proof};
 use protocol::{
-    Address, Amount, Anchor, Committees, Hash, Height, Introduction, Invalid, Outcome, Position, QUORUM, Receipt,
-    Record, Reference, Settlement, ShardId, Time, TransferId, Verified, Zip215, codec,
+    Address, Amount, Anchor, Committees, Hash, Introduction, Invalid, Outcome, Position, QUORUM, Receipt, Record,
+    Reference, Settlement, Time, TransferId, Verified, Zip215, codec,
 };
-use std::ops::RangeInclusive;
 
 /// What it must mean if a transfer is not found.
 #[derive(Clone)]
@@ -93,21 +92,6 @@ impl Archive {
             let listing = Listing::Reference(account, side, reference);
             let (items, next) = Searcher { sql, coverage }.page(listing, before, limit, moves_money)?;
             Ok(Page { items, next, freshness: coverage.freshness(), newest: None })
-        })
-    }
-
-    /// All that these blocks settled, in order. An operation is given by its first leg. Any gap before their end fails it.
-    pub fn settled_in(&self, shard: ShardId, heights: RangeInclusive<Height>) -> Result<Vec<ArchivedTransfer>, Error> {
-        self.ask(|sql, coverage| {
-            let progress = coverage.of(shard);
-            progress.require(progress.height >= *heights.end())?;
-            if coverage.lacks_blocks_after(0..heights.end().0, |other| other == shard) {
-                coverage.require_whole(Time(0)..Time(u64::MAX), |other| other == shard)?;
-            }
-            let heights = *heights.start()..=progress.height.min(*heights.end());
-            let mut rows = Searcher { sql, coverage }.in_blocks(shard, &heights)?;
-            rows.retain(|row| row.leg().unwrap_or(0) == 0);
-            Ok(rows)
         })
     }
 

@@ -102,7 +102,6 @@ fn answers(world: &World, books: &mut Books, ids: &[TransferId]) -> Result<Vec<S
         }
     }
     note(&archive.authorization(address(world.wallet_in(SHARDS[0])), ids[0], &none)?.expect("it was made"));
-    note(&archive.settled_in(SHARDS[0], Height(3)..=Height(8))?);
     let replay = archive.clone().replay()?;
     for (shard, until) in replay.last_blocks() {
         replay

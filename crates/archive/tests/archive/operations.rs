@@ -74,11 +74,6 @@ fn each_leg_is_a_plain_line_and_the_debit_has_one_receipt() {
         assert_eq!((look(unsent.id()), look(plain)), (Ok(None), Err(Error::IsTransfer(plain))));
         assert_eq!(books.archive.receipt(&sent.items[1]).map(drop), Err(Error::IsOperation(id)));
 
-        let tip = world.chain(SHARDS[0]).tip().id().height;
-        let settled = books.archive.settled_in(SHARDS[0], Height(1)..=tip).unwrap();
-        assert_eq!(Vec::from_iter(settled.iter().map(|it| it.id())), [id, denied, plain]);
-        assert!(matches!(books.archive.settled_in(SHARDS[0], tip..=tip.next()), Err(Error::Behind { .. })));
-
         books.execute("UPDATE transfers SET payee = payer WHERE amount = 2");
         assert!(matches!(books.history(rider, &none), Err(Error::Damaged(_))));
     });
@@ -153,4 +148,41 @@ fn only_open_holds_whose_time_has_passed_are_overdue_and_closed_ones_leave_the_l
         );
         assert_eq!(overdue(&world, &mut books), [unused]);
     });
+}
+
+/// D6.
+#[test]
+fn a_hold_with_which_the_network_has_opened_is_found_falls_due_and_goes_on_from_its_total() {
+    let (id, key, until, none) =
+        (TransferId([9; 32]), address(OFFICE).0, day(FIRST_DAY).start + MINUTE, ReadToken::default());
+    let (limit, total) = (Amount(100), Amount(30));
+    let record = Authorization {
+        id,
+        key,
+        payees: None,
+        limit,
+        period_s: 0,
+        until,
+        reserve: true,
+        card: None,
+        total,
+        period: 0,
+        used: total,
+    };
+    let (mut world, server) = (World::founded_with(&[record], |_| ()), ridgeline_archive::fixtures::Postgres::start());
+    let mut books = Books::at(server.location(), &world);
+    let state = |books: &Books| {
+        books.archive.authorization(address(0), id, &none).unwrap().map(|it| (it.is_open, it.record.total.0))
+    };
+    let overdue = |books: &Books| {
+        books.archive.overdue_holds(Cursor::START, 9, &none).unwrap().items.pop().map(|it| (it.account, it.record))
+    };
+    world.live(2 * MINUTE);
+    books.catch_up(&world, SHARDS);
+    assert_eq!((state(&books), overdue(&books)), (Some((true, 30)), Some((address(0), record))));
+
+    operate(&mut world, 0, OFFICE, debit(Some(id), true, &[(1, 5, "")]));
+    books.crash(&world, world.holder(0).unwrap());
+    books.catch_up(&world, SHARDS);
+    assert_eq!((state(&books), overdue(&books)), (Some((false, 35)), None));
 }

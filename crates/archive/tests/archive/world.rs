@@ -46,10 +46,23 @@ impl World {
     }
 
     pub fn founded(amend: impl FnOnce(&mut Genesis)) -> Self {
+        Self::founded_with(&[], amend)
+    }
+
+    /// D6: wallet 0 opens with these authorizations.
+    pub fn founded_with(records: &[Authorization], amend: impl FnOnce(&mut Genesis)) -> Self {
         let placement = Placement::even(SHARDS.len());
         let open = |shard| {
             let held = (0..WALLETS).map(fixtures::address).filter(|it| placement.route(it.bucket()).shard == shard);
-            ledger::opening::write(&placement, shard, &Vec::from_iter(held.map(|it| (it, Amount(OPENING))))).unwrap()
+            let first = held.clone().filter(|&it| it == fixtures::address(0) && !records.is_empty());
+            let authorized = first.map(|it| (it, records.into())).collect();
+            ledger::opening::write_with(
+                &placement,
+                shard,
+                &Vec::from_iter(held.map(|it| (it, Amount(OPENING)))),
+                &authorized,
+            )
+            .unwrap()
         };
         let (mut openings, summaries): (Vec<_>, _) = SHARDS.map(open).into_iter().unzip();
         openings.insert(0, Vec::new());

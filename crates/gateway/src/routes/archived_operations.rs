@@ -173,11 +173,11 @@ pub struct ArchivedAuthorization {
 
 impl From<&archive::ArchivedAuthorization> for ArchivedAuthorization {
     fn from(
-        archive::ArchivedAuthorization { record, is_open, last, freshness }: &archive::ArchivedAuthorization,
+        archive::ArchivedAuthorization { record, is_open, account, freshness, .. }: &archive::ArchivedAuthorization,
     ) -> Self {
         Self {
             id: TransferId(record.id),
-            account: Address(last.operation.account),
+            account: Address(*account),
             kind: record.kind().word(),
             open: *is_open,
             total: record.total.0.into(),
@@ -219,7 +219,7 @@ pub async fn archived_authorization(
     let floor = token.clone();
     let question = move |archive: &Archive| {
         let found = archive.authorization(account, id, &floor)?;
-        Ok((archive.token_of_operations(found.iter().map(|it| &it.last))?, found))
+        Ok((archive.token_of_operations(found.iter().flat_map(|it| &it.last))?, found))
     };
     let (seen, found) = ask_archive(&gateway, Queue::Lists, patience, question).await?;
     let found =
@@ -317,7 +317,7 @@ pub async fn overdue_holds(
     let ((cursor, limit), floor) = (steps.parse(Cursor::START)?, token.clone());
     let question = move |archive: &Archive| {
         let page = archive.overdue_holds(cursor, limit, &floor)?;
-        archive.token_of_operations(page.items.iter().map(|it| &it.last)).map(|seen| (page, seen))
+        archive.token_of_operations(page.items.iter().flat_map(|it| &it.last)).map(|seen| (page, seen))
     };
     Ok(list(&gateway, ask_archive(&gateway, Queue::Lists, patience, question).await?, &token, true).await)
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Format(u64);
 
-const STEPS: [(Format, &str); 7] = [
+const STEPS: [(Format, &str); 8] = [
     (Format(3), include_str!("003-tables.sql")),
     (Format(4), include_str!("004-signers.sql")),
     (Format::SHORTCUTS, include_str!("005-shortcuts.sql")),
@@ -19,6 +19,7 @@ const STEPS: [(Format, &str); 7] = [
     (Format::OPERATIONS, include_str!("007-operations.sql")),
     (Format::PARTITIONS, include_str!("008-partitions.sql")),
     (Format::FILES, include_str!("009-files.sql")),
+    (Format::OPENING_AUTHORIZATIONS, include_str!("010-opening-authorizations.sql")),
 ];
 /// A step may read a whole table.
 const STEP_PATIENCE: Duration = Duration::from_secs(86_400);
@@ -32,6 +33,7 @@ impl Format {
     pub const OPERATIONS: Self = Self(7);
     pub const PARTITIONS: Self = Self(8);
     pub const FILES: Self = Self(9);
+    pub const OPENING_AUTHORIZATIONS: Self = Self(10);
     const OLDEST: Self = STEPS[0].0;
     pub(super) const NEWEST: Self = STEPS[STEPS.len() - 1].0;
 
