@@ -18,6 +18,7 @@ pub struct Executed {
     pub(crate) id: BlockId,
     pub(crate) time: Time,
     pub(crate) block: Option<Arc<Block>>,
+    pub(crate) block_bytes: usize,
     /// Of its block and all before it, back to the genesis or snapshot that this process began with.
     pub(crate) log_bytes: usize,
     /// None for the genesis.
@@ -48,7 +49,13 @@ impl Trace {
 
 impl Executed {
     pub(crate) fn with_block(self, block: Arc<Block>) -> Self {
-        Self { log_bytes: self.log_bytes + codec::encoded_len(&block), block: Some(block), ..self }
+        let block_bytes = codec::encoded_len(&block);
+        Self { block_bytes, log_bytes: self.log_bytes + block_bytes, block: Some(block), ..self }
+    }
+
+    /// The encoded size of its block.
+    pub fn block_bytes(&self) -> usize {
+        self.block_bytes
     }
 
     /// The encoded size of the blocks after `ancestor`, up to and including this one.

@@ -242,6 +242,7 @@ impl<'a> Execution<'a> {
     fn warm_at(&mut self, entries: &[Entry], places: Places) {
         let Machine::Ledger(ledger) = &mut self.state.machine else { return };
         Transfer::warm(transfers(entries));
+        AccountOperation::warm(operations(entries));
         self.state.streams.reserve(entries.len());
         self.records.reserve(entries.len());
         self.transfers.reserve(entries.len());
@@ -483,6 +484,17 @@ impl<'a> Execution<'a> {
         let (id, minutes) = (minutes.header.id(), Arc::new(minutes));
         state.history.push(id.hash);
         branch.push(Arc::new(Trace { minutes: minutes.clone(), transfers }));
-        Executed { id, time, block: None, log_bytes, minutes: Some(minutes), state, roots, sent, branch }
+        Executed {
+            id,
+            time,
+            block: None,
+            block_bytes: 0,
+            log_bytes,
+            minutes: Some(minutes),
+            state,
+            roots,
+            sent,
+            branch,
+        }
     }
 }

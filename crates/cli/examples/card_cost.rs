@@ -7,7 +7,7 @@
 
 use anyhow::{Context, Result, ensure};
 use client::{Client, Done, Operation, Options};
-use fleet::{Accounts, Derived, Endpoints, Government, Network, Plan, Supervisor};
+use fleet::{Accounts, Derived, Endpoints, Government, Network, Plan, Supervisor, Tuning};
 use protocol::{
     AccountAction, AccountOperation, Address, Amount, Authorize, DEFAULT_LIFETIME, Debit, Leg, NetworkId, OperationId,
     Policy, SecretKey, SignedOperation, Time, Transfer,
@@ -16,10 +16,11 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 const SHARDS: usize = 2;
-const WALLETS: u64 = 40_000;
+/// So that pages are as full as in a large network: 11 accounts each.
+const WALLETS: u64 = 180_000;
 const MERCHANTS: u64 = 400;
 const FARES_PER_SECOND: u32 = 2500;
-const ROUNDS: u64 = 10;
+const ROUNDS: u64 = 8;
 const FARES_PER_ROUND: u64 = 25_000;
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -39,7 +40,9 @@ impl Side {
     fn start(folder: &Path, program: String) -> Result<Self> {
         let accounts = Accounts::Derived { wallets: WALLETS, merchants: MERCHANTS };
         let government = Government { policy: Policy { paused: true, ..Policy::default() }, ..Government::default() };
-        let (endpoints, config) = (Endpoints::private_loopback(), Default::default());
+        let (endpoints, mut config) = (Endpoints::private_loopback(), Tuning::default());
+        // As at rush hour. Otherwise a shard with time to spare spends it on more blocks.
+        config.validator.shortest_block_interval_ms = 30;
         let plan = Plan { shards: SHARDS, standbys: 0, accounts, endpoints, config, government };
         let network = Network::create(folder, &plan, &|_| ())?;
         let validators = Supervisor::new(network.clone(), move |_, it| fleet::node_command(Path::new(&program), it))?;
@@ -57,7 +60,7 @@ impl Side {
 
     async fn issue_cards(&mut self, wallets: &[SecretKey], merchant: Address) -> Result<()> {
         let (lane, mut results) = self.client.lane();
-        for some in wallets.chunks(250) {
+        for some in wallets.chunks(600) {
             for owner in some {
                 let card = SecretKey::derived("card", self.cards.len() as u64);
                 let [issue, mandate] = [(card.public(), vec![]), (merchant.0, vec![merchant])].map(|(key, payees)| {

@@ -170,6 +170,10 @@ impl Accounts {
             }
             depth += 1;
         }
+        Attached::prefetch(ways.iter().filter_map(|(page, account)| match &page.node {
+            Node::Page(_, attached) if !attached.is_empty() => Some((attached, &account.address)),
+            _ => None,
+        }));
     }
 
     /// M1: a zero balance is no account.

@@ -66,6 +66,7 @@ impl Undo {
             accounts.set(&account, after);
             values.balances.push((account, before));
             if let Some(records) = records {
+                values.records.reserve(values.balances.capacity() - values.balances.len());
                 values.records.push((account, accounts.replace_records(Bucket::BITS, &account, records)));
             }
         }

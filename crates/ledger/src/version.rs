@@ -151,6 +151,9 @@ impl Version {
         let Change { after, locked, .. } = self.change(account);
         *locked =
             Amount(after.0 - Authorization::available(*after, records).expect("no more is locked than there is").0);
+        if self.records.is_empty() {
+            self.records.reserve(self.changes.len() / 2);
+        }
         self.records.insert(*account, records_of(records));
     }
 
@@ -200,7 +203,7 @@ impl Version {
 
     /// Puts the changes in the tree, and leaves their hashes to this version's seal or a descendant's.
     pub fn apply_changes(&mut self) {
-        let (looked_up, records) = (std::mem::take(&mut self.changes), std::mem::take(&mut self.records));
+        let (looked_up, mut records) = (std::mem::take(&mut self.changes), std::mem::take(&mut self.records));
         let mut changes = Vec::with_capacity(looked_up.len());
         changes
             .extend(looked_up.iter().filter(|(account, it)| it.before != it.after || records.contains_key(*account)));
@@ -210,7 +213,8 @@ impl Version {
         changes.sort_unstable_by_key(|&(account, _)| account);
         let mut form = self.sealed.lock();
         let mut ledger = std::mem::take(form.make_whole());
-        let changes = changes.into_iter().map(|(key, it)| (*key, it.before, it.after, records.get(key).cloned()));
+        let changes =
+            changes.into_iter().map(|(key, it)| (*key, it.before, it.after, records.get_mut(key).map(Option::take)));
         let undo = Undo::of(&mut ledger, changes);
         let newer = Sealed::new(ledger);
         *form = Form::Behind { newer: newer.clone(), undo };

@@ -136,6 +136,11 @@ impl AccountOperation {
         self.paying_legs().count().max(1)
     }
 
+    /// Before [`Self::check_form`].
+    pub fn warm<'a>(operations: impl Iterator<Item = &'a Self> + Clone) {
+        payees::warm(operations.flat_map(Self::paying_legs).map(|leg| &leg.payee.0));
+    }
+
     /// M4: everything that makes an operation invalid, but for its signature.
     pub fn check_form(&self, network: NetworkId) -> Result<(), Invalid> {
         require(self.network == network, Invalid::WrongNetwork)?;

@@ -358,6 +358,7 @@ impl Restore {
                 id,
                 time,
                 block: None,
+                block_bytes: 0,
                 log_bytes: 0,
                 minutes,
                 state,

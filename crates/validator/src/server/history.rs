@@ -28,11 +28,11 @@ impl Recent {
         Self { most_bytes, ..Self::default() }
     }
 
-    pub fn push(&mut self, block: Arc<Block>, certificate: Option<Certificate>) {
+    pub fn push(&mut self, block: Arc<Block>, block_bytes: usize, certificate: Option<Certificate>) {
         if self.blocks.back().is_some_and(|last| last.block.header.height.next() != block.header.height) {
             *self = Self::new(self.most_bytes);
         }
-        let bytes = codec::encoded_len(&block) + certificate.as_ref().map_or(0, codec::encoded_len);
+        let bytes = block_bytes + certificate.as_ref().map_or(0, codec::encoded_len);
         self.blocks.push_back(Kept { block, bytes, certificate });
         self.bytes += bytes;
     }

@@ -134,7 +134,7 @@ impl Server {
         for executed in &finalized.blocks {
             let block = executed.block().expect("only the base has no block").clone();
             self.holdings.add(&[executed.id(), block.header.parent_id()]);
-            self.recent.push(block, (executed.id() == tip).then(|| certificate.clone()));
+            self.recent.push(block, executed.block_bytes(), (executed.id() == tip).then(|| certificate.clone()));
         }
         for Lane { jobs, early, .. } in &mut self.lanes {
             let due = early.extract_if(.., |&mut (_, from)| from <= tip.height);
