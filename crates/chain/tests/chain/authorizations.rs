@@ -24,7 +24,7 @@ pub fn by(signer: Wallet, action: impl Into<AccountAction>) -> SignedOperation {
 }
 
 /// On the rider's account, with a nonce of its own.
-fn by_at(time: Time, signer: Wallet, action: impl Into<AccountAction>) -> SignedOperation {
+pub fn by_at(time: Time, signer: Wallet, action: impl Into<AccountAction>) -> SignedOperation {
     static NONCE: AtomicU64 = AtomicU64::new(0);
     let nonce = NONCE.fetch_add(1, Ordering::Relaxed);
     let operation = fixtures::operation(address(RIDER), key(signer).public(), action, nonce);
@@ -373,4 +373,16 @@ fn each_leg_counts_towards_a_blocks_entries() {
     assert_eq!(draft.add(numbered(most), &AlreadyChecked), Err(Rejected::Full));
     let overfull = stuffed(&draft.finish(), [numbered(most)]);
     assert_eq!(a.execute(a.tip(), overfull, &AlreadyChecked).unwrap_err(), ridgeline_chain::BadBlock::TooLarge);
+}
+
+#[test]
+fn only_an_operation_that_would_succeed_gets_a_turn_of_its_own() {
+    let mut a = open(A);
+    let id = a.authorize(RIDER, card(500));
+    let fare = |signer, amount| Transaction::Operation(Arc::new(by(signer, debit(id, &[(BUS, amount)]))));
+    let plain = |amount| pay(RIDER, BUS, amount, 0).transaction().unwrap();
+    let all = [fare(CARD, 500), plain(995), fare(CARD, 501), fare(STRANGER, 1), plain(996)];
+    let (_, candidates) = a.admission(all.iter());
+    assert!(candidates.iter().map(|it| it.is_funded).eq([true, true, false, false, false]));
+    assert!(candidates.iter().map(|it| it.id).eq(all.iter().map(Transaction::id)));
 }

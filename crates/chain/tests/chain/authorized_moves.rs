@@ -114,3 +114,14 @@ fn a_bucket_of_5000_full_accounts_moves_in_bounded_slices_and_parts() {
     assert_eq!((&after.records, &after.within_bucket), (&before.records, &before.within_bucket));
     assert_eq!((all.b.ledger().unwrap().authorized().count(), after.available().0), (crowd.len(), OPENING - 16 * 12));
 }
+
+#[test]
+fn the_legs_of_a_debit_stay_together_when_wrong_clocks_have_them_attested_anew() {
+    let (mut a, ahead) = (open(A), seconds(365 * 86_400));
+    let split = by_at(ahead, RIDER, debit(None, &[(BUS, 1), (TRAM, 2), (BUS, 3)]));
+    let first = a.commit_at(ahead, [entry_of(&split)])[0].position.height;
+    a.commit_at(START, []);
+    a.run_until(seconds(200));
+    let receipt = through_a_snapshot(&a).proven(&split);
+    assert!(receipt.anchor.header().height > first && receipt.settlements.len() == 3);
+}
