@@ -40,7 +40,7 @@ impl Execution<'_> {
             Err(NotAllowed::Declined) => steps[0].outcome = Outcome::Declined,
             Ok(allowed) => {
                 self.note_records(position.index, &account, &allowed);
-                self.carry_out(operation, &account, &allowed, &mut steps);
+                self.carry_out(operation, &account, allowed, &mut steps);
             }
         }
 
@@ -60,9 +60,9 @@ impl Execution<'_> {
         self.note_operated(steps);
     }
 
-    fn carry_out(&mut self, operation: &AccountOperation, account: &Account, allowed: &Allowed, steps: &mut [Step]) {
+    fn carry_out(&mut self, operation: &AccountOperation, account: &Account, allowed: Allowed, steps: &mut [Step]) {
         let (machine, mut outbox) = self.state.machine_and_outbox();
-        machine.ledger_mut().set_authorizations(account, &allowed.records);
+        machine.ledger_mut().set_authorizations(account, allowed.records);
         for (leg, step) in operation.paying_legs().zip(steps) {
             let payee = self.places.account(leg.payee);
             let rest = machine.ledger_mut().debit(account, leg.amount).expect("the sum of the legs is available");

@@ -70,7 +70,7 @@ impl Accounts {
 
     pub fn record_count(&self) -> usize {
         match &self.node {
-            Node::Page(_, attached) => attached.rows().iter().map(|row| row.records.len()).sum(),
+            Node::Page(_, attached) => attached.record_count(),
             Node::Split(split) => split.records as usize,
         }
     }
@@ -201,22 +201,21 @@ impl Accounts {
         };
         let old = std::mem::replace(self, reshaped);
         for (address, _, records) in old.authorized() {
-            self.replace_records(depth, &Account::new(address), Some(records.into()));
+            self.replace_records(depth, &Account::new(address), records);
         }
         growth
     }
 
     /// P15, in the subtree at `depth`. Returns those that the account had.
-    pub fn replace_records(&mut self, depth: usize, account: &Account, records: Records) -> Records {
+    pub fn replace_records(&mut self, depth: usize, account: &Account, records: &[Authorization]) -> Records {
         self.hash = UNSEALED;
         match &mut self.node {
             Node::Page(_, attached) => attached.replace(account.address, records),
             Node::Split(split) => {
-                let count = |records: &Records| records.as_ref().map_or(0, |it| it.len() as u32);
-                let (split, added) = (Arc::make_mut(split), count(&records));
+                let split = Arc::make_mut(split);
                 let half = &mut split.halves[usize::from(account.place.goes_right(depth))];
                 let old = half.replace_records(depth + 1, account, records);
-                split.records = split.records + added - count(&old);
+                split.records = split.records + records.len() as u32 - old.len() as u32;
                 old
             }
         }

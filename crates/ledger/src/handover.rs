@@ -1,7 +1,6 @@
 //! G2: buckets leave a ledger whole, and arrive in parts. The parts wait in the tree itself, as a bucket without
 //! owners, so that snapshots and audits need know nothing of them.
 
-use crate::records::records_of;
 use crate::{Account, Authorized, Holding, Ledger};
 use protocol::{Address, Amount, Authorization, Bucket, Owners};
 use triomphe::Arc;
@@ -23,7 +22,7 @@ impl Ledger {
 
     /// The same for its records.
     pub fn stow_records(&mut self, account: &Account, records: &[Authorization]) {
-        self.arriving(account.bucket()).accounts.replace_records(Bucket::BITS, account, records_of(records));
+        self.arriving(account.bucket()).accounts.replace_records(Bucket::BITS, account, records);
     }
 
     /// From now on the bucket is held here, with the accounts that were stowed.

@@ -6,7 +6,6 @@
 //! the encoded list of each account's records after them.
 
 use crate::accounts::{by_place, with_places};
-use crate::records::records_of;
 use crate::{Account, Accounts, Authorized, Holding, Ledger, Pipeline};
 use protocol::version::{self, FIRST_LAYOUT, OPENING_LAYOUT};
 use protocol::{Address, Amount, Authorization, Bucket, Opening, Owners, Placement, PublicKey, ShardId, codec};
@@ -234,7 +233,7 @@ fn build(
         let account = Account::new(*address);
         let can_lock = |it: &&mut Accounts| Authorization::available(it.funds(&account).balance, records).is_some();
         let accounts = buckets.get_mut(&account.bucket()).filter(can_lock).ok_or(OpeningError::Unfunded(*address))?;
-        accounts.replace_records(Bucket::BITS, &account, records_of(records));
+        accounts.replace_records(Bucket::BITS, &account, records);
     }
     let owners = Arc::new(Owners::of(&[shard]));
     let holding = |bucket| {

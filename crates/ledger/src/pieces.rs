@@ -6,7 +6,6 @@
 
 use crate::accounts::by_place;
 use crate::buckets::root_over;
-use crate::records::records_of;
 use crate::{Account, Accounts, Authorized, Holding, Ledger};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Address, Amount, Bucket, BucketHead, Hash, Owners, PAGE_CAPACITY, Place, page_hash};
@@ -57,7 +56,7 @@ impl Piece {
         let depth = depth.or(parting).filter(|&depth| distinct && parting.is_none_or(|parting| parting >= depth))?;
         let mut subtree = Accounts::of(&sorted, depth);
         for (address, list) in records {
-            subtree.replace_records(depth, &Account::new(*address), records_of(list));
+            subtree.replace_records(depth, &Account::new(*address), list);
         }
         subtree.seal();
         Some((depth, subtree))

@@ -4,16 +4,20 @@ use borsh::BorshSerialize;
 use protocol::{Address, Amount, Authorization, Hash, prefetch};
 use triomphe::Arc;
 
-/// One account's. None if it has none, so never empty.
-pub(crate) type Records = Option<Arc<[Authorization]>>;
+/// A copy of one account's. A card and a mandate need no allocation, which would be cold by the time that it is freed.
+pub(crate) type Records = smallvec::SmallVec<[Authorization; 2]>;
 
-pub(crate) fn records_of(list: &[Authorization]) -> Records {
-    (!list.is_empty()).then(|| list.into())
-}
-
-/// In order of address. A page without records, which a plain fare meets, has only a null pointer.
+/// A page without records, which a plain fare meets, has only a null pointer.
 #[derive(Clone, Default)]
-pub(crate) struct Attached(Option<Arc<Vec<Row>>>);
+pub(crate) struct Attached(Option<Arc<Table>>);
+
+#[derive(Clone, Default)]
+struct Table {
+    /// In order of address.
+    rows: Vec<Row>,
+    /// In all rows.
+    records: usize,
+}
 
 /// It is encoded as its page's hash covers it.
 #[derive(Clone, BorshSerialize)]
@@ -22,22 +26,9 @@ pub(crate) struct Row {
     pub digest: Hash,
     #[borsh(skip)]
     pub locked: Amount,
+    /// Never empty.
     #[borsh(skip)]
     pub records: Arc<[Authorization]>,
-}
-
-impl Row {
-    /// The records stay where they are if they can. Otherwise each debit would free old memory, which the processor's cache
-    /// lacks, and the next allocations would wait for it.
-    fn replace(&mut self, mut new: Self) -> Self {
-        if let (Some(here), Some(there)) = (Arc::get_mut(&mut self.records), Arc::get_mut(&mut new.records))
-            && here.len() == there.len()
-        {
-            here.swap_with_slice(there);
-            std::mem::swap(&mut self.records, &mut new.records);
-        }
-        std::mem::replace(self, new)
-    }
 }
 
 impl Attached {
@@ -52,8 +43,12 @@ impl Attached {
         self.0.is_none()
     }
 
+    pub fn record_count(&self) -> usize {
+        self.0.as_ref().map_or(0, |table| table.records)
+    }
+
     pub fn rows(&self) -> &[Row] {
-        self.0.as_deref().map_or(&[], Vec::as_slice)
+        self.0.as_ref().map_or(&[], |table| &table.rows)
     }
 
     pub fn get(&self, address: &Address) -> Option<&Row> {
@@ -61,22 +56,32 @@ impl Attached {
     }
 
     /// Returns those that the account had.
-    pub fn replace(&mut self, address: Address, records: Records) -> Records {
-        let rows = Arc::make_mut(self.0.get_or_insert_default());
-        let row = records.map(|records| {
-            let locked = Amount(Authorization::locked(&records).try_into().unwrap_or(u64::MAX));
-            Row { address, digest: Authorization::digest(&records), locked, records }
-        });
-        let old = match (rows.binary_search_by(|it| it.address.cmp(&address)), row) {
-            (Ok(at), Some(row)) => Some(rows[at].replace(row)),
-            (Ok(at), None) => Some(rows.remove(at)),
-            (Err(at), row) => {
-                rows.reserve_exact(1);
-                rows.splice(at..at, row);
-                None
+    pub fn replace(&mut self, address: Address, records: &[Authorization]) -> Records {
+        let table = Arc::make_mut(self.0.get_or_insert_default());
+        let place = table.rows.binary_search_by(|it| it.address.cmp(&address));
+        let old = Records::from_slice(place.map_or(&[], |at| &table.rows[at].records));
+        let locked = Amount(Authorization::locked(records).try_into().unwrap_or(u64::MAX));
+        match place {
+            Err(_) if records.is_empty() => {}
+            Ok(at) if records.is_empty() => drop(table.rows.remove(at)),
+            Err(at) => {
+                table.rows.reserve_exact(1);
+                table.rows.insert(
+                    at,
+                    Row { address, digest: Authorization::digest(records), locked, records: records.into() },
+                );
             }
-        };
-        self.0.take_if(|rows| rows.is_empty());
-        old.map(|row| row.records)
+            Ok(at) => {
+                let row = &mut table.rows[at];
+                (row.digest, row.locked) = (Authorization::digest(records), locked);
+                match Arc::get_mut(&mut row.records) {
+                    Some(unshared) if unshared.len() == records.len() => unshared.copy_from_slice(records),
+                    _ => row.records = records.into(),
+                }
+            }
+        }
+        table.records = table.records + records.len() - old.len();
+        self.0.take_if(|table| table.rows.is_empty());
+        old
     }
 }

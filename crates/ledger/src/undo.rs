@@ -3,7 +3,7 @@
 use crate::buckets::Subtree;
 use crate::records::Records;
 use crate::{Account, Accounts, Ledger};
-use protocol::{Amount, Bucket, Hash};
+use protocol::{Amount, Authorization, Bucket, Hash};
 
 #[derive(Default)]
 pub(crate) struct Undo {
@@ -38,7 +38,7 @@ impl Values {
             accounts(tree, account.bucket()).set(&account, balance);
         }
         for (account, records) in self.records.into_iter().rev() {
-            accounts(tree, account.bucket()).replace_records(Bucket::BITS, &account, records);
+            accounts(tree, account.bucket()).replace_records(Bucket::BITS, &account, &records);
         }
     }
 }
@@ -55,9 +55,9 @@ fn find<'a, T>(sorted: &'a [(Account, T)], account: &Account) -> Option<&'a T> {
 
 impl Undo {
     /// Makes the changes, each from one balance to another, and perhaps to new records. They are in order of account.
-    pub fn of(
+    pub fn of<'a>(
         ledger: &mut Ledger,
-        changes: impl ExactSizeIterator<Item = (Account, Amount, Amount, Option<Records>)>,
+        changes: impl ExactSizeIterator<Item = (Account, Amount, Amount, Option<&'a [Authorization]>)>,
     ) -> Self {
         let mut hashes = Vec::with_capacity(6 * changes.len() + Bucket::BITS);
         let mut values = Values { balances: Vec::with_capacity(changes.len()), records: Vec::new() };
@@ -66,7 +66,9 @@ impl Undo {
             accounts.set(&account, after);
             values.balances.push((account, before));
             if let Some(records) = records {
-                values.records.reserve(values.balances.capacity() - values.balances.len());
+                if values.records.is_empty() {
+                    values.records.reserve(values.balances.capacity() / 2);
+                }
                 values.records.push((account, accounts.replace_records(Bucket::BITS, &account, records)));
             }
         }

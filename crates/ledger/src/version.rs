@@ -8,7 +8,6 @@
 //! None of this shows from outside: a version's value never changes once it is sealed.
 
 use crate::buckets::Subtree;
-use crate::records::{Records, records_of};
 use crate::undo::{Undo, Values};
 use crate::{Account, Funds, Generations, Ledger};
 use protocol::{AccountProof, Amount, Authorization, Bucket, Generation, Hash, Plan};
@@ -25,7 +24,7 @@ pub struct Version {
     /// Of the accounts that were looked up for a change, which may not have come. They are sorted before they are applied.
     changes: HashMap<Account, Change, foldhash::fast::RandomState>,
     /// P15: the new records of some of those accounts.
-    records: HashMap<Account, Records, foldhash::fast::RandomState>,
+    records: HashMap<Account, Vec<Authorization>, foldhash::fast::RandomState>,
     /// As [`Ledger::generations`]. Every fare asks for three, and only [`Version::rearrange`] changes any.
     generations: Arc<OnceLock<Generations>>,
     overflowed: bool,
@@ -78,7 +77,7 @@ impl Version {
 
     /// P15: the account's open ones, oldest first.
     pub fn authorizations(&self, account: &Account) -> Vec<Authorization> {
-        self.records.get(account).map_or_else(|| self.sealed.records(account), copy)
+        self.records.get(account).cloned().unwrap_or_else(|| self.sealed.records(account))
     }
 
     /// Q1: as [`Ledger::prove`].
@@ -147,14 +146,14 @@ impl Version {
     }
 
     /// Panics unless the account's bucket is held here, and its balance covers what they lock.
-    pub fn set_authorizations(&mut self, account: &Account, records: &[Authorization]) {
+    pub fn set_authorizations(&mut self, account: &Account, records: Vec<Authorization>) {
         let Change { after, locked, .. } = self.change(account);
         *locked =
-            Amount(after.0 - Authorization::available(*after, records).expect("no more is locked than there is").0);
+            Amount(after.0 - Authorization::available(*after, &records).expect("no more is locked than there is").0);
         if self.records.is_empty() {
             self.records.reserve(self.changes.len() / 2);
         }
-        self.records.insert(*account, records_of(records));
+        self.records.insert(*account, records);
     }
 
     /// M1: it cannot fail. Returns the balance after it. Panics unless the account's bucket is held here.
@@ -203,7 +202,7 @@ impl Version {
 
     /// Puts the changes in the tree, and leaves their hashes to this version's seal or a descendant's.
     pub fn apply_changes(&mut self) {
-        let (looked_up, mut records) = (std::mem::take(&mut self.changes), std::mem::take(&mut self.records));
+        let (looked_up, records) = (std::mem::take(&mut self.changes), std::mem::take(&mut self.records));
         let mut changes = Vec::with_capacity(looked_up.len());
         changes
             .extend(looked_up.iter().filter(|(account, it)| it.before != it.after || records.contains_key(*account)));
@@ -214,7 +213,7 @@ impl Version {
         let mut form = self.sealed.lock();
         let mut ledger = std::mem::take(form.make_whole());
         let changes =
-            changes.into_iter().map(|(key, it)| (*key, it.before, it.after, records.get_mut(key).map(Option::take)));
+            changes.into_iter().map(|(key, it)| (*key, it.before, it.after, records.get(key).map(Vec::as_slice)));
         let undo = Undo::of(&mut ledger, changes);
         let newer = Sealed::new(ledger);
         *form = Form::Behind { newer: newer.clone(), undo };
@@ -227,10 +226,6 @@ impl Version {
         assert!(self.changes.is_empty(), "the version has changed since it was sealed");
         self.sealed.whole()
     }
-}
-
-fn copy(records: &Records) -> Vec<Authorization> {
-    records.as_deref().unwrap_or_default().to_vec()
 }
 
 impl From<Ledger> for Version {
@@ -253,7 +248,7 @@ impl Sealed {
     }
 
     fn records(&self, account: &Account) -> Vec<Authorization> {
-        self.find(|undo| undo.records(account).map(copy), |ledger| ledger.records(account).to_vec())
+        self.find(|undo| undo.records(account).map(|it| it.to_vec()), |ledger| ledger.records(account).to_vec())
     }
 
     /// Looks in each undo on the way to the tree, and then in the tree.

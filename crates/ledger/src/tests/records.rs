@@ -29,7 +29,7 @@ fn set(version: &mut Version, model: &mut Model, address: Address, records: Vec<
     let (had, old) = model.remove(&address).unwrap_or_default();
     assert!(version.authorizations(&account) == old && version.debit(&account, Amount(1)).is_err());
     version.credit(&account, balance);
-    version.set_authorizations(&account, &records);
+    version.set_authorizations(&account, records.clone());
     version.debit(&account, had).unwrap();
     model.extend((!records.is_empty()).then_some((address, (balance, records))));
 }
