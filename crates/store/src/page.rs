@@ -23,9 +23,7 @@ use std::ops::Range;
 
 const HEADER_BYTES: usize = 40;
 const ROOM: usize = PAGE_BYTES - HEADER_BYTES;
-/// Reads double in length as a scan goes on, since each queues behind the writes of all who share the disk.
-const MIN_PAGES_PER_READ: u64 = 64;
-const MAX_PAGES_PER_READ: u64 = 512;
+const PAGES_PER_READ: u64 = 64;
 
 /// Which file a page belongs in.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -103,8 +101,7 @@ impl<F: DiskFile> Scan<F> {
     pub fn next(&mut self) -> Result<Option<Found>, Error> {
         while let Some(at) = self.left.next() {
             if !self.buffered.contains(&at) {
-                let length = (2 * self.buffer.len() as u64).clamp(MIN_PAGES_PER_READ, MAX_PAGES_PER_READ);
-                let end = self.left.end.min(at + length);
+                let end = self.left.end.min(at + PAGES_PER_READ);
                 self.buffer.resize((end - at) as usize, Page::ZERO);
                 if self.file.read(at, &mut self.buffer).is_err() {
                     self.read_singly(at);
