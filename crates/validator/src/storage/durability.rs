@@ -16,8 +16,8 @@ const MAX_UNWRITTEN_BYTES: usize = 1 << 20;
 const MAX_UNSYNCED_BYTES: usize = 32 << 20;
 const MAX_HELD: usize = 4096;
 const SNAPSHOT_RETRY: Duration = Duration::from_secs(5);
-/// R2: a restart replays this much in under two seconds. So a snapshot is due after it, whatever the setting allows...
-const QUICKLY_REPLAYED_BYTES: u64 = 80 << 20;
+/// R2: a restart replays this much in about two seconds. So a snapshot is due after it, whatever the setting allows...
+const QUICKLY_REPLAYED_BYTES: u64 = 64 << 20;
 /// ...but no oftener than this, since a faster shard would write little but the same memory of transfers (M3) again.
 const EARLY_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -246,8 +246,8 @@ mod tests {
                 !out.take().is_empty()
             }))
         };
-        assert_eq!(seconds_of_snapshots(1), [40, 120, 200]);
-        assert_eq!(seconds_of_snapshots(2), [20, 80, 140, 200]);
-        assert_eq!(seconds_of_snapshots(8)[..3], [5, 37, 69]);
+        assert_eq!(seconds_of_snapshots(1), [32, 96, 160]);
+        assert_eq!(seconds_of_snapshots(2), [16, 76, 136, 196]);
+        assert_eq!(seconds_of_snapshots(8)[..3], [4, 36, 68]);
     }
 }
