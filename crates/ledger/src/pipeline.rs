@@ -2,8 +2,8 @@
 
 /// A closure is one: it does all on the caller's thread, and is called after each item.
 pub trait Pipeline {
-    /// Each item that `feed` gives goes through `prepare`, on any thread, and then in its turn to `take`. The items come
-    /// to about `bytes` in all.
+    /// Each item that `feed` gives goes through `prepare`, on any thread, and then in its turn to `take`. The state that
+    /// is being loaded has about so many `bytes`.
     fn run<T: Send, U: Send, R>(
         &self,
         bytes: u64,

@@ -2,7 +2,7 @@
 
 use crate::{Age, Bookmark, Error, LogEnd};
 use chain::{Chain, Pipeline, Restore, Unpacked};
-use protocol::{Genesis, Height, ShardId, Zip215};
+use protocol::{Address, Amount, Genesis, Height, ShardId, Zip215};
 use std::sync::Arc;
 use store::{Config, Damage, Disk, FileKind, Log, SnapshotReader};
 use validator::{Decoded, Replay};
@@ -68,13 +68,12 @@ fn replay_disk<D: Disk>(
     pipeline: &impl Pipeline,
     skims: bool,
 ) -> Result<Recovered<D>, Error> {
-    let names = disk.list().unwrap_or_default();
-    let segments = names.iter().filter(|it| FileKind::of(it) == Some(FileKind::Segment)).count() as u64;
+    let has_log = || disk.list().is_ok_and(|names| names.iter().any(|it| FileKind::of(it) == Some(FileKind::Segment)));
     let (mut replay, bad_opening) = match (newest_snapshot(&disk, genesis, shard, pipeline)?, shard) {
         (Some(snapshot), _) => (Replay::new(snapshot), None),
         (None, None) => (Replay::standby(genesis.clone()), None),
         (None, Some(shard)) => match opening() {
-            Err(why) if why.may_be_damage() && segments > 0 => {
+            Err(why) if why.may_be_damage() && has_log() => {
                 (Replay::new(Chain::stateless(genesis.clone(), shard)), Some(why))
             }
             opened => (Replay::new(opened?), None),
@@ -84,7 +83,7 @@ fn replay_disk<D: Disk>(
     // N3: the archives may still need all that follows the oldest snapshot.
     let covered = snapshots.last().map(|&oldest| oldest.min(base));
     replay.snapshots(snapshots);
-    let (bytes, mut last_record) = (segments.saturating_mul(config.segment_bytes), Vec::new());
+    let (bytes, mut last_record) = (replay.chain().rough_weight() * size_of::<(Address, Amount)>() as u64, Vec::new());
     let read = |give: &mut dyn FnMut(Vec<Vec<u8>>)| {
         let (mut records, mut gathered) = (Vec::new(), 0);
         let opened = Log::open_above(disk, config, covered, |_, record| {
