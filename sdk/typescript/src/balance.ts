@@ -1,12 +1,13 @@
 // Q1 to Q5: accepts a reading only if it is proven, covers the token, and is recent.
 
 import { type Address, bucketOf } from "./account.js";
+import type { Answer } from "./answer.js";
 import type { AttestedBalance } from "./attested.js";
 import { type Authorization, availableOf } from "./authorization.js";
 import { type Header, shardName, slotOf } from "./certificate.js";
 import { retirementOf, routeOf } from "./directory.js";
 import { ensure, Unknown } from "./errors.js";
-import type { Answer, Gateway } from "./gateway.js";
+import type { Gateway } from "./gateway.js";
 import { balanceIn, type Owners, type Reading } from "./reading.js";
 import { ReadToken } from "./token.js";
 import { millisOf } from "./transfer.js";

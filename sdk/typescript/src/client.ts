@@ -1,14 +1,17 @@
 // Pays and reads through gateways, trusting only the genesis.
 
 import { type Address, parseAddress } from "./account.js";
+import { Archive, nullIfAbsent } from "./archive/index.js";
 import { type Balance, BalanceRead, shorten } from "./balance.js";
+import { type Batching, forEachAtOnce } from "./batch.js";
 import { decode, type Hex } from "./borsh.js";
 import type { Directory } from "./directory.js";
 import { ensure, Invalid, Unknown } from "./errors.js";
 import { type Gateway, type GatewayOptions, Gateways, type Patience } from "./gateway.js";
 import { type Genesis, genesisFromBytes, genesisHash } from "./genesis.js";
+import { parseId } from "./hash.js";
 import type { SignedOperation } from "./operation.js";
-import type { Payment, Submission } from "./outcome.js";
+import type { EndingOf, Payment, Submission } from "./outcome.js";
 import { type AnyReceipt, openReceipt, type Receipt, settlementOf } from "./receipt.js";
 import { parseAnyReceipt, parseReceipt } from "./saved.js";
 import { type Authority, type Fare, type Intent, signOperation, signTransfer } from "./signing.js";
@@ -30,6 +33,9 @@ import { knownDemoAddresses, type OperationSigner, type Signer } from "./wallet.
 const DIRECTORY_INTERVAL_MS = 10_000;
 const DOUBT_INTERVAL_MS = 1_000;
 const DIRECTORY_PATIENCE_MS = 1_000;
+const SHORTENING_MS = 1_000;
+/** Without an expiry, "not found" takes a gateway a second or two. */
+const LOOK_UP_MS = 5_000;
 
 export interface Options extends GatewayOptions {
   /** What an earlier run, or another client, has seen. */
@@ -50,6 +56,8 @@ export interface Options extends GatewayOptions {
 export class Client {
   /** All that this client has seen final. Its balances include all of it, whichever shard it was on. */
   readonly readToken: ReadToken;
+  /** History, the feed, statements and totals. */
+  readonly archive: Archive;
   readonly #gateways: Gateways;
   readonly #trust: Trust;
   readonly #now: () => number;
@@ -63,6 +71,7 @@ export class Client {
     options: Options,
   ) {
     this.readToken = options.readToken ?? new ReadToken();
+    this.archive = new Archive((patience, attempt) => this.#askArchive(patience, attempt), this.readToken);
     this.#gateways = new Gateways(options);
     this.#now = options.now ?? Date.now;
     this.#maxHeaderAgeMs = options.maxHeaderAgeMs ?? 10_000;
@@ -110,6 +119,46 @@ export class Client {
   /** As `pay`, for an operation. */
   submit(signed: SignedOperation, patience: Patience = {}): Promise<Submission> {
     return this.#send(signed, patience) as Promise<Submission>;
+  }
+
+  /**
+   * Pays or submits each, many at once, and tells `ended` of each outcome as it comes. They succeed or fail one by one. It
+   * takes the next only when there is room, so a generator can sign each just in time.
+   */
+  payAll<T extends Transaction>(
+    all: Iterable<T> | AsyncIterable<T>,
+    ended: (outcome: EndingOf<T>, signed: T) => unknown,
+    batching: Batching = {},
+  ): Promise<void> {
+    const { patienceMs } = batching;
+    return forEachAtOnce(all, batching, async (signed) =>
+      ended((await this.#send(signed, { patienceMs })) as EndingOf<T>, signed),
+    );
+  }
+
+  /**
+   * The verified receipt of a transfer or an operation of any age, whatever its outcome. Null is only the gateway's word
+   * that it was not final when you asked. Throws `Unknown` if no archive can tell.
+   */
+  async lookUp(text: Hex, patience: Patience = {}): Promise<AnyReceipt | null> {
+    const id = parseId(text);
+    const attempt = async (gateway: Gateway, readToken: string, kind = TRANSFERS): Promise<AnyReceipt> => {
+      const answer = await gateway.ask(`${kind.path}/${id}`, { readToken, turnMs: LOOK_UP_MS });
+      if (kind === TRANSFERS && answer.isProblem("malformed")) return attempt(gateway, readToken, OPERATIONS);
+      const { receipt: shown } = Object(answer.archived());
+      if (shown instanceof Object && !("bytes" in shown)) {
+        throw new Unknown(
+          "unauthorized",
+          "a receipt of rules 4 shows its payer's balance, so it takes the payer's `history`",
+        );
+      }
+      await this.#trust.begin(gateway);
+      const receipt = await this.#trust.receipt(decode(kind.codec, answer.bytes("receipt")), gateway, true);
+      ensure(settlementOf(receipt).id === id, "WrongSubject", "the receipt is of something else");
+      this.readToken.observeReceipt(receipt);
+      return receipt;
+    };
+    return nullIfAbsent(this.#askArchive(patience, attempt));
   }
 
   /** A proven, recent balance that includes all that the read token has seen. Throws `Unknown` if there is none. */
@@ -170,6 +219,17 @@ export class Client {
     return this.#gateways.persist(patience, async (gateway) => {
       await this.#trust.begin(gateway);
       return attempt(gateway).finally(() => this.#trust.wantsNews && this.#followDirectory(DOUBT_INTERVAL_MS));
+    });
+  }
+
+  #askArchive<T>(patience: Patience, attempt: (gateway: Gateway, readToken: string) => Promise<T>): Promise<T> {
+    return this.#gateways.persist(patience, async (gateway) => {
+      if (this.readToken.isLong) {
+        // A long token demands the same, and a gateway takes it unless a proxy is in the way.
+        const shortened = this.shortenReadToken({ ...gateway.patience, patienceMs: SHORTENING_MS });
+        await shortened.catch((error) => error instanceof Unknown || Promise.reject(error));
+      }
+      return attempt(gateway, this.readToken.toString());
     });
   }
 

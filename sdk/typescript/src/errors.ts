@@ -76,6 +76,11 @@ export type Reason =
   | "not-in-archive"
   /** The receipt is signed with retired keys, and no archive has shown that its block is a true one. */
   | "retired-keys"
+  /** The archive does not have enough yet. */
+  | "behind"
+  /** The answer may be in blocks that the archive never got. */
+  | "gap"
+  | "no-archive"
   | "other";
 
 /** No proof came. The reason is the last thing that stood in the way, and proves nothing. */

@@ -1,10 +1,13 @@
 // The way to the gateways, and what to do when one lets us down. Nothing that comes back is believed here.
 
 import { base64 } from "@scure/base";
-import { ensure, Invalid, parsing, type Reason, Unknown } from "./errors.js";
+import { Answer } from "./answer.js";
+import { ensure, Invalid, type Reason, Unknown } from "./errors.js";
 
 /** How long one gateway may take over a request, before another has its turn. */
 const TURN_MS = 2_000;
+/** The most that a gateway takes as `wait_ms`. */
+const LONGEST_WAIT_MS = 30_000;
 /** For its answer to reach us, beyond that. */
 const SLACK_MS = 1_000;
 const FIRST_PAUSE_MS = 50;
@@ -15,15 +18,13 @@ const MOST_ANSWER_BYTES = 16 << 20;
 const MOST_PROOF_BYTES = 128 << 10;
 /** A directory of 2,000 shards, or a warrant after 1,600 changes of governance's keys. */
 const MOST_LISTING_BYTES = 2 << 20;
-const LISTINGS = /^\/v1\/(genesis|directory|shards\/\w+\/committees)\b/;
+const LISTINGS =
+  /^\/v1\/(genesis|directory|shards\/\w+\/committees|holds|accounts\/\w+\/(history|feed|transfers|operations))\b/;
 /** Once one gateway has answered a question that all were asked, the others have this long. */
 const STRAGGLERS_MS = 250;
 
-/** One validator can choose among these. Whether a transfer is past its grace, our own clock says. */
-const GATEWAY_REASONS: Reason[] = ["busy", "too-early", "unreachable", "timed-out", "stalled", "awaiting-credit"];
 /** Asking again would change nothing. */
-const LASTING_REASONS: Reason[] = ["unauthorized", "not-in-archive"];
-const REFUSALS = [400, 401, 403, 404, 405, 413, 422];
+const LASTING_REASONS: Reason[] = ["unauthorized", "not-in-archive", "gap", "no-archive"];
 
 export interface GatewayOptions {
   /** One URL, or several of the same network. When one fails, stalls or lies, the next is tried. */
@@ -47,6 +48,11 @@ export interface Patience {
 
 const canonical = (url: string) => new URL(url).href.replace(/\/$/, "");
 
+/** What a gateway sent may be forged, and the truth still be anything. */
+export function asUnknown(error: unknown): unknown {
+  return error instanceof Invalid ? new Unknown("bad-answer", `a bad answer: ${error.message}`) : error;
+}
+
 export class Gateways {
   readonly #urls: string[];
   readonly #options: GatewayOptions;
@@ -66,7 +72,7 @@ export class Gateways {
       try {
         return await attempt(new Gateway(this.#urls[turn] as string, this.#options, deadline, signal));
       } catch (error) {
-        const unknown = error instanceof Invalid ? new Unknown("bad-answer", `a bad answer: ${error.message}`) : error;
+        const unknown = asUnknown(error);
         if (!(unknown instanceof Unknown)) throw error;
         this.#turn = (turn + 1) % this.#urls.length;
 
@@ -102,6 +108,7 @@ interface Details {
   readToken?: string;
   /** Of the transfer that is looked up. Its receipt is only for those who have it. */
   signature?: string;
+  turnMs?: number;
 }
 
 /** One gateway, for the length of one attempt. */
@@ -123,35 +130,61 @@ export class Gateway {
   }
 
   /** A GET, or a POST of `body`. */
-  async ask(path: string, { body, readToken, signature }: Details = {}): Promise<Answer> {
-    const waitMs = Math.max(0, Math.min(TURN_MS, Math.ceil(this.deadline - performance.now())));
+  async ask(path: string, details: Details = {}): Promise<Answer> {
+    // A gateway that hands out committee after committee, ever so slowly, must not hold us past the deadline either.
+    const [waitMs, stop] = [
+      Math.min(details.turnMs ?? TURN_MS, this.deadline - performance.now()),
+      new AbortController(),
+    ];
+    const send = await this.#prepare(path, waitMs, details, stop);
+    return this.#within(waitMs + SLACK_MS, stop, async () => answerTo(path, await send()));
+  }
+
+  /** A GET of any number of lines. All that is left of the patience goes to the first, and as much to each later piece. */
+  async download(path: string, details: Details): Promise<{ headers: Headers; lines: AsyncIterable<string> }> {
+    const [waitMs, stop] = [this.deadline - performance.now(), new AbortController()];
+    const within = <T>(step: () => Promise<T>) => this.#within(waitMs + SLACK_MS, stop, step);
+    const response = await within(await this.#prepare(path, Math.min(waitMs, LONGEST_WAIT_MS), details, stop));
+    if (response.status !== 200) (await within(() => answerTo(path, response))).archived();
+    async function* lines() {
+      const next = piecesOf(response);
+      try {
+        for (let [rest, piece] = ["", await within(next)]; piece !== undefined; piece = await within(next)) {
+          const whole = (rest + piece).split("\n");
+          rest = whole.pop() ?? "";
+          ensure(rest.length <= MOST_PROOF_BYTES, "TooLong", "a line is longer than any true one");
+          yield* whole;
+        }
+      } finally {
+        stop.abort();
+      }
+    }
+    return { headers: response.headers, lines: lines() };
+  }
+
+  async #prepare(path: string, waitMs: number, { body, readToken, signature }: Details, { signal }: AbortController) {
     const { bearer, fetch = globalThis.fetch } = this.options;
     const headers = {
       ...(bearer && { authorization: `Bearer ${bearer}` }),
-      // The client keeps its own token, and never takes the gateway's. So only a read, or a fare after a top-up, sends it.
       "read-token": readToken ?? "none",
       ...(signature && { "transfer-signature": signature }),
       ...(body && { "content-type": "application/json" }),
     };
-    // A gateway that hands out committee after committee, ever so slowly, must not hold us past the deadline either.
-    const limitMs = Math.min(waitMs, this.deadline - performance.now()) + SLACK_MS;
-    const stop = new AbortController();
+    const url = `${this.url}${path}${path.includes("?") ? "&" : "?"}wait_ms=${Math.max(0, Math.ceil(waitMs))}`;
+    const post = body && { method: "POST", body: JSON.stringify({ bytes: base64.encode(body) }) };
+    return () => fetch(url, { headers, signal, ...post });
+  }
+
+  async #within<T>(limitMs: number, stop: AbortController, step: () => Promise<T>): Promise<T> {
     const abort = () => stop.abort();
-    const timer = setTimeout(abort, Math.max(0, limitMs));
+    const timer = setTimeout(abort, Math.min(Math.max(0, limitMs), 2 ** 31 - 1));
     this.signal?.addEventListener("abort", abort);
     try {
       this.signal?.throwIfAborted();
-      const response = await fetch(`${this.url}${path}${path.includes("?") ? "&" : "?"}wait_ms=${waitMs}`, {
-        headers,
-        signal: stop.signal,
-        ...(body && { method: "POST", body: JSON.stringify({ bytes: base64.encode(body) }) }),
-      });
-      const [mostBytes, mostJson] = LISTINGS.test(path)
-        ? [MOST_LISTING_BYTES, MOST_ANSWER_BYTES]
-        : [MOST_PROOF_BYTES, 8 * MOST_PROOF_BYTES];
-      return new Answer(response.status, await jsonOf(response, mostJson), mostBytes);
+      return await step();
     } catch (error) {
       if (stop.signal.aborted) throw new Unknown("timed-out", `${this.url} did not answer in time`);
+      abort();
       throw new Unknown("unreachable", `no answer from ${this.url}: ${error}`);
     } finally {
       clearTimeout(timer);
@@ -160,65 +193,24 @@ export class Gateway {
   }
 }
 
-async function jsonOf({ body }: Response, most: number): Promise<unknown> {
+/** Each call gives the next piece of its text, or undefined at the end. */
+function piecesOf({ body }: Response): () => Promise<string | undefined> {
   const [reader, decoder] = [body?.getReader(), new TextDecoder()];
-  let text = "";
-  for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
-    text += decoder.decode(chunk.value, { stream: true });
-    if (text.length > most) {
-      await reader?.cancel();
-      throw new RangeError("its answer is too long");
-    }
-  }
-  return JSON.parse(text);
+  return async () => {
+    const bytes = (await reader?.read())?.value;
+    return bytes && decoder.decode(bytes, { stream: true });
+  };
 }
 
-/** Any JSON at all, from someone who may be lying. */
-export class Answer {
-  constructor(
-    private readonly status: number,
-    private readonly json: unknown,
-    private readonly mostBytes: number,
-  ) {}
-
-  #at(path: string[]): unknown {
-    return path.reduce((value, name) => (value as Record<string, unknown> | null | undefined)?.[name], this.json);
+async function answerTo(path: string, response: Response): Promise<Answer> {
+  const [mostBytes, mostJson] = LISTINGS.test(path)
+    ? [MOST_LISTING_BYTES, MOST_ANSWER_BYTES]
+    : [MOST_PROOF_BYTES, 8 * MOST_PROOF_BYTES];
+  const next = piecesOf(response);
+  let text = "";
+  for (let piece = await next(); piece !== undefined; piece = await next()) {
+    text += piece;
+    if (text.length > mostJson) throw new RangeError("its answer is too long");
   }
-
-  /** The canonical bytes at `path`, or of the object there. If there are none, throws why. */
-  bytes(...path: string[]): Uint8Array {
-    const text = this.#at([...path, "bytes"]) ?? this.#at(path);
-    if (typeof text !== "string") throw this.#problem();
-    ensure(text.length <= (this.mostBytes / 3) * 4, "Malformed", "it is longer than any true one");
-    return parsing("its bytes are not base64", () => base64.decode(text));
-  }
-
-  /** The same for each object of a list, as it is needed. */
-  *listOfBytes(name: string): Iterable<Uint8Array> {
-    const items = this.#at([name]);
-    if (!Array.isArray(items)) throw this.#problem();
-    for (const index of items.keys()) yield this.bytes(name, String(index));
-  }
-
-  isProblem(name: string): boolean {
-    return this.#at(["type"]) === `urn:ridgeline:problem:${name}`;
-  }
-
-  /** Whether the gateway lays the fault with whoever submitted this. `isLive`: it has not expired, by our clock. */
-  blamesSender(isLive: boolean): boolean {
-    const isOfClocks = ["too-early", "past-grace"].some((it) => it === this.#at(["reason"]));
-    return REFUSALS.some((it) => it === this.#at(["status"])) || (isLive && isOfClocks);
-  }
-
-  get reason(): Reason {
-    if (this.status === 401 || this.status === 403) return "unauthorized";
-    if (this.status < 300) return "bad-answer";
-    return GATEWAY_REASONS.find((reason) => reason === this.#at(["reason"])) ?? "other";
-  }
-
-  #problem(): Unknown {
-    const detail = this.#at(["detail"]);
-    const said = typeof detail === "string" ? JSON.stringify(detail.slice(0, 300)) : "no more";
-    return new Unknown(this.reason, `the gateway gave no proof. It says ${this.status}, and ${said}`);
-  }
+  return new Answer(response.status, JSON.parse(text), mostBytes);
 }

@@ -1,9 +1,12 @@
 // README.md is the manual, and docs/formats.md gives the bytes.
 
 export { type Address, parseAddress } from "./account.js";
+export type { Archive, ArchivedAuthorization, Paging, Period } from "./archive/index.js";
+export type { ArchivedTransfer, Movement, Page, StatementLine, Total } from "./archive/shapes.js";
 export { AttestedBalance, verifyAttestedBalance } from "./attested.js";
 export { type Authorization, kindOf, remainingOf } from "./authorization.js";
 export type { Balance } from "./balance.js";
+export type { Batching } from "./batch.js";
 export { decode, encode, type Hex } from "./borsh.js";
 export { GOVERNANCE, type Header, headerHash, shardName } from "./certificate.js";
 export { Client, type Options } from "./client.js";

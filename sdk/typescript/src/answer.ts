@@ -1,0 +1,72 @@
+// What a gateway sends back. Nothing of it is believed here.
+
+import { base64 } from "@scure/base";
+import { ensure, parsing, type Reason, Unknown } from "./errors.js";
+
+/** One validator can choose among these. Whether a transfer is past its grace, our own clock says. */
+const GATEWAY_REASONS: Reason[] = ["busy", "too-early", "unreachable", "timed-out", "stalled", "awaiting-credit"];
+const REFUSALS = [400, 401, 403, 404, 405, 413, 422];
+const ARCHIVE_REASONS: Reason[] = ["behind", "gap", "no-archive"];
+
+export const bytesOf = (text: string) => parsing("its bytes are not base64", () => base64.decode(text));
+
+/** Any JSON at all, from someone who may be lying. */
+export class Answer {
+  constructor(
+    private readonly status: number,
+    private readonly json: unknown,
+    private readonly mostBytes: number,
+  ) {}
+
+  #at(path: string[]): unknown {
+    return path.reduce((value, name) => (value as Record<string, unknown> | null | undefined)?.[name], this.json);
+  }
+
+  /** The canonical bytes at `path`, or of the object there. If there are none, throws why. */
+  bytes(...path: string[]): Uint8Array {
+    const text = this.#at([...path, "bytes"]) ?? this.#at(path);
+    if (typeof text !== "string") throw this.#problem();
+    ensure(text.length <= (this.mostBytes / 3) * 4, "Malformed", "it is longer than any true one");
+    return bytesOf(text);
+  }
+
+  /** The same for each object of a list, as it is needed. */
+  *listOfBytes(name: string): Iterable<Uint8Array> {
+    const items = this.#at([name]);
+    if (!Array.isArray(items)) throw this.#problem();
+    for (const index of items.keys()) yield this.bytes(name, String(index));
+  }
+
+  /** An archive's answer. If there is none, throws why. */
+  archived(): unknown {
+    if (this.status === 200) return this.json;
+    if (this.isProblem("malformed")) throw new RangeError(`the gateway refuses the question: ${this.#detail}`);
+    const reason = this.isProblem("not-found") ? "not-in-archive" : ARCHIVE_REASONS.find((it) => this.isProblem(it));
+    throw new Unknown(reason ?? this.reason, `the gateway says ${this.status}, and ${this.#detail}`);
+  }
+
+  isProblem(name: string): boolean {
+    return this.#at(["type"]) === `urn:ridgeline:problem:${name}`;
+  }
+
+  /** Whether the gateway lays the fault with whoever submitted this. `isLive`: it has not expired, by our clock. */
+  blamesSender(isLive: boolean): boolean {
+    const isOfClocks = ["too-early", "past-grace"].some((it) => it === this.#at(["reason"]));
+    return REFUSALS.some((it) => it === this.#at(["status"])) || (isLive && isOfClocks);
+  }
+
+  get reason(): Reason {
+    if (this.status === 401 || this.status === 403) return "unauthorized";
+    if (this.status < 300) return "bad-answer";
+    return GATEWAY_REASONS.find((reason) => reason === this.#at(["reason"])) ?? "other";
+  }
+
+  get #detail(): string {
+    const detail = this.#at(["detail"]);
+    return typeof detail === "string" ? JSON.stringify(detail.slice(0, 300)) : "no more";
+  }
+
+  #problem(): Unknown {
+    return new Unknown(this.reason, `the gateway gave no proof. It says ${this.status}, and ${this.#detail}`);
+  }
+}

@@ -1,0 +1,184 @@
+// The questions of docs/archive.md. Their answers are the gateway's word: `Client.lookUp` proves whatever is in dispute.
+
+import { type Address, parseAddress } from "../account.js";
+import { bytesOf } from "../answer.js";
+import { Authorization } from "../authorization.js";
+import { decode, type Hex } from "../borsh.js";
+import { parsing, Unknown } from "../errors.js";
+import { asUnknown, type Gateway, type Patience } from "../gateway.js";
+import { parseId } from "../hash.js";
+import { parseExactly } from "../json.js";
+import { Operation } from "../operation.js";
+import { ReadToken } from "../token.js";
+import { ArchivedTransfer, flag, Movement, type Page, pageOf, type Shape, StatementLine, Total } from "./shapes.js";
+
+/** A gateway that is stopping answers a poll at once. */
+const IDLE_PAUSE_MS = 100;
+
+export interface Steps extends Patience {
+  /** The `next` of the page before; for the feed, that of the last movement that you have handled. */
+  cursor?: string | null;
+  /** Of a page: 100 unless given, and at most 1,000. */
+  limit?: number;
+}
+
+export interface Paging extends Steps {
+  /** Without a cursor, start at this time. */
+  from?: Date;
+}
+
+/** Its patience is for the first line, and then for each piece. */
+export interface Period extends Patience {
+  /** Go on up to and with this day. */
+  lastDay?: string;
+  /** Such as `Europe/Oslo`. UTC unless given. */
+  zone?: string;
+  /** When the business day starts, such as `04:00`. */
+  dayStarts?: string;
+}
+
+export interface ArchivedAuthorization extends Authorization {
+  account: Address;
+  /** Once it is closed, its `total` is final. */
+  isOpen: boolean;
+}
+
+type Query = Record<string, string | number | boolean | null | undefined>;
+/** It runs `attempt` with a read token that fits a header. */
+type Persist = <T>(patience: Patience, attempt: (gateway: Gateway, readToken: string) => Promise<T>) => Promise<T>;
+
+const operationIn: Shape<Operation> = (json) => decode(Operation, bytesOf(Object(json).bytes));
+const authorizationIn: Shape<ArchivedAuthorization> = (json) => {
+  const { bytes, account, open } = Object(json);
+  return { ...decode(Authorization, bytesOf(bytes)), account: parseAddress(account), isOpen: flag(open) };
+};
+
+const under = (account: Address, rest: string) => `/v1/accounts/${parseAddress(account)}/${rest}`;
+
+function withQuery(path: string, query: Query): string {
+  const given = Object.entries(query).filter(([, value]) => value !== undefined && value !== null);
+  return given.length > 0
+    ? `${path}?${new URLSearchParams(given.map(([name, value]) => [name, String(value)]))}`
+    : path;
+}
+
+/**
+ * Each answer includes all that the client's read token has seen, and is added to that. A call throws `Unknown` if no
+ * archive can tell, and `RangeError` if the gateway refuses an argument.
+ */
+export class Archive {
+  constructor(
+    private readonly persist: Persist,
+    private readonly token: ReadToken,
+  ) {}
+
+  /** Debits and credits, newest first. */
+  async history(account: Address, paging: Paging = {}): Promise<Page<Movement>> {
+    return this.#page(Movement, under(account, "history"), {}, paging);
+  }
+
+  /** Each debit and credit once, oldest first, until `signal` aborts. Store each one's `cursor` as you handle it. */
+  async *feed(account: Address, paging: Paging = {}): AsyncGenerator<Movement> {
+    for (let { cursor } = paging; !paging.signal?.aborted; ) {
+      const asked = this.#page(Movement, under(account, "feed"), {}, { limit: 1000, ...paging, cursor });
+      const page = await asked.catch((error) => (paging.signal?.aborted ? null : Promise.reject(error)));
+      if (page === null) return;
+      yield* page.items;
+      cursor = page.next ?? cursor;
+      if (page.items.length === 0) await new Promise((resolve) => setTimeout(resolve, IDLE_PAUSE_MS));
+    }
+  }
+
+  /** What was sent to the account with a reference, or by it. Anyone can use any: look at the outcome and the amount. */
+  async search(
+    account: Address,
+    reference: string,
+    paging: Paging & { outgoing?: boolean } = {},
+  ): Promise<Page<ArchivedTransfer>> {
+    return this.#page(ArchivedTransfer, under(account, "transfers"), { reference, outgoing: paging.outgoing }, paging);
+  }
+
+  /** The account's paid debits, and the authorizations that it made, that bear a reference. Newest first. */
+  async operations(account: Address, reference: string, paging: Paging = {}): Promise<Page<Operation>> {
+    return this.#page(operationIn, under(account, "operations"), { reference }, paging);
+  }
+
+  /** Its last state, also if it is closed. Null if the account has had none with this id. */
+  async authorization(account: Address, id: Hex, patience: Patience = {}): Promise<ArchivedAuthorization | null> {
+    return nullIfAbsent(this.#get(authorizationIn, under(account, `authorizations/${parseId(id)}`), patience));
+  }
+
+  /** The holds that anyone may close. Go on until `next` is null, past empty pages too. */
+  async overdueHolds(steps: Steps = {}): Promise<Page<ArchivedAuthorization>> {
+    return this.#page(authorizationIn, "/v1/holds/overdue", {}, steps);
+  }
+
+  /** The lines of a day, `YYYY-MM-DD`, as they arrive. It has reconciled once the loop ends without an error. */
+  statement(account: Address, day: string, period: Period = {}): AsyncGenerator<StatementLine> {
+    return this.#lines(StatementLine, account, `statements/${encodeURIComponent(day)}`, {}, period);
+  }
+
+  /** By day; and by reference, for those that start with `prefix`, up to the next `delimiter`. */
+  async totals(
+    account: Address,
+    day: string,
+    period: Period & { prefix?: string; delimiter?: string } = {},
+  ): Promise<Total[]> {
+    const [{ prefix, delimiter }, rest] = [period, `totals/${encodeURIComponent(day)}`];
+    const totals: Total[] = [];
+    for await (const total of this.#lines(Total, account, rest, { prefix, delimiter }, period)) totals.push(total);
+    return totals;
+  }
+
+  #page<T>(item: Shape<T>, path: string, query: Query, paging: Paging): Promise<Page<T>> {
+    const { cursor, limit, from } = paging;
+    return this.#get(pageOf(item), withQuery(path, { ...query, cursor, limit, from: from?.toISOString() }), paging);
+  }
+
+  #get<T>(shape: Shape<T>, path: string, patience: Patience): Promise<T> {
+    return this.persist(patience, async (gateway, readToken) => {
+      const json = (await gateway.ask(path, { readToken })).archived();
+      const value = shape(json);
+      this.token.merge(ReadToken.parse(String(Object(json).read_token)));
+      return value;
+    });
+  }
+
+  async *#lines<T extends { kind: string }>(
+    shape: Shape<T>,
+    account: Address,
+    rest: string,
+    query: Query,
+    period: Period,
+  ) {
+    const { lastDay, zone, dayStarts } = period;
+    const path = withQuery(under(account, rest), {
+      ...query,
+      last_day: lastDay,
+      zone,
+      day_starts: dayStarts,
+      format: "jsonl",
+    });
+    const { headers, lines } = await this.persist(period, (gateway, readToken) =>
+      gateway.download(path, { readToken }),
+    );
+    let isWhole = false;
+    try {
+      this.token.merge(ReadToken.parse(headers.get("read-token") ?? ""));
+      for await (const text of lines) {
+        const line = shape(parsing("a line is not JSON", () => parseExactly(text)));
+        isWhole = line.kind === "closing" || line.kind === "so far";
+        yield isWhole ? { ...line, unchecked: headers.get("unchecked") === "true" } : line;
+      }
+    } catch (error) {
+      throw asUnknown(error);
+    }
+    if (!isWhole) throw new Unknown("unreachable", "the answer broke off before its last line. Ask again");
+  }
+}
+
+export function nullIfAbsent<T>(asked: Promise<T>): Promise<T | null> {
+  return asked.catch((error) =>
+    error instanceof Unknown && error.reason === "not-in-archive" ? null : Promise.reject(error),
+  );
+}

@@ -1,0 +1,143 @@
+// Batches, and what a merchant then reads from a real archive; and archives that fail.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import * as sdk from "../src/index.js";
+import { PATIENT } from "./processes.js";
+import { json, problem, receipt, stage } from "./stage.js";
+import { merchant, rider, transit } from "./transit.js";
+
+const { client, access, submit } = await transit({ after });
+const ONCE = { patienceMs: 0 };
+const dayOf = (millis: number) => new Date(millis).toISOString().slice(0, 10);
+/** Two days, in case midnight comes between. */
+const [day, period] = [dayOf(Date.now()), { ...PATIENT, lastDay: dayOf(Date.now() + 3_600_000) }];
+
+async function* fares(to: string, count: number) {
+  for (let at = 0; at < count; at++) {
+    yield client.sign(rider(at), {
+      to,
+      amount: BigInt(at + 1),
+      reference: `${at % 2 ? "bus" : 'é" &'}/${at}`,
+      lifetimeMs: 110_000,
+    });
+  }
+}
+
+async function all<T>(items: AsyncIterable<T>, most = Infinity): Promise<T[]> {
+  const taken: T[] = [];
+  for await (const item of items) if (taken.push(item) === most) break;
+  return taken;
+}
+
+test("a batch is paid whole, and history, the statement and the totals agree on it", async () => {
+  const [to, ids] = [merchant(0).address, [] as string[]];
+  await client.payAll(fares(to, 150), (it, fare) => it.outcome === "paid" && ids.push(sdk.idOf(fare)), {
+    ...PATIENT,
+    concurrency: 32,
+  });
+
+  const first = await client.archive.history(to, PATIENT);
+  const second = await client.archive.history(to, { ...PATIENT, cursor: first.next });
+  assert.deepEqual([first.items.length, first.items[0]?.balance, second.next], [100, 100_011_325n, null]);
+  assert.deepEqual([...first.items, ...second.items].map((it) => it.transfer?.id).sort(), ids.sort());
+
+  const lines = await all(client.archive.statement(to, day, period));
+  assert.deepEqual([lines.length, lines.at(-1)?.credit, lines.at(-2)?.time], [152, 11_325n, first.items[0]?.time]);
+  const totals = await client.archive.totals(to, day, { ...period, delimiter: "/" });
+  const sum = (prefix: string | null) => totals.reduce((sum, it) => (it.prefix === prefix ? sum + it.credit : sum), 0n);
+  assert.deepEqual(['é" &/', "bus/", null].map(sum), [5_625n, 5_700n, 11_325n]);
+  const { items } = await client.archive.search(to, 'é" &/4', PATIENT);
+  assert.deepEqual(
+    items.map((it) => [it.payer, it.amount]),
+    [[rider(4).address, 5n]],
+  );
+});
+
+test("a batch whose source fails still tells of all that it has sent", async () => {
+  async function* failing() {
+    yield* fares(merchant(3).address, 5);
+    throw new Error("the disk is full");
+  }
+  const outcomes: string[] = [];
+  await assert.rejects(
+    client.payAll(failing(), (it) => outcomes.push(it.outcome), PATIENT),
+    /the disk is full/,
+  );
+  assert.deepEqual(outcomes, Array(5).fill("paid"));
+
+  let told = 0;
+  const batch = client.payAll(fares(merchant(3).address, 50), () => assert.fail(`call ${++told}`), {
+    ...PATIENT,
+    concurrency: 2,
+  });
+  await assert.rejects(batch, /call 1/);
+  assert.equal(told, 2);
+});
+
+test("another client goes on from the feed's cursor, and hears news", async () => {
+  const [to, stop] = [merchant(1).address, new AbortController()];
+  await client.payAll(fares(to, 7), () => {}, PATIENT);
+  const before = await all(client.archive.feed(to, { ...PATIENT, limit: 2 }), 3);
+  const feed = new sdk.Client(client.genesis, access).archive.feed(to, {
+    ...PATIENT,
+    cursor: before[2]?.cursor,
+    signal: stop.signal,
+  });
+  const amounts = before.map((it) => it.amount);
+  for await (const { amount } of feed) {
+    if (amounts.push(amount) === 7) await submit(rider(0), { kind: "debit", to, amount: 8n });
+    if (amount === 8n) setTimeout(() => stop.abort(), 50);
+  }
+  assert.deepEqual(amounts.sort(), [1n, 2n, 3n, 4n, 5n, 6n, 7n, 8n]);
+});
+
+test("a look-up proves a transfer or an operation, and takes no other's receipt", async () => {
+  const fare = { to: merchant(2).address, amount: 20_000n };
+  for (const ended of [
+    await client.pay(await client.sign(rider(1), fare), PATIENT),
+    await submit(rider(1), { kind: "debit", ...fare, amount: 3n }),
+  ]) {
+    assert.ok("receipt" in ended);
+    const found = await client.lookUp(sdk.settlementOf(ended.receipt).id.toUpperCase(), PATIENT);
+    assert.deepEqual(found && [sdk.settlementOf(found).outcome.kind, sdk.legsOf(found)], [
+      ended.outcome,
+      sdk.legsOf(ended.receipt),
+    ]);
+  }
+  assert.equal(await client.lookUp("17".repeat(32), PATIENT), null);
+  const liar = stage(() => ({ receipt: json(sdk.Receipt, receipt("7 votes")) })).client;
+  await assert.rejects(liar.lookUp("17".repeat(32), ONCE), { reason: "bad-answer" });
+});
+
+test("a wrong argument is named at once", async () => {
+  const to = merchant(0).address;
+  await assert.rejects(client.lookUp("../genesis"), /64 hexadecimal digits/);
+  await assert.rejects(client.archive.history("m0"), /not an address/);
+  await assert.rejects(client.archive.history(to, { ...PATIENT, limit: 0 }), { name: "RangeError", message: /limit/ });
+  await assert.rejects(client.archive.totals(to, day, { ...PATIENT, zone: "Mars" }), { name: "RangeError" });
+});
+
+test("an archive that cannot tell says why, and a statement that breaks off is no statement", async () => {
+  const to = merchant(0).address;
+  for (const [answer, reason] of [
+    [problem(503, "behind"), "behind"],
+    [problem(409, "gap"), "gap"],
+    [problem(501, "no-archive"), "no-archive"],
+    [problem(403, "forbidden"), "unauthorized"],
+    [{ items: [{}] }, "bad-answer"],
+  ] as const) {
+    await assert.rejects(stage(() => answer).client.archive.history(to, ONCE), { reason });
+  }
+  const line = (kind: string) => `{"time":"2027-01-01T00:00:00.000001Z","kind":"${kind}","balance":9007199254740993}\n`;
+  const statement = (text: string) => {
+    const answer = new Response(text, { headers: { "read-token": `${new sdk.ReadToken()}`, unchecked: "true" } });
+    return all(stage(() => answer).client.archive.statement(to, "2027-01-01"));
+  };
+  const [, last] = await statement(line("opening") + line("closing"));
+  assert.deepEqual(
+    [last?.time, last?.balance, last?.unchecked],
+    [1_798_761_600_000_001n, 9_007_199_254_740_993n, true],
+  );
+  await assert.rejects(statement(line("opening") + line("closing").slice(0, -5)), /broke off/);
+});
