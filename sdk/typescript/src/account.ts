@@ -2,11 +2,12 @@
 
 import { ED25519_TORSION_SUBGROUP, ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE } from "@noble/curves/utils.js";
-import { hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { bech32m } from "@scure/base";
 import { bytes, type Codec, converted } from "./borsh.js";
 import { ensure, parsing } from "./errors.js";
 import { hashOf } from "./hash.js";
+import { memoized } from "./memo.js";
 
 const PREFIX = "toll";
 export const BUCKET_BITS = 14;
@@ -14,18 +15,19 @@ export const BUCKET_BITS = 14;
 /** `toll1…`, in lower case. */
 export type Address = string;
 
-export const Address: Codec<Address> = converted(bytes(32), addressOf, keyOf);
+// Both ways are remembered, since a fare's addresses are read and written a dozen times.
+const addressOfHex = memoized((key): Address => bech32m.encode(PREFIX, bech32m.toWords(hexToBytes(key))));
 
-export function addressOf(key: Uint8Array): Address {
-  return bech32m.encode(PREFIX, bech32m.toWords(key));
-}
+export const addressOf = (key: Uint8Array) => addressOfHex(bytesToHex(key));
 
-export function keyOf(address: Address): Uint8Array {
+export const keyOf = memoized((address: Address): Uint8Array => {
   const typo = "not an address, or one with a typo. Copy it again from its source";
   const { prefix, bytes } = parsing(typo, () => bech32m.decodeToBytes(address));
   ensure(prefix === PREFIX && bytes.length === 32, "Malformed", "addresses start with toll1, and have 63 characters");
   return bytes;
-}
+});
+
+export const Address: Codec<Address> = converted(bytes(32), addressOf, keyOf);
 
 /** For text from a person. Throws `Invalid` unless somebody can hold its key. */
 export function parseAddress(text: string): Address {
@@ -43,9 +45,11 @@ export function isWeak(key: Uint8Array): boolean {
   return yOf(key) >= ed25519.Point.Fp.ORDER || SMALL_ORDER.has(yOf(key));
 }
 
+const isOnTheCurve = memoized((key) => ed25519.utils.isValidPublicKey(hexToBytes(key)));
+
 /** Not weak, and a point of the curve, so that a secret key for it can exist. */
 export function isUsable(key: Uint8Array): boolean {
-  return !isWeak(key) && ed25519.utils.isValidPublicKey(key);
+  return !isWeak(key) && isOnTheCurve(bytesToHex(key));
 }
 
 /** 256 bits, which lead from the root of all accounts down to this one. */

@@ -3,7 +3,7 @@
 import { array, limited, list, oneOf, option, pair, string, struct, u8, u16, u64, type Value } from "./borsh.js";
 import { ensure } from "./errors.js";
 import { Hash, hashOf } from "./hash.js";
-import { Key, Signature, verifySignature } from "./signature.js";
+import { Key, prepareSignature, Signature, verifySignature } from "./signature.js";
 import { Network } from "./transfer.js";
 
 const SEATS = 7;
@@ -79,7 +79,19 @@ export function verifyCertificate({ header, certificate }: FinalHeader, committe
   ensure(statement.kind === "commit" || (statement.kind === "vote" && signatures.length === SEATS), "NotFinal");
   ensure(statement.block.height === header.height && statement.block.hash === headerHash(header), "WrongBlock");
 
-  verifySignatures(signatures, hashOf("statement", pair(Scope, Statement), [scope, statement]), committee);
+  verifySignatures(signatures, digestOf(statement, committee), committee);
+}
+
+function digestOf(statement: Value<typeof Statement>, { scope }: Committee): string {
+  return hashOf("statement", pair(Scope, Statement), [scope, statement]);
+}
+
+/** Takes the signatures of `verifyCertificate` off the caller's thread. It refuses nothing. */
+export async function prepareCertificate({ certificate }: FinalHeader, committee: Committee): Promise<void> {
+  const digest = digestOf(certificate.statement, committee);
+  const verify = ([seat, signature]: [number, string]) =>
+    prepareSignature(committee.members[seat]?.key ?? "", digest, signature);
+  await Promise.all(certificate.signatures.slice(0, SEATS).map(verify));
 }
 
 export function ensureQuorum(signatures: Value<typeof Signatures>): void {

@@ -8,6 +8,7 @@ import {
   GOVERNANCE,
   type Header,
   headerHash,
+  prepareCertificate,
   StateRoots,
   signersOf,
   slotOf,
@@ -123,6 +124,12 @@ export class Committees {
     ensure(term !== undefined, "UnknownCommittee");
     ensure(term.end === undefined || height <= term.end.height, "OutsideEpoch");
     verifyCertificate(claim, term.committee);
+  }
+
+  /** Makes `verify` quick, and refuses nothing. */
+  async prepare(claim: FinalHeader): Promise<void> {
+    const term = this.#termOf(claim.header);
+    if (term !== undefined) await prepareCertificate(claim, term.committee);
   }
 
   /**

@@ -1,17 +1,79 @@
-// M6: one signature rule everywhere, ZIP-215. WebCrypto and OpenSSL follow others, so they cannot be used for this.
+// M6: one signature rule everywhere, ZIP-215. The platform's Ed25519 is ten times as fast as JavaScript's, but stricter:
+// what it accepts, ZIP-215 accepts. So its yes is taken, and the library judges all else (journal/decisions/typescript-sdk.md).
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { base64urlnopad } from "@scure/base";
 import { type Hex, hex } from "./borsh.js";
 import { ensure } from "./errors.js";
+import { memoized } from "./memo.js";
 
 export const Key = hex(32);
 export const Signature = hex(64);
 
-export function sign(digest: Hex, seed: Uint8Array): Hex {
-  return bytesToHex(ed25519.sign(hexToBytes(digest), seed));
+/** A browser has none, and a bundler must not look for it. */
+const native = globalThis.process?.getBuiltinModule?.("node:crypto") as typeof import("node:crypto") | undefined;
+
+const jwkOf = (key: Uint8Array) => ({ kty: "OKP", crv: "Ed25519", x: base64urlnopad.encode(key) });
+const nativeKey = memoized((key) => native?.createPublicKey({ format: "jwk", key: jwkOf(hexToBytes(key)) }));
+const webKey = memoized((key) => crypto.subtle.importKey("raw", hexToBytes(key), "Ed25519", false, ["verify"]));
+
+export class SecretKey {
+  readonly publicKey: Uint8Array;
+  readonly #seed: Uint8Array;
+  #native: import("node:crypto").KeyObject | undefined;
+
+  constructor(seed: Uint8Array) {
+    this.publicKey = ed25519.getPublicKey(seed);
+    this.#seed = Uint8Array.from(seed);
+  }
+
+  sign(message: Uint8Array): Uint8Array {
+    if (native === undefined) return ed25519.sign(message, this.#seed);
+    this.#native ??= native.createPrivateKey({
+      format: "jwk",
+      key: { ...jwkOf(this.publicKey), d: base64urlnopad.encode(this.#seed) },
+    });
+    return native.sign(null, message, this.#native);
+  }
 }
 
+export function sign(digest: Hex, secret: SecretKey | Uint8Array): Hex {
+  return bytesToHex((secret instanceof SecretKey ? secret : new SecretKey(secret)).sign(hexToBytes(digest)));
+}
+
+/** All the receipts of a block bear the same signatures. */
+const findings = memoized((): { isGood?: boolean; ahead?: Promise<unknown> } => ({}));
+const findingOf = (key: Hex, digest: Hex, signature: Hex) => findings(`${key} ${digest} ${signature}`);
+
 export function verifySignature(key: Hex, digest: Hex, signature: Hex): void {
-  ensure(ed25519.verify(hexToBytes(signature), hexToBytes(digest), hexToBytes(key), { zip215: true }), "BadSignature");
+  const finding = findingOf(key, digest, signature);
+  finding.isGood ||=
+    nodeAccepts(key, digest, signature) ||
+    ed25519.verify(hexToBytes(signature), hexToBytes(digest), hexToBytes(key), { zip215: true });
+  ensure(finding.isGood, "BadSignature");
+}
+
+/** Does the work of `verifySignature` on another thread, if it can. It refuses nothing. */
+export function prepareSignature(key: Hex, digest: Hex, signature: Hex): Promise<unknown> {
+  const finding = findingOf(key, digest, signature);
+  finding.ahead ??= webCryptoAccepts(key, digest, signature).then((isGood) => (finding.isGood ||= isGood));
+  return finding.ahead;
+}
+
+export function nodeAccepts(key: Hex, digest: Hex, signature: Hex): boolean {
+  try {
+    const known = nativeKey(key);
+    return known !== undefined && native?.verify(null, hexToBytes(digest), known, hexToBytes(signature)) === true;
+  } catch {
+    return false;
+  }
+}
+
+export async function webCryptoAccepts(key: Hex, digest: Hex, signature: Hex): Promise<boolean> {
+  try {
+    return await crypto.subtle.verify("Ed25519", await webKey(key), hexToBytes(signature), hexToBytes(digest));
+  } catch {
+    return false;
+  }
 }

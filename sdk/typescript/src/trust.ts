@@ -134,6 +134,7 @@ export class Trust {
     await this.#maySpeakFor(header, bucketOf(accountOf(receipt)), gateway);
     await this.#noting(async () => {
       await this.meetSigners(header, gateway);
+      await this.#committees.prepare(receipt.anchor.certified);
       this.verifyReceipt(receipt);
       ensure(isOld || !this.#isSuperseded(header), "RetiredKeys");
     });
@@ -189,6 +190,7 @@ export class Trust {
     if (account) await this.#maySpeakFor(reading.at.header, bucketOf(account), gateway);
     await this.#noting(async () => {
       await this.meetSigners(reading.at.header, gateway);
+      await this.#committees.prepare(reading.at);
       this.#verifyReading(reading);
     });
     return reading;

@@ -1,13 +1,12 @@
 // Whatever signs for an account.
 
-import { ed25519 } from "@noble/curves/ed25519.js";
 import { hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { type Address, addressOf } from "./account.js";
 import { type Hex, pair, string, u64 } from "./borsh.js";
 import { DemoAccount } from "./errors.js";
 import { hashOf } from "./hash.js";
 import { type Operation, operationId } from "./operation.js";
-import { sign } from "./signature.js";
+import { SecretKey, sign } from "./signature.js";
 import { type Transfer, transferId } from "./transfer.js";
 
 /** Whatever holds an account's key: a `Wallet`, a card, a secure element. */
@@ -29,12 +28,12 @@ export interface OperationSigner {
 /** A key in this program's memory. */
 export class Wallet implements Signer, OperationSigner {
   readonly address: Address;
-  readonly #seed: Uint8Array;
+  readonly #secret: SecretKey;
 
   /** From the 32 secret bytes of an Ed25519 key. */
   constructor(seed: Uint8Array) {
-    this.#seed = Uint8Array.from(seed);
-    this.address = addressOf(ed25519.getPublicKey(seed));
+    this.#secret = new SecretKey(seed);
+    this.address = addressOf(this.#secret.publicKey);
   }
 
   /** The secret of a new wallet. Keep it: nothing else can spend from the account. */
@@ -49,11 +48,11 @@ export class Wallet implements Signer, OperationSigner {
   }
 
   sign(transfer: Transfer): Hex {
-    return sign(transferId(transfer), this.#seed);
+    return sign(transferId(transfer), this.#secret);
   }
 
   signOperation(operation: Operation): Hex {
-    return sign(operationId(operation), this.#seed);
+    return sign(operationId(operation), this.#secret);
   }
 }
 
