@@ -72,7 +72,7 @@ export class Client {
   ) {
     this.readToken = options.readToken ?? new ReadToken();
     this.archive = new Archive((patience, attempt) => this.#askArchive(patience, attempt), this.readToken);
-    this.#gateways = new Gateways(options);
+    this.#gateways = new Gateways(options, genesis.network);
     this.#now = options.now ?? Date.now;
     this.#maxHeaderAgeMs = options.maxHeaderAgeMs ?? 10_000;
     this.#trust = new Trust(genesis, this.#gateways, { now: this.#now, maxHeaderAgeMs: this.#maxHeaderAgeMs });

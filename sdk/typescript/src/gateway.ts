@@ -2,6 +2,7 @@
 
 import { base64 } from "@scure/base";
 import { Answer } from "./answer.js";
+import type { Hex } from "./borsh.js";
 import { ensure, Invalid, type Reason, Unknown } from "./errors.js";
 
 /** How long one gateway may take over a request, before another has its turn. */
@@ -34,8 +35,8 @@ export interface GatewayOptions {
    * rider pays twice. There is none unless given. It is asked in turn with the others, and trusted for nothing else.
    */
   trustedGateway?: string;
-  /** From `ridgeline token add`, or `ridgeline credential issue`. */
-  bearer?: string;
+  /** From `ridgeline token add`, or `ridgeline credential issue`. A function, such as `asRider` gives, is called for each request but the genesis's. */
+  bearer?: string | ((network: Hex) => string);
   fetch?: typeof fetch;
 }
 
@@ -46,6 +47,8 @@ export interface Patience {
   signal?: AbortSignal;
 }
 
+type Settings = Omit<GatewayOptions, "bearer"> & { bearer(): string | undefined };
+
 const canonical = (url: string) => new URL(url).href.replace(/\/$/, "");
 
 /** What a gateway sent may be forged, and the truth still be anything. */
@@ -55,13 +58,14 @@ export function asUnknown(error: unknown): unknown {
 
 export class Gateways {
   readonly #urls: string[];
-  readonly #options: GatewayOptions;
+  readonly #options: Settings;
   #turn = 0;
 
-  constructor(options: GatewayOptions) {
+  constructor(options: GatewayOptions, network?: Hex) {
     this.#urls = [...new Set([options.gateways, options.trustedGateway ?? []].flat().map(canonical))];
     if (this.#urls.length === 0) throw new TypeError("give the URL of at least one gateway");
-    this.#options = options;
+    const bearer = () => (typeof options.bearer === "function" ? network && options.bearer(network) : options.bearer);
+    this.#options = { ...options, bearer };
   }
 
   /** Runs `attempt` with one gateway after another, until it succeeds. Throws `Unknown` when patience is over. */
@@ -115,7 +119,7 @@ interface Details {
 export class Gateway {
   constructor(
     private readonly url: string,
-    private readonly options: GatewayOptions,
+    private readonly options: Settings,
     private readonly deadline: number,
     private readonly signal: AbortSignal | undefined,
   ) {}
@@ -163,7 +167,7 @@ export class Gateway {
   }
 
   async #prepare(path: string, waitMs: number, { body, readToken, signature }: Details, { signal }: AbortController) {
-    const { bearer, fetch = globalThis.fetch } = this.options;
+    const [bearer, { fetch = globalThis.fetch }] = [this.options.bearer(), this.options];
     const headers = {
       ...(bearer && { authorization: `Bearer ${bearer}` }),
       "read-token": readToken ?? "none",

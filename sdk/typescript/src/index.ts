@@ -18,6 +18,10 @@ export type { GateStore } from "./gate/state.js";
 export type { Patience } from "./gateway.js";
 export { type Genesis, genesisFromBytes, genesisFromJson, genesisHash } from "./genesis.js";
 export { Proof } from "./hash.js";
+export { Stopped } from "./office/desk.js";
+export { type Collected, Office } from "./office/index.js";
+export type { Funding } from "./office/payout.js";
+export type { Plan } from "./office/plan.js";
 export { Operation, operationId, SignedOperation, verifyOperation } from "./operation.js";
 export type { Payment, Submission } from "./outcome.js";
 export { Reading, verifyReading } from "./reading.js";
@@ -33,6 +37,7 @@ export {
   verifyInHistory,
   verifyReceipt,
 } from "./receipt.js";
+export { asRider } from "./rider.js";
 export { formatReceipt, parseAnyReceipt, parseReceipt, type SavedReceipt } from "./saved.js";
 export type { Denial } from "./settlement.js";
 export {

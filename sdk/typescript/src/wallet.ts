@@ -1,6 +1,7 @@
 // Whatever signs for an account.
 
-import { hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { base64urlnopad } from "@scure/base";
 import { type Address, addressOf } from "./account.js";
 import { type Hex, pair, string, u64 } from "./borsh.js";
 import { DemoAccount } from "./errors.js";
@@ -53,6 +54,15 @@ export class Wallet implements Signer, OperationSigner {
 
   signOperation(operation: Operation): Hex {
     return sign(operationId(operation), this.#secret);
+  }
+
+  /** P23: see `asRider`. */
+  signRiderJwt(network: Hex, account: Address, expiryS: number): string {
+    const claims = { iss: bytesToHex(this.#secret.publicKey), sub: account, aud: network, exp: expiryS };
+    const text = [{ alg: "EdDSA", typ: "JWT" }, claims]
+      .map((it) => base64urlnopad.encode(utf8ToBytes(JSON.stringify(it))))
+      .join(".");
+    return `${text}.${base64urlnopad.encode(this.#secret.sign(utf8ToBytes(text)))}`;
   }
 }
 

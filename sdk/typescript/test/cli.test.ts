@@ -34,7 +34,10 @@ test("the command line verifies the SDK's files of operations, and both write th
     await client.verifyAny(text, PATIENT);
     await assert.rejects(client.verifyAny(text.replace(/"(amount|limit|height)": /, "$&1"), PATIENT), /altered/);
   }
-  for (const line of ["debit --account w40 --to m0=5 --to m1=6", `card issue --owner w40 --key ${to} --limit 9`]) {
+  for (const line of [
+    "debit --account w40 --signer w40 --to m0=5 --to m1=6",
+    `card issue --owner w40 --key ${to} --limit 9`,
+  ]) {
     await network.run(`${line} --receipt ${line.slice(0, 4)}.json --timeout 100`);
     const text = readFileSync(join(network.folder, `${line.slice(0, 4)}.json`), "utf8");
     assert.equal(client.save(await client.verifyAny(text, PATIENT)), text);

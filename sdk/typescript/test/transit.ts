@@ -17,7 +17,7 @@ export async function transit(scope: { after(end: () => unknown): void }) {
   const bearer = await network.token("office", "pay,balance:all,history:all");
   await network.up();
   network.start("archive");
-  const { url, genesis: pinned } = await network.gateway("--archive network/archive.sqlite");
+  const { url, genesis: pinned } = await network.gateway("--riders --archive network/archive.sqlite");
   const access = { gateways: url, bearer };
   const client = await sdk.Client.connect(pinned, access, PATIENT);
 

@@ -1,0 +1,80 @@
+// P17: how a payout's lines are ordered, named and divided among holds. The command line does the same, so each knows the
+// other's payouts.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { Address } from "../account.js";
+import { encode, type Hex, list, string, struct } from "../borsh.js";
+import { ensure, Invalid } from "../errors.js";
+import type { Genesis } from "../genesis.js";
+import { Hash } from "../hash.js";
+import { Leg, sumOf } from "../operation.js";
+import { legOf, type Share } from "../signing.js";
+
+const MOST_PARTS = 8;
+const LEAST_LINES_OF_A_PART = 256;
+
+/** It holds no secret, and no progress. */
+export interface Plan {
+  account: Address;
+  name: string;
+  /** Of the name and the lines. */
+  hash: Hex;
+  holds: Hex[];
+  /** Holds that changed places would pay some lines twice. */
+  checksum: Hex;
+}
+
+const Checked = struct({ account: Address, hash: Hash, holds: list(Hash) });
+
+export interface Line extends Share {
+  /** Among those that the caller gave. */
+  index: number;
+  encoded: Hex;
+}
+
+export class Payout {
+  readonly hash: Hex;
+  /** The lines of each hold, and the reference that it bears. */
+  readonly parts: { lines: Line[]; reference: string }[];
+
+  constructor(
+    genesis: Genesis,
+    shares: Share[],
+    readonly name = "",
+  ) {
+    const lines = shares.map((share, index) => lineOf(genesis, share, index));
+    ensure(lines.length > 0, "ZeroAmount", "the payout has no line to pay");
+    ensure(sumOf(lines) < 1n << 64n, "Overflow");
+    lines.sort((a, b) => Number(a.encoded > b.encoded) - Number(a.encoded < b.encoded));
+    const hasher = sha256.create().update(encode(string, name));
+    for (const { encoded } of lines) hasher.update(hexToBytes(encoded));
+    this.hash = bytesToHex(hasher.digest());
+    const size = Math.max(Math.ceil(lines.length / MOST_PARTS), LEAST_LINES_OF_A_PART);
+    this.parts = Array.from({ length: Math.ceil(lines.length / size) }, (_, part) => ({
+      lines: lines.slice(part * size, (part + 1) * size),
+      reference: `payout ${this.hash.slice(0, 48)}/${part}`,
+    }));
+  }
+
+  planWith(account: Address, holds: Hex[]): Plan {
+    const { name, hash } = this;
+    return { account, name, hash, holds, checksum: bytesToHex(sha256(encode(Checked, { account, hash, holds }))) };
+  }
+}
+
+function lineOf(genesis: Genesis, share: Share, index: number): Line {
+  try {
+    const leg = legOf(genesis, share);
+    ensure(leg.amount > 0n, "ZeroAmount", "an amount must be above zero");
+    return {
+      to: leg.payee,
+      amount: leg.amount,
+      reference: leg.reference,
+      index,
+      encoded: bytesToHex(encode(Leg, leg)),
+    };
+  } catch (error) {
+    throw error instanceof Invalid ? new Invalid(error.verdict, `lines[${index}]: ${error.message}`) : error;
+  }
+}

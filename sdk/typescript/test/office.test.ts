@@ -1,0 +1,198 @@
+// P16 to P18 and P23, before real validators and an archive.
+
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import * as sdk from "../src/index.js";
+import { eventually, PATIENT } from "./processes.js";
+import { inAnHour, merchant, newKey, rider, transit } from "./transit.js";
+
+const { network, url, pinned, access, client, submit, grant, issue, balance } = await transit({ after });
+const office = new sdk.Office(client, PATIENT);
+const to = merchant(0).address;
+const mandateOf = (owner: sdk.Wallet, limit: bigint) =>
+  grant(owner, (key) => ({ kind: "mandate", key, payees: [to], limit }));
+
+/** One that dies when it has sent so many operations, without the last one's receipt. */
+function killedAfter(operations: number): sdk.Office {
+  const kill = new AbortController();
+  const dying: typeof fetch = async (url, request) => {
+    const answer = await fetch(url, request);
+    if (request?.body && --operations === 0) kill.abort();
+    kill.signal.throwIfAborted();
+    return answer;
+  };
+  const readToken = new sdk.ReadToken().merge(client.readToken);
+  return new sdk.Office(new sdk.Client(client.genesis, { ...access, readToken, fetch: dying }), {
+    ...PATIENT,
+    signal: kill.signal,
+  });
+}
+
+test("taps are charged once through a kill, two collectors and a restored database", async () => {
+  const mandate = await mandateOf(rider(0), 1_000n);
+  const collect = (owed: bigint, by = office) => by.collect(mandate, { to, owed });
+  await assert.rejects(collect(250n, killedAfter(1)), sdk.Unknown);
+  await Promise.all([collect(500n), collect(500n), collect(500n)]);
+  assert.deepEqual(await collect(250n), { debited: 0n, total: 500n, outstanding: 0n, isOpen: true });
+  assert.deepEqual(await collect(1_200n), { debited: 500n, total: 1_000n, outstanding: 200n, isOpen: true });
+  await submit(rider(0), { kind: "close", authorization: mandate.authorization });
+  assert.deepEqual(await collect(1_300n), { debited: 0n, total: 1_000n, outstanding: 300n, isOpen: false });
+  assert.equal(await balance(rider(0)), 9_000n);
+});
+
+test("what a balance cannot pay stays owed, and a wrong key, id or payee moves nothing", async () => {
+  const mandate = await mandateOf(rider(1), 50_000n);
+  const claim = { to, owed: 12_000n };
+  await assert.rejects(office.collect({ ...mandate, signer: newKey() }, claim), { reason: "wrong-key" });
+  await assert.rejects(office.collect({ ...mandate, authorization: "17".repeat(32) }, claim), {
+    reason: "no-such-authorization",
+  });
+  await assert.rejects(office.collect(mandate, { ...claim, to: merchant(1).address }), { reason: "wrong-payees" });
+  assert.deepEqual(await office.collect(mandate, claim), {
+    debited: 9_995n,
+    total: 9_995n,
+    outstanding: 2_005n,
+    isOpen: true,
+  });
+});
+
+test("refunds are paid once for each key, and never exceed the merchant's leg", async () => {
+  const [shop, chip] = [merchant(2), rider(900)];
+  const till = await issue(shop, 50_000n, chip);
+  const paid = await submit(rider(2), {
+    kind: "debit",
+    legs: [
+      { to, amount: 500n },
+      { to: shop.address, amount: 250n },
+    ],
+  });
+  assert.ok(paid.outcome === "paid");
+  const fare = sdk.settlementOf(paid.receipt).id;
+  const refund = (idempotencyKey: string, amount = 100n, by = office) =>
+    by.refund(till, { fare, amount, idempotencyKey });
+
+  await assert.rejects(refund("é", 100n, killedAfter(1)), sdk.Unknown);
+  const { id } = await refund("é");
+  assert.deepEqual(await refund("é"), { id, isNew: false });
+  await assert.rejects(refund("é", 99n), { reason: "key-reused" });
+  const raced = await Promise.all(
+    ["b", "c", "d"].map((key) =>
+      refund(key).then(
+        () => "paid",
+        ({ reason }) => reason,
+      ),
+    ),
+  );
+  assert.deepEqual(raced.sort(), ["exceeds-fare", "exceeds-fare", "paid"]);
+  await assert.rejects(office.refund(till, { fare: "17".repeat(32), amount: 1n, idempotencyKey: "" }), {
+    reason: "no-such-fare",
+  });
+
+  const same = `refund ${fare} --account m2 --under ${till.authorization} --signer w900 --amount 100 --idempotency-key é`;
+  assert.equal((await network.run<{ id: string }>(`${same} --timeout 100`)).id, id);
+  assert.equal(await balance(rider(2)), 9_450n);
+
+  const withAGap: typeof fetch = async (...request) => {
+    const answer = await fetch(...request);
+    return Response.json({ ...(await answer.json()), whole_since: new Date() }, { status: answer.status });
+  };
+  const blind = new sdk.Office(
+    new sdk.Client(client.genesis, { ...access, readToken: client.readToken, fetch: withAGap }),
+    PATIENT,
+  );
+  await assert.rejects(refund("e", 1n, blind), { reason: "gap" });
+});
+
+test("a payout pays each line once, through kills and with two runners", async () => {
+  const lines = Array.from({ length: 603 }, (_, at) => ({
+    to: rider(100 + (at % 3)).address,
+    amount: 2n,
+    reference: `wage ${at}`,
+  }));
+  const from = await issue(merchant(3), 50_000n);
+  const funding = { from, until: inAnHour() };
+  await assert.rejects(killedAfter(2).preparePayout(lines, funding), sdk.Unknown);
+  const plan = await office.preparePayout(lines, funding);
+  for (const sent of [1, 20]) await assert.rejects(killedAfter(sent).runPayout(lines, plan, from.signer), sdk.Unknown);
+  const run = (order: typeof lines) => office.runPayout(order, plan, from.signer);
+  assert.deepEqual([await Promise.all([run(lines), run(lines.toReversed())]), await run(lines)], [[[], []], []]);
+
+  assert.deepEqual(await Promise.all([100, 101, 102].map((it) => balance(rider(it)))), Array(3).fill(10_402n));
+  assert.equal((await client.balance(from.account, PATIENT)).available, 100_000_000n - 1_206n - 5n);
+  assert.deepEqual(await office.recoverPlan(lines, { from }), plan);
+  await assert.rejects(office.preparePayout(lines, funding), { reason: "seen-before" });
+  await assert.rejects(run(lines.slice(1)), { reason: "edited" });
+  await assert.rejects(office.runPayout(lines, { ...plan, holds: plan.holds.toReversed() }, from.signer), {
+    reason: "edited",
+  });
+  await assert.rejects(
+    office.preparePayout(lines.with(7, { to: "m0", amount: 1n, reference: "" }), funding),
+    /lines\[7\]: not an address/,
+  );
+});
+
+test("a payout that is too large locks nothing, and one whose hold was closed names its unpaid lines", async () => {
+  const [from, line] = [rider(4), { to, amount: 20n }];
+  await assert.rejects(office.preparePayout(Array(600).fill(line), { from, until: inAnHour() }), {
+    reason: "declined",
+  });
+  const plan = await office.preparePayout([line], { from, until: inAnHour() });
+  await submit(from, { kind: "close", authorization: plan.holds[0] ?? "" });
+  assert.deepEqual(await office.runPayout([line], plan, from), [line]);
+  assert.equal((await client.balance(from.address, PATIENT)).available, 10_000n);
+});
+
+test("the SDK runs the plan of the command line, and neither pays those lines again", async () => {
+  const lines = Array.from({ length: 300 }, (_, at) => ({
+    to: rider(200 + at).address,
+    amount: BigInt(at + 1),
+    reference: `é${at}`,
+  }));
+  writeFileSync(
+    join(network.folder, "wages.csv"),
+    lines.map((it) => `${it.to},${it.amount},${it.reference}\n`).join(""),
+  );
+  await network.run("payout prepare wages.csv --account m4 --signer m4 --plan wages.plan --timeout 100");
+  const [plan, from] = [JSON.parse(readFileSync(join(network.folder, "wages.plan"), "utf8")), merchant(4)];
+  assert.deepEqual(await office.runPayout(lines, plan, from), []);
+  await network.run("payout run wages.csv --signer m4 --plan wages.plan --timeout 100");
+  await assert.rejects(office.preparePayout(lines, { from, until: inAnHour() }), { reason: "seen-before" });
+  assert.equal(await balance(from), 100_000_000n - 45_150n);
+});
+
+test("only overdue holds are released", async () => {
+  const hold = (until: Date) => grant(rider(5), (key) => ({ kind: "hold", key, payees: [to], amount: 100n, until }));
+  await Promise.all([hold(new Date(Date.now() + 8_000)), hold(inAnHour())]);
+  await eventually("one is released", async () => (await office.releaseHolds()) === 1);
+  assert.equal((await client.balance(rider(5).address, PATIENT)).available, 9_895n);
+});
+
+test("a rider's own key or card reads and pays for that account alone, with no token", async (context) => {
+  const [owner, chip] = [rider(6), newKey()];
+  const card = await issue(owner, 2_000n, chip);
+  const connect = (bearer: sdk.Options["bearer"]) =>
+    sdk.Client.connect(pinned, { gateways: url, bearer, readToken: client.readToken }, PATIENT);
+  const phone = await connect(sdk.asRider(chip, owner.address));
+  assert.equal(
+    (await phone.submit(await phone.signOperation(card, { kind: "debit", to, amount: 9n }), PATIENT)).outcome,
+    "paid",
+  );
+  await eventually("the gateway has seen the card", () => phone.balance(owner.address).then(Boolean, () => false));
+  for (const app of [phone, await connect(sdk.asRider(owner))]) {
+    assert.equal((await app.archive.history(owner.address, PATIENT)).items[0]?.amount, 9n);
+    assert.equal((await app.balance(owner.address, PATIENT)).balance, 9_991n);
+    await assert.rejects(app.balance(to, PATIENT), { reason: "unauthorized" });
+  }
+  await assert.rejects((await connect(sdk.asRider(newKey(), owner.address))).balance(owner.address, PATIENT), {
+    reason: "unauthorized",
+  });
+
+  const bearer = sdk.asRider(owner);
+  for (const nowS of [1_800_000_000, 1_800_000_059, 1_800_003_600]) {
+    context.mock.method(Date, "now", () => 1000 * nowS, { times: 1 });
+    const { exp } = JSON.parse(Buffer.from(bearer(client.genesis.network).split(".")[1] ?? "", "base64url").toString());
+    assert.ok(exp > nowS + 120 && exp <= nowS + 180);
+  }
+});
