@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
-use protocol::{Anchor, Committees, Outcome, Receipt, SignedTransfer, Verified, Zip215, codec};
+use protocol::{Anchor, Committees, OperationReceipt, Outcome, Receipt, Transaction, Verified, Zip215, codec};
 use std::collections::{HashMap, VecDeque};
 use std::sync::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -31,18 +31,17 @@ impl Gates {
     }
 
     /// Returns the whole answer, for [`check`].
-    pub async fn pay(&self, fare: &SignedTransfer) -> Result<Vec<u8>> {
+    pub async fn pay(&self, fare: &Transaction) -> Result<Vec<u8>> {
         let _turn = self.turns.acquire().await?;
         let mut stream = self.idle.lock().unwrap().pop_front().context("a connection was lost")?;
-        let body = format!(r#"{{"bytes":"{}"}}"#, BASE64.encode(codec::encode(fare)));
+        let body = format!(r#"{{"bytes":"{}"}}"#, BASE64.encode(fare.to_bytes()));
+        let path = if let Transaction::Transfer(_) = fare { "transfers" } else { "operations" };
         let head = format!(
             "host: localhost\r\nread-token: none\r\nauthorization: Bearer {}\r\ncontent-length: {}",
             self.token,
             body.len()
         );
-        stream
-            .write_all(format!("POST /v1/transfers?wait_ms=10000 HTTP/1.1\r\n{head}\r\n\r\n{body}").as_bytes())
-            .await?;
+        stream.write_all(format!("POST /v1/{path}?wait_ms=10000 HTTP/1.1\r\n{head}\r\n\r\n{body}").as_bytes()).await?;
         let mut answer = Vec::with_capacity(3000);
         while !is_whole(&answer) {
             ensure!(stream.read_buf(&mut answer).await? > 0, "the gateway hung up");
@@ -65,7 +64,7 @@ pub fn is_unknown(answer: &[u8]) -> bool {
 
 /// Every other answer must be a 200 with a valid receipt of its own fare. Returns how many blocks they name.
 pub fn check<'a>(
-    answers: impl IntoIterator<Item = (&'a SignedTransfer, &'a [u8])>,
+    answers: impl IntoIterator<Item = (&'a Transaction, &'a [u8])>,
     committees: &Committees,
 ) -> Result<usize> {
     let mut anchors = HashMap::<Vec<u8>, Verified<Anchor>>::new();
@@ -74,13 +73,21 @@ pub fn check<'a>(
         ensure!(answer.starts_with("HTTP/1.1 200"), "{answer}");
         let json: serde_json::Value = serde_json::from_str(answer.split_once("\r\n\r\n").context("no body")?.1)?;
         let bytes = BASE64.decode(json["receipt"]["bytes"].as_str().context("no receipt")?)?;
-        let Receipt { transfer, settlement, proof, anchor } = codec::decode(&bytes)?;
-        ensure!(transfer == fare.transfer && matches!(settlement.outcome, Outcome::Paid(_)), "{answer}");
-        let key = codec::encode(&anchor);
-        if !anchors.contains_key(&key) {
-            anchors.insert(key.clone(), anchor.verify(committees, &Zip215)?);
-        }
-        Receipt::under(&anchors[&key], transfer, settlement, proof)?;
+        let mut verified = |anchor: Anchor| -> Result<Verified<Anchor>> {
+            let key = codec::encode(&anchor);
+            if !anchors.contains_key(&key) {
+                anchors.insert(key.clone(), anchor.verify(committees, &Zip215)?);
+            }
+            Ok(anchors[&key].clone())
+        };
+        let settlement = if let Transaction::Transfer(_) = fare {
+            let Receipt { transfer, settlement, proof, anchor } = codec::decode(&bytes)?;
+            Receipt::under(&verified(anchor)?, transfer, settlement, proof)?.settlement
+        } else {
+            let OperationReceipt { operation, settlements, anchor } = codec::decode(&bytes)?;
+            *OperationReceipt::under(&verified(anchor)?, operation, settlements)?.settlement()
+        };
+        ensure!(settlement.id == fare.id() && matches!(settlement.outcome, Outcome::Paid(_)), "{answer}");
     }
     Ok(anchors.len())
 }

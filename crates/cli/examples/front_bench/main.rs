@@ -18,7 +18,7 @@ use fleet::{Accounts, Derived, Endpoints, Network, Plan, Supervisor, Tuning};
 use gates::Gates;
 use gateway::credentials::{Claims, Issuer, Issuers, RevocationList, Signer};
 use gateway::{Grant, Scope};
-use protocol::{Amount, MAX_LIFETIME, SignedTransfer, Time, Transfer};
+use protocol::{AccountOperation, Amount, Debit, Leg, MAX_LIFETIME, Time, Transaction, Transfer};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
@@ -59,6 +59,9 @@ struct Args {
     /// The last gateway's gates show device credentials, in place of tokens
     #[arg(long)]
     credentials: bool,
+    /// The last gateway's gates send debits, in place of transfers
+    #[arg(long)]
+    debits: bool,
     /// `sqlite`, `postgres` for a server of its own, or a URL of an empty database
     #[arg(long, value_delimiter = ',')]
     archive: Vec<String>,
@@ -111,7 +114,7 @@ enum Way {
 }
 
 struct Ride {
-    fare: SignedTransfer,
+    fare: Transaction,
     /// From the fare's moment. None if it was not paid.
     wait: Option<Duration>,
     /// A gateway's.
@@ -123,7 +126,7 @@ fn runtime() -> Result<Runtime> {
 }
 
 /// Each with its moment.
-fn fares(network: &Network, args: &Args, rate: f64) -> Vec<(Duration, SignedTransfer)> {
+fn fares(network: &Network, args: &Args, rate: f64, are_debits: bool) -> Vec<(Duration, Transaction)> {
     let mut at = 0.0;
     let fare = |_| {
         at -= (1.0 - fastrand::f64()).ln() / rate;
@@ -138,12 +141,19 @@ fn fares(network: &Network, args: &Args, rate: f64) -> Vec<(Duration, SignedTran
             reference: format!("gate-{}", fastrand::u8(..)).parse().unwrap(),
             expiry: calendar::now() + MAX_LIFETIME,
         };
-        (Duration::from_secs_f64(at), transfer.sign(&payer))
+        let signed = if are_debits { as_debit(transfer).sign(&payer).into() } else { transfer.sign(&payer).into() };
+        (Duration::from_secs_f64(at), signed)
     };
     (0..rate as u64 * args.seconds).map(fare).collect()
 }
 
-async fn offer(way: &Way, fares: Vec<(Duration, SignedTransfer)>) -> Result<Vec<Ride>> {
+fn as_debit(Transfer { network, payer, payee, amount, nonce, reference, expiry }: Transfer) -> AccountOperation {
+    let debit =
+        Debit { authorization: None, expected: None, close: false, legs: vec![Leg { payee, amount, reference }] };
+    AccountOperation { network, account: payer, signer: payer.0, nonce, expiry, action: debit.into() }
+}
+
+async fn offer(way: &Way, fares: Vec<(Duration, Transaction)>) -> Result<Vec<Ride>> {
     let (started, mut riders) = (Instant::now(), JoinSet::new());
     let (tap, mut taps) = tokio::sync::mpsc::unbounded_channel();
     // A thread's sleep is finer than tokio's, which would bunch the fares of each millisecond.
@@ -159,7 +169,8 @@ async fn offer(way: &Way, fares: Vec<(Duration, SignedTransfer)>) -> Result<Vec<
             let answer = match way {
                 Way::Through(gates) => gates.pay(&fare).await?,
                 Way::Direct(client) => {
-                    let is_paid = matches!(client.pay(fare.clone(), PATIENCE).await, Payment::Paid(_));
+                    let Transaction::Transfer(signed) = &fare else { unreachable!("only gateways get debits") };
+                    let is_paid = matches!(client.pay(signed.clone(), PATIENCE).await, Payment::Paid(_));
                     return Ok(Ride { fare, wait: is_paid.then(|| started.elapsed() - at), answer: Vec::new() });
                 }
             };
@@ -251,9 +262,11 @@ fn measure_gateways(binary: &Path, dir: &Path, network: &Network, validators: &[
     let mut paid = 0;
     println!(" paid/s   p50 / p99 ms   added p50 / p99   fares a block   µs a fare   cores   gateway");
     for &rate in &args.rate {
-        let fares = side_by_side(&riders, |riders| match riders.way {
-            Way::Through(_) => fares(network, args, rate as f64 / groups as f64),
-            Way::Direct(_) => fares(network, args, DIRECT_PER_S),
+        let fares = side_by_side(riders.iter().enumerate(), |(nth, riders)| match riders.way {
+            Way::Through(_) => {
+                fares(network, args, rate as f64 / groups as f64, args.debits && nth / groups + 1 == gateways.len())
+            }
+            Way::Direct(_) => fares(network, args, DIRECT_PER_S, false),
         });
         let pids = gateways.iter().map(|gateway| gateway.0.id()).chain(validators.iter().copied());
         let cpu_seconds = || pids.clone().map(cpu_seconds).collect::<Result<Vec<_>>>();
