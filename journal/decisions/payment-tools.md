@@ -16,6 +16,9 @@ exports once. An operation's order leaves out `until` as well as the nonce and t
 | The plan | only ids and the hash; with a checksum | a checksum. Two holds of equal sums that changed places would pay some lines twice |
 | An archive with a gap | always refuse; ignore it; take the caller's word for a time | `--not-before`. One old gap would otherwise end all payouts |
 
+One debit at a time from each of 8 holds paid 100,000 lines in 40 s, at 26 ms a debit. At the scorecard's median of 38 ms that would be 60 s. So sending
+several ahead, with consecutive `expected`, was not tried.
+
 ## Refunds
 
 They count plain transfers with the fare's id as their reference too. A fare that is found by the id of a later leg gets the debit's id as its reference, or each leg's id would allow a whole refund.

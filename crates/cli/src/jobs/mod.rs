@@ -62,9 +62,12 @@ impl<'a> Desk<'a> {
         };
         let (outcome, code, advice) = match error {
             Error::Unknown(_) | Error::Archive(_) => ("unknown", Code::Unknown, "\nIt is safe to run this again."),
-            Error::Gap(_) => ("unknown", Code::Unknown, "\nName a whole archive with --database."),
+            Error::Gap(_) => {
+                ("unknown", Code::Unknown, "\nName a whole archive with --database, or give a payout --not-before.")
+            }
             Error::Declined => ("declined", Code::Declined, ""),
-            Error::Denied(_) | Error::Tampered(_) => ("denied", Code::Declined, ""),
+            // A payout's other holds may have paid, so these must not exit as if nothing was sent.
+            Error::Denied(_) | Error::Tampered(_) | Error::NoSuchAuthorization(_) => ("denied", Code::Declined, ""),
             Error::Expired => ("expired", Code::Expired, ""),
             Error::Invalid(_) => ("invalid", Code::Invalid, ""),
             Error::NoSuchFare(_) => ("not-found", Code::NotFound, ""),
