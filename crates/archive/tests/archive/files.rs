@@ -254,3 +254,24 @@ fn a_folder_is_one_archives_and_one_processs_and_no_file_in_it_is_overwritten() 
     export(&books, folder.path(), ALL_STEPS).unwrap();
     assert_eq!(fs::read(&files(&folder, "keys")[1]).unwrap(), b"older");
 }
+
+#[test]
+fn a_long_autovacuum_does_not_keep_a_partition_from_being_dropped() {
+    let (server, mut world, folder) =
+        (ridgeline_archive::fixtures::Postgres::start(), World::new(), TempDir::new().unwrap());
+    let mut books = Books::at(server.location(), &world);
+    server.execute("ALTER TABLE transfers SET (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1)");
+    trade(&mut world, &mut books);
+    export(&books, folder.path(), 1).unwrap();
+    ["ALTER SYSTEM SET autovacuum_naptime = 1", "SELECT pg_reload_conf()"]
+        .into_iter()
+        .for_each(|it| server.execute(it));
+    server.execute(
+        "SET statement_timeout = '200s';
+         DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE relation = 'transfers'::regclass) LOOP
+           PERFORM pg_sleep(0.1);
+         END LOOP; END $$",
+    );
+    export(&books, folder.path(), 1).unwrap();
+    assert_rows(&books, "transfers", 0);
+}

@@ -17,14 +17,21 @@ impl Postgres {
     }
 
     pub(super) fn remove_partition(&mut self, number: u64) -> Result<(), Error> {
+        TABLES.into_iter().try_for_each(|table| self.end_vacuum(&table_of(table, number)))?;
         // Every use of a connection begins with a look at this table. So none that knew of the partition is still going on.
         self.lock_briefly("transfers", "ACCESS EXCLUSIVE")?;
         let command = if number == 0 { "TRUNCATE ONLY" } else { "DROP TABLE" };
         TABLES.into_iter().try_for_each(|table| self.execute(&format!("{command} {}", table_of(table, number))))
     }
 
+    /// Autovacuum gives way only to a lock that has waited for a second. No reader or writer queues behind this one.
+    fn end_vacuum(&self, table: &str) -> Result<(), Error> {
+        self.execute(&format!("LOCK TABLE ONLY {table} IN SHARE UPDATE EXCLUSIVE MODE"))
+    }
+
     /// Others queue behind whoever waits for a lock, and a dump may hold its own for hours.
     pub(super) fn lock_briefly(&self, table: &str, mode: &str) -> Result<(), Error> {
+        self.end_vacuum(table)?;
         self.execute(&format!("SET LOCAL lock_timeout = '500ms'; LOCK TABLE ONLY {table} IN {mode} MODE"))
     }
 
