@@ -47,11 +47,6 @@ impl Line {
         }
     }
 
-    /// Debits and credits are sorted by this.
-    pub fn order(&self) -> ([u8; 32], [u64; 3]) {
-        (self.account.0.0, self.change.cursor.position())
-    }
-
     /// All of it, by another way than its row.
     pub fn encode(&self) -> Vec<u8> {
         let Change { cursor, amount, balance, shard, entry, .. } = self.change;

@@ -11,11 +11,14 @@ use crate::query::{Change, Searcher, does_not_add_up, movements_with_transfers};
 use crate::sql::{Connection, Durability, Value, values};
 use crate::sums::Sum;
 use crate::{ArchivedTransfer, Error, Origin};
-use protocol::{Height, ShardId};
+use protocol::{Address, Height, ShardId};
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
+use std::thread;
 use std::time::Duration;
 
+/// An old partition has left the cache, so each spends most of its time waiting for the disk.
+const READERS: usize = 8;
 const MOVEMENTS_PER_QUERY: u32 = 4096;
 const BLOCKS_PER_QUERY: u32 = 128;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -83,6 +86,14 @@ fn count_hidden(sql: &mut dyn Connection, coverage: &Coverage, ends: &Ends) -> R
     coverage.hidden_for_good().map(count).sum()
 }
 
+/// Of a movement.
+type Key = ([u8; 32], [u64; 3]);
+const KEY: &str = "m.account, m.generation, m.height, m.step";
+
+fn values_of((account, position): Key) -> Vec<Value> {
+    [&values![account][..], &position.map(Value::from)].concat()
+}
+
 type Blocks = HashSet<(ShardId, Height)>;
 
 fn block_of(line: &Line) -> (ShardId, Height) {
@@ -112,33 +123,74 @@ impl Export<'_> {
 
     /// Returns the blocks that the debits need for their receipts.
     fn copy_movements(&self, writer: &mut Writer) -> Result<Blocks, Error> {
-        let (mut last, mut needed) = (None, Blocks::new());
-        loop {
-            let mut lines = self.patiently(|searcher| self.movements_after(searcher, last.as_ref()))?;
-            lines.iter().try_for_each(|line| writer.add_line(line, |place| self.ends.may_land_later(place)))?;
-            needed.extend(lines.iter().filter(|it| it.kind() == Kind::Debits).map(block_of));
-            last = lines.pop();
-            if last.is_none() {
-                return Ok(needed);
-            }
+        let (mut last, mut needed, mut next) = (None::<(Address, Change)>, Blocks::new(), Some(Key::default()));
+        while let Some(after) = next {
+            let starts = self.patiently(|searcher| self.divide(searcher.sql, after))?;
+            next = starts.get(READERS).copied();
+            thread::scope(|scope| {
+                let read = |(index, &after): (usize, &Key)| {
+                    let until = starts.get(index + 1).copied();
+                    scope.spawn(move || self.patiently(|searcher| self.movements(searcher, after, until)))
+                };
+                for reader in Vec::from_iter(starts.iter().take(READERS).enumerate().map(read)) {
+                    for line in reader.join().expect("reading does not panic")? {
+                        if let Some((_, before)) =
+                            last.replace((line.account, line.change)).filter(|it| it.0 == line.account)
+                        {
+                            self.require_to_follow(&before, &line)?;
+                        }
+                        writer.add_line(&line, |place| self.ends.may_land_later(place))?;
+                        needed.extend((line.kind() == Kind::Debits).then(|| block_of(&line)));
+                    }
+                }
+                Ok::<_, Error>(())
+            })?;
         }
+        Ok(needed)
     }
 
-    fn movements_after(&self, mut searcher: Searcher, last: Option<&Line>) -> Result<Vec<Line>, Error> {
+    /// The key after which each reader begins, and the next round if there is one.
+    fn divide(&self, sql: &mut dyn Connection, after: Key) -> Result<Vec<Key>, Error> {
+        // A partition's own index will do, without its rows.
+        let is_covered = if self.home == Home::Database { self.ends.covers("m") } else { "true".into() };
+        let (table, mut starts) = (self.home.table("movements"), vec![after]);
+        let query = format!(
+            "SELECT {KEY} FROM {table} m WHERE ({KEY}) > ($1, $2, $3, $4) AND {is_covered}
+             ORDER BY {KEY} LIMIT 1 OFFSET {MOVEMENTS_PER_QUERY} - 1"
+        );
+        while starts.len() <= READERS
+            && let Some(mut row) = sql.query(&query, &values_of(starts[starts.len() - 1]))?.pop()
+        {
+            starts.push((row.array()?, [row.number()?, row.number()?, row.number()?]));
+        }
+        Ok(starts)
+    }
+
+    /// Of one account. Between two generations there may be movements of another partition.
+    fn require_to_follow(&self, earlier: &Change, &Line { account, change: later, .. }: &Line) -> Result<(), Error> {
+        let ([generation, from, _], [later_generation, until, _]) =
+            (earlier.cursor.position(), later.cursor.position());
+        let may_follow = generation != later_generation
+            || Sum::of(later.direction, later.amount).leads(earlier.balance, later.balance)
+            || self.patiently(|it| Ok(it.coverage.lacks_blocks_after(from..until, |shard| shard == later.shard)))?;
+        if may_follow { Ok(()) } else { Err(does_not_add_up(account, later.cursor.time())) }
+    }
+
+    fn movements(&self, mut searcher: Searcher, after: Key, until: Option<Key>) -> Result<Vec<Line>, Error> {
         let coverage = searcher.coverage;
         let query = format!(
-            "SELECT m.account, {} WHERE (m.account, m.generation, m.height, m.step) > ($1, $2, $3, $4) AND {}{}
-             ORDER BY m.account, m.generation, m.height, m.step LIMIT {MOVEMENTS_PER_QUERY}",
+            "SELECT m.account, {} WHERE ({KEY}) > ($1, $2, $3, $4) AND {}{}
+             ORDER BY {KEY} LIMIT {MOVEMENTS_PER_QUERY}",
             movements_with_transfers(&self.home, coverage.format),
             self.ends.covers("m"),
             coverage.and_shows("m")
         );
-        let (account, position) = last.map(Line::order).unwrap_or_default();
         let (settled, mut lines) = (Settled::load(searcher.sql, coverage)?, Vec::<Line>::new());
         let mut rows = Vec::new();
-        for mut row in searcher.sql.query(&query, &[&values![account][..], &position.map(Value::from)].concat())? {
+        for mut row in searcher.sql.query(&query, &values_of(after))? {
             rows.push((row.address()?, Change::from_row(&mut row)?, row));
         }
+        rows.retain(|(account, change, _)| until.is_none_or(|last| (account.0.0, change.cursor.position()) <= last));
         let changes = Vec::from_iter(rows.iter().map(|&(account, change, _)| (account, change)));
         for ((account, change), movement) in changes.into_iter().zip(searcher.movements(rows)?) {
             let transfer = match movement.origin {
@@ -149,13 +201,6 @@ impl Export<'_> {
             transfer
                 .iter()
                 .try_for_each(|it| settled.require(it.settlement.position.shard, it.settlement.position.height))?;
-            if lines
-                .last()
-                .or(last)
-                .is_some_and(|before| before.account == account && !may_follow(coverage, &before.change, &change))
-            {
-                return Err(does_not_add_up(account, change.cursor.time()));
-            }
             lines.push(Line { account, change, transfer });
         }
         Ok(lines)
@@ -204,12 +249,4 @@ impl Export<'_> {
         }
         Ok(())
     }
-}
-
-/// Of one account. Between two generations there may be movements of another partition.
-fn may_follow(coverage: &Coverage, earlier: &Change, later: &Change) -> bool {
-    let ([generation, from, _], [later_generation, until, _]) = (earlier.cursor.position(), later.cursor.position());
-    generation != later_generation
-        || Sum::of(later.direction, later.amount).leads(earlier.balance, later.balance)
-        || coverage.lacks_blocks_after(from..until, |shard| shard == later.shard)
 }

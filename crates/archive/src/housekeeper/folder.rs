@@ -16,7 +16,7 @@ use std::time::Duration;
 const CROWDED: u64 = MAX_PARTITIONS * 3 / 4;
 
 /// Long work calls this between its steps. It may sleep for so long, and says whether to go on.
-pub type Pause<'a> = &'a dyn Fn(Duration) -> bool;
+pub type Pause<'a> = &'a (dyn Fn(Duration) -> bool + Sync);
 
 pub struct Folder {
     pub(super) path: PathBuf,
