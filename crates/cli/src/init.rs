@@ -152,7 +152,7 @@ pub fn require_room(size: Size, dir: &Path) -> Result<()> {
 fn describe(network: &Network, plan: &Plan, terminal: &Terminal) {
     let (genesis, size, dir) = (network.genesis(), network.size(), network.dir().display());
     let accounts = match &plan.accounts {
-        Accounts::Derived { wallets, merchants } => {
+        Accounts::Derived { wallets, merchants } | Accounts::WithCards { wallets, merchants } => {
             format!(
                 "{} wallets (w0…) and {} merchants (m0…)\n              {DEMO_KEYS}",
                 grouped(*wallets),

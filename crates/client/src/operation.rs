@@ -5,7 +5,7 @@ use governance::{BadCommand, Decision, Governance};
 use protocol::wire::{Archived, PartId, Refusal, Reply, Witnessed};
 use protocol::{
     AccountProof, Address, Amount, Authorization, BalanceProof, FinalHeader, Height, Invalid, Outcome, Reading,
-    Receipt, Seat, ShardId, SignedCommand, SignedOperation, SignedTransfer, Verified, Zip215,
+    Receipt, Seat, ShardId, SignedCommand, SignedOperation, SignedTransfer, Transaction, Verified, Zip215,
 };
 use std::sync::Arc;
 
@@ -181,8 +181,18 @@ pub enum Unknown {
     AwaitingCredit,
 }
 
+impl From<Transaction> for Operation {
+    fn from(transaction: Transaction) -> Self {
+        match transaction {
+            Transaction::Transfer(signed) => Self::Pay(signed),
+            Transaction::Operation(signed) => Self::Submit(signed),
+        }
+    }
+}
+
 impl Operation {
-    pub(crate) fn unanswered(&self, why: Unknown) -> Done {
+    /// How it ends without an answer.
+    pub fn unanswered(&self, why: Unknown) -> Done {
         match self {
             Self::Pay(_) => Done::Pay(Payment::Unknown(why)),
             Self::Submit(_) => Done::Submit(Submission::Unknown(why)),

@@ -1,7 +1,7 @@
 //! The opening balances: read from a file of addresses and amounts, or derived.
 
 use crate::progress::Meter;
-use crate::{Completeness, Cut, Derived, Export, OnProgress, Step};
+use crate::{Completeness, Cut, Derived, DerivedCard, Export, OnProgress, Step};
 use anyhow::{Context, Result, bail, ensure};
 use input::{Layout, Table};
 use protocol::{Address, Amount, Placement, gist};
@@ -49,6 +49,14 @@ impl Balances {
             batch
         });
         Ok(Self { batches: batches.collect(), authorized: vec![Vec::new(); shards], cut: None })
+    }
+
+    pub fn with_cards(mut self) -> Self {
+        let card = |(address, _)| (address, vec![DerivedCard(address).record()]);
+        for shard in 0..self.authorized.len() {
+            self.authorized[shard] = self.of_shard(shard).into_par_iter().map(card).collect();
+        }
+        self
     }
 
     /// From a table of addresses and balances, or from an export.

@@ -41,6 +41,8 @@ pub struct Plan {
 pub enum Accounts {
     /// See [`Derived`](crate::Derived). The genesis says that its keys are public.
     Derived { wallets: u64, merchants: u64 },
+    /// The same, each with a [`DerivedCard`](crate::DerivedCard).
+    WithCards { wallets: u64, merchants: u64 },
     /// A file with `address,balance` on each line, or the folder of an [`Export`].
     Csv(PathBuf),
 }
@@ -82,7 +84,9 @@ impl Plan {
     /// For a file of balances, the most accounts that its length allows.
     pub fn size(&self) -> Size {
         let accounts = match &self.accounts {
-            Accounts::Derived { wallets, merchants } => wallets.saturating_add(*merchants),
+            Accounts::Derived { wallets, merchants } | Accounts::WithCards { wallets, merchants } => {
+                wallets.saturating_add(*merchants)
+            }
             Accounts::Csv(path) => {
                 let table = Export::folder_of(path).map_or(path.clone(), |folder| folder.join(BALANCES_FILE));
                 fs::metadata(table).map_or(0, |file| file.len().div_ceil(MIN_ROW_BYTES))
@@ -146,6 +150,9 @@ pub(crate) fn in_new_folder(
     );
     let balances = match accounts {
         Accounts::Derived { wallets, merchants } => Balances::derive(*wallets, *merchants, shards, progress)?,
+        Accounts::WithCards { wallets, merchants } => {
+            Balances::derive(*wallets, *merchants, shards, progress)?.with_cards()
+        }
         Accounts::Csv(path) => Balances::read(path, shards, progress)?,
     };
 
@@ -266,7 +273,7 @@ fn genesis(accounts: &Accounts, openings: Vec<Opening>, founding: Founding, cut:
         archives,
         notices: Default::default(),
     };
-    let derived_keys = matches!(accounts, Accounts::Derived { .. }) || cut.is_some_and(|cut| cut.genesis.derived_keys);
+    let derived_keys = !matches!(accounts, Accounts::Csv(_)) || cut.is_some_and(|cut| cut.genesis.derived_keys);
     Ok(Genesis {
         version: Rules::NEWEST.0,
         network,

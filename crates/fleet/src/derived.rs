@@ -1,6 +1,6 @@
 //! Accounts whose keys anyone can work out from their names: for demos and the lab, never for money.
 
-use protocol::{Address, Amount, SecretKey};
+use protocol::{Address, Amount, Authorization, SecretKey, Time, TransferId};
 use std::collections::HashMap;
 use std::fmt;
 use std::sync::LazyLock;
@@ -41,6 +41,36 @@ impl Derived {
         match self {
             Self::Wallet(_) => Amount(10_000),
             Self::Merchant(_) => Amount(100_000_000),
+        }
+    }
+}
+
+/// The card with which a derived account can open (P9).
+pub struct DerivedCard(pub Address);
+
+impl DerivedCard {
+    pub const LIMIT: Amount = Amount(20_000);
+    pub const PERIOD_S: u32 = 24 * 3600;
+
+    pub fn key(&self) -> SecretKey {
+        SecretKey::derived("card", u64::from_le_bytes(std::array::from_fn(|at| self.0.0.0[at])))
+    }
+
+    /// No operation made it, so its key serves as its id.
+    pub fn record(&self) -> Authorization {
+        let key = self.key().public();
+        Authorization {
+            id: TransferId(key.0),
+            key,
+            payees: None,
+            limit: Self::LIMIT,
+            period_s: Self::PERIOD_S,
+            until: Time::NEVER,
+            reserve: false,
+            card: None,
+            total: Amount::ZERO,
+            period: 0,
+            used: Amount::ZERO,
         }
     }
 }

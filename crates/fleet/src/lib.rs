@@ -21,7 +21,7 @@ mod survey;
 
 pub use archives::{ArchiveExit, LocalArchive, RunningArchives};
 pub use create::{Accounts, Plan, Tuning};
-pub use derived::Derived;
+pub use derived::{Derived, DerivedCard};
 pub use endpoints::Endpoints;
 pub use export::{Completeness, Cut, Export, ExportRecords, SHORTFALLS_FILE, ShardEnd, Shortfall};
 pub use government::{Government, OperatorKeys, set_policy};

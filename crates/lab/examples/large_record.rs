@@ -43,7 +43,7 @@ fn main() -> Result<()> {
     let addresses: Vec<_> = (0..count as usize).into_par_iter().map(|n| fixtures::address(n as u64)).collect();
     let mut shards = open(&addresses)?;
     let funding =
-        Funding { derived: vec![Derived { label: "wallet".into(), count, balance: OPENING }], listed: vec![] };
+        Funding { derived: vec![Derived { label: "wallet".into(), count, balance: OPENING }], ..Funding::default() };
     Setup { genesis: (**shards[0].chain.genesis()).clone(), funding, parts: 1, began: None }.write(&run)?;
     let recorder = Recorder::create(&run, 0)?;
 
@@ -128,7 +128,7 @@ impl Shard {
         };
         let anchor = self.chain.anchor(id.height);
         for ((client, fare), settlement) in fares.iter().zip(executed.settlements()) {
-            recorder.pay(exchange(*client), Attempt::First, fare, Answer::Settled(settlement, &anchor));
+            recorder.pay(exchange(*client), Attempt::First, &fare.clone().into(), Answer::Settled(settlement, &anchor));
             self.touched.insert(fare.transfer.payer);
         }
         if let Some((client, fare)) = fares.first().filter(|_| id.height.0.is_multiple_of(2)) {

@@ -2,6 +2,7 @@
 //!
 //! `docs/lab.md` describes its commands and files. Nothing here is linked into `ridgeline`.
 
+mod answers;
 pub mod check;
 pub mod lie;
 pub mod record;

@@ -27,7 +27,7 @@ impl Witnesses {
                 Testimony::Liar(validator) => witnesses.liars.extend([validator]),
                 Testimony::Committee(committee) => witnesses.committees.extend([(committee.hash(), *committee)]),
                 Testimony::Warrant(warrant) => witnesses.warrants.push(*warrant),
-                Testimony::Hashes { .. } => {}
+                Testimony::Hashes { .. } | Testimony::Authorizations { .. } => {}
             })?;
         }
         Ok(witnesses)

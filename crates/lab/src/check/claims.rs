@@ -1,13 +1,14 @@
-//! Every balance that a read or the closing audit was shown, lined up for the replay to pass by.
+//! Every balance that a read or the closing audit was shown, with its authorizations, lined up for the replay to pass by.
 
 use super::Tally;
 use super::logs::FinalLog;
-use crate::record::{Heard, Part, Record, Seen, Subject};
+use crate::record::{Part, Record, Seen, Subject, Testimony};
 use anyhow::{Result, bail, ensure};
-use protocol::{Address, Amount, Height, ShardId};
+use protocol::{Address, Amount, Hash, Height, ShardId};
 use rayon::prelude::*;
+use std::collections::HashMap;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Source {
     Read { row: u64 },
     Audit,
@@ -18,6 +19,8 @@ pub struct Claim {
     pub account: Address,
     pub height: Height,
     pub shown: Amount,
+    /// The digest of the authorizations that were shown, if any were.
+    pub records: Option<Hash>,
     pub replayed: Replayed,
 }
 
@@ -26,12 +29,22 @@ pub enum Replayed {
     /// The log ends below the claim's height, which the check of its anchor reports.
     NotReached,
     NotHeld,
-    Balance(Amount),
+    Held {
+        balance: Amount,
+        has_those_records: bool,
+    },
 }
 
 impl Claim {
     fn new(source: Source, account: Address, seen: &Seen) -> Self {
-        Self { source, account, height: seen.height, shown: seen.balance, replayed: Replayed::NotReached }
+        Self {
+            source,
+            account,
+            height: seen.height,
+            shown: seen.balance,
+            records: None,
+            replayed: Replayed::NotReached,
+        }
     }
 
     /// How it differs from the replay, if it does.
@@ -39,10 +52,13 @@ impl Claim {
         let shown = || format!("shard {shard} showed {} for {:?} at height {}", self.shown, self.account, self.height);
         match self.replayed {
             Replayed::NotHeld => Some(format!("{}, and did not hold that account", shown())),
-            Replayed::Balance(balance) if balance != self.shown => {
+            Replayed::Held { balance, .. } if balance != self.shown => {
                 Some(format!("{}; the replay has {balance}", shown()))
             }
-            Replayed::Balance(_) | Replayed::NotReached => None,
+            Replayed::Held { has_those_records: false, .. } => {
+                Some(format!("{}, with other authorizations than the replay has", shown()))
+            }
+            Replayed::Held { .. } | Replayed::NotReached => None,
         }
     }
 }
@@ -50,14 +66,20 @@ impl Claim {
 /// Each shard's claims, by height. Fails if requests are missing, or a log stops short of the audit.
 pub fn gather(record: &Record, logs: &[FinalLog], tally: &mut Tally) -> Result<Vec<Vec<Claim>>> {
     let mut claims: Vec<Vec<Claim>> = logs.iter().map(|_| Vec::new()).collect();
+    let mut records = HashMap::new();
     for (number, part) in record.parts.iter().enumerate() {
+        part.testimony(|testimony| {
+            if let Testimony::Authorizations { read, account, digest } = testimony {
+                records.insert((read.map_or(Source::Audit, |row| Source::Read { row }), account), digest);
+            }
+        })?;
         let read_lane = |lane| {
             let (mut requests, mut receipts, mut reads) = (0, 0, Vec::new());
             part.requests(lane, |request| {
                 requests += 1;
                 match request.subject {
                     Subject::Read { account, seen: Some(seen) } => reads.push((request.exchange.row, account, seen)),
-                    Subject::Pay { heard: Heard::Settled(..), .. } => receipts += 1,
+                    Subject::Pay { heard, .. } if heard.receipt().is_some() => receipts += 1,
                     Subject::Read { .. } | Subject::Pay { .. } => {}
                 }
             })?;
@@ -95,6 +117,7 @@ pub fn gather(record: &Record, logs: &[FinalLog], tally: &mut Tally) -> Result<V
         }
     }
     ensure!(tally.closing_balances > 0, "it has no closing audit");
+    claims.par_iter_mut().flatten().for_each(|it| it.records = records.get(&(it.source, it.account)).copied());
     claims.par_iter_mut().for_each(|claims| claims.sort_unstable_by_key(|claim| claim.height));
     Ok(claims)
 }

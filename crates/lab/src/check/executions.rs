@@ -1,8 +1,7 @@
-//! Every transfer in the final logs with its replayed result, found by its id.
+//! Every transfer, operation and further leg in the final logs with its replayed result, found by its id.
 
 use super::replay::Replay;
-use crate::lie::is_junk_payer;
-use protocol::{Bucket, Outcome, Settlement, Time, Transfer, TransferId};
+use protocol::{Address, Bucket, Outcome, Settlement, TransferId};
 use rayon::prelude::*;
 use std::sync::atomic::AtomicBool;
 
@@ -16,14 +15,8 @@ pub struct Execution {
 }
 
 impl Execution {
-    pub fn new(settlement: Settlement, transfer: &Transfer, began: Option<Time>) -> Self {
-        let is_junk = settlement.outcome == Outcome::Declined && is_junk_payer(&transfer.payer);
-        Self {
-            settlement,
-            payee: transfer.payee.bucket(),
-            sent: AtomicBool::new(is_junk || Some(transfer.expiry) < began),
-            told: AtomicBool::new(false),
-        }
+    pub fn new(settlement: Settlement, payee: Address, sent: bool) -> Self {
+        Self { settlement, payee: payee.bucket(), sent: AtomicBool::new(sent), told: AtomicBool::new(false) }
     }
 }
 

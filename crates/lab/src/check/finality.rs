@@ -2,7 +2,7 @@
 //! reordered.
 
 use super::anchors::Anchors;
-use super::executions::{Execution, describe};
+use super::executions::{Execution, Executions, describe};
 use super::replay::Replay;
 use super::{About, Findings, Promise};
 use crate::record::AnchorId;
@@ -35,4 +35,12 @@ pub fn check_receipt(
         Some(logged) => format!("its receipt says {}, and the final log gives {}", describe(receipt), describe(logged)),
     };
     findings.violation(Promise::Finality, about, seen);
+}
+
+/// P10: the receipt of an operation, which has so many settlements, leaves no leg out.
+pub fn check_legs(row: u64, sent: &TransferId, shown: usize, executions: &Executions, findings: &Findings) {
+    if let Some(missing) = executions.find(&sent.of_leg(shown as u8)) {
+        let seen = format!("its receipt lacks the leg that was {}", describe(&missing.settlement));
+        findings.violation(Promise::Finality, About::Request { row }, seen);
+    }
 }

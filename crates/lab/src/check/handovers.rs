@@ -1,4 +1,4 @@
-//! G2: a handover holds all of its buckets, once: every account with its balance, every result whose expiry is
+//! G2: a handover holds all of its buckets, once: every account with its balance and authorizations, every result whose expiry is
 //! not closed (M3), and the title.
 //!
 //! How a handover is cut into parcels is the sender's business. So the checker takes the parcels as their receiver's log
@@ -46,6 +46,7 @@ impl Owed {
     /// All that is wrong with `parcels`.
     pub fn faults(self, parcels: &[&Parcel]) -> Vec<String> {
         let title: Vec<_> = self.buckets.iter().map(|(&bucket, released)| (bucket, released.owners.clone())).collect();
+        let mut records: BTreeMap<_, _> = self.buckets.values().flat_map(|it| it.records.clone()).collect();
         let mut accounts: BTreeMap<_, _> = self.buckets.into_values().flat_map(|released| released.accounts).collect();
         let (mut faults, mut carried) = (Vec::new(), HashSet::new());
         let mut refused = &ClosedExpiries::default();
@@ -58,7 +59,11 @@ impl Owed {
                         None => Some(format!("it carries {account:?} with {shown} twice, or without owning it")),
                     }))
                 }
-                Parcel::Authorizations(_) => faults.push("it carries authorizations, and the replay has none".into()),
+                Parcel::Authorizations(shown) => {
+                    let false_ones =
+                        shown.iter().filter(|(account, shown)| records.remove(account).as_ref() != Some(shown));
+                    faults.extend(false_ones.map(|it| format!("it gives {:?} other authorizations than it has", it.0)));
+                }
                 Parcel::Memory(settlements) => {
                     carried.extend(settlements.iter().map(|settlement| settlement.id));
                     let false_ones = settlements.iter().filter(|it| self.settlements.get(&it.id) != Some(it));
@@ -72,6 +77,7 @@ impl Owed {
             faults.push("its title never arrived".into());
         }
         faults.extend(accounts.iter().map(|(account, held)| format!("it loses {account:?}, which holds {held}")));
+        faults.extend(records.keys().map(|account| format!("it loses the authorizations of {account:?}")));
         let forgotten =
             self.settlements.values().filter(|it| !refused.contains(it.expiry) && !carried.contains(&it.id));
         faults.extend(forgotten.map(|it| format!("it forgets {:?}, which could now run again", it.id)));

@@ -1,7 +1,7 @@
-//! G2: which buckets one shard holds at one height of its replay, with their balances, and where it sends the rest.
+//! G2: which buckets one shard holds at one height of its replay, with their accounts, and where it sends the rest.
 
 use super::opening;
-use protocol::{Address, Amount, Bucket, Generation, Owners, Placement, Route, Run, ShardId};
+use protocol::{Address, Amount, Authorization, Bucket, Generation, Owners, Placement, Route, Run, ShardId};
 use std::collections::{BTreeMap, HashMap};
 
 #[derive(Default)]
@@ -10,6 +10,8 @@ struct Holding {
     owners: Owners,
     /// In a bucket that has never moved, the other accounts still have their opening balances.
     changed: HashMap<Address, Account>,
+    /// Likewise, their authorizations.
+    records: HashMap<Address, Vec<Authorization>>,
 }
 
 struct Account {
@@ -22,6 +24,8 @@ pub struct Released {
     /// With the receiver as the last.
     pub owners: Owners,
     pub accounts: BTreeMap<Address, Amount>,
+    /// Of those that have any.
+    pub records: HashMap<Address, Vec<Authorization>>,
 }
 
 pub struct Holdings<'a> {
@@ -76,6 +80,22 @@ impl<'a> Holdings<'a> {
         }
     }
 
+    /// Oldest first.
+    pub fn records(&self, account: &Address) -> Vec<Authorization> {
+        let Some(holding) = self.held.get(&account.bucket()) else { return Vec::new() };
+        match holding.records.get(account) {
+            Some(records) => records.clone(),
+            None if holding.owners.generation == Generation(1) => Vec::from_iter(self.opening.card(account)),
+            None => Vec::new(),
+        }
+    }
+
+    /// The audit must then look at the account again.
+    pub fn set_records(&mut self, account: Address, records: Vec<Authorization>) {
+        self.set_balance(account, self.balance(&account).unwrap_or_default());
+        self.held.entry(account.bucket()).and_modify(|holding| drop(holding.records.insert(account, records)));
+    }
+
     pub fn note_audit(&mut self, account: &Address) {
         if let Some(account) = self.held.get_mut(&account.bucket()).and_then(|it| it.changed.get_mut(account)) {
             account.audited = true;
@@ -92,14 +112,18 @@ impl<'a> Holdings<'a> {
     pub fn release(&mut self, run: Run, to: ShardId) -> BTreeMap<Bucket, Released> {
         let mut released = BTreeMap::new();
         for bucket in run.buckets() {
-            let Some(Holding { mut owners, changed }) = self.held.remove(&bucket) else { continue };
+            let Some(Holding { mut owners, changed, mut records }) = self.held.remove(&bucket) else { continue };
             let is_first = owners.generation == Generation(1);
             let mut accounts: BTreeMap<_, _> = self.opening.within(bucket).filter(|_| is_first).collect();
+            for (&account, card) in accounts.keys().filter_map(|it| Some((it, self.opening.card(it)?))) {
+                records.entry(account).or_insert_with(|| vec![card]);
+            }
+            records.retain(|_, records| !records.is_empty());
             accounts.extend(changed.into_iter().map(|(address, account)| (address, account.balance)));
             accounts.retain(|_, balance| *balance > Amount::ZERO);
             owners.hand_to(to);
             self.handed_over.insert(bucket, Route { shard: to, generation: owners.generation });
-            released.insert(bucket, Released { owners, accounts });
+            released.insert(bucket, Released { owners, accounts, records });
         }
         released
     }

@@ -146,7 +146,7 @@ impl FinalLog {
         let mut transfers = Vec::new();
         for block in runs.iter().flat_map(|run| &run.blocks) {
             for (index, entry) in block.body.entries.iter().enumerate() {
-                if let Entry::Transfer(transfer) = entry {
+                if let Some(transfer) = entry.transaction() {
                     transfers.push((about(block), index, transfer));
                 }
             }

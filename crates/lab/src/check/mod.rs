@@ -6,6 +6,7 @@
 
 // What happened.
 mod anchors;
+pub(crate) mod authorizations;
 mod certificates;
 mod claims;
 mod executions;
@@ -64,6 +65,7 @@ fn check_all(run: &Path, findings: &Findings, tally: &mut Tally) -> Result<()> {
     let mut replays = replay::all(&record, &logs, &opening, claims, &judge, findings)?;
     let executions = Executions::gather(&mut replays);
     tally.blocks = logs.iter().map(|log| log.tip().0).sum();
+    tally.operations = replays.iter().map(|replay| replay.operations).sum();
     tally.transfers = executions.len() as u64;
 
     let anchors = record.parts.iter().map(|part| Anchors::judge(part, &logs, &judge)).collect::<Result<Vec<_>>>()?;
@@ -85,17 +87,22 @@ fn check_all(run: &Path, findings: &Findings, tally: &mut Tally) -> Result<()> {
             let exchange = &request.exchange;
             match &request.subject {
                 Subject::Pay { attempt, id, expiry, heard } => {
-                    let execution = executions.find(id);
-                    if let Heard::Settled(settlement, anchor) = heard {
-                        let receipt = (settlement, *anchor);
-                        if anchors.block(*anchor).is_some_and(|(shard, _)| shard != settlement.position.shard) {
-                            receipts_inherited.fetch_add(1, Ordering::Relaxed);
+                    if let Some((legs, anchor)) = heard.receipt() {
+                        let has_moved = |(shard, _)| legs.iter().any(|it| it.position.shard != shard);
+                        receipts_inherited
+                            .fetch_add(anchors.block(anchor).is_some_and(has_moved).into(), Ordering::Relaxed);
+                        for (leg, settlement) in (0..).zip(legs) {
+                            let (id, receipt) = (&id.of_leg(leg), (settlement, anchor));
+                            let execution = executions.find(id);
+                            finality::check_receipt(exchange.row, id, receipt, execution, anchors, &replays, findings);
+                            sightings.receipt(exchange, settlement);
+                            execution.iter().for_each(|execution| across_moves.receipt(exchange, execution));
                         }
-                        finality::check_receipt(exchange.row, id, receipt, execution, anchors, &replays, findings);
-                        sightings.receipt(exchange, settlement);
-                        execution.iter().for_each(|execution| across_moves.receipt(exchange, execution));
                     }
-                    outcomes.note(exchange, *attempt, id, *expiry, heard, execution);
+                    if let Heard::Operated(legs, _) = heard {
+                        finality::check_legs(exchange.row, id, legs.len(), &executions, findings);
+                    }
+                    outcomes.note(exchange, *attempt, id, *expiry, heard, executions.find(id));
                 }
                 Subject::Read { account, seen: Some(seen) } => {
                     reads::check_anchor(exchange.row, seen, anchors, findings);

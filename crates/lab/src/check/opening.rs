@@ -1,14 +1,14 @@
 //! The opening balances, made again from the record's recipe and held against the genesis.
 
-use crate::record::Setup;
+use crate::record::{Cards, Setup};
 use anyhow::{Result, ensure};
-use protocol::{Address, Amount, Bucket, SecretKey};
+use protocol::{Address, Amount, Authorization, Bucket, SecretKey, Time, TransferId};
 use rayon::prelude::*;
 
 const DERIVED_AT_ONCE: usize = 1 << 20;
 
 /// By bucket, each in order of address. They are shared by all shards' replays, each of which copies only what it changes.
-pub struct Balances(Vec<Vec<(Address, Amount)>>);
+pub struct Balances(Vec<Vec<(Address, Amount)>>, Option<Cards>);
 
 impl Balances {
     pub fn make(setup: &Setup) -> Result<Self> {
@@ -47,12 +47,21 @@ impl Balances {
                 opening.accounts
             );
         }
-        Ok(Self(buckets))
+        Ok(Self(buckets, funding.cards))
     }
 
     pub fn of(&self, account: &Address) -> Amount {
         let accounts = &self.0[account.bucket().index()];
         accounts.binary_search_by(|(other, _)| other.cmp(account)).map_or(Amount::ZERO, |found| accounts[found].1)
+    }
+
+    /// The one with which the account opened.
+    pub fn card(&self, account: &Address) -> Option<Authorization> {
+        let Cards { limit, period_s } = self.1.filter(|_| self.of(account) > Amount::ZERO)?;
+        let key = SecretKey::derived("card", u64::from_le_bytes(*account.0.0.first_chunk()?)).public();
+        let (id, until, total, used) = (TransferId(key.0), Time::NEVER, Amount::ZERO, Amount::ZERO);
+        let (payees, reserve, card, period) = Default::default();
+        Some(Authorization { id, key, payees, limit, period_s, until, reserve, card, total, period, used })
     }
 
     pub fn within(&self, bucket: Bucket) -> impl Iterator<Item = (Address, Amount)> {

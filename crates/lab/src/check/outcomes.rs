@@ -5,7 +5,7 @@
 
 use super::executions::{Execution, Executions, describe};
 use super::replay::malformed;
-use super::{About, Findings, Promise};
+use super::{About, Findings, Promise, authorizations};
 use crate::record::{Attempt, Exchange, Heard};
 use protocol::{GRACE, NetworkId, Settlement, Time, TransferId, Verifier, Zip215};
 use std::collections::HashMap;
@@ -44,21 +44,25 @@ impl<'a> Outcomes<'a> {
     ) {
         let row = exchange.row;
         execution.iter().for_each(|execution| execution.sent.store(true, Relaxed));
-        let told = match heard {
-            Heard::Settled(receipt, _) => match execution.filter(|execution| execution.settlement == *receipt) {
+        let invalid = |flaw: Option<&str>, check| {
+            if flaw.is_none() && Zip215.all_valid(&[check]) {
+                self.violation(About::Request { row }, format!("transfer {id:?} was called invalid, and is valid"));
+            }
+            Told::Invalid
+        };
+        let told = match (heard.receipt().and_then(|(legs, _)| legs.first()), heard) {
+            (Some(receipt), _) => match execution.filter(|execution| execution.settlement == *receipt) {
                 Some(execution) => return execution.told.store(true, Relaxed),
                 None => Told::OtherResult(Box::new(*receipt)),
             },
-            Heard::Invalid(sent) => {
-                if malformed(&sent.transfer, self.network).is_none() && Zip215.all_valid(&[sent.check()]) {
-                    self.violation(About::Request { row }, format!("transfer {id:?} was called invalid, and is valid"));
-                }
-                Told::Invalid
+            (_, Heard::Invalid(sent)) => invalid(malformed(&sent.transfer, self.network), sent.check()),
+            (_, Heard::InvalidOperation(sent)) => {
+                invalid(authorizations::malformed(&sent.operation, self.network), sent.check())
             }
-            Heard::Unknown if attempt == Attempt::Closing => {
+            _ if attempt == Attempt::Closing => {
                 Told::UnknownAtClose { past_grace: exchange.answered.time > expiry + GRACE }
             }
-            Heard::Unknown => Told::Unknown,
+            _ => Told::Unknown,
         };
         self.others.lock().expect("no thread panics inside a map").entry(*id).or_default().push((row, told));
     }

@@ -82,7 +82,9 @@ pub struct Tally {
     pub receipts: u64,
     pub reads: u64,
     pub blocks: u64,
+    /// With operations, and the further legs of debits.
     pub transfers: u64,
+    pub operations: u64,
     pub credits: u64,
     /// Of those, how many came after their bucket had left, and followed it.
     pub credits_forwarded: u64,

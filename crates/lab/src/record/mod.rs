@@ -6,7 +6,7 @@
 //!     requests-0 … -63        what clients sent and got back; each client stays in one of these lanes
 //!     anchors                 the headers and certificates that clients accepted, each once
 //!     log-gov, log-0 …        one copy of each shard's final blocks
-//!     testimony               each validator's final hashes, the liars, and new committees
+//!     testimony               each validator's final hashes, the liars, new committees, and authorizations that were shown
 //!     audit                   the closing balances
 //!     seal.json               written last: the length of every file, and how many requests were made
 //! ```
@@ -54,6 +54,16 @@ pub struct Setup {
 pub struct Funding {
     pub derived: Vec<Derived>,
     pub listed: Vec<(Address, Amount)>,
+    #[serde(default)]
+    pub cards: Option<Cards>,
+}
+
+/// Every account opens with a card that never lapses. Its key, which is also its id, is `SecretKey::derived("card", n)`,
+/// where `n` is the first eight bytes of the address, little-endian.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Cards {
+    pub limit: Amount,
+    pub period_s: u32,
 }
 
 /// The accounts of `SecretKey::derived(label, 0..count)`, each with the same balance.

@@ -10,8 +10,8 @@ use anyhow::{Context, Result};
 use protocol::merkle::Proof;
 use protocol::wire::FinalRun;
 use protocol::{
-    Address, Amount, Anchor, Committee, FinalHeader, Hash, Header, Height, PublicKey, Reading, Settlement, ShardId,
-    SignedTransfer, Time, Warrant,
+    Address, Amount, Anchor, Authorization, Committee, FinalHeader, Hash, Header, Height, OperationReceipt, PublicKey,
+    Reading, Settlement, ShardId, Time, Transaction, Warrant,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::fs;
@@ -26,8 +26,20 @@ const RECENT_ANCHORS: usize = 32;
 #[derive(Clone, Copy, Debug)]
 pub enum Answer<'a> {
     Settled(&'a Settlement, &'a Anchor),
+    Operated(&'a OperationReceipt),
     Invalid,
     Unknown,
+}
+
+impl<'a> Answer<'a> {
+    /// Of a debit, its first leg's.
+    pub fn receipt(self) -> Option<(&'a Settlement, &'a Anchor)> {
+        match self {
+            Self::Settled(settlement, anchor) => Some((settlement, anchor)),
+            Self::Operated(receipt) => Some((&receipt.settlements.first()?.0, &receipt.anchor)),
+            Self::Invalid | Self::Unknown => None,
+        }
+    }
 }
 
 /// No call fails or waits for a sync. The first error comes out of [`Self::finish`], and leaves the part unsealed.
@@ -67,21 +79,35 @@ impl Recorder {
         Stamp { order: self.order.fetch_add(1, Ordering::SeqCst), time }
     }
 
-    pub fn pay(&self, exchange: Exchange, attempt: Attempt, sent: &SignedTransfer, answer: Answer) {
-        let heard = match answer {
-            Answer::Settled(settlement, anchor) => {
-                Heard::Settled(*settlement, self.anchor(&anchor.certified, &anchor.ancestor))
+    pub fn pay(&self, exchange: Exchange, attempt: Attempt, sent: &Transaction, answer: Answer) {
+        let number = |anchor: &Anchor| self.anchor(&anchor.certified, &anchor.ancestor);
+        let heard = match (answer, sent) {
+            (Answer::Settled(settlement, anchor), _) => Heard::Settled(*settlement, number(anchor)),
+            (Answer::Operated(it), _) => {
+                Heard::Operated(it.settlements.iter().map(|it| it.0).collect(), number(&it.anchor))
             }
-            Answer::Invalid => Heard::Invalid(Box::new(sent.clone())),
-            Answer::Unknown => Heard::Unknown,
+            (Answer::Invalid, Transaction::Transfer(sent)) => Heard::Invalid(Box::new(sent.clone())),
+            (Answer::Invalid, Transaction::Operation(sent)) => Heard::InvalidOperation(Box::new((**sent).clone())),
+            (Answer::Unknown, _) => Heard::Unknown,
         };
-        self.request(exchange, Subject::Pay { attempt, id: sent.transfer.id(), expiry: sent.transfer.expiry, heard });
+        self.request(exchange, Subject::Pay { attempt, id: sent.id(), expiry: sent.expiry(), heard });
     }
 
     /// A reading without an account is no answer.
     pub fn read(&self, exchange: Exchange, account: &Address, reading: Option<&Reading>) {
         let seen = reading.and_then(|reading| Some(self.seen(&reading.at, reading.account.as_ref()?.balance())));
+        if let Some(proof) = reading.and_then(|reading| reading.account.as_ref()) {
+            self.authorizations(Some(exchange.row), *account, &proof.records.own);
+        }
         self.request(exchange, Subject::Read { account: *account, seen });
+    }
+
+    /// Those that came with a balance, to the read of that row or else to the audit.
+    pub fn authorizations(&self, read: Option<u64>, account: Address, records: &[Authorization]) {
+        if !records.is_empty() {
+            let digest = Authorization::digest(records);
+            lock(&self.testimony).push(&Testimony::Authorizations { read, account, digest });
+        }
     }
 
     /// Each shard's runs come in order, and may overlap.

@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{
-    Address, Amount, Committee, Hash, Height, PublicKey, Settlement, ShardId, SignedTransfer, Time, TransferId, Warrant,
+    Address, Amount, Committee, Hash, Height, PublicKey, Settlement, ShardId, SignedOperation, SignedTransfer, Time,
+    TransferId, Warrant,
 };
 
 /// When a client did or saw something. Only `order` says which came first: clocks tie, and jump.
@@ -65,6 +66,19 @@ pub enum Heard {
     /// With the bytes that were refused, which no log should have.
     Invalid(Box<SignedTransfer>),
     Unknown,
+    /// P8, P10: an operation's settlements.
+    Operated(Vec<Settlement>, AnchorId),
+    InvalidOperation(Box<SignedOperation>),
+}
+
+impl Heard {
+    pub fn receipt(&self) -> Option<(&[Settlement], AnchorId)> {
+        match self {
+            Self::Settled(settlement, anchor) => Some((std::slice::from_ref(settlement), *anchor)),
+            Self::Operated(settlements, anchor) => Some((settlements, *anchor)),
+            Self::Invalid(_) | Self::InvalidOperation(_) | Self::Unknown => None,
+        }
+    }
 }
 
 /// A certified balance.
@@ -93,4 +107,6 @@ pub enum Testimony {
     Committee(Box<Committee>),
     /// G1, G5: the first committee of a new or rescued shard, which no header of that shard names.
     Warrant(Box<Warrant>),
+    /// P15: what came with a balance, to the read of that row or else to the audit. Without this, none came.
+    Authorizations { read: Option<u64>, account: Address, digest: Hash },
 }

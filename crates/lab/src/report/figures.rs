@@ -13,9 +13,10 @@ pub const WINDOW_US: u64 = 5_000_000;
 const MAX_BINS: u64 = 150;
 const BIN_MS: [u64; 9] = [100, 250, 500, 1_000, 2_000, 5_000, 10_000, 30_000, 60_000];
 
-/// A distinct transfer, with the first answer to any of its sendings that told its outcome.
+/// A distinct transfer or operation, with the first answer to any of its sendings that told its outcome.
 #[derive(Clone, Copy)]
 pub struct Fare<'a> {
+    pub op: Op,
     pub at_us: u64,
     pub answer: &'a Answer,
 }
@@ -47,10 +48,10 @@ pub fn fares(answers: &[Answer]) -> Vec<Fare<'_>> {
         let best = resends.entry(resend.original).or_insert(resend);
         *best = std::cmp::min_by_key(*best, resend, |answer| rank(answer));
     }
-    let pays = answers.par_iter().filter(|answer| answer.op == Op::Pay);
+    let pays = answers.par_iter().filter(|answer| answer.op.signs());
     pays.map(|pay| {
         let answer = resends.get(&pay.row).copied().filter(|resend| rank(resend) < rank(pay)).unwrap_or(pay);
-        Fare { at_us: pay.at_us, answer }
+        Fare { op: pay.op, at_us: pay.at_us, answer }
     })
     .collect()
 }
@@ -60,6 +61,8 @@ pub struct Pays {
     pub offered: u64,
     pub paid: u64,
     pub declined: u64,
+    pub done: u64,
+    pub denied: u64,
     pub invalid: u64,
     pub expired: u64,
     pub unknown: u64,
@@ -72,8 +75,8 @@ pub struct Pays {
 impl Pays {
     pub fn of(fares: &[Fare], findings: &Findings) -> Self {
         let count = |test: &(dyn Fn(&Fare) -> bool + Sync)| fares.par_iter().filter(|fare| test(fare)).count() as u64;
-        let [paid, declined, invalid, expired, unknown] =
-            [Word::Paid, Word::Declined, Word::Invalid, Word::Expired, Word::Unknown]
+        let [paid, declined, done, denied, invalid, expired, unknown] =
+            [Word::Paid, Word::Declined, Word::Done, Word::Denied, Word::Invalid, Word::Expired, Word::Unknown]
                 .map(|word| count(&|fare| fare.answer.word == word));
         let crosses =
             |answer: &Answer| answer.proven.and_then(|it| it.credit).is_some_and(|it| it.shard != answer.shard);
@@ -81,17 +84,19 @@ impl Pays {
             offered: fares.len() as u64,
             paid,
             declined,
+            done,
+            denied,
             invalid,
             expired,
             unknown,
-            fast_share: ratio(count(&|fare| fare.is_fast()), paid + declined + expired),
+            fast_share: ratio(count(&|fare| fare.is_fast()), paid + declined + done + denied + expired),
             cross_shard_share: ratio(count(&|fare| crosses(fare.answer)), paid),
             resent_at_close: findings.resent_at_close.clone(),
         }
     }
 
     pub fn receipts(&self) -> u64 {
-        self.paid + self.declined + self.expired
+        self.paid + self.declined + self.done + self.denied + self.expired
     }
 }
 
@@ -135,6 +140,12 @@ impl Waits {
         let overall = Percentiles::of(fares.par_iter().filter_map(Fare::wait).collect());
         Self { overall, worst_shard_window_p99, worst_shard, worst_window_from_s, window_p99 }
     }
+}
+
+/// By the word of each kind of row that there is among them.
+pub fn waits_by_op(fares: &[Fare]) -> BTreeMap<&'static str, Percentiles> {
+    let of = |op| Percentiles::of(fares.par_iter().filter(|fare| fare.op == op).filter_map(Fare::wait).collect());
+    Op::ALL.into_iter().map(|op| (op.word(), of(op))).filter(|(_, waits)| waits.count > 0).collect()
 }
 
 pub fn read_waits(answers: &[Answer]) -> Percentiles {

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use governance::{Act, Governance};
 use protocol::wire::Status;
 use protocol::{
-    Amount, Bucket, Certificate, CreditRoute, Epoch, Height, Outcome, Placement, PublicKey, Reading, Receipt, Seat,
-    ShardId, Strength, Time, View,
+    Amount, Anchor, Bucket, Certificate, CreditRoute, Epoch, Height, Outcome, Placement, PublicKey, Reading, Seat,
+    Settlement, ShardId, Strength, Time, View,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -194,18 +194,28 @@ pub enum Word {
     Expired,
     Unknown,
     Read,
+    Done,
+    Denied,
 }
 
-impl fmt::Display for Word {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(match self {
+impl Word {
+    pub fn as_str(self) -> &'static str {
+        match self {
             Self::Paid => "paid",
             Self::Declined => "declined",
             Self::Invalid => "invalid",
             Self::Expired => "expired",
             Self::Unknown => "unknown",
             Self::Read => "read",
-        })
+            Self::Done => "done",
+            Self::Denied => "denied",
+        }
+    }
+}
+
+impl fmt::Display for Word {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.as_str())
     }
 }
 
@@ -224,11 +234,10 @@ pub struct Proven {
 }
 
 impl Proven {
-    pub fn by_receipt(receipt: &Receipt, signature: &protocol::Signature) -> Self {
-        let (settlement, position) = (&receipt.settlement, receipt.settlement.position);
+    pub fn by_receipt(settlement: &Settlement, anchor: &Anchor, signature: &protocol::Signature) -> Self {
+        let position = settlement.position;
         let credit = if let Outcome::Paid(route) = settlement.outcome { Some(route) } else { None };
-        let proven =
-            Self::under(&receipt.anchor.certified.certificate, position.height, settlement.balance.open(signature));
+        let proven = Self::under(&anchor.certified.certificate, position.height, settlement.balance.open(signature));
         Self { index: Some(position.index), credit, ..proven }
     }
 

@@ -36,6 +36,7 @@ pub struct Report {
     pub pays: Pays,
     pub final_per_s: f64,
     pub wait_ms: Waits,
+    pub wait_ms_by_op: BTreeMap<&'static str, Percentiles>,
     pub credit_ms: Percentiles,
     pub read_ms: Percentiles,
     /// From the tap until the client gave up, of the pays that got no receipt.
@@ -173,6 +174,7 @@ impl Report {
             },
             final_per_s: figures::final_per_s(&fares, span_us),
             wait_ms: Waits::of(&fares),
+            wait_ms_by_op: figures::waits_by_op(&fares),
             credit_ms: cursors.waits(&fares),
             read_ms: figures::read_waits(answers),
             cpu_us_per_transfer: Cpu::of(&findings, pays.receipts()),

@@ -19,6 +19,8 @@ impl Report {
         let Pays { offered, paid, declined, invalid, expired, unknown, .. } = *pays;
         let outcomes =
             [(paid, "paid"), (declined, "declined"), (invalid, "invalid"), (expired, "expired"), (unknown, "unknown")];
+        let of_operations = [(pays.done, "done"), (pays.denied, "denied")].into_iter().filter(|&(count, _)| count > 0);
+        let outcomes = Vec::from_iter(outcomes.into_iter().chain(of_operations));
         let (rate, changes) = (whole(self.final_per_s), self.view_changes);
         let (fast, crossing) = (100.0 * pays.fast_share, 100.0 * pays.cross_shard_share);
         let validators = match (self.cpu_us_per_transfer.validators, self.rss_bytes.validators) {

@@ -20,7 +20,7 @@ pub struct Book {
 impl Book {
     pub fn derive<'a>(population: Population, rows: impl Iterator<Item = &'a Row>, seed: u64) -> Self {
         let mut wanted = vec![false; population.size()];
-        for account in rows.flat_map(|row| [row.from, row.to]) {
+        for account in rows.flat_map(|row| row.accounts(population)) {
             wanted[population.index(account)] = true;
         }
         let mut rng = fastrand::Rng::with_seed(!seed);

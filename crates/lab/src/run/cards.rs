@@ -5,30 +5,31 @@ use super::book::Book;
 use super::clock::{Clock, calendar};
 use super::lock;
 use super::progress::Step;
-use crate::workload::{Op, Workload};
-use protocol::{Address, DEFAULT_LIFETIME, NetworkId, Signature, SignedTransfer, Time, Transfer};
+use crate::workload::{Account, Signing, Workload};
+use protocol::{Address, NetworkId, Signature, SignedOperation, SignedTransfer, Time, Transaction};
 use rayon::prelude::*;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 /// Rows of the trace are signed, and forgotten, so many at a time.
 const BATCH: usize = 512;
-/// About the most signatures that are kept: 400 MB, or a little more than rush hour's minute.
+/// About the most signatures that are kept: a little more than rush hour's minute. That is 450 MB, or 2 GB of operations.
 pub const KEPT: usize = 4_000_000;
 /// A batch makes way for another this long after its last tap, when nearly all of it has been answered.
 const KEPT_FOR_US: u64 = 5_000_000;
 /// How soon a signer notices that the load has been stopped.
 const LOOK_UP_EVERY_US: u64 = 100_000;
 
-/// The rest of a transfer follows from its row.
-#[derive(Clone, Copy)]
-struct Signed {
-    row: u32,
-    /// A look into the book would miss every cache.
-    payer: Address,
-    signature: Signature,
+#[derive(Clone)]
+enum Signed {
+    /// The rest follows from its row. A look into the book for the payer would miss every cache.
+    Transfer(Address, Signature),
+    Operation(Arc<SignedOperation>),
 }
+
+/// In order of row.
+type Batch = Box<[(u32, Signed)]>;
 
 pub struct Cards<'a> {
     pub book: &'a Book,
@@ -40,8 +41,8 @@ pub struct Cards<'a> {
     salt: u64,
     /// When the load is expected to begin. A transfer expires the usual time after its tap, counted from here.
     pub planned_start: Time,
-    /// Each in order of row, and empty unless it is among the `window` that are kept.
-    batches: Vec<Mutex<Box<[Signed]>>>,
+    /// Each is empty unless it is among the `window` that are kept.
+    batches: Vec<Mutex<Batch>>,
     window: usize,
     next_batch: AtomicUsize,
 }
@@ -102,52 +103,52 @@ impl<'a> Cards<'a> {
     }
 
     /// What the pay or resend of this row sends. One that is not kept is signed again, which gives the same bytes.
-    pub fn signed(&self, row: u32) -> SignedTransfer {
+    pub fn signed(&self, row: u32) -> Transaction {
         let original = self.workload.rows[row as usize].original;
-        let Signed { payer, signature, .. } = self.kept(original).unwrap_or_else(|| self.sign_row(original));
-        SignedTransfer { transfer: self.transfer(original, payer), signature }
+        match self.kept(original).unwrap_or_else(|| self.sign_row(original)) {
+            Signed::Transfer(payer, signature) => {
+                SignedTransfer { transfer: self.signing().transfer(original, payer), signature }.into()
+            }
+            Signed::Operation(signed) => Transaction::Operation(signed),
+        }
     }
 
     fn kept(&self, row: u32) -> Option<Signed> {
         let batch = lock(&self.batches[row as usize / BATCH]);
-        batch.binary_search_by_key(&row, |signed| signed.row).ok().map(|found| batch[found])
+        batch.binary_search_by_key(&row, |&(row, _)| row).ok().map(|found| batch[found].1.clone())
     }
 
     fn sign_batch(&self, batch: usize) {
         let [from, to] = [batch, batch + 1].map(|edge| self.rows.partition_point(|&row| (row as usize) < edge * BATCH));
-        let pays = self.rows[from..to].iter().filter(|&&row| self.workload.rows[row as usize].op == Op::Pay);
-        let signed = pays.map(|&row| self.sign_row(row)).collect();
+        let pays = self.rows[from..to].iter().filter(|&&row| self.workload.rows[row as usize].op.signs());
+        let signed = pays.map(|&row| (row, self.sign_row(row))).collect();
         *lock(&self.batches[batch]) = signed;
     }
 
-    fn sign_row(&self, row: u32) -> Signed {
-        let key = self.workload.rows[row as usize].from.key();
+    fn sign_row(&self, number: u32) -> Signed {
+        let row = &self.workload.rows[number as usize];
+        if row.op.is_operation() {
+            return Signed::Operation(Arc::new(self.signing().operation(number)));
+        }
+        let key = row.from.key();
         let payer = Address(key.public());
-        Signed { row, payer, signature: self.transfer(row, payer).sign(&key).signature }
+        Signed::Transfer(payer, self.signing().transfer(number, payer).sign(&key).signature)
     }
 
-    fn transfer(&self, number: u32, payer: Address) -> Transfer {
-        let row = &self.workload.rows[number as usize];
-        Transfer {
-            network: self.network,
-            payer,
-            payee: self.book.address(row.to),
-            amount: row.amount,
-            nonce: (u128::from(self.salt) << 64 | u128::from(number)).to_le_bytes(),
-            reference: Default::default(),
-            expiry: self.planned_start + Duration::from_micros(row.at_us) + DEFAULT_LIFETIME,
-        }
+    fn signing(&self) -> Signing<'_, impl Fn(Account) -> Address> {
+        let Self { workload, network, salt, planned_start: start, book, .. } = *self;
+        Signing { workload, network, salt, start, address: |account| book.address(account) }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::workload::{Population, Traffic};
+    use crate::workload::{Op, Population, Traffic};
 
     #[test]
     fn a_long_run_keeps_few_signatures_and_a_forgotten_pay_is_resent_with_the_same_bytes() {
-        let population = Population { shards: 1, wallets: 100_000, merchants: 10 };
+        let population = Population { shards: 1, wallets: 100_000, merchants: 10, cards: false };
         let workload = Traffic { pays_per_s: 5_000.0, seconds: 1.0, seed: 1 }.generate(population).unwrap();
         let pays: Vec<u32> = workload.rows.iter().filter(|row| row.op == Op::Pay).map(|row| row.original).collect();
         let book = Book::derive(population, workload.rows.iter(), 1);
@@ -160,6 +161,6 @@ mod tests {
         let after = kept();
         assert!(pays.starts_with(&before) && pays.ends_with(&after));
         assert!([before, after].iter().all(|kept| (BATCH..=2 * BATCH).contains(&kept.len())));
-        assert_eq!((cards.signed(0), first.transfer.payer), (first, book.address(workload.rows[0].from)));
+        assert_eq!((cards.signed(0), first.account()), (first, book.address(workload.rows[0].from)));
     }
 }

@@ -4,16 +4,16 @@
 use super::book::Book;
 use super::cards::Cards;
 use super::clock::calendar;
-use super::gates::{heard, word};
 use super::observer::Observer;
 use super::progress::Step;
 use super::{Access, cores, joined, runtime};
+use crate::answers::{heard, unknown, word};
 use crate::record::{Attempt, Exchange, Recorder, Stamp};
 use crate::report::{Answer, Word};
 use crate::workload::{Op, Workload};
 use anyhow::{Context, Result, bail, ensure};
 use chain::Chain;
-use client::{Client, Done, Operation, Payment, ReadToken, Subject, Unknown};
+use client::{Client, ReadToken, Subject, Unknown};
 use futures_util::future::try_join_all;
 use protocol::wire::Refusal;
 use protocol::{Address, Directory, Generation, Height, Reading, Seat, ShardId, Timing};
@@ -39,7 +39,7 @@ const ACCOUNTS_AT_ONCE: u64 = 25_000_000;
 pub fn unknown_pays<'a>(answers: impl Iterator<Item = &'a Answer> + Clone) -> Vec<u32> {
     let resolved = answers.clone().filter(|answer| answer.op == Op::Resend && answer.word != Word::Unknown);
     let resolved: HashSet<u32> = resolved.map(|answer| answer.original).collect();
-    let unknown = answers.filter(|answer| answer.op == Op::Pay && answer.word == Word::Unknown);
+    let unknown = answers.filter(|answer| answer.op.signs() && answer.word == Word::Unknown);
     let mut rows: Vec<u32> = unknown.map(|answer| answer.row).filter(|row| !resolved.contains(row)).collect();
     rows.sort_unstable();
     rows
@@ -63,7 +63,7 @@ pub fn resend(
         return Ok(words);
     }
     let step = Step::counted(&format!("resending {} pays whose outcome is unknown", rows.len()), rows.len() as u64);
-    let timing = |row: u32| cards.signed(row).transfer.timing(calendar());
+    let timing = |row: u32| Timing::of(cards.signed(row).expiry(), calendar());
     let window = |row: u32| usize::from(workload.population.shards) * at_once(timing(row));
     runtime()?.block_on(async {
         let client = access.client(false);
@@ -75,20 +75,20 @@ pub fn resend(
             let is_hopeless = last_progress.elapsed() > PATIENCE;
             while let Some(row) = queue.pop_front_if(|&mut row| under_way.len() < window(row)) {
                 let (signed, now) = (cards.signed(row), calendar());
-                let patience = match signed.transfer.timing(now) {
+                let patience = match Timing::of(signed.expiry(), now) {
                     _ if is_hopeless => Duration::ZERO,
                     Timing::PastGrace => PAST_GRACE_PATIENCE,
                     _ => ASK_PATIENCE,
                 };
                 under_way.insert(row, recorder.stamp(now));
-                lane.start(row.into(), Operation::Pay(signed), patience);
+                lane.start(row.into(), signed.into(), patience);
             }
             if under_way.is_empty() {
                 return Ok(words);
             }
-            let Some((row, Done::Pay(payment))) = results.recv().await else { bail!("the client library stopped") };
+            let Some((row, done)) = results.recv().await else { bail!("the client library stopped") };
             let asked = under_way.remove(&(row as u32)).expect("each operation ends once");
-            let is_last_word = !matches!(payment, Payment::Unknown(why) if why != Unknown::Refused(Refusal::PastGrace));
+            let is_last_word = unknown(&done).is_none_or(|why| why == Unknown::Refused(Refusal::PastGrace));
             if is_last_word {
                 last_progress = Instant::now();
             } else if !is_hopeless {
@@ -97,8 +97,8 @@ pub fn resend(
             }
             let client = workload.population.index(workload.rows[row as usize].from) as u64;
             let exchange = Exchange { row, client, asked, answered: recorder.stamp(calendar()) };
-            recorder.pay(exchange, Attempt::Closing, &cards.signed(row as u32), heard(&payment));
-            *words.entry(word(&payment).to_string()).or_default() += 1;
+            recorder.pay(exchange, Attempt::Closing, &cards.signed(row as u32), heard(&done));
+            *words.entry(word(heard(&done)).to_string()).or_default() += 1;
             step.advance(1);
         }
     })
@@ -126,16 +126,21 @@ pub fn audit(book: &Book, access: &Access, observer: &Observer, recorder: &Recor
                 for (shard, height) in work {
                     let chain = fetch_state(&client, access, *shard, *height).await?;
                     let at = chain.final_header().expect("a restored chain has a certified tip");
+                    let ledger = chain.ledger();
+                    let authorized = ledger.iter().flat_map(|ledger| ledger.authorized());
+                    let records: HashMap<_, _> = authorized.map(|(account, _, records)| (account, records)).collect();
+                    let note = |account, balance| {
+                        recorder.closing_balance(at, account, balance);
+                        recorder.authorizations(None, account, records.get(&account).copied().unwrap_or_default());
+                    };
                     for account in &accounts[shard.slot()] {
                         let balance = chain.balance(account);
                         let balance = balance.with_context(|| format!("shard {shard} does not hold {account}"))?;
-                        recorder.closing_balance(at, *account, balance);
+                        note(*account, balance);
                     }
                     if directory.placement.runs().any(|(_, it)| it.shard == *shard && it.generation > Generation(1)) {
-                        let ledger = chain.ledger();
                         let held = ledger.iter().flat_map(|ledger| ledger.balances());
-                        held.filter(|(it, _)| has_moved(it))
-                            .for_each(|(it, balance)| recorder.closing_balance(at, it, balance));
+                        held.filter(|(it, _)| has_moved(it)).for_each(|(it, balance)| note(it, balance));
                     }
                     *height = at.header.height;
                     step.advance(1);

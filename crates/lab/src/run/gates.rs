@@ -10,13 +10,14 @@ use super::meter::thread_cpu;
 use super::options::Share;
 use super::precedence::Precedence;
 use super::{Access, Options, runtime};
-use crate::record::{self, Attempt, Exchange, Recorder, Stamp};
+use crate::answers::{heard, observe, unknown, word};
+use crate::record::{Attempt, Exchange, Recorder, Stamp};
 use crate::report::{Answer, GateFindings, Proven, Word};
 use crate::workload::{Account, Op, Row, Workload};
 use anyhow::{Context, Result};
-use client::{Client, Done, Lane, Operation, Payment, ReadToken, Subject, Unknown};
+use client::{Client, Done, Lane, Operation, ReadToken, Subject, Unknown};
 use foldhash::{HashMap, HashMapExt};
-use protocol::{Bucket, Outcome, ShardId};
+use protocol::{Bucket, ShardId};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -235,8 +236,8 @@ impl Gate<'_> {
         let row = self.gates.row(&tap);
         let asked = recorder.stamp(calendar());
         let operation = match row.op {
-            Op::Pay | Op::Resend => Operation::Pay(cards.signed(tap.row)),
             Op::Read => Operation::Read(Subject::Account(cards.book.address(row.to)), self.token_to_read(row.from)),
+            _ => cards.signed(tap.row).into(),
         };
         match &self.way {
             Way::Direct(lane) => lane.start(tap.row.into(), operation, patience),
@@ -276,19 +277,17 @@ impl Gate<'_> {
         let client = workload.population.index(from) as u64;
         let exchange = || Exchange { row: number.into(), client, asked, answered: recorder.stamp(calendar()) };
         match done {
-            Done::Pay(payment) => {
-                let signed = cards.signed(number);
-                if let Some(receipt) = payment.receipt() {
-                    token.into_iter().for_each(|token| token.observe_receipt(receipt));
-                    answer.shard = receipt.settlement.position.shard;
-                    answer.proven = Some(Proven::by_receipt(receipt, &signed.signature));
+            Done::Pay(_) | Done::Submit(_) => {
+                let (signed, heard) = (cards.signed(number), heard(&done));
+                token.into_iter().for_each(|token| observe(token, &done));
+                if let Some((settlement, anchor)) = heard.receipt() {
+                    answer.shard = settlement.position.shard;
+                    answer.proven = Some(Proven::by_receipt(settlement, anchor, signed.signature()));
                 }
-                if let Payment::Unknown(why) = payment {
-                    self.count_unknown(why);
-                }
-                answer.word = word(&payment);
-                let attempt = if op == Op::Pay { Attempt::First } else { Attempt::Resend };
-                recorder.pay(exchange(), attempt, &signed, heard(&payment));
+                unknown(&done).into_iter().for_each(|why| self.count_unknown(why));
+                answer.word = word(heard);
+                let attempt = if op.signs() { Attempt::First } else { Attempt::Resend };
+                recorder.pay(exchange(), attempt, &signed, heard);
             }
             Done::Read(Ok(read)) => {
                 token.into_iter().for_each(|token| token.merge(&read.token));
@@ -301,31 +300,12 @@ impl Gate<'_> {
                 self.count_unknown(why);
                 recorder.read(exchange(), &cards.book.address(to), None);
             }
-            Done::Submit(_) | Done::Ask(_) | Done::Govern(_) => unreachable!("gates only pay and read"),
+            Done::Ask(_) | Done::Govern(_) => unreachable!("gates only pay and read"),
         }
         self.findings.answers.push(answer);
     }
 
     fn count_unknown(&mut self, why: Unknown) {
         *self.findings.unknown_because.entry(why.to_string()).or_default() += 1;
-    }
-}
-
-pub fn word(payment: &Payment) -> Word {
-    match (payment.receipt().map(|receipt| receipt.settlement.outcome), payment) {
-        (Some(Outcome::Paid(_)), _) => Word::Paid,
-        (Some(Outcome::Declined), _) => Word::Declined,
-        (Some(Outcome::Expired), _) => Word::Expired,
-        (Some(Outcome::Done | Outcome::Denied(_)), _) => unreachable!("no such receipt of a transfer verifies"),
-        (None, Payment::Invalid(_)) => Word::Invalid,
-        (None, _) => Word::Unknown,
-    }
-}
-
-pub fn heard(payment: &Payment) -> record::Answer<'_> {
-    match (payment.receipt(), payment) {
-        (Some(receipt), _) => record::Answer::Settled(&receipt.settlement, &receipt.anchor),
-        (None, Payment::Invalid(_)) => record::Answer::Invalid,
-        (None, _) => record::Answer::Unknown,
     }
 }

@@ -5,8 +5,10 @@ use super::lock;
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use borsh::BorshDeserialize;
-use client::{Done, Operation, Payment, Read, Subject, Unknown};
-use protocol::{Check, Committees, Genesis, Invalid, NetworkId, Outcome, Reading, Receipt, Verifier, Zip215, codec};
+use client::{Done, Operation, Payment, Read, Subject, Submission, Unknown};
+use protocol::{
+    Check, Committees, Genesis, Invalid, NetworkId, OperationReceipt, Reading, Receipt, Verifier, Zip215, codec,
+};
 use serde_json::Value;
 use std::collections::{HashSet, VecDeque};
 use std::io;
@@ -78,7 +80,7 @@ impl Connections {
         tokio::spawn(async move {
             let done = this.see_through(&operation, patience).await.unwrap_or_else(|why| {
                 lock(&this.failure).get_or_insert(why);
-                unanswered(&operation, Unknown::Stopped)
+                operation.unanswered(Unknown::Stopped)
             });
             let _ = this.ended.send((tag, done));
         });
@@ -102,7 +104,7 @@ impl Connections {
                 _ => (Unknown::TimedOut, patience),
             };
             if began.elapsed() + pause >= limit {
-                return Ok(unanswered(operation, why));
+                return Ok(operation.unanswered(why));
             }
             tokio::time::sleep(pause).await;
             pause = PAUSES.1.min(2 * pause);
@@ -110,11 +112,11 @@ impl Connections {
     }
 
     async fn ask(&self, operation: &Operation, patience: Duration) -> Result<Option<Value>> {
+        let post =
+            |path, bytes| (format!("POST {path}"), "none".into(), format!(r#"{{"bytes":"{}"}}"#, BASE64.encode(bytes)));
         let (path, seen, body) = match operation {
-            Operation::Pay(signed) => {
-                let body = format!(r#"{{"bytes":"{}"}}"#, BASE64.encode(codec::encode(signed)));
-                ("POST /v1/transfers".into(), "none".into(), body)
-            }
+            Operation::Pay(signed) => post("/v1/transfers", codec::encode(signed)),
+            Operation::Submit(signed) => post("/v1/operations", codec::encode(&**signed)),
             Operation::Read(Subject::Account(account), seen) => {
                 (format!("GET /v1/accounts/{account}/balance"), seen.to_string(), String::new())
             }
@@ -125,6 +127,17 @@ impl Connections {
 
     /// None if the committee that signed the answer cannot be had just now.
     async fn verify(&self, operation: &Operation, answer: &Value) -> Result<Option<Done>> {
+        if let Operation::Submit(signed) = operation {
+            if let Err(invalid) = signed.operation.check_form(self.network) {
+                ensure!(answer["outcome"] == "invalid", "an invalid operation got {answer}");
+                return Ok(Some(Done::Submit(Submission::Invalid(invalid))));
+            }
+            let receipt: OperationReceipt =
+                decode(&answer["receipt"]).with_context(|| format!("no receipt in {answer}"))?;
+            ensure!(receipt.operation == signed.operation, "it sent the receipt of another operation");
+            let receipt = self.by_committees(|known| receipt.clone().verify(known, &self.verifier)).await?;
+            return Ok(receipt.map(|receipt| Done::Submit(receipt.into())));
+        }
         let Operation::Pay(signed) = operation else {
             let reading: Reading = decode(&answer["reading"]).with_context(|| format!("no reading in {answer}"))?;
             let token = answer["read_token"].as_str().unwrap_or_default().parse()?;
@@ -138,14 +151,7 @@ impl Connections {
         let receipt: Receipt = decode(&answer["receipt"]).with_context(|| format!("no receipt in {answer}"))?;
         ensure!(receipt.transfer == signed.transfer, "it sent the receipt of another transfer");
         let receipt = self.by_committees(|known| receipt.clone().verify(known, &self.verifier)).await?;
-        Ok(receipt.map(Box::new).map(|receipt| {
-            Done::Pay(match receipt.settlement.outcome {
-                Outcome::Paid(_) => Payment::Paid(receipt),
-                Outcome::Declined => Payment::Declined(receipt),
-                Outcome::Expired => Payment::Expired(receipt),
-                Outcome::Done | Outcome::Denied(_) => unreachable!("no such receipt of a transfer verifies"),
-            })
-        }))
+        Ok(receipt.map(|receipt| Done::Pay(receipt.into())))
     }
 
     /// M5: follows a shard's successions for as long as `verify` lacks its committee and the gateway has more.
@@ -218,10 +224,6 @@ impl Connection {
 /// What the gateway shows has its canonical encoding beside the readable fields.
 fn decode<T: BorshDeserialize>(shown: &Value) -> Result<T> {
     Ok(codec::decode(&BASE64.decode(shown["bytes"].as_str().context("it has no bytes")?)?)?)
-}
-
-fn unanswered(operation: &Operation, why: Unknown) -> Done {
-    if let Operation::Pay(_) = operation { Done::Pay(Payment::Unknown(why)) } else { Done::Read(Err(why)) }
 }
 
 /// Verifies a certificate once for all the receipts of its block, if it has a memory.

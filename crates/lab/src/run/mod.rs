@@ -35,13 +35,13 @@ pub(crate) use operator::Wish;
 pub use options::{Options, Share};
 pub(crate) use settings::changed as with_settings;
 
-use crate::record::{Derived, Funding, Recorder, Setup};
+use crate::record::{Cards, Derived, Funding, Recorder, Setup};
 use crate::report::{Findings, Report, RunSetup};
 use crate::workload::{MERCHANT_OPENING, Sites, WALLET_OPENING, Workload};
 use crate::wrapped::access_key_of_site;
 use anyhow::{Context, Result, ensure};
 use client::Client;
-use fleet::Network;
+use fleet::{DerivedCard, Network};
 use gateways::Gateways;
 use progress::Step;
 use protocol::{Genesis, SecretKey};
@@ -89,6 +89,7 @@ pub fn run(options: &Options, teardown: &Teardown) -> Result<Option<Report>> {
 fn check_fit(network: &Network, workload: &Workload, out: &Path) -> Result<()> {
     let (population, size) = (workload.population, network.size());
     ensure!(workload.faults.is_empty(), "faults can be applied only to a network that the run makes for itself");
+    ensure!(!population.cards, "only a network that the run makes for itself opens with cards: leave out --network");
     ensure!(network.genesis().derived_keys, "the lab has no keys for this network: make one with derived wallets");
     ensure!(
         (size.shards, size.accounts) == (population.shards.into(), population.size() as u64),
@@ -117,7 +118,8 @@ fn record(
         derived("wallet", population.wallets, WALLET_OPENING),
         derived("merchant", population.merchants, MERCHANT_OPENING),
     ];
-    let funding = Funding { derived, listed: Vec::new() };
+    let cards = population.cards.then_some(Cards { limit: DerivedCard::LIMIT, period_s: DerivedCard::PERIOD_S });
+    let funding = Funding { derived, listed: Vec::new(), cards };
     // All parts of a run must write the same setup, or `merge` refuses them.
     let began = testbed.is_none().then(|| options.agreed_start().unwrap_or_else(clock::calendar));
     Setup { genesis: Genesis::clone(genesis), funding, parts: share.count, began }.write(&options.out)?;

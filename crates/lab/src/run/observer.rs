@@ -209,7 +209,7 @@ impl<'a> Observer<'a> {
         let mut scene = self.scene(shard);
         for entry in run.blocks.iter().flat_map(|block| &block.body.entries) {
             match entry {
-                Entry::Transfer(_) => scene.last_transfer = seen,
+                Entry::Transfer(_) | Entry::Operation(_) => scene.last_transfer = seen,
                 Entry::Slice(slice) if !slice.entries.is_empty() => {
                     scene.findings.landings.push(Landing { sender: slice.sender(), end: slice.span().end, seen });
                     scene.note_steps_of_moves(slice);

@@ -18,6 +18,9 @@ use std::time::Duration;
 /// A full-size start has 343 processes reading 30,000,000 accounts seven times over.
 const START_PATIENCE: Duration = Duration::from_secs(300);
 
+/// An account with a card takes about the memory and the disk of so many without.
+const ROOM_WITH_A_CARD: u64 = 4;
+
 /// A wrapped validator's conditions outlast its process.
 struct Rein {
     conditions: Conditions,
@@ -50,10 +53,15 @@ impl Testbed {
     /// Makes the network's folder. Nothing runs yet.
     pub fn create(options: &Options, workload: &Workload, sites: &Sites) -> Result<Self> {
         let population = workload.population;
+        let (wallets, merchants) = (population.wallets.into(), population.merchants.into());
         let mut plan = Plan {
             shards: population.shards.into(),
             standbys: options.standbys_for(workload),
-            accounts: Accounts::Derived { wallets: population.wallets.into(), merchants: population.merchants.into() },
+            accounts: if population.cards {
+                Accounts::WithCards { wallets, merchants }
+            } else {
+                Accounts::Derived { wallets, merchants }
+            },
             endpoints: Endpoints::private_loopback(),
             config: Tuning::default(),
             // The observer and the audit share the gates' keys.
@@ -68,6 +76,11 @@ impl Testbed {
         let archive_key = workload.faults.iter().any(|it| it.action == Action::Retire).then(node::key_file::generate);
         plan.config.validator.archives.extend(archive_key.iter().map(SecretKey::public));
         fleet::preflight(plan.size(), &options.out)?;
+        if population.cards {
+            let size = fleet::Size { accounts: plan.size().accounts * ROOM_WITH_A_CARD, ..plan.size() };
+            let counted = || format!("an account with a card counts as {ROOM_WITH_A_CARD} accounts");
+            fleet::preflight(size, &options.out).with_context(counted)?;
+        }
         let own = std::env::current_exe().context("cannot find this program's own file")?;
         let plain = options.program()?;
         let network = following(|progress| Network::create(folder::network(&options.out), &plan, progress))?;

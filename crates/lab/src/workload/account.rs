@@ -76,6 +76,9 @@ pub struct Population {
     pub shards: u16,
     pub wallets: u32,
     pub merchants: u32,
+    /// Whether every account opens with a card.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cards: bool,
 }
 
 impl Population {
@@ -89,6 +92,12 @@ impl Population {
 
     pub fn contains(&self, account: Account) -> bool {
         account.number() < if account.is_merchant() { self.merchants } else { self.wallets }
+    }
+
+    /// The next of its kind, and after the last the first.
+    pub fn after(&self, account: Account) -> Account {
+        let next = Account(account.0.wrapping_add(1));
+        if self.contains(next) { next } else { Account(account.0 & Account::MERCHANT) }
     }
 
     /// How many accounts there are.

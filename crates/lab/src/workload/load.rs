@@ -16,6 +16,9 @@ pub struct Load {
     /// [default: 9000]
     #[arg(long, value_name = "N", help_heading = "Load")]
     pub merchants: Option<u32>,
+    /// Every account opens with a card, and the cards pay the fares
+    #[arg(long, help_heading = "Load", conflicts_with = "workload")]
+    pub cards: bool,
     /// Fares a second [default: 1250 for each shard]
     #[arg(long, value_name = "PER_S", help_heading = "Load", conflicts_with = "workload")]
     pub rate: Option<f64>,
@@ -62,7 +65,7 @@ impl Load {
                 let (wallets, merchants) = (self.wallets.unwrap_or(100_000), self.merchants.unwrap_or(9_000));
                 let pays_per_s = self.rate.unwrap_or(1250.0 * f64::from(shards));
                 let traffic = Traffic { pays_per_s, seconds: self.seconds.unwrap_or(10.0), seed: self.seed };
-                let mut workload = traffic.generate(Population { shards, wallets, merchants })?;
+                let mut workload = traffic.generate(Population { shards, wallets, merchants, cards: self.cards })?;
                 let mut seeds = fastrand::Rng::with_seed(self.seed);
                 for &(pays_per_s, seconds) in &self.then {
                     let traffic = Traffic { pays_per_s, seconds, seed: seeds.u64(..) };

@@ -4,6 +4,7 @@ mod account;
 mod day;
 mod faults;
 mod load;
+mod signing;
 mod sites;
 mod table;
 #[cfg(test)]
@@ -15,8 +16,9 @@ pub use account::{Account, MERCHANT_OPENING, Population, WALLET_OPENING};
 pub use day::Day;
 pub use faults::{Action, Cue, Disk, Fault, Forgery, Lie, Shards, Targets, read_faults};
 pub use load::Load;
+pub use signing::Signing;
 pub use sites::{Party, Sites};
-pub use trace::{Op, Row, read_trace};
+pub use trace::{Makers, Op, Row, read_trace};
 pub use traffic::Traffic;
 
 use anyhow::{Context, Result, ensure};
@@ -28,6 +30,7 @@ pub struct Workload {
     pub population: Population,
     /// Sorted by time. A row's number is its index.
     pub rows: Vec<Row>,
+    pub makers: Makers,
     /// Sorted by time.
     pub faults: Vec<Fault>,
     /// For how long load is offered.
@@ -44,11 +47,11 @@ impl Workload {
             Ok(population)
         };
         let population = read().with_context(|| format!("reading {}", path.display()))?;
-        let rows = read_trace(&folder.join("trace.csv"), &population)?;
+        let (rows, makers) = read_trace(&folder.join("trace.csv"), &population)?;
         let path = folder.join("faults.csv");
         let faults = if path.exists() { read_faults(&path, population.shards)? } else { Vec::new() };
         let span_us = rows.last().map_or(0, |row| row.at_us);
-        Ok(Self { population, rows, faults, span_us })
+        Ok(Self { population, rows, makers, faults, span_us })
     }
 
     /// Offers the rows of `later` once its own span is over.
@@ -73,9 +76,12 @@ impl Workload {
 
 impl fmt::Display for Workload {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Population { shards, wallets, merchants } = self.population;
+        let Population { shards, wallets, merchants, cards } = self.population;
         let [pays, resends, reads] = [Op::Pay, Op::Resend, Op::Read].map(|op| self.count(op));
         write!(f, "{shards} shards, {wallets} wallets, {merchants} merchants; ")?;
+        if cards {
+            write!(f, "{} operations, ", self.rows.iter().filter(|row| row.op.is_operation()).count())?;
+        }
         write!(f, "{pays} pays, {resends} resends, {reads} reads and {} faults ", self.faults.len())?;
         write!(f, "in {:.1} s", self.span_us as f64 / 1e6)
     }

@@ -60,6 +60,7 @@ fn errors_name_the_line_and_the_remedy() {
         ("0,pay,w10,m0,1\n", "", "line 2: from is w10, and genesis.json has no such account"),
         ("0,pay,w1,m0,-1\n", "", "amount is `-1`"),
         ("0,pay,w1,m0,1\n1,resend,w2,,\n", "", "w2 resends, but has not paid yet"),
+        ("0,hold,w1,m0,1\n", "", "line 2: hold needs cards: add `\"cards\": true` to genesis.json"),
         ("0,pay,w1,m0,1,2\n", "", "more than 5 fields"),
         ("", "0,kill,2,leader,\n", "faults.csv, line 2: there is no shard 2"),
         ("", "0,kill,0,7,\n", "seats from 0 to 6"),
@@ -83,7 +84,7 @@ fn errors_name_the_line_and_the_remedy() {
 
 #[test]
 fn built_in_traffic_is_poisson_and_zipf_with_two_percent_reads() {
-    let population = Population { shards: 4, wallets: 1_000_000, merchants: 9_000 };
+    let population = Population { shards: 4, wallets: 1_000_000, merchants: 9_000, cards: false };
     let traffic = Traffic { pays_per_s: 20_000.0, seconds: 10.0, seed: 7 };
     let workload = traffic.generate(population).unwrap();
     let pays: Vec<_> = workload.rows.iter().filter(|row| row.op == Op::Pay).collect();

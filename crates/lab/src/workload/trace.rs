@@ -5,6 +5,7 @@ use super::{Account, Population};
 use anyhow::{Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::Amount;
+use std::collections::HashMap;
 use std::path::Path;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,14 +16,53 @@ pub enum Op {
     Resend,
     /// The balance of `to`.
     Read,
+    /// The client's latest card pays.
+    Debit,
+    /// The same in two legs: a third goes to the account after `to`.
+    Split,
+    /// That card reserves the amount for `to`.
+    Hold,
+    /// The payee of the client's latest hold takes the amount, and closes it.
+    Capture,
+    /// The owner closes its latest card.
+    Close,
+    /// The owner authorizes a new card.
+    Issue,
 }
 
 impl Op {
+    pub const ALL: [Self; 9] = [
+        Self::Pay,
+        Self::Resend,
+        Self::Read,
+        Self::Debit,
+        Self::Split,
+        Self::Hold,
+        Self::Capture,
+        Self::Close,
+        Self::Issue,
+    ];
+
+    /// Whether it signs something new. Reports count all those as pays.
+    pub fn signs(self) -> bool {
+        !matches!(self, Self::Resend | Self::Read)
+    }
+
+    pub fn is_operation(self) -> bool {
+        self.signs() && self != Self::Pay
+    }
+
     pub fn word(self) -> &'static str {
         match self {
             Self::Pay => "pay",
             Self::Resend => "resend",
             Self::Read => "read",
+            Self::Debit => "debit",
+            Self::Split => "split",
+            Self::Hold => "hold",
+            Self::Capture => "capture",
+            Self::Close => "close",
+            Self::Issue => "issue",
         }
     }
 }
@@ -41,7 +81,17 @@ pub struct Row {
     pub original: u32,
 }
 
-pub fn read_trace(path: &Path, population: &Population) -> Result<Vec<Row>> {
+impl Row {
+    /// All whose addresses it needs.
+    pub fn accounts(&self, population: Population) -> impl Iterator<Item = Account> + use<> {
+        [self.from, self.to].into_iter().chain((self.op == Op::Split).then(|| population.after(self.to)))
+    }
+}
+
+/// For a row that uses or closes an authorization, the row that made it. One that is left out means the opening card.
+pub type Makers = HashMap<u32, u32>;
+
+pub fn read_trace(path: &Path, population: &Population) -> Result<(Vec<Row>, Makers)> {
     const NONE: u32 = u32::MAX;
     let account = |column, text: &str| -> Result<Account> {
         let account = parse(column, text)?;
@@ -50,25 +100,45 @@ pub fn read_trace(path: &Path, population: &Population) -> Result<Vec<Row>> {
     };
     let mut rows: Vec<Row> = Vec::new();
     let mut latest_pay = vec![NONE; population.size()];
+    let (mut latest_card, mut latest_hold, mut makers) = (HashMap::new(), HashMap::new(), Makers::new());
     table::read(path, ["at_us", "op", "from", "to", "amount"], |[at_us, op, from, to, amount]| {
         let (at_us, from) = (parse("at_us", at_us)?, account("from", from)?);
         ensure!(rows.last().is_none_or(|last| last.at_us <= at_us), "time goes back here; sort the rows by at_us");
         ensure!(rows.len() < NONE as usize, "there are too many rows");
         let original = rows.len() as u32;
         let latest = &mut latest_pay[population.index(from)];
-        let row = match op {
-            "pay" => {
-                *latest = original;
-                let amount = Amount(parse("amount", amount)?);
-                Row { at_us, op: Op::Pay, from, to: account("to", to)?, amount, original }
-            }
-            "resend" if *latest == NONE => bail!("{from} resends, but has not paid yet"),
-            "resend" => Row { at_us, op: Op::Resend, ..rows[*latest as usize] },
-            "read" => Row { at_us, op: Op::Read, from, to: account("to", to)?, amount: Amount::ZERO, original },
-            _ => bail!("op is `{op}`: give pay, resend or read"),
+        let Some(op) = Op::ALL.into_iter().find(|it| it.word() == op) else {
+            bail!("op is `{op}`: give pay, resend or read, or with cards debit, split, hold, capture, close or issue")
         };
+        ensure!(
+            population.cards || !op.is_operation(),
+            "{} needs cards: add `\"cards\": true` to genesis.json",
+            op.word()
+        );
+        if op.signs() {
+            *latest = original;
+        }
+        let bare = Row { at_us, op, from, to: from, amount: Amount::ZERO, original };
+        let amount = || parse("amount", amount).map(Amount);
+        let row = match op {
+            Op::Pay | Op::Debit | Op::Split | Op::Hold => Row { amount: amount()?, to: account("to", to)?, ..bare },
+            Op::Resend if *latest == NONE => bail!("{from} resends, but has not paid yet"),
+            Op::Resend => Row { at_us, op, ..rows[*latest as usize] },
+            Op::Read => Row { to: account("to", to)?, ..bare },
+            Op::Capture => {
+                let Some(&hold) = latest_hold.get(&from) else { bail!("{from} has made no hold to capture") };
+                makers.insert(original, hold);
+                Row { to: rows[hold as usize].to, amount: amount()?, ..bare }
+            }
+            Op::Close | Op::Issue => bare,
+        };
+        if matches!(op, Op::Debit | Op::Split | Op::Hold | Op::Close) {
+            makers.extend(latest_card.get(&from).map(|&card| (original, card)));
+        }
+        latest_card.extend((op == Op::Issue).then_some((from, original)));
+        latest_hold.extend((op == Op::Hold).then_some((from, original)));
         rows.push(row);
         Ok(())
     })?;
-    Ok(rows)
+    Ok((rows, makers))
 }

@@ -32,6 +32,7 @@ impl Traffic {
         let mut rng = Rng::with_seed(self.seed);
         let mut rows: Vec<Row> = Vec::with_capacity((expected * 1.01) as usize);
         let mut reads: VecDeque<Row> = VecDeque::new();
+        let op = if population.cards { Op::Debit } else { Op::Pay };
         let mut clock_us = 0.0;
         loop {
             clock_us -= (1.0 - rng.f64()).ln() * 1e6 / self.pays_per_s;
@@ -41,11 +42,11 @@ impl Traffic {
                 reads.pop_front();
             }
             if at_us == span_us {
-                return Ok(Workload { population, rows, faults: Vec::new(), span_us });
+                return Ok(Workload { population, rows, makers: Default::default(), faults: Vec::new(), span_us });
             }
             let from = Account::wallet(rng.u32(..population.wallets));
             let to = Account::merchant(merchants.draw(&mut rng));
-            let pay = Row { at_us, op: Op::Pay, from, to, amount: Amount(rng.u64(FARES)), original: rows.len() as u32 };
+            let pay = Row { at_us, op, from, to, amount: Amount(rng.u64(FARES)), original: rows.len() as u32 };
             rows.push(pay);
             if rng.f64() < READS_PER_PAY {
                 let to = if rng.bool() { from } else { to };

@@ -1,6 +1,7 @@
 //! Real runs: the lab's binary, validator processes, sockets and disks. Nothing here asserts how long anything took.
 
 mod apart;
+mod cards;
 mod commands;
 mod faults;
 mod floods;

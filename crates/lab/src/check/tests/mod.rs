@@ -1,5 +1,6 @@
 //! The checker must pass what real chains do, and fail each thing that it is there to catch.
 
+mod cards;
 mod good;
 mod incomplete;
 mod moves;

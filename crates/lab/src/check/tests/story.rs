@@ -24,6 +24,7 @@ pub struct Story {
     /// By row.
     pub requests: Vec<(Exchange, Deed)>,
     pub closing: Vec<(FinalHeader, Address, Amount)>,
+    pub closing_records: BTreeMap<Address, Vec<Authorization>>,
     /// From height 1.
     pub hashes: BTreeMap<(ShardId, Seat), Vec<Hash>>,
     pub liars: Vec<(ShardId, Seat)>,
@@ -42,6 +43,8 @@ pub struct Final {
 pub enum Deed {
     Pay(Attempt, SignedTransfer, Told),
     Read(Address, Option<Box<Reading>>),
+    /// Without a receipt, it was called invalid.
+    Submit(Arc<SignedOperation>, Option<Box<OperationReceipt>>),
 }
 
 #[derive(Clone)]
@@ -75,7 +78,7 @@ impl Story {
         let genesis = Arc::new(fixtures::genesis(openings));
         let start = |(shard, file): (_, Vec<u8>)| Chain::from_genesis(genesis.clone(), shard, &file).unwrap();
         let wallets = Derived { label: "wallet".into(), count: WALLETS, balance: Amount(OPENING) };
-        let funding = Funding { derived: vec![wallets], listed: Vec::new() };
+        let funding = Funding { derived: vec![wallets], ..Funding::default() };
         let mut story = Self {
             chains: genesis.directory.shards().zip([Vec::new()].into_iter().chain(files)).map(start).collect(),
             setup: Setup { genesis: (*genesis).clone(), funding, parts: 1, began: None },
@@ -84,6 +87,7 @@ impl Story {
             blocks: Vec::new(),
             requests: Vec::new(),
             closing: Vec::new(),
+            closing_records: BTreeMap::new(),
             hashes: BTreeMap::new(),
             liars: Vec::new(),
             new_committees: Vec::new(),
@@ -231,6 +235,9 @@ impl Story {
             (chain.final_header().unwrap().clone(), account, chain.balance(&account).unwrap())
         };
         self.closing = (0..=WALLETS).map(closing).collect();
+        let ledgers = Vec::from_iter(self.chains.iter().filter_map(Chain::ledger));
+        let authorized = ledgers.iter().flat_map(|ledger| ledger.authorized());
+        self.closing_records = authorized.map(|(account, _, records)| (account, records.to_vec())).collect();
     }
 
     pub fn sent(&self, row: usize) -> SignedTransfer {
@@ -292,18 +299,19 @@ impl Story {
             redone.insert((header.shard, header.height), certified);
             Seat::all().for_each(|seat| self.hashes.entry((header.shard, seat)).or_default().push(header.hash()));
         }
+        let redo = |Anchor { certified, ancestor }: &mut Anchor| {
+            *certified = same_place(&redone, &certified.header);
+            if let Some((header, proof)) = ancestor {
+                *header = same_place(&redone, header).header;
+                *proof = histories[header.shard.slot()].prove(proof.start..proof.start + 1, proof.len);
+            }
+        };
         for (_, deed) in &mut self.requests {
             match deed {
-                Deed::Pay(_, _, Told::Settled(receipt)) => {
-                    let Anchor { certified, ancestor } = &mut receipt.anchor;
-                    *certified = same_place(&redone, &certified.header);
-                    if let Some((header, proof)) = ancestor {
-                        *header = same_place(&redone, header).header;
-                        *proof = histories[header.shard.slot()].prove(proof.start..proof.start + 1, proof.len);
-                    }
-                }
+                Deed::Pay(_, _, Told::Settled(receipt)) => redo(&mut receipt.anchor),
+                Deed::Submit(_, Some(receipt)) => redo(&mut receipt.anchor),
                 Deed::Read(_, Some(reading)) => reading.at = same_place(&redone, &reading.at.header),
-                Deed::Pay(..) | Deed::Read(..) => {}
+                Deed::Pay(..) | Deed::Read(..) | Deed::Submit(..) => {}
             }
         }
         self.closing.iter_mut().for_each(|(at, ..)| *at = same_place(&redone, &at.header));
@@ -325,7 +333,11 @@ impl Story {
                         Told::Invalid => Answer::Invalid,
                         Told::Unknown => Answer::Unknown,
                     };
-                    parts[part].pay(exchange, *attempt, sent, answer);
+                    parts[part].pay(exchange, *attempt, &sent.clone().into(), answer);
+                }
+                Deed::Submit(sent, receipt) => {
+                    let answer = receipt.as_deref().map_or(Answer::Invalid, Answer::Operated);
+                    parts[part].pay(exchange, Attempt::First, &Transaction::Operation(sent.clone()), answer);
                 }
             }
         }
@@ -338,6 +350,7 @@ impl Story {
         self.warrants.iter().for_each(|warrant| parts[0].warrant(warrant));
         self.liars.iter().for_each(|&(shard, seat)| parts[0].liar(key(shard, seat)));
         self.closing.iter().for_each(|(at, account, balance)| parts[0].closing_balance(at, *account, *balance));
+        self.closing_records.iter().for_each(|(&account, records)| parts[0].authorizations(None, account, records));
         parts.iter().zip(made).for_each(|(part, made)| part.finish(made).unwrap());
     }
 

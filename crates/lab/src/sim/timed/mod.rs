@@ -54,6 +54,7 @@ pub struct Timed {
 /// Fails if the workload cannot be read, or a fault cannot be applied.
 pub fn play(options: &Options) -> Result<Figures> {
     let workload = options.load.workload(None, options.faults.as_deref())?;
+    anyhow::ensure!(!workload.population.cards, "the virtual clock plays no cards: use `run`");
     let mut world = options.world(&workload)?;
     let end = LOAD_BEGINS + Duration::from_micros(workload.span_us);
     world.timed = Some(Box::new(Timed {

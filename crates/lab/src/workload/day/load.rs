@@ -18,6 +18,8 @@ const WATCHERS: u32 = 10;
 /// The most that one account pays out in a second. It is within `payer_rate`, so that all can be paid.
 const MAX_PAYOUTS: f64 = 2_000.0;
 
+const LOST_CARDS_PER_FARE: f64 = 0.005;
+
 /// Something that lasts a few seconds.
 struct Spell {
     until: u32,
@@ -119,7 +121,11 @@ impl Trace {
         let (from, amount) = (self.rider(), self.rng.u64(FARES));
         let at_event = event.filter(|event| self.rng.f64() < event.share).map(|event| event.merchant);
         let to = at_event.unwrap_or_else(|| Account::merchant(self.merchants.draw(&mut self.rng)));
-        self.add(at_us, Op::Pay, from, to, amount);
+        if self.population.cards {
+            self.pay_by_card(at_us, from, to, amount);
+        } else {
+            self.add(at_us, Op::Pay, from, to, amount);
+        }
         // A gate that has lost its answer, or has not had it yet.
         if self.rng.f64() < RESENDS_PER_FARE {
             let again_us = at_us + self.rng.u64(10_000..2 * SECOND_US);
@@ -127,6 +133,31 @@ impl Trace {
         }
         if self.rng.f64() < READS_PER_PAY {
             self.add(at_us + READ_AFTER_US, Op::Read, from, from, 0);
+        }
+    }
+
+    /// One rider in five still pays by a transfer.
+    fn pay_by_card(&mut self, at_us: u64, from: Account, to: Account, amount: u64) {
+        match self.rng.u8(..10) {
+            0..2 => self.add(at_us, Op::Pay, from, to, amount),
+            2..6 => self.add(at_us, Op::Debit, from, to, amount),
+            6 => self.add(at_us, Op::Split, from, to, amount),
+            _ => {
+                let exit_us = at_us + self.rng.u64(SECOND_US / 2..5 * SECOND_US);
+                self.add(at_us, Op::Hold, from, to, *FARES.end());
+                // Now and then, two of the back office's machines capture at once.
+                for _ in 0..if self.rng.u8(..50) == 0 { 2 } else { 1 } {
+                    self.add(exit_us, Op::Capture, from, to, amount);
+                }
+            }
+        }
+        if self.rng.f64() < LOST_CARDS_PER_FARE {
+            // The finder taps it as it is closed, and afterwards. Then its owner taps the new one.
+            for (after_ms, op) in
+                [(500, Op::Close), (500, Op::Debit), (900, Op::Debit), (1000, Op::Issue), (2000, Op::Debit)]
+            {
+                self.add(at_us + after_ms * 1000, op, from, to, amount);
+            }
         }
     }
 

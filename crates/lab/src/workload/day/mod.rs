@@ -36,13 +36,16 @@ pub struct Day {
     pub wallets: u32,
     #[arg(long, value_name = "N", default_value_t = 9_000)]
     pub merchants: u32,
+    /// Most rides are by card: flat fares, split fares, and holds with their captures. Some cards are lost
+    #[arg(long)]
+    pub cards: bool,
 }
 
 impl Day {
     pub fn write(&self) -> Result<()> {
-        let Self { ref out, shards, wallets, merchants, seconds, .. } = *self;
+        let Self { ref out, shards, wallets, merchants, seconds, cards, .. } = *self;
         let (population, rate) =
-            (Population { shards, wallets, merchants }, self.rate.unwrap_or(1250.0 * f64::from(shards)));
+            (Population { shards, wallets, merchants, cards }, self.rate.unwrap_or(1250.0 * f64::from(shards)));
         population.check_traffic(rate, seconds.into())?;
         for path in FILES.map(|name| out.join(name)) {
             ensure!(!path.exists(), "{} is in the way: name another folder with --out", path.display());

@@ -4,8 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 fn day(seed: u64, shards: u16, rate: f64, seconds: u32) -> Workload {
     let folder = tempfile::tempdir().unwrap();
-    let day =
-        Day { out: folder.path().into(), seed, shards, rate: Some(rate), seconds, wallets: 50_000, merchants: 100 };
+    let day = Day {
+        out: folder.path().into(),
+        seed,
+        shards,
+        rate: Some(rate),
+        seconds,
+        wallets: 50_000,
+        merchants: 100,
+        cards: false,
+    };
     day.write().unwrap();
     assert!(day.write().unwrap_err().to_string().contains("is in the way"));
     Workload::read(folder.path()).unwrap()

@@ -4,6 +4,10 @@
 //! afterwards holds those against what the senders' replays debited. Governance is not replayed: it holds no money, and
 //! what it tells a shard is taken from that shard's blocks, once it is proven against a final header.
 
+mod payments;
+
+pub use payments::malformed;
+
 use super::certificates::Judge;
 use super::claims::{Claim, Replayed, Source};
 use super::executions::Execution;
@@ -16,9 +20,8 @@ use crate::record::Record;
 use anyhow::Result;
 use protocol::merkle::Frontier;
 use protocol::{
-    Address, Amount, Block, Bucket, Change, Credit, CreditRoute, Entry, GRACE, Generation, Height, MAX_LIFETIME,
-    NetworkId, Order, Outcome, Pad, Parcel, PayerBalance, Position, Route, Rules, Run, Settlement, ShardId,
-    SignedTransfer, Slice, StreamEntry, Time, Transfer, TransferId,
+    Address, Amount, Authorization, Block, Bucket, Change, Credit, CreditRoute, Entry, Generation, Height, NetworkId,
+    Order, Parcel, Route, Rules, Run, Settlement, ShardId, Slice, StreamEntry, Time, TransferId,
 };
 use rayon::prelude::*;
 use std::collections::{HashMap, HashSet};
@@ -27,6 +30,7 @@ use std::collections::{HashMap, HashSet};
 pub struct Replay {
     pub shard: ShardId,
     pub executions: Vec<Execution>,
+    pub operations: u64,
     /// Its streams, by the receiver's slot and then by position.
     pub sent: Vec<Vec<Crossing>>,
     /// What it applied, by the sender's slot and then by position, each with the sender's height that vouched for it.
@@ -76,6 +80,7 @@ pub fn all(
         let replay = Replay {
             shard: log.shard,
             executions: Vec::new(),
+            operations: 0,
             sent: vec![Vec::new(); logs.len()],
             landed: vec![Vec::new(); logs.len()],
             claims,
@@ -90,6 +95,7 @@ pub fn all(
             rules: genesis.rules(),
             holdings: Holdings::new(log.shard, genesis.directory.placement.clone(), opening),
             arriving: HashMap::new(),
+            arriving_records: HashMap::new(),
             memories: Vec::new(),
             memory: Memory::default(),
             governance_cursors: HashMap::new(),
@@ -117,6 +123,7 @@ struct Books<'a> {
     holdings: Holdings<'a>,
     /// By sender: the accounts whose title has not come yet.
     arriving: HashMap<ShardId, Vec<(Address, Amount)>>,
+    arriving_records: HashMap<ShardId, Vec<(Address, Vec<Authorization>)>>,
     /// The results that came with buckets.
     memories: Vec<Settlement>,
     memory: Memory<Settlement>,
@@ -140,15 +147,16 @@ impl Books<'_> {
         }
         (self.height, self.time, self.records) = (block.header.height, block.header.time, Frontier::default());
         self.memory.begin_block(self.time, self.genesis_time);
+        let parents_rules = self.rules;
         for (index, entry) in (0..).zip(&block.body.entries) {
             match entry {
-                Entry::Transfer(signed) => {
-                    let settlement = self.transfer(signed, index);
-                    self.record(settlement);
-                    let began = self.began.filter(|&began| self.time < began);
-                    self.replay.executions.push(Execution::new(settlement, &signed.transfer, began));
+                Entry::Transfer(signed) => self.transfer(signed, index),
+                Entry::Operation(signed) => {
+                    if parents_rules < Rules::V5 {
+                        self.violation(Promise::Money, format!("entry {index} is an operation, before rules 5"));
+                    }
+                    self.operation(signed, index);
                 }
-                Entry::Operation(_) => self.violation(Promise::Money, "the checker cannot replay its operation".into()),
                 Entry::Slice(slice) => self.slice(slice),
                 Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) | Entry::Successions(_) | Entry::Preview(_) => {
                 }
@@ -167,39 +175,6 @@ impl Books<'_> {
     fn record(&mut self, settlement: Settlement) {
         self.records.push(protocol::Record::Settlement(settlement).hash());
         self.memory.note(settlement.expiry, settlement);
-    }
-
-    /// M1 to M4, V1.
-    fn transfer(&mut self, SignedTransfer { transfer, signature }: &SignedTransfer, index: u32) -> Settlement {
-        let Transfer { payer, payee, amount, expiry, .. } = *transfer;
-        let (shard, bucket, time) = (self.replay.shard, payer.bucket(), self.time);
-        let home = self.holdings.route(bucket);
-        if let Some(why) = malformed(transfer, self.network) {
-            self.violation(Promise::OneOutcome, format!("entry {index} is invalid: {why}"));
-        }
-        if expiry > time + MAX_LIFETIME || time > expiry + GRACE {
-            self.violation(
-                Promise::OneOutcome,
-                format!("entry {index} ran outside the time in which it is remembered"),
-            );
-        }
-        if self.holdings.generation(bucket).is_none() {
-            self.violation(Promise::Money, format!("entry {index} spends from an account of shard {}", home.shard));
-        }
-
-        let outcome = match self.balance(&payer).checked_sub(amount) {
-            _ if time > expiry => Outcome::Expired,
-            None => Outcome::Declined,
-            Some(rest) => {
-                self.holdings.set_balance(payer, rest);
-                Outcome::Paid(self.send(Credit { payee, amount }))
-            }
-        };
-        let position = Position { shard, height: self.height, index };
-        let balance = self.balance(&payer);
-        let balance =
-            if self.rules >= Rules::V5 { PayerBalance::sealed(balance, &Pad::of(signature)) } else { balance.into() };
-        Settlement { id: transfer.id(), expiry, position, outcome, balance, bucket, generation: home.generation }
     }
 
     /// X1.
@@ -331,7 +306,7 @@ impl Books<'_> {
     fn receive_parcel(&mut self, parcel: &Parcel, from: ShardId) -> Crossing {
         match parcel {
             Parcel::Accounts(accounts) => self.arriving.entry(from).or_default().extend(accounts),
-            Parcel::Authorizations(_) => {}
+            Parcel::Authorizations(of) => self.arriving_records.entry(from).or_default().extend_from_slice(of),
             Parcel::Memory(settlements) => {
                 settlements.iter().for_each(|&it| self.record(it));
                 self.replay.inherited.extend(settlements.iter().map(|it| (it.id, self.height)));
@@ -348,6 +323,9 @@ impl Books<'_> {
                 for (payee, amount) in self.arriving.remove(&from).unwrap_or_default() {
                     self.credit(&Credit { payee, amount });
                 }
+                for (account, records) in self.arriving_records.remove(&from).unwrap_or_default() {
+                    self.holdings.set_records(account, records);
+                }
             }
         }
         Crossing::of_parcel(self.height, parcel)
@@ -356,8 +334,11 @@ impl Books<'_> {
     fn answer_claims(&mut self) {
         while let Some(claim) = self.replay.claims.get(self.claims_passed).filter(|claim| claim.height <= self.height) {
             let (account, is_audit) = (claim.account, claim.source == Source::Audit);
+            let records = self.holdings.records(&account);
+            let has_those_records = claim.records == records.first().map(|_| Authorization::digest(&records));
+            let held = |balance| Replayed::Held { balance, has_those_records };
             self.replay.claims[self.claims_passed].replayed =
-                self.holdings.balance(&account).map_or(Replayed::NotHeld, Replayed::Balance);
+                self.holdings.balance(&account).map_or(Replayed::NotHeld, held);
             if is_audit {
                 self.holdings.note_audit(&account);
             }
@@ -380,15 +361,4 @@ fn is_proven(slice: &Slice, receiver: ShardId) -> bool {
     slice.link.peer == receiver
         && slice.link_proof.verify(&[slice.link.hash()], &slice.source.header.links).is_ok()
         && slice.entries_proof.verify(&leaves, &slice.link.stream).is_ok()
-}
-
-/// M4: what makes a transfer invalid, its signature aside.
-pub fn malformed(transfer: &Transfer, network: NetworkId) -> Option<&'static str> {
-    let flaws = [
-        (transfer.network != network, "it is for another network"),
-        (transfer.amount == Amount::ZERO, "its amount is zero"),
-        (transfer.payer.0.is_weak() || transfer.payee.0.is_weak(), "it names a weak key"),
-        (!transfer.payee.0.is_usable(), "its payee is off the curve"),
-    ];
-    flaws.into_iter().find_map(|(flawed, why)| flawed.then_some(why))
 }

@@ -1,0 +1,183 @@
+//! P8 to P14, done again by hand from the tables of `docs/payments.md`, for the checker and the simulator.
+//!
+//! It uses an [`Authorization`] only as a row of fields. Its methods and the limits beside it are the ledger's.
+
+use protocol::Denial::*;
+use protocol::{
+    AccountAction, AccountOperation, Address, Amount, Authorization, Authorize, Debit, Denial, Domain, Hash, NetworkId,
+    Outcome, Time,
+};
+use std::time::Duration;
+
+const DEPOSIT: i128 = 5;
+const MOST_RECORDS: usize = 16;
+const MOST_HOLDS_OF_A_CARD: usize = 8;
+const LONGEST_HOLD_OF_A_CARD: Duration = Duration::from_secs(48 * 60 * 60);
+
+/// An account as an operation finds it.
+pub struct Case<'a> {
+    pub operation: &'a AccountOperation,
+    pub balance: Amount,
+    pub records: &'a [Authorization],
+    pub block_time: Time,
+    /// M3's `now`.
+    pub steady_time: Time,
+}
+
+/// P14. It is below zero in no true state.
+pub fn available(balance: Amount, records: &[Authorization]) -> i128 {
+    let reserved = |it: &Authorization| if it.reserve { wide(it.limit) - wide(it.total) } else { 0 };
+    wide(balance) - records.iter().map(|it| DEPOSIT + reserved(it)).sum::<i128>()
+}
+
+/// P14: the balance after a plain transfer, unless that is declined.
+pub fn spend(balance: Amount, records: &[Authorization], amount: Amount) -> Option<Amount> {
+    balance.checked_sub(amount).filter(|_| wide(amount) <= available(balance, records))
+}
+
+/// P10: those above zero. None unless it is a debit.
+pub fn paying_legs(operation: &AccountOperation) -> Vec<(Address, Amount)> {
+    let AccountAction::Debit(debit) = &operation.action else { return Vec::new() };
+    debit.legs.iter().filter(|leg| leg.amount != Amount::ZERO).map(|leg| (leg.payee, leg.amount)).collect()
+}
+
+/// M4: what makes an operation invalid, its signature aside.
+pub fn malformed(operation: &AccountOperation, network: NetworkId) -> Option<&'static str> {
+    let is_unusable = |it: &Address| it.0.is_weak() || !it.0.is_usable();
+    let (names_bad_key, amount, has_bad_terms) = match &operation.action {
+        AccountAction::Authorize(it) => {
+            (it.payees.iter().chain([&Address(it.key)]).any(is_unusable), wide(it.limit), it.reserve && it.period_s > 0)
+        }
+        AccountAction::Debit(it) => (
+            it.legs.iter().any(|leg| is_unusable(&leg.payee)),
+            sum(operation),
+            it.authorization.is_none() && (it.close || it.expected.is_some()),
+        ),
+        AccountAction::Close(_) => (false, 1, false),
+    };
+    first_of([
+        (operation.network != network, "it is for another network"),
+        (amount == 0 || amount > u64::MAX.into(), "its amount is zero, or overflows"),
+        (has_bad_terms, "its terms contradict each other"),
+        (names_bad_key || operation.account.0.is_weak() || operation.signer.is_weak(), "it names an unusable key"),
+    ])
+    .err()
+}
+
+impl Case<'_> {
+    /// The account's records afterwards, if the operation is done or paid. Otherwise its outcome.
+    pub fn decide(&self) -> Result<Vec<Authorization>, Outcome> {
+        if self.block_time > self.operation.expiry {
+            return Err(Outcome::Expired);
+        }
+        let (named, made) = match &self.operation.action {
+            AccountAction::Authorize(terms) => self.authorize(terms).map(|(card, made)| (card, Some(made))),
+            AccountAction::Debit(debit) => self.debit(debit).map(|named| (named, None)),
+            AccountAction::Close(_) => self.close().map(|()| (None, None)),
+        }
+        .map_err(Outcome::Denied)?;
+        let after = |it: &Authorization| if Some(it.id) == self.operation.authorization() { named } else { Some(*it) };
+        let records = Vec::from_iter(self.records.iter().filter_map(after).chain(made));
+        if sum(self.operation) > available(self.balance, &records) { Err(Outcome::Declined) } else { Ok(records) }
+    }
+
+    /// P8, V1.
+    pub fn shows_balance(&self, outcome: Outcome) -> bool {
+        let is_by_card = self.signing().is_ok_and(|it| it.is_some_and(|it| is_card(&it)));
+        matches!(outcome, Outcome::Paid(_) | Outcome::Declined) && (self.is_by_owner() || is_by_card)
+    }
+
+    /// Returns what becomes of the card, and the new record.
+    fn authorize(&self, terms: &Authorize) -> Result<(Option<Authorization>, Authorization), Denial> {
+        let (card, time) = (self.signing()?, self.block_time);
+        let is_short_hold = terms.reserve && terms.until <= time + LONGEST_HOLD_OF_A_CARD;
+        let holds = |card: Authorization| self.records.iter().filter(|it| it.card == Some(card.id)).count();
+        let charged = card.and_then(|card| self.charge(card, wide(terms.limit)));
+        first_of([
+            (card.is_some_and(|it| !is_card(&it) || !is_short_hold), NotPermitted),
+            (card.is_some_and(|it| time > it.until) || time > terms.until, Lapsed),
+            (card.is_some() && charged.is_none(), OverLimit),
+            (self.records.len() >= MOST_RECORDS || card.is_some_and(|it| holds(it) >= MOST_HOLDS_OF_A_CARD), TooMany),
+        ])?;
+        let made = Authorization {
+            id: self.operation.id(),
+            key: terms.key,
+            payees: terms.payees.first().map(|_| Hash::of(Domain::Payees, &terms.payees)),
+            limit: terms.limit,
+            period_s: terms.period_s,
+            until: terms.until,
+            reserve: terms.reserve,
+            card: terms.card,
+            total: Amount::ZERO,
+            period: 0,
+            used: Amount::ZERO,
+        };
+        Ok((charged, made))
+    }
+
+    /// Returns what becomes of the named record.
+    fn debit(&self, debit: &Debit) -> Result<Option<Authorization>, Denial> {
+        let Some(record) = self.signing()? else { return Ok(None) };
+        let (payees, sum) = (Vec::from_iter(debit.legs.iter().map(|leg| leg.payee)), sum(self.operation));
+        first_of([
+            (!record.reserve && debit.close, NotPermitted),
+            (!record.reserve && self.block_time > record.until, Lapsed),
+            (record.payees.is_some_and(|bound| bound != Hash::of(Domain::Payees, &payees)), WrongPayees),
+            (debit.expected.is_some_and(|expected| expected != record.total), UnexpectedTotal),
+        ])?;
+        let total = Amount(u64::try_from(wide(record.total) + sum).or(Err(OverLimit))?);
+        let charged = self.charge(Authorization { total, ..record }, sum).ok_or(OverLimit)?;
+        Ok((!debit.close).then_some(charged))
+    }
+
+    fn close(&self) -> Result<(), Denial> {
+        let record = self.named().ok_or(NotAuthorized)?;
+        match (record.reserve, record.key == self.operation.signer, self.is_by_owner()) {
+            (true, ..) if record.until < self.steady_time => Ok(()),
+            (true, true, _) | (false, _, true) => Ok(()),
+            (true, false, true) => Err(NotOverdue),
+            (false, true, false) => Err(NotPermitted),
+            (_, false, false) => Err(NotAuthorized),
+        }
+    }
+
+    /// P11, P13. None if that is over its limit.
+    fn charge(&self, record: Authorization, amount: i128) -> Option<Authorization> {
+        let period = self.block_time.0.checked_div(u64::from(record.period_s) * 1_000_000).unwrap_or(0);
+        let used = amount + if period == record.period { wide(record.used) } else { 0 };
+        (used <= wide(record.limit)).then_some(Authorization { period, used: Amount(used as u64), ..record })
+    }
+
+    /// The record whose key has signed, or none if the owner has signed for itself.
+    fn signing(&self) -> Result<Option<Authorization>, Denial> {
+        match self.named() {
+            Some(record) if record.key == self.operation.signer => Ok(Some(record)),
+            None if self.operation.authorization().is_none() && self.is_by_owner() => Ok(None),
+            _ => Err(NotAuthorized),
+        }
+    }
+
+    fn named(&self) -> Option<Authorization> {
+        self.records.iter().copied().find(|it| Some(it.id) == self.operation.authorization())
+    }
+
+    fn is_by_owner(&self) -> bool {
+        Address(self.operation.signer) == self.operation.account
+    }
+}
+
+fn is_card(record: &Authorization) -> bool {
+    !record.reserve && record.payees.is_none()
+}
+
+fn sum(operation: &AccountOperation) -> i128 {
+    paying_legs(operation).into_iter().map(|(_, amount)| wide(amount)).sum()
+}
+
+fn wide(amount: Amount) -> i128 {
+    amount.0.into()
+}
+
+fn first_of<T, const N: usize>(reasons: [(bool, T); N]) -> Result<(), T> {
+    reasons.into_iter().try_for_each(|(applies, reason)| if applies { Err(reason) } else { Ok(()) })
+}
