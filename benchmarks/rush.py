@@ -37,6 +37,8 @@ class Phase:
     hot: dict = field(default_factory=dict)
     # Each rider sends its fare again after so many ms, answered or not.
     resend_ms: float = 0
+    # Each ride begins with one of these rows of a trace. A hold is captured a second later.
+    ops: list[str] = field(default_factory=lambda: ["pay"])
 
 
 def at_once(*rows):
@@ -132,7 +134,10 @@ def write_trace(folder, phases, shards, seed, wallets):
         for at in arrivals(dice, FARES_PER_SHARD * shards * phase.load, start, end):
             payer = f"w{dice.randrange(SPECIAL, wallets)}"
             payee = "m1" if dice.random() < phase.favourite else f"m{bisect.bisect(zipf, dice.random() * zipf[-1])}"
-            rows.append((at, f"pay,{payer},{payee},{dice.randint(100, 400)}", False))
+            op = dice.choice(phase.ops) if phase.ops[1:] else phase.ops[0]
+            rows.append((at, f"{op},{payer},{payee},{dice.randint(100, 400)}", False))
+            if op == "hold" and at + 1_000_000 < end:
+                rows.append((at + 1_000_000, f"capture,{payer},,100", False))
             if phase.resend_ms:
                 rows.append((at + round(1000 * phase.resend_ms), f"resend,{payer},,", False))
             if dice.random() < 0.02:
@@ -140,7 +145,8 @@ def write_trace(folder, phases, shards, seed, wallets):
         for payer, per_s in phase.hot.items():
             rows += [(at, f"pay,{payer},w{dice.randrange(SPECIAL, wallets)},1", True) for at in arrivals(dice, per_s, start, end)]
     rows.sort(key=lambda row: row[0])
-    (folder / "genesis.json").write_text(json.dumps({"shards": shards, "wallets": wallets, "merchants": MERCHANTS}))
+    cards = any(phase.ops != ["pay"] for phase in phases)
+    (folder / "genesis.json").write_text(json.dumps({"shards": shards, "wallets": wallets, "merchants": MERCHANTS, "cards": cards}))
     (folder / "trace.csv").write_text("at_us,op,from,to,amount\n" + "".join(f"{at},{rest}\n" for at, rest, _ in rows))
     return {number for number, (_, _, is_hot) in enumerate(rows) if is_hot}
 
@@ -148,7 +154,7 @@ def write_trace(folder, phases, shards, seed, wallets):
 def prepare(scratch, phases, shards, seed, wallets):
     """Returns the lab's options for these phases, and the rows of the hot payers."""
     options, hot_rows = [], set()
-    if any(phase.load != 1 or phase.favourite or phase.hot or phase.resend_ms for phase in phases):
+    if any(phase.load != 1 or phase.favourite or phase.hot or phase.resend_ms or phase.ops != ["pay"] for phase in phases):
         hot_rows = write_trace(scratch, phases, shards, seed, wallets)
         options += ["--workload", scratch]
     else:

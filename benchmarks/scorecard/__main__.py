@@ -100,12 +100,14 @@ def without_figure(why: CannotPlay | Failed) -> Result:
 
 def play_all(chosen: Table, args: argparse.Namespace) -> dict[str, Result]:
     """The cases take turns, so that a slow spell of the machine does not fall on all runs of one."""
-    cases = [case for case in chosen.cases.values() if any(row.is_of(case) for row in chosen.rows)]
     results = {row.name: Result() for row in chosen.rows}
+    units = [replace(row, name=f"unit of {row.name}", case=row.times) for row in chosen.rows if row.times]
+    played = replace(chosen, rows=chosen.rows + units)
+    cases = [case for case in chosen.cases.values() if any(row.is_of(case) for row in played.rows)]
     for seed in range(args.seed, args.seed + args.runs):
-        once = {row.name: Result() for row in chosen.rows}
+        once = {row.name: Result() for row in played.rows}
         with ThreadPoolExecutor(args.jobs if chosen.setup == "virtual" else 1) as pool:
-            for some in pool.map(partial(play_once, chosen, seed, args), cases):
+            for some in pool.map(partial(play_once, played, seed, args), cases):
                 for name, result in some.items():
                     once[name].add(result)
         for row in chosen.rows:
@@ -116,6 +118,9 @@ def play_all(chosen: Table, args: argparse.Namespace) -> dict[str, Result]:
                 if row.minus:
                     base = once[row.minus]
                     new = replace(base, values=[value - it if math.isfinite(it) else it for it in base.values])
+                if row.times:
+                    base = once[f"unit of {row.name}"]
+                    new = replace(base, values=[value / it if math.isfinite(it) else it for it in base.values])
             results[row.name].add(new)
     return results
 

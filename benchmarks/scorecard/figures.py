@@ -143,6 +143,11 @@ class Figures:
         held = itertools.takewhile(lambda window: self.p99(window) <= HELD_MS, self._windows())
         return rush.FARES_PER_SHARD * self.run.case.shards * max((window.phase.load for window in held), default=0)
 
+    def slowest_operation(self) -> float:
+        """The worst p99 of a hold, a capture and a card's debit, as a multiple of that of the transfers beside them."""
+        fare, *others = (number(self._field(f"wait_ms_by_op.{op}.p99")) for op in ("pay", "hold", "capture", "debit"))
+        return max(others) / fare if math.isfinite(fare) else fare
+
     def busy_cores(self) -> float:
         return statistics.mean(it["machine"] for it in self._field("busy_cores")[1:-1])
 

@@ -12,7 +12,7 @@ import rush
 from .table import HERE, Case
 
 # How a lab that lacks a command, an option, a fault or a lie says so, before it starts anything.
-LACKS = ("unrecognized subcommand", "unexpected argument", "action is `", "lie takes", "cannot be used with")
+LACKS = ("unrecognized subcommand", "unexpected argument", "action is `", "op is `", "lie takes", "cannot be used with")
 
 
 class CannotPlay(Exception):

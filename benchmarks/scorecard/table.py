@@ -58,6 +58,8 @@ class Row:
     of_baseline: bool = False
     # The figure is the excess over this row's, in the same round of runs.
     minus: str | None = None
+    # The figure is a multiple of the same one of this case, in the same round of runs.
+    times: str | None = None
     # Why one machine cannot play it with the lab.
     elsewhere: str | None = None
 

@@ -68,6 +68,22 @@ class Scorecard(unittest.TestCase):
 
         self.assertEqual(card.last_line(), "scorecard kind=avx2 met=1 missed=1 failed=0 unplayed=0 score=2.000")
 
+    def test_cards_are_measured_in_times_a_fare(self):
+        waits = {op: {"p99": ms} for op, ms in dict(pay=40, hold=40, capture=50, debit=30).items()}
+        report = json.dumps({"wait_ms_by_op": waits, "cpu_us_per_transfer": {"validators": "US"}})
+        report = report.replace('"US"', "'$us'")
+        lab = self.folder / "ridgeline-lab"
+        lab.write_text(
+            '#!/bin/sh\ncase "$*" in *--cards*) us=220;; *) us=200;; esac\n'
+            f"mkdir $3; touch $3/requests.csv; echo '{report}' >$3/report.json\n"
+        )
+        lab.chmod(0o755)
+        options = ["--setup=roomy", "--row=cards-*", "--bin", self.folder, "--save", self.folder / "saved"]
+        subprocess.run([sys.executable, "-B", "-m", "scorecard", *options], capture_output=True, check=True)
+
+        saved = json.loads((self.folder / "saved").read_text())[0]["results"]
+        self.assertEqual([saved[f"roomy/cards-{name}"]["values"] for name in ("wait", "cpu")], [[1.25], [1.1]])
+
     def play_with_a_lab_that(self, says, exit_code):
         lab = self.folder / "ridgeline-lab"
         lab.write_text(f"#!/bin/sh\necho '{says}'\nexit {exit_code}\n")
