@@ -81,10 +81,9 @@ impl Case<'_> {
         if sum(self.operation) > available(self.balance, &records) { Err(Outcome::Declined) } else { Ok(records) }
     }
 
-    /// P8, V1.
-    pub fn shows_balance(&self, outcome: Outcome) -> bool {
-        let is_by_card = self.signing().is_ok_and(|it| it.is_some_and(|it| is_card(&it)));
-        matches!(outcome, Outcome::Paid(_) | Outcome::Declined) && (self.is_by_owner() || is_by_card)
+    /// P8, V1: if it is paid or declined.
+    pub fn may_see_balance(&self) -> bool {
+        self.is_by_owner() || self.signing().is_ok_and(|it| it.is_some_and(|it| is_card(&it)))
     }
 
     /// Returns what becomes of the card, and the new record.

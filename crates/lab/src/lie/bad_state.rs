@@ -22,8 +22,10 @@ impl Tactic for BadState {
             // A copy under a false signature could crowd out the genuine transfer (L4).
             Output::Send(_, PeerMessage::Forward(entries)) => {
                 for entry in entries {
-                    if let Entry::Transfer(signed) = entry {
-                        signed.signature.0[7] ^= 1;
+                    match entry {
+                        Entry::Transfer(signed) => signed.signature.0[7] ^= 1,
+                        Entry::Operation(signed) => Arc::make_mut(signed).signature.0[7] ^= 1,
+                        _ => {}
                     }
                 }
             }
@@ -92,6 +94,7 @@ fn spoil_block(good: &Block, stage: &mut Stage) -> Arc<Block> {
         7 | 8 if !body.entries.is_empty() => {
             match &mut body.entries[0] {
                 Entry::Transfer(signed) if stage.rng.bool() => signed.signature.0[7] ^= 1,
+                Entry::Operation(signed) if stage.rng.bool() => Arc::make_mut(signed).signature.0[7] ^= 1,
                 _ => body.entries.push(body.entries[0].clone()),
             }
             header.body = body.hash();
@@ -126,8 +129,14 @@ fn spoil_reply(reply: &mut Reply, stage: &mut Stage) {
         Reply::Ballot(ballot) if stage.rng.bool() => ballot.signature.0[7] ^= 1,
         Reply::Ballot(ballot) => ballot.statement.view = View(far(ballot.statement.view.0, stage)),
         Reply::Settled { settlements, .. } | Reply::Proposed { settlements, .. } => {
+            // P10: all that is left of a debit without one of its legs is true.
+            let further_leg = settlements.windows(2).position(|pair| pair[0].0.is_sibling_of(&pair[1].0));
+            if let Some(at) = further_leg.filter(|_| stage.rng.bool()) {
+                return drop(settlements.remove(at + stage.rng.usize(..2)));
+            }
             for (settlement, _) in settlements {
                 match stage.rng.u8(..3) {
+                    0 if matches!(settlement.outcome, Outcome::Denied(_)) => settlement.outcome = Outcome::Done,
                     0 => settlement.outcome = Outcome::Declined,
                     1 => settlement.balance = Amount(settlement.balance.plain().unwrap_or_default().0 ^ 1).into(),
                     _ => settlement.position.height = settlement.position.height.next(),

@@ -2,9 +2,9 @@
 //! validators' rejoins. It also ends epochs for no reason, in the hope that its followers start their clocks afresh;
 //! or it leaves the block that ends one unfinished, so that its successor must finish it and hand the lead back (L1).
 
-use super::{Stage, Tactic, forgery};
-use protocol::wire::{ConsensusMessage, Leadership, PeerMessage, Refusal, Relay, Reply, Request};
-use protocol::{BlockId, Entry, Moment, Seat, SignedTransfer, ViewProof};
+use super::{Stage, Tactic, forgery, submitted};
+use protocol::wire::{ConsensusMessage, Leadership, PeerMessage, Refusal, Relay, Reply};
+use protocol::{BlockId, Moment, Seat, Transaction, ViewProof};
 use std::time::Duration;
 use validator::{Input, Output};
 
@@ -16,23 +16,22 @@ pub struct Censor {
     end: Option<BlockId>,
 }
 
-fn is_victim(signed: &SignedTransfer) -> bool {
-    signed.transfer.payer.0.0[0].is_multiple_of(4)
+fn is_victim(signed: &Transaction) -> bool {
+    signed.account().0.0[0].is_multiple_of(4)
 }
 
 impl Tactic for Censor {
     fn hear(&mut self, mut input: Input, stage: &mut Stage) -> Option<Input> {
-        match &mut input {
-            Input::Request(client, Request::Pay(signed)) if is_victim(signed) => {
-                if stage.rng.bool() {
-                    stage.reply(*client, Reply::NotTaken { id: signed.transfer.id(), why: Refusal::Busy });
-                }
-                return None;
+        if let Some((client, signed)) = submitted(&input).filter(|(_, signed)| is_victim(signed)) {
+            if stage.rng.bool() {
+                stage.reply(client, Reply::NotTaken { id: signed.id(), why: Refusal::Busy });
             }
-            Input::Message(from, PeerMessage::Forward(entries)) => entries.retain(|entry| match entry {
-                Entry::Transfer(signed) => !is_victim(signed),
-                _ => stage.is_ours(from),
-            }),
+            return None;
+        }
+        match &mut input {
+            Input::Message(from, PeerMessage::Forward(entries)) => {
+                entries.retain(|entry| entry.transaction().map_or_else(|| stage.is_ours(from), |it| !is_victim(&it)));
+            }
             // Two censors send a slice's sender back and forth between them.
             Input::Message(from, PeerMessage::Relay(Relay::Slice(_))) => {
                 let ours = Seat::all().find(|&seat| stage.is_ours(&stage.committee().key(seat)));

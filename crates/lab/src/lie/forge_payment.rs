@@ -1,10 +1,11 @@
-//! Leads blocks with a transfer that its payer never signed. Every root in their headers is correct, so only a check
+//! Leads blocks with a transfer or an operation that nobody signed. Every root in their headers is correct, so only a check
 //! of that one signature tells them from good blocks. If they get votes, it runs their rounds to the end.
 
 use super::rounds::Rounds;
 use super::{Stage, Tactic, forgery};
 use protocol::wire::{ConsensusMessage, PeerMessage, Proposal};
-use protocol::{Address, AlreadyChecked, Entry, Kind, Moment, Statement, Transfer};
+use protocol::{AccountAction, Address, AlreadyChecked, Entry, Kind, Moment, Statement, Transaction, fixtures};
+use std::sync::Arc;
 use std::time::Duration;
 use validator::{Input, Output};
 
@@ -38,13 +39,19 @@ impl Tactic for ForgePayment {
     }
 }
 
-/// The same block, in which one of the payers also pays us, under the signature of its true transfer.
+/// The same block, in which one of the payers also pays us or gives us a card, under the signature of its true entry.
 fn with_theft(honest: &Proposal, stage: &mut Stage) -> Option<Proposal> {
     let (header, mut entries) = (&honest.block.header, honest.block.body.entries.clone());
-    let transfers = entries.iter().filter_map(|entry| if let Entry::Transfer(it) = entry { Some(it) } else { None });
-    let mut theft = stage.rng.choice(transfers.collect::<Vec<_>>())?.clone();
-    theft.transfer = Transfer { payee: Address(stage.key.public()), ..theft.transfer };
-    entries.insert(stage.rng.usize(..=entries.len()), Entry::Transfer(theft));
+    let mut theft = stage.rng.choice(Vec::from_iter(entries.iter().filter_map(Entry::transaction)))?;
+    let thief = Address(stage.key.public());
+    match &mut theft {
+        Transaction::Transfer(signed) => signed.transfer.payee = thief,
+        Transaction::Operation(signed) => match &mut Arc::make_mut(signed).operation.action {
+            AccountAction::Debit(debit) => debit.legs.iter_mut().for_each(|leg| leg.payee = thief),
+            action => *action = fixtures::card(thief.0, u64::MAX).into(),
+        },
+    }
+    entries.insert(stage.rng.usize(..=entries.len()), theft.into());
 
     let chain = stage.chain();
     let mut draft = chain.draft(chain.get(&header.parent)?, header.time, honest.block.body.proposer);

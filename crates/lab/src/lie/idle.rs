@@ -1,6 +1,6 @@
 //! Lies that sign nothing false, and only leave work undone.
 
-use super::{Stage, Tactic};
+use super::{Stage, Tactic, submitted};
 use protocol::wire::{ConsensusMessage, PeerMessage, Refusal, Relay, Reply, Request};
 use validator::{Input, Output};
 
@@ -11,9 +11,9 @@ pub struct ServeOnlyFollowers {
 
 impl Tactic for ServeOnlyFollowers {
     fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
-        let Input::Request(client, Request::Pay(signed)) = &input else { return Some(input) };
+        let Some((client, signed)) = submitted(&input) else { return Some(input) };
         if self.says_busy {
-            stage.reply(*client, Reply::NotTaken { id: signed.transfer.id(), why: Refusal::Busy });
+            stage.reply(client, Reply::NotTaken { id: signed.id(), why: Refusal::Busy });
         }
         None
     }

@@ -39,7 +39,7 @@ pub struct Junk {
 
 impl Tactic for Junk {
     fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
-        let is_fare = matches!(input, Input::Request(_, Request::Pay(_)));
+        let is_fare = matches!(input, Input::Request(_, Request::Pay(_) | Request::Submit(_)));
         (!is_fare || !stage.validator.replica().is_leader()).then_some(input)
     }
 

@@ -32,9 +32,10 @@ use collusion::Collusion;
 use false_floor::FalseFloor;
 use false_start::FalseStart;
 use fastrand::Rng;
-use protocol::{Moment, Now, PublicKey, SecretKey};
+use protocol::wire::Request;
+use protocol::{Moment, Now, PublicKey, SecretKey, Transaction};
 use stage::Stage;
-use validator::{Core, Input, Output, Validator};
+use validator::{ClientId, Core, Input, Output, Validator};
 
 /// One way of lying. Whatever a method returns goes on to the validator inside, or out to the world.
 trait Tactic: Send {
@@ -154,5 +155,14 @@ impl Core for Liar {
 
     fn can_rest(&self) -> bool {
         self.tactics.is_empty() && self.stage.validator.can_rest()
+    }
+}
+
+/// The transfer or operation that a client has sent, if this is one.
+fn submitted(input: &Input) -> Option<(ClientId, Transaction)> {
+    match input {
+        Input::Request(client, Request::Pay(signed)) => Some((*client, Transaction::Transfer(signed.clone()))),
+        Input::Request(client, Request::Submit(signed)) => Some((*client, Transaction::Operation(signed.clone()))),
+        _ => None,
     }
 }

@@ -23,6 +23,10 @@ impl Tactic for StaleRead {
                 self.keep(Some(signed.transfer.payer), stage);
                 self.keep(Some(signed.transfer.payee), stage);
             }
+            Input::Request(_, Request::Submit(signed)) if stage.one_in(2) => {
+                self.keep(Some(signed.operation.account), stage);
+                signed.operation.paying_legs().for_each(|leg| self.keep(Some(leg.payee), stage));
+            }
             Input::Request(client, Request::Read { ticket, account, .. }) => {
                 if let Some(reading) = self.answer(*account, stage) {
                     stage.reply(*client, Reply::Reading { ticket: *ticket, reading: Box::new(reading) });

@@ -3,7 +3,8 @@
 
 use super::government::Government;
 use chain::Chain;
-use protocol::{Address, Amount, Genesis, Member, Placement, SecretKey, ShardId, fixtures};
+use fleet::DerivedCard;
+use protocol::{Address, Amount, Authorization, Genesis, Member, Placement, SecretKey, ShardId, fixtures};
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ pub struct Cast {
     pub genesis: Arc<Genesis>,
     /// Each rider's key and opening balance. Some have little and some nothing, so that fares are declined.
     pub accounts: Vec<(SecretKey, Amount)>,
+    has_cards: bool,
     /// By slot.
     chains: Vec<Chain>,
 }
@@ -44,16 +46,22 @@ impl Cast {
 
     fn make(shards: usize, government: &Government) -> Self {
         let account = |number| (fixtures::wallet(number), Amount([10_000, 1_000_000, 300, 0][number as usize % 4]));
-        Self::with_accounts(shards, government, (0..(ACCOUNTS_PER_SHARD * shards) as u64).map(account).collect())
+        Self::with_accounts(shards, government, (0..(ACCOUNTS_PER_SHARD * shards) as u64).map(account).collect(), false)
     }
 
-    pub fn with_accounts(shards: usize, government: &Government, accounts: Vec<(SecretKey, Amount)>) -> Self {
+    pub fn with_accounts(
+        shards: usize,
+        government: &Government,
+        accounts: Vec<(SecretKey, Amount)>,
+        has_cards: bool,
+    ) -> Self {
         let placement = Placement::even(shards);
         let open = |shard| {
             let all = accounts.iter().map(|(key, balance)| (Address(key.public()), *balance));
             let held: Vec<_> =
                 all.filter(|it| it.1 > Amount::ZERO && placement.route(it.0.bucket()).shard == shard).collect();
-            ledger::opening::write(&placement, shard, &held).expect("the accounts are distinct and funded")
+            let cards = held.iter().filter(|_| has_cards).map(|it| (it.0, vec![DerivedCard(it.0).record()])).collect();
+            ledger::opening::write_with(&placement, shard, &held, &cards).expect("the accounts are distinct and funded")
         };
         let (files, openings): (Vec<_>, Vec<_>) = (0..shards as u16).map(ShardId).map(open).unzip();
         let mut genesis = fixtures::genesis(openings);
@@ -64,11 +72,16 @@ impl Cast {
         let chain =
             |(shard, file): (_, Vec<u8>)| Chain::from_genesis(genesis.clone(), shard, &file).expect("it is our own");
         let chains = genesis.directory.shards().zip([Vec::new()].into_iter().chain(files)).map(chain).collect();
-        Self { genesis, accounts, chains }
+        Self { genesis, accounts, has_cards, chains }
     }
 
     pub fn at_genesis(&self, shard: ShardId) -> Chain {
         self.chains[shard.slot()].clone()
+    }
+
+    /// The one with which it opens.
+    pub fn card(&self, account: usize) -> Option<Authorization> {
+        self.has_cards.then(|| DerivedCard(self.address(account)).record())
     }
 
     pub fn address(&self, account: usize) -> Address {

@@ -8,6 +8,7 @@ use client::{Done, Payment, Unknown};
 use consensus::{Note, Reason};
 use governance::{Act, Cause};
 use protocol::wire::{CatchUp, ConsensusMessage, PeerMessage, Refusal, ValidatorState};
+use protocol::{AccountAction, Denial, OperationReceipt, Outcome, Rules};
 use protocol::{AlreadyChecked, BlockId, Entry, Epoch, Height, Kind, QUORUM, Report, ShardId, View};
 use std::collections::{BTreeMap, BTreeSet};
 use validator::{Event, Input, Output, Validator};
@@ -122,6 +123,20 @@ pub enum Mark {
     Rescued,
     /// ...and kept a fare whose fast certificate only its client had seen
     RescueKeptUnseenFare,
+    /// A debit paid several legs. From here on, only seeds with operations reach them
+    SplitPaid,
+    /// A debit was denied, since another had changed the total
+    SecondCaptureDenied,
+    /// A debit was denied, since its authorization was closed or another key's
+    ThiefDenied,
+    /// An account or a card had no room for another record
+    TooManyRecords,
+    /// A resent operation was answered by a new owner
+    OperationAnsweredByNewOwner,
+    /// A debit was paid under an authorization that was made before a move
+    PaidUnderMovedRecord,
+    /// An operation ran on a network that had opened with rules 4
+    OperatedAfterUpgrade,
 }
 
 #[derive(Default)]
@@ -157,6 +172,7 @@ impl Marks {
             Seen::Output(who, Output::Event(event)) if who.role == Role::Honest => self.event(who, event),
             Seen::Output(who, Output::Send(_, message)) if who.role == Role::Honest => self.sent(who, message, truth),
             Seen::Answered(_, Errand { wish: Wish::Pay(_), .. }, Done::Pay(payment)) => self.paid(payment),
+            Seen::Answered(_, _, Done::Submit(it)) if let Some(receipt) = it.receipt() => self.operated(receipt, truth),
             Seen::Answered(_, _, Done::Read(Ok(read))) => {
                 self.mark(Mark::ReadAtNewOwner, read.reading.account.as_ref().is_some_and(|it| it.generation().0 > 1));
             }
@@ -288,6 +304,20 @@ impl Marks {
         };
         self.mark(Mark::ViewChangeAtEpochEnd, listed.any(ends_epoch));
         Some(())
+    }
+
+    fn operated(&mut self, OperationReceipt { operation, settlements, anchor }: &OperationReceipt, truth: &Truth) {
+        let (outcome, shard) = (settlements[0].0.outcome, settlements[0].0.position.shard);
+        let is_debit = matches!(operation.action, AccountAction::Debit(_));
+        let made = operation.authorization().and_then(|id| truth.books.fate(&id));
+        let has_moved = made.is_some_and(|it| it.position.shard != shard);
+        self.mark(Mark::SplitPaid, settlements.len() > 1);
+        self.mark(Mark::SecondCaptureDenied, outcome == Outcome::Denied(Denial::UnexpectedTotal));
+        self.mark(Mark::ThiefDenied, is_debit && outcome == Outcome::Denied(Denial::NotAuthorized));
+        self.mark(Mark::TooManyRecords, outcome == Outcome::Denied(Denial::TooMany));
+        self.mark(Mark::OperationAnsweredByNewOwner, anchor.header().shard != shard);
+        self.mark(Mark::PaidUnderMovedRecord, is_debit && outcome.is_success() && has_moved);
+        self.mark(Mark::OperatedAfterUpgrade, truth.genesis.rules() < Rules::V5);
     }
 
     fn paid(&mut self, payment: &Payment) {

@@ -11,6 +11,8 @@ use std::fmt;
 use std::time::Duration;
 
 pub const FIRST_TO_KEEP_ACQUAINTANCES: u64 = 5_810_000;
+/// Lower seeds play as they did when bugs were found by them.
+pub const FIRST_WITH_OPERATIONS: u64 = 7_000_000;
 
 #[derive(Clone)]
 pub struct Mix {
@@ -38,6 +40,8 @@ pub struct Mix {
     pub liars_rush: bool,
     /// What a liar may turn to. None is a spell of honesty.
     pub lies: Vec<Option<Lie>>,
+    /// P8: whether most taps are of cards, holds and mandates.
+    pub has_operations: bool,
     pub between_taps: Duration,
     pub largest_burst: usize,
     pub one_way: Duration,
@@ -96,6 +100,7 @@ impl Mix {
             traitors: Vec::new(),
             liars_rush: false,
             lies: vec![None],
+            has_operations: false,
             between_taps: ms(40),
             largest_burst: 1,
             one_way: ms(1),
@@ -249,6 +254,7 @@ impl Mix {
             has_short_musters: false,
             liars_rush: rng.u8(..4) < if improvises { 3 } else { 1 },
             lies: drawn.into_iter().map(Some).chain(rng.bool().then_some(None)).collect(),
+            has_operations: seed >= FIRST_WITH_OPERATIONS && !seed.is_multiple_of(5),
             between_taps: span(rng, ms(25), ms(if has_straggler { 40 } else { 300 })),
             largest_burst: if large { pick(rng, &[50, 600, 3000]) } else { pick(rng, &[1, 4, 12, 40]) },
             one_way: span(rng, Duration::from_micros(50), ms(40)),

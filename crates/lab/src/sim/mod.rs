@@ -6,6 +6,7 @@
 
 mod agenda;
 mod campaign;
+mod cardholders;
 mod cast;
 mod checks;
 mod faults;

@@ -5,14 +5,22 @@ use super::checks::Seen;
 use super::mix::{Mix, ms, pick, span};
 use super::network::Party;
 use super::world::World;
-use client::{Done, OpId, Operation, Payment, ReadToken, Subject};
-use protocol::{Address, Amount, Moment, Reference, SignedTransfer, Time, Timing, Transfer};
+use crate::answers::{heard, observe};
+use crate::record::Answer;
+use client::{Done, OpId, Operation, ReadToken, Subject};
+use protocol::{
+    Address, Amount, Moment, Reference, Rules, ShardId, SignedOperation, SignedTransfer, Time, Timing, Transaction,
+    Transfer,
+};
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The account that operators pass round.
 pub const FAVOURITE: usize = 1;
+
+pub const LIFETIMES: [Duration; 7] = [ms(0), ms(400), ms(30_000), ms(30_000), ms(30_000), ms(110_000), ms(110_000)];
 
 pub struct Riders {
     pub tokens: Vec<ReadToken>,
@@ -21,7 +29,9 @@ pub struct Riders {
     pub errands_begun: u64,
     under_way: BTreeMap<(usize, OpId), u64>,
     /// The first few transfers that got a receipt, each with its rider.
-    pub first_settled: Vec<(usize, Box<SignedTransfer>)>,
+    pub first_settled: Vec<(usize, Transaction)>,
+    /// By authorization: the operation that made it, and those that have used it since.
+    pub signed_under: BTreeMap<protocol::OperationId, Vec<Arc<SignedOperation>>>,
     /// The riders who tap. The others are only paid.
     pub travelling: Vec<usize>,
     /// Whether a third of all fares go to the [`FAVOURITE`].
@@ -39,13 +49,26 @@ pub struct Errand {
 #[derive(Clone)]
 pub enum Wish {
     Pay(Box<SignedTransfer>),
+    Submit(Arc<SignedOperation>),
     Read(Address),
+}
+
+impl From<Transaction> for Wish {
+    fn from(transaction: Transaction) -> Self {
+        match transaction {
+            Transaction::Transfer(signed) => Self::Pay(Box::new(signed)),
+            Transaction::Operation(signed) => Self::Submit(signed),
+        }
+    }
 }
 
 impl fmt::Display for Errand {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match &self.wish {
             Wish::Pay(signed) => write!(f, "rider {}'s transfer {:?}", self.rider, signed.transfer.id()),
+            Wish::Submit(it) => {
+                write!(f, "rider {}'s {} {:?}", self.rider, it.operation.action.word(), it.operation.id())
+            }
             Wish::Read(account) => write!(f, "rider {}'s read of {account:?}", self.rider),
         }
     }
@@ -62,6 +85,7 @@ impl Riders {
             errands_begun: 0,
             under_way,
             first_settled: Vec::new(),
+            signed_under: BTreeMap::new(),
             favour_one_payee: mix.government.wishes.iter().any(|wish| wish.name == "pass_one_account_round"),
             last_tap: Moment::NEVER,
         }
@@ -85,10 +109,11 @@ impl World {
     }
 
     pub fn tap(&mut self) {
+        if self.mix.has_operations && self.rng.u8(..3) > 0 {
+            return self.tap_a_card();
+        }
         let rider = pick(&mut self.rng, &self.riders.travelling);
-        // Some riders go by a validator's clock, as a liar would, so that transfers run under wrong clocks too.
-        let skew = if self.rng.u8(..3) == 0 { self.machines[self.rng.usize(..self.machines.len())].skew } else { 0 };
-        let (time, rng) = (Time(self.time().0.saturating_add_signed(skew)), &mut self.rng);
+        let (time, rng) = (self.riders_time(), &mut self.rng);
         let favours = self.riders.favour_one_payee && rng.u8(..3) == 0;
         let payee = if favours { FAVOURITE } else { rng.usize(..self.cast.accounts.len()) };
         let transfer = Transfer {
@@ -98,13 +123,19 @@ impl World {
             amount: Amount(if rng.u8(..40) == 0 { pick(rng, &[0, 9_000, u64::MAX]) } else { rng.u64(1..=400) }),
             nonce: rng.u128(..).to_le_bytes(),
             reference: Reference::default(),
-            expiry: time + pick(rng, &[ms(0), ms(400), ms(30_000), ms(30_000), ms(30_000), ms(110_000), ms(110_000)]),
+            expiry: time + pick(rng, &LIFETIMES),
         };
         let mut signed = transfer.sign(&self.cast.accounts[rider].0);
         if rng.u8(..60) == 0 {
             signed.signature.0[0] ^= 1;
         }
         self.begin_errand(rider, Wish::Pay(Box::new(signed)));
+    }
+
+    /// Some riders go by a validator's clock, as a liar would, so that transfers run under wrong clocks too.
+    pub fn riders_time(&mut self) -> Time {
+        let skew = if self.rng.u8(..3) == 0 { self.machines[self.rng.usize(..self.machines.len())].skew } else { 0 };
+        Time(self.time().0.saturating_add_signed(skew))
     }
 
     pub fn begin_errand(&mut self, rider: usize, wish: Wish) {
@@ -118,6 +149,7 @@ impl World {
         self.checks.observe(Seen::Asked(number, errand));
         let operation = match &errand.wish {
             Wish::Pay(signed) => Operation::Pay((**signed).clone()),
+            Wish::Submit(signed) => Operation::Submit(signed.clone()),
             Wish::Read(account) => {
                 Operation::Read(Subject::Account(*account), self.riders.tokens[errand.rider].clone())
             }
@@ -135,22 +167,26 @@ impl World {
         self.service.hear(number, &done);
         let is_of_rush = self.rush.hear(number, &done, self.now());
         let token = &mut self.riders.tokens[errand.rider];
-        match (done, errand.wish) {
-            (Done::Read(Ok(read)), Wish::Read(account)) => {
+        observe(token, &done);
+        match (heard(&done), errand.wish) {
+            (_, Wish::Read(account)) if let Done::Read(Ok(read)) = &done => {
                 token.merge(&read.token);
                 token.forget_retired(self.gates[gate].session.governances_directory());
                 self.read_the_other_half(number, errand.rider, account);
             }
-            (Done::Pay(Payment::Invalid(_)), _) => {}
-            (Done::Pay(payment), _) if is_of_rush => {
-                payment.receipt().into_iter().for_each(|it| token.observe_receipt(it))
+            (Answer::Invalid, _) => {}
+            (_, Wish::Pay(_)) if is_of_rush => {}
+            (Answer::Settled(_, anchor), Wish::Pay(signed)) => {
+                self.spring_disaster(anchor);
+                self.follow_up(errand.rider, signed.transfer.payee, Transaction::Transfer(*signed));
             }
-            (Done::Pay(payment), Wish::Pay(signed)) if payment.receipt().is_some() => {
-                payment.receipt().inspect(|receipt| token.observe_receipt(receipt));
-                payment.receipt().inspect(|receipt| self.spring_disaster(receipt));
-                self.follow_up(errand.rider, signed);
+            (Answer::Operated(receipt), Wish::Submit(signed)) => {
+                self.spring_disaster(&receipt.anchor);
+                let payee = signed.operation.paying_legs().last().map_or(signed.operation.account, |leg| leg.payee);
+                self.follow_up(errand.rider, payee, Transaction::Operation(signed.clone()));
+                self.follow_operation(errand.rider, signed, receipt.settlements[0].0.outcome);
             }
-            (_, Wish::Pay(signed)) if self.is_out_of_time(&signed.transfer) => {}
+            (_, wish) if self.is_lost(&wish) => {}
             _ => return self.agenda.after(ms(50), move |world| world.attempt(number)),
         }
         self.riders.errands.remove(&number);
@@ -158,28 +194,43 @@ impl World {
 
     /// The oldest errand that can still be answered.
     pub fn unanswered(&self) -> Option<&Errand> {
-        let is_lost =
-            |errand: &Errand| matches!(&errand.wish, Wish::Pay(signed) if self.is_out_of_time(&signed.transfer));
-        self.riders.errands.values().find(|errand| !is_lost(errand))
+        self.riders.errands.values().find(|errand| !self.is_lost(&errand.wish))
+    }
+
+    /// U4: an operation waits for an upgrade only for as long as riders come.
+    fn is_lost(&self, wish: &Wish) -> bool {
+        match wish {
+            Wish::Pay(signed) => self.is_out_of_time(signed.transfer.payer, signed.transfer.expiry),
+            Wish::Submit(signed) => {
+                let (account, is_late) = (signed.operation.account, self.now() > self.riders.last_tap);
+                let lacks_upgrade = self.checks.truth.books.rules(self.home(account)) < Rules::V5;
+                is_late && lacks_upgrade || self.is_out_of_time(account, signed.operation.expiry)
+            }
+            Wish::Read(_) => false,
+        }
     }
 
     /// M3: it is too early, or only the archive knows its fate. A block time that is wrong excuses nothing.
-    fn is_out_of_time(&self, transfer: &Transfer) -> bool {
-        let shard = *self.checks.truth.books.owners(&transfer.payer).last().expect("an account has an owner");
-        let (true_time, block_time) = (self.time(), self.checks.truth.time(shard));
-        transfer.timing(true_time) == Timing::Early || transfer.timing(true_time.min(block_time)) == Timing::PastGrace
+    fn is_out_of_time(&self, payer: Address, expiry: Time) -> bool {
+        let (true_time, block_time) = (self.time(), self.checks.truth.time(self.home(payer)));
+        Timing::of(expiry, true_time) == Timing::Early
+            || Timing::of(expiry, true_time.min(block_time)) == Timing::PastGrace
+    }
+
+    fn home(&self, account: Address) -> ShardId {
+        *self.checks.truth.books.owners(&account).last().expect("an account has an owner")
     }
 
     /// Reads that would miss the transfer if anything let them, and resends that would pay it twice.
-    fn follow_up(&mut self, rider: usize, signed: Box<SignedTransfer>) {
+    fn follow_up(&mut self, rider: usize, payee: Address, signed: Transaction) {
         if self.riders.first_settled.len() < 8 {
             self.riders.first_settled.push((rider, signed.clone()));
         }
         match self.rng.u8(..12) {
-            0 | 1 => self.begin_errand(rider, Wish::Read(signed.transfer.payee)),
-            2 => self.begin_errand(rider, Wish::Read(signed.transfer.payer)),
-            3 => self.begin_later(rider, Wish::Read(signed.transfer.payee), ms(200)),
-            4 => self.begin_later(rider, Wish::Pay(signed), ms(4000)),
+            0 | 1 => self.begin_errand(rider, Wish::Read(payee)),
+            2 => self.begin_errand(rider, Wish::Read(signed.account())),
+            3 => self.begin_later(rider, Wish::Read(payee), ms(200)),
+            4 => self.begin_later(rider, signed.into(), ms(4000)),
             _ => {}
         }
     }
@@ -194,7 +245,7 @@ impl World {
         }
     }
 
-    fn begin_later(&mut self, rider: usize, wish: Wish, at_most: Duration) {
+    pub fn begin_later(&mut self, rider: usize, wish: Wish, at_most: Duration) {
         self.agenda.after(span(&mut self.rng, ms(1), at_most), move |world| {
             if world.now() <= world.riders.last_tap {
                 world.begin_errand(rider, wish);

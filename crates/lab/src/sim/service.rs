@@ -5,6 +5,7 @@
 
 use super::riders::Wish;
 use super::world::World;
+use crate::check::authorizations::available;
 use client::{Done, Payment};
 use protocol::{Amount, DEFAULT_LIFETIME, Reference, ShardId, Transfer};
 use std::collections::{BTreeMap, BTreeSet};
@@ -79,9 +80,11 @@ impl World {
         *self.checks.truth.books.owners(&self.cast.address(account)).last().expect("an account has an owner")
     }
 
-    /// Nothing while the account is between two owners.
+    /// What it can spend (P14). Nothing while the account is between two owners.
     fn balance(&self, account: usize) -> Amount {
         let (truth, owner) = (&self.checks.truth, self.owner(account));
-        truth.books.holding(&self.cast.address(account), owner, truth.height(owner)).map_or(Amount::ZERO, |it| it.1)
+        let account = &self.cast.address(account);
+        let spendable = |(stage, balance)| Amount(available(balance, truth.books.records(account, stage)) as u64);
+        truth.books.holding(account, owner, truth.height(owner)).map_or(Amount::ZERO, spendable)
     }
 }

@@ -39,6 +39,16 @@ fn every_kind_of_operation_gets_the_answer_that_it_should() {
 }
 
 #[test]
+fn the_virtual_clock_gives_the_same_answers() {
+    let rig = rig_with_every_kind_of_row();
+    rig.write("out/requests.csv", "");
+
+    expect_exit(&rig.command("virtual --workload load --requests out/requests.csv").output().unwrap(), 0);
+
+    assert_eq!(Vec::from_iter(rig.requests().iter().map(|row| row["outcome"].as_str())), TRACE.map(|row| row.1));
+}
+
+#[test]
 fn cards_pay_while_their_accounts_move_and_a_validator_comes_back_empty() {
     let faults = "500,move,0,,25\n1000,restart,1,follower,empty-disk\n";
     let report = Rig::new().pass_insisting("--cards --shards 2 --wallets 2000 --rate 200 --seconds 4", faults);

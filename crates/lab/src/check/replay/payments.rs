@@ -51,7 +51,8 @@ impl Books<'_> {
         }
         let sealed = PayerBalance::sealed(self.balance(&account), &Pad::of(signature));
         for (leg, (payee, outcome)) in (0..).zip(results) {
-            let balance = if case.shows_balance(outcome) { sealed } else { PayerBalance::Withheld };
+            let is_shown = matches!(outcome, Outcome::Paid(_) | Outcome::Declined) && case.may_see_balance();
+            let balance = if is_shown { sealed } else { PayerBalance::Withheld };
             self.settle(Settlement { id: blank.id.of_leg(leg), outcome, balance, ..blank }, payee, leg > 0);
         }
         self.replay.operations += 1;

@@ -17,8 +17,8 @@ use super::{Stage, Tactic};
 use fastrand::Rng;
 use mood::{Mood, Topic};
 use moves::{Drafts, Turn};
-use protocol::wire::{ConsensusMessage, PeerMessage, Request};
-use protocol::{Entry, FAULTS, Moment, PublicKey, QUORUM, Statement};
+use protocol::wire::{ConsensusMessage, PeerMessage};
+use protocol::{FAULTS, Moment, PublicKey, QUORUM, Statement};
 use std::collections::BTreeMap;
 use validator::{Input, Output};
 
@@ -44,7 +44,9 @@ impl Tactic for Random {
             return None;
         }
         match &input {
-            Input::Request(_, Request::Pay(signed)) => stage.memory.entries.push(Entry::Transfer(signed.clone())),
+            Input::Request(..) if let Some((_, signed)) = super::submitted(&input) => {
+                stage.memory.entries.push(signed.into())
+            }
             Input::Message(from, message) => {
                 let seat = stage.committee().seat_of(from);
                 let ballot = match (message, seat) {

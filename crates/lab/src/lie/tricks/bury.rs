@@ -59,7 +59,10 @@ impl Tactic for Bury {
             return None;
         }
         match (&input, &mut self.lead) {
-            (Input::Request(_, Request::Pay(_)) | Input::Message(_, PeerMessage::Forward(_)), _) => None,
+            (
+                Input::Request(_, Request::Pay(_) | Request::Submit(_)) | Input::Message(_, PeerMessage::Forward(_)),
+                _,
+            ) => None,
             (Input::Message(_, PeerMessage::Relay(_) | PeerMessage::CatchUp(_)), Some(_)) => None,
             (Input::Message(from, PeerMessage::Consensus(ConsensusMessage::SignedStatement(ballot))), Some(lead)) => {
                 let (statement, signatures) = lead.round.as_mut()?;

@@ -1,4 +1,4 @@
-//! Money is conserved, and credits land exactly once: at each of its final heights, a validator's balances and streams
+//! Money is conserved, and credits land exactly once: at each of its final heights, a validator's balances, authorizations and streams
 //! are those of the books. It serves just the accounts that they give it, and parcels count as money in streams.
 
 use super::books::Item;
@@ -30,7 +30,9 @@ impl Checker for Money {
             return Ok(());
         }
         for account in books.accounts() {
-            let (found, due) = (chain.balance(account), books.holding(account, who.shard, height).map(|it| it.1));
+            let held = books.holding(account, who.shard, height);
+            let due = held.map(|(stage, balance)| (balance, books.records(account, stage).to_vec()));
+            let found = chain.balance(account).map(|balance| (balance, chain.authorizations(account)));
             ensure(found == due, || {
                 format!("{who:?} has {found:?} for {account:?} at height {height}; the books have {due:?}")
             })?;

@@ -4,6 +4,7 @@
 //! that it reflects, and must find the other half of each (Q5).
 
 use super::{Checker, Seen, Truth, Verdict, ensure};
+use crate::answers::heard;
 use crate::sim::riders::{Errand, Wish};
 use client::Done;
 use protocol::{Address, Height, ShardId, TransferId};
@@ -37,14 +38,14 @@ impl Checker for Reads {
             Seen::Asked(number, Errand { rider, wish: Wish::Read(_) }) => {
                 self.by_errand.insert(number, self.by_rider.get(rider).cloned().unwrap_or_default());
             }
-            Seen::Answered(_, Errand { rider, wish: Wish::Pay(signed) }, Done::Pay(payment)) => {
-                if let Some(fate) = payment.receipt().and(truth.books.fate(&signed.transfer.id())) {
+            Seen::Answered(_, Errand { rider, .. }, done) if let Some((first, _)) = heard(done).receipt() => {
+                for (id, fate) in truth.books.legs(first.id) {
                     let (known, from) = (self.by_rider.entry(*rider).or_default(), fate.position.shard);
                     raise(&mut known.heights, from, fate.position.height);
                     fate.credit.inspect(|&(to, position)| raise(&mut known.credits, (from, to), position));
-                    raise(&mut known.stages, signed.transfer.payer, fate.debited);
+                    raise(&mut known.stages, fate.payer, fate.debited);
                     if fate.outcome == "paid" {
-                        known.paid.entry(signed.transfer.payee).or_default().insert(signed.transfer.id());
+                        known.paid.entry(fate.payee).or_default().insert(*id);
                     }
                 }
             }
@@ -55,6 +56,8 @@ impl Checker for Reads {
                 let Some((stage, _)) = due.filter(|&(_, balance)| balance == found) else {
                     return Err(format!("{errand} gave {found} at height {height} of {shard:?}, and not {due:?}"));
                 };
+                let (found, due) = (read.authorizations(), truth.books.records(account, stage));
+                ensure(found == due, || format!("{errand} gave {found:?} at height {height}, and not {due:?}"))?;
                 let known = self.by_errand.remove(&number).expect("it was asked before it was answered");
                 ensure(known.heights.get(&shard) <= Some(&height), || {
                     format!("{errand} went back to height {height}")

@@ -72,11 +72,11 @@ pub fn hurry_calendar(world: &mut World, victim: usize) {
 fn replay_in_the_past(world: &mut World, shard: ShardId) {
     let is_here = |(rider, _): &&(usize, _)| world.directory().shard_of(&world.cast.address(*rider)) == shard;
     let Some((rider, signed)) = world.riders.first_settled.iter().find(is_here).cloned() else { return };
-    let skew = signed.transfer.expiry.0 as i64 - world.time().0 as i64 - 10_000_000;
+    let skew = signed.expiry().0 as i64 - world.time().0 as i64 - 10_000_000;
     let (victims, length) = (world.members(shard).map(|machine| machine.who.machine).collect(), world.a_while());
     world.checks.observe(Seen::Struck(shard));
     skew_for(world, victims, skew, length);
-    world.begin_errand(rider, Wish::Pay(signed));
+    world.begin_errand(rider, Wish::from(signed));
 }
 
 impl World {

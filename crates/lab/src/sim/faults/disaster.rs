@@ -6,7 +6,7 @@ use crate::sim::machine::{Fate, Machine};
 use crate::sim::mix::{ms, pick};
 use crate::sim::network::{Class, Effect, Obstacle, Parties};
 use crate::sim::world::World;
-use protocol::{Height, PublicKey, Receipt, ShardId, Strength, WEAK_QUORUM};
+use protocol::{Anchor, Height, PublicKey, ShardId, Strength, WEAK_QUORUM};
 
 /// For how long it waits for a receipt that only its client has seen.
 const SUSPENSE: std::time::Duration = ms(300);
@@ -32,11 +32,11 @@ impl World {
         self.agenda.after(SUSPENSE, |world| world.destroy_shard(None));
     }
 
-    pub fn spring_disaster(&mut self, receipt: &Receipt) {
-        let certified = &receipt.anchor.certified;
+    pub fn spring_disaster(&mut self, anchor: &Anchor) {
+        let certified = &anchor.certified;
         if self.storm.disaster.as_ref().is_some_and(|disaster| disaster.shard == certified.header.shard) {
             let is_fast = certified.certificate.strength() == Some(Strength::Fast);
-            self.destroy_shard(is_fast.then_some(receipt.anchor.header().height));
+            self.destroy_shard(is_fast.then_some(anchor.header().height));
         }
     }
 

@@ -1,4 +1,5 @@
 mod bugs;
+mod cards;
 mod clocks;
 mod crashes;
 mod governance;
@@ -81,7 +82,7 @@ fn play_until_four_get_there(seeds: impl Iterator<Item = u64>, gets_there: impl 
 
 #[track_caller]
 fn assert_reaches_every_mark_but(campaign: &Campaign, excused: &[Mark]) {
-    let is_due = |mark: &&Mark| !excused.contains(mark);
+    let is_due = |mark: &&Mark| **mark < Mark::SplitPaid && !excused.contains(mark);
     assert!(Mark::value_variants().iter().filter(is_due).all(|mark| campaign.marks.contains_key(mark)), "{campaign}");
 }
 

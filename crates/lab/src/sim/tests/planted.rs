@@ -416,7 +416,11 @@ fn a_rider_who_loses_its_token_misses_the_credit_of_a_debit_that_it_has_read_in_
 
 /// After a move, shows the books a block of the new owner that is made from the entries that `forge` gives.
 fn is_refused_after_a_move(why: &'static str, forge: fn(Entry) -> Option<Entry>) {
-    holds(governed(2, 0, ms(2000)), |world| {
+    is_refused_after_a_move_in(governed(2, 0, ms(2000)), why, forge);
+}
+
+pub fn is_refused_after_a_move_in(mix: Mix, why: &'static str, forge: fn(Entry) -> Option<Entry>) {
+    holds(mix, |world| {
         world.riders.travelling = vec![FAVOURITE];
         world.in_turn(1, |world, _| world.move_favourite_to(ShardId(1 - world.favourites_owner().0)));
         world.agenda.after(ms(1900), move |world| {
@@ -433,7 +437,7 @@ fn is_refused_after_a_move(why: &'static str, forge: fn(Entry) -> Option<Entry>)
     });
 }
 
-fn with_parcel(entry: Entry, spoil: fn(&mut Parcel) -> bool) -> Option<Entry> {
+pub fn with_parcel(entry: Entry, spoil: fn(&mut Parcel) -> bool) -> Option<Entry> {
     let Entry::Slice(mut slice) = entry else { return None };
     let spoilt = slice.entries.iter_mut().any(|it| if let StreamEntry::Parcel(it) = it { spoil(it) } else { false });
     spoilt.then_some(Entry::Slice(slice))

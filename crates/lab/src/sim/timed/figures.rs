@@ -42,6 +42,7 @@ pub struct Figures {
     pub fast_share: f64,
     pub final_per_s: f64,
     pub wait_ms: Percentiles,
+    pub wait_ms_by_op: BTreeMap<&'static str, Percentiles>,
     /// Of the pays that got a receipt.
     pub served_wait_ms: Percentiles,
     pub given_up_ms: Percentiles,
@@ -86,14 +87,18 @@ impl World {
 
     pub(super) fn figures(mut self) -> Figures {
         let super::Timed { window, counts, taps, script, .. } = *self.timed.take().expect("the run is timed");
-        let of = |op| Vec::from_iter(taps.ended.iter().filter(|it| it.op == op && window.contains(&it.tapped)));
+        let of = |is_wanted: fn(Op) -> bool| {
+            Vec::from_iter(taps.ended.iter().filter(|it| is_wanted(it.op) && window.contains(&it.tapped)))
+        };
         let waits = |ended: &[&Ended]| Percentiles::of(ended.iter().map(|it| it.wait).collect());
-        let (pays, seconds) = (of(Op::Pay), window.end.since(window.start).as_secs_f64());
+        let (pays, seconds) = (of(Op::signs), window.end.since(window.start).as_secs_f64());
         let valid = Vec::from_iter(pays.iter().copied().filter(|it| it.outcome != "invalid"));
         let served = Vec::from_iter(valid.iter().copied().filter(|it| it.wait != Wait::FOR_EVER));
+        let of_op =
+            |op: Op| (op.word(), Percentiles::of(valid.iter().filter(|it| it.op == op).map(|it| it.wait).collect()));
         let each = |total: u64| total as f64 / served.len().max(1) as f64;
 
-        let all_pays = || taps.ended.iter().filter(|it| it.op == Op::Pay && it.outcome != "invalid");
+        let all_pays = || taps.ended.iter().filter(|it| it.op.signs() && it.outcome != "invalid");
         let in_time = all_pays().filter(|it| window.contains(&Moment(it.tapped.0.saturating_add(it.wait.0))));
         let mut by_second = vec![Vec::new(); window.end.since(LOAD_BEGINS).as_secs_f64().ceil() as usize];
         for pay in all_pays() {
@@ -101,7 +106,7 @@ impl World {
         }
         let credits = taps.credits.iter().copied().chain(taps.lost_credits().map(|tapped| (tapped, Wait::FOR_EVER)));
         let count = |word| (word, pays.iter().filter(|it| it.outcome == word).count() as u64);
-        let outcomes = ["paid", "declined", "expired", "invalid", "unknown"].map(count);
+        let outcomes = ["paid", "declined", "done", "denied", "expired", "invalid", "unknown"].map(count);
         let votes = counts.first_votes.iter().copied().chain(script.restarted.values().map(|&at| (at, Wait::FOR_EVER)));
         let restarts = Vec::from_iter(
             votes.map(|(at, vote_ms)| Restart { started_ms: at.since(LOAD_BEGINS).as_millis() as u64, vote_ms }),
@@ -113,9 +118,10 @@ impl World {
             fast_share: each(served.iter().filter(|it| it.is_fast).count() as u64),
             final_per_s: in_time.count() as f64 / seconds,
             wait_ms: waits(&valid),
+            wait_ms_by_op: Op::ALL.into_iter().map(of_op).filter(|(_, waits)| waits.count > 0).collect(),
             served_wait_ms: waits(&served),
             given_up_ms: Percentiles::of(pays.iter().filter(|it| it.outcome == "unknown").map(|it| it.took).collect()),
-            read_ms: waits(&of(Op::Read)),
+            read_ms: waits(&of(|op| op == Op::Read)),
             credit_ms: Percentiles::of(credits.filter(|it| window.contains(&it.0)).map(|it| it.1).collect()),
             restart_ms: Percentiles::of(restarts.iter().map(|it| it.vote_ms).collect()),
             restarts,

@@ -54,7 +54,6 @@ pub struct Timed {
 /// Fails if the workload cannot be read, or a fault cannot be applied.
 pub fn play(options: &Options) -> Result<Figures> {
     let workload = options.load.workload(None, options.faults.as_deref())?;
-    anyhow::ensure!(!workload.population.cards, "the virtual clock plays no cards: use `run`");
     let mut world = options.world(&workload)?;
     let end = LOAD_BEGINS + Duration::from_micros(workload.span_us);
     world.timed = Some(Box::new(Timed {
@@ -97,7 +96,7 @@ impl Options {
         let standbys = self.standbys + workload.standbys();
         let government = Government { standbys, policy: self.policy()?, ..Government::idle() };
         self.check_size(shards, standbys)?;
-        let cast = Cast::with_accounts(shards, &government, taps::accounts(workload));
+        let cast = Cast::with_accounts(shards, &government, taps::accounts(workload), workload.population.cards);
         let mix = Mix {
             seed: self.load.seed,
             gates: self.gateways.into(),

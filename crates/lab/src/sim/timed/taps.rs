@@ -2,24 +2,26 @@
 
 use super::LOAD_BEGINS;
 use super::processors::SIGNATURE_CHECK;
+use crate::answers::{heard, observe, word};
 use crate::report::Wait;
 use crate::sim::checks::Seen;
 use crate::sim::mix::ms;
 use crate::sim::network::Party;
 use crate::sim::riders::{Errand, Wish};
 use crate::sim::world::World;
-use crate::workload::{Account, Op, Row, Workload};
-use client::{Done, OpId, Operation, Payment, ReadToken, Subject};
-use protocol::{Amount, DEFAULT_LIFETIME, Moment, SecretKey, ShardId, Strength, Time, Transfer};
+use crate::workload::{Account, Op, Signing, Workload};
+use client::{Done, OpId, Operation, ReadToken, Subject};
+use protocol::{Amount, Moment, SecretKey, ShardId, Strength, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Credits are timed to within this.
 const LOOK_EVERY: Duration = ms(2);
 
 pub struct Taps {
-    rows: Vec<Row>,
+    workload: Workload,
     /// Sorted. An account's place here is its number in the cast.
     accounts: Vec<Account>,
     patience: Duration,
@@ -44,7 +46,7 @@ pub struct Ended {
 }
 
 fn named(workload: &Workload) -> Vec<Account> {
-    BTreeSet::from_iter(workload.rows.iter().flat_map(|row| [row.from, row.to])).into_iter().collect()
+    BTreeSet::from_iter(workload.rows.iter().flat_map(|row| row.accounts(workload.population))).into_iter().collect()
 }
 
 /// Only those that the workload names exist.
@@ -58,7 +60,7 @@ impl Taps {
         let mut file = csv::Writer::from_path(path)?;
         file.write_record(["row", "op", "at_us", "answered_us", "outcome"])?;
         for &Ended { row, op, wait, outcome, .. } in &self.ended {
-            let at_us = self.rows[row].at_us;
+            let at_us = self.workload.rows[row].at_us;
             file.serialize((row, op.word(), at_us, (wait != Wait::FOR_EVER).then(|| at_us + wait.0), outcome))?;
         }
         Ok(file.flush()?)
@@ -66,20 +68,11 @@ impl Taps {
 
     pub fn new(workload: Workload, patience: Duration) -> Self {
         let (begun, under_way, credits_due, ended, credits) = Default::default();
-        Self {
-            accounts: named(&workload),
-            rows: workload.rows,
-            patience,
-            begun,
-            under_way,
-            credits_due,
-            ended,
-            credits,
-        }
+        Self { accounts: named(&workload), workload, patience, begun, under_way, credits_due, ended, credits }
     }
 
     pub fn have_ended(&self) -> bool {
-        self.begun == self.rows.len() && self.under_way.is_empty()
+        self.begun == self.workload.rows.len() && self.under_way.is_empty()
     }
 
     pub fn await_credits(&self) -> bool {
@@ -92,11 +85,11 @@ impl Taps {
     }
 
     pub fn stop(&mut self) {
-        self.rows.truncate(self.begun);
+        self.workload.rows.truncate(self.begun);
     }
 
     fn tapped(&self, row: usize) -> Moment {
-        LOAD_BEGINS + Duration::from_micros(self.rows[row].at_us)
+        LOAD_BEGINS + Duration::from_micros(self.workload.rows[row].at_us)
     }
 
     fn number(&self, account: Account) -> usize {
@@ -121,7 +114,7 @@ impl World {
     fn tap_on_schedule(&mut self) {
         let now = self.now();
         while let taps = &mut self.timed().taps
-            && taps.begun < taps.rows.len()
+            && taps.begun < taps.workload.rows.len()
         {
             let (row, due) = (taps.begun, taps.tapped(taps.begun));
             if due > now {
@@ -133,25 +126,24 @@ impl World {
     }
 
     fn begin_row(&mut self, number: usize) {
-        let taps = &self.timed().taps;
-        let (row, patience) = (taps.rows[number], taps.patience);
-        let (rider, other, signed_at) =
-            (taps.number(row.from), taps.number(row.to), taps.tapped(row.original as usize));
-        let (wish, operation) = if row.op == Op::Read {
-            let (account, token) = (self.cast.address(other), self.riders.tokens[rider].clone());
-            (Wish::Read(account), Operation::Read(Subject::Account(account), token))
-        } else {
-            let transfer = Transfer {
-                network: self.cast.genesis.network,
-                payer: self.cast.address(rider),
-                payee: self.cast.address(other),
-                amount: row.amount,
-                nonce: u128::from(row.original).to_le_bytes(),
-                reference: Default::default(),
-                expiry: Time(self.calendar.0 + signed_at.0) + DEFAULT_LIFETIME,
-            };
-            let signed = transfer.sign(&self.cast.accounts[rider].0);
-            (Wish::Pay(Box::new(signed.clone())), Operation::Pay(signed))
+        let (taps, cast) = (&self.timed.as_ref().expect("the run is timed").taps, &self.cast);
+        let (workload, patience) = (&taps.workload, taps.patience);
+        let (row, address) = (workload.rows[number], |account| cast.address(taps.number(account)));
+        let (rider, start) = (taps.number(row.from), Time(self.calendar.0 + LOAD_BEGINS.0));
+        let signing = Signing { workload, network: cast.genesis.network, salt: 0, start, address };
+        let (wish, operation) = match workload.rows[row.original as usize].op {
+            Op::Read => {
+                let (account, token) = (address(row.to), self.riders.tokens[rider].clone());
+                (Wish::Read(account), Operation::Read(Subject::Account(account), token))
+            }
+            Op::Pay => {
+                let signed = signing.transfer(row.original, cast.address(rider)).sign(&cast.accounts[rider].0);
+                (Wish::Pay(Box::new(signed.clone())), Operation::Pay(signed))
+            }
+            _ => {
+                let signed = Arc::new(signing.operation(row.original));
+                (Wish::Submit(signed.clone()), Operation::Submit(signed))
+            }
         };
         let (errand, gate) = (Errand { rider, wish }, self.rng.usize(..self.gates.len()));
         self.checks.observe(Seen::Asked(number as u64, &errand));
@@ -173,22 +165,19 @@ impl World {
         let Some((row, errand)) = self.timed().taps.under_way.remove(&(gate, op)) else { return };
         self.checks.observe(Seen::Answered(row as u64, &errand, &done));
         let token = &mut self.riders.tokens[errand.rider];
-        let (outcome, receipt) = match &done {
-            Done::Pay(payment) => (payment.word(), payment.receipt()),
-            Done::Read(Ok(read)) => {
-                token.merge(&read.token);
-                ("read", None)
-            }
-            _ => ("unknown", None),
-        };
-        receipt.inspect(|receipt| token.observe_receipt(receipt));
-        if matches!(done, Done::Pay(Payment::Unknown(_)) | Done::Read(Err(_))) {
+        let (mut outcome, receipt) = (word(heard(&done)).as_str(), heard(&done).receipt());
+        observe(token, &done);
+        if let Done::Read(Ok(read)) = &done {
+            token.merge(&read.token);
+            outcome = "read";
+        }
+        if outcome == "unknown" {
             self.trace.answer(now, Party::Gate(gate), &errand, &done);
         }
-        let fate = receipt.and_then(|it| self.checks.truth.books.fate(&it.transfer.id())).copied();
+        let fate = receipt.and_then(|(first, _)| self.checks.truth.books.fate(&first.id)).copied();
         let taps = &mut self.timed().taps;
-        let (op, tapped) = (taps.rows[row].op, taps.tapped(row));
-        if let Some(fate) = fate.filter(|fate| op == Op::Pay && fate.outcome == "paid") {
+        let (op, tapped) = (taps.workload.rows[row].op, taps.tapped(row));
+        if let Some(fate) = fate.filter(|fate| op.signs() && fate.outcome == "paid") {
             match fate.credit {
                 Some((to, place)) => {
                     taps.credits_due.entry((fate.position.shard, to)).or_default().insert(place, (now, row));
@@ -203,7 +192,7 @@ impl World {
             wait: if outcome == "unknown" { Wait::FOR_EVER } else { Wait(now.0 - tapped.0) },
             took: Wait(now.0 - tapped.0),
             outcome,
-            is_fast: receipt.is_some_and(|it| it.anchor.certified.certificate.strength() == Some(Strength::Fast)),
+            is_fast: receipt.is_some_and(|(_, it)| it.certified.certificate.strength() == Some(Strength::Fast)),
         });
     }
 

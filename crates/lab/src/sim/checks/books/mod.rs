@@ -2,14 +2,15 @@
 //! once, a credit lands once and an account has one owner by construction; the checkers hold validators and clients to
 //! these books. Only what governance has ordered is taken on its word.
 
+mod payments;
+
 use super::{Verdict, ensure};
 use crate::check::memory::Memory;
-use crate::lie::is_junk_payer;
 use crate::sim::cast::Cast;
 use crate::sim::memo::Memo;
-use protocol::{Address, Amount, Block, Change, Credit, Entry, GRACE, Generation, Genesis, Header, Height, Order};
-use protocol::{Pad, PayerBalance, Rules};
-use protocol::{Parcel, Position, Route, Run, ShardId, SignedTransfer, Slice, StreamEntry, Time, TransferId, Verifier};
+use protocol::{Address, Amount, Block, Change, Credit, Entry, Generation, Genesis, Header, Height, Order};
+use protocol::{Authorization, Outcome, PayerBalance, Rules};
+use protocol::{Parcel, Position, Route, Run, ShardId, Slice, StreamEntry, Time, TransferId, Verifier};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -34,18 +35,19 @@ struct Account {
     life: Vec<Holding>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Holding {
     shard: ShardId,
     from: Height,
     /// None once it is handed over.
     balance: Option<Amount>,
+    records: Arc<[Authorization]>,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Fate {
     pub position: Position,
-    /// One of M4's words.
+    /// One of M4's words, `done`, or why it was denied.
     pub outcome: &'static str,
     pub balance: PayerBalance,
     /// The shard to which the credit was sent, and its place in that stream. None if it was applied at once.
@@ -74,6 +76,7 @@ pub enum Item {
     Credit(Credit, TransferId),
     /// The cast is small enough for one parcel.
     Accounts(BTreeMap<Address, Amount>),
+    Authorizations(Vec<(Address, Vec<Authorization>)>),
     /// So many of these.
     Memory(usize, Arc<BTreeSet<TransferId>>),
     /// With the expiries of the transfers that have run, and are in no `Memory`.
@@ -85,7 +88,7 @@ impl Item {
         match self {
             Self::Credit(credit, _) => credit.amount.0.into(),
             Self::Accounts(balances) => balances.values().map(|balance| u128::from(balance.0)).sum(),
-            Self::Memory(..) | Self::Title(..) => 0,
+            Self::Authorizations(_) | Self::Memory(..) | Self::Title(..) => 0,
         }
     }
 }
@@ -95,7 +98,8 @@ impl Books {
         let open = |number| {
             let (address, balance) = (cast.address(number), Some(cast.accounts[number].1));
             let shard = cast.genesis.directory.shard_of(&address);
-            (address, Account { owners: vec![shard], life: vec![Holding { shard, from: Height(0), balance }] })
+            let records = cast.card(number).into_iter().collect();
+            (address, Account { owners: vec![shard], life: vec![Holding { shard, from: Height(0), balance, records }] })
         };
         let (accounts, (hearsay, rules, fates, memories, streams)) =
             ((0..cast.accounts.len()).map(open).collect(), Default::default());
@@ -118,8 +122,19 @@ impl Books {
         Some((stage, life[stage].balance?))
     }
 
+    /// Its authorizations at a stage of its life. One that is yet to come means the latest.
+    pub fn records(&self, account: &Address, stage: usize) -> &[Authorization] {
+        let life = &self.accounts[account].life;
+        &life[stage.min(life.len() - 1)].records
+    }
+
     pub fn fate(&self, id: &TransferId) -> Option<&Fate> {
         self.fates.get(id)
+    }
+
+    /// The fate of each paying leg of a paid debit, and otherwise the only one.
+    pub fn legs(&self, id: TransferId) -> impl Iterator<Item = (&TransferId, &Fate)> {
+        (0..).map_while(move |leg| self.fates.get_key_value(&id.of_leg(leg)))
     }
 
     pub fn fates(&self) -> impl ExactSizeIterator<Item = &Fate> {
@@ -158,18 +173,17 @@ impl Books {
     }
 
     pub fn holds_forgery(&self, block: &Block) -> bool {
-        let is_forged =
-            |entry: &Entry| matches!(entry, Entry::Transfer(signed) if !self.verifier.all_valid(&[signed.check()]));
-        block.body.entries.iter().any(is_forged)
+        block.body.entries.iter().filter_map(Entry::transaction).any(|it| !self.verifier.all_valid(&[it.check()]))
     }
 
     /// The next final block of its shard.
     pub fn enter(&mut self, block: &Block) -> Verdict {
-        let genesis_time = self.genesis.time;
+        let (genesis_time, parents_rules) = (self.genesis.time, self.rules(block.header.shard));
         self.memory(&block.header).begin_block(block.header.time, genesis_time);
         (0..).zip(&block.body.entries).try_for_each(|(index, entry)| match entry {
             Entry::Transfer(signed) => self.settle(signed, &block.header, index),
-            Entry::Operation(_) => Err("a block holds an operation, which no rider has signed".into()),
+            Entry::Operation(_) if parents_rules < Rules::V5 => Err("a block holds an operation before rules 5".into()),
+            Entry::Operation(signed) => self.operate(signed, &block.header, index),
             Entry::Slice(slice) => self.land(slice, &block.header),
             Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) | Entry::Successions(_) | Entry::Preview(_) => {
                 Ok(())
@@ -179,7 +193,7 @@ impl Books {
         Ok(())
     }
 
-    fn rules(&self, shard: ShardId) -> Rules {
+    pub fn rules(&self, shard: ShardId) -> Rules {
         self.rules.get(&shard).copied().unwrap_or(self.genesis.rules())
     }
 
@@ -187,42 +201,16 @@ impl Books {
         self.memories.entry(header.shard).or_default()
     }
 
-    fn settle(&mut self, signed: &SignedTransfer, header: &Header, index: u32) -> Verdict {
-        let (&Header { shard, height, time, .. }, transfer, id) = (header, &signed.transfer, signed.transfer.id());
-        let (payer, payee, expiry) = (transfer.payer, transfer.payee, transfer.expiry);
-        let verified = signed.clone().verify(self.genesis.network, &*self.verifier);
-        verified.map_err(|why| format!("{id:?} is invalid: {why}"))?;
-        // Only the lie `junk` has payers outside the cast. They have nothing.
-        if !self.accounts.contains_key(&payer) && is_junk_payer(&payer) {
-            let life = vec![Holding { shard, from: Height(0), balance: Some(Amount::ZERO) }];
-            self.accounts.insert(payer, Account { owners: vec![shard], life });
-        }
-        let (_, before) =
-            self.holding(&payer, shard, height).ok_or(format!("{id:?} is from another shard's account"))?;
-        ensure(time <= expiry + GRACE, || format!("{id:?} executes after its grace"))?;
-        let (outcome, (credit, credited)) = match before.checked_sub(transfer.amount) {
-            _ if time > expiry => ("expired", (None, None)),
-            None => ("declined", (None, None)),
-            Some(rest) => {
-                self.set(&payer, shard, height, Some(rest));
-                ("paid", self.deliver(Credit { payee, amount: transfer.amount }, id, header))
-            }
-        };
-        let (debited, balance) = self.holding(&payer, shard, height).expect("it was just debited");
-        let position = Position { shard, height, index };
-        let is_sealed = self.rules(shard) >= Rules::V5;
-        let balance =
-            if is_sealed { PayerBalance::sealed(balance, &Pad::of(&signed.signature)) } else { balance.into() };
-        let fate = Fate { position, outcome, balance, credit, debited, credited, forwardings: 0, payer, payee, expiry };
-        self.memory(header).note(expiry, id);
-        self.fates.insert(id, fate).map_or(Ok(()), |first| Err(format!("{id:?} executes again, after {first:?}")))
-    }
-
     /// Returns the stage that this begins.
     pub fn set(&mut self, account: &Address, shard: ShardId, from: Height, balance: Option<Amount>) -> usize {
         let life = &mut self.accounts.get_mut(account).expect("only the cast is paid").life;
-        life.push(Holding { shard, from, balance });
+        life.push(Holding { shard, from, balance, records: life[life.len() - 1].records.clone() });
         life.len() - 1
+    }
+
+    pub fn set_records(&mut self, account: &Address, at: &Header, records: Vec<Authorization>) {
+        let life = &mut self.accounts.get_mut(account).expect("only the cast has records").life;
+        life.push(Holding { from: at.height, records: records.into(), ..life[life.len() - 1] });
     }
 
     /// Applies a credit or sends it on. Returns a [`Fate`]'s `credit` or its `credited`.
@@ -286,6 +274,7 @@ impl Books {
             (Parcel::Accounts(found), Item::Accounts(due)) => {
                 found.len() == due.len() && found.iter().copied().collect::<BTreeMap<_, _>>() == *due
             }
+            (Parcel::Authorizations(found), Item::Authorizations(due)) => found == due,
             (Parcel::Memory(found), Item::Memory(count, due)) => {
                 let true_ones = found.iter().filter(|it| due.contains(&it.id) && self.fates[&it.id].is(it));
                 found.len() == *count && true_ones.map(|it| it.id).collect::<BTreeSet<_>>().len() == *count
@@ -317,7 +306,7 @@ impl Books {
                     self.set(&account, header.shard, header.height, Some(balance));
                 }
             }
-            Item::Accounts(_) | Item::Memory(..) => {}
+            Item::Accounts(_) | Item::Authorizations(_) | Item::Memory(..) => {}
         }
     }
 
@@ -351,27 +340,55 @@ impl Books {
         }
         let funded: BTreeMap<_, _> = balances.clone().into_iter().filter(|it| it.1 > Amount::ZERO).collect();
         let moves = |id: &TransferId| balances.contains_key(&self.fates[id].payer);
-        let memory: Arc<BTreeSet<_>> = Arc::new(self.memories[&shard].needed().filter(moves).collect());
+        let mut memory = BTreeSet::new();
+        let in_order = Vec::from_iter(self.memories[&shard].needed().filter(|id| moves(id) && memory.insert(*id)));
+        let memory = Arc::new(memory);
         let left_out = self.fates.iter().filter(|(id, _)| moves(id) && !memory.contains(id));
         let forgotten = left_out.map(|(_, fate)| fate.expiry).collect();
-        let sizes = (0..memory.len()).step_by(Parcel::MAX_SETTLEMENTS).map(|done| memory.len() - done);
-        let memories = sizes.map(|left| Item::Memory(left.min(Parcel::MAX_SETTLEMENTS), memory.clone()));
+        let entries = in_order.chunk_by(|a, b| self.fates[a].position == self.fates[b].position);
+        let memories = parcels(entries, |legs| legs.len(), Parcel::MAX_SETTLEMENTS);
+        let memories = memories.into_iter().map(|some| Item::Memory(some.concat().len(), memory.clone()));
+        let mut records = Vec::from_iter(balances.keys().map(|it| (*it, self.records(it, usize::MAX).to_vec())));
+        records.retain(|(_, records)| !records.is_empty());
+        records.sort_by_cached_key(|(account, _)| account.place());
+        let records =
+            parcels(records, |it| it.1.len(), Parcel::MAX_AUTHORIZATIONS).into_iter().map(Item::Authorizations);
         let accounts = (!funded.is_empty()).then_some(Item::Accounts(funded));
         let title = Item::Title(run, forgotten, self.memories[&shard].steady_time(), balances);
-        for item in accounts.into_iter().chain(memories).chain([title]) {
+        for item in accounts.into_iter().chain(records).chain(memories).chain([title]) {
             self.send(item, header, to);
         }
         Ok(())
     }
 }
 
+/// Each is filled as far as the next item fits.
+fn parcels<T>(items: impl IntoIterator<Item = T>, size: impl Fn(&T) -> usize, most: usize) -> Vec<Vec<T>> {
+    let (mut parcels, mut filled) = (Vec::<Vec<T>>::new(), most);
+    for item in items {
+        filled += size(&item);
+        match parcels.last_mut().filter(|_| filled <= most) {
+            Some(last) => last.push(item),
+            None => {
+                filled = size(&item);
+                parcels.push(vec![item]);
+            }
+        }
+    }
+    parcels
+}
+
+fn word(outcome: Outcome) -> &'static str {
+    if let Outcome::Denied(why) = outcome { why.word() } else { outcome.word() }
+}
+
 impl Fate {
     pub fn is(&self, shown: &protocol::Settlement) -> bool {
         let credit = match shown.outcome {
-            protocol::Outcome::Paid(route) => route.position.map(|position| (route.shard, position)),
+            Outcome::Paid(route) => route.position.map(|position| (route.shard, position)),
             _ => None,
         };
         (self.position, self.outcome, self.balance, self.credit, self.expiry)
-            == (shown.position, shown.outcome.word(), shown.balance, credit, shown.expiry)
+            == (shown.position, word(shown.outcome), shown.balance, credit, shown.expiry)
     }
 }
