@@ -11,7 +11,7 @@ pub use rotation::Source;
 
 use crate::ClientId;
 use flow::QueueLimit;
-use protocol::{Address, Moment, SEATS, Seat, Transaction, TransferId, Verifier};
+use protocol::{AccountAction, Address, Moment, PublicKey, SEATS, Seat, Transaction, TransferId, Verifier};
 use rotation::Rotation;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
@@ -123,7 +123,7 @@ impl Mempool {
             if !self.has_room(source, now) {
                 return false;
             }
-            match self.next_turn(client, funded.then_some(transfer.signer()), transfer.weight(), now) {
+            match self.next_turn(client, funded.then(|| payer_of(&transfer)), transfer.weight(), now) {
                 Turn::Rider => self.ready.push(source, id),
                 Turn::At(turn) => drop(self.delayed.entry(client.key()).or_default().insert((turn, id, client))),
                 Turn::TooFar => return false,
@@ -346,4 +346,15 @@ impl Mempool {
         let turns = self.delayed.values().filter_map(BTreeSet::first).map(|&(turn, ..)| turn);
         if self.queued() > 0 { Moment(0) } else { turns.min().unwrap_or(Moment::NEVER).max(self.spare.from) }
     }
+}
+
+/// P8: whose turn it takes. Any key may close an overdue hold, and keys are free, so there the hold stands for them all.
+fn payer_of(transfer: &Transaction) -> Address {
+    if let Transaction::Operation(signed) = transfer
+        && let AccountAction::Close(hold) = signed.operation.action
+        && !signed.operation.is_by_owner()
+    {
+        return Address(PublicKey(hold.0));
+    }
+    transfer.signer()
 }

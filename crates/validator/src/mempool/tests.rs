@@ -65,3 +65,16 @@ fn a_busy_payer_goes_after_the_riders_of_its_own_key() {
     offer(&mut pool, 1, 1, 1..=100, true);
     assert_eq!(taken_of(&busy, &mut pool, 101), 1);
 }
+
+/// If they have expired they leave the hold open, so it can be done for ever.
+#[test]
+fn ever_new_keys_that_close_one_overdue_hold_take_one_riders_turn() {
+    let (mut pool, close) = (Mempool::new(5000, 10_000), AccountAction::Close(TransferId([7; 32])));
+    for stranger in 1..=200 {
+        let operation = fixtures::operation(fixtures::address(0), fixtures::address(stranger).0, close.clone(), 0);
+        let (id, signed) = (operation.id(), operation.sign(&fixtures::wallet(stranger)));
+        pool.submit(ClientId(0), id, signed.into(), true, Moment(1_000_000));
+    }
+    let honest = offer(&mut pool, 0, 0, 0..100, true);
+    assert_eq!(taken_of(&honest, &mut pool, 101), 100);
+}
