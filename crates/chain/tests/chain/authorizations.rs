@@ -39,7 +39,7 @@ pub fn card(limit: u64) -> Authorize {
     fixtures::card(key(CARD).public(), limit)
 }
 
-fn mandate(limit: u64, payees: &[Wallet]) -> Authorize {
+pub fn mandate(limit: u64, payees: &[Wallet]) -> Authorize {
     Authorize { payees: payees.iter().copied().map(address).collect(), ..fixtures::card(key(OFFICE).public(), limit) }
 }
 

@@ -17,4 +17,5 @@ mod sealing;
 mod skimming;
 mod snapshots;
 mod streams;
+mod thieves;
 mod upgrades;
