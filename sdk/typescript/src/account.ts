@@ -33,7 +33,7 @@ export const Address: Codec<Address> = converted(bytes(32), addressOf, keyOf);
 export function parseAddress(text: string): Address {
   const key = keyOf(text);
   const lost = "nobody can hold the key of this address, or anybody can; money sent to it would be lost";
-  ensure(isUsable(key), "Malformed", lost);
+  ensure(isUsable(text), "Malformed", lost);
   return addressOf(key);
 }
 
@@ -42,15 +42,14 @@ const SMALL_ORDER = new Set(ED25519_TORSION_SUBGROUP.map((point) => yOf(hexToByt
 
 /** Non-canonical or of small order, in which case ZIP-215 could let anyone sign for it. */
 export function isWeak(key: Uint8Array): boolean {
-  return yOf(key) >= ed25519.Point.Fp.ORDER || SMALL_ORDER.has(yOf(key));
+  const y = yOf(key);
+  return y >= ed25519.Point.Fp.ORDER || SMALL_ORDER.has(y);
 }
-
-const isOnTheCurve = memoized((key) => ed25519.utils.isValidPublicKey(hexToBytes(key)));
 
 /** Not weak, and a point of the curve, so that a secret key for it can exist. */
-export function isUsable(key: Uint8Array): boolean {
-  return !isWeak(key) && isOnTheCurve(bytesToHex(key));
-}
+export const isUsable = memoized(
+  (address: Address) => !isWeak(keyOf(address)) && ed25519.utils.isValidPublicKey(keyOf(address)),
+);
 
 /** 256 bits, which lead from the root of all accounts down to this one. */
 export function placeOf(account: Address): bigint {

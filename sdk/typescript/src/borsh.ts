@@ -1,11 +1,11 @@
 // The canonical encoding. A codec is also the definition of its type, and refuses all bytes but the canonical ones.
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { ensure, parsing } from "./errors.js";
+import { ensure, Invalid, parsing } from "./errors.js";
 
 export interface Codec<T> {
   read(input: Input): T;
-  write(value: T, output: number[]): void;
+  write(value: T, output: Output): void;
 }
 
 export type Value<C> = C extends Codec<infer T> ? T : never;
@@ -55,10 +55,53 @@ class Input {
   }
 }
 
-export function encode<T>(codec: Codec<T>, value: T): Uint8Array {
-  const output: number[] = [];
+class Output {
+  #bytes = new Uint8Array(512);
+  #length = 0;
+
+  put(bytes: Uint8Array): void {
+    const at = this.#extend(bytes.length);
+    this.#bytes.set(bytes, at);
+  }
+
+  number(size: 1 | 2 | 4, value: number): void {
+    const at = this.#extend(size);
+    for (let index = 0; index < size; index++) this.#bytes[at + index] = value >>> (8 * index);
+  }
+
+  /** They are good until the next write. */
+  take(): Uint8Array {
+    const written = this.#bytes.subarray(0, this.#length);
+    this.#length = 0;
+    return written;
+  }
+
+  #extend(count: number): number {
+    this.#length += count;
+    if (this.#length > this.#bytes.length) {
+      const larger = new Uint8Array(2 * this.#length);
+      larger.set(this.#bytes);
+      this.#bytes = larger;
+    }
+    return this.#length - count;
+  }
+}
+
+/** Allocating one takes longer than hashing it. */
+let spare: Output | undefined;
+
+/** `use` must not keep the bytes. */
+export function withEncoded<T, R>(codec: Codec<T>, value: T, use: (bytes: Uint8Array) => R): R {
+  const output = spare ?? new Output();
+  spare = undefined;
   codec.write(value, output);
-  return Uint8Array.from(output);
+  const result = use(output.take());
+  spare = output;
+  return result;
+}
+
+export function encode<T>(codec: Codec<T>, value: T): Uint8Array {
+  return withEncoded(codec, value, (bytes) => bytes.slice());
 }
 
 export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
@@ -90,13 +133,17 @@ export function limited<T>(inner: Codec<T>, holds: (value: T) => boolean, rule: 
   return converted(inner, checked, checked);
 }
 
-function writeUnsigned(size: number, value: bigint, output: number[]): void {
-  ensure(BigInt.asUintN(8 * size, value) === value, "Malformed", "a number does not fit its unsigned bytes");
-  for (let index = 0; index < size; index++) output.push(Number((value >> BigInt(8 * index)) & 0xffn));
-}
+const UNFIT = "a number does not fit its unsigned bytes";
 
 function unsigned(size: 1 | 2 | 4): Codec<number> {
-  return { read: (input) => input.number(size), write: (value, output) => writeUnsigned(size, BigInt(value), output) };
+  const end = 2 ** (8 * size);
+  return {
+    read: (input) => input.number(size),
+    write(value, output) {
+      ensure(Number.isInteger(value) && value >= 0 && value < end, "Malformed", UNFIT);
+      output.number(size, value);
+    },
+  };
 }
 
 export const u8 = unsigned(1);
@@ -104,7 +151,11 @@ export const u16 = unsigned(2);
 export const u32 = unsigned(4);
 export const u64: Codec<bigint> = {
   read: (input) => input.u64(),
-  write: (value, output) => writeUnsigned(8, value, output),
+  write(value, output) {
+    ensure(BigInt.asUintN(64, value) === value, "Malformed", UNFIT);
+    output.number(4, Number(value & 0xffff_ffffn));
+    output.number(4, Number(value >> 32n));
+  },
 };
 
 /** One of `choices`, by its number. */
@@ -123,8 +174,8 @@ export function bytes(length: number): Codec<Uint8Array> {
   return {
     read: (input) => input.take(length),
     write(value, output) {
-      ensure(value.length === length, "Malformed", `expected ${length} bytes, and got ${value.length}`);
-      for (const byte of value) output.push(byte);
+      if (value.length !== length) throw new Invalid("Malformed", `expected ${length} bytes, and got ${value.length}`);
+      output.put(value);
     },
   };
 }
@@ -136,7 +187,9 @@ export function array<T>(item: Codec<T>, length: number): Codec<T[]> {
     read(input) {
       // Every item takes a byte at least, so a count that lies cannot make us allocate.
       ensure(length <= input.left, "Malformed", "the bytes end too soon");
-      return Array.from({ length }, () => item.read(input));
+      const items: T[] = [];
+      while (items.length < length) items.push(item.read(input));
+      return items;
     },
     write(items, output) {
       ensure(items.length === length, "Malformed", `expected ${length} items, and got ${items.length}`);
@@ -172,6 +225,7 @@ export function marked<T>(inner: Codec<T>, isEmpty: (value: T) => boolean): Code
 
 // By default a decoder mends bad bytes and drops a byte order mark, and the text would no longer hash as it came.
 const UTF8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+const ENCODER = new TextEncoder();
 
 export const string: Codec<string> = {
   read(input) {
@@ -179,7 +233,7 @@ export const string: Codec<string> = {
     return parsing("a string is not UTF-8", () => UTF8.decode(utf8));
   },
   write(text, output) {
-    const utf8 = new TextEncoder().encode(text);
+    const utf8 = ENCODER.encode(text);
     u32.write(utf8.length, output);
     bytes(utf8.length).write(utf8, output);
   },

@@ -3,6 +3,7 @@
 import { array, limited, list, oneOf, option, pair, string, struct, u8, u16, u64, type Value } from "./borsh.js";
 import { ensure } from "./errors.js";
 import { Hash, hashOf } from "./hash.js";
+import { memoized } from "./memo.js";
 import { Key, prepareSignature, Signature, verifySignature } from "./signature.js";
 import { Network } from "./transfer.js";
 
@@ -64,9 +65,13 @@ export const headerHash = (header: Header) => hashOf("header", Header, header);
 
 /** What a header names its committee by. A rejoin ends an epoch, and leaves this as it was. */
 export function signersOf({ members, seatedBy }: Committee): string {
-  const keys = members.map(({ key }) => key);
-  return hashOf("signers", pair(array(Key, SEATS), option(Hash)), [keys, seatedBy]);
+  return hashOfSigners([seatedBy ?? "", ...members.map(({ key }) => key)].join());
 }
+
+const hashOfSigners = memoized((names) => {
+  const [seatedBy, ...keys] = names.split(",");
+  return hashOf("signers", pair(array(Key, SEATS), option(Hash)), [keys, seatedBy || null]);
+});
 
 /** All 7 votes are a fast certificate, and 5 commits or more a commit certificate. Nothing else is final. */
 export function verifyCertificate({ header, certificate }: FinalHeader, committee: Committee): void {

@@ -3,7 +3,7 @@
 import { type Address, parseAddress } from "./account.js";
 import { Archive, nullIfAbsent } from "./archive/index.js";
 import { type Balance, BalanceRead, shorten } from "./balance.js";
-import { type Batching, forEachAtOnce } from "./batch.js";
+import { type Batching, forEachAtOnce, waves } from "./batch.js";
 import { decode, type Hex } from "./borsh.js";
 import type { Directory } from "./directory.js";
 import { ensure, Invalid, Unknown } from "./errors.js";
@@ -130,10 +130,11 @@ export class Client {
     ended: (outcome: EndingOf<T>, signed: T) => unknown,
     batching: Batching = {},
   ): Promise<void> {
-    const { patienceMs } = batching;
-    return forEachAtOnce(all, batching, async (signed) =>
-      ended((await this.#send(signed, { patienceMs })) as EndingOf<T>, signed),
-    );
+    const [patience, nextWave] = [{ patienceMs: batching.patienceMs, isBatch: true }, waves(batching)];
+    return forEachAtOnce(all, batching, async (signed) => {
+      await nextWave();
+      await ended((await this.#send(signed, patience)) as EndingOf<T>, signed);
+    });
   }
 
   /**

@@ -4,6 +4,7 @@ import { base64 } from "@scure/base";
 import { Answer } from "./answer.js";
 import type { Hex } from "./borsh.js";
 import { ensure, Invalid, type Reason, Unknown } from "./errors.js";
+import { type Exchange, overFetch, overNode, type Reply, type Transport } from "./transport.js";
 
 /** How long one gateway may take over a request, before another has its turn. */
 const TURN_MS = 2_000;
@@ -37,6 +38,7 @@ export interface GatewayOptions {
   trustedGateway?: string;
   /** From `ridgeline token add`, or `ridgeline credential issue`. A function, such as `asRider` gives, is called for each request but the genesis's. */
   bearer?: string | ((network: Hex) => string);
+  /** Unless it is given, a batch in Node.js goes by `node:https` and its global agent, which is quicker. */
   fetch?: typeof fetch;
 }
 
@@ -47,7 +49,7 @@ export interface Patience {
   signal?: AbortSignal;
 }
 
-type Settings = Omit<GatewayOptions, "bearer"> & { bearer(): string | undefined };
+type Settings = Omit<GatewayOptions, "bearer"> & { bearer(): string | undefined; transport: Transport };
 
 const canonical = (url: string) => new URL(url).href.replace(/\/$/, "");
 
@@ -59,22 +61,28 @@ export function asUnknown(error: unknown): unknown {
 export class Gateways {
   readonly #urls: string[];
   readonly #options: Settings;
+  readonly #forBatches: Settings;
   #turn = 0;
 
   constructor(options: GatewayOptions, network?: Hex) {
     this.#urls = [...new Set([options.gateways, options.trustedGateway ?? []].flat().map(canonical))];
     if (this.#urls.length === 0) throw new TypeError("give the URL of at least one gateway");
     const bearer = () => (typeof options.bearer === "function" ? network && options.bearer(network) : options.bearer);
-    this.#options = { ...options, bearer };
+    this.#options = { ...options, bearer, transport: overFetch(options.fetch) };
+    this.#forBatches = overNode && !options.fetch ? { ...this.#options, transport: overNode } : this.#options;
   }
 
   /** Runs `attempt` with one gateway after another, until it succeeds. Throws `Unknown` when patience is over. */
-  async persist<T>({ patienceMs = 10_000, signal }: Patience, attempt: (gateway: Gateway) => Promise<T>): Promise<T> {
+  async persist<T>(
+    { patienceMs = 10_000, signal, isBatch }: Patience & { isBatch?: boolean },
+    attempt: (gateway: Gateway) => Promise<T>,
+  ): Promise<T> {
     const deadline = performance.now() + patienceMs;
+    const options = isBatch ? this.#forBatches : this.#options;
     for (let failures = 1; ; failures++) {
       const turn = this.#turn;
       try {
-        return await attempt(new Gateway(this.#urls[turn] as string, this.#options, deadline, signal));
+        return await attempt(new Gateway(this.#urls[turn] as string, options, deadline, signal));
       } catch (error) {
         const unknown = asUnknown(error);
         if (!(unknown instanceof Unknown)) throw error;
@@ -136,22 +144,20 @@ export class Gateway {
   /** A GET, or a POST of `body`. */
   async ask(path: string, details: Details = {}): Promise<Answer> {
     // A gateway that hands out committee after committee, ever so slowly, must not hold us past the deadline either.
-    const [waitMs, stop] = [
-      Math.min(details.turnMs ?? TURN_MS, this.deadline - performance.now()),
-      new AbortController(),
-    ];
-    const send = await this.#prepare(path, waitMs, details, stop);
-    return this.#within(waitMs + SLACK_MS, stop, async () => answerTo(path, await send()));
+    const waitMs = Math.min(details.turnMs ?? TURN_MS, this.deadline - performance.now());
+    const exchange = this.#send(path, waitMs, details);
+    return this.#within(waitMs + SLACK_MS, exchange, async () => answerTo(path, await exchange.reply));
   }
 
   /** A GET of any number of lines. All that is left of the patience goes to the first, and as much to each later piece. */
-  async download(path: string, details: Details): Promise<{ headers: Headers; lines: AsyncIterable<string> }> {
-    const [waitMs, stop] = [this.deadline - performance.now(), new AbortController()];
-    const within = <T>(step: () => Promise<T>) => this.#within(waitMs + SLACK_MS, stop, step);
-    const response = await within(await this.#prepare(path, Math.min(waitMs, LONGEST_WAIT_MS), details, stop));
-    if (response.status !== 200) (await within(() => answerTo(path, response))).archived();
+  async download(path: string, details: Details): Promise<{ header: Reply["header"]; lines: AsyncIterable<string> }> {
+    const waitMs = this.deadline - performance.now();
+    const exchange = this.#send(path, Math.min(waitMs, LONGEST_WAIT_MS), details);
+    const within = <T>(step: () => Promise<T>) => this.#within(waitMs + SLACK_MS, exchange, step);
+    const reply = await within(() => exchange.reply);
+    if (reply.status !== 200) (await within(() => answerTo(path, reply))).archived();
+    const { header, next } = reply;
     async function* lines() {
-      const next = piecesOf(response);
       try {
         for (let [rest, piece] = ["", await within(next)]; piece !== undefined; piece = await within(next)) {
           const whole = (rest + piece).split("\n");
@@ -160,14 +166,15 @@ export class Gateway {
           yield* whole;
         }
       } finally {
-        stop.abort();
+        exchange.cancel();
       }
     }
-    return { headers: response.headers, lines: lines() };
+    return { header, lines: lines() };
   }
 
-  async #prepare(path: string, waitMs: number, { body, readToken, signature }: Details, { signal }: AbortController) {
-    const [bearer, { fetch = globalThis.fetch }] = [this.options.bearer(), this.options];
+  #send(path: string, waitMs: number, { body, readToken, signature }: Details): Exchange {
+    if (this.signal?.aborted) throw new Unknown("unreachable", "the caller has given up");
+    const bearer = this.options.bearer();
     const headers = {
       ...(bearer && { authorization: `Bearer ${bearer}` }),
       "read-token": readToken ?? "none",
@@ -176,19 +183,23 @@ export class Gateway {
     };
     const url = `${this.url}${path}${path.includes("?") ? "&" : "?"}wait_ms=${Math.max(0, Math.ceil(waitMs))}`;
     const post = body && { method: "POST", body: JSON.stringify({ bytes: base64.encode(body) }) };
-    return () => fetch(url, { headers, signal, ...post });
+    return this.options.transport(url, { headers, ...post });
   }
 
-  async #within<T>(limitMs: number, stop: AbortController, step: () => Promise<T>): Promise<T> {
-    const abort = () => stop.abort();
+  async #within<T>(limitMs: number, exchange: Exchange, step: () => Promise<T>): Promise<T> {
+    let isLate = false;
+    const abort = () => {
+      isLate = true;
+      exchange.cancel();
+    };
     const timer = setTimeout(abort, Math.min(Math.max(0, limitMs), 2 ** 31 - 1));
     this.signal?.addEventListener("abort", abort);
     try {
       this.signal?.throwIfAborted();
       return await step();
     } catch (error) {
-      if (stop.signal.aborted) throw new Unknown("timed-out", `${this.url} did not answer in time`);
-      abort();
+      if (isLate) throw new Unknown("timed-out", `${this.url} did not answer in time`);
+      exchange.cancel();
       throw new Unknown("unreachable", `no answer from ${this.url}: ${error}`);
     } finally {
       clearTimeout(timer);
@@ -197,24 +208,14 @@ export class Gateway {
   }
 }
 
-/** Each call gives the next piece of its text, or undefined at the end. */
-function piecesOf({ body }: Response): () => Promise<string | undefined> {
-  const [reader, decoder] = [body?.getReader(), new TextDecoder()];
-  return async () => {
-    const bytes = (await reader?.read())?.value;
-    return bytes && decoder.decode(bytes, { stream: true });
-  };
-}
-
-async function answerTo(path: string, response: Response): Promise<Answer> {
+async function answerTo(path: string, { status, next }: Reply): Promise<Answer> {
   const [mostBytes, mostJson] = LISTINGS.test(path)
     ? [MOST_LISTING_BYTES, MOST_ANSWER_BYTES]
     : [MOST_PROOF_BYTES, 8 * MOST_PROOF_BYTES];
-  const next = piecesOf(response);
   let text = "";
   for (let piece = await next(); piece !== undefined; piece = await next()) {
     text += piece;
     if (text.length > mostJson) throw new RangeError("its answer is too long");
   }
-  return new Answer(response.status, JSON.parse(text), mostBytes);
+  return new Answer(status, JSON.parse(text), mostBytes);
 }

@@ -2,8 +2,9 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { type Codec, encode, type Hex, hex, list, pair, struct, u8, u64, type Value } from "./borsh.js";
+import { type Codec, type Hex, hex, list, pair, struct, u8, u64, type Value, withEncoded } from "./borsh.js";
 import { ensure } from "./errors.js";
+import { builtin } from "./node.js";
 
 export const Hash = hex(32);
 const ZERO = "00".repeat(32);
@@ -32,8 +33,11 @@ const DOMAINS = {
   derived: 64,
 } as const;
 
+const native = builtin?.("node:crypto");
+const digestOf = (bytes: Uint8Array) => (native ? native.hash("sha256", bytes) : bytesToHex(sha256(bytes)));
+
 export function hashOf<T>(domain: keyof typeof DOMAINS, codec: Codec<T>, value: T): Hex {
-  return bytesToHex(sha256(encode(pair(u8, codec), [DOMAINS[domain], value])));
+  return withEncoded(pair(u8, codec), [DOMAINS[domain], value], digestOf);
 }
 
 /** For an id from a caller. */

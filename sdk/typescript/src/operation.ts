@@ -76,6 +76,6 @@ export function verifyOperation({ operation, signature }: SignedOperation, netwo
     ensure(!action.reserve || action.periodS === 0, "BadTerms");
     named.push(action.key, ...action.payees);
   }
-  ensure(!isWeak(keyOf(account)) && !isWeak(keyOf(signer)) && named.every((it) => isUsable(keyOf(it))), "WeakKey");
+  ensure(!isWeak(keyOf(account)) && !isWeak(keyOf(signer)) && named.every(isUsable), "WeakKey");
   verifySignature(bytesToHex(keyOf(signer)), operationId(operation), signature);
 }

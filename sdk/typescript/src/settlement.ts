@@ -50,12 +50,13 @@ const Form = oneOf(FORMS);
 
 export const Settlement: Codec<Settlement> = {
   read(input) {
-    const [head, { kind, shown }] = [Head.read(input), Form.read(input)];
+    const [{ id, expiry, position }, { kind, shown }] = [Head.read(input), Form.read(input)];
     let outcome: Outcome;
     if (kind === "paid") outcome = { kind, ...CreditRoute.read(input) };
     else outcome = kind === "denied" ? { kind, denial: Denial.read(input) } : { kind };
     const balance = shown === "plain" ? u64.read(input) : null;
-    return { ...head, outcome, balance, ...(shown === "sealed" && { seal: Seal.read(input) }), ...Tail.read(input) };
+    const [sealed, { bucket, generation }] = [shown === "sealed" && { seal: Seal.read(input) }, Tail.read(input)];
+    return { id, expiry, position, outcome, balance, bucket, generation, ...sealed };
   },
   write(settlement, output) {
     const { outcome, balance, seal } = settlement;

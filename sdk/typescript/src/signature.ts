@@ -7,12 +7,12 @@ import { base64urlnopad } from "@scure/base";
 import { type Hex, hex } from "./borsh.js";
 import { ensure } from "./errors.js";
 import { memoized } from "./memo.js";
+import { builtin } from "./node.js";
 
 export const Key = hex(32);
 export const Signature = hex(64);
 
-/** A browser has none, and a bundler must not look for it. */
-const native = globalThis.process?.getBuiltinModule?.("node:crypto") as typeof import("node:crypto") | undefined;
+const native = builtin?.("node:crypto");
 
 const jwkOf = (key: Uint8Array) => ({ kty: "OKP", crv: "Ed25519", x: base64urlnopad.encode(key) });
 const nativeKey = memoized((key) => native?.createPublicKey({ format: "jwk", key: jwkOf(hexToBytes(key)) }));
@@ -39,12 +39,29 @@ export class SecretKey {
 }
 
 export function sign(digest: Hex, secret: SecretKey | Uint8Array): Hex {
-  return bytesToHex((secret instanceof SecretKey ? secret : new SecretKey(secret)).sign(hexToBytes(digest)));
+  const key = secret instanceof SecretKey ? secret : new SecretKey(secret);
+  const signature = bytesToHex(key.sign(hexToBytes(digest)));
+  // So that `pay` need not check what this program has just signed.
+  findingOf(bytesToHex(key.publicKey), digest, signature).isGood = true;
+  return signature;
 }
 
-/** All the receipts of a block bear the same signatures. */
-const findings = memoized((): { isGood?: boolean; ahead?: Promise<unknown> } => ({}));
-const findingOf = (key: Hex, digest: Hex, signature: Hex) => findings(`${key} ${digest} ${signature}`);
+interface Finding {
+  signature: Hex;
+  isGood?: boolean;
+  ahead?: Promise<unknown>;
+}
+
+/** Of a digest, each key's last signature. All the receipts of a block bear the same. */
+const findings = memoized(() => new Map<Hex, Finding>());
+
+function findingOf(key: Hex, digest: Hex, signature: Hex): Finding {
+  const known = findings(digest).get(key);
+  if (known !== undefined && known.signature === signature) return known;
+  const finding = { signature };
+  findings(digest).set(key, finding);
+  return finding;
+}
 
 export function verifySignature(key: Hex, digest: Hex, signature: Hex): void {
   const finding = findingOf(key, digest, signature);

@@ -58,6 +58,6 @@ export function verifyTransfer({ transfer, signature }: SignedTransfer, network:
   const payer = keyOf(transfer.payer);
   ensure(transfer.network === network, "WrongNetwork");
   ensure(transfer.amount > 0n, "ZeroAmount");
-  ensure(!isWeak(payer) && isUsable(keyOf(transfer.payee)), "WeakKey");
+  ensure(!isWeak(payer) && isUsable(transfer.payee), "WeakKey");
   verifySignature(bytesToHex(payer), transferId(transfer), signature);
 }

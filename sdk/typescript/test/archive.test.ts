@@ -1,6 +1,9 @@
 // Batches, and what a merchant then reads from a real archive; and archives that fail.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
 import { after, test } from "node:test";
 import * as sdk from "../src/index.js";
 import { PATIENT } from "./processes.js";
@@ -73,6 +76,25 @@ test("a batch whose source fails still tells of all that it has sent", async () 
   });
   await assert.rejects(batch, /call 1/);
   assert.equal(told, 2);
+});
+
+test("a batch leaves a gateway that is silent, stops half-way or hangs up, and is paid at the next", async (context) => {
+  const ways = [
+    () => {},
+    (it: ServerResponse) => it.write("{"),
+    (it: ServerResponse) => it.write("{", () => it.destroy()),
+  ];
+  let calls = 0;
+  const server = createServer((_, answer) => ways[calls++ % ways.length]?.(answer));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const gateways = [`http://127.0.0.1:${(server.address() as AddressInfo).port}`, access.gateways];
+  const [payer, outcomes] = [
+    new sdk.Client(client.genesis, { ...access, gateways, trustGenesis: true }),
+    [] as string[],
+  ];
+  await payer.payAll(fares(merchant(4).address, 3), (it) => outcomes.push(it.outcome), PATIENT);
+  assert.deepEqual([outcomes, calls >= 3], [Array(3).fill("paid"), true]);
 });
 
 test("another client goes on from the feed's cursor, and hears news", async () => {

@@ -159,16 +159,14 @@ export class Archive {
       day_starts: dayStarts,
       format: "jsonl",
     });
-    const { headers, lines } = await this.persist(period, (gateway, readToken) =>
-      gateway.download(path, { readToken }),
-    );
+    const { header, lines } = await this.persist(period, (gateway, readToken) => gateway.download(path, { readToken }));
     let isWhole = false;
     try {
-      this.token.merge(ReadToken.parse(headers.get("read-token") ?? ""));
+      this.token.merge(ReadToken.parse(header("read-token") ?? ""));
       for await (const text of lines) {
         const line = shape(parsing("a line is not JSON", () => parseExactly(text)));
         isWhole = line.kind === "closing" || line.kind === "so far";
-        yield isWhole ? { ...line, unchecked: headers.get("unchecked") === "true" } : line;
+        yield isWhole ? { ...line, unchecked: header("unchecked") === "true" } : line;
       }
     } catch (error) {
       throw asUnknown(error);

@@ -12,7 +12,7 @@ import { ensure } from "../errors.js";
 import type { Patience } from "../gateway.js";
 import { operationId, payingLegs, sumOf } from "../operation.js";
 import { accountOf, anchoredHeader, legsOf, settlementOf } from "../receipt.js";
-import type { Authority, Share } from "../signing.js";
+import { type Authority, legOf, type Share } from "../signing.js";
 import { type OperationSigner, Wallet } from "../wallet.js";
 import { Desk, least, OVERTAKEN, Stopped } from "./desk.js";
 import { type Funding, preparePayout, recoverPlan, runPayout } from "./payout.js";
@@ -110,17 +110,19 @@ export class Office {
 
   /** P17: reserves the money for these lines, in any order. Save the plan, as JSON. It refuses lines that were paid before under this `name`. */
   async preparePayout(lines: Share[], funding: Funding): Promise<Plan> {
-    return preparePayout(this.#desk, new Payout(this.#desk.client.genesis, lines, funding.name), funding);
+    // Checking that a key is on the curve is slow, and a plan's hash shows that its lines have passed this.
+    const check = (line: Share) => legOf(this.#desk.client.genesis, line);
+    return preparePayout(this.#desk, new Payout(lines, funding.name, check), funding);
   }
 
   /** The plan of a payout that was prepared, however far it has come. It makes no hold. */
   async recoverPlan(lines: Share[], funding: Omit<Funding, "until">): Promise<Plan> {
-    return recoverPlan(this.#desk, new Payout(this.#desk.client.genesis, lines, funding.name), funding);
+    return recoverPlan(this.#desk, new Payout(lines, funding.name), funding);
   }
 
   /** Pays the lines that are not paid yet. It returns those that never will be, since their hold was closed first. */
   async runPayout<T extends Share>(lines: T[], plan: Plan, signer: OperationSigner): Promise<T[]> {
-    const unpaid = await runPayout(this.#desk, new Payout(this.#desk.client.genesis, lines, plan.name), plan, signer);
+    const unpaid = await runPayout(this.#desk, new Payout(lines, plan.name), plan, signer);
     return lines.filter((_, index) => unpaid.has(index));
   }
 

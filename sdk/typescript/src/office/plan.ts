@@ -6,10 +6,9 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { Address } from "../account.js";
 import { encode, type Hex, list, string, struct } from "../borsh.js";
 import { ensure, Invalid } from "../errors.js";
-import type { Genesis } from "../genesis.js";
 import { Hash } from "../hash.js";
 import { Leg, sumOf } from "../operation.js";
-import { legOf, type Share } from "../signing.js";
+import type { Share } from "../signing.js";
 
 const MOST_PARTS = 8;
 const LEAST_LINES_OF_A_PART = 256;
@@ -39,11 +38,11 @@ export class Payout {
   readonly parts: { lines: Line[]; reference: string }[];
 
   constructor(
-    genesis: Genesis,
     shares: Share[],
     readonly name = "",
+    check: (share: Share) => void = () => {},
   ) {
-    const lines = shares.map((share, index) => lineOf(genesis, share, index));
+    const lines = shares.map((share, index) => lineOf(share, index, check));
     ensure(lines.length > 0, "ZeroAmount", "the payout has no line to pay");
     ensure(sumOf(lines) < 1n << 64n, "Overflow");
     lines.sort((a, b) => Number(a.encoded > b.encoded) - Number(a.encoded < b.encoded));
@@ -63,17 +62,12 @@ export class Payout {
   }
 }
 
-function lineOf(genesis: Genesis, share: Share, index: number): Line {
+function lineOf(share: Share, index: number, check: (share: Share) => void): Line {
   try {
-    const leg = legOf(genesis, share);
-    ensure(leg.amount > 0n, "ZeroAmount", "an amount must be above zero");
-    return {
-      to: leg.payee,
-      amount: leg.amount,
-      reference: leg.reference,
-      index,
-      encoded: bytesToHex(encode(Leg, leg)),
-    };
+    check(share);
+    const { to, amount, reference = "" } = share;
+    ensure(amount > 0n, "ZeroAmount", "an amount must be above zero");
+    return { to, amount, reference, index, encoded: bytesToHex(encode(Leg, { payee: to, amount, reference })) };
   } catch (error) {
     throw error instanceof Invalid ? new Invalid(error.verdict, `lines[${index}]: ${error.message}`) : error;
   }
