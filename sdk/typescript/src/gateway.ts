@@ -176,7 +176,7 @@ export class Gateway {
     if (this.signal?.aborted) throw new Unknown("unreachable", "the caller has given up");
     const bearer = this.options.bearer();
     const headers = {
-      ...(bearer && { authorization: `Bearer ${bearer}` }),
+      ...(bearer && { authorization: `Bearer ${bearer.trim()}` }),
       "read-token": readToken ?? "none",
       ...(signature && { "transfer-signature": signature }),
       ...(body && { "content-type": "application/json" }),

@@ -40,7 +40,7 @@ export const overFetch =
     return { reply: send(), cancel: () => stop.abort() };
   };
 
-/** It takes a third of the processor time of Node's `fetch`. A browser has none. */
+/** It halves a fare's processor time, against Node's `fetch`. A browser has none. */
 export const overNode: Transport | undefined = builtin && exchangeInNode;
 
 function exchangeInNode(url: string, { headers, method, body }: Request): Exchange {

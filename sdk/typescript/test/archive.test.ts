@@ -90,7 +90,7 @@ test("a batch leaves a gateway that is silent, stops half-way or hangs up, and i
   context.after(() => server.close().closeAllConnections());
   const gateways = [`http://127.0.0.1:${(server.address() as AddressInfo).port}`, access.gateways];
   const [payer, outcomes] = [
-    new sdk.Client(client.genesis, { ...access, gateways, trustGenesis: true }),
+    new sdk.Client(client.genesis, { bearer: `${access.bearer}\n`, gateways, trustGenesis: true }),
     [] as string[],
   ];
   await payer.payAll(fares(merchant(4).address, 3), (it) => outcomes.push(it.outcome), PATIENT);
