@@ -171,7 +171,8 @@ impl CatchUp {
     ) {
         let tip = blocks.tip().height;
         self.deadline = Moment::NEVER;
-        self.wanted = blocks.wanted().filter(|wanted| wanted.height.0 <= tip.0 + MAX_BRANCH);
+        self.wanted =
+            blocks.wanted().filter(|wanted| wanted.height.0 <= tip.0 + MAX_BRANCH && !self.straggling.holds_back(now));
         if blocks.is_paused() {
             return;
         }

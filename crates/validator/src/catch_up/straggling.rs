@@ -67,6 +67,9 @@ impl Straggling {
         self.notice_waking(now.moment);
         if replica.is_leader() {
             self.waking.end();
+            // We hear no proposals, and may yet be paused and deposed.
+            let entries = tip.block().map_or(0, |block| block.body.entries.len());
+            self.restraint.saw_proposal(tip.id().height, tip.time(), entries);
         }
         let shard_at = replica.known_final().max(replica.peers().backed_height());
         if std::mem::replace(&mut self.shard_at, shard_at) < shard_at {
@@ -114,7 +117,9 @@ impl Straggling {
         }
         let is_past = |height| self.is_straggler && self.is_long_past(height);
         let is_useless = match message {
-            ConsensusMessage::Proposal(proposal) => is_past(proposal.block.header.height),
+            ConsensusMessage::Proposal(proposal) => {
+                is_past(proposal.block.header.height) || self.holds_back(now.moment)
+            }
             ConsensusMessage::Certificate(certificate) if certificate.is_final() => is_past(certificate.block().height),
             ConsensusMessage::Certificate(lock) => is_past(lock.block().height) || self.holds_back(now.moment),
             _ => false,
@@ -137,7 +142,8 @@ impl Straggling {
         self.shard_at.0.saturating_sub(height.0) > BLOCKS_BEHIND
     }
 
-    fn holds_back(&self, now: Moment) -> bool {
+    /// Then all blocks come in runs, which are paced. Proposals that were kept, or a branch, would be executed at a stroke.
+    pub fn holds_back(&self, now: Moment) -> bool {
         self.is_straggler && now < self.shard_moves_until
     }
 
