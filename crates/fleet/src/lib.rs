@@ -15,6 +15,7 @@ mod group;
 mod machine;
 mod network;
 mod progress;
+mod scheduling;
 mod signals;
 mod supervisor;
 mod survey;
