@@ -5,6 +5,7 @@
 //! makes it bear the next leader for twice as long, up to a limit. A leader that leaves most of its fares to its
 //! followers is no overloaded one, and goes sooner; but only twice in a row, since a client can make it look so.
 
+use crate::tuning::LONG_TIMEOUT;
 use crate::{Backoff, TokenBucket};
 use protocol::Moment;
 use std::time::Duration;
@@ -13,6 +14,9 @@ use std::time::Duration;
 const STEP: Duration = Duration::from_millis(100);
 /// It takes this long to forgive one step.
 const STEP_LAPSES: Duration = Duration::from_millis(500);
+/// On a machine that is slow for all, clients go round an honest leader too, and a change would slow it further. So a step
+/// is forgiven sooner, by as many times as our own delays exceed the long timeout, but by at most this many.
+const MAX_LENIENCE: f64 = 4.0;
 /// A leader is suspected once it would take this long to forgive it all. That is after 2.5 s of steps that all count.
 const BORNE: Duration = Duration::from_secs(10);
 /// Or this many of the least timeouts that are set, if that is longer. Steps that all count then take three of those.
@@ -49,12 +53,13 @@ impl Detours {
         Self { least_borne, counted_step: None, steps, backoff, run: None, hasty_changes }
     }
 
-    pub fn count(&mut self, now: Moment) {
+    pub fn count(&mut self, allowance: Duration, now: Moment) {
         // Steps lie on a fixed grid. If each began with a transfer, one every 95 ms would count only every second time.
         let step = now.since(Moment(0)).as_micros() / STEP.as_micros();
         if self.counted_step.replace(step) != Some(step) {
             self.backoff.relax(DOUBLING_LAPSES, now);
-            self.steps.charge(STEP_LAPSES, now);
+            let lenience = allowance.div_duration_f64(LONG_TIMEOUT).clamp(1.0, MAX_LENIENCE);
+            self.steps.charge(STEP_LAPSES.div_f64(lenience), now);
             // A leader that has been suspected in vain must not be held to it for ever.
             self.steps.cap_debt(self.borne() + BORNE / 4, now);
         }
@@ -103,11 +108,11 @@ mod tests {
     use super::*;
 
     /// When a leader is suspected, within a minute, if we carry one transfer to it so often, and each for an instant.
-    fn suspected_after(pause: Duration) -> Option<Duration> {
+    fn suspected_after(pause: Duration, allowance: Duration) -> Option<Duration> {
         let (mut detours, began) = (Detours::new(Duration::ZERO), Moment(1_234_567));
         let mut spans = (0..).map(|count| pause * count).take_while(|span| span.as_secs() < 60);
         spans.find(|&span| {
-            detours.count(began + span);
+            detours.count(allowance, began + span);
             detours.are_too_many(began + span)
         })
     }
@@ -116,13 +121,19 @@ mod tests {
     #[test]
     fn every_step_with_a_transfer_counts_however_the_transfers_are_spaced() {
         for pause_ms in 1..=100 {
-            let after = suspected_after(Duration::from_millis(pause_ms));
+            let after = suspected_after(Duration::from_millis(pause_ms), LONG_TIMEOUT);
             assert!(after.is_some_and(|it| it <= Duration::from_millis(2_600)), "every {pause_ms} ms: {after:?}");
         }
     }
 
     #[test]
     fn a_fifth_of_the_steps_is_borne() {
-        assert_eq!(suspected_after(STEP_LAPSES), None);
+        assert_eq!(suspected_after(STEP_LAPSES, Duration::ZERO), None);
+    }
+
+    #[test]
+    fn a_follower_that_is_slow_itself_bears_a_leader_longer_but_not_for_ever() {
+        let seconds = [400, 1_000].map(|ms| suspected_after(STEP, Duration::from_millis(ms)).map(|it| it.as_secs()));
+        assert_eq!(seconds, [Some(6), Some(39)]);
     }
 }

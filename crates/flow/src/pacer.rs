@@ -12,8 +12,10 @@ use std::time::Duration;
 
 /// A larger block would keep its first transfer waiting while the last is verified.
 const FULL_BLOCK: usize = 2048;
-/// A shard's share of rush hour still gets through when rounds take 400 ms, as they may for other shards' load.
 const MIN_IN_FLIGHT: usize = 512;
+/// Rounds may be slow for other shards' load, which refusing our own riders would not mend. So this many entries a second,
+/// a little over a shard's share of rush hour, get through until they make a full block.
+const ASSURED_RATE: u32 = 1_600;
 const MAX_IN_FLIGHT: usize = 4 * FULL_BLOCK;
 /// What is in flight should become final within this, besides the network's own delay.
 const ROUND_AIMED_AT: Duration = Duration::from_millis(50);
@@ -21,7 +23,9 @@ const ROUND_AIMED_AT: Duration = Duration::from_millis(50);
 /// No rider would notice closer blocks than this, and they would cost three times the processor time.
 const UNNOTICED: Duration = Duration::from_millis(4);
 /// A machine that cannot keep up gets blocks this many times the excess apart, up to twice the longest interval.
-const OVERLOADED_FACTOR: u32 = 4;
+const OVERLOADED_FACTOR: u32 = 12;
+/// From this excess on, a packet or a sync costs riders more than the wait that it saves.
+const CHAINED_FROM: Duration = Duration::from_micros(2_500);
 /// L3: blocks are not spaced so widely that followers would depose us, whatever the settings say. The limit is half of
 /// the leader's timeout, within these bounds. Clients turn to the followers after 500 ms at most, however long that is.
 const WIDEST_SETTING: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(250));
@@ -41,6 +45,15 @@ pub struct Rounds {
     /// To a quorum, by the network alone.
     pub round_trip: Duration,
     pub congestion: Congestion,
+    /// When the oldest block was proposed that still lacks a quorum's votes.
+    pub unanswered_since: Option<Moment>,
+}
+
+impl Rounds {
+    /// Whether each block waits for the votes that are due, and takes the lock along. See `journal/decisions/packed.md`.
+    fn are_chained(&self) -> bool {
+        self.congestion.excess() >= CHAINED_FROM
+    }
 }
 
 pub struct Pacer {
@@ -82,8 +95,16 @@ impl Pacer {
         } else if waiting >= self.full_block() {
             Moment(0)
         } else {
-            self.tried_at + self.interval(rounds)
+            // A further block would only queue behind one whose votes are overdue, and make the machines slower still.
+            let turn = self.tried_at + self.interval(rounds);
+            let is_overdue = rounds.unanswered_since.is_some_and(|since| since + rounds.round_trip <= turn);
+            if rounds.are_chained() && is_overdue { Moment::NEVER } else { turn }
         }
+    }
+
+    /// Until when the newest block's lock waits for the next proposal, so that commits share the votes' syncs and packets.
+    pub fn lock_waits_until(&self, rounds: Rounds) -> Option<Moment> {
+        rounds.are_chained().then(|| self.tried_at + self.interval(rounds))
     }
 
     /// So many transfers wait for no interval.
@@ -146,7 +167,8 @@ impl Pacer {
         let took = now.since(proposed_at).saturating_sub(rounds.round_trip * 2);
         let bearable = (load as f64 * ROUND_AIMED_AT.div_duration_f64(took.max(Duration::from_millis(1)))) as usize;
         let bounds = if took > ROUND_AIMED_AT { (self.limit / 2, self.limit) } else { (self.limit, self.limit * 2) };
-        self.limit = bearable.clamp(bounds.0, bounds.1).clamp(MIN_IN_FLIGHT, MAX_IN_FLIGHT);
+        let assured = ((now.since(proposed_at) * ASSURED_RATE).as_secs() as usize).clamp(MIN_IN_FLIGHT, FULL_BLOCK);
+        self.limit = bearable.clamp(bounds.0, bounds.1).clamp(assured, MAX_IN_FLIGHT);
     }
 
     pub fn begin_view(&mut self) {
@@ -169,14 +191,41 @@ mod tests {
         for (number, &round) in (0..400).zip(rounds.iter().cycle()) {
             congestion.record(ms(round), entries, false, Moment(10_000 * number));
         }
-        let rounds = Rounds { round_trip: ms(round_trip), congestion };
+        let rounds = Rounds { round_trip: ms(round_trip), congestion, unanswered_since: None };
         (pacer.next_turn(1, rounds).0 / 1_000, pacer.max_subscribers(rounds) > MAX_SUBSCRIBERS_WHEN_CONGESTED)
     }
 
     #[test]
     fn a_busier_machine_gets_fewer_blocks_and_fewer_packets() {
-        let decisions = [23, 25, 32, 46, 122].map(|slower| decide(20, &[22, slower], 10));
-        assert_eq!(decisions, [(5, true), (14, true), (30, false), (46, false), (60, false)]);
+        let decisions = [23, 25, 28, 32, 46, 122].map(|slower| decide(20, &[22, slower], 10));
+        assert_eq!(decisions, [(5, true), (14, true), (30, false), (53, false), (60, false), (60, false)]);
+    }
+
+    fn rounds_up_to(slowest: u64, unanswered_since: Option<Moment>) -> Rounds {
+        let mut congestion = Congestion::default();
+        (0..400).for_each(|it| congestion.record(ms([22, slowest][it % 2]), 10, false, Moment(10_000 * it as u64)));
+        Rounds { round_trip: ms(20), congestion, unanswered_since }
+    }
+
+    #[test]
+    fn only_on_a_full_machine_does_a_block_wait_for_overdue_votes_and_a_lock_for_a_block() {
+        let pacer = Pacer::new(Spacing { factor: 6, shortest: ms(25), longest: ms(30) }, ms(60));
+        let far = Rounds { round_trip: ms(80), ..rounds_up_to(46, Some(Moment(0))) };
+        let cases = [rounds_up_to(23, Some(Moment(0))), rounds_up_to(46, Some(Moment(0))), rounds_up_to(46, None), far];
+        let turn = Moment(60_000);
+        assert_eq!(cases.map(|it| pacer.next_turn(1, it)), [Moment(25_000), Moment::NEVER, turn, turn]);
+        assert_eq!(cases.map(|it| pacer.lock_waits_until(it)), [None, Some(turn), Some(turn), Some(turn)]);
+    }
+
+    #[test]
+    fn rounds_that_others_make_slow_leave_room_for_a_share_of_rush_hour() {
+        let room_after = |round_ms| {
+            let mut pacer = Pacer::new(Spacing { factor: 6, shortest: ms(0), longest: ms(30) }, ms(60));
+            pacer.proposed(Height(1), 100, Moment(0));
+            pacer.finalized(Height(1), rounds_up_to(46, None), Moment(0) + ms(round_ms));
+            pacer.room()
+        };
+        assert_eq!([200, 1_000, 5_000].map(room_after), [512, 1_600, 2_048]);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use crate::stage::{Shard, key, own_transfer};
 use protocol::wire::{ConsensusMessage, PeerMessage, Proposal};
-use protocol::{Certificate, SEATS, fixtures};
+use protocol::{Certificate, QUORUM, SEATS, fixtures};
 use ridgeline_validator::{Config, Input};
 use std::time::Duration;
 
@@ -43,6 +43,30 @@ fn a_forged_certificate_gains_nothing_from_a_true_proposal() {
 #[test]
 fn a_forged_proposal_gains_nothing_from_a_true_certificate() {
     assert_eq!(hear_both(|_, proposal| proposal.ballot.signature.0[40] ^= 1).0, [true, false]);
+}
+
+#[test]
+fn a_lock_shares_the_next_proposals_batch_and_a_forged_one_gains_nothing_by_it() {
+    for is_forged in [false, true] {
+        let mut shard = Shard::with_liars(&[0, 1], Default::default());
+        shard.wait(Duration::from_millis(10));
+        let first = shard.propose(0, &shard.origin(), [own_transfer(0)], [2]);
+        let second = shard.propose(0, &first, [own_transfer(1)], []);
+        let proposal = shard.offer_raw(0, protocol::Block::clone(second.block().unwrap()), []);
+        let mut lock = fixtures::finalize(&first.block().unwrap().header).certificate;
+        lock.signatures.truncate(QUORUM);
+        lock.signatures[4].1.0[40] ^= u8::from(is_forged);
+        shard.largest_batch(2);
+
+        shard.flood(2, [ConsensusMessage::Certificate(lock), ConsensusMessage::Proposal(proposal)].map(from_leader));
+
+        assert_eq!(shard.largest_batch(2), QUORUM + 2);
+        let voting = shard.validator(2).replica().voting();
+        assert_eq!(
+            (voting.lock().is_some_and(|it| it.block() == first.id()), voting.head()),
+            (!is_forged, second.id())
+        );
+    }
 }
 
 /// M8: each block takes 0.3 s of the rate, and a follower votes while it is at most 1 s ahead.
