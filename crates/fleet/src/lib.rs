@@ -15,7 +15,6 @@ mod group;
 mod machine;
 mod network;
 mod progress;
-mod scheduling;
 mod signals;
 mod supervisor;
 mod survey;

@@ -3,7 +3,7 @@
 use crate::group::{Group, last_words};
 use crate::progress::Meter;
 use crate::survey::Surveyor;
-use crate::{Network, OnProgress, Progress, Step, ValidatorId, endpoints, machine, scheduling};
+use crate::{Network, OnProgress, Progress, Step, ValidatorId, endpoints, machine};
 use anyhow::{Context, Result, bail, ensure};
 use protocol::Time;
 use protocol::wire::Status;
@@ -51,7 +51,6 @@ pub struct Supervisor {
     running: Mutex<BTreeMap<ValidatorId, Child>>,
     retired: Mutex<Vec<ValidatorId>>,
     group: Group,
-    is_crowded: bool,
 }
 
 impl Supervisor {
@@ -62,15 +61,7 @@ impl Supervisor {
     ) -> Result<Self> {
         machine::allow_all_open_files()?;
         let group = Group::new()?;
-        let is_crowded = scheduling::is_crowded(network.validators().len());
-        Ok(Self {
-            network,
-            command: Box::new(command),
-            running: Mutex::default(),
-            retired: Mutex::default(),
-            group,
-            is_crowded,
-        })
+        Ok(Self { network, command: Box::new(command), running: Mutex::default(), retired: Mutex::default(), group })
     }
 
     pub fn network(&self) -> &Network {
@@ -114,9 +105,6 @@ impl Supervisor {
         // A spawn takes milliseconds on a busy machine, and others may want to start theirs meanwhile.
         drop(running);
         let child = self.group.spawn(id, (self.command)(id, &self.network.folder(id)), &self.network.log(id))?;
-        if self.is_crowded {
-            scheduling::never_preempt(&child);
-        }
         self.children().insert(id, child);
         Ok(())
     }
