@@ -23,7 +23,7 @@ const GATHERED: usize = 8;
 const RESTRAINED: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(25));
 
 /// As the leader measures it: by how much a round to a quorum exceeds the quickest recent one. Distance and a steady
-/// sync are in both. A follower times its own ballots instead, so that it does not take over a full machine as an idle one.
+/// sync are in both. Every validator measures its own ballots likewise.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Congestion {
     period_began: Moment,
@@ -44,9 +44,9 @@ impl Congestion {
         self.excess.record(excess.min(self.excess() * 2 + MAX_SURPRISE));
     }
 
-    /// Rounds and ballots do not compare, but their excesses do.
-    pub fn change_role(&mut self) {
-        self.quickest = [None; 2];
+    /// A new leader has timed no rounds, and must not take a full machine for an idle one.
+    pub fn judged_by(ballots: &Self) -> Self {
+        Self { excess: ballots.excess, ..Self::default() }
     }
 
     pub fn excess(&self) -> Duration {

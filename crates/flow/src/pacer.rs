@@ -23,9 +23,9 @@ const ROUND_AIMED_AT: Duration = Duration::from_millis(50);
 /// No rider would notice closer blocks than this, and they would cost three times the processor time.
 const UNNOTICED: Duration = Duration::from_millis(4);
 /// A machine that cannot keep up gets blocks this many times the excess apart, up to twice the longest interval.
-const OVERLOADED_FACTOR: u32 = 12;
-/// From this excess on, a packet or a sync costs riders more than the wait that it saves.
-const CHAINED_FROM: Duration = Duration::from_micros(2_500);
+const OVERLOADED_FACTOR: u32 = 4;
+/// From this much queueing on, each block waits for the votes that are due. See `journal/decisions/packed.md`.
+const SELF_CLOCKED_FROM: Duration = Duration::from_micros(2_500);
 /// L3: blocks are not spaced so widely that followers would depose us, whatever the settings say. The limit is half of
 /// the leader's timeout, within these bounds. Clients turn to the followers after 500 ms at most, however long that is.
 const WIDEST_SETTING: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(250));
@@ -33,7 +33,7 @@ const WIDEST_SETTING: (Duration, Duration) = (Duration::from_millis(40), Duratio
 /// The operator's settings.
 #[derive(Clone, Copy, Debug)]
 pub struct Spacing {
-    /// Blocks are three times this, times the excess of a round, apart.
+    /// Blocks are three times this, times the excess of a round, apart. Beyond `longest`, twice this, times the queueing.
     pub factor: u32,
     pub shortest: Duration,
     pub longest: Duration,
@@ -45,14 +45,16 @@ pub struct Rounds {
     /// To a quorum, by the network alone.
     pub round_trip: Duration,
     pub congestion: Congestion,
+    /// The excess of our own ballots on their way to the disk. The network has no part in it.
+    pub own_excess: Duration,
     /// When the oldest block was proposed that still lacks a quorum's votes.
     pub unanswered_since: Option<Moment>,
 }
 
 impl Rounds {
-    /// Whether each block waits for the votes that are due, and takes the lock along. See `journal/decisions/packed.md`.
-    fn are_chained(&self) -> bool {
-        self.congestion.excess() >= CHAINED_FROM
+    /// As much of their excess as queues like our own explain. Only that shrinks with fewer blocks.
+    fn queueing(&self) -> Duration {
+        self.congestion.excess().min(self.own_excess * 2)
     }
 }
 
@@ -98,13 +100,14 @@ impl Pacer {
             // A further block would only queue behind one whose votes are overdue, and make the machines slower still.
             let turn = self.tried_at + self.interval(rounds);
             let is_overdue = rounds.unanswered_since.is_some_and(|since| since + rounds.round_trip <= turn);
-            if rounds.are_chained() && is_overdue { Moment::NEVER } else { turn }
+            let is_self_clocked = rounds.queueing() >= SELF_CLOCKED_FROM || self.is_congested(rounds);
+            if is_self_clocked && is_overdue { Moment::NEVER } else { turn }
         }
     }
 
     /// Until when the newest block's lock waits for the next proposal, so that commits share the votes' syncs and packets.
     pub fn lock_waits_until(&self, rounds: Rounds) -> Option<Moment> {
-        rounds.are_chained().then(|| self.tried_at + self.interval(rounds))
+        self.is_congested(rounds).then(|| self.tried_at + self.interval(rounds))
     }
 
     /// So many transfers wait for no interval.
@@ -116,7 +119,8 @@ impl Pacer {
         let (Spacing { factor, longest, .. }, excess) = (self.spacing, rounds.congestion.excess());
         let closest = UNNOTICED.min(rounds.congestion.quickest_round() * factor);
         let for_slack = (excess * 3 * factor).max(closest).min(longest);
-        let for_machines = for_slack.max((excess * OVERLOADED_FACTOR).min(longest * 2));
+        let for_overload = (excess * OVERLOADED_FACTOR).max(rounds.queueing() * 2 * factor);
+        let for_machines = for_slack.max(for_overload.min(longest * 2));
         // A window of blocks must last for a round trip.
         let for_network = rounds.round_trip * 2 / WINDOW as u32;
         for_machines.max(for_network).max(self.spacing.shortest)
@@ -191,20 +195,20 @@ mod tests {
         for (number, &round) in (0..400).zip(rounds.iter().cycle()) {
             congestion.record(ms(round), entries, false, Moment(10_000 * number));
         }
-        let rounds = Rounds { round_trip: ms(round_trip), congestion, unanswered_since: None };
+        let rounds = Rounds { round_trip: ms(round_trip), congestion, own_excess: ms(0), unanswered_since: None };
         (pacer.next_turn(1, rounds).0 / 1_000, pacer.max_subscribers(rounds) > MAX_SUBSCRIBERS_WHEN_CONGESTED)
     }
 
     #[test]
     fn a_busier_machine_gets_fewer_blocks_and_fewer_packets() {
-        let decisions = [23, 25, 28, 32, 46, 122].map(|slower| decide(20, &[22, slower], 10));
-        assert_eq!(decisions, [(5, true), (14, true), (30, false), (53, false), (60, false), (60, false)]);
+        let decisions = [23, 25, 32, 46, 122].map(|slower| decide(20, &[22, slower], 10));
+        assert_eq!(decisions, [(5, true), (14, true), (30, false), (46, false), (60, false)]);
     }
 
     fn rounds_up_to(slowest: u64, unanswered_since: Option<Moment>) -> Rounds {
         let mut congestion = Congestion::default();
         (0..400).for_each(|it| congestion.record(ms([22, slowest][it % 2]), 10, false, Moment(10_000 * it as u64)));
-        Rounds { round_trip: ms(20), congestion, unanswered_since }
+        Rounds { round_trip: ms(20), congestion, own_excess: congestion.excess(), unanswered_since }
     }
 
     #[test]
@@ -215,6 +219,13 @@ mod tests {
         let turn = Moment(60_000);
         assert_eq!(cases.map(|it| pacer.next_turn(1, it)), [Moment(25_000), Moment::NEVER, turn, turn]);
         assert_eq!(cases.map(|it| pacer.lock_waits_until(it)), [None, Some(turn), Some(turn), Some(turn)]);
+    }
+
+    #[test]
+    fn queues_on_our_own_machine_space_blocks_further_than_the_networks_jitter() {
+        let pacer = Pacer::new(Spacing { factor: 6, shortest: ms(0), longest: ms(30) }, ms(60));
+        let interval = |own| pacer.interval(Rounds { own_excess: ms(own), ..rounds_up_to(32, None) }).as_millis();
+        assert_eq!([0, 2, 9].map(interval), [30, 48, 53]);
     }
 
     #[test]

@@ -171,8 +171,9 @@ impl CatchUp {
     ) {
         let tip = blocks.tip().height;
         self.deadline = Moment::NEVER;
-        self.wanted =
-            blocks.wanted().filter(|wanted| wanted.height.0 <= tip.0 + MAX_BRANCH && !self.straggling.holds_back(now));
+        self.wanted = blocks
+            .wanted()
+            .filter(|wanted| wanted.height.0 <= tip.0 + MAX_BRANCH && !self.straggling.takes_only_runs(now));
         if blocks.is_paused() {
             return;
         }

@@ -40,6 +40,7 @@ pub struct Straggling {
     pub waking: Waking,
     restraint: Restraint,
     is_straggler: bool,
+    is_far_behind: bool,
     is_recovering: bool,
     round_trip: Duration,
     /// If we are not polled by then, we have been paused.
@@ -77,6 +78,7 @@ impl Straggling {
         }
         let (was_straggler, lag) = (self.is_straggler, now.time.since(tip.time()));
         self.is_straggler = !self.restraint.is_none() && self.is_long_past(tip.id().height) && lag > TIME_BEHIND;
+        self.is_far_behind = shard_at.0 > tip.id().height.0 + 2 * BLOCKS_BEHIND && lag > TIME_BEHIND * 2;
         self.is_recovering = replica.voting().is_recovering() || replica.is_mustering();
         self.round_trip = replica.peers().least_round_trip();
         self.missed_at = (now.moment + TIME_BEHIND).max(replica.deadline().max(now.moment) + OVERSLEPT);
@@ -118,7 +120,7 @@ impl Straggling {
         let is_past = |height| self.is_straggler && self.is_long_past(height);
         let is_useless = match message {
             ConsensusMessage::Proposal(proposal) => {
-                is_past(proposal.block.header.height) || self.holds_back(now.moment)
+                is_past(proposal.block.header.height) || self.takes_only_runs(now.moment)
             }
             ConsensusMessage::Certificate(certificate) if certificate.is_final() => is_past(certificate.block().height),
             ConsensusMessage::Certificate(lock) => is_past(lock.block().height) || self.holds_back(now.moment),
@@ -142,8 +144,12 @@ impl Straggling {
         self.shard_at.0.saturating_sub(height.0) > BLOCKS_BEHIND
     }
 
-    /// Then all blocks come in runs, which are paced. Proposals that were kept, or a branch, would be executed at a stroke.
-    pub fn holds_back(&self, now: Moment) -> bool {
+    /// Runs are paced. Proposals that were kept, or a branch, would be executed at a stroke.
+    pub fn takes_only_runs(&self, now: Moment) -> bool {
+        self.holds_back(now) && self.is_far_behind
+    }
+
+    fn holds_back(&self, now: Moment) -> bool {
         self.is_straggler && now < self.shard_moves_until
     }
 

@@ -311,6 +311,7 @@ impl Validator {
             }
             if !leads_on {
                 self.blocks.intake.begin_view();
+                self.relay.take_over(&self.replica, now.moment);
             }
             self.proposer.pacer.begin_view();
             self.relay.begin_view(now.moment);

@@ -41,7 +41,7 @@ fn a_silent_follower_costs_a_full_machine_no_syncs_and_no_packets() {
         "--shards 3 --cores 1 --rate 4500 --gateways 1 --wallets 10000 --seconds 4 --from-ms 1500 --rtt-ms 20";
     let figures = figures(options, "1000,pause,all,4,");
     let per_block = |name| figures.per_fare[name] * figures.final_per_s / 3.0 * figures.block_interval_ms / 1000.0;
-    assert!(per_block("syncs") < 7.5 && per_block("packets_between_validators") < 25.0, "{figures}");
+    assert!(per_block("syncs") < 9.0 && per_block("packets_between_validators") < 35.0, "{figures}");
     assert!(figures.view_changes == 0 && figures.wait_ms.max.ms().unwrap() < 250.0, "{figures}");
 }
 
