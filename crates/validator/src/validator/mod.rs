@@ -460,7 +460,8 @@ impl Validator {
         }
         self.retention.take_unwritten().into_iter().for_each(|words| self.blocks.note_archived(words));
         let pieces = self.pieces.take_due(now);
-        let must_sync = ready.must_sync || !pieces.is_empty();
+        // L4: a straggler writes each run as it comes, or its first vote would wait for them all.
+        let must_sync = ready.must_sync || !pieces.is_empty() || self.catch_up.straggling.is_straggler();
         for piece in pieces {
             self.server.holdings.file(&piece);
             self.blocks.backfill(piece);
