@@ -26,6 +26,8 @@ const UNNOTICED: Duration = Duration::from_millis(4);
 const OVERLOADED_FACTOR: u32 = 4;
 /// From this much queueing on, each block waits for the votes that are due. See `journal/decisions/packed.md`.
 const SELF_CLOCKED_FROM: Duration = Duration::from_micros(2_500);
+/// From this much, spacing has run out, and locks ride with proposals. Until then, votes to all are quicker.
+const CHAINED_FROM: Duration = Duration::from_micros(7_500);
 /// L3: blocks are not spaced so widely that followers would depose us, whatever the settings say. The limit is half of
 /// the leader's timeout, within these bounds. Clients turn to the followers after 500 ms at most, however long that is.
 const WIDEST_SETTING: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(250));
@@ -100,14 +102,13 @@ impl Pacer {
             // A further block would only queue behind one whose votes are overdue, and make the machines slower still.
             let turn = self.tried_at + self.interval(rounds);
             let is_overdue = rounds.unanswered_since.is_some_and(|since| since + rounds.round_trip <= turn);
-            let is_self_clocked = rounds.queueing() >= SELF_CLOCKED_FROM || self.is_congested(rounds);
-            if is_self_clocked && is_overdue { Moment::NEVER } else { turn }
+            if rounds.queueing() >= SELF_CLOCKED_FROM && is_overdue { Moment::NEVER } else { turn }
         }
     }
 
     /// Until when the newest block's lock waits for the next proposal, so that commits share the votes' syncs and packets.
     pub fn lock_waits_until(&self, rounds: Rounds) -> Option<Moment> {
-        self.is_congested(rounds).then(|| self.tried_at + self.interval(rounds))
+        (rounds.queueing() >= CHAINED_FROM).then(|| self.tried_at + self.interval(rounds))
     }
 
     /// So many transfers wait for no interval.

@@ -34,25 +34,24 @@ fn an_overloaded_machine_keeps_its_rate_and_its_leaders() {
     }
 }
 
-/// With votes that go to all, a block takes twelve syncs and over forty packets.
+/// Uneven syncs and trips stand for a full machine's queues. With votes that go to all, a block takes over fifty packets.
 #[test]
-fn a_silent_follower_costs_a_full_machine_no_syncs_and_no_packets() {
+fn a_shard_whose_syncs_queue_sends_its_locks_with_its_proposals() {
     let options =
-        "--shards 3 --cores 1 --rate 4500 --gateways 1 --wallets 10000 --seconds 4 --from-ms 1500 --rtt-ms 20";
+        "--shards 1 --sync-ms 40 --jitter-ms 12 --gateways 1 --wallets 10000 --seconds 6 --from-ms 3000 --rtt-ms 20";
     let figures = figures(options, "1000,pause,all,4,");
-    let per_block = |name| figures.per_fare[name] * figures.final_per_s / 3.0 * figures.block_interval_ms / 1000.0;
-    assert!(per_block("syncs") < 9.0 && per_block("packets_between_validators") < 35.0, "{figures}");
-    assert!(figures.view_changes == 0 && figures.wait_ms.max.ms().unwrap() < 250.0, "{figures}");
+    let per_block = |name| figures.per_fare[name] * figures.final_per_s * figures.block_interval_ms / 1000.0;
+    assert!(per_block("syncs") < 8.5 && per_block("packets_between_validators") < 45.0, "{figures}");
+    assert!(figures.view_changes == 0 && figures.wait_ms.max.ms().unwrap() < 600.0, "{figures}");
 }
 
-/// Riders do notice the half second in which they finish: see `journal/decisions/catching-up.md`.
 #[test]
 fn followers_that_return_to_a_full_machine_together_depose_nobody_and_it_soon_recovers() {
     let options = "--shards 4 --cores 2 --gateways 1 --wallets 10000 --seconds 6 --from-ms 500 --rtt-ms 20";
     let figures = figures(options, "1000,pause,all,4+5, 3500,resume,all,faulted,");
     let slow_seconds = figures.wait_ms_by_second.iter().filter(|it| it.p99.ms().unwrap() > 130.0).count();
     assert!(figures.view_changes == 0 && slow_seconds <= 1, "{figures}");
-    assert!(figures.wait_ms_by_second.iter().all(|it| it.p99.ms().unwrap() <= 500.0), "{figures}");
+    assert!(figures.wait_ms_by_second.iter().all(|it| it.p99.ms().unwrap() <= 180.0), "{figures}");
     // One fare in fifty is followed by a read.
     assert!(figures.per_fare["packets_from_gateways"] < 1.04, "{figures}");
 }
