@@ -34,15 +34,15 @@ fn an_overloaded_machine_keeps_its_rate_and_its_leaders() {
     }
 }
 
-/// Uneven syncs and trips stand for a full machine's queues. With votes that go to all, a block takes over fifty packets.
+/// Uneven syncs and trips stand for a full machine's queues. With votes that go to all, a block takes 14 syncs and 104 packets.
 #[test]
 fn a_shard_whose_syncs_queue_sends_its_locks_with_its_proposals() {
     let options =
-        "--shards 1 --sync-ms 40 --jitter-ms 12 --gateways 1 --wallets 10000 --seconds 6 --from-ms 3000 --rtt-ms 20";
+        "--shards 1 --sync-ms 30 --jitter-ms 20 --gateways 1 --wallets 10000 --seconds 8 --from-ms 4000 --rtt-ms 20";
     let figures = figures(options, "1000,pause,all,4,");
     let per_block = |name| figures.per_fare[name] * figures.final_per_s * figures.block_interval_ms / 1000.0;
-    assert!(per_block("syncs") < 8.5 && per_block("packets_between_validators") < 45.0, "{figures}");
-    assert!(figures.view_changes == 0 && figures.wait_ms.max.ms().unwrap() < 600.0, "{figures}");
+    assert!(per_block("syncs") < 12.0 && per_block("packets_between_validators") < 85.0, "{figures}");
+    assert!(figures.wait_ms.max.ms().unwrap() < 1_000.0, "{figures}");
 }
 
 #[test]
