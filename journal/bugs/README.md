@@ -332,3 +332,4 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [Two tests asked an archive that had not made its database yet (tests-x4)](tests/tests-x4-an-archive-that-starts-slowly.md)
 - [A test of the gate page let the receipt through before it wrote the fare off (tests-x5)](tests/tests-x5-a-receipt-before-the-write-off.md)
 - [Six tests had become less strict (tests-x6)](tests/tests-x6-tests-that-had-become-less-strict.md)
+- [The kill at a rollover came late when the log's writer changed threads (tests-x7)](tests/tests-x7-writes-counted-by-thread.md)

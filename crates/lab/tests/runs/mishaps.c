@@ -28,12 +28,19 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }
 
-// One thread writes the log and the bookmark, and nothing else in this way.
+static int is_page_of(const char *kind, const char *bytes, size_t length) {
+    return length >= 4096 && !memcmp(bytes + 4, kind, 2);
+}
+
+// The log, its end mark and the bookmark have one writer, which changes threads while syncs are slow. So its writes are
+// told by what they hold. Snapshots and the zeros of a spare segment come in between, and do not count.
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t at) {
-    static _Thread_local int writes;
+    static atomic_int writes;
     ssize_t result = syscall(SYS_pwrite64, file, bytes, length, at);
-    int begins_segment = at == 0 && length >= 4096 && !memcmp((const char *)bytes + 4, "RL", 2);
-    if (last_write && (writes || begins_segment) && ++writes == last_write) raise(SIGKILL);
+    int is_batch = is_page_of("RL", bytes, length), is_bookmark = length < 4096;
+    int is_mark = is_page_of("RC", bytes, length) || is_page_of("RE", bytes, length);
+    int counts = writes ? is_batch || is_mark || is_bookmark : is_batch && at == 0;
+    if (last_write && counts && ++writes == last_write) raise(SIGKILL);
     return result;
 }
 
