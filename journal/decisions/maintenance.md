@@ -44,6 +44,9 @@ The first draft wanted three peers who see the validator take part. But one that
 take a minute off such an absence, so "three no longer count it as dead" covers both, and cannot hold together with the four that make it dead.
 The test then still failed: peers told governance only with their next report, up to 2 s later, while a standby reports at once. Now such a return is news too.
 
+An independent review found that a reserve could be neither removed nor given a new endpoint: any standby with a shard counted as being seated, so operators were told to wait, for ever.
+Now only a seating or a rescue holds it. A reserve that has lost its disk reports as any other does. We left that, since it rejoins as soon as it sits.
+
 ## What an operator signs
 
 `add-standbys` is one action that lists all or none. A general batch of actions would need each planned on the state after the last, and a recursive encoding.

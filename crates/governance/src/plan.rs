@@ -227,7 +227,7 @@ impl Governance {
     fn plan_dismissal(&self, key: PublicKey) -> Result<Plan, Refused> {
         self.directory.standby(&key).ok_or(Refused::NoSuchValidator(key))?;
         let is_catching_up = self.seatings.iter().any(|seating| seating.incoming.key == key && seating.aware.is_none());
-        match self.directory.assignment(&key) {
+        match self.engagement(&key) {
             Some(shard) if !is_catching_up => Err(Refused::SeatsBusy(shard)),
             _ => Ok(Plan::of([Act::Dismiss(key)])),
         }
@@ -242,7 +242,7 @@ impl Governance {
         }
         self.directory.standby(&member.key).ok_or(Refused::NoSuchValidator(member.key))?;
         let listing = Plan::of([Act::ListStandby(member.clone())]);
-        self.directory.assignment(&member.key).map_or(Ok(listing), |shard| Err(Refused::SeatsBusy(shard)))
+        self.engagement(&member.key).map_or(Ok(listing), |shard| Err(Refused::SeatsBusy(shard)))
     }
 
     fn require_unused(&self, key: PublicKey) -> Result<(), Refused> {

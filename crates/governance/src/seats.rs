@@ -81,6 +81,13 @@ impl Governance {
         self.directory.standbys.iter().filter(move |it| self.rules() >= Rules::V5 && follows(&it.key))
     }
 
+    /// The shard whose seating or rescue may need this standby just now. A reserve has none.
+    pub(crate) fn engagement(&self, standby: &PublicKey) -> Option<ShardId> {
+        let is_incoming = self.seatings.iter().any(|seating| seating.incoming.key == *standby);
+        let is_rescued = |shard| self.rescues.iter().any(|rescue| rescue.shard == shard);
+        self.directory.assignment(standby).filter(|&shard| self.rules() < Rules::V5 || is_incoming || is_rescued(shard))
+    }
+
     fn free_standbys(&self, condition: Condition) -> Vec<&Member> {
         let is_ready = |key| self.report(key).is_some_and(|health| health.condition == condition);
         self.directory

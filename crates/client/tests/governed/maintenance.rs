@@ -63,6 +63,24 @@ fn a_validator_that_is_back_in_time_keeps_its_seat_and_the_standby_serves_the_ne
 }
 
 #[test]
+fn operators_can_move_a_reserve_and_remove_it() {
+    let mut network = Network::start(Setting::unpaused(1, 2));
+    let late = network.committee(A).keys()[1];
+    stay_away(&mut network, late);
+    let reserve = network.state().seatings()[0].incoming.key;
+    let move_it = Action::SetEndpoint { validator: reserve, endpoint: "elsewhere:7000".into() };
+    assert_eq!(network.state().plan(&move_it), Err(governance::Refused::SeatsBusy(A)));
+    network.boot([late]);
+    network.until("it keeps its seat", |it| it.state().seatings().is_empty());
+    network.meddle(|_, _, _| true);
+
+    network.carry_out(move_it);
+    assert_eq!(network.state().directory().standby(&reserve).unwrap().endpoint, "elsewhere:7000");
+    network.carry_out(Action::RemoveStandby { key: reserve });
+    network.until("its key is retired", |it| it.machines[&reserve].retired);
+}
+
+#[test]
 fn it_is_replaced_all_the_same_under_rules_4_or_on_the_operators_order() {
     for rules in [Rules::V4, Rules::V5] {
         let mut network = Network::start_with(rules, Setting::unpaused(1, 2));
