@@ -65,6 +65,12 @@ One shard, with 20 ms round trips; its 14 validators and the lab share the cores
 | 4; 2,100 for 114 s | 2.9, 3.7, 3.6, 3.6 | 6.4 | 460 | 140 ms, at a restart; 103 before any |
 | shared with builds, at a load of 80; 2,100 for 360 s | 2.4 to 17 | 10.9 | 568 | 1.3% of fares were refused |
 
+## Early snapshots while the archives are away
+
+An independent review found a cost that we had not counted: every snapshot stays until the archives have passed a later one (N3). At 290 MB after each 64 MiB of log,
+a disk fills 5.3 times as fast as the log grows, against 2.1 times with one every 256 MiB. That is arithmetic, not a measurement. Fares are refused once it is full.
+So no snapshot comes early while four are kept. A restart during such an outage replays up to 256 MiB again.
+
 ## What is left
 
 - **Memory is not shown to be flat.** In the long run the largest validator had 432 MB before any snapshot, 538 at 225 s and 568 at the end. A slow save keeps old pages alive for longer.

@@ -1,5 +1,6 @@
 //! S7 and N3: what is written when, and which messages wait for it.
 
+use crate::history::retention::Retention;
 use crate::outbox::Outbox;
 use crate::storage::block_tree::BlockTree;
 use crate::storage::record::Stored;
@@ -187,9 +188,11 @@ impl Durability {
         self.snapshots.jumped_to = Some(height);
     }
 
-    pub fn snapshot_if_due(&mut self, chain: &Chain, now: Moment, out: &mut Outbox) {
+    /// N3: while the archives are far behind, every snapshot stays. A quick restart is not worth a disk that fills sooner.
+    pub fn snapshot_if_due(&mut self, chain: &Chain, retention: &Retention, now: Moment, out: &mut Outbox) {
         let snapshots = &mut self.snapshots;
-        let is_due_early = snapshots.early_bytes_left == 0 && now >= snapshots.early_not_before;
+        let is_due_early =
+            snapshots.early_bytes_left == 0 && now >= snapshots.early_not_before && !retention.is_far_behind();
         let due = snapshots.bytes_left == 0 || is_due_early || snapshots.jumped_to.is_some();
         if due
             && !snapshots.under_way
@@ -232,6 +235,20 @@ mod tests {
     use super::*;
     use protocol::{Amount, Hash, Opening, ShardId, fixtures};
 
+    /// One that is due early would stay too. Large ones would then take several times the room of the log.
+    #[test]
+    fn snapshots_come_no_oftener_than_the_setting_says_while_the_archives_are_far_behind() {
+        let genesis = fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }]);
+        let chain = Chain::from_genesis(genesis.into(), ShardId::GOVERNANCE, &[]).unwrap();
+        let is_due = |kept: u64, mebibytes: u64| {
+            let (mut durability, mut out) = (Durability::new(256 << 20, mebibytes << 20, 128), Outbox::default());
+            let retention = Retention::new(&[], (1..=kept).map(Height).collect());
+            durability.snapshot_if_due(&chain, &retention, Moment(0), &mut out);
+            !out.take().is_empty()
+        };
+        assert_eq!([is_due(3, 64), is_due(4, 255), is_due(4, 256)], [true, false, true]);
+    }
+
     #[test]
     fn a_snapshot_comes_before_the_log_is_slow_to_replay_but_once_a_minute_at_most() {
         let genesis = fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }]);
@@ -241,7 +258,8 @@ mod tests {
             Vec::from_iter((1..=200).filter(|&second| {
                 let mut out = Outbox::default();
                 durability.snapshots.count(mebibytes_a_second << 20);
-                durability.snapshot_if_due(&chain, Moment(0) + Duration::from_secs(second), &mut out);
+                let now = Moment(0) + Duration::from_secs(second);
+                durability.snapshot_if_due(&chain, &Retention::default(), now, &mut out);
                 durability.on_snapshot_saved(Height(0));
                 !out.take().is_empty()
             }))

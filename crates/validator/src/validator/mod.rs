@@ -539,7 +539,7 @@ impl Validator {
         self.backfill.advance(&wanted, &self.server.holdings, blocks.chain().lineage(), &contacts, now, out);
         self.server.advance(blocks, now, out);
         self.durability.save_if_idle(|| self.base.take_fetched(now), out);
-        self.durability.snapshot_if_due(chain, now, out);
+        self.durability.snapshot_if_due(chain, &self.retention, now, out);
         if now >= self.sweep_due {
             self.sweep_due = now + SWEEP_INTERVAL;
             clients.sweep(now, out);
