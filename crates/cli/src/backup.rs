@@ -24,8 +24,8 @@ pub struct BackupArgs {
 /// The folder needs its config and its key, and no log. Once started, the validator fetches what came after the backup
 /// and rejoins. That takes five others of its shard: a backup does not count toward a quorum.
 ///
-/// Run `ridgeline admin pause` before you stop the validator. Otherwise governance replaces it after 10 s, and its key is
-/// retired for good. docs/deploying.md has all the steps.
+/// Run `ridgeline admin pause` before you stop the validator. Otherwise governance replaces it after `dead_after_ms` (see
+/// `ridgeline admin settings`), and its key is retired for good. docs/deploying.md has all the steps.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  ridgeline restore /backups/monday network/validators/shard-0-seat-3")]
 pub struct RestoreArgs {

@@ -141,7 +141,9 @@ fn explain(why: Unknown) -> String {
             "the command was made for an earlier wait. Give it anew".into()
         }
         Unknown::Refused(Refusal::Invalid(Invalid::NoQuorum)) => {
-            "too few operators have signed. Name their keys with --key, or collect signatures with --draft".into()
+            "too few operators have signed. Name their keys with --key, or collect signatures with --draft. Before \
+             `ridgeline admin upgrade`, a ledger shard knows only the operators of the genesis"
+                .into()
         }
         Unknown::TooLarge => "too many wait for one command. Give it for some shards at a time, with --shard".into(),
         _ => why.to_string(),
