@@ -33,7 +33,8 @@ impl Pipeline for &Loader {
     ) -> R {
         let breathe = || self.0.borrow_mut().breathe();
         let threads = thread::available_parallelism().map_or(0, |cores| MAX_THREADS.min(cores.get() - 1));
-        let pool = || ThreadPoolBuilder::new().num_threads(threads).thread_name(|it| format!("load-{it}")).build();
+        let builder = ThreadPoolBuilder::new().num_threads(threads).thread_name(|it| format!("load-{it}"));
+        let pool = || builder.start_handler(|_| give_way()).build();
         let Some(Ok(pool)) = (bytes >= MIN_SHARED_BYTES && threads > 0).then(pool) else {
             return breathe.run(bytes, feed, prepare, take);
         };
@@ -41,7 +42,6 @@ impl Pipeline for &Loader {
             let (mut ahead, prepare) = (VecDeque::new(), &prepare);
             let mut take_from = |prepared: mpsc::Receiver<U>| {
                 take(prepared.recv().expect("a loading thread has panicked"));
-                breathe();
             };
             let fed = feed(&mut |item| {
                 let (done, prepared) = mpsc::sync_channel(1);
@@ -53,6 +53,13 @@ impl Pipeline for &Loader {
             fed
         })
     }
+}
+
+/// In place of rests: a load on several threads would take its queueing behind itself for a crowded machine.
+fn give_way() {
+    // On Linux this is the thread's own priority. Three such threads weigh as much as one other.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(5);
 }
 
 #[cfg(test)]
