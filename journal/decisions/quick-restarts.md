@@ -2,7 +2,7 @@
 
 **The problem.** A shard of 6,250,000 wallets took up to 13 s to restart: it executed its log in full, and `deploy` saved a snapshot every 256 MiB. Every start also read
 and decoded the gigabyte of log that is retained. An empty disk loaded the opening balances, and then fetched every block that its peers had.
-The aims were a vote in 3 s, or 8 from an empty disk, in 600 MB. **The last two are met. The first is not shown on processors that others use.**
+The aims were a vote in 3 s, or 8 from an empty disk, in 600 MB. **The last two are met on cores without builds. The first is met in one run, with under half of the longest log.**
 
 All figures are single runs of `--profile measure` on a virtual machine of 32 cores, at a load of 35 to 180. Most ran on four cores without builds, whose speed still varied twofold.
 Only figures in one row or column compare. The network had one shard, so no credits were replayed.
@@ -35,7 +35,8 @@ Seconds until a validator has loaded one disk, with a snapshot and about 340,000
 - **Retained log is not read.** A batch now claims only what is needed and 8 MiB more, so the claim shows a start where to begin. Of an older segment it reads one page, and a peer's read finds its place by bisection.
   There is no new file or write, and earlier builds read such a log whole. A test counts the pages; the saving, 1.6 s a gigabyte at this disk's speed, is worked out. Damage there is no longer warned of.
 - **The blocks that a load has missed** came at a straggler's pace, in 1.0 to 1.8 s. A byte of them for each account now comes without rests: 0.3 to 0.5 s.
-- **Rests** of a load are 1 s in all, and were 4.
+- **Rests** of a load are 1 s in all, and were 4. A load on several threads takes none, since they queue behind each other; the added threads run at `nice` 5 instead.
+  Only the last run below has that.
 
 ## How often to save
 
@@ -64,6 +65,9 @@ One shard, with 20 ms round trips; its 14 validators and the lab share the cores
 | 4; 4,200 for 82 s | 2.5, 3.2, 3.8 | 6.8 | 512 | 92 ms |
 | 4; 2,100 for 114 s | 2.9, 3.7, 3.6, 3.6 | 6.4 | 460 | 140 ms, at a restart; 103 before any |
 | shared with builds, at a load of 80; 2,100 for 360 s | 2.4 to 17 | 10.9 | 568 | 1.3% of fares were refused |
+| 4; 2,100 for 66 s, without rests | 1.4, 1.9, 1.4 | | | 242 fares were refused |
+
+The last run had stalls of 200 to 700 ms throughout, also while nothing was loading, and the machine's disk was under pressure. So what a load without rests costs riders is not known.
 
 ## Early snapshots while the archives are away
 
