@@ -90,8 +90,9 @@ fn an_order_of_a_later_release_gets_no_vote() {
     let all = ordered();
     let mut slice = all.governance.slice_for(&all.a);
     slice.entries = vec![StreamEntry::Order(Box::new(Order::Rules(Rules(6))))];
-    slice.link.stream = slice.entries[0].hash();
+    (slice.link.stream, slice.link.counts.sent) = (slice.entries[0].hash(), 1);
     slice.link_proof = Proof { len: 1, start: 0, outside: Vec::new() };
+    slice.entries_proof = slice.link_proof.clone();
     slice.source.header.links = Frontier::from_iter([slice.link.hash()]).root();
     assert_eq!(all.a.rejection(entry(&fixtures::attested(slice))), Rejected::TooNew(Rules(6)));
 }
