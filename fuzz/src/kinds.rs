@@ -257,6 +257,7 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         Request::Subscribe { name: 1 },
         Request::Submit(operations()[1].clone()),
         Request::Governance { ticket, command: Some(command()) },
+        Request::ShortMuster { ticket, command: command() },
         Request::Archived { ticket, word: archived(Height(1)) },
         Request::AttestBalance { ticket, proof: Box::new(BalanceProof::of(&reading).unwrap()) },
         Request::Witnessed {
