@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import shutil
 import subprocess
 import sys
@@ -86,6 +87,8 @@ def play(run: Run, loads: list[tuple[float, float]], start_in_s: int, seed: int)
                 log.symlink_to(run.results / f"{log.parent.name}.log")
         return usage.watch(run, [run.programs / "ridgeline", "up", "--dir", run.network, "--host", run.me.name])
 
+    # Beside validators the lab gives a gateway one core. Here it has what an operator's would.
+    os.environ.setdefault("RIDGELINE_GATEWAY_CORES", "4")
     start = run.folder / "start-at"
     if run.is_first:
         files.draft(start).write_text(str(math.ceil(time.time()) + start_in_s))
