@@ -146,6 +146,7 @@ async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Rece
     let ((lane, mut ends), mut ended, mut batch) = (client.lane(), Vec::new(), Vec::new());
     let (mut waiting, mut last_tag) = (HashMap::<u64, Waiting>::new(), 0);
     let mut tick = std::pin::pin!(tokio::time::sleep(NEXT_TICK));
+    let mut backlog = 0_usize;
     loop {
         let (held, mut is_due) = (batch.len(), false);
         tokio::select! {
@@ -166,6 +167,7 @@ async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Rece
             }
             continue;
         }
+        backlog = backlog.saturating_sub(batch.len());
         let checks: Vec<_> = batch.iter().map(|(signed, _)| signed.check()).collect();
         for ((signed, purpose), is_valid) in batch.drain(..).zip(Zip215.each_valid(&checks)) {
             match purpose {
@@ -182,9 +184,39 @@ async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Rece
                 }
             }
         }
-        // A long queue must not keep the session from its receipts.
-        if !queued.is_empty() {
+        // A queue that keeps growing must not keep the session from its receipts. But on one core a yield lets every
+        // connection go first, so all that then waits is taken before the next.
+        if backlog == 0 && !queued.is_empty() {
             tokio::task::yield_now().await;
+            backlog = queued.len();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{Amount, Hash, Opening, SecretKey, fixtures};
+
+    /// On a busy core, each of this task's turns stands for one of thousands of connections.
+    #[tokio::test]
+    async fn a_long_queue_is_served_in_a_few_turns_of_the_other_tasks() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut genesis = fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }]);
+        for member in genesis.directory.committees.iter_mut().flat_map(|committee| &mut committee.members) {
+            member.endpoint = silent.local_addr().unwrap().to_string();
+        }
+        let client = Client::new(&genesis, SecretKey::derived("access", 0), Options::default());
+        let ((queue, queued), fare) = (mpsc::channel(QUEUED), Transaction::Transfer(fixtures::transfer(0, 1, 5, 0)));
+        while queue.try_send((fare.clone(), Purpose::Tell(oneshot::channel().0))).is_ok() {}
+
+        tokio::spawn(check_and_pay(client, Arc::default(), queued));
+        let mut turns = 0;
+        while queue.capacity() < QUEUED {
+            tokio::task::yield_now().await;
+            turns += 1;
+        }
+
+        assert!(turns <= 4, "{turns} turns");
     }
 }
