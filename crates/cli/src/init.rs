@@ -96,7 +96,7 @@ impl Args {
         let consecutive = Endpoints::Consecutive { host: self.host.clone(), base_port: self.base_port };
         let mut config = Tuning::for_machine(&Machine::measure(std::path::Path::new(".")), self.shards.into());
         if self.endpoints.is_some() {
-            (config.verify_threads, config.store, config.validator) = Default::default();
+            config = Tuning::for_fleet();
         }
         let government = self.government()?;
         Ok(Plan {

@@ -43,11 +43,10 @@ pub struct Args {
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let mut network = Network::open(&args.network.dir)?;
-    let alone = Tuning { store: node::StoreConfig::default(), ..Tuning::default() };
     let shares_the_disk = network.validators().into_iter().any(|id| network.can_run(id));
     let at_genesis = (Vec::new(), network.genesis().constitution.policy.clone());
     let (contacts, policy) = governance_now(&network).unwrap_or(at_genesis);
-    let mut tuning = if shares_the_disk { Tuning::default() } else { alone }.rated_for(&policy);
+    let mut tuning = if shares_the_disk { Tuning::default() } else { Tuning::for_fleet() }.rated_for(&policy);
     tuning.validator.contacts = contacts;
     tuning.validator.archives = args.archives;
     // Or governance's removal of that archive would not reach this validator.

@@ -65,6 +65,13 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    /// For validators on separate machines. Their rounds vary with the network, which is no reason for fewer blocks (L1).
+    /// See `journal/decisions/national-rates.md`.
+    pub fn for_fleet() -> Self {
+        let validator = ValidatorConfig { block_spacing_factor: 2, ..ValidatorConfig::default() };
+        Self { verify_threads: 0, store: StoreConfig::default(), validator }
+    }
+
     /// N2: with few shards on many cores, each leader gets help with its signatures. The threads sleep until then.
     pub fn for_machine(machine: &crate::Machine, shards: usize) -> Self {
         Self { verify_threads: (machine.cores / shards.max(1) / 4).saturating_sub(1).min(7), ..Self::default() }

@@ -297,3 +297,18 @@ fn hosts_get_ten_minutes_beside_other_settings_and_a_genesis_of_rules_4_still_pa
     hosts[0].shell.json(&format!("deploy check --host {}", hosts[0].name), 0);
     prepare("[policy]\ndead_after = 1\n").0.says("deploy plan", 1, "unknown field `dead_after`");
 }
+
+#[test]
+fn validators_on_separate_machines_space_their_blocks_less_readily_than_those_that_share_one() {
+    let factor = |shell: &Shell| {
+        let folder = fs::read_dir(shell.path("network/validators")).unwrap().next().unwrap().unwrap().path();
+        node::NodeConfig::load(&folder).unwrap().validator.block_spacing_factor
+    };
+    let ([together, apart], (_, hosts)) = ([Shell::new(), Shell::new()], prepare(""));
+    together.run("init --wallets 1 --ignore-size", 0);
+    apart.write("endpoints", &(0..14).map(|_| format!("{}:7000\n", private_host())).collect::<String>());
+    apart.run("init --wallets 1 --endpoints endpoints", 0);
+    hosts[0].shell.run(&format!("deploy keys --host {}", hosts[0].name), 0);
+
+    assert_eq!([&together, &apart, &hosts[0].shell].map(factor), [6, 2, 2]);
+}

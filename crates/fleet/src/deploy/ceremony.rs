@@ -6,7 +6,7 @@ use crate::create::{self, Founding, config_of};
 use crate::network::VALIDATORS_FOLDER;
 use crate::{Accounts, Network, OnProgress, Tuning, ValidatorId};
 use anyhow::{Context, Result, bail, ensure};
-use node::{NodeConfig, ValidatorConfig};
+use node::NodeConfig;
 use protocol::{Constitution, Genesis, Member, Operators, Placement, PublicKey, ShardId, gist};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -45,8 +45,7 @@ impl Part {
 
 /// Makes the folders and keys that are missing, so it can be run again. No key is ever replaced.
 pub fn make_keys(topology: &Topology, part: &Part, dir: &Path) -> Result<Vec<Introduced>> {
-    let tuning = Tuning { verify_threads: 0, store: Default::default(), validator: ValidatorConfig::default() };
-    let tuning = tuning.rated_for(&topology.policy);
+    let tuning = Tuning::for_fleet().rated_for(&topology.policy);
     let introduce = |post: &Post| {
         let folder = dir.join(VALIDATORS_FOLDER).join(post.id.to_string());
         let key = if folder.join(node::KEY_FILE).exists() {
