@@ -6,6 +6,7 @@
 mod forgetting;
 mod index;
 mod minutes;
+mod pages;
 mod steady_clock;
 
 pub(crate) use forgetting::Horizon;
