@@ -16,6 +16,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [roomy.md](roomy.md) | where a fare's time goes on a machine with room, and what a brisk shard is forgiven |
 | [catching-up.md](catching-up.md) | coming back to a busy machine without slowing its fares |
 | [lone-shard.md](lone-shard.md) | what binds a shard that has a machine to itself |
+| [national-rates.md](national-rates.md) | a shard's rate, a fleet's pacing and the lab's memory, for 300 million wallets |
 | [shares.md](shares.md) | three checks of a signature instead of seven: a rule that was taken out again |
 | [every-signature.md](every-signature.md) | why everyone checks every signature again, what that costs, and how a forger is evicted |
 | [floors.md](floors.md) | stopping a shard whose disks were all put back, by what outsiders have seen of it |

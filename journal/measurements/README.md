@@ -11,6 +11,7 @@ Runs, in full and with their failures. Today's figures are in [the benchmarks](.
 | [earlier-figures.md](earlier-figures.md) | the benchmarks of code before `6ab2237`, with plots and yardsticks |
 | [governance-on-real-processes.md](governance-on-real-processes.md) | moves, replacements and drains under load and faults |
 | [separate-machines.md](separate-machines.md) | the network on separate machines |
+| [four-sites.md](four-sites.md) | seven servers in four sites: waits, lost sites, power cuts, and the highest rate |
 | [two-liars.md](two-liars.md) | an independent attempt to stop a shard or governance with two liars: what was run, and what broke |
 | [independent-check.md](independent-check.md) | earlier runs of the check from outside, and every change to it |
 | [soak.md](soak.md) | faults on all 343 processes, and a long run under load |

@@ -157,6 +157,7 @@ bytes and Merkle paths. Processors would bear it. These come first, by our readi
 
 ## To run it yourself
 
+[`benchmarks/fleet`](four-sites.md) has since taken over these steps.
 `hosts.txt` has a host and its site on each line. We drove these steps from a script of our own, and the faults from
 the virtual machines' host.
 
