@@ -116,6 +116,13 @@ impl Findings {
         save().with_context(|| format!("cannot write {}", out.join(FILE).display()))
     }
 
+    /// Leaves no file.
+    pub fn take(out: &Path) -> Result<Self> {
+        let findings = Self::load(out)?;
+        std::fs::remove_file(out.join(FILE))?;
+        Ok(findings)
+    }
+
     pub fn load(out: &Path) -> Result<Self> {
         let load = || borsh::from_reader(&mut BufReader::new(File::open(out.join(FILE))?));
         load().with_context(|| format!("{} does not hold a finished `run --part`", out.display()))

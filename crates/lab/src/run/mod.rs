@@ -157,11 +157,15 @@ fn record(
     run.drive(Findings::new(setup, share.index))
 }
 
-fn conclude(out: &Path, mut findings: Findings) -> Result<Report> {
+fn conclude(out: &Path, findings: Findings) -> Result<Report> {
+    // The checker needs the memory.
+    findings.save(out)?;
+    drop(findings);
     let verdict = {
         let _step = Step::new("checking the record");
         crate::check::check(out)
     };
+    let mut findings = Findings::take(out)?;
     findings.lab_rss_bytes = meter::peak_rss_of(std::process::id());
     let _step = Step::new("writing the reports");
     crate::report::write(out, findings, verdict)
