@@ -43,6 +43,7 @@ def used(samples: list[dict[str, Any]]) -> str:
     first, last = samples[0], samples[-1]
     seconds = last["time"] - first["time"]
     pairs = [(first["processes"][name], it) for name, it in last["processes"].items() if name in first["processes"]]
+    pairs = [(before, after) for before, after in pairs if before["pid"] == after["pid"]]
     cores = [(after["cpu_s"] - before["cpu_s"]) / seconds for before, after in pairs]
     written = sum(after["written_bytes"] - before["written_bytes"] for before, after in pairs)
     busy, steal = ((last[name] - first[name]) / seconds for name in ("busy_s", "steal_s"))

@@ -26,6 +26,7 @@ def processes(parent: int) -> Iterator[tuple[str, dict[str, float]]]:
                 words = (folder / "cmdline").read_text().split("\0")
                 io = dict(line.split(": ") for line in (folder / "io").read_text().splitlines())
                 used = {
+                    "pid": int(folder.name),
                     "cpu_s": (int(stat[11]) + int(stat[12])) / TICKS_PER_S,
                     "rss_bytes": int(stat[21]) * PAGE_BYTES,
                     "written_bytes": int(io["write_bytes"]),
