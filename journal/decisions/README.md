@@ -83,6 +83,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [typescript-sdk.md](typescript-sdk.md) | the platform's Ed25519 under ZIP-215, a thousand payments a second, and one gate for Node and the browser |
 | [archive.md](archive.md) | searchable history, a feed and statements |
 | [archive-reads.md](archive-reads.md) | fast dates and statements for a large merchant; poolers and migrations |
+| [history-for-years.md](history-for-years.md) | partitions in PostgreSQL, and Parquet files |
 | [two-archives.md](two-archives.md) | why no block goes until two separate archives hold it, and where the choice to do without is kept |
 | [typescript-verifier.md](typescript-verifier.md) | a second verifier, and how to know that it agrees |
 | [console.md](console.md) | where the web console's files and figures come from |

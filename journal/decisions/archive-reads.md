@@ -7,7 +7,7 @@ found by reading all of an account's later movements, and that a large statement
 **The method.** Real validators of two shards took 2,000,000 fares from 100,000 wallets to one merchant. The build from before archived them
 into SQLite (1.3 GB) and PostgreSQL 15 (about 3 GB, with 2 GB of buffers), which were then migrated. That took 2 s in PostgreSQL. The gateway and its callers
 had four cores. PostgreSQL shared the others with compilers, at loads from 11 to 44, and that alone doubled its figures.
-[The manual](../../docs/archive.md#how-fast-it-answers) has the last ones. Ten million movements, and a database that is larger than memory, were not run.
+The last ones are [below](#the-figures-before-partitions). Ten million movements, and a database that is larger than memory, were not run.
 
 ## Queues
 
@@ -93,3 +93,50 @@ A debit of eight legs is so stored eight times.
 
 An authorization's state is that which its last operation left. A row that is updated in place would be wrong while a later owner of the account is written before an earlier one.
 Open holds are the one list that must shrink. Deleting at each close is a round trip for each journey, and could come before the insert, so closed ones are taken out in batches, and readers check each hold that they list.
+
+## The figures before partitions
+
+### How fast it answers
+
+One merchant had 2,000,000 credits, from 100,000 wallets on two shards. The gateway and its callers had four cores of a busy machine, and PostgreSQL 15
+shared the others. Both databases were in memory. Each p99 is of at least 300 random requests, one at a time. The build was `--profile measure`.
+
+| | PostgreSQL | SQLite |
+|---|---|---|
+| a page of 100 from a date, p99 | 28 ms | 12 ms |
+| a page from a cursor, p99 | 27 ms | 5 ms |
+| a transfer by its id, p99 | 20 ms | 2 ms |
+| the same beside 50 statements of all those credits | 33 ms | 14 ms |
+| such a statement over HTTP: the first byte; each million lines | 35 ms; 4.1 s | 18 ms; 2.9 s |
+| the same from the command | 78 ms; 3.8 s | 60 ms; 3.9 s |
+| the gateway's peak of memory | 200 MB | 260 MB |
+
+### How many rush hour needs
+
+**One archive process on PostgreSQL only just kept up with 60,000 fares a second; run two. SQLite did not.**
+
+    cargo build --release && cargo run --release --example front_bench -- \
+        --wallets 5000000 --rate 12000 --seconds 45 --archive sqlite,postgres
+
+One process caught up on 8 shards, from an empty database, with a reference on every fare. It shared 16 cores of a busy
+machine with the validators and with an untuned PostgreSQL 15, on 2027-01-01.
+
+| | 266,000 fares | 549,000 fares | The archive's own CPU |
+|---|---|---|---|
+| PostgreSQL | 70,000 a second | 63,000 a second | 37 µs a fare: 2.2 cores at rush hour |
+| SQLite | 29,000 a second | 21,000 a second | 61 to 73 µs a fare |
+
+A first run, at ordinary priority on the same machine, gave 35,000 and 23,000. A fare takes about 700 bytes in SQLite, which
+would be 150 GB for an hour of rush.
+
+All these runs were made before every write to PostgreSQL was synced, and those above before the archive checked payers' signatures. One smaller run since, of 105,000 fares on 4 shards and a
+busy machine with AVX-512 IFMA, gave 53,000 a second at 35 µs a fare on PostgreSQL, and 27,000 at 57 µs on SQLite. Each shard's
+thread does its own checking. A processor without IFMA will pay more for it, and has not been measured.
+
+All were also made before each id was [written twice](../bugs/clients/clients-x33-silent-damage-to-the-archive.md), which made writing to PostgreSQL about 15% slower in a small test.
+[Seals](../bugs/clients/clients-x34-damage-to-the-archives-other-tables.md) have since added three statements to each write.
+So one process may no longer keep up.
+
+Both slow down as they grow, since the indexes by id and by account are written all over. These databases fitted in memory.
+One that does not, 48 shards, and the gain from a second process have not been measured: expect the database's disks, and not
+the number of archives, to set the limit.

@@ -80,3 +80,6 @@ signed height. It is each validator's own decision, and no replicated state; the
 
 Reading the rule against the restart showed a new case. The third may be up to date and still have the oldest checkpoint, so after a crash it needed blocks
 that the other two had released. It now takes a validator's snapshot, if that is of a block whose hash it has written itself. No gap is recorded.
+
+One shard ran for ten minutes with one of three archives killed, with the tests' short log. All 132,400 fares were paid. A validator's folder grew to 4.8 MB in three minutes,
+nearly all of it one snapshot, and then stayed between 4.7 and 4.9.
