@@ -196,3 +196,23 @@ test("a rider's own key or card reads and pays for that account alone, with no t
     assert.ok(exp > nowS + 120 && exp <= nowS + 180);
   }
 });
+
+test("a gateway that hides refunds gets one paid again, but only to that rider and within the till's limit", async () => {
+  const shop = merchant(7);
+  const till = await issue(shop, 600n);
+  const paid = await submit(rider(70), { kind: "debit", to: shop.address, amount: 250n });
+  assert.ok(paid.outcome === "paid");
+  const hiding: typeof fetch = async (url, request) => {
+    const answer = await fetch(url, request);
+    if (!String(url).includes("reference=")) return answer;
+    const emptied = JSON.parse(await answer.text(), (_, value) => (Array.isArray(value) ? [] : value));
+    return Response.json(emptied, { status: answer.status });
+  };
+  const deceived = new sdk.Client(client.genesis, { ...access, readToken: client.readToken, fetch: hiding });
+  const claim = { fare: sdk.settlementOf(paid.receipt).id, amount: 250n, idempotencyKey: "a" };
+  const refund = () => new sdk.Office(deceived, PATIENT).refund(till, claim);
+
+  assert.deepEqual([(await refund()).isNew, (await refund()).isNew], [true, true]);
+  await assert.rejects(refund(), { reason: "over-limit" });
+  assert.equal(await balance(rider(70)), 10_250n);
+});
