@@ -8,10 +8,10 @@ use std::cell::Cell;
 /// A step of all the lanes takes as long as this many blocks one by one.
 pub(super) const BLOCKS_PER_STEP: usize = 6;
 /// A plan that has copied more than this works out what it has, so that it stays in the cache.
-const MAX_PADDED_BYTES: usize = 240 << 10;
+const MAX_PADDED_BYTES: usize = 60 << 10;
 
 /// Lanes wait for the longest message among them. Only the first level has long ones, so it has a list for each length.
-const LENGTHS: usize = 28;
+const LENGTHS: usize = 12;
 const END: u32 = u32::MAX;
 
 /// Each hash is written to a cell of the caller's, by the time that [`Plan::run`] returns.
