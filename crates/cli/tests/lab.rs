@@ -43,6 +43,15 @@ fn gates_pay_and_read_through_gateways_and_the_record_passes() {
 }
 
 #[test]
+fn cards_pay_through_gateways_and_the_record_passes() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+
+    let report = through_gateways(folder.path(), &["--seconds", "2", "--cards"]);
+
+    assert_eq!(report["checked"]["operations"], report["pays"]["offered"]);
+}
+
+#[test]
 fn gateways_for_a_network_that_runs_elsewhere_leave_no_token_in_its_folder() {
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let (accounts, endpoints) = (Accounts::Derived { wallets: 2000, merchants: 9000 }, Endpoints::private_loopback());
