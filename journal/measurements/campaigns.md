@@ -30,6 +30,7 @@ From 100000 on the seeds were new ones, with crowded machines. The first 50,000 
 | `bc2693a` | 6310000..6318000, likewise | 1: seed 6315336 is [leaders-x15](../bugs/leaders/leaders-x15-blamed-for-a-final-report.md), and passes since its fix |
 | `d4fdb04`; `d4be950` | 6320000..6324000; 6500000..6532000, likewise | none |
 | `d2aec63`, since which only the archive's code has changed | 6600000..6658000, likewise | none |
+| just before `480328ab`; that commit. Both with operations | 7000000..7000300; 7000300..7000500 | none |
 
 Seeds 0..100000 were last played in full at commit `8ee68df`. There, **all passed.** Of the 76,000 in 1500..30000 and
 52500..100000, so many reached these marks:
