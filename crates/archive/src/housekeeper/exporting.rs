@@ -26,6 +26,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 impl Folder {
     /// Says whether it could begin.
     pub(super) fn write_partition(&self, number: u64, pause: Pause) -> Result<bool, Error> {
+        self.require_files()?;
         self.database.transaction(Durability::Lazy, |sql| sql.await_writers_of("partition_shards"))?;
         let found = self.archive.ask(|sql, coverage| {
             let (ends, settled) = (Ends::of(sql, number)?, Settled::load(sql, coverage)?);
@@ -56,6 +57,7 @@ impl Folder {
             if sql.query(update, &values![number])?.is_empty() || Ends::of(sql, number)?.shards != export.ends.shards {
                 return Err(Error::Database(format!("its partition {number} has changed while it was copied")));
             }
+            self.record_path(sql)?;
             written.list(sql)
         })?;
         tracing::info!("partition {number}, with {transfers} transfers, is in {}", self.path.display());

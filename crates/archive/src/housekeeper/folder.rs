@@ -4,7 +4,7 @@ use super::{Housekeeper, MAX_PARTITIONS};
 use crate::catalog::incomplete;
 use crate::files::schema::Kind;
 use crate::files::{Volume, failed, make_folder};
-use crate::sql::{Durability, values};
+use crate::sql::{Connection, Durability, values};
 use crate::{Archive, Database, Error, Location, calendar, partitions};
 use protocol::{Genesis, PublicKey, Time};
 use std::fs::{self, File, TryLockError};
@@ -22,7 +22,7 @@ pub struct Folder {
     pub(super) path: PathBuf,
     pub(super) database: Arc<Database>,
     pub(super) archive: Archive,
-    keep: Duration,
+    pub(super) keep: Duration,
     _lock: File,
 }
 
@@ -59,16 +59,12 @@ impl Housekeeper {
         }
         let archive = Archive::new(at.clone(), genesis.clone());
         let folder = Folder { path, database: self.database.clone(), archive, keep: self.keeping.keep, _lock: lock };
-        // Readers must not be sent to a folder that lacks the files so far.
-        for file in
-            folder.volumes()?.into_iter().flat_map(|volume| Kind::ALL.map(|kind| volume.path(&folder.path, kind)))
-        {
-            file.metadata().map_err(failed(&file))?;
-        }
+        folder.tend_superseded()?;
+        folder.require_files()?;
         fs::write(&owner, ours).map_err(failed(&owner))?;
         let _ = fs::remove_dir_all(folder.path.join("unfinished"));
         self.database.transaction(Durability::Synced, |sql| {
-            sql.query("UPDATE catalog SET folder = $1", &values![folder.path.as_os_str().as_encoded_bytes().to_vec()])?;
+            folder.record_path(sql)?;
             partitions::tell_readers(sql)
         })?;
         Ok(Some(folder))
@@ -81,6 +77,20 @@ impl Folder {
         self.archive.ask(|_, coverage| Ok(coverage.catalog.volumes().collect()))
     }
 
+    /// Readers must not be sent to a folder that lacks the files so far, and no row may be dropped for one. It may be
+    /// a standby's own, or have lost its mount.
+    pub(super) fn require_files(&self) -> Result<(), Error> {
+        self.archive.ask(|_, coverage| {
+            let mut files = coverage.catalog.volumes().flat_map(|it| Kind::ALL.map(|kind| it.path(&self.path, kind)));
+            files.try_for_each(|file| file.metadata().map(drop).map_err(failed(&file)))
+        })
+    }
+
+    pub(super) fn record_path(&self, sql: &mut dyn Connection) -> Result<(), Error> {
+        let path = self.path.as_os_str().as_encoded_bytes().to_vec();
+        sql.query("UPDATE catalog SET folder = $1", &values![path]).map(drop)
+    }
+
     /// Takes the next step that is due, and says whether there was one: a partition is written to files, or else its rows are dropped.
     pub fn export(&self, pause: Pause) -> Result<bool, Error> {
         let query = "SELECT exported, purged, (SELECT max(number) FROM partitions),
@@ -91,6 +101,7 @@ impl Folder {
         let (exported, purged, newest, closed_at) =
             (row.number()?, row.number()?, row.number()?, row.number_or_null()?);
         if purged < exported {
+            self.require_files()?;
             return partitions::purge(&self.database, purged, || pause(Duration::ZERO));
         }
         let is_old = closed_at.is_some_and(|time| calendar::now().since(Time(time)) >= self.keep);

@@ -2,28 +2,39 @@
 
 use super::folder::{Folder, Pause, stopped};
 use crate::Error;
+use crate::catalog::incomplete;
 use crate::files::schema::Kind;
-use crate::files::{Caches, Reader, Table, Volume, Writer, failed};
+use crate::files::{Caches, Reader, Table, Volume, Writer, failed, make_folder};
 use crate::partitions::Ends;
 use crate::sql::{Durability, values};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::io::ErrorKind;
-use std::time::Duration;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 /// So many of one size become one.
 const VOLUMES_PER_MERGE: usize = 16;
 /// Of the largest. So a row is written three times in all.
 const MAX_PARTITIONS_PER_VOLUME: u64 = 256;
 const ROWS_PER_STEP: u64 = 4096;
+/// Files wait in this folder after a merge, since a backup or a replica of the database may still list them.
+/// Its name sorts last, so a copy that goes by the alphabet misses no file that moves meanwhile.
+const SUPERSEDED: &str = "superseded";
 
 impl Folder {
-    /// Merges volumes if that is due, or deletes the files of those that were merged. Says whether it did either.
+    /// Merges volumes if that is due, or sets aside the files of those that were merged. Says whether it did either.
     pub fn merge(&self, pause: Pause) -> Result<bool, Error> {
-        if self.delete_merged()? {
+        if self.supersede_merged()? {
             return Ok(true);
         }
-        let (volumes, size) = (self.volumes()?, |it: &Volume| it.last + 1 - it.first);
+        self.tend_superseded()?;
+        let (mut volumes, size) = (self.volumes()?, |it: &Volume| it.last + 1 - it.first);
+        // A credit that is still in SQLite finds its transfer by a key that the merge would leave out.
+        let purged = self.database.with(|sql| sql.query("SELECT purged FROM catalog", &[]))?.pop();
+        let purged = purged.ok_or_else(incomplete)?.number()?;
+        volumes.retain(|it| it.last < purged);
         let is_due = |run: &&[Volume]| {
             size(&run[0]) < MAX_PARTITIONS_PER_VOLUME && run.iter().all(|it| size(it) == size(&run[0]))
         };
@@ -47,20 +58,43 @@ impl Folder {
         self.database.transaction(Durability::Synced, |sql| written.list(sql)).map(|()| true)
     }
 
-    fn delete_merged(&self) -> Result<bool, Error> {
+    fn supersede_merged(&self) -> Result<bool, Error> {
         let query = "SELECT f.first, f.last FROM volumes v, files f
                      WHERE f.first >= v.first AND f.first <= v.last AND f.last - f.first < v.last - v.first LIMIT 1";
         let Some(mut row) = self.database.with(|sql| sql.query(query, &[]))?.pop() else { return Ok(false) };
         let volume = Volume { first: row.number()?, last: row.number()? };
-        for path in Kind::ALL.map(|kind| volume.path(&self.path, kind)) {
-            std::fs::remove_file(&path)
-                .or_else(|why| if why.kind() == ErrorKind::NotFound { Ok(()) } else { Err(failed(&path)(why)) })?;
-        }
+        move_files(volume, &self.path, &self.path.join(SUPERSEDED))?;
         let delete = "DELETE FROM files WHERE first = $1 AND last = $2";
         self.database
             .transaction(Durability::Lazy, |sql| sql.query(delete, &values![volume.first, volume.last]))
             .map(|_| true)
     }
+
+    /// Brings back those that the database lists again, and deletes those that have waited for as long as rows do.
+    pub(super) fn tend_superseded(&self) -> Result<(), Error> {
+        let aside = self.path.join(SUPERSEDED);
+        self.volumes()?.into_iter().try_for_each(|volume| move_files(volume, &aside, &self.path))?;
+        for folder in Kind::ALL.map(|kind| aside.join(kind.name())).into_iter().filter(|it| it.exists()) {
+            for entry in folder.read_dir().map_err(failed(&folder))? {
+                let file = entry.map_err(failed(&folder))?.path();
+                let moved_at = Duration::from_secs(file.metadata().map_err(failed(&file))?.ctime().unsigned_abs());
+                if (UNIX_EPOCH + moved_at).elapsed().is_ok_and(|waited| waited >= self.keep) {
+                    fs::remove_file(&file).map_err(failed(&file))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Those that are there.
+fn move_files(volume: Volume, from: &Path, to: &Path) -> Result<(), Error> {
+    for kind in Kind::ALL.into_iter().filter(|&kind| volume.path(from, kind).exists()) {
+        let file = volume.path(from, kind);
+        make_folder(&to.join(kind.name()))?;
+        fs::rename(&file, volume.path(to, kind)).map_err(failed(&file))?;
+    }
+    Ok(())
 }
 
 fn in_order(

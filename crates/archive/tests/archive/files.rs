@@ -24,12 +24,16 @@ fn take(books: &Books, folder: &Path, keep: Duration) -> Result<Option<Folder>, 
     housekeeper(books, folder, keep).take_folder(&books.location, &books.genesis, None)
 }
 
+/// A child of another test may hold a copy of the last lock, until it has begun its program.
+fn wait_for(books: &Books, path: &Path, keep: Duration) -> Result<Folder, Error> {
+    std::iter::repeat_with(|| take(books, path, keep)).find_map(Result::transpose).unwrap()
+}
+
 /// Closes the newest partition, confirms what is written, and takes at most so many steps of exporting. Then it merges.
 pub fn export(books: &Books, path: &Path, steps: usize) -> Result<(), Error> {
     housekeeper(books, path, Duration::ZERO).roll()?;
     SHARDS.repeat(2).into_iter().try_for_each(|shard| Indexer::mark(&books.database, shard, calendar::now() + DAY))?;
-    // A child of another test may hold a copy of the last lock, until it has begun its program.
-    let folder = std::iter::repeat_with(|| take(books, path, Duration::ZERO)).find_map(Result::transpose).unwrap()?;
+    let folder = wait_for(books, path, Duration::ZERO)?;
     for _ in 0..steps {
         if !folder.export(&|span| span.is_zero())? {
             break;
@@ -114,14 +118,8 @@ fn answers(world: &World, books: &mut Books, ids: &[TransferId]) -> Result<Vec<S
 #[test]
 fn every_answer_is_the_same_from_rows_from_both_stores_from_files_and_from_merged_files() {
     in_both_databases(|mut world, mut books| {
-        let (folder, mut ids) = (TempDir::new().unwrap(), Vec::new());
-        for _ in 0..17 {
-            ids.extend(live(&mut world, &mut books));
-            assert_eq!(housekeeper(&books, folder.path(), DAY).roll(), Ok(true));
-        }
-        world.deliver();
-        world.pass(3 * DAY);
-        books.catch_up(&world, SHARDS);
+        let folder = TempDir::new().unwrap();
+        let ids = fill_partitions(&mut world, &mut books, &folder);
         let from_rows = answers(&world, &mut books, &ids).unwrap();
         for (steps, volumes) in [(9, 5), (ALL_STEPS, 2)] {
             export(&books, folder.path(), steps).unwrap();
@@ -274,4 +272,65 @@ fn a_long_autovacuum_does_not_keep_a_partition_from_being_dropped() {
     );
     export(&books, folder.path(), 1).unwrap();
     assert_rows(&books, "transfers", 0);
+}
+
+/// Enough for a merge, with credits that land in the partition after their own. Returns the ids.
+fn fill_partitions(world: &mut World, books: &mut Books, folder: &TempDir) -> Vec<TransferId> {
+    let mut ids = Vec::new();
+    for _ in 0..17 {
+        ids.extend(live(world, books));
+        assert_eq!(housekeeper(books, folder.path(), DAY).roll(), Ok(true));
+    }
+    world.deliver();
+    world.pass(3 * DAY);
+    books.catch_up(world, SHARDS);
+    ids
+}
+
+#[test]
+fn a_merge_that_overtakes_the_dropping_of_rows_changes_no_answer() {
+    let (mut world, folder) = (World::new(), TempDir::new().unwrap());
+    let mut books = Books::in_sqlite(&world);
+    let ids = fill_partitions(&mut world, &mut books, &folder);
+    let from_rows = answers(&world, &mut books, &ids).unwrap();
+    export(&books, folder.path(), 2 * 16 - 1).unwrap();
+    assert_eq!(answers(&world, &mut books, &ids).unwrap(), from_rows);
+}
+
+#[test]
+fn a_database_that_is_restored_to_before_a_merge_gets_its_files_back() {
+    in_both_databases(|mut world, mut books| {
+        let folder = TempDir::new().unwrap();
+        let ids = fill_partitions(&mut world, &mut books, &folder);
+        let from_rows = answers(&world, &mut books, &ids).unwrap();
+        export(&books, folder.path(), 0).unwrap();
+        let held = |books: &Books, keep| wait_for(books, folder.path(), keep).unwrap();
+        while held(&books, Duration::ZERO).export(&|_| true).unwrap() {}
+        books.execute("CREATE TABLE v AS SELECT * FROM volumes; CREATE TABLE f AS SELECT * FROM files");
+        while held(&books, DAY).merge(&|_| true).unwrap() {}
+        assert_eq!(files(&folder, "credits").len(), 2);
+
+        books.execute("DELETE FROM volumes; INSERT INTO volumes SELECT * FROM v");
+        books.execute("DELETE FROM files; INSERT INTO files SELECT * FROM f");
+        held(&books, Duration::ZERO);
+        assert_eq!(answers(&world, &mut books, &ids).unwrap(), from_rows);
+        export(&books, folder.path(), 0).unwrap();
+        assert!(files(&folder, "superseded/credits").is_empty());
+        assert_eq!(answers(&world, &mut books, &ids).unwrap(), from_rows);
+    });
+}
+
+#[test]
+fn no_row_goes_to_a_folder_that_lacks_the_earlier_files() {
+    let (mut world, [first, second]) = (World::new(), [(); 2].map(|()| TempDir::new().unwrap()));
+    let mut books = Books::in_sqlite(&world);
+    let ids = fill_partitions(&mut world, &mut books, &first);
+    let from_rows = answers(&world, &mut books, &ids).unwrap();
+    export(&books, first.path(), 0).unwrap();
+    let [ours, standbys] = [&first, &second].map(|it| wait_for(&books, it.path(), Duration::ZERO).unwrap());
+    for _ in 0..2 {
+        assert_eq!(ours.export(&|_| true), Ok(true));
+        assert!(matches!(standbys.export(&|_| true), Err(Error::File { .. })));
+    }
+    assert_eq!(answers(&world, &mut books, &ids).unwrap(), from_rows);
 }
