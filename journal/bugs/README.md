@@ -70,6 +70,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A restored SQLite archive got the lost one's log (restore-1)](archive/restore-1-a-stale-log.md)
 - [An unfinished restore said "never executed" of a paid fare (waits-x3)](archive/waits-x3-an-unfinished-restore.md)
 - [A restore that lost one table said "never executed" of a paid fare (waits-x5)](archive/waits-x5-a-table-that-was-not-restored.md)
+- [A merge deleted files that a backup needed, and a shop saw a card's total (files-1)](archive/files-1-a-review-of-files-and-operations.md)
 
 ## Clients
 

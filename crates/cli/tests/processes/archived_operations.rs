@@ -31,6 +31,16 @@ fn a_payee_reads_the_mandate_that_is_bound_to_it_and_nothing_else_of_the_rider()
         reserve: false,
         reference,
     };
+    let payees = [shop, Merchant(1).address()];
+    let [card, shared] = [Vec::new(), payees.into()].map(|payees| {
+        operate(rider, AccountAction::Authorize(Authorize { payees, reference: Default::default(), ..terms }))
+    });
+    let [by_card, ours, _theirs] = [(card, [5, 0]), (shared, [6, 0]), (shared, [0, 7])].map(|(under, amounts)| {
+        let legs =
+            [0, 1].map(|it| Leg { payee: payees[it], amount: Amount(amounts[it]), reference: Default::default() });
+        let debit = Debit { authorization: Some(under), expected: None, close: false, legs: legs.into() };
+        operate(office, AccountAction::Debit(debit))
+    });
     let mandate = operate(rider, AccountAction::Authorize(terms));
     let legs =
         [30, 4].map(|amount| Leg { payee: shop, amount: Amount(amount), reference: "day".parse().unwrap() }).into();
@@ -58,6 +68,11 @@ fn a_payee_reads_the_mandate_that_is_bound_to_it_and_nothing_else_of_the_rider()
     );
     assert_eq!(json!([found["outcome"], found["legs"][1]["amount"], found["total"]]), json!(["paid", "4", "34"]));
     assert_eq!(paths.map(|path| rival.get_patiently(&path).status), [403; 3]);
+    let totals = [&office, &issuer].map(|it| it.get_patiently(&format!("/v1/operations/{by_card}")).json);
+    assert_eq!(json!(totals.map(|it| json!([it["outcome"], it["total"]]))), json!([["paid", null], ["paid", "5"]]));
+    let [own, all] = [&office, &issuer]
+        .map(|it| it.get_patiently(&format!("{account}/authorizations/{shared}/operations")).json["items"].take());
+    assert_eq!((own, &all[1]["id"]), (json!([all[1]]), &json!(ours)));
 
     let newest = &office.get_patiently(&format!("/v1/accounts/{shop}/history")).json["items"][0]["transfer"];
     assert_eq!(json!([newest["id"], newest["leg"], newest["amount"]]), json!([debit, 1, "4"]));

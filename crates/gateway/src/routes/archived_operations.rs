@@ -33,7 +33,7 @@ pub struct ArchivedOperation {
     /// The one that it uses or closes.
     #[schema(required)]
     authorization: Option<TransferId>,
-    /// That one's `total` after it, if it succeeded.
+    /// That one's `total` after it, if it succeeded. It takes the `history` of the account, or of a payee to whom that one is bound.
     #[schema(required)]
     total: Option<Number>,
     /// Of a debit, without those of zero. They were paid only if its outcome is `paid`.
@@ -121,11 +121,9 @@ pub async fn look_up_operation(
         return Err(caller.lacks(OF_A_PARTY));
     }
     token.observe_operation(&receipt);
-    Ok(Json(FoundOperation {
-        operation: (&archived).into(),
-        receipt: Bytes::of(&*receipt),
-        read_token: gateway.token_text(token).await,
-    }))
+    let mut operation = ArchivedOperation::from(&archived);
+    operation.total.take_if(|_| !may_see_total(&caller, &archived));
+    Ok(Json(FoundOperation { operation, receipt: Bytes::of(&*receipt), read_token: gateway.token_text(token).await }))
 }
 
 const OF_A_PARTY: &str = "history of the account or of a payee";
@@ -134,6 +132,13 @@ fn is_party(caller: &Caller, archive::ArchivedOperation { operation, .. }: &arch
     let bound = if let AccountAction::Authorize(terms) = &operation.action { &terms.payees[..] } else { &[] };
     let mut parties = operation.paying_legs().map(|leg| &leg.payee).chain(bound).chain([&operation.account]);
     parties.any(|&party| caller.may(Scope::History(Some(party))))
+}
+
+/// A card's total would tell a shop, or a gate, what the rider spends everywhere else.
+fn may_see_total(caller: &Caller, archived: &archive::ArchivedOperation) -> bool {
+    let left = archived.operation.authorization().and_then(|id| archived.left(id));
+    let is_bound = left.is_some_and(|(record, _)| record.payees.is_some());
+    caller.may(Scope::History(Some(archived.operation.account))) || (is_bound && is_party(caller, archived))
 }
 
 /// P16: a back office must learn the total of a mandate, and need not see the rest of the rider's travel for that.
@@ -247,7 +252,8 @@ impl Steps {
 /// List the operations that have used or closed an authorization, last first
 ///
 /// Only those that succeeded are listed. The one that made it has its id, and is not among them.
-/// Scope: the `history` of the account, or of a payee to whom the authorization is bound.
+/// Scope: the `history` of the account, or of a payee to whom the authorization is bound. A payee is not shown the debits that
+/// paid only others, so its page may be short, or empty, and yet not the last.
 #[utoipa::path(get, path = "/v1/accounts/{address}/authorizations/{id}/operations", tag = "archive", security(("token" = [])),
     params(("address" = Address, Path), ("id" = TransferId, Path), Steps, Wait, SeenHeader),
     responses((status = 200, description = "A page", body = List<ArchivedOperation>)))]
@@ -265,7 +271,9 @@ pub async fn operations_under(
         let page = archive.operations_under(account, id, cursor, limit, &floor)?;
         archive.token_of_operations(&page.items).map(|seen| (page, seen))
     };
-    Ok(list(&gateway, ask_archive(&gateway, Queue::Lists, patience, question).await?, &token, true).await)
+    let (mut page, seen) = ask_archive(&gateway, Queue::Lists, patience, question).await?;
+    page.items.retain(|it| it.operation.paying_legs().next().is_none() || is_party(&caller, it));
+    Ok(list(&gateway, (page, seen), &token, true).await)
 }
 
 #[derive(Deserialize, IntoParams)]
